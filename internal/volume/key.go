@@ -1,0 +1,54 @@
+package volume
+
+import "fmt"
+
+// KeyKind is the part of the namespace that a Key covers.
+type KeyKind uint8
+
+const (
+	// KindInode covers an inode's attributes, extended attributes and content.
+	// For a directory it excludes what KindListing covers.
+	KindInode KeyKind = iota
+	// KindName covers one name in a directory, present or absent.
+	KindName
+	// KindListing covers all names of a directory, and the times and link
+	// count that change with them.
+	KindListing
+	// KindSubtree covers an inode and its descendants within one shard. Only
+	// regions hold subtree leases. Inode 0 stands for the whole shard.
+	KindSubtree
+)
+
+// Key is the unit of leasing, invalidation and conflict. It belongs to the shard of Inode.
+type Key struct {
+	Inode InodeID
+	Kind  KeyKind
+	Name  string // Empty unless Kind is KindName.
+}
+
+// InodeKey returns the KindInode key of inode.
+func InodeKey(inode InodeID) Key { return Key{Inode: inode, Kind: KindInode} }
+
+// NameKey returns the KindName key of name in directory.
+func NameKey(directory InodeID, name string) Key {
+	return Key{Inode: directory, Kind: KindName, Name: name}
+}
+
+// ListingKey returns the KindListing key of directory.
+func ListingKey(directory InodeID) Key { return Key{Inode: directory, Kind: KindListing} }
+
+// SubtreeKey returns the KindSubtree key of root.
+func SubtreeKey(root InodeID) Key { return Key{Inode: root, Kind: KindSubtree} }
+
+func (key Key) String() string {
+	switch key.Kind {
+	case KindName:
+		return fmt.Sprintf("name %q in directory %d", key.Name, key.Inode)
+	case KindListing:
+		return fmt.Sprintf("listing of directory %d", key.Inode)
+	case KindSubtree:
+		return fmt.Sprintf("subtree %d", key.Inode)
+	default:
+		return fmt.Sprintf("inode %d", key.Inode)
+	}
+}

@@ -1,0 +1,31 @@
+package volume
+
+import "time"
+
+// Size limits, in bytes unless named otherwise.
+const (
+	MaxShardCount     = 128
+	DefaultShardCount = 16
+	MaxNameSize       = 255
+	MaxSymlinkSize    = 4095
+	MaxXattrValueSize = 64 << 10
+	MaxFileSize       = 1 << 50
+	// MaxInlineSize is the largest extent whose data travels in a log entry.
+	MaxInlineSize = 4 << 10
+	MaxChunkSize  = 4 << 20
+	// MaxOperationSize bounds one encoded client operation.
+	MaxOperationSize = 2 << 20
+)
+
+// Lease and session timing. Safety assumes that monotonic clocks run at rates
+// that differ by less than LeaseMargin per LeaseTerm.
+const (
+	// LeaseTerm is the duration of a region lease, counted from when its renewal was first sent.
+	LeaseTerm = 3 * time.Second
+	// LeaseMargin is added to LeaseTerm by everyone who waits for another process's lease to end.
+	LeaseMargin = 150 * time.Millisecond
+	// LeaseRenewalInterval is the time between renewals of a region lease.
+	LeaseRenewalInterval = 250 * time.Millisecond
+	// SessionTerm is the duration of a client session without renewal.
+	SessionTerm = 10 * time.Second
+)
