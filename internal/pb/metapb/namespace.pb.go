@@ -21,6 +21,124 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Queue names a list of background work, ordered by log index.
+type Queue int32
+
+const (
+	// Prepared transactions. Items have a transaction.
+	Queue_QUEUE_INTENTS Queue = 0
+	// Committed transactions that other participants may not have resolved. Items have a transaction and participants.
+	Queue_QUEUE_OUTCOMES Queue = 1
+	// Writes that can still be rolled back. Items have an inode, a sequence and the unconfirmed chunks.
+	Queue_QUEUE_UPLOADS Queue = 2
+	// Inodes without links. Items have an inode.
+	Queue_QUEUE_ORPHANS Queue = 3
+	// Stored extents that are no longer part of a file. Items have an inode and a range.
+	Queue_QUEUE_ERASED_RANGES Queue = 4
+	// Chunks without references. Items have one chunk.
+	Queue_QUEUE_GARBAGE Queue = 5
+	// Ranges that grew by many small extents. Items have an inode and a range.
+	Queue_QUEUE_MERGES Queue = 6
+)
+
+// Enum value maps for Queue.
+var (
+	Queue_name = map[int32]string{
+		0: "QUEUE_INTENTS",
+		1: "QUEUE_OUTCOMES",
+		2: "QUEUE_UPLOADS",
+		3: "QUEUE_ORPHANS",
+		4: "QUEUE_ERASED_RANGES",
+		5: "QUEUE_GARBAGE",
+		6: "QUEUE_MERGES",
+	}
+	Queue_value = map[string]int32{
+		"QUEUE_INTENTS":       0,
+		"QUEUE_OUTCOMES":      1,
+		"QUEUE_UPLOADS":       2,
+		"QUEUE_ORPHANS":       3,
+		"QUEUE_ERASED_RANGES": 4,
+		"QUEUE_GARBAGE":       5,
+		"QUEUE_MERGES":        6,
+	}
+)
+
+func (x Queue) Enum() *Queue {
+	p := new(Queue)
+	*p = x
+	return p
+}
+
+func (x Queue) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Queue) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_pb_metapb_namespace_proto_enumTypes[0].Descriptor()
+}
+
+func (Queue) Type() protoreflect.EnumType {
+	return &file_internal_pb_metapb_namespace_proto_enumTypes[0]
+}
+
+func (x Queue) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Queue.Descriptor instead.
+func (Queue) EnumDescriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{0}
+}
+
+type TransactionState int32
+
+const (
+	TransactionState_TRANSACTION_STATE_ABORTED   TransactionState = 0
+	TransactionState_TRANSACTION_STATE_PREPARED  TransactionState = 1
+	TransactionState_TRANSACTION_STATE_COMMITTED TransactionState = 2
+)
+
+// Enum value maps for TransactionState.
+var (
+	TransactionState_name = map[int32]string{
+		0: "TRANSACTION_STATE_ABORTED",
+		1: "TRANSACTION_STATE_PREPARED",
+		2: "TRANSACTION_STATE_COMMITTED",
+	}
+	TransactionState_value = map[string]int32{
+		"TRANSACTION_STATE_ABORTED":   0,
+		"TRANSACTION_STATE_PREPARED":  1,
+		"TRANSACTION_STATE_COMMITTED": 2,
+	}
+)
+
+func (x TransactionState) Enum() *TransactionState {
+	p := new(TransactionState)
+	*p = x
+	return p
+}
+
+func (x TransactionState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (TransactionState) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_pb_metapb_namespace_proto_enumTypes[1].Descriptor()
+}
+
+func (TransactionState) Type() protoreflect.EnumType {
+	return &file_internal_pb_metapb_namespace_proto_enumTypes[1]
+}
+
+func (x TransactionState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use TransactionState.Descriptor instead.
+func (TransactionState) EnumDescriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{1}
+}
+
 // Attributes is the stored form of an inode.
 type Attributes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -528,6 +646,9 @@ type NamespaceOperation struct {
 	//	*NamespaceOperation_Write
 	//	*NamespaceOperation_ConfirmUpload
 	//	*NamespaceOperation_SetXattr
+	//	*NamespaceOperation_Transaction
+	//	*NamespaceOperation_Resolution
+	//	*NamespaceOperation_Batch
 	Kind          isNamespaceOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -597,6 +718,33 @@ func (x *NamespaceOperation) GetSetXattr() *SetXattr {
 	return nil
 }
 
+func (x *NamespaceOperation) GetTransaction() *Transaction {
+	if x != nil {
+		if x, ok := x.Kind.(*NamespaceOperation_Transaction); ok {
+			return x.Transaction
+		}
+	}
+	return nil
+}
+
+func (x *NamespaceOperation) GetResolution() *Resolution {
+	if x != nil {
+		if x, ok := x.Kind.(*NamespaceOperation_Resolution); ok {
+			return x.Resolution
+		}
+	}
+	return nil
+}
+
+func (x *NamespaceOperation) GetBatch() *Batch {
+	if x != nil {
+		if x, ok := x.Kind.(*NamespaceOperation_Batch); ok {
+			return x.Batch
+		}
+	}
+	return nil
+}
+
 type isNamespaceOperation_Kind interface {
 	isNamespaceOperation_Kind()
 }
@@ -613,13 +761,35 @@ type NamespaceOperation_SetXattr struct {
 	SetXattr *SetXattr `protobuf:"bytes,3,opt,name=set_xattr,json=setXattr,proto3,oneof"`
 }
 
+type NamespaceOperation_Transaction struct {
+	Transaction *Transaction `protobuf:"bytes,4,opt,name=transaction,proto3,oneof"`
+}
+
+type NamespaceOperation_Resolution struct {
+	Resolution *Resolution `protobuf:"bytes,5,opt,name=resolution,proto3,oneof"`
+}
+
+type NamespaceOperation_Batch struct {
+	Batch *Batch `protobuf:"bytes,6,opt,name=batch,proto3,oneof"`
+}
+
 func (*NamespaceOperation_Write) isNamespaceOperation_Kind() {}
 
 func (*NamespaceOperation_ConfirmUpload) isNamespaceOperation_Kind() {}
 
 func (*NamespaceOperation_SetXattr) isNamespaceOperation_Kind() {}
 
-// Write changes one inode. Its parts apply atomically, in field order.
+func (*NamespaceOperation_Transaction) isNamespaceOperation_Kind() {}
+
+func (*NamespaceOperation_Resolution) isNamespaceOperation_Kind() {}
+
+func (*NamespaceOperation_Batch) isNamespaceOperation_Kind() {}
+
+// Write changes one inode. Its parts apply atomically, in field order. Times
+// that attributes omits are set to the entry's time, as POSIX prescribes.
+//
+// A chunk must be referenced by one successful Write only. Once its last extent
+// is overwritten or rolled back it is garbage, and a new reference fails with EIO.
 type Write struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If the operation has a predecessor, the inode of the predecessor's result replaces this one.
@@ -726,7 +896,11 @@ type Create struct {
 	Gid       uint32                 `protobuf:"varint,5,opt,name=gid,proto3" json:"gid,omitempty"`
 	// If the name exists, an exclusive create fails with EEXIST. Any other binds
 	// the Write to the existing regular file, if uid may write it, and returns its inode.
-	IsExclusive   bool `protobuf:"varint,6,opt,name=is_exclusive,json=isExclusive,proto3" json:"is_exclusive,omitempty"`
+	// A directory yields EISDIR. A symbolic link, a special file or a file of
+	// another shard yields EEXIST, with the entry in NamespaceResult.entries.
+	IsExclusive bool `protobuf:"varint,6,opt,name=is_exclusive,json=isExclusive,proto3" json:"is_exclusive,omitempty"`
+	// Supplementary groups, for the permission check of a bind.
+	Groups        []uint32 `protobuf:"varint,7,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -801,6 +975,13 @@ func (x *Create) GetIsExclusive() bool {
 		return x.IsExclusive
 	}
 	return false
+}
+
+func (x *Create) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
 }
 
 type AttributeChange struct {
@@ -1010,21 +1191,454 @@ func (x *SetXattr) GetIsRemoval() bool {
 	return false
 }
 
+// Transaction changes directory entries atomically. Link counts and parents
+// follow from the entry changes. Every participating shard receives the same
+// message and executes the part that concerns its own inodes: at once if it is
+// the only participant, and otherwise as an intent that awaits a Resolution.
+type Transaction struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Required if there is more than one participant.
+	Id *TransactionID `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// At most two, on distinct names.
+	Entries []*EntryStep `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	// An inode to create, which exactly one entry step must link. Only inode,
+	// mode, uid, gid, device and symlink_target are used.
+	NewInode *Attributes `protobuf:"bytes,3,opt,name=new_inode,json=newInode,proto3" json:"new_inode,omitempty"`
+	// The ancestors that a directory move depends on to create no cycle.
+	ParentChecks  []*ParentCheck `protobuf:"bytes,4,rep,name=parent_checks,json=parentChecks,proto3" json:"parent_checks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Transaction) Reset() {
+	*x = Transaction{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Transaction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Transaction) ProtoMessage() {}
+
+func (x *Transaction) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
+func (*Transaction) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Transaction) GetId() *TransactionID {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Transaction) GetEntries() []*EntryStep {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *Transaction) GetNewInode() *Attributes {
+	if x != nil {
+		return x.NewInode
+	}
+	return nil
+}
+
+func (x *Transaction) GetParentChecks() []*ParentCheck {
+	if x != nil {
+		return x.ParentChecks
+	}
+	return nil
+}
+
+type TransactionID struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Session uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	// Unique within the session.
+	Number        uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransactionID) Reset() {
+	*x = TransactionID{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransactionID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransactionID) ProtoMessage() {}
+
+func (x *TransactionID) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
+func (*TransactionID) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *TransactionID) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *TransactionID) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+// EntryStep replaces the inode of a name. Inode 0 means that the name is
+// absent. If inode equals expected_inode, the step only checks the name.
+type EntryStep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Directory     uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	ExpectedInode uint64                 `protobuf:"fixed64,3,opt,name=expected_inode,json=expectedInode,proto3" json:"expected_inode,omitempty"`
+	Inode         uint64                 `protobuf:"fixed64,4,opt,name=inode,proto3" json:"inode,omitempty"`
+	// The S_IFMT bits of inode.
+	Type uint32 `protobuf:"varint,5,opt,name=type,proto3" json:"type,omitempty"`
+	// The step also accepts any non-directory of the directory's shard and,
+	// unless inode is 0, an absent name. expected_inode is then only a
+	// prediction, and must be 0 or in the directory's shard.
+	ReplacesAnyLocalFile bool `protobuf:"varint,6,opt,name=replaces_any_local_file,json=replacesAnyLocalFile,proto3" json:"replaces_any_local_file,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *EntryStep) Reset() {
+	*x = EntryStep{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryStep) ProtoMessage() {}
+
+func (x *EntryStep) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryStep.ProtoReflect.Descriptor instead.
+func (*EntryStep) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *EntryStep) GetDirectory() uint64 {
+	if x != nil {
+		return x.Directory
+	}
+	return 0
+}
+
+func (x *EntryStep) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *EntryStep) GetExpectedInode() uint64 {
+	if x != nil {
+		return x.ExpectedInode
+	}
+	return 0
+}
+
+func (x *EntryStep) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *EntryStep) GetType() uint32 {
+	if x != nil {
+		return x.Type
+	}
+	return 0
+}
+
+func (x *EntryStep) GetReplacesAnyLocalFile() bool {
+	if x != nil {
+		return x.ReplacesAnyLocalFile
+	}
+	return false
+}
+
+type ParentCheck struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Directory     uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	Parent        uint64                 `protobuf:"fixed64,2,opt,name=parent,proto3" json:"parent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ParentCheck) Reset() {
+	*x = ParentCheck{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ParentCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ParentCheck) ProtoMessage() {}
+
+func (x *ParentCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ParentCheck.ProtoReflect.Descriptor instead.
+func (*ParentCheck) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ParentCheck) GetDirectory() uint64 {
+	if x != nil {
+		return x.Directory
+	}
+	return 0
+}
+
+func (x *ParentCheck) GetParent() uint64 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+// Resolution commits or discards an intent. It is idempotent.
+type Resolution struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            *TransactionID         `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	IsCommitted   bool                   `protobuf:"varint,2,opt,name=is_committed,json=isCommitted,proto3" json:"is_committed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Resolution) Reset() {
+	*x = Resolution{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Resolution) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Resolution) ProtoMessage() {}
+
+func (x *Resolution) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
+func (*Resolution) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Resolution) GetId() *TransactionID {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Resolution) GetIsCommitted() bool {
+	if x != nil {
+		return x.IsCommitted
+	}
+	return false
+}
+
+// Batch applies independent operations in order, each atomically. One that is
+// blocked fails with EAGAIN. Batches do not nest and have no unconfirmed chunks.
+type Batch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Operations    []*NamespaceOperation  `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Batch) Reset() {
+	*x = Batch{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Batch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Batch) ProtoMessage() {}
+
+func (x *Batch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Batch.ProtoReflect.Descriptor instead.
+func (*Batch) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Batch) GetOperations() []*NamespaceOperation {
+	if x != nil {
+		return x.Operations
+	}
+	return nil
+}
+
+// ObservedEntry is the state of a name when an operation applied.
+type ObservedEntry struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Directory uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	// entry.inode is 0 if the name is absent.
+	Entry         *DirectoryEntry `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ObservedEntry) Reset() {
+	*x = ObservedEntry{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObservedEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObservedEntry) ProtoMessage() {}
+
+func (x *ObservedEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObservedEntry.ProtoReflect.Descriptor instead.
+func (*ObservedEntry) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ObservedEntry) GetDirectory() uint64 {
+	if x != nil {
+		return x.Directory
+	}
+	return 0
+}
+
+func (x *ObservedEntry) GetEntry() *DirectoryEntry {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
 type NamespaceResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A Linux errno, or 0.
+	// A Linux errno, or 0. EAGAIN means that a precondition of a Transaction did
+	// not hold or that it met another intent, so the client plans it again.
 	Errno uint32 `protobuf:"varint,1,opt,name=errno,proto3" json:"errno,omitempty"`
 	// The inode that the operation changed or created.
 	Inode uint64 `protobuf:"fixed64,2,opt,name=inode,proto3" json:"inode,omitempty"`
 	// The offset of the first of Write.appends.
-	AppendOffset  uint64 `protobuf:"varint,3,opt,name=append_offset,json=appendOffset,proto3" json:"append_offset,omitempty"`
+	AppendOffset uint64 `protobuf:"varint,3,opt,name=append_offset,json=appendOffset,proto3" json:"append_offset,omitempty"`
+	// After a name did not hold the expected inode: all of the operation's names in this shard.
+	Entries []*ObservedEntry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	// After a Transaction: the inodes of this shard that it creates, links, moves
+	// or unlinks, as they are once it commits. They are not leased.
+	Inodes []*Attributes `protobuf:"bytes,5,rep,name=inodes,proto3" json:"inodes,omitempty"`
+	// One for each operation of a Batch.
+	Results       []*NamespaceResult `protobuf:"bytes,6,rep,name=results,proto3" json:"results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NamespaceResult) Reset() {
 	*x = NamespaceResult{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[12]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1650,7 @@ func (x *NamespaceResult) String() string {
 func (*NamespaceResult) ProtoMessage() {}
 
 func (x *NamespaceResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[12]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1663,7 @@ func (x *NamespaceResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceResult.ProtoReflect.Descriptor instead.
 func (*NamespaceResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NamespaceResult) GetErrno() uint32 {
@@ -1073,17 +1687,305 @@ func (x *NamespaceResult) GetAppendOffset() uint64 {
 	return 0
 }
 
-// NamespaceCommand is a change that a node proposes: recovery and collection.
-// Commands have no session, so each is idempotent.
-type NamespaceCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+func (x *NamespaceResult) GetEntries() []*ObservedEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *NamespaceResult) GetInodes() []*Attributes {
+	if x != nil {
+		return x.Inodes
+	}
+	return nil
+}
+
+func (x *NamespaceResult) GetResults() []*NamespaceResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+// Usage holds the counters of one shard.
+type Usage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Includes unlinked inodes that are not collected yet.
+	InodeCount uint64 `protobuf:"varint,1,opt,name=inode_count,json=inodeCount,proto3" json:"inode_count,omitempty"`
+	// Bytes covered by stored extents.
+	ByteCount uint64 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	// Log index of the last change of the namespace.
+	Index uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// The number of items in each Queue, indexed by its value.
+	QueueLengths []uint64 `protobuf:"varint,4,rep,packed,name=queue_lengths,json=queueLengths,proto3" json:"queue_lengths,omitempty"`
+	// The chunk stores have deleted the chunks of QUEUE_GARBAGE below this log index.
+	DeletedGarbageIndex uint64 `protobuf:"varint,5,opt,name=deleted_garbage_index,json=deletedGarbageIndex,proto3" json:"deleted_garbage_index,omitempty"`
+	// The last chunk counter reserved for merged extents.
+	MergeCounter  uint64 `protobuf:"varint,6,opt,name=merge_counter,json=mergeCounter,proto3" json:"merge_counter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *Usage) Reset() {
+	*x = Usage{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Usage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Usage) ProtoMessage() {}
+
+func (x *Usage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Usage.ProtoReflect.Descriptor instead.
+func (*Usage) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Usage) GetInodeCount() uint64 {
+	if x != nil {
+		return x.InodeCount
+	}
+	return 0
+}
+
+func (x *Usage) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
+func (x *Usage) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Usage) GetQueueLengths() []uint64 {
+	if x != nil {
+		return x.QueueLengths
+	}
+	return nil
+}
+
+func (x *Usage) GetDeletedGarbageIndex() uint64 {
+	if x != nil {
+		return x.DeletedGarbageIndex
+	}
+	return 0
+}
+
+func (x *Usage) GetMergeCounter() uint64 {
+	if x != nil {
+		return x.MergeCounter
+	}
+	return 0
+}
+
+type QueueItem struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Queue Queue                  `protobuf:"varint,1,opt,name=queue,proto3,enum=kivo.meta.Queue" json:"queue,omitempty"`
+	// The log index of the entry that added the item.
+	Index         uint64            `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Inode         uint64            `protobuf:"fixed64,3,opt,name=inode,proto3" json:"inode,omitempty"`
+	Sequence      uint64            `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Transaction   *TransactionID    `protobuf:"bytes,5,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Participants  []uint32          `protobuf:"varint,6,rep,packed,name=participants,proto3" json:"participants,omitempty"`
+	Chunks        []*ChunkReference `protobuf:"bytes,7,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	Range         *LayerRange       `protobuf:"bytes,8,opt,name=range,proto3" json:"range,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QueueItem) Reset() {
+	*x = QueueItem{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueueItem) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueueItem) ProtoMessage() {}
+
+func (x *QueueItem) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueueItem.ProtoReflect.Descriptor instead.
+func (*QueueItem) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *QueueItem) GetQueue() Queue {
+	if x != nil {
+		return x.Queue
+	}
+	return Queue_QUEUE_INTENTS
+}
+
+func (x *QueueItem) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *QueueItem) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *QueueItem) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *QueueItem) GetTransaction() *TransactionID {
+	if x != nil {
+		return x.Transaction
+	}
+	return nil
+}
+
+func (x *QueueItem) GetParticipants() []uint32 {
+	if x != nil {
+		return x.Participants
+	}
+	return nil
+}
+
+func (x *QueueItem) GetChunks() []*ChunkReference {
+	if x != nil {
+		return x.Chunks
+	}
+	return nil
+}
+
+func (x *QueueItem) GetRange() *LayerRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+// LayerRange is the byte range [start, end) of one layer of a file's extents.
+type LayerRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Layer         uint64                 `protobuf:"varint,1,opt,name=layer,proto3" json:"layer,omitempty"`
+	Start         uint64                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	End           uint64                 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LayerRange) Reset() {
+	*x = LayerRange{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LayerRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LayerRange) ProtoMessage() {}
+
+func (x *LayerRange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LayerRange.ProtoReflect.Descriptor instead.
+func (*LayerRange) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *LayerRange) GetLayer() uint64 {
+	if x != nil {
+		return x.Layer
+	}
+	return 0
+}
+
+func (x *LayerRange) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *LayerRange) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+// NamespaceCommand is a change that a node proposes: recovery and collection.
+// Commands have no session, so each is idempotent. The parts apply in field order.
+type NamespaceCommand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Yields each transaction's state, and refuses it for good if it is not prepared.
+	Queries         []*TransactionID  `protobuf:"bytes,1,rep,name=queries,proto3" json:"queries,omitempty"`
+	Resolutions     []*Resolution     `protobuf:"bytes,2,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
+	UploadDecisions []*UploadDecision `protobuf:"bytes,3,rep,name=upload_decisions,json=uploadDecisions,proto3" json:"upload_decisions,omitempty"`
+	// Items whose background work is done or due. See namespace.ApplyCommand for each queue's condition.
+	Completions []*QueueItem `protobuf:"bytes,4,rep,name=completions,proto3" json:"completions,omitempty"`
+	// Raises Usage.deleted_garbage_index.
+	DeletedGarbageIndex uint64 `protobuf:"varint,5,opt,name=deleted_garbage_index,json=deletedGarbageIndex,proto3" json:"deleted_garbage_index,omitempty"`
+	// Yields whether each chunk is referenced. One that is not can never be
+	// referenced afterwards, nor can unreferenced chunks of its session with lower counters.
+	Sweeps []*ChunkReference `protobuf:"bytes,6,rep,name=sweeps,proto3" json:"sweeps,omitempty"`
+	// Reserves this many chunk counters for merges.
+	MergeCounterCount uint32   `protobuf:"varint,7,opt,name=merge_counter_count,json=mergeCounterCount,proto3" json:"merge_counter_count,omitempty"`
+	Merges            []*Merge `protobuf:"bytes,8,rep,name=merges,proto3" json:"merges,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
 func (x *NamespaceCommand) Reset() {
 	*x = NamespaceCommand{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1997,7 @@ func (x *NamespaceCommand) String() string {
 func (*NamespaceCommand) ProtoMessage() {}
 
 func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,18 +2010,203 @@ func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommand.ProtoReflect.Descriptor instead.
 func (*NamespaceCommand) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{23}
 }
 
-type NamespaceCommandResult struct {
+func (x *NamespaceCommand) GetQueries() []*TransactionID {
+	if x != nil {
+		return x.Queries
+	}
+	return nil
+}
+
+func (x *NamespaceCommand) GetResolutions() []*Resolution {
+	if x != nil {
+		return x.Resolutions
+	}
+	return nil
+}
+
+func (x *NamespaceCommand) GetUploadDecisions() []*UploadDecision {
+	if x != nil {
+		return x.UploadDecisions
+	}
+	return nil
+}
+
+func (x *NamespaceCommand) GetCompletions() []*QueueItem {
+	if x != nil {
+		return x.Completions
+	}
+	return nil
+}
+
+func (x *NamespaceCommand) GetDeletedGarbageIndex() uint64 {
+	if x != nil {
+		return x.DeletedGarbageIndex
+	}
+	return 0
+}
+
+func (x *NamespaceCommand) GetSweeps() []*ChunkReference {
+	if x != nil {
+		return x.Sweeps
+	}
+	return nil
+}
+
+func (x *NamespaceCommand) GetMergeCounterCount() uint32 {
+	if x != nil {
+		return x.MergeCounterCount
+	}
+	return 0
+}
+
+func (x *NamespaceCommand) GetMerges() []*Merge {
+	if x != nil {
+		return x.Merges
+	}
+	return nil
+}
+
+// UploadDecision confirms the Write of a QUEUE_UPLOADS item and the earlier
+// ones of its inode, or rolls back that Write and the later ones.
+type UploadDecision struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Upload        *QueueItem             `protobuf:"bytes,1,opt,name=upload,proto3" json:"upload,omitempty"`
+	IsConfirmed   bool                   `protobuf:"varint,2,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *UploadDecision) Reset() {
+	*x = UploadDecision{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UploadDecision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UploadDecision) ProtoMessage() {}
+
+func (x *UploadDecision) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UploadDecision.ProtoReflect.Descriptor instead.
+func (*UploadDecision) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *UploadDecision) GetUpload() *QueueItem {
+	if x != nil {
+		return x.Upload
+	}
+	return nil
+}
+
+func (x *UploadDecision) GetIsConfirmed() bool {
+	if x != nil {
+		return x.IsConfirmed
+	}
+	return false
+}
+
+// Merge replaces inline extents by a chunk, if they still hold the chunk's bytes.
+type Merge struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Inode  uint64                 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	Offset uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Chunk  *ChunkReference        `protobuf:"bytes,3,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	// SHA-256 of the chunk's bytes.
+	Digest        []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Merge) Reset() {
+	*x = Merge{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Merge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Merge) ProtoMessage() {}
+
+func (x *Merge) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Merge.ProtoReflect.Descriptor instead.
+func (*Merge) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Merge) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *Merge) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Merge) GetChunk() *ChunkReference {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
+}
+
+func (x *Merge) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+type NamespaceCommandResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each query.
+	States []TransactionState `protobuf:"varint,1,rep,packed,name=states,proto3,enum=kivo.meta.TransactionState" json:"states,omitempty"`
+	// One for each sweep.
+	IsReferenced      []bool `protobuf:"varint,2,rep,packed,name=is_referenced,json=isReferenced,proto3" json:"is_referenced,omitempty"`
+	FirstMergeCounter uint64 `protobuf:"varint,3,opt,name=first_merge_counter,json=firstMergeCounter,proto3" json:"first_merge_counter,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
 func (x *NamespaceCommandResult) Reset() {
 	*x = NamespaceCommandResult{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +2218,7 @@ func (x *NamespaceCommandResult) String() string {
 func (*NamespaceCommandResult) ProtoMessage() {}
 
 func (x *NamespaceCommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +2231,611 @@ func (x *NamespaceCommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommandResult.ProtoReflect.Descriptor instead.
 func (*NamespaceCommandResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *NamespaceCommandResult) GetStates() []TransactionState {
+	if x != nil {
+		return x.States
+	}
+	return nil
+}
+
+func (x *NamespaceCommandResult) GetIsReferenced() []bool {
+	if x != nil {
+		return x.IsReferenced
+	}
+	return nil
+}
+
+func (x *NamespaceCommandResult) GetFirstMergeCounter() uint64 {
+	if x != nil {
+		return x.FirstMergeCounter
+	}
+	return 0
+}
+
+type InodeRecord struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Attributes *Attributes            `protobuf:"bytes,1,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	// The number of entries of a directory.
+	EntryCount uint64 `protobuf:"varint,2,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
+	// Bytes of names and values of extended attributes.
+	XattrSize uint32 `protobuf:"varint,3,opt,name=xattr_size,json=xattrSize,proto3" json:"xattr_size,omitempty"`
+	// Bytes covered by stored extents, including erased ones that are not reclaimed yet.
+	StoredSize uint64 `protobuf:"varint,4,opt,name=stored_size,json=storedSize,proto3" json:"stored_size,omitempty"`
+	// The ranges of the file whose layer is not 0, in order.
+	Layers []*LayerRange `protobuf:"bytes,5,rep,name=layers,proto3" json:"layers,omitempty"`
+	// The session whose Writes can still be rolled back, and these Writes in order.
+	Uploader      uint64          `protobuf:"varint,6,opt,name=uploader,proto3" json:"uploader,omitempty"`
+	PendingWrites []*PendingWrite `protobuf:"bytes,7,rep,name=pending_writes,json=pendingWrites,proto3" json:"pending_writes,omitempty"`
+	// The inline bytes added at the end of the file since the last QUEUE_MERGES item, and where they start.
+	UnmergedSize   uint32 `protobuf:"varint,8,opt,name=unmerged_size,json=unmergedSize,proto3" json:"unmerged_size,omitempty"`
+	UnmergedOffset uint64 `protobuf:"varint,9,opt,name=unmerged_offset,json=unmergedOffset,proto3" json:"unmerged_offset,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *InodeRecord) Reset() {
+	*x = InodeRecord{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InodeRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InodeRecord) ProtoMessage() {}
+
+func (x *InodeRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InodeRecord.ProtoReflect.Descriptor instead.
+func (*InodeRecord) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *InodeRecord) GetAttributes() *Attributes {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+func (x *InodeRecord) GetEntryCount() uint64 {
+	if x != nil {
+		return x.EntryCount
+	}
+	return 0
+}
+
+func (x *InodeRecord) GetXattrSize() uint32 {
+	if x != nil {
+		return x.XattrSize
+	}
+	return 0
+}
+
+func (x *InodeRecord) GetStoredSize() uint64 {
+	if x != nil {
+		return x.StoredSize
+	}
+	return 0
+}
+
+func (x *InodeRecord) GetLayers() []*LayerRange {
+	if x != nil {
+		return x.Layers
+	}
+	return nil
+}
+
+func (x *InodeRecord) GetUploader() uint64 {
+	if x != nil {
+		return x.Uploader
+	}
+	return 0
+}
+
+func (x *InodeRecord) GetPendingWrites() []*PendingWrite {
+	if x != nil {
+		return x.PendingWrites
+	}
+	return nil
+}
+
+func (x *InodeRecord) GetUnmergedSize() uint32 {
+	if x != nil {
+		return x.UnmergedSize
+	}
+	return 0
+}
+
+func (x *InodeRecord) GetUnmergedOffset() uint64 {
+	if x != nil {
+		return x.UnmergedOffset
+	}
+	return 0
+}
+
+type PendingWrite struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Index                uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Sequence             uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	HasUnconfirmedChunks bool                   `protobuf:"varint,3,opt,name=has_unconfirmed_chunks,json=hasUnconfirmedChunks,proto3" json:"has_unconfirmed_chunks,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *PendingWrite) Reset() {
+	*x = PendingWrite{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingWrite) ProtoMessage() {}
+
+func (x *PendingWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
+func (*PendingWrite) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *PendingWrite) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *PendingWrite) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *PendingWrite) GetHasUnconfirmedChunks() bool {
+	if x != nil {
+		return x.HasUnconfirmedChunks
+	}
+	return false
+}
+
+// UndoRecord restores the content that preceded a Write.
+type UndoRecord struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Size       uint64                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
+	ModifyTime *Timestamp             `protobuf:"bytes,2,opt,name=modify_time,json=modifyTime,proto3" json:"modify_time,omitempty"`
+	Layers     []*LayerRange          `protobuf:"bytes,3,rep,name=layers,proto3" json:"layers,omitempty"`
+	// In the order in which the Write made them.
+	Changes []*ExtentChange `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
+	// Reclaimed once the Write is confirmed.
+	ErasedRanges  []*LayerRange `protobuf:"bytes,5,rep,name=erased_ranges,json=erasedRanges,proto3" json:"erased_ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UndoRecord) Reset() {
+	*x = UndoRecord{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndoRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndoRecord) ProtoMessage() {}
+
+func (x *UndoRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndoRecord.ProtoReflect.Descriptor instead.
+func (*UndoRecord) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *UndoRecord) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *UndoRecord) GetModifyTime() *Timestamp {
+	if x != nil {
+		return x.ModifyTime
+	}
+	return nil
+}
+
+func (x *UndoRecord) GetLayers() []*LayerRange {
+	if x != nil {
+		return x.Layers
+	}
+	return nil
+}
+
+func (x *UndoRecord) GetChanges() []*ExtentChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *UndoRecord) GetErasedRanges() []*LayerRange {
+	if x != nil {
+		return x.ErasedRanges
+	}
+	return nil
+}
+
+type ExtentChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Layer uint64                 `protobuf:"varint,1,opt,name=layer,proto3" json:"layer,omitempty"`
+	// An added extent lacks its inline_data.
+	Extent        *Extent `protobuf:"bytes,2,opt,name=extent,proto3" json:"extent,omitempty"`
+	IsAdded       bool    `protobuf:"varint,3,opt,name=is_added,json=isAdded,proto3" json:"is_added,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExtentChange) Reset() {
+	*x = ExtentChange{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtentChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtentChange) ProtoMessage() {}
+
+func (x *ExtentChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtentChange.ProtoReflect.Descriptor instead.
+func (*ExtentChange) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *ExtentChange) GetLayer() uint64 {
+	if x != nil {
+		return x.Layer
+	}
+	return 0
+}
+
+func (x *ExtentChange) GetExtent() *Extent {
+	if x != nil {
+		return x.Extent
+	}
+	return nil
+}
+
+func (x *ExtentChange) GetIsAdded() bool {
+	if x != nil {
+		return x.IsAdded
+	}
+	return false
+}
+
+// TransactionRecord is an intent, a committed outcome or a refusal.
+type TransactionRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	State TransactionState       `protobuf:"varint,1,opt,name=state,proto3,enum=kivo.meta.TransactionState" json:"state,omitempty"`
+	// The remaining fields are set only for an intent.
+	Transaction   *Transaction `protobuf:"bytes,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Index         uint64       `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Time          *Timestamp   `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
+	Claims        []*KeyClaim  `protobuf:"bytes,5,rep,name=claims,proto3" json:"claims,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransactionRecord) Reset() {
+	*x = TransactionRecord{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransactionRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransactionRecord) ProtoMessage() {}
+
+func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransactionRecord.ProtoReflect.Descriptor instead.
+func (*TransactionRecord) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *TransactionRecord) GetState() TransactionState {
+	if x != nil {
+		return x.State
+	}
+	return TransactionState_TRANSACTION_STATE_ABORTED
+}
+
+func (x *TransactionRecord) GetTransaction() *Transaction {
+	if x != nil {
+		return x.Transaction
+	}
+	return nil
+}
+
+func (x *TransactionRecord) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *TransactionRecord) GetTime() *Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *TransactionRecord) GetClaims() []*KeyClaim {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+// KeyClaim is a volume.Key that a transaction reads or changes.
+type KeyClaim struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Inode         uint64                 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	Kind          uint32                 `protobuf:"varint,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	Name          []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	IsShared      bool                   `protobuf:"varint,4,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
+	IsChanged     bool                   `protobuf:"varint,5,opt,name=is_changed,json=isChanged,proto3" json:"is_changed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyClaim) Reset() {
+	*x = KeyClaim{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyClaim) ProtoMessage() {}
+
+func (x *KeyClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyClaim.ProtoReflect.Descriptor instead.
+func (*KeyClaim) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *KeyClaim) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *KeyClaim) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *KeyClaim) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *KeyClaim) GetIsShared() bool {
+	if x != nil {
+		return x.IsShared
+	}
+	return false
+}
+
+func (x *KeyClaim) GetIsChanged() bool {
+	if x != nil {
+		return x.IsChanged
+	}
+	return false
+}
+
+// KeyLock lists the intents, or the upload, that hold one key, oldest first.
+type KeyLock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Holders       []*KeyHolder           `protobuf:"bytes,1,rep,name=holders,proto3" json:"holders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyLock) Reset() {
+	*x = KeyLock{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyLock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyLock) ProtoMessage() {}
+
+func (x *KeyLock) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyLock.ProtoReflect.Descriptor instead.
+func (*KeyLock) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *KeyLock) GetHolders() []*KeyHolder {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+type KeyHolder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unset for an upload.
+	Transaction   *TransactionID `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Index         uint64         `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	IsShared      bool           `protobuf:"varint,3,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
+	IsChanged     bool           `protobuf:"varint,4,opt,name=is_changed,json=isChanged,proto3" json:"is_changed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyHolder) Reset() {
+	*x = KeyHolder{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyHolder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyHolder) ProtoMessage() {}
+
+func (x *KeyHolder) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyHolder.ProtoReflect.Descriptor instead.
+func (*KeyHolder) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *KeyHolder) GetTransaction() *TransactionID {
+	if x != nil {
+		return x.Transaction
+	}
+	return nil
+}
+
+func (x *KeyHolder) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *KeyHolder) GetIsShared() bool {
+	if x != nil {
+		return x.IsShared
+	}
+	return false
+}
+
+func (x *KeyHolder) GetIsChanged() bool {
+	if x != nil {
+		return x.IsChanged
+	}
+	return false
 }
 
 var File_internal_pb_metapb_namespace_proto protoreflect.FileDescriptor
@@ -1199,11 +2890,16 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\rR\x04type\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xbd\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xdc\x02\n" +
 	"\x12NamespaceOperation\x12(\n" +
 	"\x05write\x18\x01 \x01(\v2\x10.kivo.meta.WriteH\x00R\x05write\x12A\n" +
 	"\x0econfirm_upload\x18\x02 \x01(\v2\x18.kivo.meta.ConfirmUploadH\x00R\rconfirmUpload\x122\n" +
-	"\tset_xattr\x18\x03 \x01(\v2\x13.kivo.meta.SetXattrH\x00R\bsetXattrB\x06\n" +
+	"\tset_xattr\x18\x03 \x01(\v2\x13.kivo.meta.SetXattrH\x00R\bsetXattr\x12:\n" +
+	"\vtransaction\x18\x04 \x01(\v2\x16.kivo.meta.TransactionH\x00R\vtransaction\x127\n" +
+	"\n" +
+	"resolution\x18\x05 \x01(\v2\x15.kivo.meta.ResolutionH\x00R\n" +
+	"resolution\x12(\n" +
+	"\x05batch\x18\x06 \x01(\v2\x10.kivo.meta.BatchH\x00R\x05batchB\x06\n" +
 	"\x04kind\"\xe4\x02\n" +
 	"\x05Write\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12)\n" +
@@ -1215,14 +2911,15 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"attributes\x18\x06 \x01(\v2\x1a.kivo.meta.AttributeChangeR\n" +
 	"attributes\x12H\n" +
 	"\x12unconfirmed_chunks\x18\a \x03(\v2\x19.kivo.meta.ChunkReferenceR\x11unconfirmedChunksB\x10\n" +
-	"\x0e_truncate_size\"\x95\x01\n" +
+	"\x0e_truncate_size\"\xad\x01\n" +
 	"\x06Create\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
 	"\x04mode\x18\x03 \x01(\rR\x04mode\x12\x10\n" +
 	"\x03uid\x18\x04 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x05 \x01(\rR\x03gid\x12!\n" +
-	"\fis_exclusive\x18\x06 \x01(\bR\visExclusive\"\x96\x02\n" +
+	"\fis_exclusive\x18\x06 \x01(\bR\visExclusive\x12\x16\n" +
+	"\x06groups\x18\a \x03(\rR\x06groups\"\x96\x02\n" +
 	"\x0fAttributeChange\x12\x17\n" +
 	"\x04mode\x18\x01 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x15\n" +
 	"\x03uid\x18\x02 \x01(\rH\x01R\x03uid\x88\x01\x01\x12\x15\n" +
@@ -1244,13 +2941,151 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x05xattr\x18\x02 \x01(\v2\x10.kivo.meta.XattrR\x05xattr\x12\x14\n" +
 	"\x05flags\x18\x03 \x01(\rR\x05flags\x12\x1d\n" +
 	"\n" +
-	"is_removal\x18\x04 \x01(\bR\tisRemoval\"b\n" +
+	"is_removal\x18\x04 \x01(\bR\tisRemoval\"\xd8\x01\n" +
+	"\vTransaction\x12(\n" +
+	"\x02id\x18\x01 \x01(\v2\x18.kivo.meta.TransactionIDR\x02id\x12.\n" +
+	"\aentries\x18\x02 \x03(\v2\x14.kivo.meta.EntryStepR\aentries\x122\n" +
+	"\tnew_inode\x18\x03 \x01(\v2\x15.kivo.meta.AttributesR\bnewInode\x12;\n" +
+	"\rparent_checks\x18\x04 \x03(\v2\x16.kivo.meta.ParentCheckR\fparentChecks\"A\n" +
+	"\rTransactionID\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\xc5\x01\n" +
+	"\tEntryStep\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\x12%\n" +
+	"\x0eexpected_inode\x18\x03 \x01(\x06R\rexpectedInode\x12\x14\n" +
+	"\x05inode\x18\x04 \x01(\x06R\x05inode\x12\x12\n" +
+	"\x04type\x18\x05 \x01(\rR\x04type\x125\n" +
+	"\x17replaces_any_local_file\x18\x06 \x01(\bR\x14replacesAnyLocalFile\"C\n" +
+	"\vParentCheck\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x16\n" +
+	"\x06parent\x18\x02 \x01(\x06R\x06parent\"Y\n" +
+	"\n" +
+	"Resolution\x12(\n" +
+	"\x02id\x18\x01 \x01(\v2\x18.kivo.meta.TransactionIDR\x02id\x12!\n" +
+	"\fis_committed\x18\x02 \x01(\bR\visCommitted\"F\n" +
+	"\x05Batch\x12=\n" +
+	"\n" +
+	"operations\x18\x01 \x03(\v2\x1d.kivo.meta.NamespaceOperationR\n" +
+	"operations\"^\n" +
+	"\rObservedEntry\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12/\n" +
+	"\x05entry\x18\x02 \x01(\v2\x19.kivo.meta.DirectoryEntryR\x05entry\"\xfb\x01\n" +
 	"\x0fNamespaceResult\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x06R\x05inode\x12#\n" +
-	"\rappend_offset\x18\x03 \x01(\x04R\fappendOffset\"\x12\n" +
-	"\x10NamespaceCommand\"\x18\n" +
-	"\x16NamespaceCommandResultB+Z)github.com/kivane/kivo/internal/pb/metapbb\x06proto3"
+	"\rappend_offset\x18\x03 \x01(\x04R\fappendOffset\x122\n" +
+	"\aentries\x18\x04 \x03(\v2\x18.kivo.meta.ObservedEntryR\aentries\x12-\n" +
+	"\x06inodes\x18\x05 \x03(\v2\x15.kivo.meta.AttributesR\x06inodes\x124\n" +
+	"\aresults\x18\x06 \x03(\v2\x1a.kivo.meta.NamespaceResultR\aresults\"\xdb\x01\n" +
+	"\x05Usage\x12\x1f\n" +
+	"\vinode_count\x18\x01 \x01(\x04R\n" +
+	"inodeCount\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x02 \x01(\x04R\tbyteCount\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12#\n" +
+	"\rqueue_lengths\x18\x04 \x03(\x04R\fqueueLengths\x122\n" +
+	"\x15deleted_garbage_index\x18\x05 \x01(\x04R\x13deletedGarbageIndex\x12#\n" +
+	"\rmerge_counter\x18\x06 \x01(\x04R\fmergeCounter\"\xbb\x02\n" +
+	"\tQueueItem\x12&\n" +
+	"\x05queue\x18\x01 \x01(\x0e2\x10.kivo.meta.QueueR\x05queue\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
+	"\x05inode\x18\x03 \x01(\x06R\x05inode\x12\x1a\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12:\n" +
+	"\vtransaction\x18\x05 \x01(\v2\x18.kivo.meta.TransactionIDR\vtransaction\x12\"\n" +
+	"\fparticipants\x18\x06 \x03(\rR\fparticipants\x121\n" +
+	"\x06chunks\x18\a \x03(\v2\x19.kivo.meta.ChunkReferenceR\x06chunks\x12+\n" +
+	"\x05range\x18\b \x01(\v2\x15.kivo.meta.LayerRangeR\x05range\"J\n" +
+	"\n" +
+	"LayerRange\x12\x14\n" +
+	"\x05layer\x18\x01 \x01(\x04R\x05layer\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\x04R\x03end\"\xbe\x03\n" +
+	"\x10NamespaceCommand\x122\n" +
+	"\aqueries\x18\x01 \x03(\v2\x18.kivo.meta.TransactionIDR\aqueries\x127\n" +
+	"\vresolutions\x18\x02 \x03(\v2\x15.kivo.meta.ResolutionR\vresolutions\x12D\n" +
+	"\x10upload_decisions\x18\x03 \x03(\v2\x19.kivo.meta.UploadDecisionR\x0fuploadDecisions\x126\n" +
+	"\vcompletions\x18\x04 \x03(\v2\x14.kivo.meta.QueueItemR\vcompletions\x122\n" +
+	"\x15deleted_garbage_index\x18\x05 \x01(\x04R\x13deletedGarbageIndex\x121\n" +
+	"\x06sweeps\x18\x06 \x03(\v2\x19.kivo.meta.ChunkReferenceR\x06sweeps\x12.\n" +
+	"\x13merge_counter_count\x18\a \x01(\rR\x11mergeCounterCount\x12(\n" +
+	"\x06merges\x18\b \x03(\v2\x10.kivo.meta.MergeR\x06merges\"a\n" +
+	"\x0eUploadDecision\x12,\n" +
+	"\x06upload\x18\x01 \x01(\v2\x14.kivo.meta.QueueItemR\x06upload\x12!\n" +
+	"\fis_confirmed\x18\x02 \x01(\bR\visConfirmed\"~\n" +
+	"\x05Merge\x12\x14\n" +
+	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12/\n" +
+	"\x05chunk\x18\x03 \x01(\v2\x19.kivo.meta.ChunkReferenceR\x05chunk\x12\x16\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\"\xa2\x01\n" +
+	"\x16NamespaceCommandResult\x123\n" +
+	"\x06states\x18\x01 \x03(\x0e2\x1b.kivo.meta.TransactionStateR\x06states\x12#\n" +
+	"\ris_referenced\x18\x02 \x03(\bR\fisReferenced\x12.\n" +
+	"\x13first_merge_counter\x18\x03 \x01(\x04R\x11firstMergeCounter\"\xfe\x02\n" +
+	"\vInodeRecord\x125\n" +
+	"\n" +
+	"attributes\x18\x01 \x01(\v2\x15.kivo.meta.AttributesR\n" +
+	"attributes\x12\x1f\n" +
+	"\ventry_count\x18\x02 \x01(\x04R\n" +
+	"entryCount\x12\x1d\n" +
+	"\n" +
+	"xattr_size\x18\x03 \x01(\rR\txattrSize\x12\x1f\n" +
+	"\vstored_size\x18\x04 \x01(\x04R\n" +
+	"storedSize\x12-\n" +
+	"\x06layers\x18\x05 \x03(\v2\x15.kivo.meta.LayerRangeR\x06layers\x12\x1a\n" +
+	"\buploader\x18\x06 \x01(\x04R\buploader\x12>\n" +
+	"\x0epending_writes\x18\a \x03(\v2\x17.kivo.meta.PendingWriteR\rpendingWrites\x12#\n" +
+	"\runmerged_size\x18\b \x01(\rR\funmergedSize\x12'\n" +
+	"\x0funmerged_offset\x18\t \x01(\x04R\x0eunmergedOffset\"v\n" +
+	"\fPendingWrite\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x124\n" +
+	"\x16has_unconfirmed_chunks\x18\x03 \x01(\bR\x14hasUnconfirmedChunks\"\xf5\x01\n" +
+	"\n" +
+	"UndoRecord\x12\x12\n" +
+	"\x04size\x18\x01 \x01(\x04R\x04size\x125\n" +
+	"\vmodify_time\x18\x02 \x01(\v2\x14.kivo.meta.TimestampR\n" +
+	"modifyTime\x12-\n" +
+	"\x06layers\x18\x03 \x03(\v2\x15.kivo.meta.LayerRangeR\x06layers\x121\n" +
+	"\achanges\x18\x04 \x03(\v2\x17.kivo.meta.ExtentChangeR\achanges\x12:\n" +
+	"\rerased_ranges\x18\x05 \x03(\v2\x15.kivo.meta.LayerRangeR\ferasedRanges\"j\n" +
+	"\fExtentChange\x12\x14\n" +
+	"\x05layer\x18\x01 \x01(\x04R\x05layer\x12)\n" +
+	"\x06extent\x18\x02 \x01(\v2\x11.kivo.meta.ExtentR\x06extent\x12\x19\n" +
+	"\bis_added\x18\x03 \x01(\bR\aisAdded\"\xed\x01\n" +
+	"\x11TransactionRecord\x121\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x1b.kivo.meta.TransactionStateR\x05state\x128\n" +
+	"\vtransaction\x18\x02 \x01(\v2\x16.kivo.meta.TransactionR\vtransaction\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12(\n" +
+	"\x04time\x18\x04 \x01(\v2\x14.kivo.meta.TimestampR\x04time\x12+\n" +
+	"\x06claims\x18\x05 \x03(\v2\x13.kivo.meta.KeyClaimR\x06claims\"\x84\x01\n" +
+	"\bKeyClaim\x12\x14\n" +
+	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x12\n" +
+	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\fR\x04name\x12\x1b\n" +
+	"\tis_shared\x18\x04 \x01(\bR\bisShared\x12\x1d\n" +
+	"\n" +
+	"is_changed\x18\x05 \x01(\bR\tisChanged\"9\n" +
+	"\aKeyLock\x12.\n" +
+	"\aholders\x18\x01 \x03(\v2\x14.kivo.meta.KeyHolderR\aholders\"\x99\x01\n" +
+	"\tKeyHolder\x12:\n" +
+	"\vtransaction\x18\x01 \x01(\v2\x18.kivo.meta.TransactionIDR\vtransaction\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1b\n" +
+	"\tis_shared\x18\x03 \x01(\bR\bisShared\x12\x1d\n" +
+	"\n" +
+	"is_changed\x18\x04 \x01(\bR\tisChanged*\x92\x01\n" +
+	"\x05Queue\x12\x11\n" +
+	"\rQUEUE_INTENTS\x10\x00\x12\x12\n" +
+	"\x0eQUEUE_OUTCOMES\x10\x01\x12\x11\n" +
+	"\rQUEUE_UPLOADS\x10\x02\x12\x11\n" +
+	"\rQUEUE_ORPHANS\x10\x03\x12\x17\n" +
+	"\x13QUEUE_ERASED_RANGES\x10\x04\x12\x11\n" +
+	"\rQUEUE_GARBAGE\x10\x05\x12\x10\n" +
+	"\fQUEUE_MERGES\x10\x06*r\n" +
+	"\x10TransactionState\x12\x1d\n" +
+	"\x19TRANSACTION_STATE_ABORTED\x10\x00\x12\x1e\n" +
+	"\x1aTRANSACTION_STATE_PREPARED\x10\x01\x12\x1f\n" +
+	"\x1bTRANSACTION_STATE_COMMITTED\x10\x02B+Z)github.com/kivane/kivo/internal/pb/metapbb\x06proto3"
 
 var (
 	file_internal_pb_metapb_namespace_proto_rawDescOnce sync.Once
@@ -1264,46 +3099,109 @@ func file_internal_pb_metapb_namespace_proto_rawDescGZIP() []byte {
 	return file_internal_pb_metapb_namespace_proto_rawDescData
 }
 
-var file_internal_pb_metapb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_pb_metapb_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_pb_metapb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_pb_metapb_namespace_proto_goTypes = []any{
-	(*Attributes)(nil),             // 0: kivo.meta.Attributes
-	(*Timestamp)(nil),              // 1: kivo.meta.Timestamp
-	(*ChunkReference)(nil),         // 2: kivo.meta.ChunkReference
-	(*Extent)(nil),                 // 3: kivo.meta.Extent
-	(*DirectoryEntry)(nil),         // 4: kivo.meta.DirectoryEntry
-	(*Xattr)(nil),                  // 5: kivo.meta.Xattr
-	(*NamespaceOperation)(nil),     // 6: kivo.meta.NamespaceOperation
-	(*Write)(nil),                  // 7: kivo.meta.Write
-	(*Create)(nil),                 // 8: kivo.meta.Create
-	(*AttributeChange)(nil),        // 9: kivo.meta.AttributeChange
-	(*ConfirmUpload)(nil),          // 10: kivo.meta.ConfirmUpload
-	(*SetXattr)(nil),               // 11: kivo.meta.SetXattr
-	(*NamespaceResult)(nil),        // 12: kivo.meta.NamespaceResult
-	(*NamespaceCommand)(nil),       // 13: kivo.meta.NamespaceCommand
-	(*NamespaceCommandResult)(nil), // 14: kivo.meta.NamespaceCommandResult
+	(Queue)(0),                     // 0: kivo.meta.Queue
+	(TransactionState)(0),          // 1: kivo.meta.TransactionState
+	(*Attributes)(nil),             // 2: kivo.meta.Attributes
+	(*Timestamp)(nil),              // 3: kivo.meta.Timestamp
+	(*ChunkReference)(nil),         // 4: kivo.meta.ChunkReference
+	(*Extent)(nil),                 // 5: kivo.meta.Extent
+	(*DirectoryEntry)(nil),         // 6: kivo.meta.DirectoryEntry
+	(*Xattr)(nil),                  // 7: kivo.meta.Xattr
+	(*NamespaceOperation)(nil),     // 8: kivo.meta.NamespaceOperation
+	(*Write)(nil),                  // 9: kivo.meta.Write
+	(*Create)(nil),                 // 10: kivo.meta.Create
+	(*AttributeChange)(nil),        // 11: kivo.meta.AttributeChange
+	(*ConfirmUpload)(nil),          // 12: kivo.meta.ConfirmUpload
+	(*SetXattr)(nil),               // 13: kivo.meta.SetXattr
+	(*Transaction)(nil),            // 14: kivo.meta.Transaction
+	(*TransactionID)(nil),          // 15: kivo.meta.TransactionID
+	(*EntryStep)(nil),              // 16: kivo.meta.EntryStep
+	(*ParentCheck)(nil),            // 17: kivo.meta.ParentCheck
+	(*Resolution)(nil),             // 18: kivo.meta.Resolution
+	(*Batch)(nil),                  // 19: kivo.meta.Batch
+	(*ObservedEntry)(nil),          // 20: kivo.meta.ObservedEntry
+	(*NamespaceResult)(nil),        // 21: kivo.meta.NamespaceResult
+	(*Usage)(nil),                  // 22: kivo.meta.Usage
+	(*QueueItem)(nil),              // 23: kivo.meta.QueueItem
+	(*LayerRange)(nil),             // 24: kivo.meta.LayerRange
+	(*NamespaceCommand)(nil),       // 25: kivo.meta.NamespaceCommand
+	(*UploadDecision)(nil),         // 26: kivo.meta.UploadDecision
+	(*Merge)(nil),                  // 27: kivo.meta.Merge
+	(*NamespaceCommandResult)(nil), // 28: kivo.meta.NamespaceCommandResult
+	(*InodeRecord)(nil),            // 29: kivo.meta.InodeRecord
+	(*PendingWrite)(nil),           // 30: kivo.meta.PendingWrite
+	(*UndoRecord)(nil),             // 31: kivo.meta.UndoRecord
+	(*ExtentChange)(nil),           // 32: kivo.meta.ExtentChange
+	(*TransactionRecord)(nil),      // 33: kivo.meta.TransactionRecord
+	(*KeyClaim)(nil),               // 34: kivo.meta.KeyClaim
+	(*KeyLock)(nil),                // 35: kivo.meta.KeyLock
+	(*KeyHolder)(nil),              // 36: kivo.meta.KeyHolder
 }
 var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
-	1,  // 0: kivo.meta.Attributes.access_time:type_name -> kivo.meta.Timestamp
-	1,  // 1: kivo.meta.Attributes.modify_time:type_name -> kivo.meta.Timestamp
-	1,  // 2: kivo.meta.Attributes.change_time:type_name -> kivo.meta.Timestamp
-	2,  // 3: kivo.meta.Extent.chunk:type_name -> kivo.meta.ChunkReference
-	7,  // 4: kivo.meta.NamespaceOperation.write:type_name -> kivo.meta.Write
-	10, // 5: kivo.meta.NamespaceOperation.confirm_upload:type_name -> kivo.meta.ConfirmUpload
-	11, // 6: kivo.meta.NamespaceOperation.set_xattr:type_name -> kivo.meta.SetXattr
-	8,  // 7: kivo.meta.Write.create:type_name -> kivo.meta.Create
-	3,  // 8: kivo.meta.Write.extents:type_name -> kivo.meta.Extent
-	3,  // 9: kivo.meta.Write.appends:type_name -> kivo.meta.Extent
-	9,  // 10: kivo.meta.Write.attributes:type_name -> kivo.meta.AttributeChange
-	2,  // 11: kivo.meta.Write.unconfirmed_chunks:type_name -> kivo.meta.ChunkReference
-	1,  // 12: kivo.meta.AttributeChange.access_time:type_name -> kivo.meta.Timestamp
-	1,  // 13: kivo.meta.AttributeChange.modify_time:type_name -> kivo.meta.Timestamp
-	1,  // 14: kivo.meta.AttributeChange.change_time:type_name -> kivo.meta.Timestamp
-	5,  // 15: kivo.meta.SetXattr.xattr:type_name -> kivo.meta.Xattr
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	3,  // 0: kivo.meta.Attributes.access_time:type_name -> kivo.meta.Timestamp
+	3,  // 1: kivo.meta.Attributes.modify_time:type_name -> kivo.meta.Timestamp
+	3,  // 2: kivo.meta.Attributes.change_time:type_name -> kivo.meta.Timestamp
+	4,  // 3: kivo.meta.Extent.chunk:type_name -> kivo.meta.ChunkReference
+	9,  // 4: kivo.meta.NamespaceOperation.write:type_name -> kivo.meta.Write
+	12, // 5: kivo.meta.NamespaceOperation.confirm_upload:type_name -> kivo.meta.ConfirmUpload
+	13, // 6: kivo.meta.NamespaceOperation.set_xattr:type_name -> kivo.meta.SetXattr
+	14, // 7: kivo.meta.NamespaceOperation.transaction:type_name -> kivo.meta.Transaction
+	18, // 8: kivo.meta.NamespaceOperation.resolution:type_name -> kivo.meta.Resolution
+	19, // 9: kivo.meta.NamespaceOperation.batch:type_name -> kivo.meta.Batch
+	10, // 10: kivo.meta.Write.create:type_name -> kivo.meta.Create
+	5,  // 11: kivo.meta.Write.extents:type_name -> kivo.meta.Extent
+	5,  // 12: kivo.meta.Write.appends:type_name -> kivo.meta.Extent
+	11, // 13: kivo.meta.Write.attributes:type_name -> kivo.meta.AttributeChange
+	4,  // 14: kivo.meta.Write.unconfirmed_chunks:type_name -> kivo.meta.ChunkReference
+	3,  // 15: kivo.meta.AttributeChange.access_time:type_name -> kivo.meta.Timestamp
+	3,  // 16: kivo.meta.AttributeChange.modify_time:type_name -> kivo.meta.Timestamp
+	3,  // 17: kivo.meta.AttributeChange.change_time:type_name -> kivo.meta.Timestamp
+	7,  // 18: kivo.meta.SetXattr.xattr:type_name -> kivo.meta.Xattr
+	15, // 19: kivo.meta.Transaction.id:type_name -> kivo.meta.TransactionID
+	16, // 20: kivo.meta.Transaction.entries:type_name -> kivo.meta.EntryStep
+	2,  // 21: kivo.meta.Transaction.new_inode:type_name -> kivo.meta.Attributes
+	17, // 22: kivo.meta.Transaction.parent_checks:type_name -> kivo.meta.ParentCheck
+	15, // 23: kivo.meta.Resolution.id:type_name -> kivo.meta.TransactionID
+	8,  // 24: kivo.meta.Batch.operations:type_name -> kivo.meta.NamespaceOperation
+	6,  // 25: kivo.meta.ObservedEntry.entry:type_name -> kivo.meta.DirectoryEntry
+	20, // 26: kivo.meta.NamespaceResult.entries:type_name -> kivo.meta.ObservedEntry
+	2,  // 27: kivo.meta.NamespaceResult.inodes:type_name -> kivo.meta.Attributes
+	21, // 28: kivo.meta.NamespaceResult.results:type_name -> kivo.meta.NamespaceResult
+	0,  // 29: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
+	15, // 30: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
+	4,  // 31: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
+	24, // 32: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
+	15, // 33: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
+	18, // 34: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
+	26, // 35: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
+	23, // 36: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
+	4,  // 37: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
+	27, // 38: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
+	23, // 39: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
+	4,  // 40: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
+	1,  // 41: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
+	2,  // 42: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
+	24, // 43: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
+	30, // 44: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
+	3,  // 45: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
+	24, // 46: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
+	32, // 47: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
+	24, // 48: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
+	5,  // 49: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
+	1,  // 50: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
+	14, // 51: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
+	3,  // 52: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
+	34, // 53: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
+	36, // 54: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
+	15, // 55: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_namespace_proto_init() }
@@ -1315,6 +3213,9 @@ func file_internal_pb_metapb_namespace_proto_init() {
 		(*NamespaceOperation_Write)(nil),
 		(*NamespaceOperation_ConfirmUpload)(nil),
 		(*NamespaceOperation_SetXattr)(nil),
+		(*NamespaceOperation_Transaction)(nil),
+		(*NamespaceOperation_Resolution)(nil),
+		(*NamespaceOperation_Batch)(nil),
 	}
 	file_internal_pb_metapb_namespace_proto_msgTypes[7].OneofWrappers = []any{}
 	file_internal_pb_metapb_namespace_proto_msgTypes[9].OneofWrappers = []any{}
@@ -1323,13 +3224,14 @@ func file_internal_pb_metapb_namespace_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_metapb_namespace_proto_rawDesc), len(file_internal_pb_metapb_namespace_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   15,
+			NumEnums:      2,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_pb_metapb_namespace_proto_goTypes,
 		DependencyIndexes: file_internal_pb_metapb_namespace_proto_depIdxs,
+		EnumInfos:         file_internal_pb_metapb_namespace_proto_enumTypes,
 		MessageInfos:      file_internal_pb_metapb_namespace_proto_msgTypes,
 	}.Build()
 	File_internal_pb_metapb_namespace_proto = out.File
