@@ -14,7 +14,8 @@ type Reader interface {
 	// Get returns a copy of the value of key.
 	Get(key []byte) (value []byte, isFound bool)
 	// Scan visits the keys in [start, end) in ascending order until visit
-	// returns false. key and value are valid only during the call of visit.
+	// returns false. A nil end is unbounded. key and value are valid only during
+	// the call of visit, and writes made by visit are not visited.
 	Scan(start, end []byte, visit func(key, value []byte) bool)
 	// ScanReverse is Scan in descending order.
 	ScanReverse(start, end []byte, visit func(key, value []byte) bool)

@@ -242,7 +242,10 @@ func (x *Node) GetState() NodeState {
 type Placement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One node ID per region, indexed by region.
-	Nodes         []uint32 `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	Nodes []uint32 `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	// The node that is copying the data in order to replace the node of its
+	// region, or 0. It takes that node's position in nodes once its copy is complete.
+	IncomingNode  uint32 `protobuf:"varint,2,opt,name=incoming_node,json=incomingNode,proto3" json:"incoming_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -284,6 +287,13 @@ func (x *Placement) GetNodes() []uint32 {
 	return nil
 }
 
+func (x *Placement) GetIncomingNode() uint32 {
+	if x != nil {
+		return x.IncomingNode
+	}
+	return 0
+}
+
 var File_internal_pb_clusterpb_cluster_map_proto protoreflect.FileDescriptor
 
 const file_internal_pb_clusterpb_cluster_map_proto_rawDesc = "" +
@@ -302,9 +312,10 @@ const file_internal_pb_clusterpb_cluster_map_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x03 \x01(\rR\x06region\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12-\n" +
-	"\x05state\x18\x05 \x01(\x0e2\x17.kivo.cluster.NodeStateR\x05state\"!\n" +
+	"\x05state\x18\x05 \x01(\x0e2\x17.kivo.cluster.NodeStateR\x05state\"F\n" +
 	"\tPlacement\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\rR\x05nodes*g\n" +
+	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12#\n" +
+	"\rincoming_node\x18\x02 \x01(\rR\fincomingNode*g\n" +
 	"\tNodeState\x12\x15\n" +
 	"\x11NODE_STATE_ACTIVE\x10\x00\x12\x17\n" +
 	"\x13NODE_STATE_DRAINING\x10\x01\x12\x12\n" +

@@ -89,6 +89,7 @@ func (m *Placement) CloneVT() *Placement {
 		return (*Placement)(nil)
 	}
 	r := new(Placement)
+	r.IncomingNode = m.IncomingNode
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -290,6 +291,11 @@ func (m *Placement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IncomingNode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IncomingNode))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Nodes) > 0 {
 		var pksize2 int
 		for _, num := range m.Nodes {
@@ -393,6 +399,9 @@ func (m *Placement) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.IncomingNode != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IncomingNode))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -938,6 +947,25 @@ func (m *Placement) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Nodes", wireType)
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncomingNode", wireType)
+			}
+			m.IncomingNode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IncomingNode |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
