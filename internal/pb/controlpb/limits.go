@@ -1,0 +1,11 @@
+// Package controlpb holds the messages of the control log and of the session protocol.
+package controlpb
+
+const (
+	// ProtocolVersion is the version of the session protocol.
+	ProtocolVersion = 1
+	// MaxNameSize bounds the host name and the mount name of a ClientIdentity, in bytes.
+	MaxNameSize = 4096
+	// MaxReportedInodeCount bounds one OpenInodeReport.
+	MaxReportedInodeCount = 1 << 18
+)

@@ -1,0 +1,56 @@
+package router
+
+import (
+	"cmp"
+	"slices"
+)
+
+// floorTracker computes the floor of one shard: the lowest sequence whose
+// stored result an unfinished or future operation may still need. A future
+// operation may name only an unfinished one, so a floor stays valid for resends.
+type floorTracker struct {
+	// entries is in sequence order, and its first element is referenced.
+	entries []floorEntry
+}
+
+type floorEntry struct {
+	sequence    uint64
+	predecessor uint64
+	isFinished  bool
+	// successorCount counts the unfinished operations that name this one.
+	successorCount int
+}
+
+func (tracker *floorTracker) findEntry(sequence uint64) *floorEntry {
+	index, isFound := slices.BinarySearchFunc(tracker.entries, sequence, func(entry floorEntry, sequence uint64) int {
+		return cmp.Compare(entry.sequence, sequence)
+	})
+	if !isFound {
+		return nil
+	}
+	return &tracker.entries[index]
+}
+
+// addOperation registers the highest sequence so far. It fails unless predecessor is 0 or unfinished.
+func (tracker *floorTracker) addOperation(sequence, predecessor uint64) (floor uint64, isAdded bool) {
+	if predecessor != 0 {
+		entry := tracker.findEntry(predecessor)
+		if entry == nil || entry.isFinished {
+			return 0, false
+		}
+		entry.successorCount++
+	}
+	tracker.entries = append(tracker.entries, floorEntry{sequence: sequence, predecessor: predecessor})
+	return tracker.entries[0].sequence, true
+}
+
+func (tracker *floorTracker) finishOperation(sequence uint64) {
+	entry := tracker.findEntry(sequence)
+	entry.isFinished = true
+	if entry.predecessor != 0 {
+		tracker.findEntry(entry.predecessor).successorCount--
+	}
+	for len(tracker.entries) > 0 && tracker.entries[0].isFinished && tracker.entries[0].successorCount == 0 {
+		tracker.entries = tracker.entries[1:]
+	}
+}

@@ -1,0 +1,204 @@
+package router
+
+import (
+	"container/list"
+	"context"
+	"fmt"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// MaxPendingRequestCount bounds the unanswered requests of a session.
+const MaxPendingRequestCount = 1 << 16
+
+// Reply is the outcome of a request. Exactly one of Response and Err is set.
+type Reply struct {
+	// Response has STATUS_OK.
+	Response *metapb.Response
+	// Lease covers the leased facts of Response. It is nil if they must not be
+	// cached. The first Lease of an epoch becomes valid one round trip later.
+	Lease *Lease
+	// Err wraps ErrSessionEnded or ErrInvalidRequest.
+	Err error
+}
+
+type request struct {
+	// message is immutable, because several streams may encode it at once.
+	message  *metapb.Request
+	callback func(Reply)
+	route    *route
+	element  *list.Element
+	// isInFlight is set while the route's current stream owes a response.
+	isInFlight bool
+	wasSent    bool
+}
+
+// Send sends a read without blocking, and takes ownership of message. Unless
+// Send fails, callback runs exactly once, under the rules of Listener, and never within Send.
+func (session *Session) Send(message *metapb.Request, callback func(Reply)) error {
+	if message.GetOperation() != nil {
+		return fmt.Errorf("%w: an operation is sent with Submit", ErrInvalidRequest)
+	}
+	return session.addRequest(message, callback)
+}
+
+// Submit sends operation after all earlier ones of shard, without blocking. It
+// sets Sequence and Floor, and takes ownership of operation and of its byte slices.
+// Predecessor may name an operation of shard whose callback has not returned.
+// callback runs as for Send.
+func (session *Session) Submit(shard volume.ShardID, operation *metapb.Operation, callback func(Reply)) (sequence uint64, err error) {
+	if size := operation.SizeVT(); size > volume.MaxOperationSize {
+		return 0, fmt.Errorf("%w: operation size %d exceeds %d bytes", ErrInvalidRequest, size, volume.MaxOperationSize)
+	}
+	message := &metapb.Request{Shard: uint32(shard), Kind: &metapb.Request_Operation{Operation: operation}}
+	if err := session.addRequest(message, callback); err != nil {
+		return 0, err
+	}
+	return operation.GetSequence(), nil
+}
+
+// Call is Send followed by a wait for the response. install, if not nil, is the
+// callback. If ctx ends first, the read is abandoned, and install may still run.
+func (session *Session) Call(ctx context.Context, message *metapb.Request, install func(Reply)) (*metapb.Response, error) {
+	replies := make(chan Reply, 1)
+	if err := session.Send(message, forwardReply(install, replies)); err != nil {
+		return nil, err
+	}
+	response, err := waitForReply(ctx, replies)
+	if err != nil {
+		session.abandonRead(message.GetId())
+	}
+	return response, err
+}
+
+// Execute is Submit followed by a wait for the response. install, if not nil, is
+// the callback. If ctx ends first, the operation continues, and install still runs.
+func (session *Session) Execute(ctx context.Context, shard volume.ShardID, operation *metapb.Operation, install func(Reply)) (*metapb.Response, error) {
+	replies := make(chan Reply, 1)
+	if _, err := session.Submit(shard, operation, forwardReply(install, replies)); err != nil {
+		return nil, err
+	}
+	return waitForReply(ctx, replies)
+}
+
+func forwardReply(install func(Reply), replies chan<- Reply) func(Reply) {
+	return func(reply Reply) {
+		if install != nil {
+			install(reply)
+		}
+		replies <- reply
+	}
+}
+
+func waitForReply(ctx context.Context, replies <-chan Reply) (*metapb.Response, error) {
+	select {
+	case reply := <-replies:
+		return reply.Response, reply.Err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (session *Session) addRequest(message *metapb.Request, callback func(Reply)) error {
+	if int(message.GetShard()) >= len(session.routes) {
+		return fmt.Errorf("%w: shard %d is not below the shard count %d", ErrInvalidRequest, message.GetShard(), len(session.routes))
+	}
+	if err := session.Err(); err != nil {
+		return err
+	}
+	route := session.routes[message.GetShard()]
+
+	session.mu.Lock()
+	defer session.mu.Unlock()
+	if session.mu.isStopping {
+		return ErrSessionEnded
+	}
+	if len(session.mu.requests) >= MaxPendingRequestCount {
+		return fmt.Errorf("%w: the limit is %d", ErrTooManyRequests, MaxPendingRequestCount)
+	}
+	operation := message.GetOperation()
+	if operation != nil {
+		floor, isAdded := route.floors.addOperation(session.mu.lastSequence+1, operation.GetPredecessor())
+		if !isAdded {
+			return fmt.Errorf("%w: predecessor %d is not an unfinished operation of shard %d", ErrInvalidRequest, operation.GetPredecessor(), route.shard)
+		}
+		session.mu.lastSequence++
+		operation.Sequence, operation.Floor = session.mu.lastSequence, floor
+	}
+	session.mu.lastRequestID++
+	message.Id = session.mu.lastRequestID
+	request := &request{message: message, callback: callback, route: route}
+	request.element = route.requests.PushBack(request)
+	session.mu.requests[message.Id] = request
+	session.router.metrics.requests.Inc()
+
+	switch {
+	case !route.isActive:
+		route.isActive = true
+		session.updateRouteLocked(route)
+	case route.stream != nil && (operation == nil || !route.hasRefusedRequests):
+		session.transmitLocked(request)
+	}
+	return nil
+}
+
+func (session *Session) transmitLocked(request *request) {
+	if request.wasSent {
+		session.router.metrics.resends.Inc()
+	}
+	request.isInFlight, request.wasSent = true, true
+	request.route.stream.enqueueRequestLocked(request.message)
+}
+
+func (session *Session) removeRequestLocked(request *request) {
+	delete(session.mu.requests, request.message.GetId())
+	request.route.requests.Remove(request.element)
+}
+
+func (session *Session) abandonRead(id uint64) {
+	session.mu.Lock()
+	defer session.mu.Unlock()
+	if request := session.mu.requests[id]; request != nil {
+		session.removeRequestLocked(request)
+	}
+}
+
+func (session *Session) handleResponse(stream *stream, response *metapb.Response) {
+	if response.GetStatus() == metapb.Status_STATUS_FENCED {
+		session.end(errFenced)
+		return
+	}
+	session.mu.Lock()
+	request, reply := session.matchResponseLocked(stream, response)
+	session.unlockAndNotify()
+	if request == nil {
+		return
+	}
+	request.callback(reply)
+	if operation := request.message.GetOperation(); operation != nil {
+		session.mu.Lock()
+		request.route.floors.finishOperation(operation.GetSequence())
+		session.mu.Unlock()
+	}
+}
+
+// matchResponseLocked returns the request that response completes, or nil.
+func (session *Session) matchResponseLocked(stream *stream, response *metapb.Response) (*request, Reply) {
+	request := session.mu.requests[response.GetId()]
+	if request == nil || request.route.stream != stream {
+		return nil, Reply{}
+	}
+	route := request.route
+	if response.GetStatus() == metapb.Status_STATUS_UNAVAILABLE {
+		request.isInFlight = false
+		route.hasRefusedRequests = true
+		return nil, Reply{}
+	}
+	route.refusedTickCount = 0
+	session.removeRequestLocked(request)
+	if response.GetStatus() != metapb.Status_STATUS_OK {
+		return request, Reply{Err: fmt.Errorf("%w: %s", ErrInvalidRequest, response.GetMessage())}
+	}
+	return request, Reply{Response: response, Lease: session.resolveLeaseLocked(route, response.GetLeaseEpoch())}
+}
