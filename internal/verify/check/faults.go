@@ -1,0 +1,96 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kivane/kivo/internal/verify/history"
+)
+
+const (
+	// RecoveryLimit is the promised time for service to resume after a fault begins or ends.
+	RecoveryLimit = 30 * time.Second
+	// leaseLimit is the lease term of 3 s plus time for the kernel's caches to be dropped.
+	leaseLimit = 4 * time.Second
+)
+
+// isImpaired reports whether a fault allows calls on the mount of o to fail between start and end.
+func isImpaired(faults []*history.Fault, o *operation, start, end history.Time) bool {
+	return slices.ContainsFunc(faults, func(fault *history.Fault) bool {
+		return fault.Start <= end && start <= fault.End.Add(RecoveryLimit) && fault.Impairs(o)
+	})
+}
+
+// checkMinority checks that an isolated mount saves nothing, and answers nothing after its lease.
+func checkMinority(finding *Finding, run *history.History) {
+	if !slices.ContainsFunc(run.Faults, func(fault *history.Fault) bool { return len(fault.Isolated) > 0 }) {
+		finding.Verdict = NotApplicable
+		return
+	}
+	for _, fault := range run.Faults {
+		for _, o := range run.Operations {
+			if o.Start < fault.Injected || o.Start > fault.Healing || !fault.Isolates(o) {
+				continue
+			}
+			isForbidden := o.Kind.IsMutation() && o.Result.Errno == "" || o.Start > fault.Injected.Add(leaseLimit)
+			if !isForbidden {
+				continue
+			}
+			finding.EvidenceCount++
+			if o.IsCompleted() && o.End < fault.Healing {
+				finding.addViolation([]*operation{o}, "a mount without a quorum saved a change, or answered %v after it was cut off",
+					o.Start.Sub(fault.Injected).Round(time.Millisecond))
+			}
+		}
+	}
+}
+
+// checkAvailability checks that no call fails unless a fault impairs its own
+// mount, and that every call returns within RecoveryLimit of the last change of
+// the faults. It can see a slow takeover only under a fault that lasts longer than that.
+func checkAvailability(finding *Finding, run *history.History) {
+	starts := make(map[history.Value]history.Time)
+	for _, o := range run.Operations {
+		starts[o.ID] = o.Start
+		if o.Outcome == history.Pending {
+			finding.addViolation([]*operation{o}, "a call never returned")
+			continue
+		}
+		start := o.Start
+		if o.LockID != history.NoValue {
+			start = starts[o.LockID]
+		}
+		// A descriptor that lost its session keeps failing, however late it is used.
+		if o.Kind == history.Hold {
+			start = start.Add(-RecoveryLimit)
+		}
+		if !isImpaired(run.Faults, o, start, o.End) {
+			finding.EvidenceCount++
+			if o.Outcome == history.Failed {
+				finding.addViolation([]*operation{o}, "a call failed although no fault impaired its mount")
+			}
+		}
+		if stall := measureStall(run.Faults, o); stall > RecoveryLimit {
+			finding.addViolation([]*operation{o}, "a call was still waiting %v after the last change of the faults, limit %v",
+				stall.Round(time.Millisecond), RecoveryLimit)
+		}
+	}
+}
+
+// measureStall returns the longest time for which o waited while no fault began and none impaired its mount.
+func measureStall(faults []*history.Fault, o *operation) (longest time.Duration) {
+	if isKind(history.LockExclusive, history.LockShared)(o) {
+		return 0 // The wait depends on the holders, whose own calls are measured.
+	}
+	since := o.Start
+	for _, fault := range faults {
+		if fault.Start > o.End {
+			break
+		}
+		longest, since = max(longest, fault.Start.Sub(since)), max(since, fault.Start)
+		if fault.Impairs(o) {
+			since = max(since, fault.End)
+		}
+	}
+	return max(longest, o.End.Sub(since))
+}

@@ -1,0 +1,74 @@
+package workload
+
+import (
+	"io"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kivane/kivo/internal/verify/history"
+)
+
+// appendPeriod limits the size of one appended file.
+const appendPeriod = 15 * time.Second
+
+// In the append workload all workers append records to one file, which they
+// race to create, and follow it from where their last read ended.
+var appendDefinition = definition{
+	newSteps: func() []func(*client) { return []func(*client){appendRecord, newFollowStep()} },
+	audit: func(c *client) {
+		c.auditEach(c.findNames("."), func(c *client, key string) { (&follower{key: key}).readRecords(c) })
+	},
+}
+
+func appendRecord(c *client) {
+	c.sleepUpTo(400 * time.Millisecond)
+	operation := history.Operation{
+		Kind: history.Write, Key: formatSlot(c.getSlot(appendPeriod)), Value: c.generateValue(), Size: c.generateSize(),
+		Method: chooseOne(c, "close", "fsync"),
+	}
+	c.call(operation, func(*history.Result) error {
+		return useFile(c.getPath(operation.Key), os.O_WRONLY|os.O_CREATE|os.O_APPEND, func(file *os.File) error {
+			return writeContent(file, generateContent(operation.Value, operation.Size), operation.Method == "fsync")
+		})
+	})
+}
+
+// follower is a position in an appended file, at a record boundary.
+type follower struct {
+	key         string
+	offset      int64
+	recordCount int
+}
+
+func newFollowStep() func(*client) {
+	var position follower
+	return func(c *client) {
+		c.sleepUpTo(200 * time.Millisecond)
+		if key := formatSlot(c.getSlot(appendPeriod)); key != position.key {
+			position = follower{key: key}
+		}
+		position.readRecords(c)
+	}
+}
+
+func (f *follower) readRecords(c *client) {
+	read := c.call(history.Operation{Kind: history.Read, Key: f.key, Index: f.recordCount}, func(result *history.Result) error {
+		return expectErrno(result, useFile(c.getPath(f.key), os.O_RDONLY, func(file *os.File) error {
+			info, err := file.Stat()
+			if err != nil {
+				return err
+			}
+			data, err := io.ReadAll(io.NewSectionReader(file, f.offset, 1<<62))
+			if info.Size() < f.offset {
+				result.Damage = "the file has become shorter"
+			} else {
+				*result = inspectRecords(data)
+			}
+			return err
+		}), unix.ENOENT)
+	})
+	f.offset += read.Result.Size
+	f.recordCount += len(read.Result.Values)
+}

@@ -1,0 +1,157 @@
+package workload
+
+import (
+	"errors"
+	"io"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kivane/kivo/internal/verify/history"
+)
+
+// lockedRegister is a file that is read and rewritten only under a lock. The
+// lock is on the same file, or on one in another directory.
+type lockedRegister struct {
+	key, lockFile string
+	size          int64
+	// methods are the types of lock that exclude each other on lockFile.
+	methods []string
+}
+
+var lockedRegisters = []lockedRegister{
+	{"data/flock", "data/flock", 2 << 10, []string{"flock"}},
+	{"data/flock-guarded", "locks/flock", 16 << 10, []string{"flock"}},
+	{"data/fcntl", "data/fcntl", 16 << 10, []string{"posix", "ofd"}},
+	{"data/fcntl-guarded", "locks/fcntl", 2 << 10, []string{"posix", "ofd"}},
+}
+
+// In the lock workload each worker repeats open, lock, read, write, unlock on
+// every register. One goroutine per register opens its files, because closing
+// any descriptor releases the POSIX locks of the whole process.
+var lockDefinition = definition{
+	directories: []string{"data", "locks"},
+	files:       listLockFiles(),
+	newSteps: func() (steps []func(*client)) {
+		for _, register := range lockedRegisters {
+			steps = append(steps, register.runSection)
+		}
+		return steps
+	},
+	audit: func(c *client) {
+		for _, register := range lockedRegisters {
+			auditFile(c, register.key)
+		}
+	},
+}
+
+func listLockFiles() map[string]int64 {
+	files := make(map[string]int64)
+	for _, register := range lockedRegisters {
+		files[register.lockFile], files[register.key] = register.size, register.size
+	}
+	return files
+}
+
+// setLock takes or releases a whole-file lock. lockType is F_RDLCK, F_WRLCK or F_UNLCK.
+func setLock(file *os.File, method string, lockType int16) error {
+	return os.NewSyscallError(method, retryInterrupted(func() error {
+		switch method {
+		case "posix":
+			return unix.FcntlFlock(file.Fd(), unix.F_SETLKW, &unix.Flock_t{Type: lockType})
+		case "ofd":
+			return unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLKW, &unix.Flock_t{Type: lockType})
+		default:
+			modes := map[int16]int{unix.F_RDLCK: unix.LOCK_SH, unix.F_WRLCK: unix.LOCK_EX, unix.F_UNLCK: unix.LOCK_UN}
+			return unix.Flock(int(file.Fd()), modes[lockType])
+		}
+	}))
+}
+
+// criticalSection is one acquisition of a lock, with the files that it uses.
+type criticalSection struct {
+	*client
+	lockedRegister
+	acquisition *history.Operation
+	// lock and data are one descriptor if the register is its own lock file.
+	lock, data *os.File
+}
+
+func (r lockedRegister) runSection(c *client) {
+	c.sleepUpTo(800 * time.Millisecond)
+	section := &criticalSection{client: c, lockedRegister: r}
+	// Errors from these calls to Close matter only after a write, which closes its file itself.
+	defer func() { _, _ = section.data.Close(), section.lock.Close() }()
+
+	operation, lockType := history.Operation{Kind: history.LockExclusive, Key: r.key}, int16(unix.F_WRLCK)
+	if c.drawChance(0.2) {
+		operation.Kind, lockType = history.LockShared, unix.F_RDLCK
+	}
+	operation.Method = chooseOne(c, r.methods...)
+	section.acquisition = c.call(operation, func(*history.Result) error { return section.acquire(operation.Method, lockType) })
+	if !section.acquisition.IsSuccessful() {
+		return
+	}
+	read := section.read()
+	if !read.IsSuccessful() {
+		return
+	}
+	c.sleepUpTo(150 * time.Millisecond)
+	if operation.Kind == history.LockShared {
+		section.read()
+	} else {
+		section.write(read.Result.GetValue())
+	}
+}
+
+// acquire opens both files first, so that only the lock can refresh their caches.
+func (s *criticalSection) acquire(method string, lockType int16) (err error) {
+	if s.lock, err = os.OpenFile(s.getPath(s.lockFile), os.O_RDWR, 0); err != nil {
+		return err
+	}
+	if s.data = s.lock; s.key != s.lockFile {
+		if s.data, err = os.OpenFile(s.getPath(s.key), os.O_RDWR, 0); err != nil {
+			return err
+		}
+	}
+	if _, err := s.data.ReadAt(make([]byte, blockSize), 0); err != nil {
+		return err
+	}
+	return setLock(s.lock, method, lockType)
+}
+
+func (s *criticalSection) read() *history.Operation {
+	return s.call(history.Operation{Kind: history.Read, Key: s.key, LockID: s.acquisition.ID}, func(result *history.Result) error {
+		data, err := io.ReadAll(io.NewSectionReader(s.data, 0, maxContentSize))
+		*result = inspectContent(data)
+		return err
+	})
+}
+
+// write stores a new value and releases the lock. With the method "unlock" only
+// the unlock saves the data before the next holder reads it.
+func (s *criticalSection) write(previous history.Value) {
+	operation := history.Operation{
+		Kind: history.Write, Key: s.key, Value: s.generateValue(), Size: s.size, Previous: previous, LockID: s.acquisition.ID,
+		Method: chooseOne(s.client, "fsync", "close"),
+	}
+	if s.data == s.lock && s.drawChance(0.5) {
+		operation.Method = "unlock"
+	}
+	s.call(operation, func(*history.Result) error {
+		if _, err := s.data.WriteAt(generateContent(operation.Value, s.size), 0); err != nil {
+			return err
+		}
+		s.sleepUpTo(150 * time.Millisecond)
+		var err error
+		if operation.Method == "fsync" {
+			err = s.data.Sync()
+		}
+		if operation.Method != "close" {
+			err = errors.Join(err, setLock(s.lock, s.acquisition.Method, unix.F_UNLCK))
+			s.sleepUpTo(300 * time.Millisecond)
+		}
+		return errors.Join(err, s.data.Close())
+	})
+}

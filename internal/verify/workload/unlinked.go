@@ -1,0 +1,89 @@
+package workload
+
+import (
+	"errors"
+	"io"
+	"os"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kivane/kivo/internal/verify/history"
+)
+
+var unlinkedKeys = []string{"a", "b", "c"}
+
+// In the unlinked workload workers keep files open while others unlink or replace them.
+var unlinkedDefinition = definition{
+	files:    mapToSize(unlinkedKeys, blockSize),
+	newSteps: listSteps(replaceOrUnlinkFile, holdFile),
+	audit:    func(*client) {},
+}
+
+func replaceOrUnlinkFile(c *client) {
+	c.sleepUpTo(2 * time.Second)
+	key, value := chooseOne(c, unlinkedKeys...), c.generateValue()
+	if c.drawChance(0.3) {
+		c.removeName(key, history.Regular, unix.Unlink)
+		return
+	}
+	c.stageFile(value.String(), func(path string) error {
+		if err := saveFile(path, os.O_CREATE, generateContent(value, c.generateSize())); err != nil {
+			return err
+		}
+		return renamePath(path, c.getPath(key), 0)
+	})
+}
+
+func holdFile(c *client) {
+	c.sleepUpTo(100 * time.Millisecond)
+	key, flags := chooseOne(c, unlinkedKeys...), chooseOne(c, os.O_RDONLY, os.O_RDWR)
+	var file *os.File
+	opened := c.call(history.Operation{Kind: history.Read, Key: key, Method: "open"}, func(result *history.Result) (err error) {
+		file, err = os.OpenFile(c.getPath(key), flags, 0)
+		return expectErrno(result, err, unix.ENOENT)
+	})
+	if !opened.IsSuccessful() {
+		return
+	}
+	// Some descriptors outlast a session, and any grace period of the collector.
+	c.sleepUpTo(chooseOne(c, time.Second, time.Second, time.Second, 3*time.Second, 3*time.Second, 20*time.Second))
+	c.call(history.Operation{Kind: history.Hold, Key: key}, func(result *history.Result) error {
+		err := inspectOpenFile(result, file)
+		if err == nil && flags == os.O_RDWR && result.Damage == "" {
+			err = c.extendOpenFile(result, file)
+		}
+		return errors.Join(err, file.Close())
+	})
+}
+
+// inspectOpenFile reads the content that starts the file. Other holders write further on.
+func inspectOpenFile(result *history.Result, file *os.File) error {
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	data, err := io.ReadAll(io.NewSectionReader(file, 0, maxContentSize))
+	if header, isIntact := decodeBlock(data); isIntact {
+		data = data[:min(len(data), int(header.size))]
+	}
+	*result = inspectContent(data)
+	result.IsUnlinked = info.Sys().(*syscall.Stat_t).Nlink == 0
+	return err
+}
+
+// extendOpenFile writes, syncs and reads back a range that no other holder is likely to choose.
+func (c *client) extendOpenFile(result *history.Result, file *os.File) error {
+	const size, rangeCount = 8 << 10, 1 << 26
+	offset := maxContentSize + size*c.random.Int64N(rangeCount)
+	if _, err := file.WriteAt(generateContent(c.generateValue(), size), offset); err != nil {
+		return err
+	}
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	data, err := io.ReadAll(io.NewSectionReader(file, offset, size))
+	result.Damage = inspectContent(data).Damage
+	return err
+}
