@@ -21,17 +21,375 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// LockOperation changes a session's locks on one inode.
-type LockOperation struct {
+// The log grants byte ranges to sessions, and each client arbitrates among its
+// own processes. An inode has one independent lock table per LockKind.
+type LockKind int32
+
+const (
+	LockKind_LOCK_KIND_FLOCK LockKind = 0
+	// POSIX and OFD locks.
+	LockKind_LOCK_KIND_RECORD LockKind = 1
+)
+
+// Enum value maps for LockKind.
+var (
+	LockKind_name = map[int32]string{
+		0: "LOCK_KIND_FLOCK",
+		1: "LOCK_KIND_RECORD",
+	}
+	LockKind_value = map[string]int32{
+		"LOCK_KIND_FLOCK":  0,
+		"LOCK_KIND_RECORD": 1,
+	}
+)
+
+func (x LockKind) Enum() *LockKind {
+	p := new(LockKind)
+	*p = x
+	return p
+}
+
+func (x LockKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LockKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_pb_metapb_lock_proto_enumTypes[0].Descriptor()
+}
+
+func (LockKind) Type() protoreflect.EnumType {
+	return &file_internal_pb_metapb_lock_proto_enumTypes[0]
+}
+
+func (x LockKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LockKind.Descriptor instead.
+func (LockKind) EnumDescriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{0}
+}
+
+// Modes are ordered by strength.
+type LockMode int32
+
+const (
+	LockMode_LOCK_MODE_NONE      LockMode = 0
+	LockMode_LOCK_MODE_SHARED    LockMode = 1
+	LockMode_LOCK_MODE_EXCLUSIVE LockMode = 2
+)
+
+// Enum value maps for LockMode.
+var (
+	LockMode_name = map[int32]string{
+		0: "LOCK_MODE_NONE",
+		1: "LOCK_MODE_SHARED",
+		2: "LOCK_MODE_EXCLUSIVE",
+	}
+	LockMode_value = map[string]int32{
+		"LOCK_MODE_NONE":      0,
+		"LOCK_MODE_SHARED":    1,
+		"LOCK_MODE_EXCLUSIVE": 2,
+	}
+)
+
+func (x LockMode) Enum() *LockMode {
+	p := new(LockMode)
+	*p = x
+	return p
+}
+
+func (x LockMode) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LockMode) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_pb_metapb_lock_proto_enumTypes[1].Descriptor()
+}
+
+func (LockMode) Type() protoreflect.EnumType {
+	return &file_internal_pb_metapb_lock_proto_enumTypes[1]
+}
+
+func (x LockMode) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LockMode.Descriptor instead.
+func (LockMode) EnumDescriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{1}
+}
+
+type LockRange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	// Inclusive.
+	End           uint64   `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	Mode          LockMode `protobuf:"varint,3,opt,name=mode,proto3,enum=kivo.meta.LockMode" json:"mode,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockRange) Reset() {
+	*x = LockRange{}
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockRange) ProtoMessage() {}
+
+func (x *LockRange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockRange.ProtoReflect.Descriptor instead.
+func (*LockRange) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *LockRange) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *LockRange) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *LockRange) GetMode() LockMode {
+	if x != nil {
+		return x.Mode
+	}
+	return LockMode_LOCK_MODE_NONE
+}
+
+type LockRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unique within the session.
+	Id    uint64     `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Range *LockRange `protobuf:"bytes,2,opt,name=range,proto3" json:"range,omitempty"`
+	// The request waits only until each conflicting holder has released the range or has refused.
+	IsNonblocking bool `protobuf:"varint,3,opt,name=is_nonblocking,json=isNonblocking,proto3" json:"is_nonblocking,omitempty"`
+	// The request does not queue behind earlier requests that conflict with it.
+	MayOvertake   bool `protobuf:"varint,4,opt,name=may_overtake,json=mayOvertake,proto3" json:"may_overtake,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockRequest) Reset() {
+	*x = LockRequest{}
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockRequest) ProtoMessage() {}
+
+func (x *LockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockRequest.ProtoReflect.Descriptor instead.
+func (*LockRequest) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LockRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *LockRequest) GetRange() *LockRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *LockRequest) GetIsNonblocking() bool {
+	if x != nil {
+		return x.IsNonblocking
+	}
+	return false
+}
+
+func (x *LockRequest) GetMayOvertake() bool {
+	if x != nil {
+		return x.MayOvertake
+	}
+	return false
+}
+
+type LockWaiter struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Inode         uint64                 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	Request       *LockRequest           `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockWaiter) Reset() {
+	*x = LockWaiter{}
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockWaiter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockWaiter) ProtoMessage() {}
+
+func (x *LockWaiter) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockWaiter.ProtoReflect.Descriptor instead.
+func (*LockWaiter) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LockWaiter) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *LockWaiter) GetRequest() *LockRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+// LockRefusal ends a request without a grant.
+type LockRefusal struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Session   uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	RequestId uint64                 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// A lock that a process held while the request waited. Unset if the table is full.
+	Conflict      *LockRange `protobuf:"bytes,3,opt,name=conflict,proto3" json:"conflict,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockRefusal) Reset() {
+	*x = LockRefusal{}
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockRefusal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockRefusal) ProtoMessage() {}
+
+func (x *LockRefusal) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockRefusal.ProtoReflect.Descriptor instead.
+func (*LockRefusal) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LockRefusal) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *LockRefusal) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *LockRefusal) GetConflict() *LockRange {
+	if x != nil {
+		return x.Conflict
+	}
+	return nil
+}
+
+// LockOperation changes a session's part of one lock table. Its parts apply in field order.
+type LockOperation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Inode uint64                 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	Kind  LockKind               `protobuf:"varint,2,opt,name=kind,proto3,enum=kivo.meta.LockKind" json:"kind,omitempty"`
+	// The client's first session. It identifies the client across sessions.
+	ClientId uint64 `protobuf:"varint,3,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	// Ranges that an ended session of the client held. All are granted if no
+	// other session has locked a conflicting range since, and otherwise none.
+	Reclaims []*LockRange `protobuf:"bytes,4,rep,name=reclaims,proto3" json:"reclaims,omitempty"`
+	// The session's hold on each range becomes at most as strong as its mode.
+	Downgrades []*LockRange `protobuf:"bytes,5,rep,name=downgrades,proto3" json:"downgrades,omitempty"`
+	// Answers to other sessions' non-blocking requests.
+	Refusals []*LockRefusal `protobuf:"bytes,6,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	// All waiting requests of the session. One that is listed again keeps its
+	// position in the queue, and one that is omitted is cancelled.
+	Requests      []*LockRequest `protobuf:"bytes,7,rep,name=requests,proto3" json:"requests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LockOperation) Reset() {
 	*x = LockOperation{}
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[0]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -43,7 +401,7 @@ func (x *LockOperation) String() string {
 func (*LockOperation) ProtoMessage() {}
 
 func (x *LockOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[0]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -56,7 +414,7 @@ func (x *LockOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockOperation.ProtoReflect.Descriptor instead.
 func (*LockOperation) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{0}
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LockOperation) GetInode() uint64 {
@@ -66,15 +424,140 @@ func (x *LockOperation) GetInode() uint64 {
 	return 0
 }
 
+func (x *LockOperation) GetKind() LockKind {
+	if x != nil {
+		return x.Kind
+	}
+	return LockKind_LOCK_KIND_FLOCK
+}
+
+func (x *LockOperation) GetClientId() uint64 {
+	if x != nil {
+		return x.ClientId
+	}
+	return 0
+}
+
+func (x *LockOperation) GetReclaims() []*LockRange {
+	if x != nil {
+		return x.Reclaims
+	}
+	return nil
+}
+
+func (x *LockOperation) GetDowngrades() []*LockRange {
+	if x != nil {
+		return x.Downgrades
+	}
+	return nil
+}
+
+func (x *LockOperation) GetRefusals() []*LockRefusal {
+	if x != nil {
+		return x.Refusals
+	}
+	return nil
+}
+
+func (x *LockOperation) GetRequests() []*LockRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+// LockView is what a session may know of one lock table.
+type LockView struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Increases with every change of any table in the shard.
+	Version           uint64       `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Held              []*LockRange `protobuf:"bytes,2,rep,name=held,proto3" json:"held,omitempty"`
+	WaitingRequestIds []uint64     `protobuf:"varint,3,rep,packed,name=waiting_request_ids,json=waitingRequestIds,proto3" json:"waiting_request_ids,omitempty"`
+	// Other sessions' requests that conflict with held. Blocking requests for an already listed range are omitted.
+	Contenders []*LockWaiter `protobuf:"bytes,4,rep,name=contenders,proto3" json:"contenders,omitempty"`
+	// The session's requests that this change refused.
+	Refusals      []*LockRefusal `protobuf:"bytes,5,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockView) Reset() {
+	*x = LockView{}
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockView) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockView) ProtoMessage() {}
+
+func (x *LockView) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockView.ProtoReflect.Descriptor instead.
+func (*LockView) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LockView) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *LockView) GetHeld() []*LockRange {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *LockView) GetWaitingRequestIds() []uint64 {
+	if x != nil {
+		return x.WaitingRequestIds
+	}
+	return nil
+}
+
+func (x *LockView) GetContenders() []*LockWaiter {
+	if x != nil {
+		return x.Contenders
+	}
+	return nil
+}
+
+func (x *LockView) GetRefusals() []*LockRefusal {
+	if x != nil {
+		return x.Refusals
+	}
+	return nil
+}
+
 type LockResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	View  *LockView              `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`
+	// Set if the operation was malformed and changed nothing.
+	Error         string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LockResult) Reset() {
 	*x = LockResult{}
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[1]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -86,7 +569,7 @@ func (x *LockResult) String() string {
 func (*LockResult) ProtoMessage() {}
 
 func (x *LockResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[1]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -99,20 +582,36 @@ func (x *LockResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockResult.ProtoReflect.Descriptor instead.
 func (*LockResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{1}
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{6}
 }
 
-// LockEvent tells a session that its locks or requests on an inode need attention.
+func (x *LockResult) GetView() *LockView {
+	if x != nil {
+		return x.View
+	}
+	return nil
+}
+
+func (x *LockResult) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+// LockEvent reports a change that another session made. It may be lost, late or duplicated.
 type LockEvent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Inode         uint64                 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	Kind          LockKind               `protobuf:"varint,2,opt,name=kind,proto3,enum=kivo.meta.LockKind" json:"kind,omitempty"`
+	View          *LockView              `protobuf:"bytes,3,opt,name=view,proto3" json:"view,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LockEvent) Reset() {
 	*x = LockEvent{}
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[2]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -124,7 +623,7 @@ func (x *LockEvent) String() string {
 func (*LockEvent) ProtoMessage() {}
 
 func (x *LockEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[2]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -137,7 +636,7 @@ func (x *LockEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockEvent.ProtoReflect.Descriptor instead.
 func (*LockEvent) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{2}
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LockEvent) GetInode() uint64 {
@@ -147,17 +646,275 @@ func (x *LockEvent) GetInode() uint64 {
 	return 0
 }
 
+func (x *LockEvent) GetKind() LockKind {
+	if x != nil {
+		return x.Kind
+	}
+	return LockKind_LOCK_KIND_FLOCK
+}
+
+func (x *LockEvent) GetView() *LockView {
+	if x != nil {
+		return x.View
+	}
+	return nil
+}
+
+// LockTable is the stored form of one lock table.
+type LockTable struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Holders []*LockHolder          `protobuf:"bytes,1,rep,name=holders,proto3" json:"holders,omitempty"`
+	// In order of arrival.
+	Waiters       []*LockWaiter `protobuf:"bytes,2,rep,name=waiters,proto3" json:"waiters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockTable) Reset() {
+	*x = LockTable{}
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockTable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockTable) ProtoMessage() {}
+
+func (x *LockTable) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockTable.ProtoReflect.Descriptor instead.
+func (*LockTable) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *LockTable) GetHolders() []*LockHolder {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+func (x *LockTable) GetWaiters() []*LockWaiter {
+	if x != nil {
+		return x.Waiters
+	}
+	return nil
+}
+
+type LockHolder struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Session  uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	ClientId uint64                 `protobuf:"varint,2,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	// Sorted and disjoint.
+	Ranges []*LockRange `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// The session has ended. Its ranges block nobody, and remain so that its client can reclaim them.
+	IsAbandoned   bool `protobuf:"varint,4,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockHolder) Reset() {
+	*x = LockHolder{}
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockHolder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockHolder) ProtoMessage() {}
+
+func (x *LockHolder) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockHolder.ProtoReflect.Descriptor instead.
+func (*LockHolder) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LockHolder) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *LockHolder) GetClientId() uint64 {
+	if x != nil {
+		return x.ClientId
+	}
+	return 0
+}
+
+func (x *LockHolder) GetRanges() []*LockRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *LockHolder) GetIsAbandoned() bool {
+	if x != nil {
+		return x.IsAbandoned
+	}
+	return false
+}
+
+// InodeLocks is one entry of a listing.
+type InodeLocks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Inode         uint64                 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	Kind          LockKind               `protobuf:"varint,2,opt,name=kind,proto3,enum=kivo.meta.LockKind" json:"kind,omitempty"`
+	Table         *LockTable             `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InodeLocks) Reset() {
+	*x = InodeLocks{}
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InodeLocks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InodeLocks) ProtoMessage() {}
+
+func (x *InodeLocks) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InodeLocks.ProtoReflect.Descriptor instead.
+func (*InodeLocks) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *InodeLocks) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *InodeLocks) GetKind() LockKind {
+	if x != nil {
+		return x.Kind
+	}
+	return LockKind_LOCK_KIND_FLOCK
+}
+
+func (x *InodeLocks) GetTable() *LockTable {
+	if x != nil {
+		return x.Table
+	}
+	return nil
+}
+
 var File_internal_pb_metapb_lock_proto protoreflect.FileDescriptor
 
 const file_internal_pb_metapb_lock_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/pb/metapb/lock.proto\x12\tkivo.meta\"%\n" +
-	"\rLockOperation\x12\x14\n" +
-	"\x05inode\x18\x01 \x01(\x06R\x05inode\"\f\n" +
+	"\x1dinternal/pb/metapb/lock.proto\x12\tkivo.meta\"\\\n" +
+	"\tLockRange\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\x12'\n" +
+	"\x04mode\x18\x03 \x01(\x0e2\x13.kivo.meta.LockModeR\x04mode\"\x93\x01\n" +
+	"\vLockRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
+	"\x05range\x18\x02 \x01(\v2\x14.kivo.meta.LockRangeR\x05range\x12%\n" +
+	"\x0eis_nonblocking\x18\x03 \x01(\bR\risNonblocking\x12!\n" +
+	"\fmay_overtake\x18\x04 \x01(\bR\vmayOvertake\"X\n" +
 	"\n" +
-	"LockResult\"!\n" +
+	"LockWaiter\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\x120\n" +
+	"\arequest\x18\x02 \x01(\v2\x16.kivo.meta.LockRequestR\arequest\"x\n" +
+	"\vLockRefusal\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\x04R\trequestId\x120\n" +
+	"\bconflict\x18\x03 \x01(\v2\x14.kivo.meta.LockRangeR\bconflict\"\xbb\x02\n" +
+	"\rLockOperation\x12\x14\n" +
+	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12'\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x13.kivo.meta.LockKindR\x04kind\x12\x1b\n" +
+	"\tclient_id\x18\x03 \x01(\x04R\bclientId\x120\n" +
+	"\breclaims\x18\x04 \x03(\v2\x14.kivo.meta.LockRangeR\breclaims\x124\n" +
+	"\n" +
+	"downgrades\x18\x05 \x03(\v2\x14.kivo.meta.LockRangeR\n" +
+	"downgrades\x122\n" +
+	"\brefusals\x18\x06 \x03(\v2\x16.kivo.meta.LockRefusalR\brefusals\x122\n" +
+	"\brequests\x18\a \x03(\v2\x16.kivo.meta.LockRequestR\brequests\"\xe9\x01\n" +
+	"\bLockView\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12(\n" +
+	"\x04held\x18\x02 \x03(\v2\x14.kivo.meta.LockRangeR\x04held\x12.\n" +
+	"\x13waiting_request_ids\x18\x03 \x03(\x04R\x11waitingRequestIds\x125\n" +
+	"\n" +
+	"contenders\x18\x04 \x03(\v2\x15.kivo.meta.LockWaiterR\n" +
+	"contenders\x122\n" +
+	"\brefusals\x18\x05 \x03(\v2\x16.kivo.meta.LockRefusalR\brefusals\"K\n" +
+	"\n" +
+	"LockResult\x12'\n" +
+	"\x04view\x18\x01 \x01(\v2\x13.kivo.meta.LockViewR\x04view\x12\x14\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\"s\n" +
 	"\tLockEvent\x12\x14\n" +
-	"\x05inode\x18\x01 \x01(\x06R\x05inodeB+Z)github.com/kivane/kivo/internal/pb/metapbb\x06proto3"
+	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12'\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x13.kivo.meta.LockKindR\x04kind\x12'\n" +
+	"\x04view\x18\x03 \x01(\v2\x13.kivo.meta.LockViewR\x04view\"m\n" +
+	"\tLockTable\x12/\n" +
+	"\aholders\x18\x01 \x03(\v2\x15.kivo.meta.LockHolderR\aholders\x12/\n" +
+	"\awaiters\x18\x02 \x03(\v2\x15.kivo.meta.LockWaiterR\awaiters\"\x94\x01\n" +
+	"\n" +
+	"LockHolder\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\x12\x1b\n" +
+	"\tclient_id\x18\x02 \x01(\x04R\bclientId\x12,\n" +
+	"\x06ranges\x18\x03 \x03(\v2\x14.kivo.meta.LockRangeR\x06ranges\x12!\n" +
+	"\fis_abandoned\x18\x04 \x01(\bR\visAbandoned\"w\n" +
+	"\n" +
+	"InodeLocks\x12\x14\n" +
+	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12'\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x13.kivo.meta.LockKindR\x04kind\x12*\n" +
+	"\x05table\x18\x03 \x01(\v2\x14.kivo.meta.LockTableR\x05table*5\n" +
+	"\bLockKind\x12\x13\n" +
+	"\x0fLOCK_KIND_FLOCK\x10\x00\x12\x14\n" +
+	"\x10LOCK_KIND_RECORD\x10\x01*M\n" +
+	"\bLockMode\x12\x12\n" +
+	"\x0eLOCK_MODE_NONE\x10\x00\x12\x14\n" +
+	"\x10LOCK_MODE_SHARED\x10\x01\x12\x17\n" +
+	"\x13LOCK_MODE_EXCLUSIVE\x10\x02B+Z)github.com/kivane/kivo/internal/pb/metapbb\x06proto3"
 
 var (
 	file_internal_pb_metapb_lock_proto_rawDescOnce sync.Once
@@ -171,18 +928,49 @@ func file_internal_pb_metapb_lock_proto_rawDescGZIP() []byte {
 	return file_internal_pb_metapb_lock_proto_rawDescData
 }
 
-var file_internal_pb_metapb_lock_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_pb_metapb_lock_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_pb_metapb_lock_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_pb_metapb_lock_proto_goTypes = []any{
-	(*LockOperation)(nil), // 0: kivo.meta.LockOperation
-	(*LockResult)(nil),    // 1: kivo.meta.LockResult
-	(*LockEvent)(nil),     // 2: kivo.meta.LockEvent
+	(LockKind)(0),         // 0: kivo.meta.LockKind
+	(LockMode)(0),         // 1: kivo.meta.LockMode
+	(*LockRange)(nil),     // 2: kivo.meta.LockRange
+	(*LockRequest)(nil),   // 3: kivo.meta.LockRequest
+	(*LockWaiter)(nil),    // 4: kivo.meta.LockWaiter
+	(*LockRefusal)(nil),   // 5: kivo.meta.LockRefusal
+	(*LockOperation)(nil), // 6: kivo.meta.LockOperation
+	(*LockView)(nil),      // 7: kivo.meta.LockView
+	(*LockResult)(nil),    // 8: kivo.meta.LockResult
+	(*LockEvent)(nil),     // 9: kivo.meta.LockEvent
+	(*LockTable)(nil),     // 10: kivo.meta.LockTable
+	(*LockHolder)(nil),    // 11: kivo.meta.LockHolder
+	(*InodeLocks)(nil),    // 12: kivo.meta.InodeLocks
 }
 var file_internal_pb_metapb_lock_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1,  // 0: kivo.meta.LockRange.mode:type_name -> kivo.meta.LockMode
+	2,  // 1: kivo.meta.LockRequest.range:type_name -> kivo.meta.LockRange
+	3,  // 2: kivo.meta.LockWaiter.request:type_name -> kivo.meta.LockRequest
+	2,  // 3: kivo.meta.LockRefusal.conflict:type_name -> kivo.meta.LockRange
+	0,  // 4: kivo.meta.LockOperation.kind:type_name -> kivo.meta.LockKind
+	2,  // 5: kivo.meta.LockOperation.reclaims:type_name -> kivo.meta.LockRange
+	2,  // 6: kivo.meta.LockOperation.downgrades:type_name -> kivo.meta.LockRange
+	5,  // 7: kivo.meta.LockOperation.refusals:type_name -> kivo.meta.LockRefusal
+	3,  // 8: kivo.meta.LockOperation.requests:type_name -> kivo.meta.LockRequest
+	2,  // 9: kivo.meta.LockView.held:type_name -> kivo.meta.LockRange
+	4,  // 10: kivo.meta.LockView.contenders:type_name -> kivo.meta.LockWaiter
+	5,  // 11: kivo.meta.LockView.refusals:type_name -> kivo.meta.LockRefusal
+	7,  // 12: kivo.meta.LockResult.view:type_name -> kivo.meta.LockView
+	0,  // 13: kivo.meta.LockEvent.kind:type_name -> kivo.meta.LockKind
+	7,  // 14: kivo.meta.LockEvent.view:type_name -> kivo.meta.LockView
+	11, // 15: kivo.meta.LockTable.holders:type_name -> kivo.meta.LockHolder
+	4,  // 16: kivo.meta.LockTable.waiters:type_name -> kivo.meta.LockWaiter
+	2,  // 17: kivo.meta.LockHolder.ranges:type_name -> kivo.meta.LockRange
+	0,  // 18: kivo.meta.InodeLocks.kind:type_name -> kivo.meta.LockKind
+	10, // 19: kivo.meta.InodeLocks.table:type_name -> kivo.meta.LockTable
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_lock_proto_init() }
@@ -195,13 +983,14 @@ func file_internal_pb_metapb_lock_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_metapb_lock_proto_rawDesc), len(file_internal_pb_metapb_lock_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   3,
+			NumEnums:      2,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_pb_metapb_lock_proto_goTypes,
 		DependencyIndexes: file_internal_pb_metapb_lock_proto_depIdxs,
+		EnumInfos:         file_internal_pb_metapb_lock_proto_enumTypes,
 		MessageInfos:      file_internal_pb_metapb_lock_proto_msgTypes,
 	}.Build()
 	File_internal_pb_metapb_lock_proto = out.File

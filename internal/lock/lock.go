@@ -1,0 +1,134 @@
+// Package lock is the replicated state machine of one shard's file locks. It
+// has no clock, I/O or goroutine. docs/sessions-and-locks.md describes the protocol.
+package lock
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/kivane/kivo/internal/kv"
+	"github.com/kivane/kivo/internal/lockrange"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// Limits of one lock table. A request past MaxRangeCount or MaxWaiterCount is refused.
+const (
+	MaxRangeCount  = 16384
+	MaxWaiterCount = 4096
+	// maxSplitRangeCount leaves room for downgrades, which can split a range of a full table.
+	maxSplitRangeCount = 2 * MaxRangeCount
+)
+
+// Notify delivers an event to a session, if it is attached to this replica.
+type Notify func(session volume.SessionID, event *metapb.LockEvent)
+
+// Apply executes operation for session, which has not been fenced.
+func Apply(store kv.Writer, session volume.SessionID, operation *metapb.LockOperation, notify Notify) *metapb.LockResult {
+	if err := validateOperation(operation); err != nil {
+		return &metapb.LockResult{Error: err.Error()}
+	}
+	table := loadTable(store, tableID{volume.InodeID(operation.GetInode()), operation.GetKind()})
+	actor := table.ensureHolder(session)
+	actor.clientID = operation.GetClientId()
+
+	table.reclaim(actor, lockrange.DecodeAll(operation.GetReclaims()))
+	for _, downgrade := range operation.GetDowngrades() {
+		actor.ranges.Lower(lockrange.Decode(downgrade))
+	}
+	if count := table.countRanges(); count > maxSplitRangeCount {
+		return &metapb.LockResult{Error: fmt.Sprintf("lock range count %d exceeds %d", count, maxSplitRangeCount)}
+	}
+	for _, refusal := range operation.GetRefusals() {
+		table.refuseNonblocking(actor, refusal)
+	}
+	table.replaceRequests(session, operation.GetRequests())
+	table.grantWaiters()
+	// Repeating a request repeats the recall, which recovers from a lost event.
+	table.markBlockersChanged(session)
+
+	version := saveTable(store, table)
+	table.notifyChanged(version, session, notify)
+	return &metapb.LockResult{View: table.buildView(actor, version)}
+}
+
+// PurgeSession cancels the requests of session and gives its locks away. The
+// session must have been fenced in every shard.
+func PurgeSession(store kv.Writer, session volume.SessionID, notify Notify) {
+	for _, id := range listSessionTables(store, session) {
+		table := loadTable(store, id)
+		table.replaceRequests(session, nil)
+		holder := table.ensureHolder(session)
+		holder.isAbandoned = true
+		table.grantWaiters()
+		table.notifyChanged(saveTable(store, table), session, notify)
+		if len(holder.ranges) > 0 {
+			trackAbandoned(store, id, session)
+		}
+	}
+}
+
+// RemoveInode deletes the locks of an inode that no session has open.
+func RemoveInode(store kv.Writer, inode volume.InodeID) {
+	for _, kind := range []metapb.LockKind{metapb.LockKind_LOCK_KIND_FLOCK, metapb.LockKind_LOCK_KIND_RECORD} {
+		if table := loadTable(store, tableID{inode, kind}); len(table.holders) > 0 {
+			table.holders, table.waiters = nil, nil
+			saveTable(store, table)
+		}
+	}
+}
+
+// List returns the tables with a live holder or waiter, in inode order. It stops
+// after about maxSize encoded bytes, and then reports isTruncated.
+func List(store kv.Reader, maxSize int) (listing []*metapb.InodeLocks, isTruncated bool) {
+	size := 0
+	store.Scan([]byte{tablePrefix}, []byte{tablePrefix + 1}, func(key, value []byte) bool {
+		stored := decodeTable(value)
+		stored.Holders = slices.DeleteFunc(stored.Holders, func(holder *metapb.LockHolder) bool {
+			return holder.GetIsAbandoned() || len(holder.GetRanges()) == 0
+		})
+		if len(stored.Holders)+len(stored.Waiters) == 0 {
+			return true
+		}
+		if isTruncated = size >= maxSize; isTruncated {
+			return false
+		}
+		id := decodeTableID(key[1:])
+		entry := &metapb.InodeLocks{Inode: uint64(id.inode), Kind: id.kind, Table: stored}
+		listing, size = append(listing, entry), size+entry.SizeVT()
+		return true
+	})
+	return listing, isTruncated
+}
+
+func validateOperation(operation *metapb.LockOperation) error {
+	if _, isKnown := metapb.LockKind_name[int32(operation.GetKind())]; !isKnown {
+		return fmt.Errorf("unknown lock kind %d", operation.GetKind())
+	}
+	ranges := slices.Concat(operation.GetReclaims(), operation.GetDowngrades())
+	if len(ranges) > MaxRangeCount {
+		return fmt.Errorf("lock operation has %d ranges, more than %d", len(ranges), MaxRangeCount)
+	}
+	if count := max(len(operation.GetRequests()), len(operation.GetRefusals())); count > MaxWaiterCount {
+		return fmt.Errorf("lock operation has %d requests or refusals, more than %d", count, MaxWaiterCount)
+	}
+	for _, request := range operation.GetRequests() {
+		if request.GetRange().GetMode() == lockrange.None {
+			return errors.New("lock request has no mode")
+		}
+		ranges = append(ranges, request.GetRange())
+	}
+	for _, refusal := range operation.GetRefusals() {
+		if refusal.GetConflict() == nil {
+			return errors.New("lock refusal names no conflict")
+		}
+		ranges = append(ranges, refusal.GetConflict())
+	}
+	for _, message := range ranges {
+		if decoded := lockrange.Decode(message); !decoded.IsValid() {
+			return fmt.Errorf("invalid lock range %+v", decoded)
+		}
+	}
+	return nil
+}
