@@ -1,0 +1,83 @@
+package supervisor
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"syscall"
+)
+
+const (
+	// detachedVariable is set in the environment of a process that StartDetached started.
+	detachedVariable = "KIVO_MOUNT_DETACHED"
+	// outcomeDescriptor is the pipe on which that process reports readiness or an error.
+	outcomeDescriptor = 3
+	readyOutcome      = "\x00"
+)
+
+// StartDetached runs this executable with arguments in a new session, and
+// returns once it has called [Starter.Report]. The process logs to logFile, or
+// nowhere if that is nil. It is reaped if it exits before the caller.
+func StartDetached(arguments []string, logFile *os.File) error {
+	return RunDetached(newSelfCommand(arguments), logFile)
+}
+
+// RunDetached is StartDetached for a command that executes kivo mount in the end.
+func RunDetached(command *exec.Cmd, logFile *os.File) error {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	command.Env = append(os.Environ(), detachedVariable+"=1")
+	command.ExtraFiles = []*os.File{writer}
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if logFile != nil {
+		command.Stderr = logFile
+	}
+	if err := errors.Join(command.Start(), writer.Close()); err != nil {
+		return fmt.Errorf("start the mount supervisor: %w", err)
+	}
+	outcome, err := io.ReadAll(io.LimitReader(reader, maxMessageSize))
+	if err == nil && string(outcome) == readyOutcome {
+		go command.Wait() //nolint:errcheck // The process logs its own errors.
+		return nil
+	}
+	exitErr := command.Wait()
+	if len(outcome) > 0 {
+		return errors.New(string(outcome))
+	}
+	return errors.Join(errors.New("the mount supervisor exited before it was ready"), err, exitErr)
+}
+
+// Starter is the process that waits in [StartDetached].
+type Starter struct {
+	pipe *os.File
+}
+
+// FindStarter returns nil unless this process was started by [StartDetached].
+func FindStarter() *Starter {
+	if os.Getenv(detachedVariable) == "" {
+		return nil
+	}
+	_ = os.Unsetenv(detachedVariable)
+	syscall.CloseOnExec(outcomeDescriptor)
+	restoreProcessName()
+	return &Starter{pipe: os.NewFile(outcomeDescriptor, "outcome")}
+}
+
+// Report makes StartDetached return failure. It does nothing on a nil Starter and after the first call.
+func (starter *Starter) Report(failure error) {
+	if starter == nil {
+		return
+	}
+	outcome := readyOutcome
+	if failure != nil {
+		outcome = failure.Error()
+	}
+	// Writing fails only if the starter has exited or the pipe is closed.
+	_, _ = starter.pipe.WriteString(outcome)
+	_ = starter.pipe.Close()
+}

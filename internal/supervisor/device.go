@@ -1,0 +1,199 @@
+package supervisor
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	devicePath = "/dev/fuse"
+	// FileSystemType is the type of a mount in the mount table.
+	FileSystemType = "fuse." + subtype
+	subtype        = "kivo"
+	// MaxTransferSize bounds the data of one READ or WRITE request, in bytes.
+	MaxTransferSize = 1 << 20
+	// cloneRequest is FUSE_DEV_IOC_CLONE.
+	cloneRequest = 0x8004e500
+)
+
+// CheckDevice returns an error that names the cause if this process cannot use FUSE.
+func CheckDevice() error {
+	device, err := openDevice(devicePath)
+	if err != nil {
+		return err
+	}
+	return device.Close()
+}
+
+// openDevice opens the device in blocking mode, outside the runtime's poller.
+func openDevice(path string) (*os.File, error) {
+	descriptor, err := unix.Open(path, unix.O_RDWR|unix.O_CLOEXEC, 0)
+	switch {
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, unix.ENODEV):
+		return nil, fmt.Errorf("FUSE is not available: open %s: %w; load the fuse kernel module, or pass the device into the container", path, err)
+	case err != nil:
+		return nil, fmt.Errorf("FUSE is not usable by user %d: open %s: %w", os.Geteuid(), path, err)
+	}
+	return os.NewFile(uintptr(descriptor), path), nil
+}
+
+// cloneDevice returns a descriptor of the same connection with its own list of requests in progress.
+func cloneDevice(device *os.File) (*os.File, error) {
+	clone, err := openDevice(devicePath)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.IoctlSetPointerInt(int(clone.Fd()), cloneRequest, int(device.Fd())); err != nil {
+		return nil, errors.Join(fmt.Errorf("clone the FUSE descriptor: %w", err), clone.Close())
+	}
+	return clone, nil
+}
+
+type kernelMount struct {
+	path   string
+	device *os.File
+	// deviceNumber is st_dev of the mounted file system.
+	deviceNumber uint64
+}
+
+func mountDevice(options Options) (*kernelMount, error) {
+	device, err := openDevice(devicePath)
+	if err != nil {
+		return nil, err
+	}
+	if err = prepareMountPoint(options.MountPoint); err == nil {
+		err = mountDirectly(device, options)
+	}
+	if err != nil {
+		_ = device.Close()
+		if !errors.Is(err, unix.EPERM) {
+			return nil, err
+		}
+		if device, err = mountWithHelper(options); err != nil {
+			return nil, err
+		}
+	}
+	status, err := getCachedStatus(options.MountPoint)
+	if err != nil {
+		return nil, errors.Join(err, ForceUnmount(options.MountPoint), device.Close())
+	}
+	return &kernelMount{path: options.MountPoint, device: device, deviceNumber: unix.Mkdev(status.Dev_major, status.Dev_minor)}, nil
+}
+
+// prepareMountPoint removes a mount whose processes have died, and refuses to cover a live one.
+func prepareMountPoint(path string) error {
+	var fileSystem unix.Statfs_t
+	err := unix.Statfs(path, &fileSystem)
+	if errors.Is(err, unix.ENOTCONN) {
+		if err := ForceUnmount(path); err != nil {
+			return err
+		}
+		err = unix.Statfs(path, &fileSystem)
+	}
+	if err != nil {
+		return fmt.Errorf("mount point %s: %w", path, err)
+	}
+	if info, err := os.Stat(path); err != nil || !info.IsDir() {
+		return errors.Join(fmt.Errorf("mount point %s is not a directory", path), err)
+	}
+	status, err := getCachedStatus(path)
+	if err == nil && fileSystem.Type == unix.FUSE_SUPER_MAGIC && status.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 {
+		return fmt.Errorf("mount point %s is already mounted", path)
+	}
+	return err
+}
+
+// getCachedStatus sends no FUSE request. Only the device number and the attribute flags are valid.
+func getCachedStatus(path string) (unix.Statx_t, error) {
+	var status unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, 0, &status); err != nil {
+		return status, &fs.PathError{Op: "statx", Path: path, Err: err}
+	}
+	return status, nil
+}
+
+func mountDirectly(device *os.File, options Options) error {
+	flags := uintptr(unix.MS_NOSUID | unix.MS_NODEV | unix.MS_NOATIME)
+	if options.IsReadOnly {
+		flags |= unix.MS_RDONLY
+	}
+	data := fmt.Sprintf("fd=%d,rootmode=%o,user_id=%d,group_id=%d,max_read=%d,default_permissions,allow_other",
+		device.Fd(), unix.S_IFDIR, os.Geteuid(), os.Getegid(), MaxTransferSize)
+	if err := unix.Mount(options.Source, options.MountPoint, FileSystemType, flags, data); err != nil {
+		return &fs.PathError{Op: "mount", Path: options.MountPoint, Err: err}
+	}
+	return nil
+}
+
+// ForceUnmount detaches the mount at path, even if it is busy or its processes
+// do not answer. It succeeds if nothing is mounted there.
+func ForceUnmount(path string) error {
+	err := unix.Unmount(path, unix.MNT_FORCE|unix.MNT_DETACH)
+	switch {
+	case err == nil, errors.Is(err, unix.EINVAL), errors.Is(err, unix.ENOENT):
+		return nil
+	case errors.Is(err, unix.EPERM):
+		if status, err := getCachedStatus(path); err == nil && status.Attributes&unix.STATX_ATTR_MOUNT_ROOT == 0 {
+			return nil
+		}
+		return unmountWithHelper(path)
+	default:
+		return &fs.PathError{Op: "unmount", Path: path, Err: err}
+	}
+}
+
+// unmount leaves alone whatever else has been mounted at the path.
+func (mount *kernelMount) unmount() error {
+	status, err := getCachedStatus(mount.path)
+	if err != nil || unix.Mkdev(status.Dev_major, status.Dev_minor) != mount.deviceNumber {
+		return nil //nolint:nilerr // A path that cannot be resolved no longer leads to this mount.
+	}
+	// The kernel reuses the device number of an unmounted file system at once.
+	if mount.isDisconnected() && !errors.Is(unix.Statfs(mount.path, new(unix.Statfs_t)), unix.ENOTCONN) {
+		return nil
+	}
+	return ForceUnmount(mount.path)
+}
+
+// isDisconnected reports whether the kernel has ended the connection.
+func (mount *kernelMount) isDisconnected() bool {
+	connection, err := mount.device.SyscallConn()
+	if err != nil {
+		return true
+	}
+	events := make([]unix.PollFd, 1)
+	err = connection.Control(func(descriptor uintptr) {
+		events[0].Fd = int32(descriptor)
+		_, _ = unix.Poll(events, 0)
+	})
+	return err != nil || events[0].Revents&unix.POLLERR != 0
+}
+
+// watchUnmount returns a channel that is closed when the connection has ended.
+// It polls at intervals, because a blocked poll would wake up for every request.
+// A running daemon notices an unmount at once.
+func (mount *kernelMount) watchUnmount() <-chan struct{} {
+	unmounted := make(chan struct{})
+	go func() {
+		defer close(unmounted)
+		for !mount.isDisconnected() {
+			time.Sleep(time.Second)
+		}
+	}()
+	return unmounted
+}
+
+// raiseReadAhead lets sequential reads use whole requests. It needs root, and only affects throughput.
+func (mount *kernelMount) raiseReadAhead(logger *slog.Logger) {
+	path := fmt.Sprintf("/sys/class/bdi/%d:%d/read_ahead_kb", unix.Major(mount.deviceNumber), unix.Minor(mount.deviceNumber))
+	if err := os.WriteFile(path, []byte(strconv.Itoa(MaxTransferSize>>10)), 0); err != nil {
+		logger.Debug("read-ahead stays at the kernel's default", "error", err)
+	}
+}

@@ -1,0 +1,127 @@
+package supervisor
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+)
+
+// ErrDetached is returned by a [Link] whose supervisor has exited or asked the daemon to exit.
+var ErrDetached = errors.New("the mount supervisor has detached")
+
+// Link is the daemon's end of the supervisor.
+type Link struct {
+	// Device is the daemon's clone of the FUSE descriptor, in blocking mode.
+	Device *os.File
+	Table  *HandleTable
+
+	notifier *Notifier
+	socket   *net.UnixConn
+	done     chan struct{}
+
+	mutex   sync.Mutex
+	lastID  uint64
+	results map[uint64]chan syscall.Errno
+}
+
+// Attach adopts the descriptors that a daemon inherits from its supervisor.
+func Attach() (*Link, error) {
+	socket, err := adoptSocket(socketDescriptor)
+	if err != nil {
+		return nil, fmt.Errorf("the mount daemon must be started by kivo mount: %w", err)
+	}
+	table, err := mapHandleTable(os.NewFile(tableDescriptor, tableName))
+	if err != nil {
+		return nil, errors.Join(err, socket.Close())
+	}
+	restoreProcessName()
+	device := os.NewFile(deviceDescriptor, devicePath)
+	link := &Link{
+		Device:   device,
+		Table:    table,
+		notifier: NewNotifier(device),
+		socket:   socket,
+		done:     make(chan struct{}),
+		results:  make(map[uint64]chan syscall.Errno),
+	}
+	go func() {
+		defer close(link.done)
+		receiveMessages(socket, link.deliverResult)
+	}()
+	return link, nil
+}
+
+// Done is closed when the daemon must exit.
+func (link *Link) Done() <-chan struct{} { return link.done }
+
+// ReportReady tells the supervisor, once, that the daemon serves requests.
+func (link *Link) ReportReady() error {
+	return sendMessage(link.socket, message{messageHeader: messageHeader{Kind: kindReady}})
+}
+
+// ReportFailure tells the supervisor why the daemon exits.
+func (link *Link) ReportFailure(failure error) error {
+	return sendMessage(link.socket, message{messageHeader: messageHeader{Kind: kindFailure}, text: failure.Error()})
+}
+
+// InvalidateAttributes is [Notifier.InvalidateAttributes].
+func (link *Link) InvalidateAttributes(nodeID uint64) error {
+	return link.notifier.InvalidateAttributes(nodeID)
+}
+
+// ExtendSize is [Notifier.ExtendSize].
+func (link *Link) ExtendSize(nodeID, size uint64) error {
+	return link.notifier.ExtendSize(nodeID, size)
+}
+
+// DropPages has the supervisor call [Notifier.DropPages] on the whole file.
+func (link *Link) DropPages(nodeID uint64) error {
+	return link.callSupervisor(kindDropPages, nodeID, "")
+}
+
+// InvalidateEntry has the supervisor call [Notifier.InvalidateEntry].
+func (link *Link) InvalidateEntry(directoryID uint64, name string, isExpireOnly bool) error {
+	if isExpireOnly {
+		return link.callSupervisor(kindExpireEntry, directoryID, name)
+	}
+	return link.callSupervisor(kindRemoveEntry, directoryID, name)
+}
+
+func (link *Link) callSupervisor(kind messageKind, nodeID uint64, name string) error {
+	result := make(chan syscall.Errno, 1)
+	link.mutex.Lock()
+	link.lastID++
+	id := link.lastID
+	link.results[id] = result
+	link.mutex.Unlock()
+	defer func() {
+		link.mutex.Lock()
+		delete(link.results, id)
+		link.mutex.Unlock()
+	}()
+
+	request := message{messageHeader: messageHeader{Kind: kind, ID: id, NodeID: nodeID}, text: name}
+	if err := sendMessage(link.socket, request); err != nil {
+		return errors.Join(ErrDetached, err)
+	}
+	select {
+	case errno := <-result:
+		if errno != 0 {
+			return errno
+		}
+		return nil
+	case <-link.done:
+		return ErrDetached
+	}
+}
+
+func (link *Link) deliverResult(result message) {
+	link.mutex.Lock()
+	defer link.mutex.Unlock()
+	if waiter := link.results[result.ID]; waiter != nil {
+		waiter <- syscall.Errno(result.Errno)
+	}
+}

@@ -1,0 +1,74 @@
+package supervisor
+
+import (
+	"encoding/binary"
+	"os"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+// Notifier writes cache notifications to a FUSE device. Its methods fail with
+// ENOENT if the kernel does not hold the node or the name.
+//
+// InvalidateEntry and DropPages sleep uninterruptibly behind requests in
+// progress. A daemon that was killed in that state could never exit, so it
+// sends those two through its [Link].
+type Notifier struct {
+	device *os.File
+}
+
+// NewNotifier returns a Notifier that writes to device.
+func NewNotifier(device *os.File) *Notifier { return &Notifier{device: device} }
+
+// InvalidateAttributes expires the attributes of a node. It never blocks.
+func (notifier *Notifier) InvalidateAttributes(nodeID uint64) error {
+	return notifier.notify(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: nodeID, Off: -1}, nil)
+}
+
+// ExtendSize raises the kernel's size of a file to at least size, by storing no data there. It never blocks.
+func (notifier *Notifier) ExtendSize(nodeID, size uint64) error {
+	return notifier.notify(fuse.NOTIFY_STORE_CACHE, fuse.NotifyStoreOut{Nodeid: nodeID, Offset: size}, nil)
+}
+
+// DropPages expires the attributes of a node and drops its pages in a byte
+// range; length 0 extends to the end. It waits for READ and WRITE requests on those pages.
+func (notifier *Notifier) DropPages(nodeID uint64, offset, length int64) error {
+	return notifier.notify(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: nodeID, Off: offset, Length: length}, nil)
+}
+
+// InvalidateEntry removes a name from the kernel's cache, or with isExpireOnly
+// forces its revalidation. It waits for the lock of the directory.
+func (notifier *Notifier) InvalidateEntry(directoryID uint64, name string, isExpireOnly bool) error {
+	message := fuse.NotifyInvalEntryOut{Parent: directoryID, NameLen: uint32(len(name))}
+	if isExpireOnly {
+		message.Flags = fuse.EXPIRE_ONLY
+	}
+	return notifier.notify(fuse.NOTIFY_INVAL_ENTRY, message, append([]byte(name), 0))
+}
+
+func (notifier *Notifier) notify(code int32, message any, payload []byte) error {
+	header := fuse.OutHeader{Status: -code}
+	header.Length = uint32(binary.Size(header) + binary.Size(message) + len(payload))
+	data, err := binary.Append(make([]byte, 0, header.Length), binary.NativeEndian, header)
+	if err != nil {
+		return err
+	}
+	if data, err = binary.Append(data, binary.NativeEndian, message); err != nil {
+		return err
+	}
+	return WriteDevice(notifier.device, append(data, payload...))
+}
+
+// WriteDevice writes one message to a FUSE device. Unlike device.Write, it does not serialize concurrent writers.
+func WriteDevice(device *os.File, message []byte) error {
+	connection, err := device.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var writeErr error
+	if err := connection.Control(func(descriptor uintptr) { _, writeErr = unix.Write(int(descriptor), message) }); err != nil {
+		return err
+	}
+	return writeErr
+}

@@ -1,0 +1,130 @@
+package supervisor
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxBlockedNotifications bounds the threads that wait in the kernel, for entries and for pages each.
+const maxBlockedNotifications = 256
+
+// daemonProcess is the supervisor's end of one daemon.
+type daemonProcess struct {
+	process  *os.Process
+	socket   *net.UnixConn
+	notifier *Notifier
+	// The limits are separate because a request that holds a directory lock may wait for a page drop.
+	entrySlots chan struct{}
+	pageSlots  chan struct{}
+	// ready and exited each deliver one value.
+	ready  chan struct{}
+	exited chan error
+}
+
+// newSelfCommand returns a command that runs the executable of this process, even if its file has been replaced.
+func newSelfCommand(arguments []string) *exec.Cmd {
+	command := exec.Command("/proc/self/exe", arguments...)
+	command.Args[0] = os.Args[0]
+	return command
+}
+
+// restoreProcessName replaces the name "exe" that a process started by newSelfCommand has.
+func restoreProcessName() {
+	_ = os.WriteFile("/proc/self/comm", []byte(subtype), 0) // Only process listings depend on it.
+}
+
+func startDaemon(arguments []string, device *os.File, table *HandleTable, notifier *Notifier) (*daemonProcess, error) {
+	clone, err := cloneDevice(device)
+	if err != nil {
+		return nil, err
+	}
+	defer clone.Close()
+	socket, remoteSocket, err := newSocketPair()
+	if err != nil {
+		return nil, err
+	}
+	defer remoteSocket.Close()
+	command := newSelfCommand(arguments)
+	command.Dir = "/"
+	command.Stderr = os.Stderr
+	command.ExtraFiles = []*os.File{clone, table.file, remoteSocket}
+	if err := command.Start(); err != nil {
+		return nil, errors.Join(fmt.Errorf("start the mount daemon: %w", err), socket.Close())
+	}
+	daemon := &daemonProcess{
+		process:    command.Process,
+		socket:     socket,
+		notifier:   notifier,
+		entrySlots: make(chan struct{}, maxBlockedNotifications),
+		pageSlots:  make(chan struct{}, maxBlockedNotifications),
+		ready:      make(chan struct{}, 1),
+		exited:     make(chan error, 1),
+	}
+	go func() {
+		failure := daemon.serveMessages()
+		err := command.Wait()
+		_ = socket.Close()
+		if failure == nil && err != nil {
+			failure = fmt.Errorf("mount daemon: %w", err)
+		}
+		daemon.exited <- failure
+	}()
+	return daemon, nil
+}
+
+// serveMessages returns when the daemon closes its socket, with the failure that it reported.
+func (daemon *daemonProcess) serveMessages() (failure error) {
+	receiveMessages(daemon.socket, func(request message) {
+		switch request.Kind {
+		case kindReady:
+			daemon.ready <- struct{}{}
+		case kindFailure:
+			failure = errors.New(request.text)
+		case kindDropPages:
+			go daemon.runNotification(request.ID, daemon.pageSlots, func() error {
+				return daemon.notifier.DropPages(request.NodeID, 0, 0)
+			})
+		default:
+			go daemon.runNotification(request.ID, daemon.entrySlots, func() error {
+				return daemon.notifier.InvalidateEntry(request.NodeID, request.text, request.Kind == kindExpireEntry)
+			})
+		}
+	})
+	return failure
+}
+
+func (daemon *daemonProcess) runNotification(id uint64, slots chan struct{}, notify func() error) {
+	slots <- struct{}{}
+	err := notify()
+	<-slots
+	errno, isErrno := errors.AsType[syscall.Errno](err)
+	if err != nil && !isErrno {
+		errno = unix.ENODEV
+	}
+	// Sending fails only if the daemon has exited.
+	_ = sendMessage(daemon.socket, message{messageHeader: messageHeader{Kind: kindResult, ID: id, Errno: uint32(errno)}})
+}
+
+// stop asks the daemon to exit, also if it is paused, and kills it after killTimeout.
+func (daemon *daemonProcess) stop() error {
+	_ = daemon.socket.CloseWrite()
+	_ = daemon.process.Signal(unix.SIGCONT)
+	select {
+	case err := <-daemon.exited:
+		return err
+	case <-time.After(killTimeout):
+		return daemon.kill()
+	}
+}
+
+func (daemon *daemonProcess) kill() error {
+	_ = daemon.process.Kill() // Fails only if the daemon has exited.
+	return <-daemon.exited
+}

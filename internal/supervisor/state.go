@@ -1,0 +1,50 @@
+package supervisor
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+)
+
+// State is the content of a state file, which exists while a mount is ready.
+type State struct {
+	SupervisorPID int `json:"supervisor_pid"`
+	DaemonPID     int `json:"daemon_pid"`
+}
+
+// ReadState reads a state file. The error matches fs.ErrNotExist until the mount is ready.
+func ReadState(path string) (State, error) {
+	var state State
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return state, err
+	}
+	if err := json.Unmarshal(data, &state); err != nil {
+		return state, fmt.Errorf("parse state file %s: %w", path, err)
+	}
+	return state, nil
+}
+
+func writeState(path string, state State) error {
+	if path == "" {
+		return nil
+	}
+	data, err := json.Marshal(state)
+	if err != nil {
+		return err
+	}
+	temporaryPath := path + ".tmp"
+	if err := os.WriteFile(temporaryPath, append(data, '\n'), 0o644); err != nil {
+		return err
+	}
+	return os.Rename(temporaryPath, path)
+}
+
+func removeState(path string) error {
+	if err := os.Remove(path); path != "" && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

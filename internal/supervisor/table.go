@@ -1,0 +1,147 @@
+package supervisor
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// MaxHandleCount bounds the open files of one mount.
+	MaxHandleCount = 1 << 20
+
+	tableName    = "kivo-handles"
+	tableVersion = 1
+)
+
+// HandleTable records the open files of a mount in memory that the supervisor
+// and its successive daemons share. It tells the supervisor which pages to drop
+// when a daemon stops renewing their leases, and tells a new daemon which of its
+// predecessor's descriptors lost state. Only the current daemon allocates slots.
+type HandleTable struct {
+	file   *os.File
+	memory []byte
+	layout *tableLayout
+	// Deadlines are readings of CLOCK_MONOTONIC, which was at least originReading at originTime.
+	originTime    time.Time
+	originReading time.Duration
+}
+
+type tableLayout struct {
+	version uint32
+	// slotCount is the number of slots that have ever been used.
+	slotCount atomic.Uint32
+	// capabilities holds the flags of the INIT reply, which only the first daemon sends.
+	capabilities atomic.Uint64
+	slots        [MaxHandleCount]Slot
+}
+
+// Slot describes one open file.
+type Slot struct {
+	// NodeID is 0 in a free slot.
+	NodeID atomic.Uint64
+	// OpenFlags holds the flags of open(2).
+	OpenFlags atomic.Uint32
+	// IsDirty is set while the file has changes that only the daemon's memory holds.
+	IsDirty atomic.Bool
+	// HoldsLock is set while the application holds a lock through the descriptor.
+	HoldsLock atomic.Bool
+	// pageDeadline is when the kernel must stop serving the node's pages, or 0 if it has none.
+	pageDeadline atomic.Int64
+}
+
+// NewHandleTable creates an empty table. Unused slots take no memory.
+func NewHandleTable() (*HandleTable, error) {
+	descriptor, err := unix.MemfdCreate(tableName, unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("create the handle table: %w", err)
+	}
+	file := os.NewFile(uintptr(descriptor), tableName)
+	version := binary.NativeEndian.AppendUint32(nil, tableVersion)
+	_, err = file.Write(version)
+	if err := errors.Join(err, file.Truncate(int64(unsafe.Sizeof(tableLayout{})))); err != nil {
+		return nil, errors.Join(fmt.Errorf("initialize the handle table: %w", err), file.Close())
+	}
+	return mapHandleTable(file)
+}
+
+// mapHandleTable takes ownership of file.
+func mapHandleTable(file *os.File) (*HandleTable, error) {
+	var reading unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC, &reading); err != nil {
+		return nil, errors.Join(fmt.Errorf("read the monotonic clock: %w", err), file.Close())
+	}
+	table := &HandleTable{file: file, originTime: time.Now(), originReading: time.Duration(reading.Nano())}
+	var err error
+	table.memory, err = unix.Mmap(int(file.Fd()), 0, int(unsafe.Sizeof(tableLayout{})), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("map the handle table: %w", err), file.Close())
+	}
+	table.layout = (*tableLayout)(unsafe.Pointer(unsafe.SliceData(table.memory)))
+	if version := table.layout.version; version != tableVersion {
+		return nil, errors.Join(fmt.Errorf("the handle table has version %d, expected %d", version, tableVersion), table.Close())
+	}
+	return table, nil
+}
+
+// Close unmaps the table. No slot may be used afterwards.
+func (table *HandleTable) Close() error {
+	return errors.Join(unix.Munmap(table.memory), table.file.Close())
+}
+
+// GetSlots returns the slots that have ever been used.
+func (table *HandleTable) GetSlots() []Slot {
+	return table.layout.slots[:table.layout.slotCount.Load()]
+}
+
+// AddSlot returns the index of a slot that has never been used, or false if
+// the table is full. Calls must not be concurrent.
+func (table *HandleTable) AddSlot() (int, bool) {
+	if table.layout.slotCount.Load() == MaxHandleCount {
+		return 0, false
+	}
+	return int(table.layout.slotCount.Add(1) - 1), true
+}
+
+// GetCapabilities returns the flags of the INIT reply, or 0 before it.
+func (table *HandleTable) GetCapabilities() uint64 { return table.layout.capabilities.Load() }
+
+// SetCapabilities records the flags of the INIT reply.
+func (table *HandleTable) SetCapabilities(flags uint64) { table.layout.capabilities.Store(flags) }
+
+// SetPageDeadline has the supervisor drop the pages of the slot's node from deadline on.
+func (table *HandleTable) SetPageDeadline(slot *Slot, deadline time.Time) {
+	slot.pageDeadline.Store(table.getReading(deadline))
+}
+
+// ClearPageDeadline records that the kernel has no pages of the slot's node.
+func (slot *Slot) ClearPageDeadline() { slot.pageDeadline.Store(0) }
+
+// Free marks the slot as unused.
+func (slot *Slot) Free() {
+	slot.HoldsLock.Store(false)
+	slot.IsDirty.Store(false)
+	slot.ClearPageDeadline()
+	slot.NodeID.Store(0)
+}
+
+// getReading returns the reading of CLOCK_MONOTONIC at instant, or 1 if that is not positive.
+func (table *HandleTable) getReading(instant time.Time) int64 {
+	return max(1, int64(table.originReading+instant.Sub(table.originTime)))
+}
+
+// expireDeadlines makes every deadline due.
+func (table *HandleTable) expireDeadlines() {
+	slots := table.GetSlots()
+	for index := range slots {
+		if deadline := slots[index].pageDeadline.Load(); deadline != 0 {
+			slots[index].pageDeadline.CompareAndSwap(deadline, 1)
+		}
+	}
+}

@@ -1,0 +1,158 @@
+package supervisor
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kivane/kivo/internal/volume"
+)
+
+const (
+	// scanInterval is the longest time between two scans of the handle table.
+	scanInterval = 200 * time.Millisecond
+	// blockedDropTimeout is the time after which a drop is assumed to wait for a locked page.
+	blockedDropTimeout = 2 * time.Millisecond
+	// maxBlockedDrops bounds the watchdog's threads in the kernel.
+	maxBlockedDrops = 4096
+	// splitFactor is the number of parts into which a blocked range is split.
+	splitFactor = 16
+	minDropSize = 4096
+)
+
+// watchdog drops the pages of open files whose deadline has passed. The kernel
+// serves mmap and sendfile from cached pages without a request, so nothing else
+// would stop them when the daemon is paused, dead or cut off.
+//
+// The kernel drops a range in order and waits at each page that a READ has
+// locked. A paused daemon never answers that READ, so the watchdog splits a
+// blocked range and drops the parts in parallel, until only locked pages remain.
+type watchdog struct {
+	table     *HandleTable
+	dropPages func(nodeID uint64, offset, length int64) error
+	// stuck delivers a value when a limit keeps expired pages from being dropped.
+	// Killing the daemon then fails the requests that block the drops.
+	stuck     chan struct{}
+	wakeup    chan struct{}
+	stopping  chan struct{}
+	stopped   chan struct{}
+	dropCount atomic.Int32
+
+	mutex sync.Mutex
+	// blockedNodes holds the nodes with a drop that is still in the kernel.
+	blockedNodes map[uint64]struct{}
+}
+
+func startWatchdog(table *HandleTable, dropPages func(nodeID uint64, offset, length int64) error) *watchdog {
+	instance := &watchdog{
+		table:        table,
+		dropPages:    dropPages,
+		stuck:        make(chan struct{}),
+		wakeup:       make(chan struct{}, 1),
+		stopping:     make(chan struct{}),
+		stopped:      make(chan struct{}),
+		blockedNodes: make(map[uint64]struct{}),
+	}
+	go instance.runScans()
+	return instance
+}
+
+// wake starts a scan now.
+func (watchdog *watchdog) wake() {
+	select {
+	case watchdog.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// stop returns when the watchdog no longer uses the table. Blocked drops end with the connection.
+func (watchdog *watchdog) stop() {
+	close(watchdog.stopping)
+	<-watchdog.stopped
+}
+
+func (watchdog *watchdog) runScans() {
+	defer close(watchdog.stopped)
+	for {
+		select {
+		case <-time.After(watchdog.scanTable()):
+		case <-watchdog.wakeup:
+		case <-watchdog.stopping:
+			return
+		}
+	}
+}
+
+// scanTable drops the pages that are due, and returns the time until the next scan.
+func (watchdog *watchdog) scanTable() time.Duration {
+	now := watchdog.table.getReading(time.Now())
+	delay := scanInterval
+	slots := watchdog.table.GetSlots()
+	for index := range slots {
+		nodeID, deadline := slots[index].NodeID.Load(), slots[index].pageDeadline.Load()
+		switch {
+		case nodeID == 0 || deadline == 0:
+		case deadline > now:
+			delay = min(delay, time.Duration(deadline-now))
+		default:
+			watchdog.dropFile(nodeID)
+		}
+	}
+	return delay
+}
+
+// dropFile returns when the pages are dropped or the drop has blocked.
+func (watchdog *watchdog) dropFile(nodeID uint64) {
+	watchdog.mutex.Lock()
+	_, isBlocked := watchdog.blockedNodes[nodeID]
+	watchdog.blockedNodes[nodeID] = struct{}{}
+	watchdog.mutex.Unlock()
+	if isBlocked {
+		return
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		watchdog.dropRange(nodeID, 0, volume.MaxFileSize)
+		watchdog.mutex.Lock()
+		delete(watchdog.blockedNodes, nodeID)
+		watchdog.mutex.Unlock()
+	}()
+	waitForDrop(done)
+}
+
+// dropRange returns when the range has been dropped. Length is a power of two.
+func (watchdog *watchdog) dropRange(nodeID uint64, offset, length int64) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		defer watchdog.dropCount.Add(-1)
+		if watchdog.dropCount.Add(1) > maxBlockedDrops {
+			select {
+			case watchdog.stuck <- struct{}{}:
+			default:
+			}
+			return
+		}
+		_ = watchdog.dropPages(nodeID, offset, length) // Fails only if the node or the mount is gone.
+	}()
+	if !waitForDrop(done) && length > minDropSize {
+		partLength := max(length/splitFactor, minDropSize)
+		var parts sync.WaitGroup
+		for partOffset := offset; partOffset < offset+length; partOffset += partLength {
+			parts.Go(func() { watchdog.dropRange(nodeID, partOffset, partLength) })
+		}
+		parts.Wait()
+	}
+	<-done
+}
+
+// waitForDrop reports whether done was closed within blockedDropTimeout.
+func waitForDrop(done <-chan struct{}) bool {
+	select {
+	case <-done:
+		return true
+	case <-time.After(blockedDropTimeout):
+		return false
+	}
+}
