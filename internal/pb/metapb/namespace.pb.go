@@ -2069,8 +2069,8 @@ func (x *NamespaceCommand) GetMerges() []*Merge {
 	return nil
 }
 
-// UploadDecision confirms the Write of a QUEUE_UPLOADS item and the earlier
-// ones of its inode, or rolls back that Write and the later ones.
+// UploadDecision confirms the Write of a QUEUE_UPLOADS item if no earlier one of
+// its inode is pending, or rolls back that Write and the later ones.
 type UploadDecision struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Upload        *QueueItem             `protobuf:"bytes,1,opt,name=upload,proto3" json:"upload,omitempty"`
@@ -2569,7 +2569,7 @@ func (x *ExtentChange) GetIsAdded() bool {
 	return false
 }
 
-// TransactionRecord is an intent, a committed outcome or a refusal.
+// TransactionRecord is an intent or a committed outcome.
 type TransactionRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State TransactionState       `protobuf:"varint,1,opt,name=state,proto3,enum=kivo.meta.TransactionState" json:"state,omitempty"`
@@ -2653,8 +2653,7 @@ type KeyClaim struct {
 	Inode         uint64                 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
 	Kind          uint32                 `protobuf:"varint,2,opt,name=kind,proto3" json:"kind,omitempty"`
 	Name          []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	IsShared      bool                   `protobuf:"varint,4,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
-	IsChanged     bool                   `protobuf:"varint,5,opt,name=is_changed,json=isChanged,proto3" json:"is_changed,omitempty"`
+	IsChanged     bool                   `protobuf:"varint,4,opt,name=is_changed,json=isChanged,proto3" json:"is_changed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2708,13 +2707,6 @@ func (x *KeyClaim) GetName() []byte {
 		return x.Name
 	}
 	return nil
-}
-
-func (x *KeyClaim) GetIsShared() bool {
-	if x != nil {
-		return x.IsShared
-	}
-	return false
 }
 
 func (x *KeyClaim) GetIsChanged() bool {
@@ -3058,14 +3050,13 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\vtransaction\x18\x02 \x01(\v2\x16.kivo.meta.TransactionR\vtransaction\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12(\n" +
 	"\x04time\x18\x04 \x01(\v2\x14.kivo.meta.TimestampR\x04time\x12+\n" +
-	"\x06claims\x18\x05 \x03(\v2\x13.kivo.meta.KeyClaimR\x06claims\"\x84\x01\n" +
+	"\x06claims\x18\x05 \x03(\v2\x13.kivo.meta.KeyClaimR\x06claims\"g\n" +
 	"\bKeyClaim\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\fR\x04name\x12\x1b\n" +
-	"\tis_shared\x18\x04 \x01(\bR\bisShared\x12\x1d\n" +
+	"\x04name\x18\x03 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
-	"is_changed\x18\x05 \x01(\bR\tisChanged\"9\n" +
+	"is_changed\x18\x04 \x01(\bR\tisChanged\"9\n" +
 	"\aKeyLock\x12.\n" +
 	"\aholders\x18\x01 \x03(\v2\x14.kivo.meta.KeyHolderR\aholders\"\x99\x01\n" +
 	"\tKeyHolder\x12:\n" +

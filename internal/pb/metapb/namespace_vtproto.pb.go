@@ -938,7 +938,6 @@ func (m *KeyClaim) CloneVT() *KeyClaim {
 	r := new(KeyClaim)
 	r.Inode = m.Inode
 	r.Kind = m.Kind
-	r.IsShared = m.IsShared
 	r.IsChanged = m.IsChanged
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -3369,16 +3368,6 @@ func (m *KeyClaim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0
 		}
 		i--
-		dAtA[i] = 0x28
-	}
-	if m.IsShared {
-		i--
-		if m.IsShared {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
 		dAtA[i] = 0x20
 	}
 	if len(m.Name) > 0 {
@@ -4482,9 +4471,6 @@ func (m *KeyClaim) SizeVT() (n int) {
 	l = len(m.Name)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.IsShared {
-		n += 2
 	}
 	if m.IsChanged {
 		n += 2
@@ -10467,26 +10453,6 @@ func (m *KeyClaim) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			iNdEx = postIndex
 		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsShared", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsShared = bool(v != 0)
-		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsChanged", wireType)
 			}

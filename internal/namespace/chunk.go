@@ -1,0 +1,90 @@
+package namespace
+
+import (
+	"math"
+
+	"github.com/kivane/kivo/internal/kv"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// A chunk's record counts the extents that refer to it, including those that a
+// rollback could restore. At zero the chunk is garbage for good. The record
+// remains as a tombstone until the session's sweep floor has passed the chunk.
+
+// mergeSessionBit distinguishes the chunks that merges write from those of client sessions.
+const mergeSessionBit = 1 << 63
+
+// GetMergeSession returns the session field of the chunks that merges write in shard.
+func GetMergeSession(shard volume.ShardID) volume.SessionID {
+	return volume.SessionID(shard) | mergeSessionBit
+}
+
+func makeChunkKey(chunk *metapb.ChunkReference) []byte {
+	return makeKey(tableChunks, chunk.GetSession(), chunk.GetCounter())
+}
+
+// IsChunkReferenced reports whether an extent of the shard refers to chunk.
+func IsChunkReferenced(store kv.Reader, chunk *metapb.ChunkReference) bool {
+	count, _ := loadNumber(store, makeChunkKey(chunk))
+	return count > 0
+}
+
+func (m *mutation) isChunkSessionFenced(chunk *metapb.ChunkReference) bool {
+	return chunk.GetSession()&mergeSessionBit == 0 && m.IsFenced(volume.SessionID(chunk.GetSession()))
+}
+
+// canReferenceChunk is false if a logged decision allows the chunk's deletion.
+func (m *mutation) canReferenceChunk(chunk *metapb.ChunkReference) bool {
+	if count, isFound := loadNumber(m.store, makeChunkKey(chunk)); isFound {
+		return count > 0
+	}
+	floor, _ := loadNumber(m.store, makeKey(tableSweepFloors, chunk.Session))
+	return chunk.Counter >= floor && chunk.Counter != math.MaxUint64 && !m.isChunkSessionFenced(chunk)
+}
+
+// retainChunk adds a reference. chunk is nil for an inline extent.
+func (m *mutation) retainChunk(chunk *metapb.ChunkReference) {
+	if chunk == nil {
+		return
+	}
+	key := makeChunkKey(chunk)
+	count, _ := loadNumber(m.store, key)
+	saveNumber(m.store, key, count+1)
+}
+
+// releaseChunk removes a reference. chunk is nil for an inline extent.
+func (m *mutation) releaseChunk(chunk *metapb.ChunkReference) {
+	if chunk == nil {
+		return
+	}
+	key := makeChunkKey(chunk)
+	count, _ := loadNumber(m.store, key)
+	if count == 0 {
+		panicCorrupt("chunk %d of session %d has an uncounted reference", chunk.Counter, chunk.Session)
+	}
+	saveNumber(m.store, key, count-1)
+	if count == 1 {
+		m.enqueue(&metapb.QueueItem{Queue: metapb.Queue_QUEUE_GARBAGE, Chunks: []*metapb.ChunkReference{chunk}})
+	}
+}
+
+// raiseSweepFloor bars first references to chunk and to its session's earlier chunks.
+func (m *mutation) raiseSweepFloor(chunk *metapb.ChunkReference) {
+	if m.isChunkSessionFenced(chunk) {
+		return
+	}
+	key := makeKey(tableSweepFloors, chunk.GetSession())
+	if floor, _ := loadNumber(m.store, key); floor < chunk.GetCounter()+1 {
+		saveNumber(m.store, key, chunk.GetCounter()+1)
+	}
+}
+
+// sweepChunk reports whether chunk is referenced, and otherwise ensures that it never will be.
+func (m *mutation) sweepChunk(chunk *metapb.ChunkReference) (isReferenced bool) {
+	count, isFound := loadNumber(m.store, makeChunkKey(chunk))
+	if !isFound {
+		m.raiseSweepFloor(chunk)
+	}
+	return count > 0
+}

@@ -1,0 +1,71 @@
+package namespace
+
+import (
+	"encoding/binary"
+
+	"github.com/kivane/kivo/internal/kv"
+	"github.com/kivane/kivo/internal/pb/metapb"
+)
+
+// ListQueue returns up to limit items with log indexes in [startIndex, endIndex), oldest first.
+//
+// Completed items leave tombstones in the store until it compacts them. A
+// caller that polls should pass the oldest index that can still be present.
+func ListQueue(store kv.Reader, queue metapb.Queue, startIndex, endIndex uint64, limit int) []*metapb.QueueItem {
+	if startIndex >= endIndex {
+		return nil
+	}
+	var items []*metapb.QueueItem
+	store.Scan(makeKey(tableQueues, uint64(queue), startIndex), makeKey(tableQueues, uint64(queue), endIndex), func(key, value []byte) bool {
+		item := &metapb.QueueItem{}
+		decode(key, value, item)
+		items = append(items, item)
+		return len(items) < limit
+	})
+	return items
+}
+
+// makeQueueKey depends only on the fields that identify item within its queue.
+func makeQueueKey(item *metapb.QueueItem) []byte {
+	var identity []uint64
+	switch item.GetQueue() {
+	case metapb.Queue_QUEUE_INTENTS, metapb.Queue_QUEUE_OUTCOMES:
+		identity = []uint64{item.GetTransaction().GetSession(), item.GetTransaction().GetNumber()}
+	case metapb.Queue_QUEUE_GARBAGE:
+		for _, chunk := range item.Chunks {
+			identity = append(identity, chunk.GetSession(), chunk.GetCounter())
+		}
+	default:
+		identity = []uint64{item.Inode, item.Sequence, item.Range.GetLayer(), item.Range.GetStart()}
+	}
+	key := makeKey(tableQueues, uint64(item.GetQueue()), item.GetIndex())
+	for _, number := range identity {
+		key = binary.AppendUvarint(key, number)
+	}
+	return key
+}
+
+// enqueue adds item under the current log index, or replaces the item with the same identity.
+func (m *mutation) enqueue(item *metapb.QueueItem) {
+	item.Index = m.Index
+	key := makeQueueKey(item)
+	if _, isPresent := m.store.Get(key); !isPresent {
+		m.editUsage().QueueLengths[item.Queue]++
+	}
+	save(m.store, key, item)
+}
+
+// dequeue removes an item that is present.
+func (m *mutation) dequeue(item *metapb.QueueItem) {
+	m.store.Delete(makeQueueKey(item))
+	m.editUsage().QueueLengths[item.Queue]--
+}
+
+// loadQueueItem returns the stored item with the identity of item, or nil.
+func (m *mutation) loadQueueItem(item *metapb.QueueItem) *metapb.QueueItem {
+	stored := &metapb.QueueItem{}
+	if !load(m.store, makeQueueKey(item), stored) {
+		return nil
+	}
+	return stored
+}

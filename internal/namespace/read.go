@@ -1,0 +1,126 @@
+package namespace
+
+import (
+	"bytes"
+	"syscall"
+
+	"github.com/kivane/kivo/internal/kv"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// GetAttributes returns the attributes of inode.
+func GetAttributes(store kv.Reader, inode volume.InodeID) (attributes *metapb.Attributes, isFound bool) {
+	record := loadInode(store, inode)
+	if record == nil {
+		return nil, false
+	}
+	return record.Attributes, true
+}
+
+// GetParent returns a directory that has an entry for inode, or 0.
+func GetParent(store kv.Reader, inode volume.InodeID) (parent volume.InodeID, isFound bool) {
+	attributes, isFound := GetAttributes(store, inode)
+	return volume.InodeID(attributes.GetParent()), isFound
+}
+
+// Lookup returns the entry of name, whose inode is 0 if the name is absent.
+func Lookup(store kv.Reader, directory volume.InodeID, name string) (*metapb.DirectoryEntry, syscall.Errno) {
+	if len(name) > volume.MaxNameSize {
+		return nil, syscall.ENAMETOOLONG
+	}
+	entry := loadEntry(store, directory, name)
+	if entry.Inode != 0 {
+		return entry, 0
+	}
+	if errno := checkReadableDirectory(store, directory); errno != 0 {
+		return nil, errno
+	}
+	return entry, 0
+}
+
+func checkReadableDirectory(store kv.Reader, directory volume.InodeID) syscall.Errno {
+	switch record := loadInode(store, directory); {
+	case record == nil:
+		return syscall.ESTALE
+	case !isDirectory(record.fileType()):
+		return syscall.ENOTDIR
+	}
+	return 0
+}
+
+// ReadDirectory returns up to limit entries whose names follow afterName, in byte order.
+func ReadDirectory(store kv.Reader, directory volume.InodeID, afterName string, limit int) (entries []*metapb.DirectoryEntry, isEnd bool, errno syscall.Errno) {
+	if errno := checkReadableDirectory(store, directory); errno != 0 {
+		return nil, false, errno
+	}
+	prefix := makeEntryKey(directory, "")
+	isEnd = true
+	store.Scan(append(makeEntryKey(directory, afterName), 0), makePrefixEnd(prefix), func(key, value []byte) bool {
+		if len(entries) >= limit {
+			isEnd = false
+			return false
+		}
+		entry := &metapb.DirectoryEntry{}
+		decode(key, value, entry)
+		entry.Name = bytes.Clone(key[len(prefix):])
+		entries = append(entries, entry)
+		return true
+	})
+	return entries, isEnd, 0
+}
+
+// GetExtents returns all extents that overlap [offset, end), in order. It stops
+// before it exceeds maxCount extents or maxInlineSize bytes of inline data, but
+// end is always above offset. end is volume.MaxFileSize if no extent follows.
+func GetExtents(store kv.Reader, inode volume.InodeID, offset uint64, maxCount, maxInlineSize int) (extents []*metapb.Extent, end uint64, errno syscall.Errno) {
+	record := loadInode(store, inode)
+	if record == nil {
+		return nil, 0, syscall.ESTALE
+	}
+	end = volume.MaxFileSize
+	inlineSize := 0
+	for _, layerRange := range splitByLayer(record.Layers, offset, record.Attributes.Size) {
+		scanExtents(store, inode, layerRange, func(extent *metapb.Extent) bool {
+			inlineSize += len(extent.InlineData)
+			if len(extents) > 0 && (len(extents) >= maxCount || inlineSize > maxInlineSize) {
+				end = extent.Offset
+				return false
+			}
+			extents = append(extents, extent)
+			return true
+		})
+		if end != volume.MaxFileSize {
+			break
+		}
+	}
+	return extents, end, 0
+}
+
+// GetXattrs returns all extended attributes of inode, in byte order of their names.
+func GetXattrs(store kv.Reader, inode volume.InodeID) ([]*metapb.Xattr, syscall.Errno) {
+	record := loadInode(store, inode)
+	if record == nil {
+		return nil, syscall.ESTALE
+	}
+	if record.Attributes.XattrCount == 0 {
+		return nil, 0
+	}
+	var xattrs []*metapb.Xattr
+	prefix := makeXattrKey(inode, nil)
+	store.Scan(prefix, makePrefixEnd(prefix), func(key, value []byte) bool {
+		xattrs = append(xattrs, &metapb.Xattr{Name: bytes.Clone(key[len(prefix):]), Value: bytes.Clone(value)})
+		return true
+	})
+	return xattrs, 0
+}
+
+// GetUsage returns the counters of the shard.
+func GetUsage(store kv.Reader) *metapb.Usage {
+	usage := &metapb.Usage{}
+	load(store, makeKey(tableUsage), usage)
+	if missingCount := len(metapb.Queue_name) - len(usage.QueueLengths); missingCount > 0 {
+		usage.QueueLengths = append(usage.QueueLengths, make([]uint64, missingCount)...)
+	}
+	return usage
+}

@@ -1,0 +1,274 @@
+package namespace
+
+import (
+	"cmp"
+	"slices"
+	"syscall"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// stage computes one shard's part of a transaction in memory. A local
+// transaction builds a stage and flushes it. A prepare builds one and keeps only
+// its claims, as locks. The resolution builds it again and flushes it; the locks
+// guarantee that it has the same outcome.
+type stage struct {
+	*mutation
+	transaction *metapb.Transaction
+	// preparing is the transaction's ID during its prepare.
+	preparing *metapb.TransactionID
+	// isResolving skips the lock checks, because the transaction holds the locks.
+	isResolving bool
+
+	claims []claim
+	// steps are the transaction's entry steps, with the local ones expecting what their names hold.
+	steps []*metapb.EntryStep
+	// entries are the present entries of the local steps, by position in steps.
+	entries []*metapb.DirectoryEntry
+	// records are the inodes read so far, changed in place.
+	records map[volume.InodeID]*inodeRecord
+	// linked are the inodes whose links change, and directories those whose entries do.
+	linked, directories []*inodeRecord
+	created             *inodeRecord
+}
+
+// build checks the preconditions and computes the changes. It writes nothing.
+func (s *stage) build(result *metapb.NamespaceResult) syscall.Errno {
+	s.records = map[volume.InodeID]*inodeRecord{}
+	if errno := s.matchEntries(result); errno != 0 {
+		return errno
+	}
+	if errno := s.checkParents(); errno != 0 {
+		return errno
+	}
+	changes := slices.DeleteFunc(deriveLinkChanges(s.steps), func(change linkChange) bool { return !s.isLocal(change.inode) })
+	for _, change := range changes {
+		if errno := s.changeLinks(change); errno != 0 {
+			return errno
+		}
+	}
+	if errno := s.changeDirectories(); errno != 0 {
+		return errno
+	}
+	for _, change := range changes {
+		if !s.isResolving && isDirectory(change.fileType) && s.isOwnAncestor(change.inode) {
+			return syscall.EINVAL
+		}
+	}
+	for _, record := range s.linked {
+		result.Inodes = append(result.Inodes, record.Attributes)
+	}
+	return 0
+}
+
+func (s *stage) addClaims(claims ...claim) syscall.Errno {
+	s.claims = append(s.claims, claims...)
+	if s.isResolving {
+		return 0
+	}
+	return s.checkClaims(s.preparing, claims...)
+}
+
+func (s *stage) getRecord(inode volume.InodeID) *inodeRecord {
+	record, isLoaded := s.records[inode]
+	if !isLoaded {
+		record = loadInode(s.store, inode)
+		s.records[inode] = record
+	}
+	return record
+}
+
+// matchEntries compares the local names with what the steps expect.
+func (s *stage) matchEntries(result *metapb.NamespaceResult) syscall.Errno {
+	s.steps = slices.Clone(s.transaction.Entries)
+	s.entries = make([]*metapb.DirectoryEntry, len(s.steps))
+	var observed []*metapb.ObservedEntry
+	isMatch := true
+	for position, step := range s.steps {
+		directory := volume.InodeID(step.Directory)
+		if !s.isLocal(directory) {
+			continue
+		}
+		isChanged := !isCheckOnly(step) || step.ReplacesAnyLocalFile
+		if errno := s.addClaims(newEntryClaims(directory, string(step.Name), isChanged)...); errno != 0 {
+			return errno
+		}
+		entry := loadEntry(s.store, directory, string(step.Name))
+		s.entries[position] = entry
+		observed = append(observed, &metapb.ObservedEntry{Directory: step.Directory, Entry: entry})
+		if !s.acceptsEntry(step, entry) {
+			isMatch = false
+		} else if entry.Inode != step.ExpectedInode {
+			s.steps[position] = &metapb.EntryStep{Directory: step.Directory, Name: step.Name, ExpectedInode: entry.Inode, Inode: step.Inode, Type: step.Type}
+		}
+	}
+	if !isMatch {
+		result.Entries = observed
+		return syscall.EAGAIN
+	}
+	return 0
+}
+
+func (s *stage) acceptsEntry(step *metapb.EntryStep, entry *metapb.DirectoryEntry) bool {
+	if !step.ReplacesAnyLocalFile {
+		return entry.Inode == step.ExpectedInode
+	}
+	if entry.Inode == 0 {
+		return step.Inode != 0
+	}
+	// A second link of an inode that the transaction moves needs another plan.
+	isInvolved := slices.ContainsFunc(s.steps, func(other *metapb.EntryStep) bool {
+		return other.Inode == entry.Inode || (other != step && other.ExpectedInode == entry.Inode)
+	})
+	return s.isLocal(volume.InodeID(entry.Inode)) && !isDirectory(entry.Type) && !isInvolved
+}
+
+func (s *stage) checkParents() syscall.Errno {
+	for _, check := range s.transaction.ParentChecks {
+		directory := volume.InodeID(check.GetDirectory())
+		if !s.isLocal(directory) || s.isResolving {
+			continue
+		}
+		if errno := s.addClaims(claim{key: volume.SubtreeKey(directory), isShared: true}); errno != 0 {
+			return errno
+		}
+		if record := s.getRecord(directory); record == nil || record.Attributes.Parent != check.Parent {
+			return syscall.EAGAIN
+		}
+	}
+	return 0
+}
+
+func (s *stage) changeLinks(change linkChange) syscall.Errno {
+	if errno := s.addClaims(newExclusiveClaim(volume.InodeKey(change.inode))); errno != 0 {
+		return errno
+	}
+	record := s.getRecord(change.inode)
+	switch {
+	case s.transaction.NewInode.GetInode() == uint64(change.inode):
+		if record != nil {
+			return syscall.EINVAL
+		}
+		record = s.newInode(s.transaction.NewInode)
+		s.created = record
+	case record == nil || record.Attributes.LinkCount == 0:
+		return syscall.ENOENT
+	case change.to != 0 && change.fileType != record.fileType():
+		return syscall.EINVAL
+	}
+	changeLinkCount := s.changeFileLinkCount
+	if isDirectory(record.fileType()) {
+		changeLinkCount = s.changeDirectoryLinkCount
+	}
+	if errno := changeLinkCount(record, change); errno != 0 {
+		return errno
+	}
+	if attributes := record.Attributes; attributes.Parent == uint64(change.from) || attributes.Parent == 0 {
+		attributes.Parent = uint64(change.to)
+	}
+	s.touchInode(record)
+	s.linked = append(s.linked, record)
+	return 0
+}
+
+func (s *stage) changeFileLinkCount(record *inodeRecord, change linkChange) syscall.Errno {
+	switch {
+	case change.to == 0:
+		record.Attributes.LinkCount--
+	case change.from != 0:
+	case record.Attributes.LinkCount >= MaxLinkCount:
+		return syscall.EMLINK
+	default:
+		record.Attributes.LinkCount++
+	}
+	return 0
+}
+
+func (s *stage) changeDirectoryLinkCount(record *inodeRecord, change linkChange) syscall.Errno {
+	listingClaim := newExclusiveClaim(volume.ListingKey(change.inode))
+	switch {
+	case record == s.created:
+		record.Attributes.LinkCount = 2
+		return s.addClaims(listingClaim)
+	case change.from == 0:
+		return syscall.EPERM
+	case record.Attributes.Parent != uint64(change.from):
+		return syscall.EAGAIN
+	case change.to == 0:
+		record.Attributes.LinkCount = 0
+		errno := s.addClaims(listingClaim)
+		if record.EntryCount > 0 {
+			return cmp.Or(errno, syscall.ENOTEMPTY)
+		}
+		return errno
+	case change.isMove():
+		return s.addClaims(newExclusiveClaim(volume.SubtreeKey(change.inode)))
+	}
+	return 0
+}
+
+func (s *stage) changeDirectories() syscall.Errno {
+	for position, step := range s.steps {
+		if s.entries[position] == nil {
+			continue
+		}
+		directory := s.getRecord(volume.InodeID(step.Directory))
+		if errno := checkDirectory(directory); errno != 0 {
+			return errno
+		}
+		if isCheckOnly(step) {
+			continue
+		}
+		if s.created != nil {
+			InheritGroup(directory.Attributes, s.created.Attributes)
+		}
+		s.accountEntry(directory, s.entries[position].Type, step.Type)
+		s.directories = append(s.directories, directory)
+	}
+	return 0
+}
+
+// isOwnAncestor finds a cycle within the shard, which a transaction that lacks
+// parent checks could create. Walks up the parent chain rely on there being none.
+func (s *stage) isOwnAncestor(directory volume.InodeID) bool {
+	record := s.getRecord(directory)
+	for range MaxDirectoryDepth {
+		if record == nil || !s.isLocal(volume.InodeID(record.Attributes.Parent)) {
+			return false
+		}
+		if record = s.getRecord(volume.InodeID(record.Attributes.Parent)); record != nil && record.id() == directory {
+			return true
+		}
+	}
+	return false
+}
+
+// flush writes the changes.
+func (s *stage) flush() {
+	for _, claim := range s.claims {
+		// Nothing can refer to an inode that is created in one entry.
+		if s.isResolving || s.created == nil || claim.key.Inode != s.created.id() {
+			s.announceChanges(claim)
+		}
+	}
+	for position, step := range s.steps {
+		if s.entries[position] != nil && !isCheckOnly(step) {
+			s.saveEntry(volume.InodeID(step.Directory), string(step.Name), volume.InodeID(step.Inode), step.Type)
+		}
+	}
+	for _, directory := range slices.Compact(s.directories) {
+		s.saveInode(directory)
+	}
+	for _, record := range s.linked {
+		if record == s.created {
+			s.createInode(record)
+			s.Observer.AfterCreate(record.Attributes)
+			continue
+		}
+		s.saveInode(record)
+		if record.Attributes.LinkCount == 0 {
+			s.enqueue(&metapb.QueueItem{Queue: metapb.Queue_QUEUE_ORPHANS, Inode: uint64(record.id())})
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package namespace
+
+import (
+	"slices"
+	"syscall"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// A Write with unconfirmed chunks takes effect at once, locks its inode key and
+// stores an undo record. So does each chained Write that follows it while the
+// lock is held. Confirmation drops undo records from the front of the inode's
+// pending Writes, and a rollback applies them from the back. The first pending
+// Write always has unconfirmed chunks.
+
+func makeUndoKey(file *inodeRecord, pending *metapb.PendingWrite) []byte {
+	return makeKey(tableUndo, uint64(file.id()), pending.Sequence)
+}
+
+func newUploadItem(file *inodeRecord, pending *metapb.PendingWrite) *metapb.QueueItem {
+	return &metapb.QueueItem{Queue: metapb.Queue_QUEUE_UPLOADS, Index: pending.Index, Inode: uint64(file.id()), Sequence: pending.Sequence}
+}
+
+func (m *mutation) addPendingWrite(file *inodeRecord, undo *metapb.UndoRecord, unconfirmedChunks []*metapb.ChunkReference) {
+	if len(file.PendingWrites) == 0 {
+		file.Uploader = uint64(m.Session)
+		m.lockKey(nil, newExclusiveClaim(volume.InodeKey(file.id())))
+	}
+	pending := &metapb.PendingWrite{Index: m.Index, Sequence: m.Sequence, HasUnconfirmedChunks: len(unconfirmedChunks) > 0}
+	file.PendingWrites = append(file.PendingWrites, pending)
+	save(m.store, makeUndoKey(file, pending), undo)
+	if pending.HasUnconfirmedChunks {
+		item := newUploadItem(file, pending)
+		item.Chunks = unconfirmedChunks
+		m.enqueue(item)
+	}
+}
+
+// takeUndoRecord removes the records of a pending Write.
+func (m *mutation) takeUndoRecord(file *inodeRecord, pending *metapb.PendingWrite) *metapb.UndoRecord {
+	undo, key := &metapb.UndoRecord{}, makeUndoKey(file, pending)
+	if !load(m.store, key, undo) {
+		panicCorrupt("inode %d has no undo record for sequence %d", file.id(), pending.Sequence)
+	}
+	m.store.Delete(key)
+	if pending.HasUnconfirmedChunks {
+		m.dequeue(newUploadItem(file, pending))
+	}
+	return undo
+}
+
+func (m *mutation) savePendingWrites(file *inodeRecord, remaining []*metapb.PendingWrite) {
+	file.PendingWrites = remaining
+	if len(remaining) == 0 {
+		file.Uploader = 0
+		m.store.Delete(makeLockKey(volume.InodeKey(file.id())))
+	}
+	m.saveInode(file)
+}
+
+// confirmWrites makes the Writes through sequence final, and those after them that have no unconfirmed chunks.
+func (m *mutation) confirmWrites(file *inodeRecord, sequence uint64) {
+	remaining := file.PendingWrites
+	for len(remaining) > 0 && (remaining[0].Sequence <= sequence || !remaining[0].HasUnconfirmedChunks) {
+		m.commitContent(file.id(), m.takeUndoRecord(file, remaining[0]))
+		remaining = remaining[1:]
+	}
+	if len(remaining) < len(file.PendingWrites) {
+		m.savePendingWrites(file, remaining)
+	}
+}
+
+// applyConfirmUpload succeeds also if recovery has decided first. Recovery rolls
+// back only chunks that can never be acknowledged, so its decision is the same.
+func (m *mutation) applyConfirmUpload(confirm *metapb.ConfirmUpload, result *metapb.NamespaceResult) syscall.Errno {
+	result.Inode = confirm.Inode
+	if m.Predecessor.GetInode() != 0 {
+		result.Inode = m.Predecessor.Inode
+	}
+	if file := loadInode(m.store, volume.InodeID(result.Inode)); file != nil && file.Uploader == uint64(m.Session) {
+		m.confirmWrites(file, confirm.Sequence)
+	}
+	return 0
+}
+
+// applyUploadDecision confirms a Write only if it is the inode's first pending
+// one, because the decision says nothing about the chunks of earlier Writes.
+func (m *mutation) applyUploadDecision(decision *metapb.UploadDecision) {
+	upload := decision.GetUpload()
+	file := loadInode(m.store, volume.InodeID(upload.GetInode()))
+	if file == nil {
+		return
+	}
+	position := slices.IndexFunc(file.PendingWrites, func(pending *metapb.PendingWrite) bool {
+		return pending.Index == upload.Index && pending.Sequence == upload.Sequence && pending.HasUnconfirmedChunks
+	})
+	switch {
+	case position == 0 && decision.IsConfirmed:
+		m.confirmWrites(file, upload.Sequence)
+	case position >= 0 && !decision.IsConfirmed:
+		m.Observer.BeforeChange(volume.InodeKey(file.id()))
+		for _, pending := range slices.Backward(file.PendingWrites[position:]) {
+			m.revertContent(file, m.takeUndoRecord(file, pending))
+		}
+		m.touchInode(file)
+		file.Attributes.ContentVersion = m.Index
+		m.savePendingWrites(file, file.PendingWrites[:position])
+	}
+}

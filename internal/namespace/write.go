@@ -1,0 +1,286 @@
+package namespace
+
+import (
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// writeTarget is the inode that a Write changes.
+type writeTarget struct {
+	file *inodeRecord
+	// directory is set if the Write creates file, which is then not stored yet.
+	directory *inodeRecord
+}
+
+func (m *mutation) applyWrite(write *metapb.Write, result *metapb.NamespaceResult) syscall.Errno {
+	if errno := m.checkWriteFormat(write); errno != 0 {
+		return errno
+	}
+	target, errno := m.findWriteTarget(write, result)
+	if errno != 0 {
+		return errno
+	}
+	file := target.file
+	claims := []claim{newExclusiveClaim(volume.InodeKey(file.id()))}
+	if isDirectory(file.fileType()) && write.Attributes != nil && setsTimes(write.Attributes) {
+		claims = append(claims, newExclusiveClaim(volume.ListingKey(file.id())))
+	}
+	if errno := m.checkWriteLocks(file, claims); errno != 0 {
+		return errno
+	}
+	if errno := m.checkContentChange(file, write); errno != 0 {
+		return errno
+	}
+
+	result.Inode = uint64(file.id())
+	if target.directory != nil {
+		directory, name := target.directory, string(write.Create.Name)
+		m.announceChanges(newEntryClaims(directory.id(), name, true)...)
+		m.accountEntry(directory, 0, syscall.S_IFREG)
+		m.saveEntry(directory.id(), name, file.id(), syscall.S_IFREG)
+		m.saveInode(directory)
+	} else {
+		m.announceChanges(claims...)
+	}
+	m.touchInode(file)
+	if changesContent(write) {
+		result.AppendOffset = m.writeContent(file, write)
+	}
+	changeAttributes(file.Attributes, write.Attributes)
+	if target.directory == nil {
+		m.saveInode(file)
+		return 0
+	}
+	m.createInode(file)
+	m.Observer.AfterCreate(file.Attributes)
+	return 0
+}
+
+func changesContent(write *metapb.Write) bool {
+	return write.TruncateSize != nil || len(write.Extents) > 0 || len(write.Appends) > 0
+}
+
+func setsTimes(change *metapb.AttributeChange) bool {
+	return change.AccessTime != nil || change.ModifyTime != nil
+}
+
+// checkWriteFormat checks what does not depend on the state.
+func (m *mutation) checkWriteFormat(write *metapb.Write) syscall.Errno {
+	if len(write.Extents)+len(write.Appends) > MaxWriteExtentCount || len(write.UnconfirmedChunks) > MaxWriteExtentCount {
+		return syscall.E2BIG
+	}
+	if len(write.UnconfirmedChunks) > 0 && !changesContent(write) {
+		return syscall.EINVAL
+	}
+	for _, chunk := range write.UnconfirmedChunks {
+		if !m.isValidChunk(chunk) {
+			return syscall.EINVAL
+		}
+	}
+	for _, extent := range slices.Concat(write.Extents, write.Appends) {
+		if !m.isValidExtent(extent) {
+			return syscall.EINVAL
+		}
+	}
+	change := write.Attributes
+	for _, timestamp := range []*metapb.Timestamp{change.GetAccessTime(), change.GetModifyTime(), change.GetChangeTime()} {
+		if time.Duration(timestamp.GetNanoseconds()) >= time.Second {
+			return syscall.EINVAL
+		}
+	}
+	return 0
+}
+
+func (m *mutation) isValidChunk(chunk *metapb.ChunkReference) bool {
+	return m.isLocal(volume.InodeID(chunk.GetInode())) && chunk.Size > 0 && chunk.Size <= volume.MaxChunkSize
+}
+
+func (m *mutation) isValidExtent(extent *metapb.Extent) bool {
+	switch {
+	case extent.GetLength() == 0:
+		return false
+	case extent.Chunk == nil:
+		return len(extent.InlineData) == int(extent.Length) && extent.Length <= volume.MaxInlineSize
+	default:
+		return len(extent.InlineData) == 0 && m.isValidChunk(extent.Chunk) &&
+			uint64(extent.ChunkOffset)+uint64(extent.Length) <= uint64(extent.Chunk.Size)
+	}
+}
+
+func (m *mutation) findWriteTarget(write *metapb.Write, result *metapb.NamespaceResult) (writeTarget, syscall.Errno) {
+	if write.Create != nil {
+		return m.findCreateTarget(write, result)
+	}
+	file, errno := m.loadOperand(write.Inode)
+	return writeTarget{file: file}, errno
+}
+
+// loadOperand loads the inode of the predecessor's result if there is one, and otherwise inode.
+func (m *mutation) loadOperand(inode uint64) (*inodeRecord, syscall.Errno) {
+	if m.Predecessor.GetInode() != 0 {
+		inode = m.Predecessor.Inode
+	}
+	if record := loadInode(m.store, volume.InodeID(inode)); record != nil {
+		return record, 0
+	}
+	// An intent may be about to create the inode.
+	if errno := m.checkClaims(nil, newExclusiveClaim(volume.InodeKey(volume.InodeID(inode)))); errno != 0 {
+		return nil, errno
+	}
+	return nil, syscall.ESTALE
+}
+
+func (m *mutation) findCreateTarget(write *metapb.Write, result *metapb.NamespaceResult) (writeTarget, syscall.Errno) {
+	create, directoryID := write.Create, volume.InodeID(write.Create.Directory)
+	if errno := CheckName(create.Name); errno != 0 {
+		return writeTarget{}, errno
+	}
+	if !m.isLocal(directoryID) || !m.isLocal(volume.InodeID(write.Inode)) {
+		return writeTarget{}, syscall.EINVAL
+	}
+	if errno := m.checkClaims(nil, newEntryClaims(directoryID, string(create.Name), true)...); errno != 0 {
+		return writeTarget{}, errno
+	}
+	directory := loadInode(m.store, directoryID)
+	if errno := checkDirectory(directory); errno != 0 {
+		return writeTarget{}, errno
+	}
+	if entry := loadEntry(m.store, directoryID, string(create.Name)); entry.Inode != 0 {
+		file, errno := m.bindExistingFile(create, entry)
+		if errno != 0 {
+			result.Entries = []*metapb.ObservedEntry{{Directory: create.Directory, Entry: entry}}
+		}
+		return writeTarget{file: file}, errno
+	}
+	if loadInode(m.store, volume.InodeID(write.Inode)) != nil {
+		return writeTarget{}, syscall.EINVAL
+	}
+	file := m.newInode(&metapb.Attributes{Inode: write.Inode, Mode: syscall.S_IFREG | create.Mode&permissionBits, Uid: create.Uid, Gid: create.Gid})
+	file.Attributes.LinkCount, file.Attributes.Parent = 1, create.Directory
+	InheritGroup(directory.Attributes, file.Attributes)
+	return writeTarget{file: file, directory: directory}, 0
+}
+
+// bindExistingFile opens the file that took the name first, as open without O_EXCL would.
+func (m *mutation) bindExistingFile(create *metapb.Create, entry *metapb.DirectoryEntry) (*inodeRecord, syscall.Errno) {
+	switch {
+	case create.IsExclusive:
+		return nil, syscall.EEXIST
+	case isDirectory(entry.Type):
+		return nil, syscall.EISDIR
+	case entry.Type != syscall.S_IFREG || !m.isLocal(volume.InodeID(entry.Inode)):
+		return nil, syscall.EEXIST
+	}
+	file := loadInode(m.store, volume.InodeID(entry.Inode))
+	if file == nil {
+		panicCorrupt("entry %q of directory %d names the missing inode %d", entry.Name, create.Directory, entry.Inode)
+	}
+	permission := uint32(syscall.S_IWOTH)
+	switch attributes := file.Attributes; {
+	case create.Uid == 0:
+		return file, 0
+	case create.Uid == attributes.Uid:
+		permission = syscall.S_IWUSR
+	case create.Gid == attributes.Gid || slices.Contains(create.Groups, attributes.Gid):
+		permission = syscall.S_IWGRP
+	}
+	if file.Attributes.Mode&permission == 0 {
+		return nil, syscall.EACCES
+	}
+	return file, 0
+}
+
+// checkWriteLocks lets the uploader's chained Writes pass its own upload. No intent can hold the inode meanwhile.
+func (m *mutation) checkWriteLocks(file *inodeRecord, claims []claim) syscall.Errno {
+	if len(file.PendingWrites) == 0 {
+		return m.checkClaims(nil, claims...)
+	}
+	last := file.PendingWrites[len(file.PendingWrites)-1]
+	isChained := m.Predecessor != nil && file.Uploader == uint64(m.Session) && m.Sequence > last.Sequence
+	if !isChained || len(file.PendingWrites) >= MaxPendingWriteCount {
+		return errnoBlocked
+	}
+	return 0
+}
+
+func (m *mutation) checkContentChange(file *inodeRecord, write *metapb.Write) syscall.Errno {
+	switch {
+	case !changesContent(write):
+		return 0
+	case isDirectory(file.fileType()):
+		return syscall.EISDIR
+	case file.fileType() != syscall.S_IFREG:
+		return syscall.EINVAL
+	}
+	size := file.Attributes.Size
+	if write.TruncateSize != nil {
+		size = *write.TruncateSize
+	}
+	for _, extent := range write.Extents {
+		size = max(size, extent.Offset, getExtentEnd(extent))
+	}
+	if size > volume.MaxFileSize {
+		return syscall.EFBIG
+	}
+	for _, extent := range write.Appends {
+		size += uint64(extent.Length)
+	}
+	if size > volume.MaxFileSize {
+		return syscall.EFBIG
+	}
+	for _, extent := range slices.Concat(write.Extents, write.Appends) {
+		if extent.Chunk != nil && !m.canReferenceChunk(extent.Chunk) {
+			return syscall.EIO
+		}
+	}
+	return 0
+}
+
+func (m *mutation) writeContent(file *inodeRecord, write *metapb.Write) (appendOffset uint64) {
+	editor := m.newContentEditor(file)
+	if write.TruncateSize != nil {
+		editor.truncate(*write.TruncateSize)
+	}
+	for _, extent := range write.Extents {
+		editor.write(extent, extent.Offset)
+	}
+	appendOffset = file.Attributes.Size
+	for _, extent := range write.Appends {
+		editor.write(extent, file.Attributes.Size)
+	}
+	m.touchContent(file)
+	if len(write.UnconfirmedChunks) > 0 || len(file.PendingWrites) > 0 {
+		m.addPendingWrite(file, editor.undo, write.UnconfirmedChunks)
+	} else {
+		m.commitContent(file.id(), editor.undo)
+	}
+	return appendOffset
+}
+
+func changeAttributes(attributes *metapb.Attributes, change *metapb.AttributeChange) {
+	if change == nil {
+		return
+	}
+	if change.Mode != nil {
+		attributes.Mode = attributes.Mode&syscall.S_IFMT | *change.Mode&permissionBits
+	}
+	if change.Uid != nil {
+		attributes.Uid = *change.Uid
+	}
+	if change.Gid != nil {
+		attributes.Gid = *change.Gid
+	}
+	if change.AccessTime != nil {
+		attributes.AccessTime = change.AccessTime
+	}
+	if change.ModifyTime != nil {
+		attributes.ModifyTime = change.ModifyTime
+	}
+	if change.ChangeTime != nil {
+		attributes.ChangeTime = change.ChangeTime
+	}
+}

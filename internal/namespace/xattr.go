@@ -1,0 +1,64 @@
+package namespace
+
+import (
+	"bytes"
+	"syscall"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// The flags of setxattr on Linux.
+const (
+	xattrCreate  = 1
+	xattrReplace = 2
+)
+
+func (m *mutation) applySetXattr(request *metapb.SetXattr, result *metapb.NamespaceResult) syscall.Errno {
+	name, value := request.Xattr.GetName(), request.Xattr.GetValue()
+	switch {
+	case len(name) == 0 || len(name) > volume.MaxNameSize:
+		return syscall.ERANGE
+	case len(value) > volume.MaxXattrValueSize:
+		return syscall.E2BIG
+	case bytes.IndexByte(name, 0) >= 0 || request.Flags&^(xattrCreate|xattrReplace) != 0:
+		return syscall.EINVAL
+	}
+	record, errno := m.loadOperand(request.Inode)
+	if errno != 0 {
+		return errno
+	}
+	inodeClaim := newExclusiveClaim(volume.InodeKey(record.id()))
+	if errno := m.checkClaims(nil, inodeClaim); errno != 0 {
+		return errno
+	}
+	key := makeXattrKey(record.id(), name)
+	oldValue, isPresent := m.store.Get(key)
+	switch {
+	case !isPresent && (request.IsRemoval || request.Flags&xattrReplace != 0):
+		return syscall.ENODATA
+	case isPresent && !request.IsRemoval && request.Flags&xattrCreate != 0:
+		return syscall.EEXIST
+	case isPresent:
+		record.Attributes.XattrCount--
+		record.XattrSize -= uint32(len(name) + len(oldValue))
+	}
+	if !request.IsRemoval {
+		record.Attributes.XattrCount++
+		record.XattrSize += uint32(len(name) + len(value))
+	}
+	if record.Attributes.XattrCount > MaxXattrCount || record.XattrSize > MaxXattrTotalSize {
+		return syscall.ENOSPC
+	}
+
+	m.announceChanges(inodeClaim)
+	if request.IsRemoval {
+		m.store.Delete(key)
+	} else {
+		m.store.Set(key, value)
+	}
+	m.touchInode(record)
+	m.saveInode(record)
+	result.Inode = uint64(record.id())
+	return 0
+}
