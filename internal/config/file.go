@@ -1,0 +1,151 @@
+// Package config reads, validates and writes the cluster, node and client configuration files.
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+
+	"github.com/dustin/go-humanize"
+	"go.yaml.in/yaml/v3"
+)
+
+// MaxFileSize is the largest configuration file, in bytes.
+const MaxFileSize = 1 << 20
+
+// ByteSize is a number of bytes, written in YAML and flags as 4096, 512MiB or 2 TB.
+type ByteSize int64
+
+// Set parses text. Together with String and Type it makes ByteSize a flag value.
+func (size *ByteSize) Set(text string) error {
+	value, err := humanize.ParseBytes(text)
+	if err != nil || value > math.MaxInt64 {
+		return fmt.Errorf("invalid size %q: expected a number of bytes with an optional unit, such as 512MiB", text)
+	}
+	*size = ByteSize(value)
+	return nil
+}
+
+func (size *ByteSize) String() string { return humanize.IBytes(uint64(*size)) }
+
+// Type names the flag type in help output.
+func (*ByteSize) Type() string { return "size" }
+
+// UnmarshalYAML implements yaml.Unmarshaler.
+func (size *ByteSize) UnmarshalYAML(node *yaml.Node) error {
+	if err := size.Set(node.Value); err != nil {
+		return fmt.Errorf("line %d: %w", node.Line, err)
+	}
+	return nil
+}
+
+// Save writes a Cluster, Node or Client to path.
+func Save(path string, configuration any) error {
+	var buffer bytes.Buffer
+	encoder := yaml.NewEncoder(&buffer)
+	encoder.SetIndent(2)
+	if err := errors.Join(encoder.Encode(configuration), encoder.Close()); err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	return os.WriteFile(path, buffer.Bytes(), 0o644)
+}
+
+// decodeFile reads the YAML document at path into target. kind names the expected file in errors.
+func decodeFile(kind, path string, target any) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return fmt.Errorf("read %s configuration: %w", kind, err)
+	}
+	defer file.Close()
+	content, err := io.ReadAll(io.LimitReader(file, MaxFileSize+1))
+	if err == nil {
+		err = decodeDocument(content, target)
+	}
+	return annotateError(kind, path, err)
+}
+
+// decodeDocument rejects unknown and repeated keys, and a second document.
+func decodeDocument(content []byte, target any) error {
+	if len(content) > MaxFileSize {
+		return fmt.Errorf("file exceeds the limit of %d bytes", MaxFileSize)
+	}
+	decoder := yaml.NewDecoder(bytes.NewReader(content))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(target); errors.Is(err, io.EOF) {
+		return errors.New("file is empty")
+	} else if err != nil {
+		return err
+	}
+	var extra any
+	if err := decoder.Decode(&extra); extra != nil || (err != nil && !errors.Is(err, io.EOF)) {
+		return errors.New("file contains more than one YAML document")
+	}
+	return nil
+}
+
+func annotateError(kind, path string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s configuration %s: %w", kind, path, err)
+}
+
+// resolvePaths makes each relative path relative to the directory of configurationPath.
+func resolvePaths(configurationPath string, paths ...*string) error {
+	directory, err := filepath.Abs(filepath.Dir(configurationPath))
+	if err != nil {
+		return err
+	}
+	for _, path := range paths {
+		if *path != "" && !filepath.IsAbs(*path) {
+			*path = filepath.Join(directory, *path)
+		}
+	}
+	return nil
+}
+
+var namePattern = regexp.MustCompile(`^[a-z0-9]([a-z0-9.-]{0,61}[a-z0-9])?$`)
+
+// ValidateName checks the name of a region, node, certificate or cluster. field names it in the error.
+func ValidateName(field, name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("%s is %q: expected 1 to 63 lowercase letters, digits, '.' or '-', starting and ending with a letter or digit", field, name)
+	}
+	return nil
+}
+
+// validateListenAddress accepts an empty value, HOST:PORT and :PORT.
+func validateListenAddress(field, address string) error {
+	if address == "" {
+		return nil
+	}
+	_, port, err := net.SplitHostPort(address)
+	if err == nil {
+		_, err = strconv.ParseUint(port, 10, 16)
+	}
+	if err != nil {
+		return fmt.Errorf("%s is %q: expected HOST:PORT with a port of at most 65535", field, address)
+	}
+	return nil
+}
+
+func validateDialAddress(field, address string) error {
+	if host, port, _ := net.SplitHostPort(address); host == "" || port == "0" {
+		return fmt.Errorf("%s is %q: expected HOST:PORT with a host and a nonzero port", field, address)
+	}
+	return validateListenAddress(field, address)
+}
+
+func requireValue(field, value string) error {
+	if value == "" {
+		return fmt.Errorf("%s is required", field)
+	}
+	return nil
+}

@@ -1,0 +1,124 @@
+package config
+
+import (
+	"cmp"
+	"fmt"
+)
+
+// DefaultCacheSize is the size of a node's metadata block cache unless cache_size is set.
+const DefaultCacheSize ByteSize = 1 << 30
+
+// TLS names the PEM files of a process's credentials.
+type TLS struct {
+	CA          string `yaml:"ca"`
+	Certificate string `yaml:"certificate"`
+	Key         string `yaml:"key"`
+}
+
+// Connection is what any process needs to connect to the nodes of a cluster.
+type Connection struct {
+	ClusterFile string `yaml:"cluster"`
+	TLS         TLS    `yaml:"tls"`
+	// Proxy is the HOST:PORT of an HTTP CONNECT proxy for all outgoing connections, or empty.
+	Proxy string `yaml:"proxy,omitempty"`
+	// Cluster is the content of ClusterFile.
+	Cluster *Cluster `yaml:"-"`
+}
+
+// Node is the configuration of `kivo server`.
+type Node struct {
+	Member        `yaml:",inline"`
+	Connection    `yaml:",inline"`
+	DataDirectory string `yaml:"data_directory"`
+	// Listen is the address to bind. It defaults to Address.
+	Listen string `yaml:"listen,omitempty"`
+	// HTTPListen is the address of the metrics, health and pprof endpoints. Empty disables them.
+	HTTPListen string `yaml:"http_listen,omitempty"`
+	// Capacity limits the disk space of the node. 0 means the size of the file system.
+	Capacity ByteSize `yaml:"capacity,omitempty"`
+	// CacheSize is the size of the metadata block cache.
+	CacheSize ByteSize `yaml:"cache_size,omitempty"`
+}
+
+// Client is the configuration of mounts, of the Go API and of administrative
+// commands. The role in its certificate decides what it may do.
+type Client struct {
+	// Region is where the client runs. If it is empty, the command or caller supplies it.
+	Region     string `yaml:"region,omitempty"`
+	Connection `yaml:",inline"`
+}
+
+// LoadNode reads and validates a node configuration and its cluster file.
+// Paths in the result are absolute.
+func LoadNode(path string) (*Node, error) {
+	node := &Node{}
+	if err := decodeFile("node", path, node); err != nil {
+		return nil, err
+	}
+	if err := node.complete(path); err != nil {
+		return nil, annotateError("node", path, err)
+	}
+	return node, nil
+}
+
+// LoadClient reads and validates a client or admin configuration and its
+// cluster file. Paths in the result are absolute.
+func LoadClient(path string) (*Client, error) {
+	client := &Client{}
+	if err := decodeFile("client", path, client); err != nil {
+		return nil, err
+	}
+	err := client.load(path)
+	if err == nil && client.Region != "" {
+		_, err = client.Cluster.FindRegion(client.Region)
+	}
+	if err != nil {
+		return nil, annotateError("client", path, err)
+	}
+	return client, nil
+}
+
+// complete applies defaults, loads the cluster file and validates the result.
+func (node *Node) complete(path string) error {
+	if err := node.load(path); err != nil {
+		return err
+	}
+	node.Listen = cmp.Or(node.Listen, node.Address)
+	node.CacheSize = cmp.Or(node.CacheSize, DefaultCacheSize)
+	return cmp.Or(
+		node.Cluster.ValidateMember(node.Member),
+		node.checkFoundingNodes(),
+		requireValue("data_directory", node.DataDirectory),
+		validateListenAddress("listen", node.Listen),
+		validateListenAddress("http_listen", node.HTTPListen),
+		resolvePaths(path, &node.DataDirectory),
+	)
+}
+
+// checkFoundingNodes requires the node to equal one founding node or to differ from all.
+func (node *Node) checkFoundingNodes() error {
+	for _, founder := range node.Cluster.Nodes {
+		if err := checkDistinct(node.Member, founder); err != nil && node.Member != founder {
+			return fmt.Errorf("id, name, region and address %+v do not match %+v in %s", node.Member, founder, node.ClusterFile)
+		}
+	}
+	return nil
+}
+
+func (connection *Connection) load(path string) error {
+	files := &connection.TLS
+	err := cmp.Or(
+		requireValue("cluster", connection.ClusterFile),
+		requireValue("tls.ca", files.CA),
+		requireValue("tls.certificate", files.Certificate),
+		requireValue("tls.key", files.Key),
+		resolvePaths(path, &connection.ClusterFile, &files.CA, &files.Certificate, &files.Key),
+	)
+	if err == nil && connection.Proxy != "" {
+		err = validateDialAddress("proxy", connection.Proxy)
+	}
+	if err == nil {
+		connection.Cluster, err = LoadCluster(connection.ClusterFile)
+	}
+	return err
+}

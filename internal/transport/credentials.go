@@ -1,0 +1,85 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	"github.com/kivane/kivo/internal/pki"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// rotatingTLS performs each handshake with the current content of the credential files.
+type rotatingTLS struct {
+	credentials *pki.Credentials
+	target      volume.NodeID // 0 on a server.
+}
+
+// peerInfo is the result of a server handshake.
+type peerInfo struct {
+	credentials.AuthInfo
+	identity pki.Identity
+}
+
+func (rotating rotatingTLS) ClientHandshake(ctx context.Context, _ string, connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	tlsConfig := rotating.credentials.NewClientConfig(rotating.target)
+	return credentials.NewTLS(tlsConfig).ClientHandshake(ctx, tlsConfig.ServerName, connection)
+}
+
+func (rotating rotatingTLS) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	secured, info, err := credentials.NewTLS(rotating.credentials.NewServerConfig()).ServerHandshake(connection)
+	if err != nil {
+		return nil, nil, err
+	}
+	identity, err := pki.ParseIdentity(info.(credentials.TLSInfo).State.PeerCertificates[0])
+	if clusterID := rotating.credentials.Identity().ClusterID; err == nil && identity.ClusterID != clusterID {
+		err = fmt.Errorf("%s belongs to cluster %s, not to cluster %s", identity, identity.ClusterID, clusterID)
+	}
+	if err != nil {
+		secured.Close()
+		return nil, nil, err
+	}
+	return secured, peerInfo{info, identity}, nil
+}
+
+func (rotatingTLS) Info() credentials.ProtocolInfo {
+	return credentials.ProtocolInfo{SecurityProtocol: "tls"}
+}
+
+func (rotating rotatingTLS) Clone() credentials.TransportCredentials { return rotating }
+
+func (rotatingTLS) OverrideServerName(string) error { return nil }
+
+// callHeaders adds constant headers to every call.
+type callHeaders map[string]string
+
+func (headers callHeaders) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return headers, nil
+}
+
+func (callHeaders) RequireTransportSecurity() bool { return true }
+
+// PeerIdentity returns the authenticated caller of the call that ctx belongs
+// to. Outside a call on a Server it returns the zero Identity, which has no role.
+func PeerIdentity(ctx context.Context) pki.Identity {
+	caller, isCall := peer.FromContext(ctx)
+	if !isCall {
+		return pki.Identity{}
+	}
+	info, _ := caller.AuthInfo.(peerInfo)
+	return info.identity
+}
+
+// RequireRole returns a PermissionDenied error unless the caller has one of roles.
+func RequireRole(ctx context.Context, roles ...pki.Role) error {
+	if identity := PeerIdentity(ctx); !slices.Contains(roles, identity.Role) {
+		return status.Errorf(codes.PermissionDenied, "the certificate of %s does not permit this call: it requires a role in %v", identity, roles)
+	}
+	return nil
+}

@@ -1,0 +1,115 @@
+package transport
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kivane/kivo/internal/pb/meshpb"
+)
+
+// reopenDelay separates attempts to open the stream of a link.
+const reopenDelay = 50 * time.Millisecond
+
+var linkLimits = SenderLimits{QueueSize: 32 << 20, BatchSize: 256 << 10}
+
+// meshLink is the outgoing stream of one urgency to one node.
+type meshLink struct {
+	peer  *meshPeer
+	class Class
+	// sender belongs to the current attempt to open the stream. Its queue is
+	// discarded with the stream. A nil item stands for a ping.
+	sender atomic.Pointer[Sender[*meshpb.Message]]
+	// relay is the link that carries this link's messages instead, or nil.
+	relay atomic.Pointer[meshLink]
+	// lastPongTime is a Mesh.readClock value, or 0 before the first pong.
+	lastPongTime atomic.Int64
+	lastError    atomic.Pointer[error]
+
+	// sequenceMu makes messages enter the queues in sequence order.
+	sequenceMu   sync.Mutex
+	lastSequence uint64
+}
+
+func newMeshLink(peer *meshPeer, class Class) *meshLink {
+	link := &meshLink{peer: peer, class: class}
+	link.resetQueue()
+	return link
+}
+
+func (link *meshLink) resetQueue() {
+	link.sender.Store(NewSender(linkLimits, func(message *meshpb.Message) int { return len(message.GetPayload()) }))
+}
+
+func (link *meshLink) enqueue(message *meshpb.Message) bool {
+	err := link.sender.Load().TrySend(message)
+	if err != nil && message != nil {
+		link.peer.mesh.metrics.droppedMessages.Inc()
+	}
+	return err == nil
+}
+
+func (link *meshLink) run(ctx context.Context) {
+	for {
+		err := link.runStream(ctx)
+		link.lastError.Store(&err)
+		link.sender.Load().Close()
+		select {
+		case <-time.After(reopenDelay):
+			link.resetQueue()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (link *meshLink) runStream(ctx context.Context) error {
+	mesh := link.peer.mesh
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		stream, err := meshpb.NewMeshClient(mesh.pool.Get(link.peer.node, link.class)).Link(ctx)
+		if err != nil {
+			return err
+		}
+		link.lastError.Store(nil)
+		link.enqueue(nil)
+		group.Go(func() error {
+			// A failed Send ends the stream, and Recv returns the cause.
+			_ = link.sendBatches(ctx, stream)
+			return nil
+		})
+		for {
+			pong, err := stream.Recv()
+			if err != nil {
+				return err
+			}
+			link.peer.recordPong(link, pong)
+		}
+	})
+	return group.Wait()
+}
+
+func (link *meshLink) sendBatches(ctx context.Context, stream meshpb.Mesh_LinkClient) error {
+	mesh := link.peer.mesh
+	batch := &meshpb.Batch{}
+	return link.sender.Load().Run(ctx, func(messages []*meshpb.Message) error {
+		payloadSize := 0
+		for _, message := range messages {
+			if message == nil {
+				batch.PingTime = int64(mesh.readClock())
+			} else {
+				batch.Messages = append(batch.Messages, message)
+				payloadSize += len(message.GetPayload())
+			}
+		}
+		mesh.metrics.sentMessages.Add(float64(len(batch.Messages)))
+		mesh.metrics.sentBytes.Add(float64(payloadSize))
+		err := stream.Send(batch)
+		clear(batch.Messages)
+		batch.Messages, batch.PingTime = batch.Messages[:0], 0
+		return err
+	})
+}

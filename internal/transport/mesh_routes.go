@@ -1,0 +1,192 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kivane/kivo/internal/pb/clusterpb"
+	"github.com/kivane/kivo/internal/pb/meshpb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+const (
+	pingInterval = 100 * time.Millisecond
+	// pongTimeout is the silence after which a link is down. Pongs arrive every
+	// pingInterval whatever the round-trip time. A relay therefore takes over
+	// before a Raft election timeout ends.
+	pongTimeout = 350 * time.Millisecond
+	// startupPeriod is the time that a new mesh allows its links to connect before it uses relays.
+	startupPeriod = time.Second
+	// roundTripSampleCount is the window of the minimum that removes queueing delay from round-trip times.
+	roundTripSampleCount = 32
+)
+
+var errNoPong = errors.New("no reply to pings")
+
+// meshPeer is the state of the links to one node.
+type meshPeer struct {
+	mesh           *Mesh
+	node           volume.NodeID
+	name           string
+	region         volume.Region
+	urgent, normal *meshLink
+
+	isDirect  atomic.Bool
+	roundTrip atomic.Int64
+	view      atomic.Pointer[meshpb.Pong] // The last pong, or nil.
+
+	// Used only by the receiver of the urgent link.
+	samples []time.Duration
+
+	// Used only by Mesh.Run.
+	stop         context.CancelFunc
+	lastDownTime time.Duration
+}
+
+func newMeshPeer(mesh *Mesh, member *clusterpb.Node) *meshPeer {
+	peer := &meshPeer{mesh: mesh, node: volume.NodeID(member.GetId()), name: member.GetName(), region: volume.Region(member.GetRegion())}
+	peer.urgent, peer.normal = newMeshLink(peer, ClassHeartbeat), newMeshLink(peer, ClassLog)
+	return peer
+}
+
+func (peer *meshPeer) start(ctx context.Context, links *sync.WaitGroup) {
+	ctx, peer.stop = context.WithCancel(ctx)
+	links.Go(func() { peer.urgent.run(ctx) })
+	links.Go(func() { peer.normal.run(ctx) })
+}
+
+func (peer *meshPeer) getLink(channel Channel) *meshLink {
+	if channel&Urgent != 0 {
+		return peer.urgent
+	}
+	return peer.normal
+}
+
+// isNormalLinkVerified reports whether the normal link has answered since the
+// urgent link was last down. Only the urgent link detects failures, because the
+// normal link may be slow from its own load; but after an outage each TCP
+// connection recovers at its own retransmission timeout.
+func (peer *meshPeer) isNormalLinkVerified() bool {
+	return time.Duration(peer.normal.lastPongTime.Load()) > peer.lastDownTime
+}
+
+func (peer *meshPeer) sendPings() {
+	peer.urgent.enqueue(nil)
+	if !peer.isNormalLinkVerified() {
+		peer.normal.enqueue(nil)
+	}
+}
+
+func (peer *meshPeer) recordPong(link *meshLink, pong *meshpb.Pong) {
+	now := peer.mesh.readClock()
+	if link == peer.urgent {
+		if len(peer.samples) == roundTripSampleCount {
+			peer.samples = slices.Delete(peer.samples, 0, 1)
+		}
+		peer.samples = append(peer.samples, now-time.Duration(pong.GetPingTime()))
+		peer.roundTrip.Store(max(int64(slices.Min(peer.samples)), 1))
+		peer.view.Store(pong)
+	}
+	link.lastPongTime.Store(int64(now))
+}
+
+func (peer *meshPeer) updateHealth(now time.Duration) {
+	lastPongTime := time.Duration(peer.urgent.lastPongTime.Load())
+	isDirect := lastPongTime != 0 && now-lastPongTime <= pongTimeout
+	if !isDirect {
+		peer.lastDownTime = now
+	}
+	if peer.isDirect.Swap(isDirect) == isDirect {
+		return
+	}
+	if isDirect {
+		peer.mesh.logger.Info("link is up", "peer", peer.name, "round_trip", time.Duration(peer.roundTrip.Load()))
+	} else {
+		peer.mesh.logger.Warn("link is down", "peer", peer.name, "error", peer.mesh.GetLinkError(peer.node))
+	}
+}
+
+// GetLinkError returns why the direct link to node is down, or nil if it works.
+func (mesh *Mesh) GetLinkError(node volume.NodeID) error {
+	if mesh.IsDirect(node) {
+		return nil
+	}
+	if peer := mesh.findPeer(node); peer != nil {
+		if err := peer.urgent.lastError.Load(); err != nil {
+			return *err
+		}
+	}
+	return errNoPong
+}
+
+// updateRoutes derives link health, relays, round-trip times and the hub from the latest pongs.
+func (mesh *Mesh) updateRoutes(peers peerTable) {
+	now := mesh.readClock()
+	view := &meshpb.Pong{RegionRoundTrips: make([]int64, volume.RegionCount)}
+	var directPeers []*meshPeer
+	var roundTrips linkRoundTrips
+	for _, node := range slices.Sorted(maps.Keys(peers)) {
+		peer := peers[node]
+		if peer.updateHealth(now); !peer.isDirect.Load() {
+			continue
+		}
+		directPeers = append(directPeers, peer)
+		view.DirectNodes = append(view.DirectNodes, uint32(node))
+		roundTrip := peer.roundTrip.Load()
+		if shortest := &view.RegionRoundTrips[peer.region]; *shortest == 0 || roundTrip < *shortest {
+			*shortest = roundTrip
+		}
+		pong := peer.view.Load()
+		roundTrips.addView(peer.region, pong.GetRegionRoundTrips())
+		mesh.hub.merge(hubChoice{volume.Region(pong.GetHub()), pong.GetHubEpoch()})
+	}
+	roundTrips.addView(mesh.region, view.GetRegionRoundTrips())
+	mesh.hub.observe(now, roundTrips)
+	view.Hub, view.HubEpoch = uint32(mesh.hub.choice.region), mesh.hub.choice.epoch
+	if previous := mesh.view.Swap(view); previous.GetHub() != view.GetHub() {
+		mesh.logger.Info("hub changed", "hub", mesh.pool.endpoint.Cluster.Regions[view.GetHub()])
+	}
+	for _, peer := range peers {
+		peer.updateRelays(directPeers)
+	}
+}
+
+func (peer *meshPeer) updateRelays(directPeers []*meshPeer) {
+	var urgentRelay, normalRelay *meshLink
+	// A link that has never worked is usually still connecting, and relaying would only lose messages at the switch.
+	isStarting := peer.urgent.lastPongTime.Load() == 0 && peer.mesh.readClock() < startupPeriod
+	isDirect := peer.isDirect.Load()
+	if !isStarting && (!isDirect || (peer.normal.relay.Load() != nil && !peer.isNormalLinkVerified())) {
+		if relay := peer.selectRelay(directPeers); relay != nil {
+			normalRelay = relay.normal
+			if !isDirect {
+				urgentRelay = relay.urgent
+			}
+		}
+	}
+	peer.urgent.relay.Store(urgentRelay)
+	peer.normal.relay.Store(normalRelay)
+}
+
+// selectRelay returns a node with direct links to both ends, or nil. It keeps the
+// current relay if possible, and otherwise spreads pairs of nodes over the candidates.
+func (peer *meshPeer) selectRelay(directPeers []*meshPeer) *meshPeer {
+	var candidates []*meshPeer
+	for _, candidate := range directPeers {
+		if slices.Contains(candidate.view.Load().GetDirectNodes(), uint32(peer.node)) {
+			candidates = append(candidates, candidate)
+		}
+	}
+	if current := peer.normal.relay.Load(); current != nil && slices.Contains(candidates, current.peer) {
+		return current.peer
+	}
+	if len(candidates) == 0 {
+		return nil
+	}
+	return candidates[int(peer.node+peer.mesh.self)%len(candidates)]
+}

@@ -1,0 +1,156 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
+
+	"github.com/kivane/kivo/internal/pb/clusterpb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// Class is a kind of traffic. Classes use separate connections, so that one never queues behind another.
+type Class uint8
+
+// The traffic classes.
+const (
+	ClassHeartbeat Class = iota
+	ClassLog
+	ClassMetadata
+	ClassSmallChunks
+	ClassBulk
+)
+
+// BulkConnectionCount is the number of ClassBulk connections to one node. The
+// socket buffer limits a single connection on a long link.
+const BulkConnectionCount = 8
+
+// reconnectBackoff stays below 500 ms, jitter included.
+var reconnectBackoff = backoff.Config{BaseDelay: 25 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 400 * time.Millisecond}
+
+// MapSource returns the current cluster map.
+type MapSource func() *clusterpb.ClusterMap
+
+// Pool holds the outgoing connections of a process. They are opened on first
+// use, and look up the node's address again whenever they reconnect.
+type Pool struct {
+	endpoint  Endpoint
+	getMap    MapSource
+	headers   callHeaders
+	bulkCount atomic.Uint32
+
+	mu          sync.RWMutex
+	connections map[connectionKey]*grpc.ClientConn // nil after Close.
+}
+
+type connectionKey struct {
+	node  volume.NodeID
+	class Class
+	index uint32
+}
+
+// NewPool returns a pool with no connections.
+func NewPool(endpoint Endpoint, getMap MapSource) *Pool {
+	return &Pool{
+		endpoint:    endpoint,
+		getMap:      getMap,
+		headers:     callHeaders{protocolHeader: ProtocolVersion, fingerprintHeader: endpoint.Cluster.Fingerprint()},
+		connections: map[connectionKey]*grpc.ClientConn{},
+	}
+}
+
+// Get returns a connection to node without blocking. Calls on it fail with
+// Unavailable while node is unknown or refuses connections. Successive calls
+// of Get for ClassBulk rotate through BulkConnectionCount connections.
+func (pool *Pool) Get(node volume.NodeID, class Class) grpc.ClientConnInterface {
+	key := connectionKey{node: node, class: class}
+	if class == ClassBulk {
+		key.index = pool.bulkCount.Add(1) % BulkConnectionCount
+	}
+	pool.mu.RLock()
+	connection := pool.connections[key]
+	pool.mu.RUnlock()
+	if connection != nil {
+		return connection
+	}
+	connection, err := pool.addConnection(key)
+	if err != nil {
+		return failedConnection{err}
+	}
+	return connection
+}
+
+// Close closes all connections. Pending and later calls fail with Canceled.
+func (pool *Pool) Close() {
+	pool.mu.Lock()
+	connections := pool.connections
+	pool.connections = nil
+	pool.mu.Unlock()
+	for _, connection := range connections {
+		connection.Close()
+	}
+}
+
+func (pool *Pool) addConnection(key connectionKey) (*grpc.ClientConn, error) {
+	pool.mu.Lock()
+	defer pool.mu.Unlock()
+	if pool.connections == nil {
+		return nil, status.Error(codes.Canceled, "connection pool is closed")
+	}
+	if connection := pool.connections[key]; connection != nil {
+		return connection, nil
+	}
+	connection, err := grpc.NewClient(fmt.Sprintf("passthrough:///node-%d", key.node),
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return pool.dialNode(ctx, key.node) }),
+		grpc.WithTransportCredentials(rotatingTLS{pool.endpoint.Credentials, key.node}),
+		grpc.WithPerRPCCredentials(pool.headers),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(MaxMessageSize), grpc.MaxCallSendMsgSize(MaxMessageSize)),
+		grpc.WithStaticStreamWindowSize(streamWindowSize),
+		grpc.WithStaticConnWindowSize(connectionWindowSize),
+		grpc.WithWriteBufferSize(ioBufferSize),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnectBackoff, MinConnectTimeout: handshakeTimeout}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: clientKeepaliveInterval, Timeout: keepaliveTimeout, PermitWithoutStream: true}),
+		grpc.WithIdleTimeout(0),
+		grpc.WithDisableRetry(),
+	)
+	if err != nil {
+		return nil, err
+	}
+	pool.connections[key] = connection
+	return connection, nil
+}
+
+func (pool *Pool) dialNode(ctx context.Context, node volume.NodeID) (net.Conn, error) {
+	// The cluster file is the operator's way to change a founding node's address.
+	for _, founder := range pool.endpoint.Cluster.Nodes {
+		if founder.ID == node {
+			return pool.endpoint.Dial(ctx, founder.Address)
+		}
+	}
+	for _, member := range pool.getMap().GetNodes() {
+		if volume.NodeID(member.GetId()) == node {
+			return pool.endpoint.Dial(ctx, member.GetAddress())
+		}
+	}
+	return nil, fmt.Errorf("node ID %d is not in the cluster map", node)
+}
+
+// failedConnection fails every call with err.
+type failedConnection struct{ err error }
+
+func (failed failedConnection) Invoke(context.Context, string, any, any, ...grpc.CallOption) error {
+	return failed.err
+}
+
+func (failed failedConnection) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.CallOption) (grpc.ClientStream, error) {
+	return nil, failed.err
+}

@@ -1,0 +1,107 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"net"
+	"strings"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/kivane/kivo/internal/pki"
+)
+
+const (
+	// maxStreamsPerConnection bounds concurrent calls. Callers wait above it.
+	maxStreamsPerConnection = 4096
+	maxHeaderSize           = 16 << 10
+)
+
+// Server is a gRPC server that checks the protocol version, the cluster file
+// and the caller's role before each call.
+type Server struct {
+	grpc        *grpc.Server
+	fingerprint string
+	roles       map[string][]pki.Role // By service name. Immutable once Serve is called.
+}
+
+// NewServer returns a server with no services.
+func NewServer(endpoint Endpoint) *Server {
+	server := &Server{fingerprint: endpoint.Cluster.Fingerprint(), roles: map[string][]pki.Role{}}
+	server.grpc = grpc.NewServer(
+		grpc.Creds(rotatingTLS{credentials: endpoint.Credentials}),
+		grpc.ForceServerCodecV2(codec{}),
+		grpc.StaticStreamWindowSize(streamWindowSize),
+		grpc.StaticConnWindowSize(connectionWindowSize),
+		grpc.WriteBufferSize(ioBufferSize),
+		grpc.MaxRecvMsgSize(MaxMessageSize),
+		grpc.MaxSendMsgSize(MaxMessageSize),
+		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
+		grpc.MaxHeaderListSize(maxHeaderSize),
+		grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: serverKeepaliveInterval, Timeout: keepaliveTimeout}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: clientKeepaliveInterval / 2, PermitWithoutStream: true}),
+		grpc.WaitForHandlers(true),
+		grpc.UnaryInterceptor(server.interceptUnary),
+		grpc.StreamInterceptor(server.interceptStream),
+	)
+	return server
+}
+
+// Allow returns a registrar whose services accept only callers with one of roles.
+func (server *Server) Allow(roles ...pki.Role) grpc.ServiceRegistrar { return registrar{server, roles} }
+
+type registrar struct {
+	server *Server
+	roles  []pki.Role
+}
+
+func (registrar registrar) RegisterService(service *grpc.ServiceDesc, implementation any) {
+	registrar.server.roles[service.ServiceName] = registrar.roles
+	registrar.server.grpc.RegisterService(service, implementation)
+}
+
+// Serve accepts connections until Stop is called, and then returns nil.
+func (server *Server) Serve(listener net.Listener) error {
+	if err := server.grpc.Serve(listener); !errors.Is(err, grpc.ErrServerStopped) {
+		return err
+	}
+	return nil
+}
+
+// Stop closes all connections, which cancels every call, and waits for the handlers to return.
+func (server *Server) Stop() { server.grpc.Stop() }
+
+func (server *Server) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	if err := server.authorizeCall(ctx, info.FullMethod); err != nil {
+		return nil, err
+	}
+	return handler(ctx, request)
+}
+
+func (server *Server) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	if err := server.authorizeCall(stream.Context(), info.FullMethod); err != nil {
+		return err
+	}
+	return handler(service, stream)
+}
+
+func (server *Server) authorizeCall(ctx context.Context, method string) error {
+	if version := getHeader(ctx, protocolHeader); version != ProtocolVersion {
+		return status.Errorf(codes.FailedPrecondition, "caller uses protocol version %q, but this node supports version %s", version, ProtocolVersion)
+	}
+	if fingerprint := getHeader(ctx, fingerprintHeader); fingerprint != server.fingerprint {
+		return status.Errorf(codes.FailedPrecondition,
+			"the caller's cluster file (fingerprint %q) differs from this node's (%q) in more than addresses", fingerprint, server.fingerprint)
+	}
+	service, _, _ := strings.Cut(strings.TrimPrefix(method, "/"), "/")
+	return RequireRole(ctx, server.roles[service]...)
+}
+
+func getHeader(ctx context.Context, name string) string {
+	return strings.Join(metadata.ValueFromIncomingContext(ctx, name), ",")
+}
