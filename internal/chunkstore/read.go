@@ -1,0 +1,170 @@
+package chunkstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"syscall"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/mem"
+
+	"github.com/kivane/kivo/internal/chunk"
+)
+
+// scanBatchCount is the number of keys that a background scan reads with one iterator.
+const scanBatchCount = 1024
+
+// Read returns the chunk's table followed by the bytes of span, both verified.
+// The caller frees the buffer. A copy that fails verification is marked damaged.
+func (store *Store) Read(reference chunk.Reference, span chunk.Span) (mem.Buffer, error) {
+	content, buffer := chunk.AllocateBuffer(chunk.TableSize(reference.Size) + span.Size())
+	if err := store.readContent(reference, span, content); err != nil {
+		buffer.Free()
+		return nil, err
+	}
+	return buffer, nil
+}
+
+func (store *Store) readContent(reference chunk.Reference, span chunk.Span, content []byte) error {
+	for {
+		found, err := store.getEntry(store.index, reference.ID)
+		if err != nil {
+			return err
+		}
+		if !found.hasRecord() || found.reference != reference {
+			return fmt.Errorf("%w: %v", chunk.ErrNotFound, reference.ID)
+		}
+		readErr := store.readRecord(found, span, content)
+		if !isDamage(readErr) {
+			return readErr
+		}
+		hasMoved := false
+		err = store.updateEntries([]chunk.ID{reference.ID}, func(_ int, current entry) entry {
+			if hasMoved = current.location != found.location; !hasMoved {
+				current.state = StateDamaged
+			}
+			return current
+		})
+		if err != nil {
+			return err
+		}
+		if !hasMoved {
+			if found.state != StateDamaged {
+				store.config.Logger.Error("chunk is damaged", "chunk", reference.ID, "segment", found.location.segment, "error", readErr)
+				notify(store.damageSignal)
+			}
+			return fmt.Errorf("%w: stored copy of %v is damaged", chunk.ErrCorrupt, reference.ID)
+		}
+	}
+}
+
+func isDamage(err error) bool {
+	return errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
+}
+
+// readRecord opens the segment for each read, which is cheap beside the request and bounds open descriptors.
+func (store *Store) readRecord(found entry, span chunk.Span, content []byte) error {
+	file, err := store.config.FS.Open(store.getSegmentPath(found.location.segment))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+	tableOffset, tableSize := found.location.offset+int64(recordHeaderSize), chunk.TableSize(found.reference.Size)
+	if span.Start == 0 {
+		_, err = file.ReadAt(content, tableOffset)
+	} else if _, err = file.ReadAt(content[:tableSize], tableOffset); err == nil {
+		_, err = file.ReadAt(content[tableSize:], tableOffset+int64(tableSize+span.Start))
+	}
+	if err == nil {
+		_, err = found.reference.Verify(span, content)
+	}
+	return err
+}
+
+// DamageSignal receives after a chunk has been marked damaged.
+func (store *Store) DamageSignal() <-chan struct{} { return store.damageSignal }
+
+// VisitDamaged calls visit for each damaged chunk until it returns an error.
+func (store *Store) VisitDamaged(visit func(chunk.Reference) error) error {
+	getID := func(key, _ []byte) chunk.ID { return decodeID(key) }
+	return store.visitEntries([]byte{prefixDamaged}, []byte{prefixDamaged + 1}, getID, func(found entry) error {
+		return visit(found.reference)
+	})
+}
+
+// visitRecords calls visit for each live record of the segments in [first, end), in file order.
+func (store *Store) visitRecords(first, end segmentID, visit func(entry) error) error {
+	getID := func(_, value []byte) chunk.ID { return decodeID(value) }
+	return store.visitEntries(makeKey(prefixLocation, uint64(first)), makeKey(prefixLocation, uint64(end)), getID, visit)
+}
+
+// visitEntries calls visit, with no iterator open, for the chunks with a record that the keys in [start, end) name.
+func (store *Store) visitEntries(start, end []byte, getID func(key, value []byte) chunk.ID, visit func(entry) error) error {
+	return store.visitIDs(start, end, getID, func(ids []chunk.ID) error {
+		for _, id := range ids {
+			found, err := store.getEntry(store.index, id)
+			if err == nil && found.hasRecord() {
+				err = visit(found)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// visitIDs calls visit, with no iterator open, for batches of the chunks that the keys in [start, end) name.
+func (store *Store) visitIDs(start, end []byte, getID func(key, value []byte) chunk.ID, visit func([]chunk.ID) error) error {
+	for {
+		var ids []chunk.ID
+		nextStart := []byte{start[0]}
+		err := store.scanRange(start, end, func(key, value []byte) bool {
+			ids = append(ids, getID(key, value))
+			nextStart = append(append(nextStart[:1], key...), 0)
+			return len(ids) < scanBatchCount
+		})
+		if err == nil {
+			err = visit(ids)
+		}
+		if err != nil || len(ids) < scanBatchCount {
+			return err
+		}
+		start = nextStart
+	}
+}
+
+// Scrub verifies the chunks in the next segment after position, at the byte
+// rate of limiter, and marks damaged ones. A pass starts at position 0, and has
+// ended when nextPosition is 0. The limiter's burst must be at least the chunk size limit.
+func (store *Store) Scrub(ctx context.Context, position uint64, limiter *rate.Limiter) (nextPosition uint64, err error) {
+	err = store.scanRange(makeKey(prefixLocation, position+1), []byte{prefixLocation + 1}, func(key, _ []byte) bool {
+		nextPosition = decodeInteger(key, 0)
+		return false
+	})
+	if err != nil || nextPosition == 0 {
+		return 0, err
+	}
+	return nextPosition, store.visitRecords(segmentID(nextPosition), segmentID(nextPosition+1), func(found entry) error {
+		if err := limiter.WaitN(ctx, max(found.reference.Size, chunk.BlockSize)); err != nil {
+			return err
+		}
+		buffer, err := store.Read(found.reference, found.reference.FullSpan())
+		if err != nil {
+			return ignoreLostRecord(err)
+		}
+		buffer.Free()
+		return nil
+	})
+}
+
+// ignoreLostRecord returns nil if err says that a chunk was deleted or is marked damaged.
+func ignoreLostRecord(err error) error {
+	if errors.Is(err, chunk.ErrNotFound) || errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, chunk.ErrRefused) {
+		return nil
+	}
+	return err
+}
