@@ -1,0 +1,106 @@
+package txn
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// A directory in its parent's shard shares the parent's leases and ownership
+// record, and renames between the two need no intents. So a new directory stays
+// there unless the parent is wide or its shard is well above the mean in size.
+const (
+	// pinnedSiblingCount subdirectories always stay, which keeps tmp, new and cur together.
+	pinnedSiblingCount = 3
+	// wideSiblingCount subdirectories make a parent wide. Such trees are often
+	// created before they are filled, when sizes say nothing yet.
+	wideSiblingCount = 16
+	// A shard is oversized above oversizeFactor times the mean inode count, plus oversizeMargin.
+	oversizeFactor = 1.25
+	oversizeMargin = 1024
+
+	usageRefreshInterval = 250 * time.Millisecond
+	usageTimeout         = 5 * time.Second
+)
+
+// placer chooses the shards of new directories.
+type placer struct {
+	backend Backend
+
+	mu struct {
+		sync.Mutex
+		// inodeCounts has the last known size of each shard.
+		inodeCounts []uint64
+		// lastShard rotates, so that one client spreads directories evenly.
+		lastShard    int
+		isRefreshing bool
+		refreshTime  time.Time
+	}
+}
+
+func newPlacer(backend Backend, shardCount int) *placer {
+	p := &placer{backend: backend}
+	p.mu.inodeCounts = make([]uint64, shardCount)
+	p.mu.lastShard = rand.IntN(shardCount)
+	return p
+}
+
+func (p *placer) chooseShard(parent *metapb.Attributes) volume.ShardID {
+	parentShard := volume.InodeID(parent.Inode).Shard()
+	siblingCount := int(parent.LinkCount) - 2
+	if siblingCount < pinnedSiblingCount {
+		return parentShard
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	counts := p.mu.inodeCounts
+	var mean float64
+	for _, count := range counts {
+		mean += float64(count) / float64(len(counts))
+	}
+	if siblingCount < wideSiblingCount && float64(counts[parentShard]) <= oversizeFactor*mean+oversizeMargin {
+		return parentShard
+	}
+	for range counts {
+		p.mu.lastShard = (p.mu.lastShard + 1) % len(counts)
+		if shard := volume.ShardID(p.mu.lastShard); shard != parentShard && float64(counts[shard]) <= mean+oversizeMargin/4 {
+			return shard
+		}
+	}
+	return parentShard
+}
+
+// claimRefresh reports whether the sizes are old. The caller must then call refreshUsage.
+func (p *placer) claimRefresh() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.mu.isRefreshing || time.Since(p.mu.refreshTime) < usageRefreshInterval {
+		return false
+	}
+	p.mu.isRefreshing = true
+	return true
+}
+
+// refreshUsage keeps the last known size of a shard that does not answer.
+func (p *placer) refreshUsage(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, usageTimeout)
+	defer cancel()
+	var requests sync.WaitGroup
+	for shard := range p.mu.inodeCounts {
+		requests.Go(func() {
+			if usage, err := p.backend.GetUsage(ctx, volume.ShardID(shard)); err == nil {
+				p.mu.Lock()
+				defer p.mu.Unlock()
+				p.mu.inodeCounts[shard] = usage.GetInodeCount()
+			}
+		})
+	}
+	requests.Wait()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.mu.isRefreshing, p.mu.refreshTime = false, time.Now()
+}
