@@ -1,7 +1,10 @@
 // Package volume defines the identifiers and limits that all layers share.
 package volume
 
-import "math/bits"
+import (
+	"iter"
+	"math/bits"
+)
 
 // ShardID identifies a fixed slice of the inode space. It is also the ID of
 // the Raft group that replicates the shard.
@@ -59,3 +62,14 @@ func (set RegionSet) Without(region Region) RegionSet { return set &^ (1 << regi
 
 // Count returns the number of regions in the set.
 func (set RegionSet) Count() int { return bits.OnesCount8(uint8(set)) }
+
+// All iterates over the regions of the set in ascending order.
+func (set RegionSet) All() iter.Seq[Region] {
+	return func(yield func(Region) bool) {
+		for region := range Region(RegionCount) {
+			if set.Has(region) && !yield(region) {
+				return
+			}
+		}
+	}
+}

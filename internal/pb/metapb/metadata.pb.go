@@ -1360,11 +1360,13 @@ func (x *Revalidate) GetInodes() []*InodeVersion {
 }
 
 type InodeVersion struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Inode         uint64                 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Inode   uint64                 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// If not 0, the inode is a directory whose listing is revalidated too.
+	ContentVersion uint64 `protobuf:"varint,3,opt,name=content_version,json=contentVersion,proto3" json:"content_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *InodeVersion) Reset() {
@@ -1407,6 +1409,13 @@ func (x *InodeVersion) GetInode() uint64 {
 func (x *InodeVersion) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *InodeVersion) GetContentVersion() uint64 {
+	if x != nil {
+		return x.ContentVersion
 	}
 	return 0
 }
@@ -1803,10 +1812,11 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\n" +
 	"Revalidate\x12)\n" +
 	"\x05names\x18\x01 \x03(\v2\x13.kivo.meta.NameFactR\x05names\x12/\n" +
-	"\x06inodes\x18\x02 \x03(\v2\x17.kivo.meta.InodeVersionR\x06inodes\">\n" +
+	"\x06inodes\x18\x02 \x03(\v2\x17.kivo.meta.InodeVersionR\x06inodes\"g\n" +
 	"\fInodeVersion\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xb9\x03\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
+	"\x0fcontent_version\x18\x03 \x01(\x04R\x0econtentVersion\"\xb9\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x11.kivo.meta.StatusR\x06status\x12\x18\n" +

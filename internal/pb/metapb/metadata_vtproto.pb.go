@@ -541,6 +541,7 @@ func (m *InodeVersion) CloneVT() *InodeVersion {
 	r := new(InodeVersion)
 	r.Inode = m.Inode
 	r.Version = m.Version
+	r.ContentVersion = m.ContentVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1931,6 +1932,11 @@ func (m *InodeVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ContentVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContentVersion))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Version != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
 		i--
@@ -2777,6 +2783,9 @@ func (m *InodeVersion) SizeVT() (n int) {
 	}
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
+	}
+	if m.ContentVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ContentVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5612,6 +5621,25 @@ func (m *InodeVersion) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Version |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContentVersion", wireType)
+			}
+			m.ContentVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ContentVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,168 @@
+package lease
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// maxRecallKeyCount bounds the size of one invalidation message.
+const maxRecallKeyCount = 4096
+
+// Cause is the log entry on whose behalf keys are recalled.
+type Cause struct {
+	// Index is 0 if no entry waits for the recall.
+	Index uint64
+	// Session and Sequence identify the entry's operation, if it has one.
+	Session  volume.SessionID
+	Sequence uint64
+}
+
+// Recall is an invalidation that one client has not acknowledged yet.
+type Recall struct {
+	ID   uint64
+	Keys []volume.Key
+	// OwnSequence is set if the client's own operation caused the recall.
+	OwnSequence uint64
+	StartTime   time.Time
+
+	holder         *Holder
+	blockedIndexes []uint64
+}
+
+// GetSession returns the session that owes the acknowledgement.
+func (recall *Recall) GetSession() volume.SessionID { return recall.holder.client.GetSession() }
+
+// Recall invalidates keys at all their holders. The entry of cause is blocked
+// until these recalls, and earlier ones of the same keys, have finished.
+func (table *Subleases) Recall(keys []volume.Key, cause Cause, now time.Time) {
+	var keysByHolder map[*Holder][]volume.Key
+	for _, key := range keys {
+		for _, recall := range table.recallsByKey[key] {
+			table.block(cause.Index, recall)
+		}
+		for holder := range table.byKey[key].holders {
+			if keysByHolder == nil {
+				keysByHolder = map[*Holder][]volume.Key{}
+			}
+			keysByHolder[holder] = append(keysByHolder[holder], key)
+		}
+	}
+	for holder, holderKeys := range keysByHolder {
+		for batch := range slices.Chunk(holderKeys, maxRecallKeyCount) {
+			table.startRecall(holder, batch, cause, now)
+		}
+	}
+}
+
+// RecallAll invalidates every sublease on behalf of cause.
+func (table *Subleases) RecallAll(cause Cause, now time.Time) {
+	table.Recall(slices.AppendSeq(slices.Collect(maps.Keys(table.byKey)), maps.Keys(table.recallsByKey)), cause, now)
+}
+
+// FindRecalledKeys returns the keys with an outstanding recall that satisfy isMatch.
+func (table *Subleases) FindRecalledKeys(isMatch func(volume.Key) bool) []volume.Key {
+	return slices.DeleteFunc(slices.Collect(maps.Keys(table.recallsByKey)), func(key volume.Key) bool { return !isMatch(key) })
+}
+
+// Acknowledge finishes the recall of holder with this ID, if it is outstanding.
+func (table *Subleases) Acknowledge(holder *Holder, id uint64) {
+	if recall := holder.recalls[id]; recall != nil {
+		table.finishRecall(recall)
+	}
+}
+
+// Expire drops the subleases of the holders whose lease has run out while they
+// owe an acknowledgement or are disconnected. It returns the recalls that timed out.
+func (table *Subleases) Expire(now time.Time) []*Recall {
+	var timedOut []*Recall
+	for holder := range table.holders {
+		if (holder.isDisconnected || len(holder.recalls) > 0) && holder.isExpired(now) {
+			timedOut = slices.AppendSeq(timedOut, maps.Values(holder.recalls))
+			table.reset(holder)
+		}
+	}
+	return timedOut
+}
+
+// GetBlockedIndexes returns the entries that wait for a recall, in ascending order.
+func (table *Subleases) GetBlockedIndexes() []uint64 {
+	return slices.Sorted(maps.Keys(table.recallsByIndex))
+}
+
+// IsBlocking reports whether requirement waits for a recall at a session other than exempt.
+//
+// A request is exempt from its own mount's recalls. The mount has dropped the
+// keys before it sees the response, and its kernel may be unable to drop them
+// until the request is answered.
+func (table *Subleases) IsBlocking(requirement Requirement, exempt volume.SessionID) bool {
+	isForeign := func(recall *Recall) bool { return recall.GetSession() != exempt }
+	if !requirement.IsCumulative {
+		return slices.ContainsFunc(table.recallsByIndex[requirement.Index], isForeign)
+	}
+	for index, recalls := range table.recallsByIndex {
+		if index <= requirement.Index && slices.ContainsFunc(recalls, isForeign) {
+			return true
+		}
+	}
+	return false
+}
+
+// GetRecalls returns the outstanding recalls.
+func (table *Subleases) GetRecalls() []*Recall {
+	var recalls []*Recall
+	for holder := range table.holders {
+		recalls = slices.AppendSeq(recalls, maps.Values(holder.recalls))
+	}
+	return recalls
+}
+
+func (holder *Holder) isExpired(now time.Time) bool {
+	return now.After(holder.expiry.Add(volume.LeaseMargin))
+}
+
+func (table *Subleases) startRecall(holder *Holder, keys []volume.Key, cause Cause, now time.Time) {
+	if holder.isExpired(now) {
+		table.reset(holder)
+		return
+	}
+	recall := &Recall{ID: holder.client.NextID(), StartTime: now, holder: holder}
+	if holder.client.GetSession() == cause.Session {
+		recall.OwnSequence = cause.Sequence
+	}
+	for _, key := range keys {
+		if holder.keys[key] != 0 {
+			table.remove(holder, key)
+			table.recallsByKey[key] = append(table.recallsByKey[key], recall)
+			recall.Keys = append(recall.Keys, key)
+		}
+	}
+	holder.recalls[recall.ID] = recall
+	table.block(cause.Index, recall)
+	holder.client.Invalidate(recall)
+}
+
+func (table *Subleases) block(index uint64, recall *Recall) {
+	if index != 0 && !slices.Contains(table.recallsByIndex[index], recall) {
+		recall.blockedIndexes = append(recall.blockedIndexes, index)
+		table.recallsByIndex[index] = append(table.recallsByIndex[index], recall)
+	}
+}
+
+func (table *Subleases) finishRecall(recall *Recall) {
+	delete(recall.holder.recalls, recall.ID)
+	for _, key := range recall.Keys {
+		removeRecall(table.recallsByKey, key, recall)
+	}
+	for _, index := range recall.blockedIndexes {
+		removeRecall(table.recallsByIndex, index, recall)
+	}
+}
+
+func removeRecall[K comparable](index map[K][]*Recall, key K, recall *Recall) {
+	if index[key] = slices.DeleteFunc(index[key], func(other *Recall) bool { return other == recall }); len(index[key]) == 0 {
+		delete(index, key)
+	}
+}

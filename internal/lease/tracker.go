@@ -1,0 +1,109 @@
+package lease
+
+import (
+	"slices"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// Requirement is one region's confirmation of one entry.
+type Requirement struct {
+	Region volume.Region
+	Index  uint64
+	// FenceTerm is the entry's term if its leader could predict the changed key, and otherwise 0.
+	FenceTerm uint64
+	// IsCumulative also requires the confirmation of every earlier entry.
+	IsCumulative bool
+}
+
+// IsMetBy reports whether a replica with this progress has confirmed the entry.
+func (requirement Requirement) IsMetBy(progress *metapb.Progress) bool {
+	isFenced := requirement.FenceTerm != 0 && progress.GetFencedTerm() == requirement.FenceTerm &&
+		progress.GetFencedIndex() >= requirement.Index
+	if progress.GetAppliedIndex() < requirement.Index && !isFenced {
+		return false
+	}
+	position, isBlocked := slices.BinarySearch(progress.GetBlockedIndexes(), requirement.Index)
+	return !isBlocked && (position == 0 || !requirement.IsCumulative)
+}
+
+// Condition is the set of confirmations that an answer waits for.
+type Condition []Requirement
+
+// Add includes requirement in the condition.
+func (condition *Condition) Add(requirement Requirement) {
+	if !slices.Contains(*condition, requirement) {
+		*condition = append(*condition, requirement)
+	}
+}
+
+// AddCumulative includes the confirmation, by every region, of all entries up to index.
+func (condition *Condition) AddCumulative(index uint64) {
+	for region := range volume.AllRegions.All() {
+		condition.Add(Requirement{Region: region, Index: index, IsCumulative: true})
+	}
+}
+
+// Tracker remembers the changes that are not released yet.
+//
+// It keeps only the last change of a key for each region. That suffices because
+// a region does not confirm a change while an earlier recall of the key is outstanding.
+type Tracker struct {
+	changes map[volume.Key][volume.RegionCount]Requirement
+	// unknown stands for the changes before the restored index, whose keys this replica never saw.
+	unknown Condition
+}
+
+// NewTracker returns a tracker for a replica that restored its state at restoredIndex.
+func NewTracker(restoredIndex uint64) *Tracker {
+	tracker := &Tracker{changes: map[volume.Key][volume.RegionCount]Requirement{}}
+	tracker.unknown.AddCumulative(restoredIndex)
+	return tracker
+}
+
+// Record notes that the entry at index changed key while holders held it.
+func (tracker *Tracker) Record(key volume.Key, holders volume.RegionSet, index, fenceTerm uint64) {
+	if holders == 0 {
+		return
+	}
+	requirements := tracker.changes[key]
+	for region := range holders.All() {
+		requirements[region] = Requirement{Region: region, Index: index, FenceTerm: fenceTerm}
+	}
+	tracker.changes[key] = requirements
+}
+
+// Inherit makes key depend on condition. An inode that moves needs this, because
+// it no longer depends on the subtrees that it left, whose holders may still cache it.
+func (tracker *Tracker) Inherit(key volume.Key, condition Condition) {
+	for _, requirement := range condition {
+		if requirements := tracker.changes[key]; !requirement.IsCumulative && requirement.Index > requirements[requirement.Region].Index {
+			requirements[requirement.Region] = requirement
+			tracker.changes[key] = requirements
+		}
+	}
+}
+
+// Collect adds to condition the confirmations that release the changes of key.
+func (tracker *Tracker) Collect(key volume.Key, condition *Condition) {
+	for _, requirement := range tracker.unknown {
+		condition.Add(requirement)
+	}
+	for _, requirement := range tracker.changes[key] {
+		if requirement.Index != 0 {
+			condition.Add(requirement)
+		}
+	}
+}
+
+// Prune forgets the requirements that are met.
+func (tracker *Tracker) Prune(isMet func(Requirement) bool) {
+	tracker.unknown = slices.DeleteFunc(tracker.unknown, isMet)
+	isPending := func(requirement Requirement) bool { return requirement.Index != 0 && !isMet(requirement) }
+	for key, requirements := range tracker.changes {
+		if !slices.ContainsFunc(requirements[:], isPending) {
+			delete(tracker.changes, key)
+		}
+	}
+}
