@@ -178,8 +178,8 @@ func (router *Router) openSession(ctx context.Context, previous *metapb.SessionT
 		ProtocolVersion: controlpb.ProtocolVersion,
 		Previous:        previous,
 		Client: &controlpb.ClientIdentity{
-			HostName:  []byte(router.config.HostName),
-			MountName: []byte(router.config.MountName),
+			HostName:  truncateName(router.config.HostName),
+			MountName: truncateName(router.config.MountName),
 			Region:    uint32(router.config.Region),
 		},
 	}
@@ -195,6 +195,8 @@ func (router *Router) openSession(ctx context.Context, previous *metapb.SessionT
 	router.metrics.sessionsOpened.Inc()
 	return startSession(router, response, sendTime), nil
 }
+
+func truncateName(name string) []byte { return []byte(name[:min(len(name), controlpb.MaxNameSize)]) }
 
 // installClusterMap has one caller at a time: the opener or the renewer of the session.
 func (router *Router) installClusterMap(clusterMap *clusterpb.ClusterMap) {

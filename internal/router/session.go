@@ -22,8 +22,9 @@ var (
 
 // Session is one client session, with its streams and unanswered requests.
 type Session struct {
-	router *Router
-	token  *metapb.SessionToken
+	router          *Router
+	token           *metapb.SessionToken
+	followsEviction bool
 	// ctx ends with the session. Its cause wraps ErrSessionEnded.
 	ctx        context.Context
 	end        context.CancelCauseFunc
@@ -57,6 +58,7 @@ type Session struct {
 
 func startSession(router *Router, opened *controlpb.OpenSessionResponse, sendTime time.Time) *Session {
 	session := &Session{router: router, token: opened.GetToken(), origin: sendTime, stopped: make(chan struct{})}
+	session.followsEviction = opened.GetWasPreviousEvicted()
 	session.ctx, session.end = context.WithCancelCause(context.Background())
 	session.deadline.Store(int64(volume.SessionTerm))
 	session.inodes.currentRange = opened.GetInodeRange()
@@ -76,6 +78,9 @@ func (session *Session) ID() volume.SessionID { return volume.SessionID(session.
 
 // Token returns the credential of the session, which is immutable.
 func (session *Session) Token() *metapb.SessionToken { return session.token }
+
+// FollowsEviction reports whether an operator evicted the previous session.
+func (session *Session) FollowsEviction() bool { return session.followsEviction }
 
 // Done returns a channel that is closed when the session ends.
 func (session *Session) Done() <-chan struct{} { return session.ctx.Done() }

@@ -158,9 +158,11 @@ type OpenSessionResponse struct {
 	Token      *metapb.SessionToken   `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	InodeRange uint32                 `protobuf:"varint,2,opt,name=inode_range,json=inodeRange,proto3" json:"inode_range,omitempty"`
 	// Set if it is newer than the client's.
-	ClusterMap    *clusterpb.ClusterMap `protobuf:"bytes,3,opt,name=cluster_map,json=clusterMap,proto3" json:"cluster_map,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterMap *clusterpb.ClusterMap `protobuf:"bytes,3,opt,name=cluster_map,json=clusterMap,proto3" json:"cluster_map,omitempty"`
+	// An operator evicted the previous session, so its locks must not be reclaimed.
+	WasPreviousEvicted bool `protobuf:"varint,4,opt,name=was_previous_evicted,json=wasPreviousEvicted,proto3" json:"was_previous_evicted,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *OpenSessionResponse) Reset() {
@@ -212,6 +214,13 @@ func (x *OpenSessionResponse) GetClusterMap() *clusterpb.ClusterMap {
 		return x.ClusterMap
 	}
 	return nil
+}
+
+func (x *OpenSessionResponse) GetWasPreviousEvicted() bool {
+	if x != nil {
+		return x.WasPreviousEvicted
+	}
+	return false
 }
 
 type RenewSessionRequest struct {
@@ -664,13 +673,14 @@ const file_internal_pb_controlpb_control_proto_rawDesc = "" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x124\n" +
 	"\x06client\x18\x02 \x01(\v2\x1c.kivo.control.ClientIdentityR\x06client\x123\n" +
 	"\bprevious\x18\x03 \x01(\v2\x17.kivo.meta.SessionTokenR\bprevious\x12.\n" +
-	"\x13cluster_map_version\x18\x04 \x01(\x04R\x11clusterMapVersion\"\xa0\x01\n" +
+	"\x13cluster_map_version\x18\x04 \x01(\x04R\x11clusterMapVersion\"\xd2\x01\n" +
 	"\x13OpenSessionResponse\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.kivo.meta.SessionTokenR\x05token\x12\x1f\n" +
 	"\vinode_range\x18\x02 \x01(\rR\n" +
 	"inodeRange\x129\n" +
 	"\vcluster_map\x18\x03 \x01(\v2\x18.kivo.cluster.ClusterMapR\n" +
-	"clusterMap\"\xab\x01\n" +
+	"clusterMap\x120\n" +
+	"\x14was_previous_evicted\x18\x04 \x01(\bR\x12wasPreviousEvicted\"\xab\x01\n" +
 	"\x13RenewSessionRequest\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.kivo.meta.SessionTokenR\x05token\x12.\n" +
 	"\x13cluster_map_version\x18\x02 \x01(\x04R\x11clusterMapVersion\x125\n" +

@@ -81,6 +81,7 @@ func (m *OpenSessionResponse) CloneVT() *OpenSessionResponse {
 	}
 	r := new(OpenSessionResponse)
 	r.InodeRange = m.InodeRange
+	r.WasPreviousEvicted = m.WasPreviousEvicted
 	if rhs := m.Token; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *metapb.SessionToken }); ok {
 			r.Token = vtpb.CloneVT()
@@ -453,6 +454,16 @@ func (m *OpenSessionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WasPreviousEvicted {
+		i--
+		if m.WasPreviousEvicted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.ClusterMap != nil {
 		if vtmsg, ok := interface{}(m.ClusterMap).(interface {
@@ -1048,6 +1059,9 @@ func (m *OpenSessionResponse) SizeVT() (n int) {
 			l = proto.Size(m.ClusterMap)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WasPreviousEvicted {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1685,6 +1699,26 @@ func (m *OpenSessionResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasPreviousEvicted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasPreviousEvicted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -5,7 +5,7 @@ const (
 	// ProtocolVersion is the version of the session protocol.
 	ProtocolVersion = 1
 	// MaxNameSize bounds the host name and the mount name of a ClientIdentity, in bytes.
-	MaxNameSize = 4096
+	MaxNameSize = 255
 	// MaxReportedInodeCount bounds one OpenInodeReport.
 	MaxReportedInodeCount = 1 << 18
 )

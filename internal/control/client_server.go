@@ -1,0 +1,160 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/kivane/kivo/internal/pb/clusterpb"
+	"github.com/kivane/kivo/internal/pb/controlpb"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+type clientServer struct {
+	controlpb.UnimplementedControlServer
+	service *Service
+}
+
+// NewClientServer returns the server that clients call.
+func (service *Service) NewClientServer() controlpb.ControlServer {
+	return &clientServer{service: service}
+}
+
+// convertError tells the client whether another attempt can succeed.
+func convertError(err error) error {
+	if errors.Is(err, ErrInvalidToken) {
+		return status.Error(codes.Unauthenticated, err.Error())
+	}
+	return status.Error(codes.Unavailable, err.Error())
+}
+
+func newSessionEndedError(session uint64) error {
+	return status.Errorf(codes.NotFound, "session %d has expired, was evicted or does not exist", session)
+}
+
+func (server *clientServer) getNewerClusterMap(version uint64) *clusterpb.ClusterMap {
+	if clusterMap := server.service.config.ClusterMap.Get(); clusterMap.GetVersion() > version {
+		return clusterMap
+	}
+	return nil
+}
+
+// executeForSession runs command if token is genuine. A nil token is for a client that has no session yet.
+func (server *clientServer) executeForSession(ctx context.Context, token *metapb.SessionToken, command *controlpb.Command) (*controlpb.CommandResult, error) {
+	if token != nil || command.GetOpen() == nil {
+		if _, err := server.service.Authenticate(ctx, token); err != nil {
+			return nil, convertError(err)
+		}
+	}
+	result, err := server.service.executeCommand(ctx, command)
+	switch {
+	case err != nil:
+		return nil, convertError(err)
+	case result.GetOutcome() == outcomeSessionEnded:
+		return nil, newSessionEndedError(token.GetSession())
+	case result.GetOutcome() == outcomeLimitReached:
+		return nil, status.Errorf(codes.ResourceExhausted, "the cluster has %d sessions, or has used all inode ranges", MaxSessionCount)
+	}
+	return result, nil
+}
+
+func validateOpenRequest(request *controlpb.OpenSessionRequest) error {
+	if version := request.GetProtocolVersion(); version != controlpb.ProtocolVersion {
+		return status.Errorf(codes.InvalidArgument, "the client has protocol version %d, expected %d", version, controlpb.ProtocolVersion)
+	}
+	client := request.GetClient()
+	if client.GetRegion() >= volume.RegionCount {
+		return status.Errorf(codes.InvalidArgument, "region index %d is not below %d", client.GetRegion(), volume.RegionCount)
+	}
+	if size := max(len(client.GetHostName()), len(client.GetMountName())); size > controlpb.MaxNameSize {
+		return status.Errorf(codes.InvalidArgument, "a host or mount name has %d bytes, more than %d", size, controlpb.MaxNameSize)
+	}
+	return nil
+}
+
+func (server *clientServer) OpenSession(ctx context.Context, request *controlpb.OpenSessionRequest) (*controlpb.OpenSessionResponse, error) {
+	if err := validateOpenRequest(request); err != nil {
+		return nil, err
+	}
+	// Copying the fields keeps unknown ones, whose size is unchecked, out of the log.
+	client := request.GetClient()
+	opening := &controlpb.OpenCommand{
+		Nonce: rand.Uint64(), Previous: request.GetPrevious().GetSession(), UnixTime: time.Now().Unix(),
+		Client: &controlpb.ClientIdentity{HostName: client.GetHostName(), MountName: client.GetMountName(), Region: client.GetRegion()},
+	}
+	result, err := server.executeForSession(ctx, request.GetPrevious(), &controlpb.Command{Kind: &controlpb.Command_Open{Open: opening}})
+	if err != nil {
+		return nil, err
+	}
+	if result.GetOutcome() == outcomePending {
+		return nil, status.Errorf(codes.Unavailable, "session %d is not yet fenced in every shard", opening.GetPrevious())
+	}
+	token, err := server.service.tokens.issueToken(ctx, result.GetSession())
+	if err != nil {
+		return nil, convertError(err)
+	}
+	return &controlpb.OpenSessionResponse{
+		Token: token, InodeRange: result.GetInodeRange(), WasPreviousEvicted: result.GetWasPreviousEvicted(),
+		ClusterMap: server.getNewerClusterMap(request.GetClusterMapVersion()),
+	}, nil
+}
+
+func (server *clientServer) RenewSession(ctx context.Context, request *controlpb.RenewSessionRequest) (*controlpb.RenewSessionResponse, error) {
+	session, err := server.service.Authenticate(ctx, request.GetToken())
+	if err != nil {
+		return nil, convertError(err)
+	}
+	renewal := &controlpb.Renewal{Session: uint64(session)}
+	if report := request.GetReport(); report != nil {
+		if count := len(report.GetInodes()); count > controlpb.MaxReportedInodeCount {
+			return nil, status.Errorf(codes.InvalidArgument, "the report has %d inodes, more than %d", count, controlpb.MaxReportedInodeCount)
+		}
+		renewal.Report = &controlpb.OpenInodeReport{Round: report.GetRound(), Inodes: report.GetInodes()}
+	}
+	result, err := server.service.renewSession(ctx, renewal)
+	if err != nil {
+		return nil, convertError(err)
+	}
+	if !result.GetIsRenewed() {
+		return nil, newSessionEndedError(renewal.Session)
+	}
+	return &controlpb.RenewSessionResponse{
+		ClusterMap: server.getNewerClusterMap(request.GetClusterMapVersion()), CollectionRound: result.GetCollectionRound(),
+	}, nil
+}
+
+func (server *clientServer) CloseSession(ctx context.Context, request *controlpb.CloseSessionRequest) (*controlpb.CloseSessionResponse, error) {
+	command := &controlpb.Command{Kind: &controlpb.Command_CloseSession{CloseSession: request.GetToken().GetSession()}}
+	_, err := server.executeForSession(ctx, request.GetToken(), command)
+	return &controlpb.CloseSessionResponse{}, err
+}
+
+func (server *clientServer) AllocateInodeRange(ctx context.Context, request *controlpb.AllocateInodeRangeRequest) (*controlpb.AllocateInodeRangeResponse, error) {
+	command := &controlpb.Command{Kind: &controlpb.Command_AllocateInodeRange{AllocateInodeRange: request.GetToken().GetSession()}}
+	result, err := server.executeForSession(ctx, request.GetToken(), command)
+	return &controlpb.AllocateInodeRangeResponse{InodeRange: result.GetInodeRange()}, err
+}
+
+func newMoveTicket(request *controlpb.MoveLockRequest) *controlpb.MoveTicket {
+	return &controlpb.MoveTicket{Session: request.GetToken().GetSession(), Ticket: request.GetTicket()}
+}
+
+func (server *clientServer) LockMoves(ctx context.Context, request *controlpb.MoveLockRequest) (*controlpb.MoveLockResponse, error) {
+	command := &controlpb.Command{Kind: &controlpb.Command_LockMoves{LockMoves: newMoveTicket(request)}}
+	result, err := server.executeForSession(ctx, request.GetToken(), command)
+	if err != nil {
+		return nil, err
+	}
+	return &controlpb.MoveLockResponse{IsHeld: result.GetOutcome() == outcomeDone}, nil
+}
+
+func (server *clientServer) UnlockMoves(ctx context.Context, request *controlpb.MoveLockRequest) (*controlpb.MoveLockResponse, error) {
+	command := &controlpb.Command{Kind: &controlpb.Command_UnlockMoves{UnlockMoves: newMoveTicket(request)}}
+	_, err := server.executeForSession(ctx, request.GetToken(), command)
+	return &controlpb.MoveLockResponse{}, err
+}

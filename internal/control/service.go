@@ -1,0 +1,182 @@
+// Package control implements the control log: the cluster map, client sessions,
+// inode ranges and the directory-move lock. Every node runs a Service, and the
+// three that hold a replica serve the others. docs/sessions-and-locks.md describes the protocols.
+package control
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/grpc"
+
+	"github.com/kivane/kivo/internal/clustermap"
+	"github.com/kivane/kivo/internal/pb/clusterpb"
+	"github.com/kivane/kivo/internal/pb/controlpb"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+const (
+	retryInterval = 100 * time.Millisecond
+	// peerAttemptTimeout bounds one call to a control replica. It exceeds maxPendingWait by a few commits.
+	peerAttemptTimeout = time.Second
+	// maxPendingWait bounds how long a replica holds a command that cannot complete yet.
+	maxPendingWait = 500 * time.Millisecond
+	// shardAttemptTimeout lets a fence wait out a region lease.
+	shardAttemptTimeout = 2 * volume.LeaseTerm
+	shardWarningAttempt = 3
+	// roundAttemptTimeout exceeds two collection rounds that both wait for a dead client.
+	roundAttemptTimeout = 3 * (expiryDelay + successorGracePeriod)
+)
+
+// ErrVersionConflict is returned by UpdateClusterMap if another update came first.
+var ErrVersionConflict = errors.New("the cluster map has changed")
+
+// Shards reaches every shard, whether or not this node has a replica of it.
+type Shards interface {
+	// FenceSessions returns once the shard refuses the sessions' operations,
+	// and has released all that it accepted. It is idempotent.
+	FenceSessions(ctx context.Context, shard volume.ShardID, sessions []volume.SessionID) error
+	// PurgeSessions gives away what the sessions hold in the shard. It is idempotent.
+	PurgeSessions(ctx context.Context, shard volume.ShardID, sessions []volume.SessionID) error
+	// ListLocks returns about maxSize encoded bytes at most.
+	ListLocks(ctx context.Context, shard volume.ShardID, maxSize int) (locks []*metapb.InodeLocks, isTruncated bool, err error)
+}
+
+// Config holds the parameters of NewService.
+type Config struct {
+	Region     volume.Region
+	ClusterMap *clustermap.Holder
+	// Connect returns a connection to node, which may be this one, without blocking.
+	Connect    func(node *clusterpb.Node) (grpc.ClientConnInterface, error)
+	Shards     Shards
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Service is one node's access to the control log.
+type Service struct {
+	config  Config
+	metrics metrics
+	tokens  tokenAuthority
+	// replica is nil unless this node has a restored replica.
+	replica atomic.Pointer[replica]
+	// anyReplica and leaderReplica remember which region's replica answered last.
+	anyReplica, leaderReplica replicaSelector
+	renewals                  chan *queuedRenewal
+	cancel                    context.CancelFunc
+	goroutines                sync.WaitGroup
+}
+
+type metrics struct {
+	sessions prometheus.Gauge
+	expiries prometheus.Counter
+	renewals prometheus.Counter
+}
+
+// NewService starts a service. The caller registers NewStateMachine and the gRPC servers, and calls Close.
+func NewService(config Config) *Service {
+	factory := promauto.With(config.Registerer)
+	service := &Service{
+		config:   config,
+		tokens:   tokenAuthority{isReady: make(chan struct{})},
+		renewals: make(chan *queuedRenewal, MaxSessionCount),
+		metrics: metrics{
+			sessions: factory.NewGauge(prometheus.GaugeOpts{Name: "kivo_sessions", Help: "Client sessions in this node's replica of the control log."}),
+			expiries: factory.NewCounter(prometheus.CounterOpts{Name: "kivo_session_expiries_total", Help: "Sessions that this node expired as the control leader."}),
+			renewals: factory.NewCounter(prometheus.CounterOpts{Name: "kivo_session_renewals_total", Help: "Session renewals that this node relayed."}),
+		},
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	service.cancel = cancel
+	service.goroutines.Go(func() { service.fetchTokenKey(ctx) })
+	service.goroutines.Go(func() { service.relayRenewals(ctx) })
+	return service
+}
+
+// Close stops the service. The replica stops with its Raft group.
+func (service *Service) Close() {
+	service.cancel()
+	service.goroutines.Wait()
+}
+
+// IsLeader reports whether this node leads the control log.
+func (service *Service) IsLeader() bool {
+	_, err := service.getLeader()
+	return err == nil
+}
+
+// UpdateClusterMap replaces the map whose version is one below that of next.
+func (service *Service) UpdateClusterMap(ctx context.Context, next *clusterpb.ClusterMap) error {
+	if err := clustermap.Validate(next); err != nil {
+		return err
+	}
+	result, err := service.executeCommand(ctx, &controlpb.Command{Kind: &controlpb.Command_ClusterMap{ClusterMap: next}})
+	if err != nil {
+		return err
+	}
+	if result.GetOutcome() == outcomeVersionConflict {
+		return fmt.Errorf("%w: version %d is not the next", ErrVersionConflict, next.GetVersion())
+	}
+	service.config.ClusterMap.Update(next)
+	return nil
+}
+
+// ListSessions returns every session that is not yet fenced and purged in all shards.
+func (service *Service) ListSessions(ctx context.Context) (*controlpb.ListSessionsResponse, error) {
+	return callLeader(ctx, service, peerAttemptTimeout, controlpb.ControlPeerClient.ListSessions, &controlpb.ListSessionsRequest{})
+}
+
+// CollectOpenInodes waits for a collection round that starts after the call. It
+// returns the inodes of shard that sessions reported open after learning of that
+// round, once every session alive at its start has reported or has been fenced.
+func (service *Service) CollectOpenInodes(ctx context.Context, shard volume.ShardID) (map[volume.InodeID]bool, error) {
+	request := &controlpb.CollectRequest{Shard: uint32(shard)}
+	response, err := callLeader(ctx, service, roundAttemptTimeout, controlpb.ControlPeerClient.CollectOpenInodes, request)
+	if err != nil {
+		return nil, err
+	}
+	isOpen := make(map[volume.InodeID]bool, len(response.GetInodes()))
+	for _, inode := range response.GetInodes() {
+		isOpen[volume.InodeID(inode)] = true
+	}
+	return isOpen, nil
+}
+
+func (service *Service) getLeader() (*leader, error) {
+	if replica := service.replica.Load(); replica != nil {
+		if leader := replica.getLeader(); leader != nil {
+			return leader, nil
+		}
+	}
+	return nil, errNotLeader
+}
+
+// fetchTokenKey offers a key, and learns the one that was logged first.
+func (service *Service) fetchTokenKey(ctx context.Context) {
+	key := make([]byte, tokenKeySize)
+	_, _ = rand.Read(key) // crypto/rand.Read never fails.
+	if result, err := service.executeCommand(ctx, &controlpb.Command{Kind: &controlpb.Command_InitializeTokenKey{InitializeTokenKey: key}}); err == nil {
+		service.tokens.setKey(result.GetTokenKey())
+	}
+}
+
+// sleep reports whether duration passed before ctx ended.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

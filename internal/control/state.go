@@ -1,0 +1,261 @@
+package control
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/kivane/kivo/internal/kv"
+	"github.com/kivane/kivo/internal/pb/clusterpb"
+	"github.com/kivane/kivo/internal/pb/controlpb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+const (
+	// MaxSessionCount bounds the sessions of a cluster. Further clients wait.
+	MaxSessionCount = 16384
+	// maxEvictedCount bounds the evicted sessions that are remembered after their removal.
+	maxEvictedCount = 1024
+	formatVersion   = 1
+)
+
+// Key layout.
+const (
+	// stateKey: a ControlState.
+	stateKey byte = 1 + iota
+	// clusterMapKey: the ClusterMap. It is absent at version 1, which comes from the configuration.
+	clusterMapKey
+	// sessionPrefix, big-endian ID: a SessionRecord.
+	sessionPrefix
+)
+
+const (
+	stateLive    = controlpb.SessionState_SESSION_STATE_LIVE
+	stateEvicted = controlpb.SessionState_SESSION_STATE_EVICTED
+	stateExpired = controlpb.SessionState_SESSION_STATE_EXPIRED
+	stateClosed  = controlpb.SessionState_SESSION_STATE_CLOSED
+
+	outcomeDone            = controlpb.Outcome_OUTCOME_DONE
+	outcomePending         = controlpb.Outcome_OUTCOME_PENDING
+	outcomeSessionEnded    = controlpb.Outcome_OUTCOME_SESSION_ENDED
+	outcomeLimitReached    = controlpb.Outcome_OUTCOME_LIMIT_REACHED
+	outcomeVersionConflict = controlpb.Outcome_OUTCOME_VERSION_CONFLICT
+)
+
+// state is the deterministic state machine of the control log, held in memory and written through to the store.
+type state struct {
+	shared     *controlpb.ControlState
+	clusterMap *clusterpb.ClusterMap
+	sessions   map[volume.SessionID]*controlpb.SessionRecord
+}
+
+func isEnding(record *controlpb.SessionRecord) bool { return record.GetState() >= stateExpired }
+
+func encodeSessionKey(id uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{sessionPrefix}, id)
+}
+
+func mustDecode(value []byte, message interface{ UnmarshalVT([]byte) error }) {
+	if err := message.UnmarshalVT(value); err != nil {
+		panic(fmt.Errorf("%w: decode %T: %w", kv.ErrStorage, message, err))
+	}
+}
+
+func mustEncode(message interface{ MarshalVT() ([]byte, error) }) []byte {
+	value, err := message.MarshalVT()
+	if err != nil {
+		panic(fmt.Errorf("encode %T: %w", message, err))
+	}
+	return value
+}
+
+func loadState(store kv.Reader) *state {
+	loaded := &state{
+		shared:   &controlpb.ControlState{FormatVersion: formatVersion},
+		sessions: make(map[volume.SessionID]*controlpb.SessionRecord),
+	}
+	if value, isFound := store.Get([]byte{stateKey}); isFound {
+		mustDecode(value, loaded.shared)
+	}
+	if version := loaded.shared.GetFormatVersion(); version != formatVersion {
+		panic(fmt.Errorf("%w: control state has format version %d, expected %d", kv.ErrStorage, version, formatVersion))
+	}
+	if value, isFound := store.Get([]byte{clusterMapKey}); isFound {
+		loaded.clusterMap = &clusterpb.ClusterMap{}
+		mustDecode(value, loaded.clusterMap)
+	}
+	store.Scan([]byte{sessionPrefix}, []byte{sessionPrefix + 1}, func(_, value []byte) bool {
+		record := &controlpb.SessionRecord{}
+		mustDecode(value, record)
+		loaded.sessions[volume.SessionID(record.GetId())] = record
+		return true
+	})
+	return loaded
+}
+
+// applyCommand executes command, which is an entry of the given Raft term.
+func (state *state) applyCommand(store kv.Writer, term uint64, command *controlpb.Command) *controlpb.CommandResult {
+	result := &controlpb.CommandResult{}
+	switch kind := command.GetKind().(type) {
+	case *controlpb.Command_InitializeTokenKey:
+		if len(state.shared.TokenKey) == 0 {
+			state.shared.TokenKey = kind.InitializeTokenKey
+		}
+		result.TokenKey = state.shared.TokenKey
+	case *controlpb.Command_Open:
+		result = state.openSession(store, kind.Open)
+	case *controlpb.Command_CloseSession:
+		state.advanceSession(store, kind.CloseSession, stateClosed)
+	case *controlpb.Command_EvictSession:
+		result.Outcome = state.evictSession(store, kind.EvictSession)
+	case *controlpb.Command_Expire:
+		if kind.Expire.GetTerm() == term {
+			for _, id := range kind.Expire.GetSessions() {
+				state.advanceSession(store, id, stateExpired)
+			}
+		}
+	case *controlpb.Command_Remove:
+		for _, id := range kind.Remove.GetSessions() {
+			state.removeSession(store, id)
+		}
+	case *controlpb.Command_AllocateInodeRange:
+		result = state.allocateInodeRange(kind.AllocateInodeRange)
+	case *controlpb.Command_LockMoves:
+		result.Outcome = state.lockMoves(store, kind.LockMoves)
+	case *controlpb.Command_UnlockMoves:
+		state.retireMoveTickets(store, kind.UnlockMoves.GetSession(), kind.UnlockMoves.GetTicket())
+	case *controlpb.Command_ClusterMap:
+		result.Outcome = state.replaceClusterMap(store, kind.ClusterMap)
+	}
+	store.Set([]byte{stateKey}, mustEncode(state.shared))
+	return result
+}
+
+func (state *state) getSession(id uint64) *controlpb.SessionRecord {
+	return state.sessions[volume.SessionID(id)]
+}
+
+func (state *state) isLive(id uint64) bool {
+	record := state.getSession(id)
+	return record != nil && record.GetState() == stateLive
+}
+
+// findSession scans all sessions. isMatch must hold for at most one, or any match must do.
+func (state *state) findSession(isMatch func(*controlpb.OpenCommand) bool) *controlpb.SessionRecord {
+	for _, record := range state.sessions {
+		if isMatch(record.GetOpening()) {
+			return record
+		}
+	}
+	return nil
+}
+
+func (state *state) openSession(store kv.Writer, opening *controlpb.OpenCommand) *controlpb.CommandResult {
+	if previous := opening.GetPrevious(); state.getSession(previous) != nil {
+		state.advanceSession(store, previous, stateExpired)
+		return &controlpb.CommandResult{Outcome: outcomePending}
+	}
+	record := state.findSession(func(other *controlpb.OpenCommand) bool { return other.GetNonce() == opening.GetNonce() })
+	if record == nil {
+		if len(state.sessions) >= MaxSessionCount || state.shared.LastInodeRange == math.MaxUint32 {
+			return &controlpb.CommandResult{Outcome: outcomeLimitReached}
+		}
+		state.shared.LastSession++
+		state.shared.LastInodeRange++
+		record = &controlpb.SessionRecord{Id: state.shared.LastSession, Opening: opening, FirstInodeRange: state.shared.LastInodeRange}
+		state.sessions[volume.SessionID(record.Id)] = record
+		store.Set(encodeSessionKey(record.Id), mustEncode(record))
+	}
+	return &controlpb.CommandResult{
+		Session: record.Id, InodeRange: record.FirstInodeRange,
+		WasPreviousEvicted: slices.Contains(state.shared.EvictedSessions, opening.GetPrevious()),
+	}
+}
+
+// advanceSession never returns a session to an earlier state.
+func (state *state) advanceSession(store kv.Writer, id uint64, next controlpb.SessionState) {
+	if record := state.getSession(id); record != nil && record.State < next {
+		record.State = next
+		store.Set(encodeSessionKey(id), mustEncode(record))
+	}
+}
+
+func (state *state) evictSession(store kv.Writer, id uint64) controlpb.Outcome {
+	evicted := state.shared.EvictedSessions
+	if slices.Contains(evicted, id) {
+		return outcomeDone
+	}
+	if state.getSession(id) == nil {
+		return outcomeSessionEnded
+	}
+	state.shared.EvictedSessions = append(evicted[max(0, len(evicted)+1-maxEvictedCount):], id)
+	state.advanceSession(store, id, stateEvicted)
+	return outcomeDone
+}
+
+func (state *state) removeSession(store kv.Writer, id uint64) {
+	if isEnding(state.getSession(id)) {
+		state.retireMoveTickets(store, id, math.MaxUint64)
+		delete(state.sessions, volume.SessionID(id))
+		store.Delete(encodeSessionKey(id))
+	}
+}
+
+func (state *state) allocateInodeRange(id uint64) *controlpb.CommandResult {
+	if !state.isLive(id) {
+		return &controlpb.CommandResult{Outcome: outcomeSessionEnded}
+	}
+	if state.shared.LastInodeRange == math.MaxUint32 {
+		return &controlpb.CommandResult{Outcome: outcomeLimitReached}
+	}
+	state.shared.LastInodeRange++
+	return &controlpb.CommandResult{InodeRange: state.shared.LastInodeRange}
+}
+
+func (state *state) lockMoves(store kv.Writer, ticket *controlpb.MoveTicket) controlpb.Outcome {
+	if !state.isLive(ticket.GetSession()) {
+		return outcomeSessionEnded
+	}
+	if ticket.GetTicket() > state.getSession(ticket.GetSession()).GetRetiredMoveTicket() {
+		state.retireMoveTickets(store, ticket.GetSession(), ticket.GetTicket()-1)
+		if state.findMoveTicket(ticket) < 0 {
+			state.shared.MoveQueue = append(state.shared.MoveQueue, ticket)
+		}
+	}
+	if state.findMoveTicket(ticket) != 0 {
+		return outcomePending
+	}
+	return outcomeDone
+}
+
+// findMoveTicket returns the index of ticket in the queue, or -1. The ticket at index 0 holds the lock.
+func (state *state) findMoveTicket(ticket *controlpb.MoveTicket) int {
+	return slices.IndexFunc(state.shared.MoveQueue, func(queued *controlpb.MoveTicket) bool {
+		return queued.GetSession() == ticket.GetSession() && queued.GetTicket() == ticket.GetTicket()
+	})
+}
+
+func (state *state) retireMoveTickets(store kv.Writer, id, lastTicket uint64) {
+	record := state.getSession(id)
+	if record == nil || lastTicket <= record.RetiredMoveTicket {
+		return
+	}
+	record.RetiredMoveTicket = lastTicket
+	store.Set(encodeSessionKey(id), mustEncode(record))
+	state.shared.MoveQueue = slices.DeleteFunc(state.shared.MoveQueue, func(queued *controlpb.MoveTicket) bool {
+		return queued.GetSession() == id && queued.GetTicket() <= lastTicket
+	})
+}
+
+func (state *state) replaceClusterMap(store kv.Writer, next *clusterpb.ClusterMap) controlpb.Outcome {
+	encoded := mustEncode(next)
+	if next.GetVersion() == max(state.clusterMap.GetVersion(), 1)+1 {
+		state.clusterMap = next
+		store.Set([]byte{clusterMapKey}, encoded)
+	} else if state.clusterMap == nil || !bytes.Equal(encoded, mustEncode(state.clusterMap)) {
+		return outcomeVersionConflict
+	}
+	return outcomeDone
+}
