@@ -9,16 +9,13 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kivane/kivo/internal/clustermap"
+	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// Format version and limits of the cluster file.
-const (
-	FormatVersion              = 1
-	MaxNodeCount               = 1024
-	MaxPlacementGroupCount     = 4096
-	DefaultPlacementGroupCount = 256
-)
+// FormatVersion is the version of the cluster file.
+const FormatVersion = 1
 
 // Cluster is the cluster file, which all processes share. It determines
 // version 1 of the cluster map, so only the addresses in it may ever change.
@@ -63,6 +60,19 @@ func (cluster *Cluster) FindRegion(name string) (volume.Region, error) {
 	return volume.Region(index), nil
 }
 
+// NewInitialMap returns version 1 of the cluster map.
+func (cluster *Cluster) NewInitialMap() (*clusterpb.ClusterMap, error) {
+	var nodes []*clusterpb.Node
+	for _, member := range cluster.Nodes {
+		region, err := cluster.FindRegion(member.Region)
+		if err != nil {
+			return nil, err
+		}
+		nodes = append(nodes, &clusterpb.Node{Id: uint32(member.ID), Name: member.Name, Region: uint32(region), Address: member.Address})
+	}
+	return clustermap.NewInitial(cluster.Regions, nodes, cluster.ShardCount, cluster.PlacementGroupCount)
+}
+
 // Fingerprint is a hash of every setting that must be equal in all copies of the cluster file.
 func (cluster *Cluster) Fingerprint() string {
 	text := fmt.Appendf(nil, "%s %q %d %d", cluster.ID, cluster.Regions, cluster.ShardCount, cluster.PlacementGroupCount)
@@ -81,9 +91,9 @@ func (cluster *Cluster) Validate() error {
 	return cmp.Or(
 		ValidateName("id", cluster.ID),
 		validateCount("shards", cluster.ShardCount, volume.MaxShardCount),
-		validateCount("placement_groups", cluster.PlacementGroupCount, MaxPlacementGroupCount),
+		validateCount("placement_groups", cluster.PlacementGroupCount, clustermap.MaxPlacementGroupCount),
 		cluster.validateRegions(),
-		validateCount("the number of nodes", len(cluster.Nodes), MaxNodeCount),
+		validateCount("the number of nodes", len(cluster.Nodes), clustermap.MaxNodeCount),
 		cluster.validateNodes(),
 	)
 }

@@ -5,8 +5,11 @@ import (
 	"fmt"
 )
 
-// DefaultCacheSize is the size of a node's metadata block cache unless cache_size is set.
-const DefaultCacheSize ByteSize = 1 << 30
+// Defaults of the node configuration.
+const (
+	DefaultCacheSize  ByteSize = 1 << 30
+	DefaultRepairRate ByteSize = 200 << 20
+)
 
 // TLS names the PEM files of a process's credentials.
 type TLS struct {
@@ -38,6 +41,8 @@ type Node struct {
 	Capacity ByteSize `yaml:"capacity,omitempty"`
 	// CacheSize is the size of the metadata block cache.
 	CacheSize ByteSize `yaml:"cache_size,omitempty"`
+	// RepairRate limits the bytes per second that the node copies for repair.
+	RepairRate ByteSize `yaml:"repair_rate,omitempty"`
 }
 
 // Client is the configuration of mounts, of the Go API and of administrative
@@ -85,6 +90,7 @@ func (node *Node) complete(path string) error {
 	}
 	node.Listen = cmp.Or(node.Listen, node.Address)
 	node.CacheSize = cmp.Or(node.CacheSize, DefaultCacheSize)
+	node.RepairRate = cmp.Or(node.RepairRate, DefaultRepairRate)
 	return cmp.Or(
 		node.Cluster.ValidateMember(node.Member),
 		node.checkFoundingNodes(),

@@ -5,8 +5,14 @@ import (
 	"slices"
 	"sync"
 
+	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/mem"
 )
+
+// codecName is the default content subtype. A call selects another codec with grpc.CallContentSubtype.
+const codecName = "kivo"
+
+func init() { encoding.RegisterCodecV2(codec{}) }
 
 // bufferPool has a tier for every power of two up to MaxMessageSize. gRPC's
 // default pool does not reuse buffers of the size of a full chunk.
@@ -55,7 +61,7 @@ type vtMessage interface {
 // codec encodes messages with their vtprotobuf methods. Decoded messages share no memory with gRPC.
 type codec struct{}
 
-func (codec) Name() string { return "proto" }
+func (codec) Name() string { return codecName }
 
 func (codec) Marshal(value any) (mem.BufferSlice, error) {
 	message, isSupported := value.(vtMessage)

@@ -50,6 +50,8 @@ type Mesh struct {
 	peers atomic.Pointer[peerTable]
 	// view is what this node reports in pongs. It is replaced on every tick.
 	view atomic.Pointer[meshpb.Pong]
+	// changed is closed and replaced when the reachability of a node or the hub changes.
+	changed atomic.Pointer[chan struct{}]
 	// sources maps a sourceKey to its *sourceOrder. It includes nodes that the local cluster map lacks.
 	sources sync.Map
 
@@ -72,6 +74,7 @@ func NewMesh(server *Server, pool *Pool, region volume.Region, logger *slog.Logg
 		startTime:   time.Now(),
 	}
 	mesh.peers.Store(&peerTable{})
+	mesh.changed.Store(new(make(chan struct{})))
 	mesh.view.Store(&meshpb.Pong{RegionRoundTrips: make([]int64, volume.RegionCount)})
 	mesh.updatePeers(pool.getMap())
 	mesh.metrics = newMeshMetrics(mesh, registerer)
@@ -137,6 +140,9 @@ func (mesh *Mesh) RegionRoundTrip(region volume.Region) time.Duration {
 // Hub returns the region opposite the longest link. Connected nodes agree on
 // it within a few pings. It does not change while a region or link is down.
 func (mesh *Mesh) Hub() volume.Region { return volume.Region(mesh.view.Load().GetHub()) }
+
+// Watch returns a channel that is closed at the next change of IsDirect, IsReachable or Hub.
+func (mesh *Mesh) Watch() <-chan struct{} { return *mesh.changed.Load() }
 
 // Run maintains the links until ctx ends.
 func (mesh *Mesh) Run(ctx context.Context) {

@@ -148,11 +148,19 @@ func (mesh *Mesh) updateRoutes(peers peerTable) {
 	roundTrips.addView(mesh.region, view.GetRegionRoundTrips())
 	mesh.hub.observe(now, roundTrips)
 	view.Hub, view.HubEpoch = uint32(mesh.hub.choice.region), mesh.hub.choice.epoch
-	if previous := mesh.view.Swap(view); previous.GetHub() != view.GetHub() {
+	previous := mesh.view.Swap(view)
+	hasChanged := !slices.Equal(previous.GetDirectNodes(), view.GetDirectNodes())
+	if previous.GetHub() != view.GetHub() {
+		hasChanged = true
 		mesh.logger.Info("hub changed", "hub", mesh.pool.endpoint.Cluster.Regions[view.GetHub()])
 	}
 	for _, peer := range peers {
+		wasReachable := mesh.IsReachable(peer.node)
 		peer.updateRelays(directPeers)
+		hasChanged = hasChanged || mesh.IsReachable(peer.node) != wasReachable
+	}
+	if hasChanged {
+		close(*mesh.changed.Swap(new(make(chan struct{}))))
 	}
 }
 

@@ -113,7 +113,7 @@ func (pool *Pool) addConnection(key connectionKey) (*grpc.ClientConn, error) {
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return pool.dialNode(ctx, key.node) }),
 		grpc.WithTransportCredentials(rotatingTLS{pool.endpoint.Credentials, key.node}),
 		grpc.WithPerRPCCredentials(pool.headers),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(MaxMessageSize), grpc.MaxCallSendMsgSize(MaxMessageSize)),
+		grpc.WithDefaultCallOptions(grpc.CallContentSubtype(codecName), grpc.MaxCallRecvMsgSize(MaxMessageSize), grpc.MaxCallSendMsgSize(MaxMessageSize)),
 		grpc.WithStaticStreamWindowSize(streamWindowSize),
 		grpc.WithStaticConnWindowSize(connectionWindowSize),
 		grpc.WithWriteBufferSize(ioBufferSize),

@@ -34,7 +34,6 @@ func NewServer(endpoint Endpoint) *Server {
 	server := &Server{fingerprint: endpoint.Cluster.Fingerprint(), roles: map[string][]pki.Role{}}
 	server.grpc = grpc.NewServer(
 		grpc.Creds(rotatingTLS{credentials: endpoint.Credentials}),
-		grpc.ForceServerCodecV2(codec{}),
 		grpc.StaticStreamWindowSize(streamWindowSize),
 		grpc.StaticConnWindowSize(connectionWindowSize),
 		grpc.WriteBufferSize(ioBufferSize),

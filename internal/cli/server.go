@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"github.com/kivane/kivo/internal/config"
+	"github.com/kivane/kivo/internal/diagnostics"
+	"github.com/kivane/kivo/internal/server"
+	"github.com/kivane/kivo/internal/transport"
+	"github.com/kivane/kivo/internal/version"
+)
+
+func init() { register(groupRun, newServerCommand) }
+
+func newServerCommand(global *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:   "server",
+		Short: "Run a node",
+		Long: `Run a node from a node.yaml that "kivo init" or "kivo node add" wrote.
+On SIGINT or SIGTERM the node hands its work to other nodes and exits.`,
+		Example: "  kivo server --config /etc/kivo/node.yaml",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			path, err := global.getConfigPath()
+			if err != nil {
+				return err
+			}
+			settings, err := config.LoadNode(path)
+			if err != nil {
+				return err
+			}
+			return runServer(command.Context(), settings)
+		},
+	}
+}
+
+func runServer(ctx context.Context, settings *config.Node) error {
+	endpoint, err := transport.NewEndpoint(settings.Connection)
+	if err != nil {
+		return err
+	}
+	listener, err := transport.ListenTCP(ctx, settings.Listen)
+	if err != nil {
+		return err
+	}
+	logger, registry := slog.With("node", settings.Name), diagnostics.NewRegistry()
+	node, err := server.Start(server.Options{
+		Config: settings, Endpoint: endpoint, Listener: listener, FS: vfs.Default, Logger: logger, Metrics: registry,
+	})
+	if err != nil {
+		return err
+	}
+	stopDiagnostics, err := diagnostics.Serve(settings.HTTPListen, registry, node.CheckReady)
+	if err != nil {
+		return errors.Join(err, node.Stop())
+	}
+	logger.Info("node started", "version", version.Get(), "region", settings.Region, "listen", settings.Listen)
+	select {
+	case <-ctx.Done():
+		logger.Info("node is stopping")
+		node.Drain()
+	case <-node.Done():
+	}
+	stopDiagnostics()
+	return node.Stop()
+}

@@ -1,0 +1,26 @@
+package cli
+
+import (
+	"fmt"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kivane/kivo/internal/transport"
+	"github.com/kivane/kivo/internal/version"
+)
+
+func init() { register(groupInspect, newVersionCommand) }
+
+func newVersionCommand(*globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:     "version",
+		Short:   "Print the version of this binary",
+		Example: "  kivo version",
+		Args:    cobra.NoArgs,
+		Run: func(command *cobra.Command, _ []string) {
+			fmt.Fprintf(command.OutOrStdout(), "kivo %s (protocol %s, %s, %s/%s)\n",
+				version.Get(), transport.ProtocolVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+		},
+	}
+}

@@ -1,0 +1,5 @@
+package server
+
+type chunksArea struct{}
+
+func (node *Node) startChunks() error { return nil }

@@ -1,0 +1,5 @@
+package server
+
+type controlArea struct{}
+
+func (node *Node) startControl() error { return nil }

@@ -1,0 +1,5 @@
+package server
+
+type maintenanceArea struct{}
+
+func (node *Node) startMaintenance() error { return nil }

@@ -1,0 +1,5 @@
+package server
+
+type shardsArea struct{}
+
+func (node *Node) startShards() error { return nil }
