@@ -7,7 +7,8 @@ import (
 	"github.com/kivane/kivo/internal/pb/metapb"
 )
 
-// ListQueue returns up to limit items with log indexes in [startIndex, endIndex), oldest first.
+// ListQueue returns items with log indexes in [startIndex, endIndex), oldest
+// first. It stops after limit items and the others that share the last one's index.
 //
 // Completed items leave tombstones in the store until it compacts them. A
 // caller that polls should pass the oldest index that can still be present.
@@ -19,8 +20,11 @@ func ListQueue(store kv.Reader, queue metapb.Queue, startIndex, endIndex uint64,
 	store.Scan(makeKey(tableQueues, uint64(queue), startIndex), makeKey(tableQueues, uint64(queue), endIndex), func(key, value []byte) bool {
 		item := &metapb.QueueItem{}
 		decode(key, value, item)
+		if len(items) >= max(limit, 1) && item.Index != items[len(items)-1].Index {
+			return false
+		}
 		items = append(items, item)
-		return len(items) < limit
+		return true
 	})
 	return items
 }
