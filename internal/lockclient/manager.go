@@ -1,0 +1,325 @@
+// Package lockclient is the client side of file locks: arbitration among local
+// processes, lazy unlock, and reclaim after a lost session.
+// docs/sessions-and-locks.md describes the protocol.
+package lockclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kivane/kivo/internal/lock"
+	"github.com/kivane/kivo/internal/lockrange"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/router"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+const (
+	// MaxRangeCount bounds the ranges that one client's processes lock in one file.
+	MaxRangeCount = lock.MaxRangeCount / 8
+	// MaxTableCount bounds the files that one client locks at a time.
+	MaxTableCount = router.MaxPendingRequestCount / 2
+	// checkInterval is the resolution of a table's timeouts.
+	checkInterval = 250 * time.Millisecond
+)
+
+var (
+	// ErrConflict ends a non-blocking request for a range that another owner holds.
+	ErrConflict = errors.New("another owner holds a conflicting lock")
+	// ErrLimit is returned past a limit on locked files, ranges or waiters.
+	ErrLimit = errors.New("too many locks")
+	// ErrLockLost is wrapped by the error of CheckWritable, and returned to the owner of a lost lock.
+	ErrLockLost = errors.New("a lock was lost with its session")
+)
+
+// Session is the part of router.Session that locks need.
+type Session interface {
+	ID() volume.SessionID
+	Err() error
+	Done() <-chan struct{}
+	FollowsEviction() bool
+	Submit(shard volume.ShardID, operation *metapb.Operation, callback func(router.Reply)) (uint64, error)
+}
+
+// Target names one lock table.
+type Target struct {
+	Inode volume.InodeID
+	Kind  metapb.LockKind
+}
+
+// Owner is a process or an open file description.
+type Owner struct {
+	// ID is unique among the owners of one table.
+	ID  uint64
+	PID uint32
+	// Descriptor is a comparable value for the open file through which the owner last locked.
+	Descriptor any
+}
+
+// Conflict is a lock that blocks a request. PID is 0 if another client holds it.
+type Conflict struct {
+	Range lockrange.Range
+	PID   uint32
+}
+
+// Manager holds the locks of one client. It is safe for concurrent use.
+type Manager struct {
+	logger *slog.Logger
+	// lostError is set while any owner is lost.
+	lostError atomic.Pointer[error]
+	// tableCount lets a close skip the mutex while no file is locked.
+	tableCount atomic.Int64
+
+	mu struct {
+		sync.Mutex
+		// session is nil before the first PrepareSession and after Close.
+		session       Session
+		clientID      uint64
+		lastRequestID uint64
+		tables        map[Target]*table
+		// lostOwners maps each lost owner to the inode that it had locked.
+		lostOwners map[*owner]volume.InodeID
+	}
+}
+
+// NewManager returns a manager without a session.
+func NewManager(logger *slog.Logger) *Manager {
+	manager := &Manager{logger: logger}
+	manager.mu.tables = make(map[Target]*table)
+	manager.mu.lostOwners = make(map[*owner]volume.InodeID)
+	return manager
+}
+
+// Close fails the waiting requests. The end of the session releases the locks.
+func (manager *Manager) Close() {
+	manager.mu.Lock()
+	defer manager.mu.Unlock()
+	manager.mu.session = nil
+	for _, table := range manager.mu.tables {
+		table.detachFromSession()
+		manager.deleteTableLocked(table)
+	}
+}
+
+// Acquire gives owner the range, replacing what it holds there. A request that
+// is not blocking fails with ErrConflict. session is the router's current one.
+func (manager *Manager) Acquire(ctx context.Context, session Session, target Target, owner Owner, bytes lockrange.Range, isBlocking bool) error {
+	_, err := manager.runRequest(ctx, session, target, &request{owner: owner, target: bytes, isBlocking: isBlocking})
+	return err
+}
+
+// FindConflict returns a lock that would block Acquire.
+func (manager *Manager) FindConflict(ctx context.Context, session Session, target Target, owner Owner, bytes lockrange.Range) (Conflict, bool, error) {
+	conflict, err := manager.runRequest(ctx, session, target, &request{owner: owner, target: bytes, isTest: true})
+	if errors.Is(err, ErrConflict) {
+		return conflict, true, nil
+	}
+	return Conflict{}, false, err
+}
+
+func (manager *Manager) runRequest(ctx context.Context, session Session, target Target, request *request) (Conflict, error) {
+	table, err := manager.addRequest(session, target, request)
+	if err != nil {
+		return Conflict{}, err
+	}
+	select {
+	case <-request.done:
+		return request.conflict, request.err
+	case <-session.Done():
+		err = session.Err()
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	manager.mu.Lock()
+	defer manager.mu.Unlock()
+	select {
+	case <-request.done:
+	default:
+		table.finishRequest(request, Conflict{}, err)
+		manager.reconcileLocked(table)
+	}
+	return request.conflict, request.err
+}
+
+func (manager *Manager) addRequest(session Session, target Target, request *request) (*table, error) {
+	manager.mu.Lock()
+	defer manager.mu.Unlock()
+	if err := session.Err(); err != nil {
+		return nil, err
+	}
+	if session != manager.mu.session {
+		return nil, router.ErrSessionEnded
+	}
+	locks := manager.mu.tables[target]
+	if locks == nil {
+		if len(manager.mu.tables) >= MaxTableCount {
+			return nil, fmt.Errorf("%w: the client has locked %d files", ErrLimit, MaxTableCount)
+		}
+		locks = &table{target: target, owners: make(map[uint64]*owner)}
+		manager.mu.tables[target] = locks
+		manager.tableCount.Add(1)
+	}
+	if owner := locks.owners[request.owner.ID]; owner != nil && owner.isLost {
+		return nil, ErrLockLost
+	}
+	if len(locks.requests) >= lock.MaxWaiterCount || (!request.isTest && locks.countRanges() >= MaxRangeCount) {
+		return nil, fmt.Errorf("%w: the file has %d ranges or %d waiters", ErrLimit, MaxRangeCount, lock.MaxWaiterCount)
+	}
+	manager.mu.lastRequestID++
+	request.id, request.arrivalTime, request.done = manager.mu.lastRequestID, time.Now(), make(chan struct{})
+	locks.requests = append(locks.requests, request)
+	manager.reconcileLocked(locks)
+	return locks, nil
+}
+
+// Release takes the bytes from start to end, inclusive, from an owner. It makes no trip.
+func (manager *Manager) Release(target Target, ownerID, start, end uint64) error {
+	manager.mu.Lock()
+	defer manager.mu.Unlock()
+	table := manager.mu.tables[target]
+	if table == nil || table.owners[ownerID] == nil {
+		return nil
+	}
+	released := lockrange.Range{Start: start, End: end}
+	if released != lockrange.WholeFile(lockrange.None) && table.countRanges() >= 2*MaxRangeCount {
+		return fmt.Errorf("%w: unlocking has split the file's locks into %d ranges", ErrLimit, 2*MaxRangeCount)
+	}
+	manager.releaseLocked(table, table.owners[ownerID], released)
+	manager.reconcileLocked(table)
+	return nil
+}
+
+func (manager *Manager) releaseLocked(table *table, owner *owner, released lockrange.Range) {
+	owner.ranges.Assign(released)
+	table.lastUseTime, table.log.mayHaveUnused = time.Now(), true
+	if len(owner.ranges) == 0 {
+		delete(table.owners, owner.ID)
+		if owner.isLost {
+			delete(manager.mu.lostOwners, owner)
+			manager.publishLostErrorLocked()
+		}
+	}
+}
+
+// ReleaseDescriptor releases every owner that last locked inode through descriptor.
+func (manager *Manager) ReleaseDescriptor(inode volume.InodeID, descriptor any) {
+	manager.visitTables(inode, func(table *table) {
+		for _, owner := range table.owners {
+			if owner.Descriptor == descriptor {
+				manager.releaseLocked(table, owner, lockrange.WholeFile(lockrange.None))
+			}
+		}
+		manager.reconcileLocked(table)
+	})
+}
+
+// HasDescriptor reports whether ReleaseDescriptor would release anything.
+func (manager *Manager) HasDescriptor(inode volume.InodeID, descriptor any) (isFound bool) {
+	manager.visitTables(inode, func(table *table) {
+		for _, owner := range table.owners {
+			isFound = isFound || owner.Descriptor == descriptor
+		}
+	})
+	return isFound
+}
+
+// HoldsMoreThan reports whether the owner holds any byte of ceiling in a stronger mode.
+func (manager *Manager) HoldsMoreThan(target Target, ownerID uint64, ceiling lockrange.Range) (isFound bool) {
+	manager.visitTables(target.Inode, func(table *table) {
+		if owner := table.owners[ownerID]; owner != nil && table.target == target {
+			isFound = owner.ranges.Exceeds(ceiling)
+		}
+	})
+	return isFound
+}
+
+func (manager *Manager) visitTables(inode volume.InodeID, visit func(*table)) {
+	if manager.tableCount.Load() == 0 {
+		return
+	}
+	manager.mu.Lock()
+	defer manager.mu.Unlock()
+	for _, kind := range [...]metapb.LockKind{metapb.LockKind_LOCK_KIND_FLOCK, metapb.LockKind_LOCK_KIND_RECORD} {
+		if table := manager.mu.tables[Target{inode, kind}]; table != nil {
+			visit(table)
+		}
+	}
+}
+
+// HandleEvent takes an event of the current session.
+func (manager *Manager) HandleEvent(event *metapb.LockEvent) {
+	manager.mu.Lock()
+	defer manager.mu.Unlock()
+	if table := manager.mu.tables[Target{volume.InodeID(event.GetInode()), event.GetKind()}]; table != nil {
+		table.acceptView(event.GetView())
+		manager.reconcileLocked(table)
+	}
+}
+
+func (manager *Manager) reconcileLocked(table *table) {
+	// The time is read first, so the session was alive at it.
+	now := time.Now()
+	isAlive := manager.mu.session != nil && manager.mu.session.Err() == nil
+	if isAlive {
+		if operation := table.reconcile(now); operation != nil {
+			manager.submitLocked(table, operation, nil)
+		}
+	}
+	if table.isEmpty() {
+		manager.deleteTableLocked(table)
+	} else if isAlive && table.timer == nil && table.needsTimer(now) {
+		table.timer = time.AfterFunc(checkInterval, func() {
+			manager.mu.Lock()
+			defer manager.mu.Unlock()
+			if table.timer = nil; manager.mu.tables[table.target] == table {
+				manager.reconcileLocked(table)
+			}
+		})
+	}
+}
+
+func (manager *Manager) deleteTableLocked(table *table) {
+	if table.timer != nil {
+		table.timer.Stop()
+	}
+	if manager.mu.tables[table.target] == table {
+		delete(manager.mu.tables, table.target)
+		manager.tableCount.Add(-1)
+	}
+}
+
+// submitLocked sends the table's one operation in flight. onDone, if set, runs
+// once under the mutex, when the result or the failure is in the table.
+func (manager *Manager) submitLocked(table *table, operation *metapb.LockOperation, onDone func()) {
+	session := manager.mu.session
+	finishLocked := func(result *metapb.LockResult, err error) {
+		if err == nil && result.GetView() == nil {
+			err = fmt.Errorf("the shard refused the operation: %s", result.GetError())
+		}
+		if session == manager.mu.session && err == nil {
+			table.acceptResult(result.GetView())
+		} else if session == manager.mu.session && session.Err() == nil {
+			manager.logger.Error("lock operation failed", "inode", table.target.Inode, "error", err)
+			table.postponeOperation(time.Now())
+		}
+		if onDone != nil {
+			onDone()
+		}
+	}
+	operation.Inode, operation.Kind, operation.ClientId = uint64(table.target.Inode), table.target.Kind, manager.mu.clientID
+	message := &metapb.Operation{Kind: &metapb.Operation_Lock{Lock: operation}}
+	_, err := session.Submit(table.target.Inode.Shard(), message, func(reply router.Reply) {
+		manager.mu.Lock()
+		defer manager.mu.Unlock()
+		finishLocked(reply.Response.GetResult().GetLock(), reply.Err)
+		manager.reconcileLocked(table)
+	})
+	if err != nil {
+		finishLocked(nil, err)
+	}
+}
