@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/mem"
 )
@@ -16,9 +15,6 @@ const (
 )
 
 func init() { encoding.RegisterCodecV2(frameCodec{}) }
-
-// WithFrameCodec selects the codec of Frame for a call.
-func WithFrameCodec() grpc.CallOption { return grpc.CallContentSubtype(codecName) }
 
 // Message is a generated protobuf message.
 type Message interface {
@@ -81,13 +77,19 @@ func (frameCodec) Unmarshal(data mem.BufferSlice, value any) error {
 			return err
 		}
 	}
-	frame.Payload = make(mem.BufferSlice, 0, len(data))
+	frame.Payload = SliceFrom(data, headSize)
+	return nil
+}
+
+// SliceFrom returns new references to the bytes of data from offset on.
+func SliceFrom(data mem.BufferSlice, offset int) mem.BufferSlice {
+	suffix := make(mem.BufferSlice, 0, len(data))
 	for _, buffer := range data {
-		skippedSize := min(headSize, buffer.Len())
-		headSize -= skippedSize
+		skippedSize := min(offset, buffer.Len())
+		offset -= skippedSize
 		if skippedSize < buffer.Len() {
-			frame.Payload = append(frame.Payload, buffer.Slice(skippedSize, buffer.Len()))
+			suffix = append(suffix, buffer.Slice(skippedSize, buffer.Len()))
 		}
 	}
-	return nil
+	return suffix
 }

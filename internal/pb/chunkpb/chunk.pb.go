@@ -1271,10 +1271,10 @@ const file_internal_pb_chunkpb_chunk_proto_rawDesc = "" +
 	"\x06Change\x127\n" +
 	"\treference\x18\x01 \x01(\v2\x19.kivo.meta.ChunkReferenceR\treference\x12\x1f\n" +
 	"\vis_deletion\x18\x02 \x01(\bR\n" +
-	"isDeletion2\xf8\x01\n" +
+	"isDeletion2\xfa\x01\n" +
 	"\x06Chunks\x12<\n" +
-	"\x06Upload\x12\x17.kivo.chunk.UploadFrame\x1a\x17.kivo.chunk.UploadReply(\x01\x126\n" +
-	"\x04Read\x12\x17.kivo.chunk.ReadRequest\x1a\x15.kivo.chunk.ReadReply\x12<\n" +
+	"\x06Upload\x12\x17.kivo.chunk.UploadFrame\x1a\x17.kivo.chunk.UploadReply(\x01\x128\n" +
+	"\x04Read\x12\x17.kivo.chunk.ReadRequest\x1a\x15.kivo.chunk.ReadReply(\x01\x12<\n" +
 	"\x06Locate\x12\x19.kivo.chunk.ReferenceList\x1a\x17.kivo.chunk.LocateReply\x12:\n" +
 	"\tGetHealth\x12\x19.kivo.chunk.HealthRequest\x1a\x12.kivo.chunk.Health2\xca\x02\n" +
 	"\vReplication\x129\n" +

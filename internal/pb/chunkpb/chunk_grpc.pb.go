@@ -35,8 +35,8 @@ type ChunksClient interface {
 	// The first frame carries the header. The payloads add up to the chunk. The
 	// node forwards them to the group's replicas and answers when two have synced the chunk.
 	Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[UploadFrame, UploadReply], error)
-	// The payload is the chunk's checksum table followed by the blocks that overlap the range.
-	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (*ReadReply, error)
+	// The payload of the only reply is the chunk's checksum table followed by the blocks that overlap the range.
+	Read(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[ReadRequest, ReadReply], error)
 	Locate(ctx context.Context, in *ReferenceList, opts ...grpc.CallOption) (*LocateReply, error)
 	GetHealth(ctx context.Context, in *HealthRequest, opts ...grpc.CallOption) (*Health, error)
 }
@@ -62,15 +62,18 @@ func (c *chunksClient) Upload(ctx context.Context, opts ...grpc.CallOption) (grp
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Chunks_UploadClient = grpc.ClientStreamingClient[UploadFrame, UploadReply]
 
-func (c *chunksClient) Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (*ReadReply, error) {
+func (c *chunksClient) Read(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[ReadRequest, ReadReply], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(ReadReply)
-	err := c.cc.Invoke(ctx, Chunks_Read_FullMethodName, in, out, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Chunks_ServiceDesc.Streams[1], Chunks_Read_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	return out, nil
+	x := &grpc.GenericClientStream[ReadRequest, ReadReply]{ClientStream: stream}
+	return x, nil
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Chunks_ReadClient = grpc.ClientStreamingClient[ReadRequest, ReadReply]
 
 func (c *chunksClient) Locate(ctx context.Context, in *ReferenceList, opts ...grpc.CallOption) (*LocateReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -102,8 +105,8 @@ type ChunksServer interface {
 	// The first frame carries the header. The payloads add up to the chunk. The
 	// node forwards them to the group's replicas and answers when two have synced the chunk.
 	Upload(grpc.ClientStreamingServer[UploadFrame, UploadReply]) error
-	// The payload is the chunk's checksum table followed by the blocks that overlap the range.
-	Read(context.Context, *ReadRequest) (*ReadReply, error)
+	// The payload of the only reply is the chunk's checksum table followed by the blocks that overlap the range.
+	Read(grpc.ClientStreamingServer[ReadRequest, ReadReply]) error
 	Locate(context.Context, *ReferenceList) (*LocateReply, error)
 	GetHealth(context.Context, *HealthRequest) (*Health, error)
 	mustEmbedUnimplementedChunksServer()
@@ -119,8 +122,8 @@ type UnimplementedChunksServer struct{}
 func (UnimplementedChunksServer) Upload(grpc.ClientStreamingServer[UploadFrame, UploadReply]) error {
 	return status.Error(codes.Unimplemented, "method Upload not implemented")
 }
-func (UnimplementedChunksServer) Read(context.Context, *ReadRequest) (*ReadReply, error) {
-	return nil, status.Error(codes.Unimplemented, "method Read not implemented")
+func (UnimplementedChunksServer) Read(grpc.ClientStreamingServer[ReadRequest, ReadReply]) error {
+	return status.Error(codes.Unimplemented, "method Read not implemented")
 }
 func (UnimplementedChunksServer) Locate(context.Context, *ReferenceList) (*LocateReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Locate not implemented")
@@ -156,23 +159,12 @@ func _Chunks_Upload_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Chunks_UploadServer = grpc.ClientStreamingServer[UploadFrame, UploadReply]
 
-func _Chunks_Read_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ReadRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(ChunksServer).Read(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Chunks_Read_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ChunksServer).Read(ctx, req.(*ReadRequest))
-	}
-	return interceptor(ctx, in, info, handler)
+func _Chunks_Read_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(ChunksServer).Read(&grpc.GenericServerStream[ReadRequest, ReadReply]{ServerStream: stream})
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Chunks_ReadServer = grpc.ClientStreamingServer[ReadRequest, ReadReply]
 
 func _Chunks_Locate_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReferenceList)
@@ -218,10 +210,6 @@ var Chunks_ServiceDesc = grpc.ServiceDesc{
 	HandlerType: (*ChunksServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
-			MethodName: "Read",
-			Handler:    _Chunks_Read_Handler,
-		},
-		{
 			MethodName: "Locate",
 			Handler:    _Chunks_Locate_Handler,
 		},
@@ -234,6 +222,11 @@ var Chunks_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Upload",
 			Handler:       _Chunks_Upload_Handler,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "Read",
+			Handler:       _Chunks_Read_Handler,
 			ClientStreams: true,
 		},
 	},

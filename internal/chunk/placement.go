@@ -1,0 +1,53 @@
+package chunk
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/kivane/kivo/internal/pb/clusterpb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// Placement is the assignment of one group.
+type Placement struct {
+	// Nodes and SinceVersions are indexed by region. SinceVersions holds the
+	// map version that assigned each node.
+	Nodes         [volume.RegionCount]volume.NodeID
+	SinceVersions [volume.RegionCount]uint64
+	// Incoming is the node that copies the group ahead of a move, or 0.
+	Incoming volume.NodeID
+}
+
+// GetPlacement returns the assignment of group, or ErrInvalid if there is no such group.
+func GetPlacement(clusterMap *clusterpb.ClusterMap, group GroupID) (Placement, error) {
+	if int(group) >= len(clusterMap.PlacementGroups) {
+		return Placement{}, fmt.Errorf("%w: placement group is %d, expected less than %d", ErrInvalid, group, len(clusterMap.PlacementGroups))
+	}
+	return ParsePlacement(clusterMap.PlacementGroups[group]), nil
+}
+
+// ParsePlacement converts a placement of a valid cluster map.
+func ParsePlacement(message *clusterpb.Placement) Placement {
+	placement := Placement{Incoming: volume.NodeID(message.IncomingNode)}
+	for region := range placement.Nodes {
+		placement.Nodes[region] = volume.NodeID(message.Nodes[region])
+		placement.SinceVersions[region] = 1
+		if region < len(message.SinceVersions) {
+			placement.SinceVersions[region] = max(message.SinceVersions[region], 1)
+		}
+	}
+	return placement
+}
+
+// Version increases whenever Nodes changes.
+func (placement Placement) Version() uint64 { return slices.Max(placement.SinceVersions[:]) }
+
+// IsAssigned reports whether node is in Nodes.
+func (placement Placement) IsAssigned(node volume.NodeID) bool {
+	return slices.Contains(placement.Nodes[:], node)
+}
+
+// IsMember reports whether node is assigned or incoming.
+func (placement Placement) IsMember(node volume.NodeID) bool {
+	return placement.IsAssigned(node) || placement.Incoming == node
+}

@@ -1,0 +1,135 @@
+package chunkclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/clustermap"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+const (
+	// probeInterval is how long calls may go unanswered before their node is probed.
+	probeInterval = 300 * time.Millisecond
+	probeTimeout  = 1500 * time.Millisecond
+)
+
+// link detects the failure of one node. A slow call proves nothing, because the
+// node may be waiting for a disk or a peer, so the node is probed on another
+// connection. One failed probe cancels all calls to the node, and later calls
+// skip it until a probe succeeds. An idle link sends nothing.
+type link struct {
+	// ctx ends when the node is declared down, and is replaced when it is up again.
+	ctx       context.Context
+	cancel    context.CancelFunc
+	callCount int
+	// isSuspect means that a call has failed since the last probe.
+	isSuspect   bool
+	lastReply   time.Time
+	isMonitored bool
+	wakeSignal  chan struct{}
+}
+
+func (client *Client) isDownLocked(node volume.NodeID) bool {
+	link := client.mu.links[node]
+	return link != nil && link.ctx.Err() != nil
+}
+
+// callNode runs call with a context that also ends when node is declared down.
+func (client *Client) callNode(ctx context.Context, node volume.NodeID, call func(context.Context) error) error {
+	link, linkCtx := client.beginCall(node)
+	if linkCtx.Err() != nil {
+		client.endCall(link, nil)
+		return fmt.Errorf("%w: node %d does not answer", ErrUnavailable, node)
+	}
+	callCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(linkCtx, cancel)()
+	err := call(callCtx)
+	client.endCall(link, err)
+	if err != nil {
+		return fmt.Errorf("node %d: %w", node, err)
+	}
+	return nil
+}
+
+func (client *Client) beginCall(node volume.NodeID) (*link, context.Context) {
+	client.mu.Lock()
+	defer client.mu.Unlock()
+	nodeLink := client.mu.links[node]
+	if nodeLink == nil {
+		nodeLink = &link{wakeSignal: make(chan struct{}, 1)}
+		nodeLink.ctx, nodeLink.cancel = context.WithCancel(client.ctx)
+		client.mu.links[node] = nodeLink
+	}
+	nodeLink.callCount++
+	if !nodeLink.isMonitored {
+		nodeLink.lastReply = time.Now()
+		nodeLink.isMonitored = client.startWorkerLocked(func() { client.monitorLink(node, nodeLink) })
+	}
+	return nodeLink, nodeLink.ctx
+}
+
+func (client *Client) endCall(link *link, err error) {
+	client.mu.Lock()
+	defer client.mu.Unlock()
+	link.callCount--
+	if !errors.Is(err, ErrUnavailable) {
+		link.lastReply = time.Now()
+	} else if !link.isSuspect {
+		link.isSuspect = true
+		select {
+		case link.wakeSignal <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// monitorLink runs while the node has calls or is down.
+func (client *Client) monitorLink(node volume.NodeID, link *link) {
+	ticker := time.NewTicker(probeInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-link.wakeSignal:
+		case <-client.ctx.Done():
+			return
+		}
+		isRemoved := clustermap.IsRemoved(clustermap.GetNode(client.config.ClusterMap(), node))
+		client.mu.Lock()
+		isInDoubt := link.isSuspect || link.ctx.Err() != nil && !isRemoved
+		isSilent := time.Since(link.lastReply) >= probeInterval/2
+		link.isMonitored = isInDoubt || link.callCount > 0
+		isMonitored := link.isMonitored
+		client.mu.Unlock()
+		if !isMonitored {
+			return
+		}
+		if isInDoubt || isSilent {
+			client.recordProbe(node, link, client.fetchHealth(client.ctx, node))
+			// Bounds the probe rate when calls keep failing on a node that is up.
+			_ = chunk.Sleep(client.ctx, minRetryDelay)
+		}
+	}
+}
+
+func (client *Client) recordProbe(node volume.NodeID, link *link, err error) {
+	client.mu.Lock()
+	defer client.mu.Unlock()
+	link.isSuspect = false
+	switch wasDown := link.ctx.Err() != nil; {
+	case client.ctx.Err() != nil || wasDown == (err != nil):
+		return
+	case wasDown:
+		client.config.Logger.Info("chunk store answers again", "node", node)
+		link.ctx, link.cancel = context.WithCancel(client.ctx)
+	default:
+		client.config.Logger.Warn("chunk store does not answer", "node", node, "error", err)
+		link.cancel()
+	}
+	client.mu.health.bestGroups = nil
+}

@@ -1,0 +1,144 @@
+package chunkclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc/mem"
+
+	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/pb/chunkpb"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// noSpaceTimeout is how long uploads wait for the collection of recently
+// deleted files after the stores have filled up.
+const noSpaceTimeout = 10 * time.Second
+
+// Upload is a chunk on its way to two regions.
+type Upload struct {
+	reference *metapb.ChunkReference
+	done      chan struct{}
+	err       error
+}
+
+// Reference returns the chunk's reference, which no retry changes. It must not be modified.
+func (upload *Upload) Reference() *metapb.ChunkReference { return upload.reference }
+
+// Done is closed when the chunk is durable or the upload has failed.
+func (upload *Upload) Done() <-chan struct{} { return upload.done }
+
+// Err returns why the upload failed, or nil if it is durable or still in progress.
+func (upload *Upload) Err() error {
+	select {
+	case <-upload.done:
+		return upload.err
+	default:
+		return nil
+	}
+}
+
+// Wait returns nil once two regions have synced the chunk.
+func (upload *Upload) Wait(ctx context.Context) error {
+	select {
+	case <-upload.done:
+		return upload.err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// Upload starts storing data as a new chunk of the token's session, and returns
+// without waiting for the network. data must never be modified afterwards.
+// Ending ctx abandons the upload. Counters increase in the order of calls.
+func (client *Client) Upload(ctx context.Context, token *metapb.SessionToken, inode volume.InodeID, data []byte) *Upload {
+	reference := client.makeReference(volume.SessionID(token.GetSession()), client.lastCounter.Add(1), inode, data)
+	upload := &Upload{reference: reference.ToMessage(), done: make(chan struct{})}
+	client.mu.Lock()
+	defer client.mu.Unlock()
+	isStarted := client.startWorkerLocked(func() {
+		defer close(upload.done)
+		upload.err = client.storeChunk(ctx, token, reference, data)
+	})
+	if !isStarted {
+		upload.err = errClosed
+		close(upload.done)
+	}
+	return upload
+}
+
+// UploadAs stores data under the given ID and returns once it is durable. It requires a node's credentials.
+func (client *Client) UploadAs(
+	ctx context.Context, session volume.SessionID, counter uint64, inode volume.InodeID, data []byte,
+) (*metapb.ChunkReference, error) {
+	reference := client.makeReference(session, counter, inode, data)
+	if err := client.storeChunk(ctx, nil, reference, data); err != nil {
+		return nil, err
+	}
+	return reference.ToMessage(), nil
+}
+
+func (client *Client) makeReference(session volume.SessionID, counter uint64, inode volume.InodeID, data []byte) chunk.Reference {
+	return chunk.Reference{
+		ID:       chunk.ID{Group: client.chooseGroup(), Session: session, Counter: counter},
+		Inode:    inode,
+		Size:     len(data),
+		Checksum: chunk.ComputeChecksum(data),
+	}
+}
+
+func (client *Client) storeChunk(ctx context.Context, token *metapb.SessionToken, reference chunk.Reference, data []byte) error {
+	if len(data) == 0 || len(data) > volume.MaxChunkSize {
+		return fmt.Errorf("%w: data has %d bytes, expected 1 to %d", ErrInvalid, len(data), volume.MaxChunkSize)
+	}
+	transfer := chunk.Transfer{
+		Method: chunkpb.Chunks_Upload_FullMethodName,
+		Header: &chunkpb.UploadFrame{Reference: reference.ToMessage(), Token: token},
+		Data:   mem.SliceBuffer(data),
+	}
+	err := client.retry(ctx, chunk.UploadTimeout, func(ctx context.Context) error {
+		return client.filterNoSpace(client.sendToAnyNode(ctx, reference, transfer))
+	})
+	if err != nil {
+		return fmt.Errorf("upload chunk %v: %w", reference.ID, err)
+	}
+	client.metrics.uploadedBytes.Add(float64(len(data)))
+	return nil
+}
+
+func (client *Client) sendToAnyNode(ctx context.Context, reference chunk.Reference, transfer chunk.Transfer) error {
+	placement, err := chunk.GetPlacement(client.config.ClusterMap(), reference.Group)
+	if err != nil {
+		return err
+	}
+	var failures []error
+	for _, node := range client.orderNodes(placement) {
+		err := client.callNode(ctx, node, func(ctx context.Context) error {
+			return transfer.Send(ctx, client.config.Pool.Get(node, chunk.GetClass(reference.Size)))
+		})
+		if !errors.Is(err, ErrUnavailable) || ctx.Err() != nil {
+			return err
+		}
+		client.metrics.uploadRetries.Inc()
+		failures = append(failures, err)
+	}
+	return errors.Join(failures...)
+}
+
+// filterNoSpace makes ErrNoSpace retryable until no upload has succeeded for noSpaceTimeout.
+func (client *Client) filterNoSpace(err error) error {
+	if err == nil {
+		client.fullSince.Store(nil)
+	}
+	if !errors.Is(err, ErrNoSpace) {
+		return err
+	}
+	client.fullSince.CompareAndSwap(nil, new(time.Now()))
+	if fullSince := client.fullSince.Load(); fullSince == nil || time.Since(*fullSince) < noSpaceTimeout {
+		return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
+	}
+	return err
+}
