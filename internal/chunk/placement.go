@@ -32,9 +32,6 @@ func ParsePlacement(message *clusterpb.Placement) Placement {
 	for region := range placement.Nodes {
 		placement.Nodes[region] = volume.NodeID(message.Nodes[region])
 		placement.SinceVersions[region] = 1
-		if region < len(message.SinceVersions) {
-			placement.SinceVersions[region] = max(message.SinceVersions[region], 1)
-		}
 	}
 	return placement
 }

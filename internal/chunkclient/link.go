@@ -99,7 +99,8 @@ func (client *Client) monitorLink(node volume.NodeID, link *link) {
 		case <-client.ctx.Done():
 			return
 		}
-		isRemoved := clustermap.IsRemoved(clustermap.GetNode(client.config.ClusterMap(), node))
+		member := clustermap.GetNode(client.config.ClusterMap(), node)
+		isRemoved := member == nil || clustermap.IsRemoved(member)
 		client.mu.Lock()
 		isInDoubt := link.isSuspect || link.ctx.Err() != nil && !isRemoved
 		isSilent := time.Since(link.lastReply) >= probeInterval/2
