@@ -31,6 +31,7 @@ func NewInitial(regions []string, nodes []*clusterpb.Node, shardCount, placement
 		for region := range volume.Region(volume.RegionCount) {
 			candidates := GetRegionNodes(clusterMap, region)
 			placement.Nodes = append(placement.Nodes, candidates[position%len(candidates)].Id)
+			placement.SinceVersions = append(placement.SinceVersions, 1)
 		}
 		return placement
 	}
@@ -117,8 +118,9 @@ func Validate(clusterMap *clusterpb.ClusterMap) error {
 		return err
 	}
 	for _, placement := range GetPlacements(clusterMap) {
-		if len(placement.GetNodes()) != volume.RegionCount {
-			return fmt.Errorf("placement has %d nodes, expected %d", len(placement.GetNodes()), volume.RegionCount)
+		if len(placement.GetNodes()) != volume.RegionCount || len(placement.SinceVersions) != volume.RegionCount {
+			return fmt.Errorf("placement has %d nodes and %d versions, expected %d of each",
+				len(placement.GetNodes()), len(placement.GetSinceVersions()), volume.RegionCount)
 		}
 		for region, id := range placement.Nodes {
 			if node := GetNode(clusterMap, volume.NodeID(id)); node == nil || IsRemoved(node) || int(node.Region) != region {

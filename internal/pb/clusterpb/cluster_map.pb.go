@@ -243,9 +243,11 @@ type Placement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One node ID per region, indexed by region.
 	Nodes []uint32 `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
-	// The node that is copying the data in order to replace the node of its
-	// region, or 0. It takes that node's position in nodes once its copy is complete.
-	IncomingNode  uint32 `protobuf:"varint,2,opt,name=incoming_node,json=incomingNode,proto3" json:"incoming_node,omitempty"`
+	// For a Raft group: the node that is copying the state in order to replace the
+	// node of its region, or 0. It takes that position in nodes once it has caught up.
+	IncomingNode uint32 `protobuf:"varint,2,opt,name=incoming_node,json=incomingNode,proto3" json:"incoming_node,omitempty"`
+	// The map version at which each element of nodes was assigned.
+	SinceVersions []uint64 `protobuf:"varint,3,rep,packed,name=since_versions,json=sinceVersions,proto3" json:"since_versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +296,13 @@ func (x *Placement) GetIncomingNode() uint32 {
 	return 0
 }
 
+func (x *Placement) GetSinceVersions() []uint64 {
+	if x != nil {
+		return x.SinceVersions
+	}
+	return nil
+}
+
 var File_internal_pb_clusterpb_cluster_map_proto protoreflect.FileDescriptor
 
 const file_internal_pb_clusterpb_cluster_map_proto_rawDesc = "" +
@@ -312,10 +321,11 @@ const file_internal_pb_clusterpb_cluster_map_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x03 \x01(\rR\x06region\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12-\n" +
-	"\x05state\x18\x05 \x01(\x0e2\x17.kivo.cluster.NodeStateR\x05state\"F\n" +
+	"\x05state\x18\x05 \x01(\x0e2\x17.kivo.cluster.NodeStateR\x05state\"m\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12#\n" +
-	"\rincoming_node\x18\x02 \x01(\rR\fincomingNode*g\n" +
+	"\rincoming_node\x18\x02 \x01(\rR\fincomingNode\x12%\n" +
+	"\x0esince_versions\x18\x03 \x03(\x04R\rsinceVersions*g\n" +
 	"\tNodeState\x12\x15\n" +
 	"\x11NODE_STATE_ACTIVE\x10\x00\x12\x17\n" +
 	"\x13NODE_STATE_DRAINING\x10\x01\x12\x12\n" +
