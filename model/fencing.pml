@@ -1,13 +1,10 @@
 /*
- * Two sessions that each take a lock, check a condition in another shard, and
- * change that shard. The lock is a file lock, or the directory-move lock with
- * the ancestor check as its condition. Either session may expire at any point.
+ * Two sessions that each take a lock, read a file in another shard, and change
+ * it. Either session may expire at any point.
  *
- * Property: no change lands on a state other than the one that was checked, so
- * no update is lost and opposing directory moves make no loop.
+ * Property: no change lands on a state other than the one that was read.
  *
- * A change is an intent that resolves later, as in transaction.pml. A plain
- * write is the case in which it resolves at once.
+ * A change takes effect in two steps, as an unconfirmed upload or an intent does.
  */
 #define SESSION_COUNT 2
 #define NOBODY 255

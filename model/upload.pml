@@ -5,20 +5,27 @@
  * Properties: an upload whose close has returned is never rolled back, and a
  * confirmed chunk survives the loss of any one disk.
  *
- * Any store may restart, and one may lose its disk. Messages may be delayed and
- * repeated without bound. Sets of stores are bit masks.
+ * One store may lose its disk. It then imports the refusals of both others
+ * before it acknowledges, and their chunks before it refuses. Messages may be
+ * delayed and repeated without bound. Sets of stores are bit masks.
  */
 #define STORE_COUNT 3
 #define HAS_TWO(set) ((set) == 3 || (set) >= 5)
-#define CONTAINS(set) ((set) & (1 << store))
+#define SELF (1 << _pid)
 
 mtype = { ABSENT, UNCONFIRMED, CONFIRMED, ROLLED_BACK };
 mtype entry = ABSENT;
 
-byte copies, refusals, wiped;               /* on the stores */
-byte acknowledgements;                      /* received by the client */
-byte reported_copies, reported_refusals;    /* received by any recovering leader */
-bool has_close_returned, was_read;
+/* The stores. */
+byte copies, refusals, wiped, lacks_refusals, lacks_chunks;
+
+/* The client counts the acknowledgements of one attempt, which has a deadline. */
+byte acknowledgements;
+bool is_attempt_older_than_wipe, is_uploaded, has_close_returned, was_read;
+
+/* A recovering leader asks twice. It counts a store that refused in both rounds without a restart. */
+byte reported_copies, first_refusals, second_refusals;
+bool is_second_round;
 
 inline log_outcome(outcome) {
 #ifdef BREAK_FIRST_OUTCOME_WINS
@@ -29,37 +36,53 @@ inline log_outcome(outcome) {
 }
 
 active [STORE_COUNT] proctype chunk_store() {
-  byte store = _pid;
 end:
   do
-  /* An upload arrives. A store that lost its disk has forgotten what it refused. */
+  /* An upload arrives. */
   :: d_step {
-       copies = copies | (1 << store);
+       copies = copies | SELF;
        if
-#ifdef BREAK_REFUSAL_IS_FINAL
-       :: CONTAINS(refusals) && !CONTAINS(copies)
-#else
-       :: CONTAINS(refusals)
+#ifndef BREAK_REFUSAL_IS_FINAL
+       :: refusals & SELF
 #endif
-#ifndef BREAK_WIPED_STORE_DOES_NOT_ACKNOWLEDGE
-       :: CONTAINS(wiped)
+#ifndef BREAK_WIPED_STORE_IMPORTS_REFUSALS
+       :: lacks_refusals & SELF
 #endif
-       :: else -> acknowledgements = acknowledgements | (1 << store)
+       :: else -> acknowledgements = acknowledgements | SELF
        fi }
   /* A recovering leader asks for the chunk. */
   :: d_step { entry != ABSENT ->
        if
-       :: CONTAINS(copies) -> reported_copies = reported_copies | (1 << store)
-#ifndef BREAK_WIPED_STORE_DOES_NOT_REFUSE
-       :: !CONTAINS(copies) && CONTAINS(wiped)
+       :: copies & SELF -> reported_copies = reported_copies | SELF
+#ifndef BREAK_WIPED_STORE_REFILLS_BEFORE_REFUSING
+       :: !(copies & SELF) && (lacks_chunks & SELF)
 #endif
-       :: else -> refusals = refusals | (1 << store); reported_refusals = reported_refusals | (1 << store)
+       :: else ->
+          refusals = refusals | SELF;
+          if
+          :: is_second_round -> second_refusals = second_refusals | first_refusals & SELF
+#ifdef BREAK_RECOVERY_ASKS_TWICE
+          :: else -> second_refusals = second_refusals | SELF
+#else
+          :: else -> first_refusals = first_refusals | SELF
+#endif
+          fi
        fi }
-  :: d_step { copies != 0 -> copies = copies | (1 << store) } /* repair */
+  :: d_step { copies != 0 -> copies = copies | SELF } /* repair */
 #ifdef BREAK_REFUSAL_IS_DURABLE
-  :: d_step { refusals = refusals & ~(1 << store) }
+  :: d_step { refusals = refusals & ~SELF }
 #endif
-  :: d_step { wiped == 0 -> wiped = 1 << store; copies = copies & ~wiped; refusals = refusals & ~wiped }
+
+  :: d_step { wiped == 0 ->
+       wiped = SELF; lacks_refusals = SELF; lacks_chunks = SELF; is_attempt_older_than_wipe = true;
+       copies = copies & ~SELF; refusals = refusals & ~SELF; first_refusals = first_refusals & ~SELF }
+  :: d_step { lacks_refusals & SELF -> lacks_refusals = 0; if :: refusals != 0 -> refusals = refusals | SELF :: else fi }
+#ifdef BREAK_REFILL_STARTS_AFTER_THE_UPLOAD_DEADLINE
+  :: d_step { lacks_chunks & SELF ->
+#else
+  :: d_step { (lacks_chunks & SELF) && !is_attempt_older_than_wipe ->
+#endif
+       lacks_chunks = 0; if :: copies != 0 -> copies = copies | SELF :: else fi }
   od
 }
 
@@ -68,20 +91,24 @@ end:
   do
   :: d_step { entry == ABSENT -> entry = UNCONFIRMED }
 #ifdef BREAK_CLOSE_WAITS_FOR_TWO_COPIES
-  :: d_step { entry != ABSENT && acknowledgements != 0 -> has_close_returned = true }
+  :: d_step { acknowledgements != 0 -> is_uploaded = true }
 #else
-  :: d_step { entry != ABSENT && HAS_TWO(acknowledgements) -> has_close_returned = true }
+  :: d_step { HAS_TWO(acknowledgements) -> is_uploaded = true }
 #endif
+  :: d_step { acknowledgements = 0; is_attempt_older_than_wipe = false } /* the attempt's deadline */
+  :: d_step { entry != ABSENT && is_uploaded -> has_close_returned = true }
   :: d_step { has_close_returned -> log_outcome(CONFIRMED) }
+
 #ifdef BREAK_RECOVERY_REPLICATES_FIRST
   :: d_step { reported_copies != 0 -> log_outcome(CONFIRMED) }
 #else
   :: d_step { HAS_TWO(reported_copies) -> log_outcome(CONFIRMED) }
 #endif
+  :: d_step { is_second_round = true }
 #ifdef BREAK_ROLLBACK_NEEDS_TWO_REFUSALS
-  :: d_step { reported_refusals != 0 -> log_outcome(ROLLED_BACK) }
+  :: d_step { second_refusals != 0 -> log_outcome(ROLLED_BACK) }
 #else
-  :: d_step { HAS_TWO(reported_refusals) -> log_outcome(ROLLED_BACK) }
+  :: d_step { HAS_TWO(second_refusals) -> log_outcome(ROLLED_BACK) }
 #endif
   :: d_step { entry == CONFIRMED -> was_read = true }
   :: d_step {

@@ -52,6 +52,22 @@ var definitions = map[history.Workload]definition{
 // ListWorkloads returns the names of all workloads, sorted.
 func ListWorkloads() []history.Workload { return slices.Sorted(maps.Keys(definitions)) }
 
+// ListPaths returns the files and directories of workloads that exist for a whole run, relative to the run directory.
+func ListPaths(workloads []history.Workload) (paths []string) {
+	for _, name := range workloads {
+		paths = append(paths, string(name))
+		if name == history.Moves || name == history.Unlinked {
+			continue
+		}
+		for _, path := range append(slices.Sorted(maps.Keys(definitions[name].files)), definitions[name].directories...) {
+			if !slices.Contains(replaceKeys, path) {
+				paths = append(paths, filepath.Join(string(name), path))
+			}
+		}
+	}
+	return paths
+}
+
 // Mount is a directory of the volume, as seen through one mount.
 type Mount struct {
 	// Name is unique among all hosts.

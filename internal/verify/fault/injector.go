@@ -1,0 +1,115 @@
+package fault
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"github.com/kivane/kivo/internal/verify/history"
+)
+
+const (
+	commandTimeout    = 2 * time.Minute
+	tryHandoffTimeout = 3 * time.Second
+	healthTimeout     = 100 * time.Second
+)
+
+// Injector runs plans against a dev cluster, through the kivo command.
+type Injector struct {
+	// Executable is the path of the kivo command.
+	Executable string
+	// Directory is the dev cluster's directory, and AdminConfigPath its admin.yaml.
+	Directory, AdminConfigPath string
+	// DataDirectories maps the name of each node to its data directory.
+	DataDirectories map[string]string
+	Clock           history.Clock
+	Writer          *history.Writer
+}
+
+// Run injects plans until ctx ends or an action fails, and leaves no fault in effect.
+func (i *Injector) Run(ctx context.Context, schedule *Schedule) error {
+	for {
+		plan := schedule.DrawPlan()
+		if sleep(ctx, plan.Gap); ctx.Err() != nil {
+			return nil
+		}
+		if err := i.runPlan(ctx, plan); err != nil {
+			return fmt.Errorf("fault %s of %s: %w", plan.Kind, plan.Target, err)
+		}
+	}
+}
+
+func (i *Injector) runPlan(ctx context.Context, plan Plan) error {
+	fault := history.Fault{Kind: plan.Kind, Target: plan.Target, Impaired: plan.Impaired, Isolated: plan.Isolated}
+	slog.Info("injecting fault", "kind", plan.Kind, "target", plan.Target)
+	fault.Start = i.Clock.Now()
+	err := i.runActions(ctx, plan.Inject)
+	fault.Injected = i.Clock.Now()
+	if err == nil {
+		err = i.runActions(ctx, plan.Hold)
+	}
+	fault.Healing = i.Clock.Now()
+	for _, action := range plan.Undo {
+		err = errors.Join(err, i.runAction(ctx, action))
+	}
+	fault.End = i.Clock.Now()
+	return errors.Join(err, i.Writer.WriteFault(&fault))
+}
+
+func (i *Injector) runActions(ctx context.Context, actions []Action) error {
+	for _, action := range actions {
+		if err := i.runAction(ctx, action); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runAction runs action to completion. The end of ctx shortens only a Sleep.
+func (i *Injector) runAction(ctx context.Context, action Action) error {
+	dataDirectory := i.DataDirectories[action.Target]
+	copyDirectory := filepath.Clean(dataDirectory) + ".old"
+	switch action.Verb {
+	case Sleep:
+		sleep(ctx, action.Duration)
+		return nil
+	case Handoff:
+		return i.runCommand(ctx, commandTimeout, "owner", "move", "--config", i.AdminConfigPath, action.Path, action.Target)
+	case TryHandoff:
+		err := i.runCommand(ctx, tryHandoffTimeout, "owner", "move", "--config", i.AdminConfigPath, action.Path, action.Target)
+		slog.Debug("tried a handoff", "path", action.Path, "region", action.Target, "error", err)
+		return nil
+	case CopyDisk:
+		return errors.Join(os.RemoveAll(copyDirectory), os.CopyFS(copyDirectory, os.DirFS(dataDirectory)))
+	case RestoreDisk:
+		return errors.Join(os.RemoveAll(dataDirectory), os.Rename(copyDirectory, dataDirectory))
+	case WaitHealthy:
+		return i.runCommand(ctx, commandTimeout, "status", "--config", i.AdminConfigPath, "--wait-healthy", healthTimeout.String())
+	default:
+		return i.runCommand(ctx, commandTimeout, "dev", "fault", "--dir", i.Directory, string(action.Verb), action.Target)
+	}
+}
+
+func (i *Injector) runCommand(ctx context.Context, timeout time.Duration, arguments ...string) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, i.Executable, arguments...)
+	command.WaitDelay = time.Second
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("kivo %q: %w: %s", arguments, err, bytes.TrimSpace(output))
+	}
+	return nil
+}
+
+func sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+}

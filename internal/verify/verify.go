@@ -1,0 +1,192 @@
+// Package verify runs worker processes against mounts, under faults, and leaves
+// a history for package check. It uses only system calls and the kivo command.
+package verify
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/kivane/kivo/internal/verify/check"
+	"github.com/kivane/kivo/internal/verify/history"
+	"github.com/kivane/kivo/internal/verify/workload"
+)
+
+const (
+	// stopTimeout is the time for the last calls to return after the last fault.
+	stopTimeout = 2 * check.RecoveryLimit
+	// auditTimeout bounds the audit, including its retries.
+	auditTimeout = 5 * time.Minute
+	// MaxWorkersPerMount bounds Recorder.WorkersPerMount.
+	MaxWorkersPerMount = 16
+)
+
+// Recorder records the operations of this host's mounts.
+type Recorder struct {
+	// WorkerCommand starts a process that calls RunWorker.
+	WorkerCommand   []string
+	Mounts          []workload.Mount
+	WorkersPerMount int
+	// Template holds the fields that all workers share.
+	Template workload.Config
+}
+
+// Validate checks the fields that users set.
+func (r *Recorder) Validate() error {
+	if r.WorkersPerMount < 1 || r.WorkersPerMount > MaxWorkersPerMount {
+		return fmt.Errorf("%d workers per mount: expected 1 to %d", r.WorkersPerMount, MaxWorkersPerMount)
+	}
+	for _, name := range r.Template.Workloads {
+		if !slices.Contains(workload.ListWorkloads(), name) {
+			return fmt.Errorf("unknown workload %q: expected one of %v", name, workload.ListWorkloads())
+		}
+	}
+	return nil
+}
+
+// Record runs the workloads until wait returns. wait may inject faults meanwhile.
+// A call that does not return in time stays pending in the history.
+func (r *Recorder) Record(wait func() error) error {
+	if err := workload.Prepare(r.Mounts[0], r.Template.RunDirectory); err != nil {
+		return fmt.Errorf("creating the initial files in %s: %w", r.Mounts[0].Path, err)
+	}
+	var configs []workload.Config
+	for _, mount := range r.Mounts {
+		for index := range r.WorkersPerMount {
+			config := r.Template
+			config.Mount, config.Name = mount, fmt.Sprintf("%s.%d", mount.Name, index)
+			configs = append(configs, config)
+		}
+	}
+	workers, err := r.startWorkers(configs)
+	if err == nil {
+		err = wait()
+	}
+	return errors.Join(err, stopWorkers(workers))
+}
+
+// Audit reads the final state through every mount. All workers, on all hosts, must have stopped.
+func (r *Recorder) Audit(ctx context.Context) error {
+	var configs []workload.Config
+	for _, mount := range r.Mounts {
+		config := r.Template
+		config.Mount, config.Name, config.IsAudit = mount, mount.Name+".audit", true
+		configs = append(configs, config)
+	}
+	ctx, cancel := context.WithTimeout(ctx, auditTimeout)
+	defer cancel()
+	workers, err := r.startWorkers(configs)
+	for _, worker := range workers {
+		select {
+		case <-worker.exited:
+		case <-ctx.Done():
+			err = errors.Join(err, fmt.Errorf("%s did not finish: %w", worker.name, ctx.Err()))
+		}
+	}
+	return errors.Join(err, stopWorkers(workers))
+}
+
+// workerProcess stops when its standard input is closed, so it never outlives its parent for long.
+type workerProcess struct {
+	name    string
+	command *exec.Cmd
+	input   io.Closer
+	exited  chan struct{}
+	err     error // valid once exited is closed
+}
+
+func (r *Recorder) startWorkers(configs []workload.Config) (workers []*workerProcess, err error) {
+	for _, config := range configs {
+		command := exec.Command(r.WorkerCommand[0], r.WorkerCommand[1:]...)
+		command.Stderr, command.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Setpgid: true}
+		input, err := command.StdinPipe()
+		if err != nil {
+			return workers, err
+		}
+		if err := command.Start(); err != nil {
+			return workers, err
+		}
+		worker := &workerProcess{name: config.Name, command: command, input: input, exited: make(chan struct{})}
+		workers = append(workers, worker)
+		go func() {
+			worker.err = command.Wait()
+			close(worker.exited)
+		}()
+		if err := json.NewEncoder(input).Encode(config); err != nil {
+			return workers, fmt.Errorf("configuring worker %s: %w", config.Name, err)
+		}
+	}
+	return workers, nil
+}
+
+func stopWorkers(workers []*workerProcess) (err error) {
+	for _, worker := range workers {
+		_ = worker.input.Close() // It is closed already if the worker has exited.
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
+	defer cancel()
+	for _, worker := range workers {
+		select {
+		case <-worker.exited:
+			if worker.err != nil {
+				err = errors.Join(err, fmt.Errorf("worker %s: %w", worker.name, worker.err))
+			}
+		case <-ctx.Done():
+			// Even SIGKILL waits for a FUSE request, so the process is not awaited.
+			slog.Warn("killing a worker whose system calls did not return", "worker", worker.name, "timeout", stopTimeout)
+			_ = worker.command.Process.Kill()
+		}
+	}
+	return err
+}
+
+// RunWorker is the body of a worker process. It reads a workload.Config from input, and runs until input ends.
+func RunWorker(ctx context.Context, input io.Reader) error {
+	var config workload.Config
+	if err := json.NewDecoder(input).Decode(&config); err != nil {
+		return fmt.Errorf("reading the worker's configuration: %w", err)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		_, _ = io.Copy(io.Discard, input)
+		cancel()
+	}()
+	return workload.Run(ctx, config)
+}
+
+// ParseMounts parses values of the form REGION=PATH. The mounts are named HOST-REGION-INDEX.
+func ParseMounts(values []string, host string) (mounts []workload.Mount, err error) {
+	for index, value := range values {
+		region, path, _ := strings.Cut(value, "=")
+		if region == "" || path == "" {
+			return nil, fmt.Errorf("mount is %q: expected REGION=PATH", value)
+		}
+		mount, err := workload.NewMount(fmt.Sprintf("%s-%s-%d", host, region, index), region, path)
+		if err != nil {
+			return nil, err
+		}
+		mounts = append(mounts, mount)
+	}
+	return mounts, nil
+}
+
+// Check loads the histories in directories and checks them. Each host's clock
+// may differ from real time by up to clockUncertainty.
+func Check(directories []string, clockUncertainty time.Duration) (*check.Report, error) {
+	run, err := history.Load(directories...)
+	if err != nil {
+		return nil, err
+	}
+	run.Widen(clockUncertainty)
+	return check.Run(run), nil
+}
