@@ -3,16 +3,14 @@ package control
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kivane/kivo/internal/clustermap"
+	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/controlpb"
 	"github.com/kivane/kivo/internal/volume"
 )
-
-// maxShardListingSize bounds the lock listing of one shard, in bytes.
-const maxShardListingSize = MaxResponseSize / volume.MaxShardCount / 2
 
 type adminServer struct {
 	controlpb.UnimplementedSessionAdminServer
@@ -50,13 +48,15 @@ func (server *adminServer) EvictSession(ctx context.Context, request *controlpb.
 }
 
 func (server *adminServer) ListLocks(ctx context.Context, _ *controlpb.ListLocksRequest) (*controlpb.ListLocksResponse, error) {
-	config := server.service.config
-	listings := make([]controlpb.ListLocksResponse, len(config.ClusterMap.Get().GetShards()))
+	listings := make([]*controlpb.ListLocksResponse, len(server.service.config.ClusterMap.Get().GetShards()))
 	group, ctx := errgroup.WithContext(ctx)
-	for shard := range listings {
+	for shard := range volume.ShardID(len(listings)) {
+		selector := &replicaSelector{getNode: func(clusterMap *clusterpb.ClusterMap, region volume.Region) volume.NodeID {
+			return clustermap.GetShardNode(clusterMap, shard, region)
+		}}
 		group.Go(func() (err error) {
-			listing := &listings[shard]
-			if listing.Locks, listing.IsTruncated, err = config.Shards.ListLocks(ctx, volume.ShardID(shard), maxShardListingSize); err != nil {
+			request := &controlpb.ShardRequest{Shard: uint32(shard)}
+			if listings[shard], err = callReplica(ctx, server.service, selector, shardAttemptTimeout, controlpb.ControlPeerClient.ListShardLocks, request); err != nil {
 				return fmt.Errorf("list the locks of shard %d: %w", shard, err)
 			}
 			return nil
@@ -66,9 +66,9 @@ func (server *adminServer) ListLocks(ctx context.Context, _ *controlpb.ListLocks
 		return nil, convertError(err)
 	}
 	response := &controlpb.ListLocksResponse{}
-	for shard := range listings {
-		response.Locks = slices.Concat(response.Locks, listings[shard].Locks)
-		response.IsTruncated = response.IsTruncated || listings[shard].IsTruncated
+	for _, listing := range listings {
+		response.Locks = append(response.Locks, listing.GetLocks()...)
+		response.IsTruncated = response.IsTruncated || listing.GetIsTruncated()
 	}
 	return response, nil
 }

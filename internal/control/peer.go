@@ -10,34 +10,37 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/kivane/kivo/internal/clustermap"
+	"github.com/kivane/kivo/internal/kv"
+	"github.com/kivane/kivo/internal/lock"
+	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/controlpb"
+	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// MaxResponseSize bounds a listing or the result of a collection round, in bytes.
-const MaxResponseSize = 64 << 20
+// maxShardListingSize bounds the lock listing of one shard, in bytes, so that those of all shards fit in one message.
+const maxShardListingSize = transport.MaxMessageSize / volume.MaxShardCount / 2
 
-// replicaSelector counts failed calls. The count modulo RegionCount is the
-// offset of the next replica's region from this node's.
-type replicaSelector struct{ failureCount atomic.Uint32 }
+// replicaSelector stays with one region's replica of a group until a call fails there.
+type replicaSelector struct {
+	getNode func(*clusterpb.ClusterMap, volume.Region) volume.NodeID
+	// failureCount modulo RegionCount is the offset of that region from this node's.
+	failureCount atomic.Uint32
+}
 
 type peerMethod[Request, Response any] func(controlpb.ControlPeerClient, context.Context, Request, ...grpc.CallOption) (Response, error)
 
-// callReplica retries method on one control replica after another, until it succeeds or ctx ends.
+// callReplica retries method on one replica after another, until it succeeds or ctx ends.
 func callReplica[Request, Response any](
 	ctx context.Context, service *Service, selector *replicaSelector, attemptTimeout time.Duration, method peerMethod[Request, Response], request Request,
 ) (response Response, err error) {
 	for attempt := 1; ; attempt++ {
 		failureCount := selector.failureCount.Load()
-		clusterMap := service.config.ClusterMap.Get()
 		region := volume.Region((uint32(service.config.Region) + failureCount) % volume.RegionCount)
-		var connection grpc.ClientConnInterface
-		if connection, err = service.config.Connect(clustermap.GetNode(clusterMap, clustermap.GetControlNode(clusterMap, region))); err == nil {
-			attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
-			response, err = method(controlpb.NewControlPeerClient(connection), attemptContext, request, grpc.MaxCallRecvMsgSize(MaxResponseSize))
-			cancel()
-		}
+		connection := service.config.Connect(selector.getNode(service.config.ClusterMap.Get(), region))
+		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+		response, err = method(controlpb.NewControlPeerClient(connection), attemptContext, request)
+		cancel()
 		if err == nil {
 			return response, nil
 		}
@@ -48,7 +51,7 @@ func callReplica[Request, Response any](
 			}
 		}
 		if ctx.Err() != nil {
-			return response, fmt.Errorf("the control log is unavailable: %w; last attempt: %s", ctx.Err(), status.Convert(err).Message())
+			return response, fmt.Errorf("no replica answered: %w; last attempt: %s", ctx.Err(), status.Convert(err).Message())
 		}
 	}
 }
@@ -93,7 +96,7 @@ func (server *peerServer) RenewSessions(ctx context.Context, batch *controlpb.Re
 	return leader.renewSessions(ctx, batch)
 }
 
-func (server *peerServer) CollectOpenInodes(ctx context.Context, request *controlpb.CollectRequest) (*controlpb.CollectResponse, error) {
+func (server *peerServer) CollectOpenInodes(ctx context.Context, request *controlpb.ShardRequest) (*controlpb.CollectResponse, error) {
 	leader, err := server.service.getLeader()
 	if err != nil {
 		return nil, err
@@ -107,4 +110,12 @@ func (server *peerServer) ListSessions(ctx context.Context, _ *controlpb.ListSes
 		return nil, err
 	}
 	return leader.listSessions(ctx)
+}
+
+func (server *peerServer) ListShardLocks(ctx context.Context, request *controlpb.ShardRequest) (*controlpb.ListLocksResponse, error) {
+	response := &controlpb.ListLocksResponse{}
+	err := server.service.config.Shards.ViewLocalReplica(ctx, volume.ShardID(request.GetShard()), func(store kv.Reader) {
+		response.Locks, response.IsTruncated = lock.List(store, maxShardListingSize)
+	})
+	return response, err
 }

@@ -51,7 +51,7 @@ func (replica *replica) Apply(entries []raftgroup.Entry, batch raftgroup.Batch) 
 	for index, entry := range entries {
 		if len(entry.Data) > 0 {
 			command := &controlpb.Command{}
-			mustDecode(entry.Data, command)
+			kv.Decode(nil, entry.Data, command)
 			entries[index].Result = replica.mu.state.applyCommand(batch, entry.Term, command)
 			isChanged = true
 		}
@@ -118,7 +118,11 @@ func (replica *replica) waitForState(ctx context.Context, isReady func(*state) b
 }
 
 func (replica *replica) commitCommand(ctx context.Context, command *controlpb.Command) (*controlpb.CommandResult, error) {
-	result, err := replica.group.Execute(ctx, mustEncode(command))
+	data, err := command.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	result, err := replica.group.Execute(ctx, data)
 	if err != nil {
 		return nil, err
 	}

@@ -18,9 +18,9 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/kivane/kivo/internal/clustermap"
+	"github.com/kivane/kivo/internal/kv"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/controlpb"
-	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -40,15 +40,15 @@ const (
 // ErrVersionConflict is returned by UpdateClusterMap if another update came first.
 var ErrVersionConflict = errors.New("the cluster map has changed")
 
-// Shards reaches every shard, whether or not this node has a replica of it.
+// Shards is the access to the shards. Fencing and purging need no local replica.
 type Shards interface {
 	// FenceSessions returns once the shard refuses the sessions' operations,
 	// and has released all that it accepted. It is idempotent.
 	FenceSessions(ctx context.Context, shard volume.ShardID, sessions []volume.SessionID) error
 	// PurgeSessions gives away what the sessions hold in the shard. It is idempotent.
 	PurgeSessions(ctx context.Context, shard volume.ShardID, sessions []volume.SessionID) error
-	// ListLocks returns about maxSize encoded bytes at most.
-	ListLocks(ctx context.Context, shard volume.ShardID, maxSize int) (locks []*metapb.InodeLocks, isTruncated bool, err error)
+	// ViewLocalReplica calls view with current state. It fails if this node has no replica of the shard.
+	ViewLocalReplica(ctx context.Context, shard volume.ShardID, view func(kv.Reader)) error
 }
 
 // Config holds the parameters of NewService.
@@ -56,7 +56,7 @@ type Config struct {
 	Region     volume.Region
 	ClusterMap *clustermap.Holder
 	// Connect returns a connection to node, which may be this one, without blocking.
-	Connect    func(node *clusterpb.Node) (grpc.ClientConnInterface, error)
+	Connect    func(node volume.NodeID) grpc.ClientConnInterface
 	Shards     Shards
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -68,12 +68,9 @@ type Service struct {
 	metrics metrics
 	tokens  tokenAuthority
 	// replica is nil unless this node has a restored replica.
-	replica atomic.Pointer[replica]
-	// anyReplica and leaderReplica remember which region's replica answered last.
+	replica                   atomic.Pointer[replica]
 	anyReplica, leaderReplica replicaSelector
 	renewals                  chan *queuedRenewal
-	cancel                    context.CancelFunc
-	goroutines                sync.WaitGroup
 }
 
 type metrics struct {
@@ -82,30 +79,29 @@ type metrics struct {
 	renewals prometheus.Counter
 }
 
-// NewService starts a service. The caller registers NewStateMachine and the gRPC servers, and calls Close.
+// NewService returns a service. The caller registers NewStateMachine and the gRPC servers, and calls Run.
 func NewService(config Config) *Service {
 	factory := promauto.With(config.Registerer)
-	service := &Service{
-		config:   config,
-		tokens:   tokenAuthority{isReady: make(chan struct{})},
-		renewals: make(chan *queuedRenewal, MaxSessionCount),
+	return &Service{
+		config:        config,
+		anyReplica:    replicaSelector{getNode: clustermap.GetControlNode},
+		leaderReplica: replicaSelector{getNode: clustermap.GetControlNode},
+		tokens:        tokenAuthority{isReady: make(chan struct{})},
+		renewals:      make(chan *queuedRenewal, MaxSessionCount),
 		metrics: metrics{
 			sessions: factory.NewGauge(prometheus.GaugeOpts{Name: "kivo_sessions", Help: "Client sessions in this node's replica of the control log."}),
 			expiries: factory.NewCounter(prometheus.CounterOpts{Name: "kivo_session_expiries_total", Help: "Sessions that this node expired as the control leader."}),
 			renewals: factory.NewCounter(prometheus.CounterOpts{Name: "kivo_session_renewals_total", Help: "Session renewals that this node relayed."}),
 		},
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	service.cancel = cancel
-	service.goroutines.Go(func() { service.fetchTokenKey(ctx) })
-	service.goroutines.Go(func() { service.relayRenewals(ctx) })
-	return service
 }
 
-// Close stops the service. The replica stops with its Raft group.
-func (service *Service) Close() {
-	service.cancel()
-	service.goroutines.Wait()
+// Run serves until ctx ends. The replica stops with its Raft group.
+func (service *Service) Run(ctx context.Context) {
+	var fetch sync.WaitGroup
+	fetch.Go(func() { service.fetchTokenKey(ctx) })
+	service.relayRenewals(ctx)
+	fetch.Wait()
 }
 
 // IsLeader reports whether this node leads the control log.
@@ -139,7 +135,7 @@ func (service *Service) ListSessions(ctx context.Context) (*controlpb.ListSessio
 // returns the inodes of shard that sessions reported open after learning of that
 // round, once every session alive at its start has reported or has been fenced.
 func (service *Service) CollectOpenInodes(ctx context.Context, shard volume.ShardID) (map[volume.InodeID]bool, error) {
-	request := &controlpb.CollectRequest{Shard: uint32(shard)}
+	request := &controlpb.ShardRequest{Shard: uint32(shard)}
 	response, err := callLeader(ctx, service, roundAttemptTimeout, controlpb.ControlPeerClient.CollectOpenInodes, request)
 	if err != nil {
 		return nil, err
@@ -164,8 +160,12 @@ func (service *Service) getLeader() (*leader, error) {
 func (service *Service) fetchTokenKey(ctx context.Context) {
 	key := make([]byte, tokenKeySize)
 	_, _ = rand.Read(key) // crypto/rand.Read never fails.
-	if result, err := service.executeCommand(ctx, &controlpb.Command{Kind: &controlpb.Command_InitializeTokenKey{InitializeTokenKey: key}}); err == nil {
-		service.tokens.setKey(result.GetTokenKey())
+	command := &controlpb.Command{Kind: &controlpb.Command_InitializeTokenKey{InitializeTokenKey: key}}
+	for isRunning := true; isRunning; isRunning = sleep(ctx, retryInterval) {
+		if result, err := service.executeCommand(ctx, command); err == nil {
+			service.tokens.setKey(result.GetTokenKey())
+			return
+		}
 	}
 }
 

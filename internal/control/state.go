@@ -1,11 +1,12 @@
 package control
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/kivane/kivo/internal/kv"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
@@ -57,38 +58,20 @@ func encodeSessionKey(id uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{sessionPrefix}, id)
 }
 
-func mustDecode(value []byte, message interface{ UnmarshalVT([]byte) error }) {
-	if err := message.UnmarshalVT(value); err != nil {
-		panic(fmt.Errorf("%w: decode %T: %w", kv.ErrStorage, message, err))
-	}
-}
-
-func mustEncode(message interface{ MarshalVT() ([]byte, error) }) []byte {
-	value, err := message.MarshalVT()
-	if err != nil {
-		panic(fmt.Errorf("encode %T: %w", message, err))
-	}
-	return value
-}
-
 func loadState(store kv.Reader) *state {
 	loaded := &state{
-		shared:   &controlpb.ControlState{FormatVersion: formatVersion},
-		sessions: make(map[volume.SessionID]*controlpb.SessionRecord),
+		clusterMap: &clusterpb.ClusterMap{},
+		shared:     &controlpb.ControlState{FormatVersion: formatVersion},
+		sessions:   make(map[volume.SessionID]*controlpb.SessionRecord),
 	}
-	if value, isFound := store.Get([]byte{stateKey}); isFound {
-		mustDecode(value, loaded.shared)
-	}
+	kv.GetMessage(store, []byte{stateKey}, loaded.shared)
 	if version := loaded.shared.GetFormatVersion(); version != formatVersion {
 		panic(fmt.Errorf("%w: control state has format version %d, expected %d", kv.ErrStorage, version, formatVersion))
 	}
-	if value, isFound := store.Get([]byte{clusterMapKey}); isFound {
-		loaded.clusterMap = &clusterpb.ClusterMap{}
-		mustDecode(value, loaded.clusterMap)
-	}
-	store.Scan([]byte{sessionPrefix}, []byte{sessionPrefix + 1}, func(_, value []byte) bool {
+	kv.GetMessage(store, []byte{clusterMapKey}, loaded.clusterMap)
+	store.Scan([]byte{sessionPrefix}, []byte{sessionPrefix + 1}, func(key, value []byte) bool {
 		record := &controlpb.SessionRecord{}
-		mustDecode(value, record)
+		kv.Decode(key, value, record)
 		loaded.sessions[volume.SessionID(record.GetId())] = record
 		return true
 	})
@@ -129,7 +112,7 @@ func (state *state) applyCommand(store kv.Writer, term uint64, command *controlp
 	case *controlpb.Command_ClusterMap:
 		result.Outcome = state.replaceClusterMap(store, kind.ClusterMap)
 	}
-	store.Set([]byte{stateKey}, mustEncode(state.shared))
+	kv.SetMessage(store, []byte{stateKey}, state.shared)
 	return result
 }
 
@@ -166,7 +149,7 @@ func (state *state) openSession(store kv.Writer, opening *controlpb.OpenCommand)
 		state.shared.LastInodeRange++
 		record = &controlpb.SessionRecord{Id: state.shared.LastSession, Opening: opening, FirstInodeRange: state.shared.LastInodeRange}
 		state.sessions[volume.SessionID(record.Id)] = record
-		store.Set(encodeSessionKey(record.Id), mustEncode(record))
+		kv.SetMessage(store, encodeSessionKey(record.Id), record)
 	}
 	return &controlpb.CommandResult{
 		Session: record.Id, InodeRange: record.FirstInodeRange,
@@ -178,7 +161,7 @@ func (state *state) openSession(store kv.Writer, opening *controlpb.OpenCommand)
 func (state *state) advanceSession(store kv.Writer, id uint64, next controlpb.SessionState) {
 	if record := state.getSession(id); record != nil && record.State < next {
 		record.State = next
-		store.Set(encodeSessionKey(id), mustEncode(record))
+		kv.SetMessage(store, encodeSessionKey(id), record)
 	}
 }
 
@@ -243,18 +226,17 @@ func (state *state) retireMoveTickets(store kv.Writer, id, lastTicket uint64) {
 		return
 	}
 	record.RetiredMoveTicket = lastTicket
-	store.Set(encodeSessionKey(id), mustEncode(record))
+	kv.SetMessage(store, encodeSessionKey(id), record)
 	state.shared.MoveQueue = slices.DeleteFunc(state.shared.MoveQueue, func(queued *controlpb.MoveTicket) bool {
 		return queued.GetSession() == id && queued.GetTicket() <= lastTicket
 	})
 }
 
 func (state *state) replaceClusterMap(store kv.Writer, next *clusterpb.ClusterMap) controlpb.Outcome {
-	encoded := mustEncode(next)
 	if next.GetVersion() == max(state.clusterMap.GetVersion(), 1)+1 {
 		state.clusterMap = next
-		store.Set([]byte{clusterMapKey}, encoded)
-	} else if state.clusterMap == nil || !bytes.Equal(encoded, mustEncode(state.clusterMap)) {
+		kv.SetMessage(store, []byte{clusterMapKey}, next)
+	} else if !proto.Equal(next, state.clusterMap) {
 		return outcomeVersionConflict
 	}
 	return outcomeDone

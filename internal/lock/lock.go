@@ -84,7 +84,8 @@ func RemoveInode(store kv.Writer, inode volume.InodeID) {
 func List(store kv.Reader, maxSize int) (listing []*metapb.InodeLocks, isTruncated bool) {
 	size := 0
 	store.Scan([]byte{tablePrefix}, []byte{tablePrefix + 1}, func(key, value []byte) bool {
-		stored := decodeTable(value)
+		stored := &metapb.LockTable{}
+		kv.Decode(key, value, stored)
 		stored.Holders = slices.DeleteFunc(stored.Holders, func(holder *metapb.LockHolder) bool {
 			return holder.GetIsAbandoned() || len(holder.GetRanges()) == 0
 		})

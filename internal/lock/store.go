@@ -2,7 +2,6 @@ package lock
 
 import (
 	"encoding/binary"
-	"fmt"
 	"slices"
 
 	"github.com/kivane/kivo/internal/kv"
@@ -53,17 +52,9 @@ func incrementCounter(store kv.Writer, key byte) uint64 {
 	return count
 }
 
-func decodeTable(value []byte) *metapb.LockTable {
-	stored := &metapb.LockTable{}
-	if err := stored.UnmarshalVT(value); err != nil {
-		panic(fmt.Errorf("%w: decode a lock table: %w", kv.ErrStorage, err))
-	}
-	return stored
-}
-
 func loadTable(store kv.Reader, id tableID) *table {
-	value, _ := store.Get(appendTableID([]byte{tablePrefix}, id))
-	stored := decodeTable(value)
+	stored := &metapb.LockTable{}
+	kv.GetMessage(store, appendTableID([]byte{tablePrefix}, id), stored)
 	loaded := &table{id: id, waiters: stored.GetWaiters(), indexedSessions: make(map[volume.SessionID]bool)}
 	for _, message := range stored.GetHolders() {
 		session := volume.SessionID(message.GetSession())
@@ -109,11 +100,7 @@ func saveTable(store kv.Writer, table *table) (version uint64) {
 	if len(stored.Holders) == 0 {
 		store.Delete(key)
 	} else {
-		value, err := stored.MarshalVT()
-		if err != nil {
-			panic(fmt.Errorf("%w: encode a lock table: %w", kv.ErrStorage, err))
-		}
-		store.Set(key, value)
+		kv.SetMessage(store, key, stored)
 	}
 	return incrementCounter(store, versionKey)
 }

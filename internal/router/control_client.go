@@ -58,12 +58,13 @@ func (client *controlClient) connect(cursor uint64) (controlpb.ControlClient, er
 
 type controlMethod[Request, Response any] func(controlpb.ControlClient, context.Context, Request, ...grpc.CallOption) (Response, error)
 
-// callControl retries method until it succeeds, is refused permanently, or ctx
+// callControl retries method until it succeeds, is refused in every region, or ctx
 // ends. sendTime is when the successful attempt started.
 func callControl[Request, Response any](
 	ctx context.Context, client *controlClient, method controlMethod[Request, Response], request Request,
 ) (response Response, sendTime time.Time, err error) {
 	var lastError error
+	refusalCount := 0
 	for attempt := 1; ; attempt++ {
 		cursor := client.cursor.Load()
 		sendTime = time.Now()
@@ -78,8 +79,12 @@ func callControl[Request, Response any](
 			return response, sendTime, nil
 		case codes.NotFound:
 			return response, sendTime, fmt.Errorf("%w: %s", ErrSessionEnded, status.Convert(err).Message())
-		case codes.InvalidArgument, codes.PermissionDenied, codes.Unauthenticated:
-			return response, sendTime, err
+		case codes.InvalidArgument, codes.FailedPrecondition, codes.PermissionDenied, codes.Unauthenticated:
+			if refusalCount++; refusalCount == volume.RegionCount {
+				return response, sendTime, err
+			}
+		default:
+			refusalCount = 0
 		}
 		if ctx.Err() == nil || lastError == nil {
 			lastError = err

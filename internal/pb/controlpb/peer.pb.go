@@ -214,27 +214,27 @@ func (x *RenewalBatchResult) GetResults() []*RenewalResult {
 	return nil
 }
 
-type CollectRequest struct {
+type ShardRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *CollectRequest) Reset() {
-	*x = CollectRequest{}
+func (x *ShardRequest) Reset() {
+	*x = ShardRequest{}
 	mi := &file_internal_pb_controlpb_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *CollectRequest) String() string {
+func (x *ShardRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*CollectRequest) ProtoMessage() {}
+func (*ShardRequest) ProtoMessage() {}
 
-func (x *CollectRequest) ProtoReflect() protoreflect.Message {
+func (x *ShardRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_pb_controlpb_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -246,12 +246,12 @@ func (x *CollectRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
-func (*CollectRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use ShardRequest.ProtoReflect.Descriptor instead.
+func (*ShardRequest) Descriptor() ([]byte, []int) {
 	return file_internal_pb_controlpb_peer_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *CollectRequest) GetShard() uint32 {
+func (x *ShardRequest) GetShard() uint32 {
 	if x != nil {
 		return x.Shard
 	}
@@ -317,16 +317,17 @@ const file_internal_pb_controlpb_peer_proto_rawDesc = "" +
 	"is_renewed\x18\x01 \x01(\bR\tisRenewed\x12)\n" +
 	"\x10collection_round\x18\x02 \x01(\x06R\x0fcollectionRound\"K\n" +
 	"\x12RenewalBatchResult\x125\n" +
-	"\aresults\x18\x01 \x03(\v2\x1b.kivo.control.RenewalResultR\aresults\"&\n" +
-	"\x0eCollectRequest\x12\x14\n" +
+	"\aresults\x18\x01 \x03(\v2\x1b.kivo.control.RenewalResultR\aresults\"$\n" +
+	"\fShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\")\n" +
 	"\x0fCollectResponse\x12\x16\n" +
-	"\x06inodes\x18\x01 \x03(\x06R\x06inodes2\xc4\x02\n" +
+	"\x06inodes\x18\x01 \x03(\x06R\x06inodes2\x91\x03\n" +
 	"\vControlPeer\x12=\n" +
 	"\aExecute\x12\x15.kivo.control.Command\x1a\x1b.kivo.control.CommandResult\x12M\n" +
-	"\rRenewSessions\x12\x1a.kivo.control.RenewalBatch\x1a .kivo.control.RenewalBatchResult\x12P\n" +
-	"\x11CollectOpenInodes\x12\x1c.kivo.control.CollectRequest\x1a\x1d.kivo.control.CollectResponse\x12U\n" +
-	"\fListSessions\x12!.kivo.control.ListSessionsRequest\x1a\".kivo.control.ListSessionsResponseB.Z,github.com/kivane/kivo/internal/pb/controlpbb\x06proto3"
+	"\rRenewSessions\x12\x1a.kivo.control.RenewalBatch\x1a .kivo.control.RenewalBatchResult\x12N\n" +
+	"\x11CollectOpenInodes\x12\x1a.kivo.control.ShardRequest\x1a\x1d.kivo.control.CollectResponse\x12U\n" +
+	"\fListSessions\x12!.kivo.control.ListSessionsRequest\x1a\".kivo.control.ListSessionsResponse\x12M\n" +
+	"\x0eListShardLocks\x12\x1a.kivo.control.ShardRequest\x1a\x1f.kivo.control.ListLocksResponseB.Z,github.com/kivane/kivo/internal/pb/controlpbb\x06proto3"
 
 var (
 	file_internal_pb_controlpb_peer_proto_rawDescOnce sync.Once
@@ -346,13 +347,14 @@ var file_internal_pb_controlpb_peer_proto_goTypes = []any{
 	(*RenewalBatch)(nil),         // 1: kivo.control.RenewalBatch
 	(*RenewalResult)(nil),        // 2: kivo.control.RenewalResult
 	(*RenewalBatchResult)(nil),   // 3: kivo.control.RenewalBatchResult
-	(*CollectRequest)(nil),       // 4: kivo.control.CollectRequest
+	(*ShardRequest)(nil),         // 4: kivo.control.ShardRequest
 	(*CollectResponse)(nil),      // 5: kivo.control.CollectResponse
 	(*OpenInodeReport)(nil),      // 6: kivo.control.OpenInodeReport
 	(*Command)(nil),              // 7: kivo.control.Command
 	(*ListSessionsRequest)(nil),  // 8: kivo.control.ListSessionsRequest
 	(*CommandResult)(nil),        // 9: kivo.control.CommandResult
 	(*ListSessionsResponse)(nil), // 10: kivo.control.ListSessionsResponse
+	(*ListLocksResponse)(nil),    // 11: kivo.control.ListLocksResponse
 }
 var file_internal_pb_controlpb_peer_proto_depIdxs = []int32{
 	6,  // 0: kivo.control.Renewal.report:type_name -> kivo.control.OpenInodeReport
@@ -360,14 +362,16 @@ var file_internal_pb_controlpb_peer_proto_depIdxs = []int32{
 	2,  // 2: kivo.control.RenewalBatchResult.results:type_name -> kivo.control.RenewalResult
 	7,  // 3: kivo.control.ControlPeer.Execute:input_type -> kivo.control.Command
 	1,  // 4: kivo.control.ControlPeer.RenewSessions:input_type -> kivo.control.RenewalBatch
-	4,  // 5: kivo.control.ControlPeer.CollectOpenInodes:input_type -> kivo.control.CollectRequest
+	4,  // 5: kivo.control.ControlPeer.CollectOpenInodes:input_type -> kivo.control.ShardRequest
 	8,  // 6: kivo.control.ControlPeer.ListSessions:input_type -> kivo.control.ListSessionsRequest
-	9,  // 7: kivo.control.ControlPeer.Execute:output_type -> kivo.control.CommandResult
-	3,  // 8: kivo.control.ControlPeer.RenewSessions:output_type -> kivo.control.RenewalBatchResult
-	5,  // 9: kivo.control.ControlPeer.CollectOpenInodes:output_type -> kivo.control.CollectResponse
-	10, // 10: kivo.control.ControlPeer.ListSessions:output_type -> kivo.control.ListSessionsResponse
-	7,  // [7:11] is the sub-list for method output_type
-	3,  // [3:7] is the sub-list for method input_type
+	4,  // 7: kivo.control.ControlPeer.ListShardLocks:input_type -> kivo.control.ShardRequest
+	9,  // 8: kivo.control.ControlPeer.Execute:output_type -> kivo.control.CommandResult
+	3,  // 9: kivo.control.ControlPeer.RenewSessions:output_type -> kivo.control.RenewalBatchResult
+	5,  // 10: kivo.control.ControlPeer.CollectOpenInodes:output_type -> kivo.control.CollectResponse
+	10, // 11: kivo.control.ControlPeer.ListSessions:output_type -> kivo.control.ListSessionsResponse
+	11, // 12: kivo.control.ControlPeer.ListShardLocks:output_type -> kivo.control.ListLocksResponse
+	8,  // [8:13] is the sub-list for method output_type
+	3,  // [3:8] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
 	3,  // [3:3] is the sub-list for extension extendee
 	0,  // [0:3] is the sub-list for field type_name

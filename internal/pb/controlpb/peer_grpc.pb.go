@@ -23,19 +23,21 @@ const (
 	ControlPeer_RenewSessions_FullMethodName     = "/kivo.control.ControlPeer/RenewSessions"
 	ControlPeer_CollectOpenInodes_FullMethodName = "/kivo.control.ControlPeer/CollectOpenInodes"
 	ControlPeer_ListSessions_FullMethodName      = "/kivo.control.ControlPeer/ListSessions"
+	ControlPeer_ListShardLocks_FullMethodName    = "/kivo.control.ControlPeer/ListShardLocks"
 )
 
 // ControlPeerClient is the client API for ControlPeer service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// ControlPeer is the service between nodes. Any control replica serves Execute.
-// Only the leader serves the other calls.
+// ControlPeer is the service between nodes. Any control replica serves Execute, and
+// any replica of the shard serves ListShardLocks. Only the control leader serves the other calls.
 type ControlPeerClient interface {
 	Execute(ctx context.Context, in *Command, opts ...grpc.CallOption) (*CommandResult, error)
 	RenewSessions(ctx context.Context, in *RenewalBatch, opts ...grpc.CallOption) (*RenewalBatchResult, error)
-	CollectOpenInodes(ctx context.Context, in *CollectRequest, opts ...grpc.CallOption) (*CollectResponse, error)
+	CollectOpenInodes(ctx context.Context, in *ShardRequest, opts ...grpc.CallOption) (*CollectResponse, error)
 	ListSessions(ctx context.Context, in *ListSessionsRequest, opts ...grpc.CallOption) (*ListSessionsResponse, error)
+	ListShardLocks(ctx context.Context, in *ShardRequest, opts ...grpc.CallOption) (*ListLocksResponse, error)
 }
 
 type controlPeerClient struct {
@@ -66,7 +68,7 @@ func (c *controlPeerClient) RenewSessions(ctx context.Context, in *RenewalBatch,
 	return out, nil
 }
 
-func (c *controlPeerClient) CollectOpenInodes(ctx context.Context, in *CollectRequest, opts ...grpc.CallOption) (*CollectResponse, error) {
+func (c *controlPeerClient) CollectOpenInodes(ctx context.Context, in *ShardRequest, opts ...grpc.CallOption) (*CollectResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CollectResponse)
 	err := c.cc.Invoke(ctx, ControlPeer_CollectOpenInodes_FullMethodName, in, out, cOpts...)
@@ -86,17 +88,28 @@ func (c *controlPeerClient) ListSessions(ctx context.Context, in *ListSessionsRe
 	return out, nil
 }
 
+func (c *controlPeerClient) ListShardLocks(ctx context.Context, in *ShardRequest, opts ...grpc.CallOption) (*ListLocksResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListLocksResponse)
+	err := c.cc.Invoke(ctx, ControlPeer_ListShardLocks_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ControlPeerServer is the server API for ControlPeer service.
 // All implementations must embed UnimplementedControlPeerServer
 // for forward compatibility.
 //
-// ControlPeer is the service between nodes. Any control replica serves Execute.
-// Only the leader serves the other calls.
+// ControlPeer is the service between nodes. Any control replica serves Execute, and
+// any replica of the shard serves ListShardLocks. Only the control leader serves the other calls.
 type ControlPeerServer interface {
 	Execute(context.Context, *Command) (*CommandResult, error)
 	RenewSessions(context.Context, *RenewalBatch) (*RenewalBatchResult, error)
-	CollectOpenInodes(context.Context, *CollectRequest) (*CollectResponse, error)
+	CollectOpenInodes(context.Context, *ShardRequest) (*CollectResponse, error)
 	ListSessions(context.Context, *ListSessionsRequest) (*ListSessionsResponse, error)
+	ListShardLocks(context.Context, *ShardRequest) (*ListLocksResponse, error)
 	mustEmbedUnimplementedControlPeerServer()
 }
 
@@ -113,11 +126,14 @@ func (UnimplementedControlPeerServer) Execute(context.Context, *Command) (*Comma
 func (UnimplementedControlPeerServer) RenewSessions(context.Context, *RenewalBatch) (*RenewalBatchResult, error) {
 	return nil, status.Error(codes.Unimplemented, "method RenewSessions not implemented")
 }
-func (UnimplementedControlPeerServer) CollectOpenInodes(context.Context, *CollectRequest) (*CollectResponse, error) {
+func (UnimplementedControlPeerServer) CollectOpenInodes(context.Context, *ShardRequest) (*CollectResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CollectOpenInodes not implemented")
 }
 func (UnimplementedControlPeerServer) ListSessions(context.Context, *ListSessionsRequest) (*ListSessionsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListSessions not implemented")
+}
+func (UnimplementedControlPeerServer) ListShardLocks(context.Context, *ShardRequest) (*ListLocksResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListShardLocks not implemented")
 }
 func (UnimplementedControlPeerServer) mustEmbedUnimplementedControlPeerServer() {}
 func (UnimplementedControlPeerServer) testEmbeddedByValue()                     {}
@@ -177,7 +193,7 @@ func _ControlPeer_RenewSessions_Handler(srv interface{}, ctx context.Context, de
 }
 
 func _ControlPeer_CollectOpenInodes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(CollectRequest)
+	in := new(ShardRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -189,7 +205,7 @@ func _ControlPeer_CollectOpenInodes_Handler(srv interface{}, ctx context.Context
 		FullMethod: ControlPeer_CollectOpenInodes_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ControlPeerServer).CollectOpenInodes(ctx, req.(*CollectRequest))
+		return srv.(ControlPeerServer).CollectOpenInodes(ctx, req.(*ShardRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -208,6 +224,24 @@ func _ControlPeer_ListSessions_Handler(srv interface{}, ctx context.Context, dec
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ControlPeerServer).ListSessions(ctx, req.(*ListSessionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ControlPeer_ListShardLocks_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ShardRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlPeerServer).ListShardLocks(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ControlPeer_ListShardLocks_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlPeerServer).ListShardLocks(ctx, req.(*ShardRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -234,6 +268,10 @@ var ControlPeer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListSessions",
 			Handler:    _ControlPeer_ListSessions_Handler,
+		},
+		{
+			MethodName: "ListShardLocks",
+			Handler:    _ControlPeer_ListShardLocks_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

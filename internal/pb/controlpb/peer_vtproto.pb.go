@@ -102,11 +102,11 @@ func (m *RenewalBatchResult) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *CollectRequest) CloneVT() *CollectRequest {
+func (m *ShardRequest) CloneVT() *ShardRequest {
 	if m == nil {
-		return (*CollectRequest)(nil)
+		return (*ShardRequest)(nil)
 	}
-	r := new(CollectRequest)
+	r := new(ShardRequest)
 	r.Shard = m.Shard
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -115,7 +115,7 @@ func (m *CollectRequest) CloneVT() *CollectRequest {
 	return r
 }
 
-func (m *CollectRequest) CloneMessageVT() proto.Message {
+func (m *ShardRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -327,7 +327,7 @@ func (m *RenewalBatchResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *CollectRequest) MarshalVT() (dAtA []byte, err error) {
+func (m *ShardRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -340,12 +340,12 @@ func (m *CollectRequest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *CollectRequest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ShardRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *CollectRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ShardRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -472,7 +472,7 @@ func (m *RenewalBatchResult) SizeVT() (n int) {
 	return n
 }
 
-func (m *CollectRequest) SizeVT() (n int) {
+func (m *ShardRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -887,11 +887,11 @@ func (m *RenewalBatchResult) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	}
 	return nil
 }
-func (m *CollectRequest) UnmarshalVT(dAtA []byte) error {
+func (m *ShardRequest) UnmarshalVT(dAtA []byte) error {
 	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
 }
 
-func (m *CollectRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+func (m *ShardRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	dEpTh--
 	if dEpTh < 0 {
 		return protohelpers.ErrRecursionDepth
@@ -918,10 +918,10 @@ func (m *CollectRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: CollectRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: ShardRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: CollectRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ShardRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

@@ -1,0 +1,176 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/kivane/kivo/internal/lockclient"
+	"github.com/kivane/kivo/internal/lockrange"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// LockKind selects one of a file's two independent sets of locks.
+type LockKind uint8
+
+const (
+	// LockKindFlock is a lock of flock(2), which covers the whole file.
+	LockKindFlock = LockKind(metapb.LockKind_LOCK_KIND_FLOCK)
+	// LockKindRecord is a POSIX or open-file-description lock of fcntl(2).
+	LockKindRecord = LockKind(metapb.LockKind_LOCK_KIND_RECORD)
+)
+
+// LockMode is the strength of a lock.
+type LockMode uint8
+
+// The lock modes.
+const (
+	LockModeUnlock    = LockMode(lockrange.None)
+	LockModeShared    = LockMode(lockrange.Shared)
+	LockModeExclusive = LockMode(lockrange.Exclusive)
+)
+
+// LockToEnd as [Lock.End] extends a lock to the end of the file, however it grows.
+const LockToEnd = lockrange.MaxOffset
+
+// Lock describes an advisory lock, which excludes other owners on all clients.
+type Lock struct {
+	Kind LockKind
+	// Owner identifies the holder within this client. An owner never conflicts with itself.
+	Owner uint64
+	Mode  LockMode
+	// Start and End are the first and the last byte of a record lock.
+	Start, End uint64
+	// PID is what GetLock reports to other owners on this client.
+	PID uint32
+}
+
+func (lock Lock) getRange() (lockrange.Range, error) {
+	bytes := lockrange.Range{Start: lock.Start, End: min(lock.End, LockToEnd), Mode: lockrange.Mode(lock.Mode)}
+	if lock.Kind == LockKindFlock {
+		bytes = lockrange.WholeFile(bytes.Mode)
+	}
+	if lock.Kind > LockKindRecord || !bytes.IsValid() {
+		return bytes, fmt.Errorf("invalid lock %+v: %w", lock, syscall.EINVAL)
+	}
+	return bytes, nil
+}
+
+func (handle *Handle) getLockTarget(kind LockKind) lockclient.Target {
+	return lockclient.Target{Inode: volume.InodeID(handle.Inode()), Kind: metapb.LockKind(kind)}
+}
+
+func (handle *Handle) getLockOwner(lock Lock) lockclient.Owner {
+	return lockclient.Owner{ID: lock.Owner, PID: lock.PID, Descriptor: handle}
+}
+
+// SetLock takes, converts or releases a lock. Unless isBlocking, a conflict fails
+// with EAGAIN. A wait ends with EINTR when ctx does.
+//
+// Before a lock is released or weakened, the file's buffered writes are saved.
+// If that fails, the lock is released all the same, and the error is returned.
+func (handle *Handle) SetLock(ctx context.Context, lock Lock, isBlocking bool) error {
+	bytes, err := lock.getRange()
+	if err != nil {
+		return err
+	}
+	if lock.Mode == LockModeUnlock {
+		return convertLockError(handle.unlockRange(ctx, lock, bytes))
+	}
+	return convertLockError(handle.lockRange(ctx, lock, bytes, isBlocking))
+}
+
+func (handle *Handle) lockRange(ctx context.Context, lock Lock, bytes lockrange.Range, isBlocking bool) error {
+	// The create may bind to another inode, and the lock must be on that one.
+	if _, err := handle.commitCreate(ctx); err != nil {
+		return err
+	}
+	locks, target := handle.getLockManager(), handle.getLockTarget(lock.Kind)
+	if locks.HoldsMoreThan(target, lock.Owner, bytes) {
+		if err := handle.Sync(ctx); err != nil {
+			return err
+		}
+	}
+	// As on Linux, flock drops a shared lock before it upgrades, so that two upgrades do not deadlock.
+	isFlockUpgrade := lock.Kind == LockKindFlock && lock.Mode == LockModeExclusive &&
+		!locks.HoldsMoreThan(target, lock.Owner, lockrange.WholeFile(lockrange.Shared))
+	if isFlockUpgrade {
+		if err := handle.unlockRange(ctx, lock, lockrange.WholeFile(lockrange.None)); err != nil {
+			return err
+		}
+	}
+	if err := locks.Acquire(ctx, handle.getLockSession(), target, handle.getLockOwner(lock), bytes, isBlocking); err != nil {
+		return err
+	}
+	handle.discardUnleasedState()
+	return nil
+}
+
+func (handle *Handle) unlockRange(ctx context.Context, lock Lock, bytes lockrange.Range) error {
+	locks, target := handle.getLockManager(), handle.getLockTarget(lock.Kind)
+	if !locks.HoldsMoreThan(target, lock.Owner, bytes) {
+		return nil
+	}
+	// Programs do not retry an unlock, so it is not interruptible. The save ends with the session at the latest.
+	saveError := handle.Sync(context.WithoutCancel(ctx))
+	return errors.Join(saveError, locks.Release(target, lock.Owner, bytes.Start, bytes.End))
+}
+
+// GetLock returns a lock that would make SetLock fail, or one with LockModeUnlock
+// if there is none. The PID of a lock on another client is 0.
+func (handle *Handle) GetLock(ctx context.Context, lock Lock) (Lock, error) {
+	bytes, err := lock.getRange()
+	if err != nil || lock.Mode == LockModeUnlock {
+		return Lock{Kind: lock.Kind}, err
+	}
+	if _, err := handle.commitCreate(ctx); err != nil {
+		return Lock{}, convertLockError(err)
+	}
+	conflict, _, err := handle.getLockManager().FindConflict(ctx, handle.getLockSession(), handle.getLockTarget(lock.Kind), handle.getLockOwner(lock), bytes)
+	found := Lock{Kind: lock.Kind, Mode: LockMode(conflict.Range.Mode), Start: conflict.Range.Start, End: conflict.Range.End, PID: conflict.PID}
+	return found, convertLockError(err)
+}
+
+// ReleaseOwnerLocks releases all record locks of owner on the file, through
+// whichever handle it took them. POSIX requires that at every close.
+func (handle *Handle) ReleaseOwnerLocks(ctx context.Context, owner uint64) error {
+	return handle.SetLock(ctx, Lock{Kind: LockKindRecord, Owner: owner, End: LockToEnd}, false)
+}
+
+// HoldsLocks reports whether an owner holds a lock that it last set through this handle.
+func (handle *Handle) HoldsLocks() bool {
+	return handle.getLockManager().HasDescriptor(volume.InodeID(handle.Inode()), handle)
+}
+
+// ReleaseLocks saves the file's buffered writes, and releases the owners that
+// HoldsLocks reports. [Handle.Release] does the same in the background.
+func (handle *Handle) ReleaseLocks(ctx context.Context) error {
+	if !handle.HoldsLocks() {
+		return nil
+	}
+	err := handle.Sync(context.WithoutCancel(ctx))
+	handle.getLockManager().ReleaseDescriptor(volume.InodeID(handle.Inode()), handle)
+	return err
+}
+
+// releaseLocks is ReleaseLocks without the wait. A failed save is logged where it fails.
+func (handle *Handle) releaseLocks() {
+	if handle.HoldsLocks() {
+		go func() { _ = handle.ReleaseLocks(context.Background()) }()
+	}
+}
+
+func convertLockError(err error) error {
+	switch {
+	case errors.Is(err, lockclient.ErrConflict):
+		return syscall.EAGAIN
+	case errors.Is(err, lockclient.ErrLimit):
+		return fmt.Errorf("%w: %w", err, syscall.ENOLCK)
+	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
+		return fmt.Errorf("%w: %w", err, syscall.EINTR)
+	default:
+		return err
+	}
+}

@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kivane/kivo/internal/pb/controlpb"
+)
+
+func init() { register(groupInspect, newSessionsCommand) }
+
+// sessionQueryTimeout bounds a command that lists sessions or locks.
+const sessionQueryTimeout = 15 * time.Second
+
+// sessionClient names the client of a session. Host and Mount are printable text.
+type sessionClient struct {
+	Session uint64 `json:"session"`
+	Host    string `json:"host"`
+	Mount   string `json:"mount"`
+	Region  string `json:"region"`
+}
+
+type sessionRow struct {
+	sessionClient
+	State         string    `json:"state"`
+	OpenedAt      time.Time `json:"opened_at"`
+	IdleSeconds   float64   `json:"idle_seconds"`
+	HoldsMoveLock bool      `json:"holds_move_lock"`
+}
+
+func newSessionsCommand(global *globalOptions) *cobra.Command {
+	var isJSON bool
+	command := &cobra.Command{
+		Use:     "sessions",
+		Short:   "List the connected clients",
+		Long:    "List the client sessions. IDLE is the time since the last renewal; a session expires at 10 s.",
+		Example: "  kivo sessions\n  kivo sessions --json | jq '.[] | select(.region == \"west\")'",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			var rows []sessionRow
+			err := callSessionAdmin(command.Context(), global, sessionQueryTimeout, func(ctx context.Context, admin sessionAdmin) (err error) {
+				rows, err = admin.listSessionRows(ctx)
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			if isJSON {
+				return printJSON(command, rows)
+			}
+			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+			fmt.Fprintln(table, "SESSION\tSTATE\tREGION\tHOST\tMOUNT\tOPENED\tIDLE")
+			for _, row := range rows {
+				fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%.1fs\n",
+					row.Session, row.State, row.Region, row.Host, row.Mount, row.OpenedAt.Format(time.RFC3339), row.IdleSeconds)
+			}
+			return table.Flush()
+		},
+	}
+	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
+	return command
+}
+
+type sessionAdmin struct {
+	controlpb.SessionAdminClient
+	regions []string
+}
+
+func (admin sessionAdmin) listSessionRows(ctx context.Context) ([]sessionRow, error) {
+	response, err := admin.ListSessions(ctx, &controlpb.ListSessionsRequest{})
+	if err != nil {
+		return nil, err
+	}
+	rows := []sessionRow{}
+	for _, session := range response.GetSessions() {
+		record := session.GetRecord()
+		client := record.GetOpening().GetClient()
+		rows = append(rows, sessionRow{
+			sessionClient: sessionClient{
+				Session: record.GetId(), Region: admin.regions[client.GetRegion()],
+				Host: escapeClientName(client.GetHostName()), Mount: escapeClientName(client.GetMountName()),
+			},
+			State:         strings.ToLower(strings.TrimPrefix(record.GetState().String(), "SESSION_STATE_")),
+			OpenedAt:      time.Unix(record.GetOpening().GetUnixTime(), 0).UTC(),
+			IdleSeconds:   time.Duration(session.GetIdleNanoseconds()).Round(time.Millisecond).Seconds(),
+			HoldsMoveLock: record.GetId() == response.GetMoveLockHolder(),
+		})
+	}
+	return rows, nil
+}
+
+// escapeClientName writes control characters and invalid UTF-8 as Go escapes.
+func escapeClientName(name []byte) string {
+	quoted := strconv.Quote(string(name))
+	return quoted[1 : len(quoted)-1]
+}
