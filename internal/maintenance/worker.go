@@ -14,8 +14,8 @@ import (
 const (
 	// recoveryAge is how long a client has to resolve a transaction or confirm an upload.
 	recoveryAge = time.Second
-	// orphanAge covers the gap between a kernel's lookup of a name and its open of the inode.
-	orphanAge = time.Second
+	// orphanAge lets a client open an inode, with no request, on recent evidence that it was linked.
+	orphanAge = volume.SessionTerm
 	// garbageAge lets most reads that began before an overwrite finish with the old chunks.
 	garbageAge = 2 * time.Second
 	// tombstoneAge exceeds the time between a chunk's creation and its commit.

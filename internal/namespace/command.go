@@ -141,7 +141,7 @@ func (m *mutation) reclaimRange(item *metapb.QueueItem, reclaimBudget int) (dele
 // applyMerge replaces a run of inline extents by a chunk with the same bytes.
 func (m *mutation) applyMerge(merge *metapb.Merge) {
 	file, chunk := loadInode(m.store, volume.InodeID(merge.GetInode())), merge.GetChunk()
-	if file == nil || !m.isValidChunk(chunk) || merge.Offset >= file.Attributes.Size || !m.canReferenceChunk(chunk) {
+	if file == nil || !isValidChunk(m.Shard, chunk) || merge.Offset >= file.Attributes.Size || !m.canReferenceChunk(chunk) {
 		return
 	}
 	inodeClaim := newExclusiveClaim(volume.InodeKey(file.id()))

@@ -28,7 +28,7 @@ func scanExtents(store kv.Reader, inode volume.InodeID, layerRange *metapb.Layer
 	end := makeExtentKey(inode, layerRange.Layer, layerRange.End+volume.MaxChunkSize)
 	store.Scan(start, end, func(key, value []byte) bool {
 		extent := &metapb.Extent{}
-		decode(key, value, extent)
+		kv.Decode(key, value, extent)
 		return extent.Offset < layerRange.End && visit(extent)
 	})
 }
@@ -59,7 +59,7 @@ func (m *mutation) newContentEditor(file *inodeRecord) *contentEditor {
 }
 
 func (m *mutation) saveExtent(file *inodeRecord, layer uint64, extent *metapb.Extent) {
-	save(m.store, makeExtentKey(file.id(), layer, getExtentEnd(extent)), extent)
+	kv.SetMessage(m.store, makeExtentKey(file.id(), layer, getExtentEnd(extent)), extent)
 	file.StoredSize += uint64(extent.Length)
 	m.editUsage().ByteCount += uint64(extent.Length)
 }
@@ -164,7 +164,7 @@ func (editor *contentEditor) coalesce(extent *metapb.Extent) *metapb.Extent {
 	}
 	layer := splitByLayer(editor.file.Layers, extent.Offset-1, extent.Offset)[0].Layer
 	previous := &metapb.Extent{}
-	isFound := load(editor.store, makeExtentKey(editor.file.id(), layer, extent.Offset), previous)
+	isFound := kv.GetMessage(editor.store, makeExtentKey(editor.file.id(), layer, extent.Offset), previous)
 	if !isFound || previous.Chunk != nil || previous.Length+extent.Length > volume.MaxInlineSize {
 		return extent
 	}

@@ -36,7 +36,7 @@ func newEntryClaims(directory volume.InodeID, name string, isChanged bool) []cla
 
 func loadHolders(store kv.Reader, key volume.Key) []*metapb.KeyHolder {
 	lock := &metapb.KeyLock{}
-	load(store, makeLockKey(key), lock)
+	kv.GetMessage(store, makeLockKey(key), lock)
 	return lock.Holders
 }
 
@@ -102,7 +102,7 @@ func (m *mutation) checkClaims(preparing *metapb.TransactionID, claims ...claim)
 // lockKey adds a holder. transaction is nil for an upload.
 func (m *mutation) lockKey(transaction *metapb.TransactionID, claim claim) {
 	holder := &metapb.KeyHolder{Transaction: transaction, Index: m.Index, IsShared: claim.isShared, IsChanged: claim.isChanged}
-	save(m.store, makeLockKey(claim.key), &metapb.KeyLock{Holders: append(loadHolders(m.store, claim.key), holder)})
+	kv.SetMessage(m.store, makeLockKey(claim.key), &metapb.KeyLock{Holders: append(loadHolders(m.store, claim.key), holder)})
 }
 
 func (m *mutation) unlockKey(transaction *metapb.TransactionID, key volume.Key) {
@@ -113,7 +113,7 @@ func (m *mutation) unlockKey(transaction *metapb.TransactionID, key volume.Key) 
 		m.store.Delete(makeLockKey(key))
 		return
 	}
-	save(m.store, makeLockKey(key), &metapb.KeyLock{Holders: holders})
+	kv.SetMessage(m.store, makeLockKey(key), &metapb.KeyLock{Holders: holders})
 }
 
 // announceChanges tells the observer of the keys that claims change.

@@ -22,6 +22,7 @@ const (
 	tableUndo                                  // inode, sequence → UndoRecord
 	tableChunks                                // session, counter → number of references
 	tableSweepFloors                           // session → lowest counter of a chunk that may get its first reference
+	tableRollbacks                             // session, sequence of a Write → empty
 	tableQueues                                // queue, log index, identity of the item → QueueItem
 )
 
@@ -61,36 +62,9 @@ func makeTransactionKey(table byte, id *metapb.TransactionID) []byte {
 	return makeKey(table, id.GetSession(), id.GetNumber())
 }
 
-type message interface {
-	MarshalVT() ([]byte, error)
-	UnmarshalVT([]byte) error
-}
-
 // panicCorrupt stops the replica, because the stored state breaks an invariant.
 func panicCorrupt(format string, arguments ...any) {
 	panic(fmt.Errorf("%w: namespace: %s", kv.ErrStorage, fmt.Sprintf(format, arguments...)))
-}
-
-func decode(key, value []byte, record message) {
-	if err := record.UnmarshalVT(value); err != nil {
-		panicCorrupt("decoding key %x: %v", key, err)
-	}
-}
-
-func load(store kv.Reader, key []byte, record message) (isFound bool) {
-	value, isFound := store.Get(key)
-	if isFound {
-		decode(key, value, record)
-	}
-	return isFound
-}
-
-func save(store kv.Writer, key []byte, record message) {
-	value, err := record.MarshalVT()
-	if err != nil {
-		panicCorrupt("encoding key %x: %v", key, err)
-	}
-	store.Set(key, value)
 }
 
 func loadNumber(store kv.Reader, key []byte) (number uint64, isFound bool) {

@@ -34,7 +34,7 @@ func (m *mutation) editUsage() *metapb.Usage {
 func (m *mutation) saveUsage() {
 	if m.isUsageChanged {
 		m.usage.Index = m.Index
-		save(m.store, makeKey(tableUsage), m.usage)
+		kv.SetMessage(m.store, makeKey(tableUsage), m.usage)
 	}
 }
 
@@ -49,7 +49,7 @@ func (record *inodeRecord) fileType() uint32   { return record.Attributes.Mode &
 // loadInode returns nil if the shard has no such inode.
 func loadInode(store kv.Reader, inode volume.InodeID) *inodeRecord {
 	record := &inodeRecord{}
-	if !load(store, makeInodeKey(inode), record) {
+	if !kv.GetMessage(store, makeInodeKey(inode), record) {
 		return nil
 	}
 	if record.Attributes.GetInode() != uint64(inode) {
@@ -60,7 +60,7 @@ func loadInode(store kv.Reader, inode volume.InodeID) *inodeRecord {
 
 func (m *mutation) saveInode(record *inodeRecord) {
 	record.Attributes.AllocatedSize = min(record.StoredSize, record.Attributes.Size)
-	save(m.store, makeInodeKey(record.id()), record)
+	kv.SetMessage(m.store, makeInodeKey(record.id()), record)
 }
 
 // newInode returns an unsaved inode with no links.
@@ -95,7 +95,7 @@ func (m *mutation) touchContent(record *inodeRecord) {
 // loadEntry returns an entry with inode 0 if the name is absent.
 func loadEntry(store kv.Reader, directory volume.InodeID, name string) *metapb.DirectoryEntry {
 	entry := &metapb.DirectoryEntry{}
-	load(store, makeEntryKey(directory, name), entry)
+	kv.GetMessage(store, makeEntryKey(directory, name), entry)
 	entry.Name = []byte(name)
 	return entry
 }
@@ -123,7 +123,7 @@ func (m *mutation) saveEntry(directory volume.InodeID, name string, inode volume
 		m.store.Delete(makeEntryKey(directory, name))
 		return
 	}
-	save(m.store, makeEntryKey(directory, name), &metapb.DirectoryEntry{Inode: uint64(inode), Type: fileType})
+	kv.SetMessage(m.store, makeEntryKey(directory, name), &metapb.DirectoryEntry{Inode: uint64(inode), Type: fileType})
 }
 
 const permissionBits = 0o7777

@@ -19,7 +19,7 @@ func ListQueue(store kv.Reader, queue metapb.Queue, startIndex, endIndex uint64,
 	var items []*metapb.QueueItem
 	store.Scan(makeKey(tableQueues, uint64(queue), startIndex), makeKey(tableQueues, uint64(queue), endIndex), func(key, value []byte) bool {
 		item := &metapb.QueueItem{}
-		decode(key, value, item)
+		kv.Decode(key, value, item)
 		if len(items) >= max(limit, 1) && item.Index != items[len(items)-1].Index {
 			return false
 		}
@@ -56,7 +56,7 @@ func (m *mutation) enqueue(item *metapb.QueueItem) {
 	if _, isPresent := m.store.Get(key); !isPresent {
 		m.editUsage().QueueLengths[item.Queue]++
 	}
-	save(m.store, key, item)
+	kv.SetMessage(m.store, key, item)
 }
 
 // dequeue removes an item that is present.
@@ -68,7 +68,7 @@ func (m *mutation) dequeue(item *metapb.QueueItem) {
 // loadQueueItem returns the stored item with the identity of item, or nil.
 func (m *mutation) loadQueueItem(item *metapb.QueueItem) *metapb.QueueItem {
 	stored := &metapb.QueueItem{}
-	if !load(m.store, makeQueueKey(item), stored) {
+	if !kv.GetMessage(m.store, makeQueueKey(item), stored) {
 		return nil
 	}
 	return stored

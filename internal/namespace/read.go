@@ -62,7 +62,7 @@ func ReadDirectory(store kv.Reader, directory volume.InodeID, afterName string, 
 			return false
 		}
 		entry := &metapb.DirectoryEntry{}
-		decode(key, value, entry)
+		kv.Decode(key, value, entry)
 		entry.Name = bytes.Clone(key[len(prefix):])
 		entries = append(entries, entry)
 		return true
@@ -118,7 +118,7 @@ func GetXattrs(store kv.Reader, inode volume.InodeID) ([]*metapb.Xattr, syscall.
 // GetUsage returns the counters of the shard.
 func GetUsage(store kv.Reader) *metapb.Usage {
 	usage := &metapb.Usage{}
-	load(store, makeKey(tableUsage), usage)
+	kv.GetMessage(store, makeKey(tableUsage), usage)
 	if missingCount := len(metapb.Queue_name) - len(usage.QueueLengths); missingCount > 0 {
 		usage.QueueLengths = append(usage.QueueLengths, make([]uint64, missingCount)...)
 	}

@@ -62,7 +62,7 @@ func (m *mutation) prepare(transaction *metapb.Transaction, result *metapb.Names
 			Inode: uint64(claim.key.Inode), Kind: uint32(claim.key.Kind), Name: []byte(claim.key.Name), IsChanged: claim.isChanged,
 		})
 	}
-	save(m.store, makeTransactionKey(tableIntents, id), intent)
+	kv.SetMessage(m.store, makeTransactionKey(tableIntents, id), intent)
 	m.enqueue(newTransactionItem(metapb.Queue_QUEUE_INTENTS, transaction))
 	return 0
 }
@@ -78,7 +78,7 @@ func newTransactionItem(queue metapb.Queue, transaction *metapb.Transaction) *me
 // loadTransaction returns the intent or the committed outcome, or nil.
 func (m *mutation) loadTransaction(id *metapb.TransactionID) *metapb.TransactionRecord {
 	record := &metapb.TransactionRecord{}
-	if !load(m.store, makeTransactionKey(tableIntents, id), record) {
+	if !kv.GetMessage(m.store, makeTransactionKey(tableIntents, id), record) {
 		return nil
 	}
 	return record
@@ -140,7 +140,7 @@ func (m *mutation) commitIntent(intent *metapb.TransactionRecord) {
 	}
 	staged.flush()
 	outcome := &metapb.TransactionRecord{State: metapb.TransactionState_TRANSACTION_STATE_COMMITTED}
-	save(m.store, makeTransactionKey(tableIntents, intent.Transaction.Id), outcome)
+	kv.SetMessage(m.store, makeTransactionKey(tableIntents, intent.Transaction.Id), outcome)
 	m.enqueue(newTransactionItem(metapb.Queue_QUEUE_OUTCOMES, intent.Transaction))
 }
 
@@ -162,5 +162,6 @@ func (m *mutation) query(id *metapb.TransactionID) metapb.TransactionState {
 // operations. The session must be fenced. Recovery decides its intents and uploads.
 func PurgeSession(store kv.Writer, session volume.SessionID) {
 	deletePrefix(store, makeKey(tableRefusals, uint64(session)))
+	deletePrefix(store, makeKey(tableRollbacks, uint64(session)))
 	store.Delete(makeKey(tableSweepFloors, uint64(session)))
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/kivane/kivo/internal/kv"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -29,7 +30,7 @@ func (m *mutation) addPendingWrite(file *inodeRecord, undo *metapb.UndoRecord, u
 	}
 	pending := &metapb.PendingWrite{Index: m.Index, Sequence: m.Sequence, HasUnconfirmedChunks: len(unconfirmedChunks) > 0}
 	file.PendingWrites = append(file.PendingWrites, pending)
-	save(m.store, makeUndoKey(file, pending), undo)
+	kv.SetMessage(m.store, makeUndoKey(file, pending), undo)
 	if pending.HasUnconfirmedChunks {
 		item := newUploadItem(file, pending)
 		item.Chunks = unconfirmedChunks
@@ -40,7 +41,7 @@ func (m *mutation) addPendingWrite(file *inodeRecord, undo *metapb.UndoRecord, u
 // takeUndoRecord removes the records of a pending Write.
 func (m *mutation) takeUndoRecord(file *inodeRecord, pending *metapb.PendingWrite) *metapb.UndoRecord {
 	undo, key := &metapb.UndoRecord{}, makeUndoKey(file, pending)
-	if !load(m.store, key, undo) {
+	if !kv.GetMessage(m.store, key, undo) {
 		panicCorrupt("inode %d has no undo record for sequence %d", file.id(), pending.Sequence)
 	}
 	m.store.Delete(key)
@@ -71,9 +72,12 @@ func (m *mutation) confirmWrites(file *inodeRecord, sequence uint64) {
 	}
 }
 
-// applyConfirmUpload succeeds also if recovery has decided first. Recovery rolls
-// back only chunks that can never be acknowledged, so its decision is the same.
+// applyConfirmUpload fails if recovery has rolled the Write back. That is possible
+// despite two acknowledgements if a chunk store lost its disk, and with it a refusal.
 func (m *mutation) applyConfirmUpload(confirm *metapb.ConfirmUpload, result *metapb.NamespaceResult) syscall.Errno {
+	if _, isRolledBack := m.store.Get(makeKey(tableRollbacks, uint64(m.Session), confirm.Sequence)); isRolledBack {
+		return syscall.EIO
+	}
 	result.Inode = confirm.Inode
 	if m.Predecessor.GetInode() != 0 {
 		result.Inode = m.Predecessor.Inode
@@ -102,6 +106,9 @@ func (m *mutation) applyUploadDecision(decision *metapb.UploadDecision) {
 		m.Observer.BeforeChange(volume.InodeKey(file.id()))
 		for _, pending := range slices.Backward(file.PendingWrites[position:]) {
 			m.revertContent(file, m.takeUndoRecord(file, pending))
+			if !m.IsFenced(volume.SessionID(file.Uploader)) {
+				m.store.Set(makeKey(tableRollbacks, file.Uploader, pending.Sequence), nil)
+			}
 		}
 		m.touchInode(file)
 		file.Attributes.ContentVersion = m.Index

@@ -77,12 +77,12 @@ func (m *mutation) checkWriteFormat(write *metapb.Write) syscall.Errno {
 		return syscall.EINVAL
 	}
 	for _, chunk := range write.UnconfirmedChunks {
-		if !m.isValidChunk(chunk) {
+		if !isValidChunk(m.Shard, chunk) {
 			return syscall.EINVAL
 		}
 	}
 	for _, extent := range slices.Concat(write.Extents, write.Appends) {
-		if !m.isValidExtent(extent) {
+		if !isValidExtent(m.Shard, extent) {
 			return syscall.EINVAL
 		}
 	}
@@ -95,18 +95,18 @@ func (m *mutation) checkWriteFormat(write *metapb.Write) syscall.Errno {
 	return 0
 }
 
-func (m *mutation) isValidChunk(chunk *metapb.ChunkReference) bool {
-	return m.isLocal(volume.InodeID(chunk.GetInode())) && chunk.Size > 0 && chunk.Size <= volume.MaxChunkSize
+func isValidChunk(shard volume.ShardID, chunk *metapb.ChunkReference) bool {
+	return chunk != nil && volume.InodeID(chunk.Inode).Shard() == shard && chunk.Size > 0 && chunk.Size <= volume.MaxChunkSize
 }
 
-func (m *mutation) isValidExtent(extent *metapb.Extent) bool {
+func isValidExtent(shard volume.ShardID, extent *metapb.Extent) bool {
 	switch {
 	case extent.GetLength() == 0:
 		return false
 	case extent.Chunk == nil:
 		return len(extent.InlineData) == int(extent.Length) && extent.Length <= volume.MaxInlineSize
 	default:
-		return len(extent.InlineData) == 0 && m.isValidChunk(extent.Chunk) &&
+		return len(extent.InlineData) == 0 && isValidChunk(shard, extent.Chunk) &&
 			uint64(extent.ChunkOffset)+uint64(extent.Length) <= uint64(extent.Chunk.Size)
 	}
 }

@@ -1070,6 +1070,7 @@ func (x *AttributeChange) GetChangeTime() *Timestamp {
 
 // ConfirmUpload states that two regions have synced the unconfirmed chunks of
 // the session's Write with this sequence, and of its earlier Writes of the inode.
+// It fails with EIO if the Write with this sequence was rolled back.
 type ConfirmUpload struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Inode         uint64                 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
