@@ -1,0 +1,80 @@
+package client
+
+import (
+	"context"
+	"syscall"
+	"time"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/writebuffer"
+)
+
+// permissionBits are the bits of a mode that chmod sets.
+const permissionBits = 0o7777
+
+// SetAttributes applies change, and returns the new attributes. The change is durable on
+// return, with two exceptions. If this client has buffered writes to the open file, the change
+// commits with them. If it alters nothing but the change time, it commits in the background.
+func (inodes *InodeClient) SetAttributes(ctx context.Context, inode Inode, change AttributeChange) (attributes Attributes, err error) {
+	if change.Size != nil && *change.Size > volume.MaxFileSize {
+		return Attributes{}, syscall.EFBIG
+	}
+	id := volume.InodeID(inode)
+	if change.ModifyTime != nil {
+		// A later commit of a create would overwrite the time of its directory.
+		if err := inodes.writes.CommitDirectory(ctx, id); err != nil {
+			return Attributes{}, convertError(err)
+		}
+	}
+	err = runMutation(ctx, func(ctx context.Context) (err error) {
+		if err := inodes.applyAttributeChange(ctx, id, change); err != nil {
+			return err
+		}
+		attributes, err = inodes.getAttributes(ctx, inodes.newRecentQuery(id))
+		return err
+	})
+	return attributes, err
+}
+
+func (inodes *InodeClient) applyAttributeChange(ctx context.Context, inode volume.InodeID, change AttributeChange) error {
+	now := writebuffer.EncodeTime(time.Now())
+	if inodes.isRedundant(inode, change) {
+		return inodes.writes.SetChangeTime(ctx, inode, now)
+	}
+	encoded := &metapb.AttributeChange{ChangeTime: now}
+	if change.Mode != nil {
+		encoded.Mode = new(*change.Mode & permissionBits)
+	}
+	if change.UID != nil {
+		encoded.Uid = new(*change.UID)
+	}
+	if change.GID != nil {
+		encoded.Gid = new(*change.GID)
+	}
+	if change.AccessTime != nil {
+		encoded.AccessTime = writebuffer.EncodeTime(*change.AccessTime)
+	}
+	if change.ModifyTime != nil {
+		encoded.ModifyTime = writebuffer.EncodeTime(*change.ModifyTime)
+	}
+	return inodes.writes.SetAttributes(ctx, inode, change.Size, encoded)
+}
+
+// isRedundant reports whether a lease proves that inode durably has all values of change.
+func (inodes *InodeClient) isRedundant(inode volume.InodeID, change AttributeChange) bool {
+	if change.Size != nil || inodes.writes.HasChangesBeyondChangeTime(inode) {
+		return false
+	}
+	view, _ := inodes.cache.GetInode(inode)
+	if !view.IsLeased() {
+		return false
+	}
+	current := decodeAttributes(view.Attributes, view.ValidUntil)
+	// The modification time of a directory may lag behind other clients' changes.
+	return (change.Mode == nil || (*change.Mode^current.Mode)&permissionBits == 0) &&
+		(change.UID == nil || *change.UID == current.UID) &&
+		(change.GID == nil || *change.GID == current.GID) &&
+		(change.AccessTime == nil || change.AccessTime.Equal(current.AccessTime)) &&
+		(change.ModifyTime == nil || change.ModifyTime.Equal(current.ModifyTime) && !current.IsDirectory())
+}

@@ -1,0 +1,234 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/grpc"
+
+	"github.com/kivane/kivo/internal/chunkclient"
+	"github.com/kivane/kivo/internal/config"
+	"github.com/kivane/kivo/internal/datacache"
+	"github.com/kivane/kivo/internal/metacache"
+	"github.com/kivane/kivo/internal/metareader"
+	"github.com/kivane/kivo/internal/pb/clusterpb"
+	"github.com/kivane/kivo/internal/router"
+	"github.com/kivane/kivo/internal/transport"
+	"github.com/kivane/kivo/internal/txn"
+	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/writeback"
+)
+
+// Defaults and lower limits of [Options], in bytes.
+const (
+	DefaultCacheSize       = 256 << 20
+	MinCacheSize           = 1 << 20
+	DefaultWriteBufferSize = 128 << 20
+	MinWriteBufferSize     = writeback.MinBufferSize
+)
+
+// Options configures a [Client].
+type Options struct {
+	// ConfigPath names the client configuration file. It defaults to $KIVO_CONFIG.
+	ConfigPath string
+	// Region is the name of the region that the client runs in. It overrides the configuration file.
+	Region string
+	// Name identifies the client in the list of sessions.
+	Name string
+	// CacheSize bounds the cache, in bytes: half for metadata and half for file data.
+	// 0 selects DefaultCacheSize.
+	CacheSize int64
+	// WriteBufferSize bounds buffered writes, in bytes. 0 selects DefaultWriteBufferSize.
+	WriteBufferSize int64
+	// Observer, if not nil, is told when leases end.
+	Observer CacheObserver
+	// Dial, if not nil, opens the connections to nodes.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+	// Registerer, if not nil, receives the client's metrics.
+	Registerer prometheus.Registerer
+}
+
+func (options *Options) applyDefaults() error {
+	options.ConfigPath = cmp.Or(options.ConfigPath, os.Getenv("KIVO_CONFIG"))
+	options.CacheSize = cmp.Or(options.CacheSize, DefaultCacheSize)
+	options.WriteBufferSize = cmp.Or(options.WriteBufferSize, DefaultWriteBufferSize)
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	switch {
+	case options.ConfigPath == "":
+		return errors.New("no client configuration: Options.ConfigPath and KIVO_CONFIG are empty")
+	case options.CacheSize < MinCacheSize:
+		return fmt.Errorf("cache size %d is below the minimum of %d bytes", options.CacheSize, MinCacheSize)
+	case options.WriteBufferSize < MinWriteBufferSize:
+		return fmt.Errorf("write buffer size %d is below the minimum of %d bytes", options.WriteBufferSize, MinWriteBufferSize)
+	}
+	return nil
+}
+
+// Client is a connection to a volume, with one session at a time.
+//
+// Paths are relative to the root of the volume, with or without a leading
+// slash. The target of an absolute symbolic link starts at that root too.
+type Client struct {
+	inodes *InodeClient
+	// uid and gid own the files that path-based calls create.
+	uid, gid uint32
+	close    sync.Once
+}
+
+// Connect opens a session. It retries until it succeeds, the cluster refuses
+// the client or ctx ends. ctx has no effect on the returned Client.
+func Connect(ctx context.Context, options Options) (*Client, error) {
+	if err := options.applyDefaults(); err != nil {
+		return nil, err
+	}
+	configuration, err := config.LoadClient(options.ConfigPath)
+	if err != nil {
+		return nil, err
+	}
+	regionName := cmp.Or(options.Region, configuration.Region)
+	if regionName == "" {
+		return nil, fmt.Errorf("no region is given, and %s sets none", options.ConfigPath)
+	}
+	region, err := configuration.Cluster.FindRegion(regionName)
+	if err != nil {
+		return nil, err
+	}
+	endpoint, err := transport.LoadEndpoint(configuration)
+	if err != nil {
+		return nil, err
+	}
+	if options.Dial != nil {
+		endpoint.Dial = options.Dial
+	}
+	inodes, err := connectInodeClient(ctx, endpoint, region, &options)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{inodes: inodes, uid: uint32(os.Geteuid()), gid: uint32(os.Getegid())}, nil
+}
+
+// Inodes returns the inode-based API of the client.
+func (client *Client) Inodes() *InodeClient { return client.inodes }
+
+// Close commits buffered changes until ctx ends, returns leases and locks, and ends
+// the session. It fails if a change was not committed. Later calls of Close return nil.
+func (client *Client) Close(ctx context.Context) (err error) {
+	client.close.Do(func() { err = convertError(client.inodes.close(ctx)) })
+	return err
+}
+
+// InodeClient is the inode-based API. Its errors are not wrapped in a [fs.PathError].
+// A call on an inode that no longer exists fails with ESTALE.
+type InodeClient struct {
+	logger       *slog.Logger
+	pool         *transport.Pool
+	router       *router.Router
+	chunks       *chunkclient.Client
+	cache        *metacache.Cache
+	metadata     *metareader.Reader
+	data         *datacache.Cache
+	writes       *writeback.Table
+	transactions *txn.Coordinator
+	notifier     *notifier
+	// lockTick is the metacache.Tick of the last lock acquisition. Reads use no older fact without a lease.
+	lockTick atomic.Uint64
+}
+
+func connectInodeClient(ctx context.Context, endpoint transport.Endpoint, region volume.Region, options *Options) (*InodeClient, error) {
+	initialMap, err := endpoint.Cluster.NewInitialMap()
+	if err != nil {
+		return nil, err
+	}
+	hostName, err := os.Hostname()
+	if err != nil {
+		return nil, fmt.Errorf("get the host name: %w", err)
+	}
+	// The pool asks for the map before router.Open returns.
+	var opened atomic.Pointer[router.Router]
+	getClusterMap := func() *clusterpb.ClusterMap {
+		if current := opened.Load(); current != nil {
+			return current.ClusterMap()
+		}
+		return initialMap
+	}
+
+	inodes := &InodeClient{
+		logger:   options.Logger,
+		pool:     transport.NewPool(endpoint, getClusterMap),
+		cache:    metacache.New(options.CacheSize / 2),
+		notifier: newNotifier(options.Observer),
+	}
+	inodes.chunks = chunkclient.New(chunkclient.Config{
+		Region: region, ClusterMap: getClusterMap, Pool: inodes.pool, Logger: options.Logger, Registerer: options.Registerer,
+	})
+	inodes.metadata = metareader.New(inodes.cache, func() *router.Session { return inodes.router.Session() }, options.Registerer)
+	inodes.data = datacache.New(options.CacheSize/2, inodes.chunks.Read, options.Registerer)
+	inodes.writes = writeback.NewTable(writeback.Config{
+		BufferSize: options.WriteBufferSize,
+		GetSession: inodes.getWritableSession,
+		Metadata:   inodes.metadata,
+		Chunks:     inodes.chunks,
+		Data:       inodes.data,
+		OnDiverged: inodes.notifier.invalidateInode,
+		Logger:     options.Logger,
+		Registerer: options.Registerer,
+	})
+	inodes.transactions = txn.New(transactionBackend{inodes}, endpoint.Cluster.ShardCount)
+	promauto.With(options.Registerer).NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "kivo_client_cache_bytes", Help: "Memory of cached metadata and file data."},
+		func() float64 { return float64(inodes.cache.Size() + inodes.data.Size()) })
+
+	inodes.router, err = router.Open(ctx, router.Config{
+		Region:     region,
+		ClusterMap: initialMap,
+		Connect: func(node *clusterpb.Node) (grpc.ClientConnInterface, error) {
+			return inodes.pool.Get(volume.NodeID(node.GetId()), transport.ClassMetadata), nil
+		},
+		HostName:       hostName,
+		MountName:      options.Name,
+		Listener:       listener{inodes},
+		ListOpenInodes: inodes.writes.ListInodes,
+		Logger:         options.Logger,
+		Registerer:     options.Registerer,
+	})
+	if err != nil {
+		inodes.releaseResources()
+		return nil, err
+	}
+	opened.Store(inodes.router)
+	return inodes, nil
+}
+
+// getWritableSession returns the session for a change, or the reason why changes are refused.
+func (inodes *InodeClient) getWritableSession() (*router.Session, error) {
+	session := inodes.router.Session()
+	return session, session.Err()
+}
+
+func (inodes *InodeClient) close(ctx context.Context) error {
+	err := inodes.writes.SyncAll(ctx)
+	inodes.router.Close()
+	inodes.releaseResources()
+	return err
+}
+
+// releaseResources stops everything but the router, which is closed or was never opened.
+func (inodes *InodeClient) releaseResources() {
+	inodes.transactions.Close()
+	inodes.writes.Wait()
+	inodes.data.Close()
+	inodes.chunks.Close()
+	inodes.pool.Close()
+	inodes.notifier.close()
+}

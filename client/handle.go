@@ -1,0 +1,205 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/kivane/kivo/internal/metareader"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/writeback"
+)
+
+// maxUnlinkedAge bounds how long after its last known link an inode can still be opened. Collection
+// rounds ignore inodes unlinked less than a session term ago, so every round that matters sees the handle.
+const maxUnlinkedAge = 2 * time.Second
+
+// Handle is an open regular file. The file stays usable after it is unlinked.
+//
+// If buffered changes of the file are lost, Sync, Flush and writes fail from
+// then on through every handle that was open at that time.
+type Handle struct {
+	inodes     *InodeClient
+	descriptor *writeback.Descriptor
+	flags      int
+	isReleased atomic.Bool
+	readahead  readahead
+}
+
+// Create creates and opens a regular file, after a lookup found name absent. Without O_EXCL
+// in flags the create is buffered, and if another client takes the name first, the handle is
+// bound to that file. Create fails with EEXIST if flags has O_EXCL and the name exists, or if
+// this client already knows that the name exists; the caller then looks it up again.
+func (inodes *InodeClient) Create(ctx context.Context, directory Inode, name string, flags int, initial NewInode) (*Handle, Entry, error) {
+	handle, entry, err := inodes.createFile(ctx, directory, name, flags, initial)
+	return handle, entry, convertError(err)
+}
+
+func (inodes *InodeClient) createFile(ctx context.Context, directory Inode, name string, flags int, initial NewInode) (*Handle, Entry, error) {
+	key, err := newNameKey(directory, name)
+	if err != nil {
+		return nil, Entry{}, err
+	}
+	isExclusive := flags&syscall.O_EXCL != 0
+	if isExclusive {
+		if err := inodes.writes.CommitName(ctx, key); err != nil {
+			return nil, Entry{}, err
+		}
+	}
+	if view, _ := inodes.cache.GetName(key); view.IsLeased() && view.Inode != 0 {
+		return nil, Entry{}, syscall.EEXIST
+	}
+	// The shard decides the group again at apply.
+	parent, err := inodes.metadata.GetInode(ctx, metareader.Query{Inode: key.Inode, AcceptsOutdated: true})
+	if err != nil {
+		return nil, Entry{}, err
+	}
+	if parent.Attributes.GetMode()&syscall.S_IFMT != syscall.S_IFDIR {
+		return nil, Entry{}, syscall.ENOTDIR
+	}
+	group := initial.GID
+	if parent.Attributes.GetMode()&syscall.S_ISGID != 0 {
+		group = parent.Attributes.GetGid()
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, Entry{}, err
+	}
+	descriptor, attributes, err := inodes.writes.Create(ctx, &metapb.Create{
+		Directory: uint64(directory), Name: []byte(name), IsExclusive: isExclusive,
+		Mode: initial.Mode & permissionBits, Uid: initial.UID, Gid: initial.GID, Groups: slices.Clone(initial.Groups),
+	}, group, flags&syscall.O_TRUNC != 0)
+	if err != nil {
+		return nil, Entry{}, err
+	}
+	handle := &Handle{inodes: inodes, descriptor: descriptor, flags: flags}
+	entry := Entry{Attributes: decodeAttributes(attributes, time.Time{})}
+	if !isExclusive {
+		return handle, entry, nil
+	}
+	if err := runUninterrupted(ctx, descriptor.WaitForCreate); err != nil {
+		descriptor.Release()
+		return nil, Entry{}, err
+	}
+	if leased, isLeased := inodes.LookupCached(directory, name); isLeased && leased.Inode == entry.Inode {
+		entry = leased
+	}
+	return handle, entry, nil
+}
+
+// Open opens a regular file with the access mode and O_TRUNC, O_SYNC and O_DSYNC in flags.
+// The handle sees at least the state that the last Lookup or GetAttributes of the inode
+// returned; call one first for close-to-open consistency. Open fails with ESTALE if the
+// inode lost its last link more than a moment ago and this client does not have it open.
+func (inodes *InodeClient) Open(ctx context.Context, inode Inode, flags int) (*Handle, Attributes, error) {
+	id, isTruncating := volume.InodeID(inode), flags&syscall.O_TRUNC != 0
+	handle := &Handle{inodes: inodes, flags: flags}
+	var attributes Attributes
+	var err error
+	handle.descriptor, err = inodes.writes.Open(ctx, id, handle.isWritable() || isTruncating, func(isOpen bool) (err error) {
+		attributes, err = inodes.validateOpen(ctx, id, isOpen)
+		return err
+	})
+	if err != nil {
+		return nil, Attributes{}, convertError(err)
+	}
+	if isTruncating {
+		if err = handle.descriptor.Truncate(ctx, 0); err != nil {
+			handle.descriptor.Release()
+			return nil, Attributes{}, convertError(err)
+		}
+		now := time.Now()
+		attributes.Size, attributes.AllocatedSize, attributes.ValidUntil = 0, 0, time.Time{}
+		attributes.ModifyTime, attributes.ChangeTime = now, now
+	}
+	return handle, attributes, nil
+}
+
+func (inodes *InodeClient) validateOpen(ctx context.Context, inode volume.InodeID, isOpen bool) (Attributes, error) {
+	attributes, err := inodes.getAttributes(ctx, inodes.newRecentQuery(inode))
+	switch {
+	case err != nil:
+		return Attributes{}, err
+	case attributes.IsDirectory():
+		return Attributes{}, syscall.EISDIR
+	case attributes.Mode&syscall.S_IFMT != syscall.S_IFREG:
+		return Attributes{}, syscall.ENXIO
+	case attributes.LinkCount == 0 && !isOpen:
+		if view, _ := inodes.cache.GetInode(inode); time.Since(view.LinkedTime) > maxUnlinkedAge {
+			return Attributes{}, syscall.ESTALE
+		}
+	}
+	return attributes, nil
+}
+
+// Inode returns the file's inode. It changes once if a create was bound to an
+// existing file; the first number stays an alias while the handle is open.
+func (handle *Handle) Inode() Inode { return Inode(handle.descriptor.Inode()) }
+
+// WriteAt buffers a copy of data at offset, whatever O_APPEND says. It waits while the write buffer is full.
+func (handle *Handle) WriteAt(ctx context.Context, data []byte, offset int64) error {
+	return handle.change(ctx, offset, len(data), func() error { return handle.descriptor.Write(ctx, data, uint64(offset)) })
+}
+
+// Append buffers a copy of data, which lands whole at the end of the file if it has at most 4 MiB.
+func (handle *Handle) Append(ctx context.Context, data []byte) error {
+	return handle.change(ctx, 0, len(data), func() error { return handle.descriptor.Append(ctx, data) })
+}
+
+// Truncate buffers a change of the size.
+func (handle *Handle) Truncate(ctx context.Context, size int64) error {
+	return handle.change(ctx, size, 0, func() error { return handle.descriptor.Truncate(ctx, uint64(size)) })
+}
+
+// change validates the range of size bytes at offset, and calls buffer.
+func (handle *Handle) change(ctx context.Context, offset int64, size int, buffer func() error) error {
+	switch {
+	case handle.isReleased.Load() || !handle.isWritable():
+		return syscall.EBADF
+	case offset < 0:
+		return syscall.EINVAL
+	case offset > volume.MaxFileSize-int64(size):
+		return syscall.EFBIG
+	}
+	if err := buffer(); err != nil || handle.flags&syscall.O_DSYNC == 0 {
+		return convertError(err)
+	}
+	// O_SYNC includes the bit of O_DSYNC.
+	return runUninterrupted(ctx, handle.descriptor.Sync)
+}
+
+// Sync makes the file's buffered changes durable, for fsync. It is free if there are none.
+func (handle *Handle) Sync(ctx context.Context) error {
+	return convertError(handle.descriptor.Sync(ctx))
+}
+
+// Flush is Sync for close: it does nothing on a handle that cannot have changed the file.
+func (handle *Handle) Flush(ctx context.Context) error {
+	return convertError(handle.descriptor.Flush(ctx))
+}
+
+// Release ends the handle. It never waits; buffered changes commit in the background.
+func (handle *Handle) Release() {
+	if !handle.isReleased.Swap(true) {
+		handle.descriptor.Release()
+	}
+}
+
+func (handle *Handle) isWritable() bool { return handle.flags&syscall.O_ACCMODE != syscall.O_RDONLY }
+
+// commitCreate commits a buffered create of the file, and returns its final inode.
+func (handle *Handle) commitCreate(ctx context.Context) (volume.InodeID, error) {
+	return handle.inodes.writes.CommitInode(ctx, handle.descriptor.ID())
+}
+
+// discardUnleasedState makes later reads of all files see what other clients saved before now.
+func (handle *Handle) discardUnleasedState() {
+	lockTick := &handle.inodes.lockTick
+	for tick := uint64(handle.inodes.cache.NextTick()); ; {
+		if previous := lockTick.Load(); previous > tick || lockTick.CompareAndSwap(previous, tick) {
+			return
+		}
+	}
+}

@@ -1,0 +1,126 @@
+package client
+
+import (
+	"sync"
+	"time"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/router"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// listener implements router.Listener.
+type listener struct{ inodes *InodeClient }
+
+func (listener listener) OnInvalidation(invalidation *metapb.Invalidation, acknowledge func()) {
+	keys := make([]volume.Key, len(invalidation.GetKeys()))
+	for index, key := range invalidation.GetKeys() {
+		keys[index] = key.Decode()
+	}
+	cache := listener.inodes.cache
+	cache.BeginRecall(keys)
+	listener.inodes.notifier.invalidateKeys(keys, invalidation.GetOwnSequence() != 0, func() {
+		cache.EndRecall(keys)
+		acknowledge()
+	})
+}
+
+func (listener listener) OnLeaseRenewed(lease *router.Lease) {
+	listener.inodes.notifier.watchLease(lease)
+}
+
+func (listener listener) OnLeaseVoided(lease *router.Lease) {
+	listener.inodes.notifier.watchLease(lease)
+}
+
+func (listener listener) OnLockEvent(*metapb.LockEvent) {}
+
+func (listener listener) OnSessionEnded(session *router.Session) {
+	listener.inodes.writes.FailSession(session)
+}
+
+// notifier calls a CacheObserver, which may be nil, on goroutines of its own.
+type notifier struct {
+	observer   CacheObserver
+	goroutines sync.WaitGroup
+
+	mu       sync.Mutex
+	isClosed bool
+	// timers fire at the end of each lease that has not been reported as expired.
+	timers map[*router.Lease]*time.Timer
+}
+
+func newNotifier(observer CacheObserver) *notifier {
+	return &notifier{observer: observer, timers: make(map[*router.Lease]*time.Timer)}
+}
+
+// close returns after the last call of the observer.
+func (notifier *notifier) close() {
+	notifier.mu.Lock()
+	notifier.isClosed = true
+	for _, timer := range notifier.timers {
+		timer.Stop()
+	}
+	notifier.mu.Unlock()
+	notifier.goroutines.Wait()
+}
+
+func (notifier *notifier) start(call func()) {
+	notifier.mu.Lock()
+	defer notifier.mu.Unlock()
+	if !notifier.isClosed {
+		notifier.goroutines.Go(call)
+	}
+}
+
+// invalidateKeys calls done when the observer has dropped keys.
+func (notifier *notifier) invalidateKeys(keys []volume.Key, isOwn bool, done func()) {
+	if notifier.observer == nil {
+		done()
+		return
+	}
+	notifier.start(func() {
+		invalidation := Invalidation{IsOwn: isOwn}
+		for _, key := range keys {
+			switch key.Kind {
+			case volume.KindName:
+				invalidation.Names = append(invalidation.Names, Name{Inode(key.Inode), key.Name})
+			case volume.KindListing:
+				invalidation.Listings = append(invalidation.Listings, Inode(key.Inode))
+			default:
+				invalidation.Inodes = append(invalidation.Inodes, Inode(key.Inode))
+			}
+		}
+		notifier.observer.Invalidate(invalidation)
+		done()
+	})
+}
+
+func (notifier *notifier) invalidateInode(inode volume.InodeID) {
+	notifier.invalidateKeys([]volume.Key{volume.InodeKey(inode)}, false, func() {})
+}
+
+// watchLease reports the expiry of lease if it has ended, and otherwise checks again when it is due.
+func (notifier *notifier) watchLease(lease *router.Lease) {
+	if notifier.observer == nil {
+		return
+	}
+	notifier.mu.Lock()
+	defer notifier.mu.Unlock()
+	if notifier.isClosed {
+		return
+	}
+	remaining, timer := lease.Remaining(), notifier.timers[lease]
+	switch {
+	case remaining > 0 && timer == nil:
+		notifier.timers[lease] = time.AfterFunc(remaining, func() { notifier.watchLease(lease) })
+	case remaining > 0:
+		timer.Reset(remaining)
+	case timer != nil:
+		timer.Stop()
+		delete(notifier.timers, lease)
+		notifier.goroutines.Go(func() {
+			notifier.observer.ExpireLeases(func(inode Inode) bool { return volume.InodeID(inode).Shard() == lease.Shard() })
+		})
+	}
+}

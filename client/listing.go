@@ -1,0 +1,166 @@
+package client
+
+import (
+	"context"
+
+	"github.com/kivane/kivo/internal/metacache"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// Pages start small, so that the first entries arrive early, and double up to the limit.
+const (
+	firstPageEntryCount = 256
+	maxPageEntryCount   = 4096
+)
+
+// Listing streams the names of a directory in byte order, without "." and "..". A name
+// that exists for the whole listing appears exactly once. A Listing needs no closing.
+type Listing struct {
+	inodes    *InodeClient
+	directory volume.InodeID
+
+	// mu guards scan.
+	mu   contextMutex
+	scan *directoryScan
+}
+
+// directoryScan is one pass over a directory.
+type directoryScan struct {
+	// page holds the entries from pageStart on.
+	page      []DirectoryEntry
+	pageStart uint64
+	// lastName ends the page, and isEnd is set if no page follows.
+	lastName string
+	isEnd    bool
+	// startIndex is the log index of the first page.
+	startIndex uint64
+
+	// cached holds the entries after the page, if the scan reads from the cache.
+	cached []metacache.ListingEntry
+
+	// collected holds all entries so far, while they are of one version and small enough to be cached.
+	collected      []metacache.ListingEntry
+	collectedSize  int64
+	contentVersion uint64
+	isCollecting   bool
+}
+
+// OpenDirectory starts a listing. It never waits.
+func (inodes *InodeClient) OpenDirectory(directory Inode) *Listing {
+	return &Listing{inodes: inodes, directory: volume.InodeID(directory), mu: newContextMutex()}
+}
+
+// Read returns some entries starting at index, and none at the end. Index 0 starts a new
+// pass, as does an index before the last page. The caller must not modify the result.
+// If withAttributes is set, attributes are fetched too where they can be leased; see LookupCached.
+func (listing *Listing) Read(ctx context.Context, index uint64, withAttributes bool) ([]DirectoryEntry, error) {
+	if err := listing.mu.lock(ctx); err != nil {
+		return nil, err
+	}
+	defer listing.mu.unlock()
+	if listing.scan == nil || index == 0 || index < listing.scan.pageStart {
+		if err := listing.startScan(ctx, withAttributes); err != nil {
+			return nil, convertError(err)
+		}
+	}
+	for scan := listing.scan; ; {
+		if offset := index - scan.pageStart; offset < uint64(len(scan.page)) {
+			return scan.page[offset:], nil
+		}
+		switch {
+		case scan.isEnd:
+			return nil, nil
+		case scan.cached != nil:
+			count := min(len(scan.cached), firstPageEntryCount)
+			scan.setPage(scan.cached[:count], count == len(scan.cached))
+			scan.cached = scan.cached[count:]
+		default:
+			if err := listing.fetchPage(ctx, withAttributes); err != nil {
+				return nil, convertError(err)
+			}
+		}
+	}
+}
+
+// visitAll calls visit for each entry of a new pass, until it fails.
+func (listing *Listing) visitAll(ctx context.Context, visit func(DirectoryEntry) error) error {
+	for index := uint64(0); ; {
+		entries, err := listing.Read(ctx, index, false)
+		if len(entries) == 0 {
+			return err
+		}
+		for _, entry := range entries {
+			if err := visit(entry); err != nil {
+				return err
+			}
+		}
+		index += uint64(len(entries))
+	}
+}
+
+func (listing *Listing) startScan(ctx context.Context, withAttributes bool) error {
+	if err := listing.inodes.writes.CommitDirectory(ctx, listing.directory); err != nil {
+		return err
+	}
+	cached, isCached := listing.inodes.cache.GetListing(listing.directory, withAttributes)
+	listing.scan = &directoryScan{cached: cached, isEnd: isCached && len(cached) == 0, isCollecting: true}
+	return nil
+}
+
+func (listing *Listing) fetchPage(ctx context.Context, withAttributes bool) error {
+	scan, cache := listing.scan, listing.inodes.cache
+	entryCount := scan.pageStart + uint64(len(scan.page))
+	response, _, err := listing.inodes.metadata.Fetch(ctx, listing.directory, &metapb.Request{Kind: &metapb.Request_ReadDirectory{
+		ReadDirectory: &metapb.ReadDirectory{
+			Directory:  uint64(listing.directory),
+			AfterName:  []byte(scan.lastName),
+			Limit:      uint32(min(entryCount+firstPageEntryCount, maxPageEntryCount)),
+			StartIndex: scan.startIndex,
+			WithInodes: withAttributes,
+		},
+	}})
+	if err != nil {
+		return err
+	}
+	entries := make([]metacache.ListingEntry, len(response.GetNames()))
+	for index, fact := range response.GetNames() {
+		entry := fact.GetEntry()
+		entries[index] = metacache.ListingEntry{Name: string(entry.GetName()), Inode: volume.InodeID(entry.GetInode()), Type: entry.GetType()}
+		scan.collectedSize += entries[index].Size()
+	}
+	contentVersion := findContentVersion(response, listing.directory)
+	if scan.lastName == "" {
+		scan.startIndex, scan.contentVersion = response.GetIndex(), contentVersion
+	}
+	scan.setPage(entries, response.GetIsEndOfDirectory())
+
+	scan.isCollecting = scan.isCollecting && contentVersion == scan.contentVersion && scan.collectedSize <= cache.MaxListingSize()
+	if !scan.isCollecting {
+		scan.collected = nil
+		return nil
+	}
+	scan.collected = append(scan.collected, entries...)
+	if scan.isEnd {
+		cache.StoreListing(listing.directory, contentVersion, scan.collected, withAttributes)
+	}
+	return nil
+}
+
+func findContentVersion(response *metapb.Response, directory volume.InodeID) uint64 {
+	for _, fact := range response.GetInodes() {
+		if fact.GetAttributes().GetInode() == uint64(directory) {
+			return fact.GetAttributes().GetContentVersion()
+		}
+	}
+	return 0
+}
+
+func (scan *directoryScan) setPage(entries []metacache.ListingEntry, isEnd bool) {
+	scan.pageStart += uint64(len(scan.page))
+	scan.page, scan.isEnd = make([]DirectoryEntry, len(entries)), isEnd
+	for index, entry := range entries {
+		scan.page[index] = DirectoryEntry{Name: entry.Name, Inode: Inode(entry.Inode), Type: entry.Type}
+		scan.lastName = entry.Name
+	}
+}

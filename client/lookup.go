@@ -1,0 +1,194 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/kivane/kivo/internal/metacache"
+	"github.com/kivane/kivo/internal/metareader"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/writeback"
+)
+
+// maxAttemptCount bounds how often a call starts again because another client removed what it had found.
+const maxAttemptCount = 32
+
+// newNameKey validates name as one component of a path.
+func newNameKey(directory Inode, name string) (volume.Key, error) {
+	switch {
+	case len(name) > volume.MaxNameSize:
+		return volume.Key{}, syscall.ENAMETOOLONG
+	case name == "" || name == "." || name == ".." || strings.ContainsAny(name, "/\x00"):
+		return volume.Key{}, syscall.EINVAL
+	}
+	return volume.NameKey(volume.InodeID(directory), name), nil
+}
+
+// Lookup returns the entry of name. It fails with ENOENT for an absent name; Entry.NameValidUntil is then still set.
+func (inodes *InodeClient) Lookup(ctx context.Context, directory Inode, name string) (Entry, error) {
+	return inodes.lookupEntry(ctx, directory, name, false)
+}
+
+// LookupName is Lookup, but attributes whose ValidUntil is zero may be outdated.
+// It saves a trip for a caller that calls GetAttributes next in that case.
+func (inodes *InodeClient) LookupName(ctx context.Context, directory Inode, name string) (Entry, error) {
+	return inodes.lookupEntry(ctx, directory, name, true)
+}
+
+// LookupCached returns the entry if name and inode are both leased and have no buffered changes. It never waits.
+func (inodes *InodeClient) LookupCached(directory Inode, name string) (Entry, bool) {
+	key := volume.NameKey(volume.InodeID(directory), name)
+	if inodes.writes.FindPendingName(key) != 0 {
+		return Entry{}, false
+	}
+	nameView, _ := inodes.cache.GetName(key)
+	if !nameView.IsLeased() || nameView.Inode == 0 || inodes.writes.HasChanges(nameView.Inode) {
+		return Entry{}, false
+	}
+	inodeView, _ := inodes.cache.GetInode(nameView.Inode)
+	if !inodeView.IsLeased() {
+		return Entry{}, false
+	}
+	return Entry{decodeAttributes(inodeView.Attributes, inodeView.ValidUntil), getNameExpiry(nameView)}, true
+}
+
+// lookupKey returns a state that the name in key had after start, with this client's buffered creates.
+func (inodes *InodeClient) lookupKey(ctx context.Context, key volume.Key, start metacache.Tick) (metacache.NameView, error) {
+	if inode := inodes.writes.FindPendingName(key); inode != 0 {
+		return metacache.NameView{Inode: inode, Type: syscall.S_IFREG}, nil
+	}
+	return inodes.metadata.Lookup(ctx, key, start)
+}
+
+func (inodes *InodeClient) lookupEntry(ctx context.Context, directory Inode, name string, acceptsOutdated bool) (Entry, error) {
+	key, err := newNameKey(directory, name)
+	if err != nil {
+		return Entry{}, err
+	}
+	for range maxAttemptCount {
+		start := inodes.cache.NextTick()
+		view, err := inodes.lookupKey(ctx, key, start)
+		if err != nil {
+			return Entry{}, convertError(err)
+		}
+		entry := Entry{NameValidUntil: getNameExpiry(view)}
+		if view.Inode == 0 {
+			return entry, syscall.ENOENT
+		}
+		inodes.cache.MarkLinked(view.Inode, view.GetTrueTime())
+		entry.Attributes, err = inodes.getAttributes(ctx, metareader.Query{Inode: view.Inode, After: start, AcceptsOutdated: acceptsOutdated})
+		if isUnlinked := errors.Is(err, syscall.ESTALE) || err == nil && entry.LinkCount == 0; !isUnlinked {
+			return entry, convertError(err)
+		}
+		// The name changed between the two reads. Its invalidation may still be on the way from another shard.
+		inodes.cache.Remove(key)
+	}
+	return Entry{}, syscall.ESTALE
+}
+
+func getNameExpiry(view metacache.NameView) time.Time {
+	if view.IsDirectoryBusy {
+		return time.Time{}
+	}
+	return view.ValidUntil
+}
+
+// GetAttributes returns the current attributes of inode.
+func (inodes *InodeClient) GetAttributes(ctx context.Context, inode Inode) (Attributes, error) {
+	attributes, err := inodes.getAttributes(ctx, inodes.newCurrentQuery(volume.InodeID(inode)))
+	return attributes, convertError(err)
+}
+
+// ReadLink returns the target of a symbolic link.
+func (inodes *InodeClient) ReadLink(ctx context.Context, inode Inode) (string, error) {
+	// A target never changes.
+	view, err := inodes.metadata.GetInode(ctx, metareader.Query{Inode: volume.InodeID(inode), AcceptsOutdated: true})
+	if err != nil {
+		return "", convertError(err)
+	}
+	if view.Attributes.GetMode()&syscall.S_IFMT != syscall.S_IFLNK {
+		return "", syscall.EINVAL
+	}
+	return string(view.Attributes.GetSymlinkTarget()), nil
+}
+
+// GetUsage returns the capacity of the volume.
+func (inodes *InodeClient) GetUsage(ctx context.Context) (Usage, error) {
+	capacity, err := inodes.chunks.Capacity(ctx)
+	return Usage{TotalSize: capacity.TotalBytes, AvailableSize: capacity.FreeBytes}, convertError(err)
+}
+
+// newCurrentQuery asks for a state that inode has during the call.
+func (inodes *InodeClient) newCurrentQuery(inode volume.InodeID) metareader.Query {
+	return metareader.Query{Inode: inode, After: inodes.cache.NextTick()}
+}
+
+// maxRecentAge bounds how long calls that follow a lookup of an inode use its result without a lease.
+const maxRecentAge = 500 * time.Millisecond
+
+// newRecentQuery asks for a state that is no older than any that the client has returned for inode.
+func (inodes *InodeClient) newRecentQuery(inode volume.InodeID) metareader.Query {
+	return metareader.Query{Inode: inode, After: metacache.Tick(inodes.lockTick.Load()), MaxAge: maxRecentAge}
+}
+
+// getBase returns the committed state that overlay applies to.
+func (inodes *InodeClient) getBase(ctx context.Context, overlay *writeback.Overlay, query metareader.Query) (metacache.InodeView, error) {
+	if overlay.Initial != nil {
+		return metacache.InodeView{Inode: &metacache.Inode{Attributes: overlay.Initial}}, nil
+	}
+	query.Inode, query.MinimumIndex = overlay.Inode, overlay.MinimumIndex
+	return inodes.metadata.GetInode(ctx, query)
+}
+
+// getAttributes returns the answer to query with this client's buffered changes.
+func (inodes *InodeClient) getAttributes(ctx context.Context, query metareader.Query) (Attributes, error) {
+	overlay, err := inodes.writes.GetOverlay(ctx, query.Inode, nil)
+	if err != nil {
+		return Attributes{}, err
+	}
+	base, err := inodes.getBase(ctx, &overlay, query)
+	if err == nil && !overlay.IsExact() {
+		if overlay, err = overlay.Commit(ctx); err == nil {
+			base, err = inodes.getBase(ctx, &overlay, query)
+		}
+	}
+	if err != nil {
+		return Attributes{}, err
+	}
+	attributes := decodeAttributes(overlay.Apply(base.Attributes), base.ValidUntil)
+	if overlay.HasAppends() || overlay.Inode != query.Inode {
+		attributes.ValidUntil = time.Time{}
+	}
+	if overlay.EntryChangeTime != nil {
+		attributes.ModifyTime = decodeTime(overlay.EntryChangeTime)
+		attributes.ChangeTime, attributes.ValidUntil = attributes.ModifyTime, time.Time{}
+	}
+	return attributes, nil
+}
+
+func decodeAttributes(stored *metapb.Attributes, validUntil time.Time) Attributes {
+	return Attributes{
+		Inode:          Inode(stored.GetInode()),
+		Mode:           stored.GetMode(),
+		UID:            stored.GetUid(),
+		GID:            stored.GetGid(),
+		LinkCount:      stored.GetLinkCount(),
+		Size:           stored.GetSize(),
+		AllocatedSize:  stored.GetAllocatedSize(),
+		Device:         stored.GetDevice(),
+		AccessTime:     decodeTime(stored.GetAccessTime()),
+		ModifyTime:     decodeTime(stored.GetModifyTime()),
+		ChangeTime:     decodeTime(stored.GetChangeTime()),
+		Parent:         Inode(stored.GetParent()),
+		ContentVersion: stored.GetContentVersion(),
+		ValidUntil:     validUntil,
+	}
+}
+
+func decodeTime(timestamp *metapb.Timestamp) time.Time {
+	return time.Unix(timestamp.GetSeconds(), int64(timestamp.GetNanoseconds()))
+}

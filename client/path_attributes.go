@@ -1,0 +1,95 @@
+package client
+
+import (
+	"context"
+	"io/fs"
+	"path"
+	"syscall"
+	"time"
+)
+
+// Resolve returns the attributes of the inode at name, following symbolic links.
+func (client *Client) Resolve(ctx context.Context, name string) (Attributes, error) {
+	return client.getPathAttributes(ctx, "stat", name, true)
+}
+
+func (client *Client) getPathAttributes(ctx context.Context, operation, name string, followsSymlink bool) (found Attributes, err error) {
+	err = client.runOnInode(ctx, operation, name, followsSymlink, func(attributes Attributes) error {
+		found = attributes
+		return nil
+	})
+	return found, err
+}
+
+// Stat describes the file at name, following symbolic links. FileInfo.Sys returns an [*Attributes].
+func (client *Client) Stat(ctx context.Context, name string) (fs.FileInfo, error) {
+	attributes, err := client.getPathAttributes(ctx, "stat", name, true)
+	return newFileInfo(path.Base(name), attributes, err)
+}
+
+// Lstat is Stat, but describes a symbolic link itself.
+func (client *Client) Lstat(ctx context.Context, name string) (fs.FileInfo, error) {
+	attributes, err := client.getPathAttributes(ctx, "lstat", name, false)
+	return newFileInfo(path.Base(name), attributes, err)
+}
+
+// Readlink returns the target of a symbolic link.
+func (client *Client) Readlink(ctx context.Context, name string) (target string, err error) {
+	err = client.runOnInode(ctx, "readlink", name, false, func(attributes Attributes) (err error) {
+		target, err = client.inodes.ReadLink(ctx, attributes.Inode)
+		return err
+	})
+	return target, err
+}
+
+// Chmod sets the permission, set-ID and sticky bits.
+func (client *Client) Chmod(ctx context.Context, name string, mode fs.FileMode) error {
+	return client.setPathAttributes(ctx, "chmod", name, true, AttributeChange{Mode: new(encodePermissions(mode))})
+}
+
+// Chown sets the owner and the group. A negative ID leaves its value unchanged.
+func (client *Client) Chown(ctx context.Context, name string, uid, gid int) error {
+	return client.setPathAttributes(ctx, "chown", name, true, newOwnerChange(uid, gid))
+}
+
+// Lchown is Chown, but changes a symbolic link itself.
+func (client *Client) Lchown(ctx context.Context, name string, uid, gid int) error {
+	return client.setPathAttributes(ctx, "lchown", name, false, newOwnerChange(uid, gid))
+}
+
+func newOwnerChange(uid, gid int) (change AttributeChange) {
+	if uid >= 0 {
+		change.UID = new(uint32(uid))
+	}
+	if gid >= 0 {
+		change.GID = new(uint32(gid))
+	}
+	return change
+}
+
+// Chtimes sets the access and modification times. A zero time leaves its value unchanged.
+func (client *Client) Chtimes(ctx context.Context, name string, accessTime, modifyTime time.Time) error {
+	var change AttributeChange
+	if !accessTime.IsZero() {
+		change.AccessTime = &accessTime
+	}
+	if !modifyTime.IsZero() {
+		change.ModifyTime = &modifyTime
+	}
+	return client.setPathAttributes(ctx, "chtimes", name, true, change)
+}
+
+// Truncate sets the size of a regular file.
+func (client *Client) Truncate(ctx context.Context, name string, size int64) error {
+	if size < 0 {
+		return wrapPathError("truncate", name, syscall.EINVAL)
+	}
+	return client.setPathAttributes(ctx, "truncate", name, true, AttributeChange{Size: new(uint64(size))})
+}
+
+func (client *Client) setPathAttributes(ctx context.Context, operation, name string, followsSymlink bool, change AttributeChange) error {
+	return client.runOnInode(ctx, operation, name, followsSymlink, func(attributes Attributes) error {
+		_, err := client.inodes.SetAttributes(ctx, attributes.Inode, change)
+		return err
+	})
+}

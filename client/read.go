@@ -1,0 +1,213 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sort"
+	"sync"
+	"syscall"
+
+	"github.com/kivane/kivo/internal/chunkclient"
+	"github.com/kivane/kivo/internal/datacache"
+	"github.com/kivane/kivo/internal/metacache"
+	"github.com/kivane/kivo/internal/metareader"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/writeback"
+	"github.com/kivane/kivo/internal/writebuffer"
+)
+
+// errVersionChanged restarts a read whose extents would come from two versions of the file.
+var errVersionChanged = errors.New("the file kept changing during the read")
+
+// ReadAt fills buffer, and returns a smaller count and no error at the end of the file.
+// It sees this client's buffered writes, and at least the state that the last Lookup or
+// GetAttributes of the inode returned. While CacheObserver.Invalidate runs for the inode,
+// it reads the previous version instead of waiting for the writer.
+func (handle *Handle) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
+	query := handle.inodes.newRecentQuery(handle.descriptor.ID())
+	query.AcceptsRecalled = true
+	return handle.read(ctx, buffer, offset, query)
+}
+
+func (handle *Handle) read(ctx context.Context, buffer []byte, offset int64, query metareader.Query) (count int, err error) {
+	switch {
+	case handle.isReleased.Load() || handle.flags&syscall.O_ACCMODE == syscall.O_WRONLY:
+		return 0, syscall.EBADF
+	case offset < 0:
+		return 0, syscall.EINVAL
+	case offset >= volume.MaxFileSize || len(buffer) == 0:
+		return 0, nil
+	}
+	query.Part = metareader.PartExtents
+	var failedVersion uint64
+	for attempt := range maxAttemptCount {
+		attempted := readAttempt{handle: handle, query: query, gather: handle.inodes.data.NewGather(), isLast: attempt == maxAttemptCount-1}
+		count, err = attempted.run(ctx, buffer, uint64(offset))
+		version := attempted.base.GetVersion()
+		if errors.Is(err, chunkclient.ErrNotFound) && version != failedVersion {
+			// The chunk may have been collected after an overwrite. If the extents still name it, it is lost.
+			failedVersion = version
+			handle.inodes.cache.Remove(volume.InodeKey(handle.descriptor.Inode()))
+		} else if !errors.Is(err, errVersionChanged) {
+			break
+		}
+	}
+	return count, convertError(err)
+}
+
+// readAttempt reads from the buffered changes and one committed version of a file.
+type readAttempt struct {
+	handle  *Handle
+	query   metareader.Query
+	gather  datacache.Gather
+	read    writebuffer.Read
+	overlay writeback.Overlay
+	base    *metapb.Attributes
+	// isLast admits several versions, so that a reader of a fragmented file outlasts a steady writer.
+	isLast bool
+}
+
+func (attempt *readAttempt) run(ctx context.Context, buffer []byte, offset uint64) (count int, err error) {
+	inodes := attempt.handle.inodes
+	attempt.read = writebuffer.NewRead(buffer, offset)
+	if attempt.overlay, err = inodes.writes.GetOverlay(ctx, attempt.query.Inode, &attempt.read); err != nil {
+		return 0, err
+	}
+	attempt.query.Offset = offset
+	view, err := inodes.getBase(ctx, &attempt.overlay, attempt.query)
+	if err != nil {
+		return 0, err
+	}
+	attempt.base = view.Attributes
+	end := min(offset+uint64(len(buffer)), attempt.overlay.GetSize(attempt.base.GetSize()))
+	if end <= offset {
+		return 0, nil
+	}
+	for _, extent := range attempt.read.Stored {
+		attempt.copyExtent(extent, offset, end)
+	}
+	for _, gap := range attempt.read.Gaps {
+		if view, err = attempt.fillGap(ctx, view, gap.Start, min(gap.End, end)); err != nil {
+			return 0, err
+		}
+	}
+	attempt.handle.prefetch(view.Inode, offset, end)
+	if err := attempt.waitForChunks(ctx); err != nil {
+		return 0, err
+	}
+	return int(end - offset), nil
+}
+
+// fillGap copies [start, end) of the committed file. It returns view, or a later one with more extents.
+func (attempt *readAttempt) fillGap(ctx context.Context, view metacache.InodeView, start, end uint64) (_ metacache.InodeView, err error) {
+	for start < end {
+		window, isKnown := view.FindWindow(start)
+		if !isKnown {
+			attempt.query.Offset = start
+			if view, err = attempt.handle.inodes.getBase(ctx, &attempt.overlay, attempt.query); err != nil {
+				return view, err
+			}
+			if view.Attributes.GetContentVersion() != attempt.base.GetContentVersion() && !attempt.isLast {
+				return view, errVersionChanged
+			}
+			continue
+		}
+		windowEnd := min(end, window.End)
+		for _, extent := range findExtents(window, start, windowEnd) {
+			if start < extent.GetOffset() {
+				clear(attempt.read.GetBuffer(start, extent.GetOffset()))
+			}
+			start = attempt.copyExtent(extent, start, windowEnd)
+		}
+		clear(attempt.read.GetBuffer(start, windowEnd))
+		start = windowEnd
+	}
+	return view, nil
+}
+
+// copyExtent copies the part of extent in [start, end), and returns where that ends.
+func (attempt *readAttempt) copyExtent(extent *metapb.Extent, start, end uint64) uint64 {
+	start, end = max(start, extent.GetOffset()), min(end, getExtentEnd(extent))
+	if start >= end {
+		return end
+	}
+	destination, skipped := attempt.read.GetBuffer(start, end), uint32(start-extent.GetOffset())
+	if chunk := extent.GetChunk(); chunk != nil {
+		attempt.gather.Add(destination, chunk, extent.GetChunkOffset()+skipped)
+	} else {
+		copy(destination, extent.GetInlineData()[skipped:])
+	}
+	return end
+}
+
+// waitForChunks fails when the session ends, like a wait for metadata.
+func (attempt *readAttempt) waitForChunks(ctx context.Context) error {
+	if attempt.gather.IsComplete() {
+		return nil
+	}
+	session := attempt.handle.inodes.router.Session()
+	waitContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(session.Context(), cancel)()
+	err := attempt.gather.Wait(waitContext)
+	if err != nil && ctx.Err() == nil && session.Err() != nil {
+		return session.Err()
+	}
+	return err
+}
+
+// findExtents returns the extents of window that overlap [start, end).
+func findExtents(window metacache.Window, start, end uint64) []*metapb.Extent {
+	extents := window.Extents
+	extents = extents[sort.Search(len(extents), func(index int) bool { return getExtentEnd(extents[index]) > start }):]
+	return extents[:sort.Search(len(extents), func(index int) bool { return extents[index].GetOffset() >= end })]
+}
+
+func getExtentEnd(extent *metapb.Extent) uint64 {
+	return extent.GetOffset() + uint64(extent.GetLength())
+}
+
+// maxReadaheadSize bounds how far a handle prefetches beyond a sequential read, in bytes.
+const maxReadaheadSize = 16 << 20
+
+// readahead detects sequential reads. The kernel's own readahead sends them slightly out of order.
+type readahead struct {
+	mu sync.Mutex
+	// next is the end of the sequence so far, and size is 0 until a read continues it.
+	next, size    uint64
+	prefetchedEnd uint64
+}
+
+// advance records a read of [start, end), and returns the range to prefetch.
+func (state *readahead) advance(start, end uint64) (prefetchStart, prefetchEnd uint64) {
+	state.mu.Lock()
+	defer state.mu.Unlock()
+	if distance := max(start, state.next) - min(start, state.next); distance > state.size {
+		state.next, state.size, state.prefetchedEnd = end, 0, 0
+		return 0, 0
+	}
+	state.next = max(state.next, end)
+	state.size = min(state.size+2*(end-start), maxReadaheadSize)
+	prefetchStart = max(state.prefetchedEnd, state.next)
+	state.prefetchedEnd = max(prefetchStart, state.next+state.size)
+	return prefetchStart, state.prefetchedEnd
+}
+
+// prefetch starts to fetch the chunks that follow a read of [start, end), as far as inode knows its extents.
+func (handle *Handle) prefetch(inode *metacache.Inode, start, end uint64) {
+	start, end = handle.readahead.advance(start, end)
+	for start < end {
+		window, isKnown := inode.FindWindow(start)
+		if !isKnown {
+			return
+		}
+		for _, extent := range findExtents(window, start, end) {
+			if chunk := extent.GetChunk(); chunk != nil {
+				first, last := max(start, extent.GetOffset()), min(end, getExtentEnd(extent))
+				handle.inodes.data.Prefetch(chunk, extent.GetChunkOffset()+uint32(first-extent.GetOffset()), uint32(last-first))
+			}
+		}
+		start = window.End
+	}
+}

@@ -1,0 +1,100 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"syscall"
+
+	"github.com/kivane/kivo/internal/metareader"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/router"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// capabilityXattr is read by the kernel before each write, in order to remove it.
+// It has no effect on a file that is open for writing, since that cannot be executed.
+const capabilityXattr = "security.capability"
+
+// GetXattr returns the value of an extended attribute, or fails with ENODATA.
+func (inodes *InodeClient) GetXattr(ctx context.Context, inode Inode, name string) ([]byte, error) {
+	xattrs, err := inodes.getXattrs(ctx, volume.InodeID(inode), name == capabilityXattr)
+	if err != nil {
+		return nil, convertError(err)
+	}
+	for _, xattr := range xattrs {
+		if string(xattr.GetName()) == name {
+			return bytes.Clone(xattr.GetValue()), nil
+		}
+	}
+	return nil, syscall.ENODATA
+}
+
+// ListXattrs returns the names of the extended attributes.
+func (inodes *InodeClient) ListXattrs(ctx context.Context, inode Inode) ([]string, error) {
+	xattrs, err := inodes.getXattrs(ctx, volume.InodeID(inode), false)
+	var names []string
+	for _, xattr := range xattrs {
+		names = append(names, string(xattr.GetName()))
+	}
+	return names, convertError(err)
+}
+
+func (inodes *InodeClient) getXattrs(ctx context.Context, inode volume.InodeID, isRecentEnoughForWriter bool) ([]*metapb.Xattr, error) {
+	overlay, err := inodes.writes.GetBaseOverlay(ctx, inode)
+	if err != nil {
+		return nil, err
+	}
+	query := inodes.newCurrentQuery(inode)
+	if isRecentEnoughForWriter && overlay.HasWriter {
+		query = inodes.newRecentQuery(inode)
+		query.AcceptsRecalled, query.AcceptsOutdated = true, true
+	}
+	query.Part = metareader.PartXattrs
+	base, err := inodes.getBase(ctx, &overlay, query)
+	if err != nil {
+		return nil, err
+	}
+	xattrs, _ := base.GetXattrs()
+	return xattrs, nil
+}
+
+// SetXattr sets an extended attribute.
+func (inodes *InodeClient) SetXattr(ctx context.Context, inode Inode, name string, value []byte, flags XattrFlags) error {
+	if len(value) > volume.MaxXattrValueSize {
+		return syscall.E2BIG
+	}
+	return inodes.changeXattr(ctx, inode, &metapb.SetXattr{
+		Xattr: &metapb.Xattr{Name: []byte(name), Value: bytes.Clone(value)}, Flags: uint32(flags),
+	})
+}
+
+// RemoveXattr removes an extended attribute, or fails with ENODATA.
+func (inodes *InodeClient) RemoveXattr(ctx context.Context, inode Inode, name string) error {
+	return inodes.changeXattr(ctx, inode, &metapb.SetXattr{Xattr: &metapb.Xattr{Name: []byte(name)}, IsRemoval: true})
+}
+
+func (inodes *InodeClient) changeXattr(ctx context.Context, inode Inode, change *metapb.SetXattr) error {
+	if size := len(change.GetXattr().GetName()); size == 0 || size > volume.MaxNameSize {
+		return syscall.ERANGE
+	}
+	id, err := inodes.writes.CommitInode(ctx, volume.InodeID(inode))
+	if err != nil {
+		return convertError(err)
+	}
+	change.Inode = uint64(id)
+	return runMutation(ctx, func(ctx context.Context) error {
+		session, err := inodes.getWritableSession()
+		if err != nil {
+			return err
+		}
+		operation := metapb.NewOperation(&metapb.NamespaceOperation{Kind: &metapb.NamespaceOperation_SetXattr{SetXattr: change}})
+		stamp := inodes.cache.NewStamp()
+		response, err := session.Execute(ctx, id.Shard(), operation, func(reply router.Reply) {
+			inodes.metadata.InstallResult(reply, stamp, volume.InodeKey(id))
+		})
+		if errno := response.GetResult().GetNamespace().GetErrno(); errno != 0 {
+			return syscall.Errno(errno)
+		}
+		return err
+	})
+}

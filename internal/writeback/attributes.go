@@ -1,0 +1,55 @@
+package writeback
+
+import (
+	"context"
+	"time"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/writebuffer"
+)
+
+// newAttributeChange sets size, which may be nil, and then attributes, which may be nil too.
+func newAttributeChange(size *uint64, attributes *metapb.AttributeChange, isBuffered bool) change {
+	return change{
+		isAccepted: func(batch *writebuffer.Batch) bool { return size == nil || batch.AcceptsTruncate(*size) },
+		apply: func(changed *commit) (int, *writebuffer.Pack) {
+			changed.isBuffered = changed.isBuffered || isBuffered
+			if size != nil {
+				changed.batch.Truncate(*size)
+				changed.batch.MarkModified(time.Now())
+			}
+			if attributes != nil {
+				changed.batch.SetAttributes(attributes)
+			}
+			return 0, nil
+		},
+	}
+}
+
+// SetAttributes changes the size, if not nil, and the attributes of inode, after its buffered
+// changes. It waits for the commit, unless a descriptor is still writing the file.
+func (table *Table) SetAttributes(ctx context.Context, inode volume.InodeID, size *uint64, attributes *metapb.AttributeChange) error {
+	file := table.acquireFile(inode)
+	defer table.releaseFile(file)
+	file.mu.Lock()
+	unsealed := file.getUnsealedLocked()
+	isBuffered := file.writerCount > 0 && unsealed != nil && unsealed.isBuffered
+	file.mu.Unlock()
+
+	changed, err := table.applyChange(ctx, inode, newAttributeChange(size, attributes, isBuffered))
+	if err != nil || isBuffered {
+		return err
+	}
+	file.startSync()
+	if target := file.binding.Load().getTarget(); target != nil {
+		target.startSync()
+	}
+	return changed.wait(ctx)
+}
+
+// SetChangeTime sets nothing but the ctime of inode, in the background. Its failure is no loss.
+func (table *Table) SetChangeTime(ctx context.Context, inode volume.InodeID, changeTime *metapb.Timestamp) error {
+	_, err := table.applyChange(ctx, inode, newAttributeChange(nil, &metapb.AttributeChange{ChangeTime: changeTime}, false))
+	return err
+}

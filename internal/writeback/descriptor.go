@@ -1,0 +1,209 @@
+package writeback
+
+import (
+	"context"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/writebuffer"
+)
+
+// Descriptor is one open of a regular file. It keeps the inode in Table.ListInodes.
+type Descriptor struct {
+	file *File
+	// knownLoss is the file's last loss before the open. Any later one fails the descriptor for good.
+	knownLoss *loss
+	isWriter  bool
+	// exclusiveCreate is the commit that created the file with O_EXCL, or nil.
+	exclusiveCreate *commit
+}
+
+// Open registers a descriptor of inode and then calls validate, so that no collection
+// round can miss it. isOpen tells validate that the file has other descriptors.
+func (table *Table) Open(ctx context.Context, inode volume.InodeID, isWriter bool, validate func(isOpen bool) error) (*Descriptor, error) {
+	file := table.acquireFile(inode)
+	if file.binding.Load() != nil {
+		// A descriptor of the target keeps working after the last one of the alias is released.
+		defer table.releaseFile(file)
+		target, err := file.resolve(ctx)
+		if err != nil {
+			return nil, err
+		}
+		file = table.acquireFile(target.id)
+	}
+	descriptor := &Descriptor{file: file, knownLoss: file.loss.Load(), isWriter: isWriter}
+	file.mu.Lock()
+	isOpen := file.openCount > 0
+	file.mu.Unlock()
+	if err := validate(isOpen); err != nil {
+		table.releaseFile(file)
+		return nil, err
+	}
+	descriptor.addOpenCount(1)
+	return descriptor, nil
+}
+
+// Create buffers create and returns a descriptor and the attributes of the new file. group
+// is the file's group after inheritance. An exclusive create is submitted at once and is not
+// visible before its commit; see WaitForCreate.
+func (table *Table) Create(ctx context.Context, create *metapb.Create, group uint32, isTruncating bool) (*Descriptor, *metapb.Attributes, error) {
+	if err := table.reserve(ctx, table.commitOverhead); err != nil {
+		return nil, nil, err
+	}
+	descriptor, attributes, err := table.bufferCreate(ctx, create, group, isTruncating)
+	if err != nil {
+		table.budget.Release(table.commitOverhead)
+	}
+	return descriptor, attributes, err
+}
+
+func (table *Table) bufferCreate(ctx context.Context, create *metapb.Create, group uint32, isTruncating bool) (*Descriptor, *metapb.Attributes, error) {
+	session, err := table.config.GetSession()
+	if err != nil {
+		return nil, nil, err
+	}
+	inode, err := session.NewInode(ctx, volume.InodeID(create.GetDirectory()).Shard())
+	if err != nil {
+		return nil, nil, err
+	}
+	now := writebuffer.EncodeTime(time.Now())
+	file := table.acquireFile(inode)
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	if !create.GetIsExclusive() {
+		if err := table.addPendingName(getNameKey(create), file, now); err != nil {
+			table.releaseFile(file)
+			return nil, nil, err
+		}
+	}
+	file.openCount, file.writerCount = 1, 1
+	file.initial = &metapb.Attributes{
+		Inode: uint64(inode), Mode: syscall.S_IFREG | create.GetMode(), Uid: create.GetUid(), Gid: group, LinkCount: 1,
+		AccessTime: now, ModifyTime: now, ChangeTime: now, Parent: create.GetDirectory(),
+	}
+	first := file.addCommitLocked(session, createDelay)
+	first.create, first.isBuffered = create, !create.GetIsExclusive()
+	first.batch.SetAttributes(getInitialTimes(file.initial))
+	if isTruncating {
+		// The truncate matters if the create is bound to an existing file.
+		first.batch.Truncate(0)
+	}
+	file.chargeLocked(first, table.commitOverhead)
+	descriptor, initial := &Descriptor{file: file, isWriter: true}, file.initial
+	if create.GetIsExclusive() {
+		descriptor.exclusiveCreate = first
+		file.sealLocked()
+	}
+	return descriptor, initial, nil
+}
+
+// WaitForCreate returns the outcome of an exclusive create.
+func (descriptor *Descriptor) WaitForCreate(ctx context.Context) error {
+	return descriptor.exclusiveCreate.wait(ctx)
+}
+
+func getInitialTimes(initial *metapb.Attributes) *metapb.AttributeChange {
+	return &metapb.AttributeChange{AccessTime: initial.GetAccessTime(), ModifyTime: initial.GetModifyTime(), ChangeTime: initial.GetChangeTime()}
+}
+
+func (descriptor *Descriptor) addOpenCount(delta int) {
+	file := descriptor.file
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	file.openCount += delta
+	if descriptor.isWriter {
+		file.writerCount += delta
+	}
+}
+
+// ID returns the inode number under which the descriptor was opened.
+func (descriptor *Descriptor) ID() volume.InodeID { return descriptor.file.id }
+
+// Inode returns the number under which the cluster knows the file.
+func (descriptor *Descriptor) Inode() volume.InodeID { return descriptor.file.getInode() }
+
+// Err returns the cause if buffered changes of the file were lost since the open.
+func (descriptor *Descriptor) Err() error {
+	if latest := descriptor.file.loss.Load(); latest != descriptor.knownLoss {
+		return latest.err
+	}
+	if binding := descriptor.file.binding.Load(); binding != nil {
+		if latest := binding.target.loss.Load(); latest != binding.knownLoss {
+			return latest.err
+		}
+	}
+	return nil
+}
+
+// Write buffers a copy of data at offset.
+func (descriptor *Descriptor) Write(ctx context.Context, data []byte, offset uint64) error {
+	return descriptor.bufferData(ctx, data, (*writebuffer.Batch).AcceptsWrite, func(batch *writebuffer.Batch, part []byte) (int, *writebuffer.Pack) {
+		partOffset := offset
+		offset += uint64(len(part))
+		return batch.Write(part, partOffset)
+	})
+}
+
+// Append buffers a copy of data for the end of the file. Each writebuffer.MaxChangeSize bytes land whole.
+func (descriptor *Descriptor) Append(ctx context.Context, data []byte) error {
+	return descriptor.bufferData(ctx, data, (*writebuffer.Batch).AcceptsAppend, (*writebuffer.Batch).Append)
+}
+
+// bufferData observes ctx only until the first part is buffered, since an error must mean that nothing was written.
+func (descriptor *Descriptor) bufferData(ctx context.Context, data []byte, isAccepted func(*writebuffer.Batch) bool,
+	add func(*writebuffer.Batch, []byte) (int, *writebuffer.Pack),
+) error {
+	for part := range slices.Chunk(data, writebuffer.MaxChangeSize) {
+		_, err := descriptor.file.table.applyChange(ctx, descriptor.file.id, change{
+			size: len(part), isAccepted: isAccepted, descriptor: descriptor,
+			apply: func(changed *commit) (int, *writebuffer.Pack) {
+				changed.isBuffered = true
+				changed.batch.MarkModified(time.Now())
+				return add(&changed.batch, part)
+			},
+		})
+		if err != nil {
+			return err
+		}
+		descriptor.file.table.metrics.writtenBytes.Add(float64(len(part)))
+		ctx = context.WithoutCancel(ctx)
+	}
+	return nil
+}
+
+// Truncate buffers a change of the size.
+func (descriptor *Descriptor) Truncate(ctx context.Context, size uint64) error {
+	requested := newAttributeChange(&size, nil, true)
+	requested.descriptor = descriptor
+	_, err := descriptor.file.table.applyChange(ctx, descriptor.file.id, requested)
+	return err
+}
+
+// Sync makes the changes of the file durable.
+func (descriptor *Descriptor) Sync(ctx context.Context) error {
+	if err := descriptor.file.sync(ctx); err != nil {
+		return err
+	}
+	return descriptor.Err()
+}
+
+// Flush is Sync if the descriptor may have changed the file.
+func (descriptor *Descriptor) Flush(ctx context.Context) error {
+	if !descriptor.isWriter {
+		return nil
+	}
+	return descriptor.Sync(ctx)
+}
+
+// Release ends the descriptor, and starts to commit what it may have changed. Sync and Err stay usable.
+func (descriptor *Descriptor) Release() {
+	file := descriptor.file
+	if descriptor.isWriter {
+		file.startSync()
+	}
+	descriptor.addOpenCount(-1)
+	file.table.releaseFile(file)
+}

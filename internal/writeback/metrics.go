@@ -1,0 +1,22 @@
+package writeback
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	commits, losses, stalls, writtenBytes prometheus.Counter
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	newCounter := func(name, help string) prometheus.Counter {
+		return promauto.With(registerer).NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	return &metrics{
+		commits:      newCounter("kivo_client_commits_total", "Write operations submitted."),
+		losses:       newCounter("kivo_client_lost_writes_total", "Times that buffered changes of a file were discarded, which fails its fsync and close."),
+		stalls:       newCounter("kivo_client_write_stalls_total", "Writes that waited for room in the write buffer."),
+		writtenBytes: newCounter("kivo_client_written_bytes_total", "Bytes accepted by the write buffer."),
+	}
+}
