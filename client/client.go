@@ -18,6 +18,7 @@ import (
 	"github.com/kivane/kivo/internal/chunkclient"
 	"github.com/kivane/kivo/internal/config"
 	"github.com/kivane/kivo/internal/datacache"
+	"github.com/kivane/kivo/internal/lockclient"
 	"github.com/kivane/kivo/internal/metacache"
 	"github.com/kivane/kivo/internal/metareader"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
@@ -131,7 +132,6 @@ func (client *Client) Close(ctx context.Context) (err error) {
 // InodeClient is the inode-based API. Its errors are not wrapped in a [fs.PathError].
 // A call on an inode that no longer exists fails with ESTALE.
 type InodeClient struct {
-	logger       *slog.Logger
 	pool         *transport.Pool
 	router       *router.Router
 	chunks       *chunkclient.Client
@@ -140,6 +140,7 @@ type InodeClient struct {
 	data         *datacache.Cache
 	writes       *writeback.Table
 	transactions *txn.Coordinator
+	locks        *lockclient.Manager
 	notifier     *notifier
 	// lockTick is the metacache.Tick of the last lock acquisition. Reads use no older fact without a lease.
 	lockTick atomic.Uint64
@@ -164,7 +165,7 @@ func connectInodeClient(ctx context.Context, endpoint transport.Endpoint, region
 	}
 
 	inodes := &InodeClient{
-		logger:   options.Logger,
+		locks:    lockclient.NewManager(options.Logger),
 		pool:     transport.NewPool(endpoint, getClusterMap),
 		cache:    metacache.New(options.CacheSize / 2),
 		notifier: newNotifier(options.Observer),
@@ -198,11 +199,13 @@ func connectInodeClient(ctx context.Context, endpoint transport.Endpoint, region
 		HostName:       hostName,
 		MountName:      options.Name,
 		Listener:       listener{inodes},
+		PrepareSession: inodes.locks.PrepareSession,
 		ListOpenInodes: inodes.writes.ListInodes,
 		Logger:         options.Logger,
 		Registerer:     options.Registerer,
 	})
 	if err != nil {
+		inodes.locks.Close()
 		inodes.releaseResources()
 		return nil, err
 	}
@@ -213,11 +216,12 @@ func connectInodeClient(ctx context.Context, endpoint transport.Endpoint, region
 // getWritableSession returns the session for a change, or the reason why changes are refused.
 func (inodes *InodeClient) getWritableSession() (*router.Session, error) {
 	session := inodes.router.Session()
-	return session, session.Err()
+	return session, cmp.Or(session.Err(), inodes.locks.CheckWritable())
 }
 
 func (inodes *InodeClient) close(ctx context.Context) error {
 	err := inodes.writes.SyncAll(ctx)
+	inodes.locks.Close()
 	inodes.router.Close()
 	inodes.releaseResources()
 	return err

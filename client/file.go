@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"io/fs"
@@ -242,5 +243,5 @@ func (file *File) Close() error {
 		return nil
 	}
 	defer file.handle.Release()
-	return wrapPathError("close", file.name, file.handle.Flush(file.ctx))
+	return wrapPathError("close", file.name, cmp.Or(file.handle.Flush(file.ctx), file.handle.ReleaseLocks(file.ctx)))
 }

@@ -183,6 +183,7 @@ func (handle *Handle) Flush(ctx context.Context) error {
 // Release ends the handle. It never waits; buffered changes commit in the background.
 func (handle *Handle) Release() {
 	if !handle.isReleased.Swap(true) {
+		handle.releaseLocks()
 		handle.descriptor.Release()
 	}
 }

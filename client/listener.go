@@ -33,7 +33,9 @@ func (listener listener) OnLeaseVoided(lease *router.Lease) {
 	listener.inodes.notifier.watchLease(lease)
 }
 
-func (listener listener) OnLockEvent(*metapb.LockEvent) {}
+func (listener listener) OnLockEvent(event *metapb.LockEvent) {
+	listener.inodes.locks.HandleEvent(event)
+}
 
 func (listener listener) OnSessionEnded(session *router.Session) {
 	listener.inodes.writes.FailSession(session)

@@ -174,3 +174,7 @@ func convertLockError(err error) error {
 		return err
 	}
 }
+
+func (handle *Handle) getLockManager() *lockclient.Manager { return handle.inodes.locks }
+
+func (handle *Handle) getLockSession() lockclient.Session { return handle.inodes.router.Session() }
