@@ -3,6 +3,7 @@ module github.com/kivane/kivo
 go 1.26.4
 
 tool (
+	github.com/kivane/kivo/cmd/kivo
 	github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto
 	google.golang.org/grpc/cmd/protoc-gen-go-grpc
 	google.golang.org/protobuf/cmd/protoc-gen-go

@@ -62,6 +62,7 @@ func (cluster *Cluster) Stop(target string) {
 }
 
 // Kill stops the nodes of target at once, as SIGKILL does. Unsynced writes survive.
+// Unlike after SIGKILL, files whose removal was not synced reappear.
 func (cluster *Cluster) Kill(target string) {
 	cluster.t.Helper()
 	cluster.crash("kill", target, cloneDisk)
