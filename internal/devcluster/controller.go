@@ -87,21 +87,37 @@ func (cluster *controller) startAll(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	nodes, mounts := cluster.listMembers()
-	// A node that was removed from the cluster never becomes ready, but must not prevent the start.
-	founders := slices.DeleteFunc(slices.Clone(nodes), func(node *member) bool {
-		return !slices.ContainsFunc(cluster.directory.Cluster.Nodes, func(founder config.Member) bool { return founder.Name == node.Name })
-	})
-	for _, step := range []struct {
-		members   []*member
-		operation operation
-	}{
-		{nodes, (*member).start}, {founders, (*member).waitUntilServing}, {mounts, (*member).start}, {mounts, (*member).waitUntilServing},
-	} {
-		if err := applyToAll(ctx, step.members, step.operation); err != nil {
+	if err := applyToAll(ctx, nodes, (*member).start); err != nil {
+		return err
+	}
+	for _, region := range topology.Regions() {
+		if err := waitForRegion(ctx, nodes, region); err != nil {
 			return err
 		}
 	}
-	return nil
+	if err := applyToAll(ctx, mounts, (*member).start); err != nil {
+		return err
+	}
+	return applyToAll(ctx, mounts, (*member).waitUntilWritable)
+}
+
+// waitForRegion waits until one node of region is ready. Others may have been removed from the cluster.
+func waitForRegion(ctx context.Context, nodes []*member, region string) error {
+	return pollUntil(ctx, func() (bool, error) {
+		var failures []error
+		isStarting := false
+		for _, node := range nodes {
+			if node.Region != region {
+				continue
+			}
+			hasExited, err := node.process.Load().probe(func() error { return node.checkEndpoint(ctx, "/readyz") })
+			if err == nil {
+				return true, nil
+			}
+			failures, isStarting = append(failures, err), isStarting || !hasExited
+		}
+		return !isStarting, errors.Join(failures...)
+	})
 }
 
 func (cluster *controller) stopAll(ctx context.Context) error {

@@ -73,12 +73,9 @@ func (member *member) prepareMountPoint() error {
 	return cmp.Or(supervisor.ForceUnmount(member.Path), os.MkdirAll(member.Path, 0o755))
 }
 
-// waitUntilServing waits until a node is ready, or until a file can be created in a mount.
-func (member *member) waitUntilServing(ctx context.Context) error {
+// waitUntilWritable waits until a file can be created in a mount.
+func (member *member) waitUntilWritable(ctx context.Context) error {
 	return member.process.Load().waitUntil(ctx, func() error {
-		if !member.isMount {
-			return member.checkEndpoint(ctx, "/readyz")
-		}
 		result := make(chan error, 1)
 		go func() { result <- checkWritable(filepath.Join(member.Path, ".kivo-dev-"+member.Name)) }()
 		select {

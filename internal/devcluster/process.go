@@ -105,16 +105,22 @@ func (child *process) stop() {
 	}
 }
 
-// waitUntil polls check until it succeeds. It fails with the end of the log if the process exits.
+// probe calls check, or fails with the end of the log if the process has exited.
+func (child *process) probe(check func() error) (hasExited bool, err error) {
+	if !child.isRunning() {
+		return true, fmt.Errorf("%s exited: %s (see %s)", child.name, readLastLine(child.logPath), child.logPath)
+	}
+	if err := check(); err != nil {
+		return false, fmt.Errorf("%s is not ready: %w (see %s)", child.name, err, child.logPath)
+	}
+	return false, nil
+}
+
+// waitUntil polls check until it succeeds or the process exits.
 func (child *process) waitUntil(ctx context.Context, check func() error) error {
 	return pollUntil(ctx, func() (bool, error) {
-		if !child.isRunning() {
-			return true, fmt.Errorf("%s exited: %s (see %s)", child.name, readLastLine(child.logPath), child.logPath)
-		}
-		if err := check(); err != nil {
-			return false, fmt.Errorf("%s is not ready: %w (see %s)", child.name, err, child.logPath)
-		}
-		return true, nil
+		hasExited, err := child.probe(check)
+		return hasExited || err == nil, err
 	})
 }
 

@@ -1,0 +1,47 @@
+PREFIX ?= /usr/local
+GOLANGCI_LINT ?= golangci-lint
+VERSION ?= $(shell git describe --always --dirty 2>/dev/null || echo unknown)
+BUILD = CGO_ENABLED=0 go build -trimpath
+# Tests that start the kivo binary have inputs that the test cache does not track.
+TEST = go test -count=1 -timeout 30m
+
+.PHONY: build test test-short test-race demo install lint generate dist clean
+
+build:
+	$(BUILD) -o bin/kivo ./cmd/kivo
+
+test:
+	$(TEST) ./...
+
+# Skips the tests that start processes and mounts.
+test-short:
+	$(TEST) -short ./...
+
+test-race:
+	$(TEST) -short -race ./...
+
+demo: build
+	bin/kivo dev demo
+
+install: build
+	install -D -m 755 bin/kivo $(DESTDIR)$(PREFIX)/bin/kivo
+
+lint:
+	go vet ./...
+	$(GOLANGCI_LINT) run
+
+# Requires protoc.
+generate:
+	scripts/generate.sh
+
+dist: dist-amd64 dist-arm64
+	cd dist && sha256sum kivo-$(VERSION)-*.tar.gz >SHA256SUMS
+
+dist-%: ARCHIVE = kivo-$(VERSION)-linux-$*
+dist-%:
+	GOOS=linux GOARCH=$* $(BUILD) -ldflags=-s -o dist/$(ARCHIVE)/kivo ./cmd/kivo
+	cp -r LICENSE README.md docs deploy dist/$(ARCHIVE)
+	tar -C dist --owner=0 --group=0 --remove-files -czf dist/$(ARCHIVE).tar.gz $(ARCHIVE)
+
+clean:
+	rm -rf bin dist
