@@ -155,3 +155,9 @@ func (view *View) ScanReverse(start, end []byte, visit func(key, value []byte) b
 
 // Close releases the files that the view pins.
 func (view *View) Close() { view.keyspace.Check(view.root.Close()) }
+
+// Narrow restricts the view to the keys that start with tag, and strips it.
+// It must not run concurrently with a read.
+func (view *View) Narrow(tag byte) {
+	view.keyspace.Prefix = view.keyspace.encodeKey([]byte{tag})
+}

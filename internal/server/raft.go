@@ -1,7 +1,82 @@
 package server
 
-type raftArea struct{}
+import (
+	"context"
+	"errors"
 
-func (node *Node) startRaft() error { return nil }
+	"google.golang.org/grpc"
 
-func (node *Node) runRaft() error { return nil }
+	"github.com/kivane/kivo/internal/pb/statuspb"
+	"github.com/kivane/kivo/internal/pki"
+	"github.com/kivane/kivo/internal/raftgroup"
+	"github.com/kivane/kivo/internal/transport"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+const raftChannel transport.Channel = 1
+
+type raftArea struct {
+	raftHost *raftgroup.Host
+}
+
+// startRaft opens the metadata stores. Later start methods register their state machines with raftHost.
+func (node *Node) startRaft() error {
+	host, err := raftgroup.Open(raftgroup.Config{
+		Node: node.ID, FileSystem: node.FS, Directory: node.DataPath("metadata"),
+		Network: raftNetwork{node.Mesh, node.Pool}, ClusterMap: node.ClusterMap,
+		Limits: raftgroup.Limits{CacheSize: int64(node.Config.CacheSize)},
+		Logger: node.Logger, Metrics: node.Metrics, OnStorageFailure: node.Fail,
+	})
+	if err != nil {
+		return err
+	}
+	node.raftHost = host
+	node.OnStop(host.Close)
+	node.OnDrain(host.HandOver)
+	host.RegisterService(node.Services.Allow(pki.RoleNode))
+	node.Mesh.Handle(raftChannel, host.Receive)
+	node.Mesh.Handle(raftChannel|transport.Urgent, host.Receive)
+	node.AddStatus("raft", func(context.Context) *statuspb.Section {
+		return newRaftSection(node.ID, host.GetStatus(), node.ClusterMap.Get())
+	})
+	node.AddReadinessCheck(func() error {
+		if !host.GetStatus().IsCheckedIn {
+			return errors.New(checkInProblem)
+		}
+		return nil
+	})
+	return nil
+}
+
+// runRaft starts the replicas. They stop before any other subsystem releases its resources.
+func (node *Node) runRaft() error {
+	node.raftHost.Start()
+	node.OnStop(func() error {
+		node.raftHost.Stop()
+		return nil
+	})
+	return nil
+}
+
+// GetRaftStatus describes the node's replicas.
+func (node *Node) GetRaftStatus() *raftgroup.Status { return node.raftHost.GetStatus() }
+
+// raftNetwork implements raftgroup.Network.
+type raftNetwork struct {
+	*transport.Mesh
+	pool *transport.Pool
+}
+
+func (network raftNetwork) Send(node volume.NodeID, payload []byte, isUrgent bool) {
+	channel := raftChannel
+	if isUrgent {
+		channel |= transport.Urgent
+	}
+	network.Mesh.Send(node, channel, payload)
+}
+
+func (network raftNetwork) GetConnection(node volume.NodeID) grpc.ClientConnInterface {
+	return network.pool.Get(node, transport.ClassBulk)
+}
+
+func (network raftNetwork) GetHub() volume.Region { return network.Hub() }

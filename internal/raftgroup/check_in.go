@@ -1,0 +1,277 @@
+package raftgroup
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/kivane/kivo/internal/clustermap"
+	"github.com/kivane/kivo/internal/pb/clusterpb"
+	"github.com/kivane/kivo/internal/pb/raftgrouppb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// Check-in detects a wiped or rolled-back disk, on which Raft is unsafe.
+//
+// Every envelope carries the sender's position: its boot and its count of
+// synced log writes. The receiver stores it. A node that starts asks each peer
+// for that position, and exchanges no Raft message with the peer until it has
+// found the position in its own history. If it does not, all of its replicas
+// are stale: they never run again, and the node rejoins under new replica IDs.
+
+const (
+	// checkInTimeout is how long a starting node waits for the other peers once one has answered.
+	checkInTimeout = time.Second
+	// maxBootCount bounds the boot history.
+	maxBootCount = 256
+)
+
+type checkIn struct {
+	disk *raftgrouppb.DiskRecord
+	// isCheckedIn is set while replicas may run.
+	isCheckedIn bool
+	// isWritingDisk is set while a new generation is not yet durable.
+	isWritingDisk   bool
+	checkInDeadline time.Time
+}
+
+type peerCheckIn struct {
+	// answer is the peer's last answer to this boot.
+	answer *raftgrouppb.CheckInResponse
+	// isVerified is set once answer came from an initialized disk.
+	isVerified bool
+	// position is the peer's own latest position, and durablePosition the stored one. Both are immutable.
+	position, durablePosition *raftgrouppb.DiskPosition
+}
+
+func getFoundingDigest(foundingMap *clusterpb.ClusterMap) uint64 {
+	return xxh3.Hash(mustMarshal(&clusterpb.ClusterMap{Shards: foundingMap.Shards, Control: foundingMap.Control}))
+}
+
+// loadDisk validates the disk record and adds this boot to it.
+func (host *Host) loadDisk() error {
+	config, digest := host.config, getFoundingDigest(host.foundingMap)
+	disk := &raftgrouppb.DiskRecord{}
+	if !host.store.readLogRecord([]byte{diskRecordTag}, disk) {
+		disk = &raftgrouppb.DiskRecord{Version: formatVersion, Node: uint32(config.Node), FoundingDigest: digest}
+	}
+	switch {
+	case disk.Version != formatVersion:
+		return fmt.Errorf("%s has format version %d, expected %d", config.Directory, disk.Version, formatVersion)
+	case disk.Node != uint32(config.Node):
+		return fmt.Errorf("%s belongs to node %d, not to node %d", config.Directory, disk.Node, config.Node)
+	case disk.FoundingDigest != digest:
+		return fmt.Errorf("%s was created with another shard count or list of founding nodes than the cluster configuration has", config.Directory)
+	}
+	host.syncCount.Store(host.store.readSyncCount())
+	disk.Boots = append(disk.Boots, &raftgrouppb.Boot{Nonce: newNonce(), StartSyncCount: host.syncCount.Load()})
+	disk.Boots = disk.Boots[max(len(disk.Boots)-maxBootCount, 0):]
+	host.store.writeLog(func(batch logBatch) { batch.setRecord([]byte{diskRecordTag}, disk) })
+	host.disk = disk
+
+	if stored := (&clusterpb.ClusterMap{}); host.store.readLogRecord([]byte{clusterMapTag}, stored) {
+		config.ClusterMap.Update(stored)
+		host.clusterMap = stored
+	}
+	return nil
+}
+
+func (host *Host) getBootNonce() uint64 { return host.disk.Boots[len(host.disk.Boots)-1].Nonce }
+
+func (host *Host) getDiskPosition() *raftgrouppb.DiskPosition {
+	return &raftgrouppb.DiskPosition{Generation: host.disk.Generation, BootNonce: host.getBootNonce(), SyncCount: host.syncCount.Load()}
+}
+
+// hasLostState reports whether a peer has seen position, and disk has never been there.
+func hasLostState(disk *raftgrouppb.DiskRecord, position *raftgrouppb.DiskPosition) bool {
+	if position == nil || position.Generation != disk.Generation {
+		// An earlier generation's loss has been handled.
+		return position.GetGeneration() > disk.Generation
+	}
+	boots := disk.Boots
+	index := slices.IndexFunc(boots, func(boot *raftgrouppb.Boot) bool { return boot.Nonce == position.BootNonce })
+	if index < 0 {
+		isOlderThanHistory := len(boots) == maxBootCount && position.SyncCount <= boots[0].StartSyncCount
+		return !isOlderThanHistory
+	}
+	return index < len(boots)-1 && position.SyncCount > boots[index+1].StartSyncCount
+}
+
+func (host *Host) canExchange(peer *peer) bool { return host.isCheckedIn && peer.isVerified }
+
+func (host *Host) requestCheckIn(peer *peer) {
+	host.getEnvelope(&peer.urgent).CheckInRequest = &raftgrouppb.CheckInRequest{BootNonce: host.getBootNonce()}
+}
+
+func (host *Host) receiveCheckIn(sender *peer, envelope *raftgrouppb.Envelope) {
+	if request := envelope.CheckInRequest; request != nil {
+		reply := host.getEnvelope(&sender.urgent)
+		reply.CheckInResponse = &raftgrouppb.CheckInResponse{
+			BootNonce: request.BootNonce, IsInitialized: host.disk.IsInitialized && !host.isWritingDisk,
+			Position: sender.position, FoundingDigest: host.disk.FoundingDigest,
+		}
+		if host.clusterMap.Version > 1 {
+			reply.ClusterMap = host.clusterMap
+		}
+		if !sender.isVerified && envelope.CheckInResponse == nil {
+			host.requestCheckIn(sender)
+		}
+	}
+	answer := envelope.CheckInResponse
+	if answer == nil || answer.BootNonce != host.getBootNonce() || sender.isVerified || host.isWritingDisk {
+		return
+	}
+	if answer.FoundingDigest != host.disk.FoundingDigest {
+		host.metrics.invalidEnvelopeLog.Do(func() {
+			host.config.Logger.Error("peer's cluster configuration has another shard count or list of founding nodes", "node", sender.id)
+		})
+		return
+	}
+	sender.answer, sender.isVerified = answer, answer.IsInitialized
+	host.advanceCheckIn()
+	if host.canExchange(sender) {
+		host.getEnvelope(&sender.urgent).Heartbeat = host.newHeartbeat()
+	}
+}
+
+// advanceCheckIn acts on the answers so far. A peer that answers after the
+// replicas have started can still prove that they are stale.
+func (host *Host) advanceCheckIn() {
+	if host.isWritingDisk {
+		return
+	}
+	isLost, hasRemoteWitness, hasAllAnswers := false, false, true
+	generation := host.disk.Generation
+	ownRegion := clustermap.GetNode(host.clusterMap, host.config.Node).GetRegion()
+	for _, peer := range host.getOtherNodes() {
+		hasAllAnswers = hasAllAnswers && peer.answer != nil
+		if peer.isVerified {
+			isLost = isLost || hasLostState(host.disk, peer.answer.Position)
+			generation = max(generation, peer.answer.Position.GetGeneration())
+			hasRemoteWitness = hasRemoteWitness || clustermap.GetNode(host.clusterMap, peer.id).Region != ownRegion
+		}
+	}
+	isComplete := hasRemoteWitness && (hasAllAnswers || time.Now().After(host.checkInDeadline))
+	isFounder := clustermap.GetNode(host.foundingMap, host.config.Node) != nil
+	switch {
+	case isLost && (isComplete || host.isCheckedIn):
+		host.config.Logger.Warn("the data directory was wiped or rolled back; rebuilding every replica from its peers")
+		host.startGeneration(generation + 1)
+	case isLost || host.isCheckedIn:
+	case host.disk.IsInitialized && isComplete:
+		host.finishCheckIn()
+	case !host.disk.IsInitialized && !isFounder && isComplete:
+		host.startGeneration(1)
+	case !host.disk.IsInitialized && isFounder && host.haveFoundingPeersAnswered():
+		host.createFoundingReplicas()
+		host.finishCheckIn()
+	}
+}
+
+// haveFoundingPeersAnswered reports whether every node that shares a founding
+// group with this one has answered. An empty disk is new only if none of them
+// has seen the node before; otherwise two empty disks could found a second history.
+func (host *Host) haveFoundingPeersAnswered() bool {
+	for _, slot := range host.slots {
+		placement := GetPlacement(host.foundingMap, slot.group)
+		if clustermap.IsAssigned(placement, host.config.Node) && slices.ContainsFunc(placement.Nodes, func(node uint32) bool {
+			return volume.NodeID(node) != host.config.Node && host.getPeer(volume.NodeID(node)).answer == nil
+		}) {
+			return false
+		}
+	}
+	return true
+}
+
+// createFoundingReplicas starts each group at index 1, so that no log reaches
+// back to an empty replica and every later replica begins with a snapshot.
+func (host *Host) createFoundingReplicas() {
+	replicaID := getFoundingReplicaID(host.config.Node)
+	var groups []GroupID
+	for _, slot := range host.slots {
+		placement := GetPlacement(host.foundingMap, slot.group)
+		if !clustermap.IsAssigned(placement, host.config.Node) {
+			continue
+		}
+		applied := &raftgrouppb.AppliedState{Replica: replicaID, Index: 1, Term: 1, Configuration: &raftgrouppb.Configuration{}}
+		for _, node := range placement.Nodes {
+			applied.Configuration.Voters = append(applied.Configuration.Voters, getFoundingReplicaID(volume.NodeID(node)))
+		}
+		host.store.resetState(slot.group, applied)
+		groups = append(groups, slot.group)
+	}
+	host.store.check(host.store.state.Flush())
+	host.disk.IsInitialized = true
+	host.store.writeLog(func(batch logBatch) {
+		for _, group := range groups {
+			batch.setRecord(getReplicaRecordKey(group),
+				&raftgrouppb.ReplicaRecord{Replica: replicaID, Term: 1, CommitIndex: 1, TruncatedIndex: 1, TruncatedTerm: 1})
+		}
+		batch.setRecord([]byte{diskRecordTag}, host.disk)
+	})
+}
+
+// startGeneration marks every replica on the disk as stale. Their state stays
+// until a snapshot replaces it, which proves that the group has a quorum without them.
+func (host *Host) startGeneration(generation uint64) {
+	host.isCheckedIn, host.isWritingDisk = false, true
+	host.disk.Generation, host.disk.IsInitialized = generation, true
+	for _, slot := range host.slots {
+		if slot.replica != nil {
+			host.stopReplica(slot)
+		}
+	}
+	disk, groups := host.disk.CloneVT(), GetGroupIDs(host.foundingMap)
+	host.submitWrite(logWrite{
+		encode: func(batch logBatch) {
+			for _, group := range groups {
+				batch.setRecord(getReplicaRecordKey(group), &raftgrouppb.ReplicaRecord{IsStale: true})
+			}
+			batch.setRecord([]byte{diskRecordTag}, disk)
+		},
+		onDurable: func() {
+			host.isWritingDisk = false
+			host.finishCheckIn()
+		},
+	})
+}
+
+func (host *Host) finishCheckIn() {
+	host.isCheckedIn = true
+	for _, slot := range host.slots {
+		host.loadSlot(slot)
+	}
+	host.maintainPeers()
+}
+
+// recordPosition notes a peer's position, and reports whether its messages may
+// be used. They may not until its boot is on this disk, so that a node that
+// has had any effect on this one is recognized if it returns with an empty disk.
+func (host *Host) recordPosition(sender *peer, position *raftgrouppb.DiskPosition) bool {
+	previous := sender.position
+	if position.Generation < previous.GetGeneration() {
+		return false
+	}
+	if !isSameBoot(position, previous) {
+		sender.position = position
+		host.storePosition(sender)
+	} else if position.SyncCount > previous.SyncCount {
+		sender.position = position
+	}
+	return isSameBoot(position, sender.durablePosition)
+}
+
+func isSameBoot(position, other *raftgrouppb.DiskPosition) bool {
+	return other != nil && position.BootNonce == other.BootNonce && position.Generation == other.Generation
+}
+
+func (host *Host) storePosition(peer *peer) {
+	key, position := getPeerPositionKey(peer.id), peer.position
+	host.submitWrite(logWrite{
+		isBookkeeping: true,
+		encode:        func(batch logBatch) { batch.setRecord(key, position) },
+		onDurable:     func() { peer.durablePosition = position },
+	})
+}

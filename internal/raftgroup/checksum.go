@@ -1,0 +1,101 @@
+package raftgroup
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kivane/kivo/internal/pb/raftgrouppb"
+)
+
+// The leader periodically logs a checksum entry. Each replica hashes its state
+// at that index, which also makes Pebble verify every block, and sends the hash
+// to the others. A replica that differs from two agreeing ones is rebuilt.
+
+const (
+	// checksumScanRate limits a node's checksum scans, in bytes per second.
+	checksumScanRate = 16 << 20
+	checksumScanStep = 256 << 10
+)
+
+func (host *Host) getNextChecksumTime() time.Time {
+	interval := host.config.Limits.ChecksumInterval
+	return time.Now().Add(interval - rand.N(interval/2+1))
+}
+
+// startChecksum runs on the applier, right after it has applied a checksum entry.
+func (host *Host) startChecksum(handle *groupHandle) {
+	if handle.isScanning.Swap(true) {
+		return
+	}
+	view := host.store.newStateView(handle.id)
+	host.startGoroutine(func() {
+		defer handle.isScanning.Store(false)
+		defer view.Close()
+		sum, isComplete := host.hashView(view)
+		if !isComplete {
+			return
+		}
+		checksum := &raftgrouppb.StateChecksum{Group: uint32(handle.id), Replica: view.applied.Replica, Index: view.applied.Index, Sum: sum}
+		host.events.push(func() {
+			if replica := host.getReplica(checksum.Group, checksum.Replica); replica != nil {
+				replica.publishChecksum(checksum)
+			}
+		})
+	})
+}
+
+func (host *Host) hashView(view *stateView) (sum uint64, isComplete bool) {
+	var hasher pairHasher
+	size, isComplete := 0, true
+	view.Scan(nil, nil, func(key, value []byte) bool {
+		hasher.addPair(key, value)
+		if size += len(key) + len(value); size >= checksumScanStep {
+			size, isComplete = 0, host.checksumLimiter.WaitN(host.ctx, checksumScanStep) == nil
+		}
+		return isComplete
+	})
+	return hasher.getSum(), isComplete
+}
+
+func newChecksumLimiter() *rate.Limiter { return rate.NewLimiter(checksumScanRate, checksumScanStep) }
+
+func (replica *replica) publishChecksum(checksum *raftgrouppb.StateChecksum) {
+	host := replica.host
+	for _, voter := range replica.configuration.Voters {
+		if node := getReplicaNode(voter); node != host.config.Node {
+			envelope := host.getEnvelope(&host.getPeer(node).urgent)
+			envelope.Checksums = append(envelope.Checksums, checksum)
+		}
+	}
+	replica.compareChecksum(checksum)
+}
+
+// compareChecksum records a voter's latest checksum, and acts once all voters have one for the same index.
+func (replica *replica) compareChecksum(checksum *raftgrouppb.StateChecksum) {
+	if !replica.isVoter(checksum.Replica) || !replica.isVoter(replica.id) {
+		return
+	}
+	replica.checksums[checksum.Replica] = checksum
+	voterCounts := make(map[uint64]int)
+	for _, voter := range replica.configuration.Voters {
+		other := replica.checksums[voter]
+		if other.GetIndex() != checksum.Index {
+			return
+		}
+		voterCounts[other.Sum]++
+	}
+	ownSum := replica.checksums[replica.id].GetSum()
+	clear(replica.checksums)
+	replica.hasDiverged = len(voterCounts) > 2
+	if len(voterCounts) == 1 {
+		replica.verifiedIndex = checksum.Index
+		return
+	}
+	replica.host.metrics.checksumMismatches.Inc()
+	replica.logger.Error("replicas differ", "index", checksum.Index, "distinct_checksums", len(voterCounts))
+	if len(voterCounts) == 2 && voterCounts[ownSum] == 1 {
+		replica.host.retireReplica(replica, "its state differs from that of both other replicas")
+	}
+}

@@ -1,0 +1,89 @@
+package raftgroup
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	tickInterval          = 50 * time.Millisecond
+	raftHeartbeatInterval = 100 * time.Millisecond
+	// checkQuorumInterval is the period in which a leader must hear from a
+	// quorum, and the time limit of a leadership transfer.
+	checkQuorumInterval = 700 * time.Millisecond
+	// leaderTimeout is the silence after which a follower is willing to vote.
+	leaderTimeout = 600 * time.Millisecond
+	// electionTimeout is the silence after which the first follower campaigns.
+	// Each further one waits electionStagger longer, which covers one election.
+	electionTimeout = 700 * time.Millisecond
+	electionStagger = 300 * time.Millisecond
+	electionJitter  = 100 * time.Millisecond
+)
+
+// electionTimer replaces Raft's randomized timer at followers. Among many
+// groups, random timeouts over a WAN split the vote in some of them at every
+// failover. Followers instead campaign in the order of their regions' rank.
+// It counts ticks, so that a paused process does not campaign when it resumes.
+type electionTimer struct {
+	// silence is the time since the last message from a leader.
+	silence time.Duration
+	// elapsed is the time since that message, a campaign or a vote.
+	elapsed    time.Duration
+	jitter     time.Duration
+	lastLeader uint64
+}
+
+// newElectionTimer lets the first replica of a group that is starting campaign almost at once.
+func newElectionTimer() electionTimer {
+	return electionTimer{elapsed: electionTimeout - 3*raftHeartbeatInterval/2}
+}
+
+func (timer *electionTimer) observeMessage(messageType raftpb.MessageType, sender uint64) {
+	if messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat {
+		timer.silence, timer.elapsed, timer.lastLeader = 0, 0, sender
+	} else if messageType == raftpb.MsgVote || messageType == raftpb.MsgTimeoutNow {
+		timer.elapsed = 0
+	}
+}
+
+func (replica *replica) tick() {
+	if replica.snapshot != nil {
+		return
+	}
+	replica.isDirty = true
+	replica.evictThrough(min(replica.replicatedIndex, replica.dispatchedIndex))
+	timer := &replica.election
+	if replica.leadership != nil {
+		timer.observeMessage(raftpb.MsgHeartbeat, replica.id)
+		replica.node.Tick()
+		return
+	}
+	timer.silence += tickInterval
+	timer.elapsed += tickInterval
+	if replica.leader != 0 && timer.silence >= leaderTimeout {
+		replica.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
+	}
+	if timer.elapsed >= electionTimeout && timer.elapsed >= replica.getElectionTimeout() && replica.canCampaign() {
+		timer.elapsed, timer.jitter = 0, rand.N(electionJitter) //nolint:gosec // The jitter need not be unpredictable.
+		replica.step(&raftpb.Message{Type: raftpb.MsgHup.Enum()})
+	}
+}
+
+func (replica *replica) canCampaign() bool {
+	return replica.isVoter(replica.id) && replica.applier.appliedIndex.Load() > 0 && !replica.host.isStopping
+}
+
+// getElectionTimeout orders the regions by rank, with that of the lost leader last.
+func (replica *replica) getElectionTimeout() time.Duration {
+	host := replica.host
+	regions := slices.Clone(host.regionRanking)
+	if lastLeader := replica.election.lastLeader; lastLeader != 0 {
+		position := slices.Index(regions, host.getReplicaRegion(lastLeader))
+		regions = append(slices.Delete(regions, position, position+1), host.getReplicaRegion(lastLeader))
+	}
+	position := slices.Index(regions, host.getReplicaRegion(replica.id))
+	return electionTimeout + time.Duration(position)*electionStagger + replica.election.jitter
+}
