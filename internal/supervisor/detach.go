@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"syscall"
 )
 
@@ -18,14 +17,9 @@ const (
 )
 
 // StartDetached runs this executable with arguments in a new session, and
-// returns once it has called [Starter.Report]. The process logs to logFile, or
-// nowhere if that is nil. It is reaped if it exits before the caller.
+// returns once it has called [Starter.Report]. The process logs to logFile.
 func StartDetached(arguments []string, logFile *os.File) error {
-	return RunDetached(newSelfCommand(arguments), logFile)
-}
-
-// RunDetached is StartDetached for a command that executes kivo mount in the end.
-func RunDetached(command *exec.Cmd, logFile *os.File) error {
+	command := newSelfCommand(arguments)
 	reader, writer, err := os.Pipe()
 	if err != nil {
 		return err
@@ -34,16 +28,13 @@ func RunDetached(command *exec.Cmd, logFile *os.File) error {
 	command.Env = append(os.Environ(), detachedVariable+"=1")
 	command.ExtraFiles = []*os.File{writer}
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	if logFile != nil {
-		command.Stderr = logFile
-	}
+	command.Stderr = logFile
 	if err := errors.Join(command.Start(), writer.Close()); err != nil {
 		return fmt.Errorf("start the mount supervisor: %w", err)
 	}
 	outcome, err := io.ReadAll(io.LimitReader(reader, maxMessageSize))
 	if err == nil && string(outcome) == readyOutcome {
-		go command.Wait() //nolint:errcheck // The process logs its own errors.
-		return nil
+		return command.Process.Release()
 	}
 	exitErr := command.Wait()
 	if len(outcome) > 0 {

@@ -89,25 +89,34 @@ func mountDevice(options Options) (*kernelMount, error) {
 
 // prepareMountPoint removes a mount whose processes have died, and refuses to cover a live one.
 func prepareMountPoint(path string) error {
-	var fileSystem unix.Statfs_t
-	err := unix.Statfs(path, &fileSystem)
-	if errors.Is(err, unix.ENOTCONN) {
+	if IsDeadMount(path) {
 		if err := ForceUnmount(path); err != nil {
 			return err
 		}
-		err = unix.Statfs(path, &fileSystem)
 	}
+	info, err := os.Stat(path)
 	if err != nil {
-		return fmt.Errorf("mount point %s: %w", path, err)
+		return fmt.Errorf("mount point: %w", err)
 	}
-	if info, err := os.Stat(path); err != nil || !info.IsDir() {
-		return errors.Join(fmt.Errorf("mount point %s is not a directory", path), err)
+	if !info.IsDir() {
+		return fmt.Errorf("mount point %s is not a directory", path)
 	}
-	status, err := getCachedStatus(path)
-	if err == nil && fileSystem.Type == unix.FUSE_SUPER_MAGIC && status.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 {
+	var fileSystem unix.Statfs_t
+	if IsMountPoint(path) && unix.Statfs(path, &fileSystem) == nil && fileSystem.Type == unix.FUSE_SUPER_MAGIC {
 		return fmt.Errorf("mount point %s is already mounted", path)
 	}
-	return err
+	return nil
+}
+
+// IsMountPoint reports whether a file system is mounted at path. It never waits for a FUSE daemon.
+func IsMountPoint(path string) bool {
+	status, err := getCachedStatus(path)
+	return err == nil && status.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0
+}
+
+// IsDeadMount reports whether path is in a FUSE mount whose connection has ended.
+func IsDeadMount(path string) bool {
+	return errors.Is(unix.Statfs(path, new(unix.Statfs_t)), unix.ENOTCONN)
 }
 
 // getCachedStatus sends no FUSE request. Only the device number and the attribute flags are valid.
@@ -140,7 +149,7 @@ func ForceUnmount(path string) error {
 	case err == nil, errors.Is(err, unix.EINVAL), errors.Is(err, unix.ENOENT):
 		return nil
 	case errors.Is(err, unix.EPERM):
-		if status, err := getCachedStatus(path); err == nil && status.Attributes&unix.STATX_ATTR_MOUNT_ROOT == 0 {
+		if !IsMountPoint(path) {
 			return nil
 		}
 		return unmountWithHelper(path)
@@ -156,7 +165,7 @@ func (mount *kernelMount) unmount() error {
 		return nil //nolint:nilerr // A path that cannot be resolved no longer leads to this mount.
 	}
 	// The kernel reuses the device number of an unmounted file system at once.
-	if mount.isDisconnected() && !errors.Is(unix.Statfs(mount.path, new(unix.Statfs_t)), unix.ENOTCONN) {
+	if mount.isDisconnected() && !IsDeadMount(mount.path) {
 		return nil
 	}
 	return ForceUnmount(mount.path)

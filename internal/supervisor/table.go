@@ -39,7 +39,9 @@ type tableLayout struct {
 	slotCount atomic.Uint32
 	// capabilities holds the flags of the INIT reply, which only the first daemon sends.
 	capabilities atomic.Uint64
-	slots        [MaxHandleCount]Slot
+	// rootInode is the inode of the mount's root, or 0 until the first daemon has resolved it.
+	rootInode atomic.Uint64
+	slots     [MaxHandleCount]Slot
 }
 
 // Slot describes one open file.
@@ -52,6 +54,8 @@ type Slot struct {
 	IsDirty atomic.Bool
 	// HoldsLock is set while the application holds a lock through the descriptor.
 	HoldsLock atomic.Bool
+	// IsLost is set once a daemon has died with unsaved changes of the node or a lock of the descriptor.
+	IsLost atomic.Bool
 	// pageDeadline is when the kernel must stop serving the node's pages, or 0 if it has none.
 	pageDeadline atomic.Int64
 }
@@ -115,6 +119,12 @@ func (table *HandleTable) GetCapabilities() uint64 { return table.layout.capabil
 // SetCapabilities records the flags of the INIT reply.
 func (table *HandleTable) SetCapabilities(flags uint64) { table.layout.capabilities.Store(flags) }
 
+// GetRootInode returns the inode of the mount's root, or 0 if it is not resolved yet.
+func (table *HandleTable) GetRootInode() uint64 { return table.layout.rootInode.Load() }
+
+// SetRootInode records the inode of the mount's root.
+func (table *HandleTable) SetRootInode(inode uint64) { table.layout.rootInode.Store(inode) }
+
 // SetPageDeadline has the supervisor drop the pages of the slot's node from deadline on.
 func (table *HandleTable) SetPageDeadline(slot *Slot, deadline time.Time) {
 	slot.pageDeadline.Store(table.getReading(deadline))
@@ -127,6 +137,7 @@ func (slot *Slot) ClearPageDeadline() { slot.pageDeadline.Store(0) }
 func (slot *Slot) Free() {
 	slot.HoldsLock.Store(false)
 	slot.IsDirty.Store(false)
+	slot.IsLost.Store(false)
 	slot.ClearPageDeadline()
 	slot.NodeID.Store(0)
 }

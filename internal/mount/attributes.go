@@ -1,0 +1,172 @@
+package mount
+
+import (
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+const (
+	// preferredTransferSize is st_blksize, from which stdio takes its buffer size.
+	preferredTransferSize = 128 << 10
+	// statBlockSize is the unit of st_blocks.
+	statBlockSize = 512
+	// usageBlockSize is the unit of statfs.
+	usageBlockSize = 4096
+	// reportedInodeCount is f_files and f_ffree. Only space limits the number of files.
+	reportedInodeCount = 1 << 48
+	permissionBits     = 0o7777
+)
+
+func encodeAttributes(attributes *client.Attributes, out *fuse.Attr) {
+	*out = fuse.Attr{
+		Ino:     uint64(attributes.Inode),
+		Size:    attributes.Size,
+		Blocks:  (attributes.AllocatedSize + statBlockSize - 1) / statBlockSize,
+		Mode:    attributes.Mode,
+		Nlink:   attributes.LinkCount,
+		Owner:   fuse.Owner{Uid: attributes.UID, Gid: attributes.GID},
+		Rdev:    uint32(attributes.Device),
+		Blksize: preferredTransferSize,
+	}
+	out.SetTimes(&attributes.AccessTime, &attributes.ModifyTime, &attributes.ChangeTime)
+}
+
+func (handler *handler) fillAttributes(inode client.Inode, attributes *client.Attributes, out *fuse.AttrOut) {
+	encodeAttributes(attributes, &out.Attr)
+	out.SetTimeout(handler.cache.grantAttributes(&handler.reply, inode, attributes, 0))
+}
+
+func (handler *handler) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	if input.Flags()&fuse.FUSE_GETATTR_FH != 0 {
+		if file := handler.files.getFile(input.Fh()); file != nil && file.isLost {
+			return getStatus(errStateLost)
+		}
+	}
+	inode := handler.getInode(input.NodeId)
+	attributes, err := handler.inodes.GetAttributes(handler.ctx, inode)
+	if err == nil {
+		err = handler.cache.refreshPages(handler.ctx, &handler.reply, inode, &attributes)
+	}
+	if err != nil {
+		return getStatus(err)
+	}
+	handler.fillAttributes(inode, &attributes, out)
+	return fuse.OK
+}
+
+func (handler *handler) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	inode := handler.getInode(input.NodeId)
+	attributes, err := handler.changeAttributes(inode, input)
+	if err != nil {
+		return getStatus(err)
+	}
+	if input.Valid&fuse.FATTR_SIZE != 0 {
+		// A drop would wait for write-back, which the kernel suspends during a truncation.
+		handler.cache.beginRefresh(&handler.reply, inode, &attributes)
+	} else if err := handler.cache.refreshPages(handler.ctx, &handler.reply, inode, &attributes); err != nil {
+		return getStatus(err)
+	}
+	handler.fillAttributes(inode, &attributes, out)
+	return fuse.OK
+}
+
+func (handler *handler) changeAttributes(inode client.Inode, input *fuse.SetAttrIn) (client.Attributes, error) {
+	if err := handler.checkWritable(); err != nil {
+		return client.Attributes{}, err
+	}
+	change := decodeAttributeChange(input)
+	if input.Valid&fuse.FATTR_KILL_SUIDGID != 0 && change.Mode == nil {
+		mode, err := handler.getMode(inode)
+		if err != nil {
+			return client.Attributes{}, err
+		}
+		change.Mode = getUnprivilegedMode(mode)
+	}
+	if number, hasFile := input.GetFh(); hasFile && change.Size != nil {
+		file, handle, err := handler.getOpenFile(number)
+		if err == nil {
+			err = file.bufferChange(func() error { return handle.Truncate(handler.ctx, int64(*change.Size)) })
+		}
+		if err != nil {
+			return client.Attributes{}, err
+		}
+		change.Size = nil
+	}
+	if change == (client.AttributeChange{}) {
+		return handler.inodes.GetAttributes(handler.ctx, inode)
+	}
+	return handler.inodes.SetAttributes(handler.ctx, inode, change)
+}
+
+func decodeAttributeChange(input *fuse.SetAttrIn) client.AttributeChange {
+	return client.AttributeChange{
+		Mode:       getOptional(input.GetMode()),
+		UID:        getOptional(input.GetUID()),
+		GID:        getOptional(input.GetGID()),
+		Size:       getOptional(input.GetSize()),
+		AccessTime: getOptional(input.GetATime()),
+		ModifyTime: getOptional(input.GetMTime()),
+	}
+}
+
+func getOptional[Value any](value Value, isSet bool) *Value {
+	if !isSet {
+		return nil
+	}
+	return &value
+}
+
+// getMode returns the mode that the kernel has last been told, which it used for its permission check.
+func (handler *handler) getMode(inode client.Inode) (uint32, error) {
+	if mode, _ := handler.cache.getModeAndParent(inode); mode != 0 {
+		return mode, nil
+	}
+	attributes, err := handler.inodes.GetAttributes(handler.ctx, inode)
+	return attributes.Mode, err
+}
+
+// getUnprivilegedMode returns the permission bits of mode after a write or a change of owner, or nil if they stay.
+func getUnprivilegedMode(mode uint32) *uint32 {
+	cleared := mode &^ syscall.S_ISUID
+	if mode&syscall.S_IXGRP != 0 {
+		cleared &^= syscall.S_ISGID
+	}
+	return getOptional(cleared&permissionBits, cleared != mode)
+}
+
+// clearPrivileges clears the set-user-ID and set-group-ID bits before an unprivileged write.
+func (handler *handler) clearPrivileges(inode client.Inode) error {
+	mode, err := handler.getMode(inode)
+	if err != nil {
+		return err
+	}
+	change := client.AttributeChange{Mode: getUnprivilegedMode(mode)}
+	if change.Mode == nil {
+		return nil
+	}
+	attributes, err := handler.inodes.SetAttributes(handler.ctx, inode, change)
+	if err != nil {
+		return err
+	}
+	handler.cache.replaceMode(inode, attributes.Mode)
+	return nil
+}
+
+func (handler *handler) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	usage, err := handler.inodes.GetUsage(handler.ctx)
+	*out = fuse.StatfsOut{
+		Blocks:  usage.TotalSize / usageBlockSize,
+		Bfree:   usage.AvailableSize / usageBlockSize,
+		Bavail:  usage.AvailableSize / usageBlockSize,
+		Files:   reportedInodeCount,
+		Ffree:   reportedInodeCount,
+		Bsize:   usageBlockSize,
+		Frsize:  usageBlockSize,
+		NameLen: volume.MaxNameSize,
+	}
+	return getStatus(err)
+}

@@ -1,0 +1,135 @@
+// Package mount is the FUSE daemon of kivo mount. It translates kernel requests
+// into calls of the inode API of package client, and keeps the kernel's caches
+// coherent with the client's leases. Node IDs are inode numbers, except for the
+// root of the mount.
+//
+// Permissions are checked by the kernel (default_permissions). The kernel's
+// write-back cache stays off, because it ignores sizes that other mounts set;
+// the client buffers writes instead.
+package mount
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/supervisor"
+)
+
+const (
+	// connectTimeout bounds one attempt to open a session and resolve the root.
+	connectTimeout = 20 * time.Second
+	// reconnectDelay is the time between the attempts of a restarted daemon.
+	reconnectDelay = 500 * time.Millisecond
+	// restartWaitTimeout is how long a restarted daemon holds requests before it fails them for lack of a session.
+	restartWaitTimeout = 10 * time.Second
+)
+
+// Options configures [Serve].
+type Options struct {
+	// Client configures the connection. Its Logger and Registerer are required, and Serve sets its Observer.
+	Client client.Options
+	// Subdirectory is the path in the volume that becomes the root of the mount.
+	Subdirectory string
+	// OnConnect, if not nil, is called when the daemon has a session.
+	OnConnect func(*client.Client)
+}
+
+// Serve answers the requests of the supervisor's mount until it is unmounted, the
+// supervisor detaches or ctx ends. It then commits buffered writes and ends the session.
+// The caller must exit afterwards, because threads remain blocked on the device.
+func Serve(ctx context.Context, link *supervisor.Link, options Options) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	fileSystem := newFileSystem(link, link.Table, options)
+	server := newServer(link.Device, fileSystem)
+	go func() {
+		select {
+		case <-link.Done():
+		case <-server.disconnected:
+		}
+		cancel()
+	}()
+	isRestart := link.Table.GetCapabilities() != 0
+	if err := server.start(); err != nil {
+		return err
+	}
+	connection, err := fileSystem.connect(ctx, isRestart)
+	if err != nil {
+		return err
+	}
+
+	if options.OnConnect != nil {
+		options.OnConnect(connection)
+	}
+	var background sync.WaitGroup
+	background.Go(func() { fileSystem.maintainCache(ctx) })
+	if err = link.ReportReady(); err == nil {
+		fileSystem.logger.Info("mount is ready", "subdirectory", options.Subdirectory, "is_restart", isRestart)
+		<-ctx.Done()
+	}
+	cancel()
+	background.Wait()
+	if !server.isDisconnected() {
+		// Closing the client tells writers not to wait for this mount's leases.
+		fileSystem.cache.revokeAll()
+	}
+	closeContext, cancelClose := context.WithTimeout(context.WithoutCancel(ctx), supervisor.ShutdownTimeout)
+	defer cancelClose()
+	if closeErr := connection.Close(closeContext); closeErr != nil {
+		fileSystem.logger.Warn("the session did not end cleanly; writes that were never synced may be lost", "error", closeErr)
+	}
+	return err
+}
+
+// connect opens the session. A restarted daemon keeps trying, because the mount is in use.
+func (fileSystem *fileSystem) connect(ctx context.Context, isRestart bool) (*client.Client, error) {
+	for {
+		connection, err := fileSystem.connectOnce(ctx)
+		if err == nil || !isRestart || ctx.Err() != nil {
+			return connection, err
+		}
+		fileSystem.logger.Warn("cannot open a session; retrying", "error", err)
+		select {
+		case <-time.After(reconnectDelay):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (fileSystem *fileSystem) connectOnce(ctx context.Context) (*client.Client, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	options := fileSystem.options.Client
+	options.Observer = fileSystem.cache
+	connection, err := client.Connect(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	root, err := fileSystem.resolveRoot(ctx, connection)
+	if err != nil {
+		return nil, errors.Join(err, connection.Close(ctx))
+	}
+	fileSystem.attach(connection.Inodes(), root)
+	return connection, nil
+}
+
+// resolveRoot keeps the root of the previous daemon, even if that directory has been renamed.
+func (fileSystem *fileSystem) resolveRoot(ctx context.Context, connection *client.Client) (client.Inode, error) {
+	if root := fileSystem.table.GetRootInode(); root != 0 {
+		return client.Inode(root), nil
+	}
+	root, err := connection.Resolve(ctx, fileSystem.options.Subdirectory)
+	if err == nil && !root.IsDirectory() {
+		err = syscall.ENOTDIR
+	}
+	if err != nil {
+		return 0, fmt.Errorf("subdirectory %q of the volume: %w", fileSystem.options.Subdirectory, err)
+	}
+	fileSystem.table.SetRootInode(uint64(root.Inode))
+	return root.Inode, nil
+}

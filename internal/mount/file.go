@@ -1,0 +1,191 @@
+package mount
+
+import (
+	"cmp"
+	"context"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/kivane/kivo/client"
+)
+
+// openFlagsMask selects the flags of open(2) that the client interprets.
+const openFlagsMask = syscall.O_ACCMODE | syscall.O_TRUNC | syscall.O_APPEND | syscall.O_SYNC | syscall.O_DSYNC | syscall.O_EXCL
+
+// isPageRead reports whether a READ fills pages. Only direct reads name a lock owner.
+func isPageRead(input *fuse.ReadIn) bool { return input.ReadFlags&fuse.READ_LOCKOWNER == 0 }
+
+func (handler *handler) getOpenFile(number uint64) (*openFile, *client.Handle, error) {
+	file := handler.files.getFile(number)
+	if file == nil {
+		return nil, nil, syscall.EBADF
+	}
+	handle, err := file.getHandle(handler.ctx, handler.inodes)
+	return file, handle, err
+}
+
+func (handler *handler) Create(_ <-chan struct{}, input *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	flags := int(input.Flags) & openFlagsMask
+	var handle *client.Handle
+	var entry client.Entry
+	status := handler.createEntry(&input.InHeader, name, &out.EntryOut, func(directory client.Inode) (_ client.Entry, err error) {
+		handle, entry, err = handler.inodes.Create(handler.ctx, directory, name, flags, getNewInode(&input.InHeader, input.Mode))
+		return entry, err
+	})
+	if status == fuse.Status(syscall.EEXIST) && flags&syscall.O_EXCL == 0 {
+		// The kernel checks no permission on a file that CREATE returns. ESTALE makes it look the name up again.
+		return fuse.Status(syscall.ESTALE)
+	} else if !status.Ok() {
+		return status
+	}
+	return handler.registerFile(handle, entry.Inode, &entry.Attributes, flags, true, &out.OpenOut)
+}
+
+func (handler *handler) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	inode := handler.getInode(input.NodeId)
+	flags := int(input.Flags) & openFlagsMask &^ syscall.O_EXCL
+	if flags&syscall.O_TRUNC != 0 {
+		if err := handler.checkWritable(); err != nil {
+			return getStatus(err)
+		}
+		// OpenIn.Mode is open_flags of struct fuse_open_in.
+		if input.Mode&fuse.OPEN_KILL_SUIDGID != 0 {
+			if err := handler.clearPrivileges(inode); err != nil {
+				return getStatus(err)
+			}
+		}
+	}
+	handle, attributes, err := handler.inodes.Open(handler.ctx, inode, flags)
+	if err != nil {
+		return getStatus(err)
+	}
+	return handler.registerFile(handle, inode, &attributes, flags, false, out)
+}
+
+func (handler *handler) registerFile(handle *client.Handle, inode client.Inode, attributes *client.Attributes, flags int, isCreated bool, out *fuse.OpenOut) fuse.Status {
+	file, err := handler.files.addFile(inode, flags, handle)
+	if err != nil {
+		handle.Release()
+		return getStatus(err)
+	}
+	file.slot.IsDirty.Store(isCreated && flags&syscall.O_EXCL == 0 || !isCreated && flags&syscall.O_TRUNC != 0)
+	out.Fh = file.number
+	out.OpenFlags = handler.cache.openFile(&handler.reply, file, attributes, isCreated)
+	return fuse.OK
+}
+
+func (handler *handler) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
+	file, handle, err := handler.getOpenFile(input.Fh)
+	if err != nil {
+		return nil, getStatus(err)
+	}
+	handler.cache.beginTransfer(file, isPageRead(input), false)
+	defer handler.cache.endTransfer(file)
+	size, err := handle.ReadAt(handler.ctx, buffer, int64(input.Offset))
+	if err != nil {
+		return nil, getStatus(err)
+	}
+	return readResult(buffer[:size]), fuse.OK
+}
+
+// readResult is a prefix of the reply buffer. Unlike fuse.ReadResultData, go-fuse does not copy it.
+type readResult []byte
+
+func (result readResult) Bytes([]byte) ([]byte, fuse.Status) { return result, fuse.OK }
+func (result readResult) Size() int                          { return len(result) }
+func (readResult) Done()                                     {}
+
+func (handler *handler) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	file, handle, err := handler.getOpenFile(input.Fh)
+	if err == nil {
+		err = handler.checkWritable()
+	}
+	if err == nil && input.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
+		err = handler.clearPrivileges(file.inode)
+	}
+	if err != nil {
+		return 0, getStatus(err)
+	}
+	// As for READ, only direct writes name a lock owner.
+	isDirect := input.WriteFlags&fuse.WRITE_LOCKOWNER != 0
+	// The offset of an append is the kernel's cached size, which other mounts outdate.
+	isAppend := input.Flags&syscall.O_APPEND != 0 && input.WriteFlags&fuse.WRITE_CACHE == 0
+	handler.cache.beginTransfer(file, !isDirect, true)
+	defer handler.cache.endTransfer(file)
+	err = file.bufferChange(func() error {
+		if isAppend {
+			return handle.Append(handler.ctx, data)
+		}
+		return handle.WriteAt(handler.ctx, data, int64(input.Offset))
+	})
+	if err != nil {
+		return 0, getStatus(err)
+	}
+	return uint32(len(data)), fuse.OK
+}
+
+// Flush runs for every close of a descriptor, and none is known to be the last.
+func (handler *handler) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status {
+	file := handler.files.getFile(input.Fh)
+	if file == nil {
+		return fuse.EBADF
+	}
+	handler.cache.confirmOpen(file)
+	handle := file.handle.Load()
+	var err error
+	if file.isLost {
+		err = errStateLost
+	} else if handle != nil {
+		err = cmp.Or(handler.saveFile(file, handle.Flush), handler.releaseOwnerLocks(file, handle, input.LockOwner))
+	}
+	if err != nil {
+		// Shells and many programs ignore the result of close.
+		handler.metrics.failedCloses.Inc()
+		handler.logger.Error("close failed; unsynced writes may be lost", "inode", file.inode, "pid", input.Pid, "error", err)
+	}
+	return getStatus(err)
+}
+
+func (handler *handler) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
+	file, handle, err := handler.getOpenFile(input.Fh)
+	if err != nil {
+		return getStatus(err)
+	}
+	return getStatus(handler.saveFile(file, handle.Sync))
+}
+
+func (handler *handler) saveFile(file *openFile, save func(context.Context) error) error {
+	err := file.saveChanges(func() error { return save(handler.ctx) })
+	if err != nil && handler.ctx.Err() == nil {
+		handler.cache.discardPages(file.inode)
+	}
+	return err
+}
+
+func (handler *handler) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
+	file := handler.files.getFile(input.Fh)
+	if file == nil {
+		return
+	}
+	handler.files.forgetLostLock(file)
+	file.slot.HoldsLock.Store(false)
+	if handle := file.handle.Load(); handle != nil {
+		// Unlocking here, not in the background, keeps the caller's next lock from meeting its old one.
+		if err := handle.ReleaseLocks(handler.ctx); err != nil {
+			handler.logger.Error("writes were lost when a closed file was unlocked", "inode", file.inode, "error", err)
+		}
+		handle.Release()
+	}
+	handler.cache.closeFile(file)
+	handler.files.removeFile(file)
+}
+
+// checkWritable precedes every mutation.
+func (handler *handler) checkWritable() error {
+	err := handler.files.checkWritable()
+	if err != nil {
+		handler.logger.Warn("write refused", "error", err)
+	}
+	return err
+}

@@ -1,0 +1,99 @@
+package mount
+
+import (
+	"context"
+	"log/slog"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/supervisor"
+)
+
+// fileSystem is the state that all requests share.
+type fileSystem struct {
+	options     Options
+	logger      *slog.Logger
+	metrics     *metrics
+	table       *supervisor.HandleTable
+	cache       *kernelCache
+	files       *fileTable
+	directories *directoryTable
+	// lockWaiters has one element for each blocking lock request in progress.
+	lockWaiters chan struct{}
+	startTime   time.Time
+
+	// attached is closed once inodes is set.
+	attached chan struct{}
+	inodes   *client.InodeClient
+}
+
+func newFileSystem(kernel kernelNotifier, table *supervisor.HandleTable, options Options) *fileSystem {
+	metrics := newMetrics(options.Client.Registerer)
+	return &fileSystem{
+		options:     options,
+		logger:      options.Client.Logger,
+		metrics:     metrics,
+		table:       table,
+		cache:       newKernelCache(kernel, table, metrics),
+		files:       newFileTable(table),
+		directories: newDirectoryTable(),
+		lockWaiters: make(chan struct{}, maxLockWaiterCount),
+		startTime:   time.Now(),
+		attached:    make(chan struct{}),
+	}
+}
+
+func (fileSystem *fileSystem) attach(inodes *client.InodeClient, root client.Inode) {
+	fileSystem.inodes = inodes
+	fileSystem.cache.root.Store(uint64(root))
+	for _, file := range fileSystem.files.getAll() {
+		fileSystem.cache.adoptFile(file)
+	}
+	close(fileSystem.attached)
+}
+
+// waitUntilAttached reports whether the daemon has a session.
+func (fileSystem *fileSystem) waitUntilAttached(ctx context.Context) bool {
+	select {
+	case <-fileSystem.attached:
+		return true
+	default:
+	}
+	select {
+	case <-fileSystem.attached:
+		return true
+	case <-time.After(time.Until(fileSystem.startTime.Add(restartWaitTimeout))):
+	case <-ctx.Done():
+	}
+	return false
+}
+
+// handler implements the FUSE operations for one worker, which runs one request at a time.
+type handler struct {
+	// RawFileSystem answers ENOSYS to the operations for which the kernel has a fallback.
+	fuse.RawFileSystem
+	*fileSystem
+	request
+}
+
+// request is the state of the request in progress.
+type request struct {
+	ctx context.Context
+	// reply tracks what the reply lets the kernel cache.
+	reply reply
+}
+
+func (handler *handler) getInode(nodeID uint64) client.Inode { return handler.cache.getInode(nodeID) }
+
+// getStatus converts an error of the client. It never yields ENOSYS, which would
+// make the kernel skip the operation from then on and report success.
+func getStatus(err error) fuse.Status {
+	errno := client.GetErrno(err)
+	if errno == syscall.ENOSYS {
+		return fuse.EIO
+	}
+	return fuse.Status(errno)
+}

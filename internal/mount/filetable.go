@@ -1,0 +1,209 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/supervisor"
+)
+
+// releaseGraceTime is how long a refused write waits for a RELEASE, which can arrive after close has returned.
+const releaseGraceTime = 100 * time.Millisecond
+
+var (
+	errStateLost = fmt.Errorf("the mount daemon was restarted while the file had unsaved writes or a lock: %w", syscall.EIO)
+	errLockLost  = fmt.Errorf("a lock was lost when the mount daemon was restarted, and its descriptor is still open: %w", syscall.EIO)
+)
+
+// openFile is a FUSE file handle. Its number is its index in the handle table plus one.
+type openFile struct {
+	number uint64
+	// inode is the kernel's identity of the file, also after its create was bound to another inode.
+	inode client.Inode
+	flags int
+	slot  *supervisor.Slot
+	// isLost is set if a previous daemon died with state of the file.
+	isLost bool
+	// handle is nil until a file of a previous daemon is used again.
+	handle atomic.Pointer[client.Handle]
+
+	// Guarded by kernelCache.mutex.
+	node              *node
+	nodeIndex         int
+	isDropUnconfirmed bool
+	isReleased        bool
+
+	// mutex orders the updates of slot, and guards the fields below.
+	mutex sync.Mutex
+	// startedChanges and finishedChanges count calls that buffer a change.
+	startedChanges, finishedChanges uint64
+}
+
+func (file *openFile) isReadable() bool { return file.flags&syscall.O_ACCMODE != syscall.O_WRONLY }
+func (file *openFile) isAppender() bool { return file.flags&syscall.O_APPEND != 0 }
+
+// getHandle opens the file again if a previous daemon opened it.
+func (file *openFile) getHandle(ctx context.Context, inodes *client.InodeClient) (*client.Handle, error) {
+	if handle := file.handle.Load(); handle != nil {
+		return handle, nil
+	}
+	if file.isLost {
+		return nil, errStateLost
+	}
+	handle, _, err := inodes.Open(ctx, file.inode, file.flags&^syscall.O_TRUNC)
+	if errors.Is(err, syscall.ESTALE) {
+		return nil, fmt.Errorf("inode %d was deleted while the mount daemon was restarted: %w", file.inode, syscall.EIO)
+	} else if err != nil {
+		return nil, err
+	}
+	if !file.handle.CompareAndSwap(nil, handle) {
+		handle.Release()
+	}
+	return file.handle.Load(), nil
+}
+
+// bufferChange runs change, and marks the file as dirty until a later save succeeds.
+func (file *openFile) bufferChange(change func() error) error {
+	file.mutex.Lock()
+	file.startedChanges++
+	file.slot.IsDirty.Store(true)
+	file.mutex.Unlock()
+	err := change()
+	file.mutex.Lock()
+	file.finishedChanges++
+	file.mutex.Unlock()
+	return err
+}
+
+// saveChanges runs save, and marks the file as clean if that covered every change.
+func (file *openFile) saveChanges(save func() error) error {
+	file.mutex.Lock()
+	coveredChanges := file.finishedChanges
+	file.mutex.Unlock()
+	if err := save(); err != nil {
+		return err
+	}
+	file.mutex.Lock()
+	defer file.mutex.Unlock()
+	if file.startedChanges == coveredChanges {
+		file.slot.IsDirty.Store(false)
+	}
+	return nil
+}
+
+// fileTable holds the open files, and mirrors them in the supervisor's table.
+type fileTable struct {
+	shared *supervisor.HandleTable
+	// lostLockCount counts the files whose lock died with a previous daemon. The
+	// mount refuses writes until they are closed, since a lock often guards other files.
+	lostLockCount atomic.Int64
+
+	mutex       sync.RWMutex
+	files       []*openFile
+	freeIndexes []int
+}
+
+// newFileTable adopts the files that previous daemons left open.
+func newFileTable(shared *supervisor.HandleTable) *fileTable {
+	slots := shared.GetSlots()
+	table := &fileTable{shared: shared, files: make([]*openFile, len(slots))}
+	isDirty := make(map[uint64]bool)
+	for index := range slots {
+		if slots[index].IsDirty.Load() {
+			isDirty[slots[index].NodeID.Load()] = true
+		}
+	}
+	for index := range slots {
+		slot := &slots[index]
+		nodeID := slot.NodeID.Load()
+		if nodeID == 0 {
+			table.freeIndexes = append(table.freeIndexes, index)
+			continue
+		}
+		if slot.HoldsLock.Load() {
+			table.lostLockCount.Add(1)
+		}
+		table.files[index] = &openFile{
+			number: uint64(index) + 1,
+			inode:  client.Inode(nodeID),
+			flags:  int(slot.OpenFlags.Load()),
+			slot:   slot,
+			isLost: slot.IsLost.Load() || isDirty[nodeID] || slot.HoldsLock.Load(),
+		}
+		slot.IsLost.Store(table.files[index].isLost)
+	}
+	for index := range slots {
+		slots[index].IsDirty.Store(false)
+	}
+	return table
+}
+
+// addFile fails with ENFILE if the mount has supervisor.MaxHandleCount open files.
+func (table *fileTable) addFile(inode client.Inode, flags int, handle *client.Handle) (*openFile, error) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	var index int
+	if count := len(table.freeIndexes); count > 0 {
+		index, table.freeIndexes = table.freeIndexes[count-1], table.freeIndexes[:count-1]
+	} else if added, isAdded := table.shared.AddSlot(); isAdded {
+		index, table.files = added, append(table.files, nil)
+	} else {
+		return nil, syscall.ENFILE
+	}
+	file := &openFile{number: uint64(index) + 1, inode: inode, flags: flags, slot: &table.shared.GetSlots()[index]}
+	file.handle.Store(handle)
+	file.slot.OpenFlags.Store(uint32(flags))
+	file.slot.NodeID.Store(uint64(inode))
+	table.files[index] = file
+	return file, nil
+}
+
+// getFile returns nil if number is not an open file.
+func (table *fileTable) getFile(number uint64) *openFile {
+	table.mutex.RLock()
+	defer table.mutex.RUnlock()
+	if number == 0 || number > uint64(len(table.files)) {
+		return nil
+	}
+	return table.files[number-1]
+}
+
+func (table *fileTable) getAll() []*openFile {
+	table.mutex.RLock()
+	defer table.mutex.RUnlock()
+	return slices.DeleteFunc(slices.Clone(table.files), func(file *openFile) bool { return file == nil })
+}
+
+func (table *fileTable) removeFile(file *openFile) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	file.slot.Free()
+	table.files[file.number-1] = nil
+	table.freeIndexes = append(table.freeIndexes, int(file.number-1))
+}
+
+// forgetLostLock is called when the application has given up the locks of file.
+func (table *fileTable) forgetLostLock(file *openFile) {
+	if file.isLost && file.slot.HoldsLock.CompareAndSwap(true, false) {
+		table.lostLockCount.Add(-1)
+	}
+}
+
+// checkWritable fails while an application believes that it holds a lost lock.
+func (table *fileTable) checkWritable() error {
+	if table.lostLockCount.Load() == 0 {
+		return nil
+	}
+	time.Sleep(releaseGraceTime)
+	if table.lostLockCount.Load() == 0 {
+		return nil
+	}
+	return errLockLost
+}

@@ -1,0 +1,249 @@
+package mount
+
+import (
+	"errors"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/kivane/kivo/client"
+)
+
+const (
+	// blockedNotificationTimeout is the time after which a notification is assumed to wait for a request.
+	blockedNotificationTimeout = 5 * time.Millisecond
+	// firstRetryDelay is the time until a notification that overtook its reply is repeated.
+	firstRetryDelay = 50 * time.Microsecond
+)
+
+// Invalidate implements [client.CacheObserver]. It returns when the kernel has
+// dropped the names and attributes, or their timeouts have lapsed.
+func (cache *kernelCache) Invalidate(invalidation client.Invalidation) {
+	cache.mutex.Lock()
+	sequence := cache.recallSequence.Add(1)
+	for _, name := range invalidation.Names {
+		*cache.getLastRecallLocked(name) = sequence
+	}
+	for _, inodes := range [...][]client.Inode{invalidation.Inodes, invalidation.Listings} {
+		for _, inode := range inodes {
+			*cache.getLastRecallLocked(client.Name{Directory: inode}) = sequence
+		}
+	}
+	var drops []pageDrop
+	if !invalidation.IsOwn {
+		drops = cache.recallPagesLocked(invalidation.Inodes)
+	}
+	cache.mutex.Unlock()
+
+	cache.revokeEntries(invalidation.Names, invalidation.IsOwn)
+	for _, inodes := range [...][]client.Inode{invalidation.Inodes, invalidation.Listings} {
+		for _, inode := range inodes {
+			cache.revokeAttributes(inode)
+		}
+	}
+	for _, drop := range drops {
+		cache.waitForRecalledPages(drop)
+	}
+}
+
+// ExpireLeases implements [client.CacheObserver].
+func (cache *kernelCache) ExpireLeases(isAffected func(client.Inode) bool) {
+	// The names are unchanged as far as is known, which IsOwn also means for directories; see revokeEntry.
+	affected := client.Invalidation{IsOwn: true}
+	cache.mutex.Lock()
+	sequence := cache.recallSequence.Add(1)
+	for bucket := range cache.lastRecalls {
+		cache.lastRecalls[bucket] = sequence
+	}
+	for name := range cache.entries {
+		if isAffected(name.Directory) {
+			affected.Names = append(affected.Names, name)
+		}
+	}
+	for inode, node := range cache.nodes {
+		if isAffected(inode) {
+			affected.Inodes = append(affected.Inodes, inode)
+			cache.setPageDeadlineLocked(node, time.Now())
+		}
+	}
+	cache.mutex.Unlock()
+	cache.Invalidate(affected)
+}
+
+// revokeAll stops granting timeouts, and returns when the kernel serves nothing from its caches.
+func (cache *kernelCache) revokeAll() {
+	cache.mutex.Lock()
+	cache.isRevoked = true
+	cache.mutex.Unlock()
+	cache.ExpireLeases(func(client.Inode) bool { return true })
+}
+
+// revokeLateReply revokes the grants of a reply that was written late, for example after
+// a pause of the daemon. The kernel has only now started their timeouts.
+func (cache *kernelCache) revokeLateReply(reply *reply) {
+	cache.mutex.Lock()
+	now := time.Now()
+	for _, name := range reply.granted.Names {
+		entry := cache.entries[name]
+		entry.extend(now, maxKernelTimeout)
+		cache.entries[name] = entry
+	}
+	for _, inode := range reply.granted.Inodes {
+		node := cache.useNodeLocked(inode, now)
+		node.attributes.extend(now, maxKernelTimeout)
+		node.lookupCount = max(node.lookupCount, 1)
+	}
+	cache.mutex.Unlock()
+	for _, inode := range reply.granted.Inodes {
+		cache.revokeAttributes(inode)
+	}
+	cache.revokeEntries(reply.granted.Names, false)
+}
+
+// revokeEntries works on directories in parallel, so that a locked one does not delay the others.
+func (cache *kernelCache) revokeEntries(names []client.Name, isOwn bool) {
+	var byDirectory map[client.Inode][]client.Name
+	cache.mutex.Lock()
+	for _, name := range names {
+		if _, isGranted := cache.entries[name]; isGranted {
+			if byDirectory == nil {
+				byDirectory = make(map[client.Inode][]client.Name)
+			}
+			byDirectory[name.Directory] = append(byDirectory[name.Directory], name)
+		}
+	}
+	cache.mutex.Unlock()
+
+	var group sync.WaitGroup
+	for _, siblings := range byDirectory {
+		group.Go(func() {
+			for _, name := range siblings {
+				cache.revokeEntry(name, isOwn)
+			}
+		})
+	}
+	group.Wait()
+}
+
+// revokeEntry returns when the kernel has dropped the name or its timeout has lapsed.
+//
+// The notification waits for the lock of the directory. Its holder may wait for
+// the writer that waits for this recall, so only the timeout breaks that cycle.
+func (cache *kernelCache) revokeEntry(name client.Name, isOwn bool) {
+	entry, answered, isGranted := cache.getEntry(name)
+	if isGranted && isOwn && answered != nil {
+		// The reply to the mutation usually expires the name.
+		waitUntil(answered, entry.expiry)
+		entry, _, isGranted = cache.getEntry(name)
+	}
+	now := time.Now()
+	if !isGranted || !entry.isRetained(now) {
+		return
+	}
+	// Removing a directory's entry detaches the mounts below it and breaks getcwd, so it is
+	// only expired, unless a reply in transit could renew a name that another mount changed.
+	isExpireOnly := entry.isDirectory && (isOwn || !entry.isInTransit(now))
+	notified := make(chan struct{})
+	go func() {
+		cache.metrics.countNotification("entry")
+		if err := cache.kernel.InvalidateEntry(cache.getNodeID(name.Directory), name.Name, isExpireOnly); isNotified(err) {
+			cache.removeEntry(name, entry)
+			close(notified)
+		}
+	}()
+	if !waitUntil(notified, now.Add(max(entry.expiry.Sub(now), blockedNotificationTimeout))) {
+		cache.metrics.lapsedRecalls.Inc()
+	}
+}
+
+// isNotified reports whether the kernel no longer holds the subject of a notification that returned err.
+func isNotified(err error) bool {
+	return err == nil || errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ENODEV)
+}
+
+func (cache *kernelCache) getEntry(name client.Name) (entry entryGrant, answered <-chan struct{}, isGranted bool) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	entry, isGranted = cache.entries[name]
+	return entry, cache.mutations[name], isGranted
+}
+
+// removeEntry removes the record of name unless it has been granted again.
+func (cache *kernelCache) removeEntry(name client.Name, revoked entryGrant) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if cache.entries[name] == revoked {
+		delete(cache.entries, name)
+	}
+}
+
+// moveEntries follows a successful rename. The kernel moves a cached name with its
+// timeout, but the lease covered the old name, so the new one is revoked as soon
+// as the rename releases the directory.
+func (cache *kernelCache) moveEntries(oldName, newName client.Name, isExchange bool) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	source, hasSource := cache.entries[oldName]
+	target, hasTarget := cache.entries[newName]
+	delete(cache.entries, oldName)
+	delete(cache.entries, newName)
+	if hasSource {
+		cache.entries[newName] = entryGrant{grant{expiry: source.expiry}, source.isDirectory}
+		go cache.revokeEntry(newName, false)
+	}
+	if hasTarget && isExchange {
+		cache.entries[oldName] = entryGrant{grant{expiry: target.expiry}, target.isDirectory}
+		go cache.revokeEntry(oldName, false)
+	}
+}
+
+// revokeAttributes returns when the kernel has expired the attributes of inode.
+func (cache *kernelCache) revokeAttributes(inode client.Inode) {
+	for delay := firstRetryDelay; !cache.tryRevokeAttributes(inode); delay *= 2 {
+		time.Sleep(delay)
+	}
+}
+
+// tryRevokeAttributes reports false if the notification may have overtaken the
+// reply that introduces the inode to the kernel.
+func (cache *kernelCache) tryRevokeAttributes(inode client.Inode) bool {
+	cache.mutex.Lock()
+	node := cache.nodes[inode]
+	if node == nil || !node.attributes.isRetained(time.Now()) {
+		cache.mutex.Unlock()
+		return true
+	}
+	revoked := node.attributes
+	cache.mutex.Unlock()
+
+	cache.metrics.countNotification("attributes")
+	err := cache.kernel.InvalidateAttributes(cache.getNodeID(inode))
+
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if errors.Is(err, syscall.ENOENT) && node.lookupCount > 0 && revoked.isInTransit(time.Now()) {
+		return false
+	}
+	if node.attributes == revoked {
+		node.attributes = grant{}
+	}
+	return true
+}
+
+// waitUntil reports whether done was closed before deadline.
+func waitUntil(done <-chan struct{}, deadline time.Time) bool {
+	select {
+	case <-done:
+		return true
+	case <-time.After(time.Until(deadline)):
+		return false
+	}
+}
+
+// replaceMode follows a change of the mode that no reply reports.
+func (cache *kernelCache) replaceMode(inode client.Inode, mode uint32) {
+	cache.mutex.Lock()
+	cache.useNodeLocked(inode, time.Now()).mode = mode
+	cache.mutex.Unlock()
+	cache.Invalidate(client.Invalidation{Inodes: []client.Inode{inode}, IsOwn: true})
+}

@@ -1,0 +1,114 @@
+package mount
+
+import (
+	"math"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/kivane/kivo/client"
+)
+
+// maxLockWaiterCount bounds blocking lock requests, so that workers remain for the unlocks.
+const maxLockWaiterCount = maxWorkerCount / 2
+
+func decodeLock(input *fuse.LkIn) client.Lock {
+	lock := client.Lock{Kind: client.LockKindRecord, Owner: input.Owner, Start: input.Lk.Start, End: input.Lk.End, PID: input.Lk.Pid}
+	if input.LkFlags&fuse.LK_FLOCK != 0 {
+		lock.Kind = client.LockKindFlock
+	}
+	switch input.Lk.Typ {
+	case syscall.F_RDLCK:
+		lock.Mode = client.LockModeShared
+	case syscall.F_WRLCK:
+		lock.Mode = client.LockModeExclusive
+	default:
+		lock.Mode = client.LockModeUnlock
+	}
+	return lock
+}
+
+func encodeLock(lock client.Lock) fuse.FileLock {
+	encoded := fuse.FileLock{Start: lock.Start, End: min(lock.End, math.MaxInt64), Pid: lock.PID, Typ: syscall.F_UNLCK}
+	switch lock.Mode {
+	case client.LockModeShared:
+		encoded.Typ = syscall.F_RDLCK
+	case client.LockModeExclusive:
+		encoded.Typ = syscall.F_WRLCK
+	default:
+	}
+	return encoded
+}
+
+func (handler *handler) GetLk(_ <-chan struct{}, input *fuse.LkIn, out *fuse.LkOut) fuse.Status {
+	_, handle, err := handler.getOpenFile(input.Fh)
+	if err != nil {
+		return getStatus(err)
+	}
+	conflict, err := handle.GetLock(handler.ctx, decodeLock(input))
+	out.Lk = encodeLock(conflict)
+	return getStatus(err)
+}
+
+func (handler *handler) SetLk(_ <-chan struct{}, input *fuse.LkIn) fuse.Status {
+	return getStatus(handler.setLock(input.Fh, decodeLock(input), false))
+}
+
+func (handler *handler) SetLkw(_ <-chan struct{}, input *fuse.LkIn) fuse.Status {
+	lock := decodeLock(input)
+	if lock.Mode == client.LockModeUnlock {
+		return getStatus(handler.setLock(input.Fh, lock, false))
+	}
+	select {
+	case handler.lockWaiters <- struct{}{}:
+		defer func() { <-handler.lockWaiters }()
+		return getStatus(handler.setLock(input.Fh, lock, true))
+	default:
+		return fuse.Status(syscall.ENOLCK)
+	}
+}
+
+func (handler *handler) setLock(number uint64, lock client.Lock, isBlocking bool) error {
+	isUnlock := lock.Mode == client.LockModeUnlock
+	file, handle, err := handler.getOpenFile(number)
+	if file != nil && isUnlock && lock.Start == 0 && lock.End >= math.MaxInt64 {
+		handler.files.forgetLostLock(file)
+	}
+	if err != nil {
+		return err
+	}
+	defer handler.recordLocks(file)
+	if err := handle.SetLock(handler.ctx, lock, isBlocking); err != nil || isUnlock {
+		return err
+	}
+	handler.refreshAfterLock(file)
+	return nil
+}
+
+// refreshAfterLock makes reads see what earlier holders wrote, since the kernel refreshes nothing when it gets a lock.
+// If the attributes cannot be fetched, the caches are dropped, and the next read reports the error.
+func (handler *handler) refreshAfterLock(file *openFile) {
+	if !handler.cache.needsRefresh(file) {
+		return
+	}
+	attributes, err := handler.inodes.GetAttributes(handler.ctx, file.inode)
+	if err == nil {
+		err = handler.cache.refreshPages(handler.ctx, &handler.reply, file.inode, &attributes)
+	}
+	if err != nil {
+		handler.cache.discardPages(file.inode)
+	}
+}
+
+// releaseOwnerLocks drops the POSIX locks of a process that closes any descriptor of the file.
+func (handler *handler) releaseOwnerLocks(file *openFile, handle *client.Handle, owner uint64) error {
+	defer handler.recordLocks(file)
+	return handle.ReleaseOwnerLocks(handler.ctx, owner)
+}
+
+// recordLocks tells the next daemon whether file holds a lock. It precedes the reply that grants one.
+func (handler *handler) recordLocks(file *openFile) {
+	file.mutex.Lock()
+	defer file.mutex.Unlock()
+	file.slot.HoldsLock.Store(file.handle.Load().HoldsLocks())
+}

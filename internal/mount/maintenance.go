@@ -1,0 +1,58 @@
+package mount
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+const (
+	maintenanceInterval = 500 * time.Millisecond
+	// pageRenewalWindow is the remaining time at which the pages of an open file are renewed.
+	pageRenewalWindow = volume.LeaseTerm / 2
+	// maxParallelRenewals bounds the renewals that wait for the network.
+	maxParallelRenewals = 256
+)
+
+// maintainCache removes lapsed records and renews the pages of open files, until ctx ends.
+// Mapped files cause no requests, so nothing else would extend their deadline.
+func (fileSystem *fileSystem) maintainCache(ctx context.Context) {
+	var renewals sync.WaitGroup
+	defer renewals.Wait()
+	var renewing sync.Map
+	slots := make(chan struct{}, maxParallelRenewals)
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		fileSystem.cache.removeLapsedRecords()
+		for _, inode := range fileSystem.cache.getExpiringFiles(time.Now().Add(pageRenewalWindow)) {
+			if _, isRenewing := renewing.LoadOrStore(inode, nil); isRenewing {
+				continue
+			}
+			slots <- struct{}{}
+			renewals.Go(func() {
+				fileSystem.renewPages(ctx, inode)
+				renewing.Delete(inode)
+				<-slots
+			})
+		}
+	}
+}
+
+func (fileSystem *fileSystem) renewPages(ctx context.Context, inode client.Inode) {
+	ctx, cancel := context.WithTimeout(ctx, volume.LeaseTerm)
+	defer cancel()
+	renewal := reply{startTime: time.Now()}
+	// After an error the deadline stays, and the supervisor drops the pages.
+	if attributes, err := fileSystem.inodes.GetAttributes(ctx, inode); err == nil {
+		fileSystem.cache.beginRefresh(&renewal, inode, &attributes)
+	}
+}

@@ -1,0 +1,149 @@
+package mount
+
+import (
+	"errors"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/kivane/kivo/client"
+)
+
+func (handler *handler) getName(directoryID uint64, name string) client.Name {
+	return client.Name{Directory: handler.getInode(directoryID), Name: name}
+}
+
+// fillEntry encodes entry with a zero entry timeout, and counts the kernel's reference.
+func (handler *handler) fillEntry(entry *client.Entry, out *fuse.EntryOut) {
+	out.NodeId = handler.cache.getNodeID(entry.Inode)
+	encodeAttributes(&entry.Attributes, &out.Attr)
+	out.SetAttrTimeout(handler.cache.grantAttributes(&handler.reply, entry.Inode, &entry.Attributes, 1))
+}
+
+func (handler *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	key := handler.getName(header.NodeId, name)
+	entry, err := handler.inodes.LookupName(handler.ctx, key.Directory, name)
+	if err == nil && entry.ValidUntil.IsZero() && handler.cache.hasReaders(entry.Inode) {
+		// Unleased attributes may be outdated, and the reply sets the size that open files read with.
+		entry, err = handler.inodes.Lookup(handler.ctx, key.Directory, name)
+	}
+	if errors.Is(err, syscall.ENOENT) {
+		// Node ID 0 lets the kernel cache the absence.
+		out.SetEntryTimeout(handler.cache.grantEntry(&handler.reply, key, &entry))
+		return fuse.OK
+	}
+	if err == nil {
+		err = handler.cache.refreshPages(handler.ctx, &handler.reply, entry.Inode, &entry.Attributes)
+	}
+	if err != nil {
+		return getStatus(err)
+	}
+	handler.fillEntry(&entry, out)
+	out.SetEntryTimeout(handler.cache.grantEntry(&handler.reply, key, &entry))
+	return fuse.OK
+}
+
+func (handler *handler) Forget(nodeID, lookupCount uint64) {
+	handler.cache.forgetNode(handler.getInode(nodeID), lookupCount)
+}
+
+func (handler *handler) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {
+	target, err := handler.inodes.ReadLink(handler.ctx, handler.getInode(header.NodeId))
+	return []byte(target), getStatus(err)
+}
+
+// changeEntry runs a mutation of one name. On success the kernel expires or replaces its cached entry.
+func (handler *handler) changeEntry(header *fuse.InHeader, name string, change func(directory client.Inode) error) fuse.Status {
+	if err := handler.checkWritable(); err != nil {
+		return getStatus(err)
+	}
+	key := handler.getName(header.NodeId, name)
+	handler.cache.beginMutation(&handler.reply, key)
+	if err := change(key.Directory); err != nil {
+		return getStatus(err)
+	}
+	handler.cache.forgetEntry(key)
+	return fuse.OK
+}
+
+// createEntry is changeEntry for a new name. The entry timeout is zero, because
+// the invalidation that the mutation itself causes may arrive after the reply.
+func (handler *handler) createEntry(header *fuse.InHeader, name string, out *fuse.EntryOut, create func(directory client.Inode) (client.Entry, error)) fuse.Status {
+	return handler.changeEntry(header, name, func(directory client.Inode) error {
+		entry, err := create(directory)
+		if err == nil {
+			handler.fillEntry(&entry, out)
+		}
+		return err
+	})
+}
+
+// getNewInode returns the initial attributes for the caller. The kernel has applied the umask to mode.
+func getNewInode(header *fuse.InHeader, mode uint32) client.NewInode {
+	return client.NewInode{Mode: mode & permissionBits, UID: header.Uid, GID: header.Gid}
+}
+
+func (handler *handler) Mkdir(_ <-chan struct{}, input *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+	return handler.createEntry(&input.InHeader, name, out, func(directory client.Inode) (client.Entry, error) {
+		return handler.inodes.MakeDirectory(handler.ctx, directory, name, getNewInode(&input.InHeader, input.Mode))
+	})
+}
+
+func (handler *handler) Mknod(_ <-chan struct{}, input *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
+	initial := client.NewInode{Mode: input.Mode, UID: input.Uid, GID: input.Gid, Device: uint64(input.Rdev)}
+	return handler.createEntry(&input.InHeader, name, out, func(directory client.Inode) (client.Entry, error) {
+		return handler.inodes.MakeNode(handler.ctx, directory, name, initial)
+	})
+}
+
+func (handler *handler) Symlink(_ <-chan struct{}, header *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
+	return handler.createEntry(header, name, out, func(directory client.Inode) (client.Entry, error) {
+		return handler.inodes.Symlink(handler.ctx, directory, name, target, getNewInode(header, 0o777))
+	})
+}
+
+func (handler *handler) Link(_ <-chan struct{}, input *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
+	return handler.createEntry(&input.InHeader, name, out, func(directory client.Inode) (client.Entry, error) {
+		entry, err := handler.inodes.Link(handler.ctx, handler.getInode(input.Oldnodeid), directory, name)
+		if err == nil {
+			err = handler.cache.refreshPages(handler.ctx, &handler.reply, entry.Inode, &entry.Attributes)
+		}
+		return entry, err
+	})
+}
+
+func (handler *handler) Unlink(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	return handler.changeEntry(header, name, func(directory client.Inode) error {
+		return handler.inodes.Unlink(handler.ctx, directory, name)
+	})
+}
+
+func (handler *handler) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	return handler.changeEntry(header, name, func(directory client.Inode) error {
+		return handler.inodes.RemoveDirectory(handler.ctx, directory, name)
+	})
+}
+
+func (handler *handler) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName, newName string) fuse.Status {
+	var flags client.RenameFlags
+	switch input.Flags {
+	case 0:
+	case unix.RENAME_NOREPLACE:
+		flags = client.RenameNoReplace
+	case unix.RENAME_EXCHANGE:
+		flags = client.RenameExchange
+	default:
+		return fuse.EINVAL
+	}
+	if err := handler.checkWritable(); err != nil {
+		return getStatus(err)
+	}
+	source, target := handler.getName(input.NodeId, oldName), handler.getName(input.Newdir, newName)
+	handler.cache.beginMutation(&handler.reply, source, target)
+	if err := handler.inodes.Rename(handler.ctx, source.Directory, oldName, target.Directory, newName, flags); err != nil {
+		return getStatus(err)
+	}
+	handler.cache.moveEntries(source, target, flags == client.RenameExchange)
+	return fuse.OK
+}

@@ -1,0 +1,82 @@
+package mount
+
+// Opcodes of linux/fuse.h that are handled outside go-fuse.
+const (
+	opcodeRead      = 15
+	opcodeInit      = 26
+	opcodeInterrupt = 36
+)
+
+// operationClass decides how a request reacts to signals; see [interruptibleCall].
+type operationClass uint8
+
+const (
+	// classMutation must not report EINTR, because it may have taken effect or the caller cannot repeat it.
+	classMutation operationClass = iota
+	// classRepeatable can be given up and repeated without harm.
+	classRepeatable
+	// classLockWait waits for a lock.
+	classLockWait
+	// classRelease has no caller, and must be served without a session too.
+	classRelease
+	// classLocal needs no session and never waits.
+	classLocal
+)
+
+type operation struct {
+	name  string
+	class operationClass
+}
+
+func (operation operation) canBlock() bool { return operation.class != classLocal }
+
+func (operation operation) needsSession() bool {
+	return operation.class != classLocal && operation.class != classRelease
+}
+
+// operations is indexed by opcode. The gaps are operations that the mount does not support.
+var operations = [...]operation{
+	1:               {"lookup", classRepeatable},
+	2:               {"forget", classLocal},
+	3:               {"getattr", classRepeatable},
+	4:               {"setattr", classMutation},
+	5:               {"readlink", classRepeatable},
+	6:               {"symlink", classMutation},
+	8:               {"mknod", classMutation},
+	9:               {"mkdir", classMutation},
+	10:              {"unlink", classMutation},
+	11:              {"rmdir", classMutation},
+	12:              {"rename", classMutation},
+	13:              {"link", classMutation},
+	14:              {"open", classRepeatable},
+	opcodeRead:      {"read", classRepeatable},
+	16:              {"write", classMutation},
+	17:              {"statfs", classRepeatable},
+	18:              {"release", classRelease},
+	20:              {"fsync", classRepeatable},
+	21:              {"setxattr", classMutation},
+	22:              {"getxattr", classRepeatable},
+	23:              {"listxattr", classRepeatable},
+	24:              {"removexattr", classMutation},
+	25:              {"flush", classMutation},
+	opcodeInit:      {"init", classLocal},
+	27:              {"opendir", classRepeatable},
+	28:              {"readdir", classRepeatable},
+	29:              {"releasedir", classLocal},
+	30:              {"fsyncdir", classRepeatable},
+	31:              {"getlk", classRepeatable},
+	32:              {"setlk", classMutation},
+	33:              {"setlkw", classLockWait},
+	35:              {"create", classMutation},
+	opcodeInterrupt: {"interrupt", classLocal},
+	42:              {"batch_forget", classLocal},
+	44:              {"readdirplus", classRepeatable},
+	45:              {"rename2", classMutation},
+}
+
+func getOperation(opcode uint32) operation {
+	if int(opcode) >= len(operations) || operations[opcode].name == "" {
+		return operation{"unsupported", classLocal}
+	}
+	return operations[opcode]
+}

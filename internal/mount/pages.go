@@ -1,0 +1,330 @@
+package mount
+
+import (
+	"context"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// quietTime is how long after a change by another mount a file is opened for direct I/O.
+const quietTime = time.Second
+
+// pageState tracks the kernel's pages of a regular file.
+//
+// Pages have no timeout, and an unchanged size and mtime would keep them. So
+// they are compared by content version at every point where freshness is
+// promised: an open, a reply with attributes, and a lock. A recall also drops
+// the pages of open files, and so does the supervisor when their lease ends.
+//
+// The kernel discards a reply with attributes that overlaps any notification,
+// and would then read with an old size. Files that are changing are therefore
+// opened for direct I/O, where the kernel's size does not limit a read.
+type pageState struct {
+	// files holds the open files.
+	files []*openFile
+	// readerCount counts the files that can fill pages, and appenderCount those opened with O_APPEND.
+	readerCount, appenderCount int
+	// transferCount counts the READ and WRITE requests in progress, which may hold page locks.
+	transferCount int
+	// isTracked is false while the kernel may hold pages that the other fields do not describe.
+	isTracked bool
+	// hasPages is set if a page was filled since the last drop began.
+	hasPages bool
+	// isWritten is set if the pages may differ from every committed version.
+	isWritten bool
+	// oldestVersion is the oldest content version that a page can reflect. latestVersion is the newest one seen.
+	oldestVersion, latestVersion uint64
+	// dropped is closed when the latest drop has completed. It is nil if none is in progress.
+	dropped chan struct{}
+	// deadline is when the pages must go unless their version is confirmed again.
+	deadline   time.Time
+	recallTime time.Time
+}
+
+func (pages *pageState) isStale() bool {
+	return pages.hasPages && pages.oldestVersion < pages.latestVersion
+}
+
+func (pages *pageState) isReusable() bool {
+	return pages.isTracked && pages.dropped == nil && !pages.isWritten && !pages.isStale()
+}
+
+type pageDrop struct {
+	node    *node
+	dropped <-chan struct{}
+}
+
+// observeVersionLocked notes attributes that were current during the request of reply.
+func (cache *kernelCache) observeVersionLocked(reply *reply, node *node, attributes *client.Attributes) {
+	node.pages.latestVersion = max(node.pages.latestVersion, attributes.ContentVersion)
+	deadline := attributes.ValidUntil
+	if deadline.IsZero() {
+		deadline = reply.startTime.Add(volume.LeaseTerm)
+	}
+	if deadline = deadline.Add(-replySlack); deadline.After(node.pages.deadline) && !cache.isRevoked {
+		cache.setPageDeadlineLocked(node, deadline)
+	}
+}
+
+// setPageDeadlineLocked also publishes the deadline to the supervisor.
+func (cache *kernelCache) setPageDeadlineLocked(node *node, deadline time.Time) {
+	node.pages.deadline = deadline
+	for _, file := range node.pages.files {
+		cache.publishDeadlineLocked(node, file)
+	}
+}
+
+func (cache *kernelCache) publishDeadlineLocked(node *node, file *openFile) {
+	if file.isReadable() && (node.pages.hasPages || node.pages.dropped != nil) {
+		cache.table.SetPageDeadline(file.slot, node.pages.deadline)
+	} else {
+		file.slot.ClearPageDeadline()
+	}
+}
+
+// beginRefresh notes current attributes of a regular file and starts to drop
+// older pages if it is open. It returns the drop in progress, or nil.
+func (cache *kernelCache) beginRefresh(reply *reply, inode client.Inode, attributes *client.Attributes) <-chan struct{} {
+	if attributes.Mode&syscall.S_IFMT != syscall.S_IFREG {
+		return nil
+	}
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	node := cache.useNodeLocked(inode, time.Now())
+	cache.observeVersionLocked(reply, node, attributes)
+	if node.pages.readerCount > 0 && node.pages.isStale() {
+		cache.startDropLocked(inode, node)
+	}
+	return node.pages.dropped
+}
+
+// refreshPages returns when open files cannot read pages older than attributes.
+// It must precede a reply that raises the kernel's size, or readers would see
+// the zeros that pad the old last page.
+func (cache *kernelCache) refreshPages(ctx context.Context, reply *reply, inode client.Inode, attributes *client.Attributes) error {
+	dropped := cache.beginRefresh(reply, inode, attributes)
+	if dropped == nil {
+		return nil
+	}
+	select {
+	case <-dropped:
+	case <-ctx.Done():
+		return syscall.EINTR
+	}
+	// The drop makes the kernel discard the attributes of the reply.
+	cache.extendSize(inode, attributes.Size)
+	return nil
+}
+
+func (cache *kernelCache) extendSize(inode client.Inode, size uint64) {
+	cache.metrics.countNotification("size")
+	_ = cache.kernel.ExtendSize(cache.getNodeID(inode), size) // Fails only if the node or the mount is gone.
+}
+
+func (cache *kernelCache) startDropLocked(inode client.Inode, node *node) {
+	dropped := make(chan struct{})
+	node.pages.dropped = dropped
+	node.pages.hasPages, node.pages.isWritten = false, false
+	go func() {
+		defer close(dropped)
+		cache.metrics.countNotification("pages")
+		err := cache.kernel.DropPages(cache.getNodeID(inode))
+		cache.mutex.Lock()
+		defer cache.mutex.Unlock()
+		if !isNotified(err) {
+			node.pages.isTracked = false
+		}
+		if node.pages.dropped == dropped {
+			node.pages.dropped = nil
+			cache.setPageDeadlineLocked(node, node.pages.deadline)
+		}
+	}()
+}
+
+// discardPages starts to drop pages that may hold writes that were lost.
+func (cache *kernelCache) discardPages(inode client.Inode) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	cache.startDropLocked(inode, cache.useNodeLocked(inode, time.Now()))
+}
+
+// recallPagesLocked starts to drop the pages of the open files among inodes, which another mount changes.
+func (cache *kernelCache) recallPagesLocked(inodes []client.Inode) []pageDrop {
+	var drops []pageDrop
+	now := time.Now()
+	for _, inode := range inodes {
+		node := cache.nodes[inode]
+		if node == nil {
+			continue
+		}
+		node.pages.recallTime, node.lastUse = now, now
+		if node.pages.readerCount > 0 && node.pages.hasPages {
+			cache.startDropLocked(inode, node)
+		}
+		if node.pages.dropped != nil {
+			drops = append(drops, pageDrop{node, node.pages.dropped})
+		}
+	}
+	return drops
+}
+
+// waitForRecalledPages waits for a drop unless a transfer blocks it. That transfer may
+// wait for the writer that waits for this recall. The drop then completes later, and
+// refreshPages waits for it.
+func (cache *kernelCache) waitForRecalledPages(drop pageDrop) {
+	deadline := time.Now().Add(maxKernelTimeout)
+	for !waitUntil(drop.dropped, time.Now().Add(blockedNotificationTimeout)) {
+		cache.mutex.Lock()
+		isBlocked := drop.node.pages.transferCount > 0
+		cache.mutex.Unlock()
+		if isBlocked || time.Now().After(deadline) {
+			return
+		}
+	}
+}
+
+// openFile registers file and returns the flags of its reply. It decides whether the kernel keeps its pages.
+func (cache *kernelCache) openFile(reply *reply, file *openFile, attributes *client.Attributes, isCreated bool) uint32 {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	now := time.Now()
+	node := cache.useNodeLocked(file.inode, now)
+	node.mode = attributes.Mode
+	pages := &node.pages
+	cache.observeVersionLocked(reply, node, attributes)
+
+	var flags uint32
+	switch {
+	case !file.isReadable() || pages.isReusable():
+		flags = fuse.FOPEN_KEEP_CACHE
+	case pages.readerCount == 0:
+		// The kernel drops the pages before open returns. Until that is confirmed, other opens must do so too.
+		pages.isTracked, pages.hasPages, pages.isWritten = false, false, false
+	case pages.hasPages && (pages.isWritten || pages.isStale()):
+		cache.startDropLocked(file.inode, node)
+	}
+	file.isDropUnconfirmed = flags == 0
+
+	// Direct I/O delivers each write whole and without a request for security.capability.
+	isWriter := !file.isReadable() || file.isAppender()
+	isChanging := !isLeasedAs(file.inode, attributes) || now.Sub(pages.recallTime) < quietTime || pages.appenderCount > 0
+	if isWriter || isChanging && !isCreated && cache.table.GetCapabilities()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0 {
+		flags |= fuse.FOPEN_DIRECT_IO
+	}
+	cache.addFileLocked(node, file)
+	return flags
+}
+
+// adoptFile registers a file that a previous daemon opened, and drops its pages.
+func (cache *kernelCache) adoptFile(file *openFile) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if file.isReleased {
+		return
+	}
+	node := cache.useNodeLocked(file.inode, time.Now())
+	if len(node.pages.files) == 0 {
+		cache.startDropLocked(file.inode, node)
+	}
+	cache.addFileLocked(node, file)
+}
+
+func (cache *kernelCache) addFileLocked(node *node, file *openFile) {
+	file.node, file.nodeIndex = node, len(node.pages.files)
+	node.pages.files = append(node.pages.files, file)
+	node.pages.countFile(file, 1)
+	cache.publishDeadlineLocked(node, file)
+}
+
+func (pages *pageState) countFile(file *openFile, change int) {
+	if file.isReadable() {
+		pages.readerCount += change
+	}
+	if file.isAppender() {
+		pages.appenderCount += change
+	}
+}
+
+func (cache *kernelCache) closeFile(file *openFile) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	file.isReleased = true
+	if file.node == nil {
+		return
+	}
+	pages := &file.node.pages
+	last := len(pages.files) - 1
+	pages.files[file.nodeIndex] = pages.files[last]
+	pages.files[file.nodeIndex].nodeIndex = file.nodeIndex
+	pages.files = slices.Delete(pages.files, last, last+1)
+	pages.countFile(file, -1)
+	file.node.lastUse = time.Now()
+}
+
+// confirmOpen is called for a request on file, which proves that its open has returned.
+func (cache *kernelCache) confirmOpen(file *openFile) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	file.confirmOpenLocked()
+}
+
+func (file *openFile) confirmOpenLocked() {
+	if file.isDropUnconfirmed {
+		file.isDropUnconfirmed, file.node.pages.isTracked = false, true
+	}
+}
+
+// beginTransfer is called before a READ or WRITE, and endTransfer after it.
+func (cache *kernelCache) beginTransfer(file *openFile, fillsPages, isWrite bool) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	file.confirmOpenLocked()
+	pages := &file.node.pages
+	pages.transferCount++
+	if fillsPages && !pages.hasPages {
+		pages.hasPages, pages.oldestVersion = true, pages.latestVersion
+		cache.setPageDeadlineLocked(file.node, pages.deadline)
+	}
+	// A page that is filled after a write reflects it too, until the commit changes the version.
+	pages.isWritten = pages.hasPages && (pages.isWritten || isWrite || file.slot.IsDirty.Load())
+}
+
+func (cache *kernelCache) endTransfer(file *openFile) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	file.node.pages.transferCount--
+}
+
+// hasReaders reports whether inode is open for reading.
+func (cache *kernelCache) hasReaders(inode client.Inode) bool {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	node := cache.nodes[inode]
+	return node != nil && node.pages.readerCount > 0
+}
+
+// getExpiringFiles returns the open files that have pages with a deadline before limit.
+func (cache *kernelCache) getExpiringFiles(limit time.Time) []client.Inode {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	var inodes []client.Inode
+	for inode, node := range cache.nodes {
+		if node.pages.readerCount > 0 && node.pages.hasPages && node.pages.deadline.Before(limit) {
+			inodes = append(inodes, inode)
+		}
+	}
+	return inodes
+}
+
+// needsRefresh reports whether file can read pages. Without any, a read starts with a request.
+func (cache *kernelCache) needsRefresh(file *openFile) bool {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	return file.node.pages.hasPages || file.node.pages.dropped != nil
+}

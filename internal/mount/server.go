@@ -1,0 +1,280 @@
+package mount
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"time"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/kivane/kivo/internal/supervisor"
+)
+
+const (
+	// maxReaderCount bounds the workers that wait in read on the device.
+	maxReaderCount = 4
+	// maxWorkerCount bounds the requests in progress. Further ones queue in the kernel.
+	maxWorkerCount = 8192
+	// workerIdleTimeout is the time after which a parked worker frees its buffers.
+	workerIdleTimeout = 5 * time.Second
+	// maxBackgroundCount bounds read-ahead and RELEASE requests. A small limit would delay unlocks behind read-ahead.
+	maxBackgroundCount = 1024
+	// bufferSize holds the largest request or reply.
+	bufferSize = supervisor.MaxTransferSize + 4096
+)
+
+// server reads requests from the device and passes them to go-fuse's protocol layer.
+//
+// It replaces fuse.Server, which cannot take over an initialized connection and
+// does not say when a reply has been written. Each worker reads a request,
+// makes sure that another worker is reading, and answers on its own goroutine.
+type server struct {
+	device     *os.File
+	fileSystem *fileSystem
+	options    fuse.MountOptions
+	// disconnected is closed when the kernel has ended the connection.
+	disconnected chan struct{}
+	disconnect   func()
+
+	mutex       sync.Mutex
+	workers     map[*worker]struct{}
+	parked      []*worker // The most recently parked is last, and is woken first.
+	readerCount int
+}
+
+type worker struct {
+	handler
+	protocol *fuse.ProtocolServer
+	// memory holds input and output. It is mapped, so only the pages that requests touch are resident.
+	memory, input, output []byte
+	wakeup                chan struct{}
+
+	mutex sync.Mutex
+	// call is the request in progress, or nil.
+	call *interruptibleCall
+}
+
+func newServer(device *os.File, fileSystem *fileSystem) *server {
+	disconnected := make(chan struct{})
+	return &server{
+		device:     device,
+		fileSystem: fileSystem,
+		options: fuse.MountOptions{
+			Name:                 "kivo",
+			Logger:               slog.NewLogLogger(fileSystem.logger.Handler(), slog.LevelDebug),
+			MaxWrite:             supervisor.MaxTransferSize,
+			MaxBackground:        maxBackgroundCount,
+			EnableLocks:          true,
+			EnableSymlinkCaching: true,
+			ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 |
+				fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_READDIRPLUS_AUTO,
+			DisabledCapabilities: fuse.CAP_PASSTHROUGH,
+			// State may be inconsistent after a panic, and the supervisor restarts the daemon.
+			PanicHandler: func(value any) fuse.Status { panic(value) },
+		},
+		disconnected: disconnected,
+		disconnect:   sync.OnceFunc(func() { close(disconnected) }),
+		workers:      make(map[*worker]struct{}),
+	}
+}
+
+func (server *server) start() error {
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	return server.addReaderLocked()
+}
+
+func (server *server) isDisconnected() bool {
+	select {
+	case <-server.disconnected:
+		return true
+	default:
+		return false
+	}
+}
+
+func (server *server) addReaderLocked() error {
+	if count := len(server.parked); count > 0 {
+		server.parked[count-1].wakeup <- struct{}{}
+		server.parked = server.parked[:count-1]
+		server.readerCount++
+		return nil
+	}
+	if len(server.workers) == maxWorkerCount {
+		return nil
+	}
+	memory, err := unix.Mmap(-1, 0, 2*bufferSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return fmt.Errorf("map request buffers: %w", err)
+	}
+	_ = unix.Madvise(memory, unix.MADV_NOHUGEPAGE) // Fails only on kernels without huge pages.
+	added := &worker{
+		handler: handler{RawFileSystem: fuse.NewDefaultRawFileSystem(), fileSystem: server.fileSystem},
+		memory:  memory,
+		input:   memory[:bufferSize],
+		output:  memory[bufferSize:],
+		wakeup:  make(chan struct{}, 1),
+	}
+	server.workers[added] = struct{}{}
+	server.readerCount++
+	go server.runWorker(added)
+	return nil
+}
+
+func (server *server) runWorker(worker *worker) {
+	worker.protocol = fuse.NewProtocolServer(&worker.handler, &server.options)
+	descriptor := int(server.device.Fd())
+	for {
+		size, err := unix.Read(descriptor, worker.input)
+		switch {
+		case errors.Is(err, unix.EINTR), errors.Is(err, unix.ENOENT):
+			continue
+		case err != nil:
+			if !errors.Is(err, unix.ENODEV) {
+				server.fileSystem.logger.Error("cannot read from the FUSE device", "error", err)
+			}
+			server.disconnect()
+			return
+		}
+		header := (*fuse.InHeader)(unsafe.Pointer(&worker.input[0]))
+		if !getOperation(header.Opcode).canBlock() {
+			server.serveRequest(worker, header, size)
+			continue
+		}
+		server.stopReading()
+		server.serveRequest(worker, header, size)
+		if !server.resumeReading(worker) {
+			_ = unix.Munmap(worker.memory) // Fails only for an invalid range.
+			return
+		}
+	}
+}
+
+func (server *server) stopReading() {
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	if server.readerCount--; server.readerCount > 0 {
+		return
+	}
+	if err := server.addReaderLocked(); err != nil {
+		server.fileSystem.logger.Error("cannot add a worker", "error", err)
+	}
+}
+
+// resumeReading parks the worker while there are enough readers, and reports false if it must exit.
+func (server *server) resumeReading(worker *worker) bool {
+	server.mutex.Lock()
+	if server.readerCount < maxReaderCount {
+		server.readerCount++
+		server.mutex.Unlock()
+		return true
+	}
+	server.parked = append(server.parked, worker)
+	server.mutex.Unlock()
+	select {
+	case <-worker.wakeup:
+		return true
+	case <-time.After(workerIdleTimeout):
+	}
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	index := slices.Index(server.parked, worker)
+	if index < 0 {
+		<-worker.wakeup
+		return true
+	}
+	server.parked = slices.Delete(server.parked, index, index+1)
+	delete(server.workers, worker)
+	return false
+}
+
+func (server *server) serveRequest(worker *worker, header *fuse.InHeader, size int) {
+	if header.Opcode == opcodeInterrupt {
+		server.serveInterrupt(worker, (*fuse.InterruptIn)(unsafe.Pointer(header)))
+		return
+	}
+	operation := getOperation(header.Opcode)
+	call := newInterruptibleCall(header, operation.class)
+	worker.setCall(call)
+	worker.ctx = call.ctx
+	worker.cache.beginReply(&worker.reply, call.startTime)
+
+	var replySize int
+	if operation.needsSession() && !worker.waitUntilAttached(call.ctx) {
+		replySize = worker.encodeError(header.Unique, fuse.EIO)
+	} else {
+		replySize = worker.dispatchRequest(header, size)
+	}
+	if replySize > 0 {
+		reply := (*fuse.OutHeader)(unsafe.Pointer(&worker.output[0]))
+		reply.Status = -int32(call.getFinalStatus(fuse.Status(-reply.Status)))
+		server.writeReply(worker.output[:replySize])
+		server.fileSystem.metrics.observeRequest(header.Opcode, fuse.Status(-reply.Status), time.Since(call.startTime))
+	}
+	worker.cache.finishReply(&worker.reply)
+	worker.setCall(nil)
+	call.cancel(nil)
+}
+
+// dispatchRequest returns the size of the reply in worker.output, which is 0 if the request takes none.
+func (worker *worker) dispatchRequest(header *fuse.InHeader, size int) int {
+	replySize, status := worker.protocol.HandleRequest([][]byte{worker.input[:size]}, [][]byte{worker.output})
+	if !status.Ok() {
+		return worker.encodeError(header.Unique, status)
+	}
+	if header.Opcode == opcodeInit {
+		reply := (*fuse.InitOut)(unsafe.Pointer(&worker.output[unsafe.Sizeof(fuse.OutHeader{})]))
+		worker.table.SetCapabilities(reply.Flags64())
+	}
+	return replySize
+}
+
+func (worker *worker) encodeError(unique uint64, status fuse.Status) int {
+	reply := (*fuse.OutHeader)(unsafe.Pointer(&worker.output[0]))
+	*reply = fuse.OutHeader{Length: uint32(unsafe.Sizeof(*reply)), Status: -int32(status), Unique: unique}
+	return int(reply.Length)
+}
+
+func (server *server) writeReply(reply []byte) {
+	err := supervisor.WriteDevice(server.device, reply)
+	// ENOENT and ENODEV mean that the request or the connection has ended.
+	if err != nil && !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.ENODEV) {
+		server.fileSystem.logger.Error("cannot write to the FUSE device", "error", err)
+	}
+}
+
+func (worker *worker) setCall(call *interruptibleCall) {
+	worker.mutex.Lock()
+	defer worker.mutex.Unlock()
+	worker.call = call
+}
+
+func (server *server) serveInterrupt(worker *worker, interrupt *fuse.InterruptIn) {
+	if call := server.findCall(interrupt.Unique); call != nil {
+		go call.handleInterrupt()
+		return
+	}
+	// Another worker has read the request but not registered it yet, or has
+	// answered it. EAGAIN makes the kernel repeat the interrupt in the first case.
+	server.writeReply(worker.output[:worker.encodeError(interrupt.InHeader.Unique, fuse.EAGAIN)])
+}
+
+func (server *server) findCall(unique uint64) *interruptibleCall {
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	for worker := range server.workers {
+		worker.mutex.Lock()
+		call := worker.call
+		worker.mutex.Unlock()
+		if call != nil && call.unique == unique {
+			return call
+		}
+	}
+	return nil
+}

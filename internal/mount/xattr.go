@@ -1,0 +1,115 @@
+package mount
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"strings"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/kivane/kivo/client"
+)
+
+const (
+	// systemPrefix covers POSIX ACLs. They are refused, because the kernel would store but not enforce them.
+	systemPrefix = "system."
+	// trustedPrefix covers attributes whose names only root may list.
+	trustedPrefix = "trusted."
+	// locationAttribute is computed by the mount and not listed.
+	locationAttribute = systemPrefix + "kivo.location"
+	maxLocationSize   = 2 * unix.PathMax
+)
+
+// Location says to which cluster and inode a path inside a mount belongs.
+type Location struct {
+	// ConfigPath is the absolute path of the mount's client configuration.
+	ConfigPath string `json:"config_path"`
+	// Region is the region that the mount was given, or empty if the configuration names it.
+	Region string       `json:"region"`
+	Inode  client.Inode `json:"inode"`
+}
+
+// GetLocation asks the mount that contains path. It fails if path is not inside a mount.
+func GetLocation(path string) (Location, error) {
+	var location Location
+	value := make([]byte, maxLocationSize)
+	size, err := unix.Getxattr(path, locationAttribute, value)
+	if err != nil {
+		return location, fmt.Errorf("not inside a Kivo mount: %w", &fs.PathError{Op: "getxattr", Path: path, Err: err})
+	}
+	return location, json.Unmarshal(value[:size], &location)
+}
+
+func (handler *handler) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string, buffer []byte) (uint32, fuse.Status) {
+	inode := handler.getInode(header.NodeId)
+	var value []byte
+	var err error
+	switch {
+	case name == locationAttribute:
+		options := &handler.options.Client
+		value, err = json.Marshal(Location{ConfigPath: options.ConfigPath, Region: options.Region, Inode: inode})
+	case strings.HasPrefix(name, systemPrefix):
+		return 0, fuse.ENOTSUP
+	default:
+		value, err = handler.inodes.GetXattr(handler.ctx, inode, name)
+	}
+	if err != nil {
+		return 0, getStatus(err)
+	}
+	return copyXattrValue(buffer, value)
+}
+
+func (handler *handler) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, buffer []byte) (uint32, fuse.Status) {
+	names, err := handler.inodes.ListXattrs(handler.ctx, handler.getInode(header.NodeId))
+	if err != nil {
+		return 0, getStatus(err)
+	}
+	var list []byte
+	for _, name := range names {
+		if header.Uid == 0 || !strings.HasPrefix(name, trustedPrefix) {
+			list = append(append(list, name...), 0)
+		}
+	}
+	return copyXattrValue(buffer, list)
+}
+
+// copyXattrValue returns the size of value even if buffer is too small, which go-fuse turns into the answer to a size query.
+func copyXattrValue(buffer, value []byte) (uint32, fuse.Status) {
+	if len(value) > len(buffer) {
+		return uint32(len(value)), fuse.ERANGE
+	}
+	return uint32(copy(buffer, value)), fuse.OK
+}
+
+func (handler *handler) SetXAttr(_ <-chan struct{}, input *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
+	var flags client.XattrFlags
+	if input.Flags&unix.XATTR_CREATE != 0 {
+		flags |= client.XattrCreate
+	}
+	if input.Flags&unix.XATTR_REPLACE != 0 {
+		flags |= client.XattrReplace
+	}
+	return handler.changeXattr(name, func() error {
+		// The request buffer is reused while an abandoned operation continues.
+		return handler.inodes.SetXattr(handler.ctx, handler.getInode(input.NodeId), name, bytes.Clone(value), flags)
+	})
+}
+
+func (handler *handler) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	return handler.changeXattr(name, func() error {
+		return handler.inodes.RemoveXattr(handler.ctx, handler.getInode(header.NodeId), name)
+	})
+}
+
+func (handler *handler) changeXattr(name string, change func() error) fuse.Status {
+	if strings.HasPrefix(name, systemPrefix) {
+		return fuse.ENOTSUP
+	}
+	if err := handler.checkWritable(); err != nil {
+		return getStatus(err)
+	}
+	return getStatus(change())
+}
