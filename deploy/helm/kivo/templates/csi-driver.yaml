@@ -1,0 +1,33 @@
+{{- if .Values.csi.enabled }}
+apiVersion: storage.k8s.io/v1
+kind: CSIDriver
+metadata:
+  name: {{ include "kivo.driverName" . }}
+  labels: {{- include "kivo.labels" (list . "csi") | nindent 4 }}
+spec:
+  attachRequired: false
+  # The pod's name becomes the name of the mount's session.
+  podInfoOnMount: true
+  # The kubelet would otherwise walk the whole volume to apply fsGroup.
+  fsGroupPolicy: None
+  volumeLifecycleModes: [Persistent]
+{{- with .Values.csi.storageClass }}
+{{- if .create }}
+---
+apiVersion: storage.k8s.io/v1
+kind: StorageClass
+metadata:
+  name: {{ .name }}
+  labels: {{- include "kivo.labels" (list $ "csi") | nindent 4 }}
+provisioner: {{ include "kivo.driverName" $ }}
+reclaimPolicy: {{ .reclaimPolicy }}
+mountOptions: {{- toYaml .mountOptions | nindent 2 }}
+{{- with .parameters }}
+parameters:
+  {{- range $key, $value := . }}
+  {{ $key }}: {{ $value | quote }}
+  {{- end }}
+{{- end }}
+{{- end }}
+{{- end }}
+{{- end }}

@@ -1,0 +1,95 @@
+{{- /* Each node has its own certificate and address, and so its own StatefulSet and Service. */}}
+{{- range .Values.server.nodes }}
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ .name }}
+  labels: {{- include "kivo.labels" (list $ "server") | nindent 4 }}
+  annotations: {{- toYaml $.Values.server.serviceAnnotations | nindent 4 }}
+spec:
+  type: {{ $.Values.server.serviceType }}
+  # A node becomes ready only after it has reached its peers.
+  publishNotReadyAddresses: true
+  selector:
+    {{- include "kivo.labels" (list $ "server") | nindent 4 }}
+    kivo.kivane.io/node: {{ .name }}
+  ports:
+    - {name: kivo, port: 7400, targetPort: kivo}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: {{ .name }}
+  labels: {{- include "kivo.labels" (list $ "server") | nindent 4 }}
+spec:
+  replicas: 1
+  serviceName: {{ .name }}
+  # An upgrade must not restart two regions at once: delete the pods one at a time.
+  updateStrategy: {type: OnDelete}
+  selector:
+    matchLabels:
+      {{- include "kivo.labels" (list $ "server") | nindent 6 }}
+      kivo.kivane.io/node: {{ .name }}
+  template:
+    metadata:
+      labels:
+        {{- include "kivo.labels" (list $ "server") | nindent 8 }}
+        kivo.kivane.io/node: {{ .name }}
+      annotations:
+        prometheus.io/scrape: "true"
+        prometheus.io/port: "7401"
+    spec:
+      automountServiceAccountToken: false
+      imagePullSecrets: {{- toYaml $.Values.imagePullSecrets | nindent 8 }}
+      nodeSelector: {{- include "kivo.regionSelector" (list $ .region) | nindent 8 }}
+      tolerations: {{- toYaml $.Values.server.tolerations | nindent 8 }}
+      securityContext: {{- include "kivo.restrictedPod" $ | nindent 8 }}
+      affinity:
+        podAntiAffinity:
+          preferredDuringSchedulingIgnoredDuringExecution:
+            - weight: 100
+              podAffinityTerm:
+                topologyKey: kubernetes.io/hostname
+                labelSelector:
+                  matchLabels: {{- include "kivo.labels" (list $ "server") | nindent 20 }}
+      containers:
+        - name: server
+          {{- include "kivo.image" $ | nindent 10 }}
+          args: [server, --config=/etc/kivo/node.yaml, --log-format=json]
+          securityContext: {{- include "kivo.restrictedContainer" $ | nindent 12 }}
+          resources: {{- toYaml $.Values.server.resources | nindent 12 }}
+          ports:
+            - {name: kivo, containerPort: 7400}
+            - {name: http, containerPort: 7401}
+          readinessProbe:
+            httpGet: {path: /readyz, port: http}
+            timeoutSeconds: 5
+          volumeMounts:
+            - {name: config, mountPath: /etc/kivo, readOnly: true}
+            - {name: data, mountPath: /var/lib/kivo}
+      volumes:
+        - name: config
+          secret: {secretName: {{ .name }}, defaultMode: 0440}
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec:
+        accessModes: [ReadWriteOnce]
+        {{- with $.Values.server.storageClassName }}
+        storageClassName: {{ . }}
+        {{- end }}
+        resources:
+          requests: {storage: {{ $.Values.server.storageSize }}}
+{{- end }}
+{{- if .Values.server.nodes }}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: {{ .Release.Name }}-servers
+  labels: {{- include "kivo.labels" (list . "server") | nindent 4 }}
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {{- include "kivo.labels" (list . "server") | nindent 6 }}
+{{- end }}

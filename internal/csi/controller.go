@@ -1,0 +1,186 @@
+package csi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"path"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/container-storage-interface/spec/lib/go/csi"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/kivane/kivo/client"
+)
+
+const (
+	// capacityAttribute marks a directory that CreateVolume made, and holds the requested
+	// capacity in bytes. DeleteVolume refuses any other directory.
+	capacityAttribute = "trusted.kivo.csi.capacity"
+	// stagingPrefix starts the name of a directory that is not marked yet.
+	stagingPrefix = ".creating-"
+	closeTimeout  = 2 * time.Second
+)
+
+type controllerService struct {
+	csi.UnimplementedControllerServer
+	options    Options
+	operations operationSet
+}
+
+func (*controllerService) ControllerGetCapabilities(context.Context, *csi.ControllerGetCapabilitiesRequest) (*csi.ControllerGetCapabilitiesResponse, error) {
+	create := &csi.ControllerServiceCapability_RPC{Type: csi.ControllerServiceCapability_RPC_CREATE_DELETE_VOLUME}
+	return &csi.ControllerGetCapabilitiesResponse{
+		Capabilities: []*csi.ControllerServiceCapability{{Type: &csi.ControllerServiceCapability_Rpc{Rpc: create}}},
+	}, nil
+}
+
+// useSession runs use in a session of its own, since provisioning is rare, and converts errors to gRPC codes.
+func (service *controllerService) useSession(ctx context.Context, volumeID string, use func(*client.Client) error) error {
+	end, err := service.operations.begin(volumeID)
+	if err != nil {
+		return err
+	}
+	defer end()
+	connection, err := client.Connect(ctx, client.Options{
+		ConfigPath: service.options.ConfigPath,
+		Region:     service.options.Region,
+		Name:       "csi:" + service.options.NodeID,
+		Logger:     service.options.Logger,
+	})
+	if err != nil {
+		return status.Error(codes.Unavailable, err.Error())
+	}
+	err = use(connection)
+	closeContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
+	defer cancel()
+	_ = connection.Close(closeContext) // Nothing is buffered, and an unclosed session expires.
+
+	if _, isStatus := status.FromError(err); isStatus {
+		return err
+	}
+	switch client.GetErrno(err) {
+	case syscall.ENOENT:
+		return status.Error(codes.NotFound, err.Error())
+	case syscall.ENOSPC:
+		return status.Error(codes.ResourceExhausted, err.Error())
+	default:
+		return status.Error(codes.Internal, err.Error())
+	}
+}
+
+func (service *controllerService) CreateVolume(ctx context.Context, request *csi.CreateVolumeRequest) (*csi.CreateVolumeResponse, error) {
+	if err := cmp.Or(requireField("name", request.GetName()), checkCapabilities(request.GetVolumeCapabilities()...)); err != nil {
+		return nil, err
+	}
+	if request.GetVolumeContentSource() != nil {
+		return nil, status.Error(codes.InvalidArgument, "snapshots and clones are not supported")
+	}
+	parameters, err := parseParameters(request.GetParameters())
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	required, limit := request.GetCapacityRange().GetRequiredBytes(), request.GetCapacityRange().GetLimitBytes()
+	if required < 0 || limit < 0 || limit > 0 && required > limit {
+		return nil, status.Errorf(codes.InvalidArgument, "capacity_range has required_bytes %d and limit_bytes %d", required, limit)
+	}
+	created := &csi.Volume{VolumeId: parameters.getVolumeID(request.GetName())}
+	err = service.useSession(ctx, created.VolumeId, func(connection *client.Client) (err error) {
+		created.CapacityBytes, err = getCapacity(ctx, connection, created.VolumeId)
+		if errors.Is(err, syscall.ENOENT) {
+			created.CapacityBytes = cmp.Or(required, limit)
+			return createDirectory(ctx, connection, created, parameters.initial)
+		}
+		if errors.Is(err, syscall.ENODATA) {
+			return status.Errorf(codes.AlreadyExists, "%s exists and was not provisioned by this driver", created.VolumeId)
+		}
+		if err == nil && (created.CapacityBytes < required || limit > 0 && created.CapacityBytes > limit) {
+			return status.Errorf(codes.AlreadyExists, "%s exists with a capacity of %d bytes", created.VolumeId, created.CapacityBytes)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &csi.CreateVolumeResponse{Volume: created}, nil
+}
+
+// getCapacity fails with ENODATA if the driver did not provision volumeID.
+func getCapacity(ctx context.Context, connection *client.Client, volumeID string) (int64, error) {
+	directory, err := connection.Resolve(ctx, volumeID)
+	if err != nil {
+		return 0, err
+	}
+	value, err := connection.Inodes().GetXattr(ctx, directory.Inode, capacityAttribute)
+	if err != nil {
+		return 0, err
+	}
+	return strconv.ParseInt(string(value), 10, 64)
+}
+
+// createDirectory marks the directory before it gets its name, so that a retry finds all of it or nothing.
+func createDirectory(ctx context.Context, connection *client.Client, created *csi.Volume, initial client.NewInode) error {
+	parent, name := path.Split(created.VolumeId)
+	stagingPath := parent + stagingPrefix + name
+	if err := connection.MkdirAll(ctx, stagingPath, 0o755); err != nil {
+		return err
+	}
+	directory, err := connection.Resolve(ctx, stagingPath)
+	if err != nil {
+		return err
+	}
+	change := client.AttributeChange{Mode: &initial.Mode, UID: &initial.UID, GID: &initial.GID}
+	if _, err := connection.Inodes().SetAttributes(ctx, directory.Inode, change); err != nil {
+		return err
+	}
+	if err := connection.Inodes().SetXattr(ctx, directory.Inode, capacityAttribute, strconv.AppendInt(nil, created.CapacityBytes, 10), 0); err != nil {
+		return err
+	}
+	return connection.RenameWithFlags(ctx, stagingPath, created.VolumeId, client.RenameNoReplace)
+}
+
+// DeleteVolume removes the marked directory last, so that a retry after a timeout continues the work.
+func (service *controllerService) DeleteVolume(ctx context.Context, request *csi.DeleteVolumeRequest) (*csi.DeleteVolumeResponse, error) {
+	id := request.GetVolumeId()
+	err := cmp.Or(requireField("volume_id", id), checkVolumeID(id))
+	if err == nil {
+		err = service.useSession(ctx, id, func(connection *client.Client) error {
+			if _, err := getCapacity(ctx, connection, id); errors.Is(err, syscall.ENODATA) {
+				return status.Errorf(codes.FailedPrecondition, "%s was not provisioned by this driver, so it is not deleted", id)
+			} else if err != nil {
+				return err
+			}
+			return connection.RemoveAll(ctx, id)
+		})
+	}
+	if err != nil && status.Code(err) != codes.NotFound {
+		return nil, err
+	}
+	return &csi.DeleteVolumeResponse{}, nil
+}
+
+func (service *controllerService) ValidateVolumeCapabilities(ctx context.Context, request *csi.ValidateVolumeCapabilitiesRequest) (*csi.ValidateVolumeCapabilitiesResponse, error) {
+	id, capabilities := request.GetVolumeId(), request.GetVolumeCapabilities()
+	if len(capabilities) == 0 {
+		return nil, checkCapabilities()
+	}
+	if err := cmp.Or(requireField("volume_id", id), checkVolumeID(id)); err != nil {
+		return nil, err
+	}
+	err := service.useSession(ctx, id, func(connection *client.Client) error {
+		_, err := connection.Resolve(ctx, id)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := checkCapabilities(capabilities...); err != nil {
+		return &csi.ValidateVolumeCapabilitiesResponse{Message: status.Convert(err).Message()}, nil
+	}
+	return &csi.ValidateVolumeCapabilitiesResponse{
+		Confirmed: &csi.ValidateVolumeCapabilitiesResponse_Confirmed{VolumeCapabilities: capabilities},
+	}, nil
+}

@@ -1,0 +1,172 @@
+package csi
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/container-storage-interface/spec/lib/go/csi"
+	"golang.org/x/sync/singleflight"
+	"golang.org/x/sys/unix"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/kivane/kivo/internal/supervisor"
+)
+
+// probeTimeout is the time after which a mount that does not answer counts as inaccessible.
+const probeTimeout = 5 * time.Second
+
+type nodeService struct {
+	csi.UnimplementedNodeServer
+	options    Options
+	operations operationSet
+	// probes keeps a mount that does not answer from blocking more than one thread.
+	probes singleflight.Group
+}
+
+// NodeGetInfo reports no topology, because every volume is accessible from every region.
+func (service *nodeService) NodeGetInfo(context.Context, *csi.NodeGetInfoRequest) (*csi.NodeGetInfoResponse, error) {
+	return &csi.NodeGetInfoResponse{NodeId: service.options.NodeID}, nil
+}
+
+func (*nodeService) NodeGetCapabilities(context.Context, *csi.NodeGetCapabilitiesRequest) (*csi.NodeGetCapabilitiesResponse, error) {
+	response := &csi.NodeGetCapabilitiesResponse{}
+	for _, kind := range []csi.NodeServiceCapability_RPC_Type{
+		csi.NodeServiceCapability_RPC_GET_VOLUME_STATS, csi.NodeServiceCapability_RPC_GET_VOLUME_HEALTH,
+	} {
+		capability := &csi.NodeServiceCapability_Rpc{Rpc: &csi.NodeServiceCapability_RPC{Type: kind}}
+		response.Capabilities = append(response.Capabilities, &csi.NodeServiceCapability{Type: capability})
+	}
+	return response, nil
+}
+
+func (service *nodeService) NodePublishVolume(ctx context.Context, request *csi.NodePublishVolumeRequest) (*csi.NodePublishVolumeResponse, error) {
+	id, target := request.GetVolumeId(), request.GetTargetPath()
+	err := cmp.Or(requireField("volume_id", id), requireField("target_path", target), checkCapabilities(request.GetVolumeCapability()), checkVolumeID(id))
+	if err != nil {
+		return nil, err
+	}
+	flags, err := getMountFlags(request)
+	if err != nil {
+		return nil, err
+	}
+	end, err := service.operations.begin(target)
+	if err != nil {
+		return nil, err
+	}
+	defer end()
+	name := service.options.NodeID + ":" + id
+	if attributes := request.GetVolumeContext(); attributes[kubernetesPrefix+"pod.name"] != "" {
+		name = attributes[kubernetesPrefix+"pod.namespace"] + "/" + attributes[kubernetesPrefix+"pod.name"]
+	}
+	if err := newPublication(service.options, target).publish(ctx, name, flags); err != nil {
+		return nil, err
+	}
+	return &csi.NodePublishVolumeResponse{}, nil
+}
+
+// getMountFlags returns the flags of kivo mount that the request determines.
+func getMountFlags(request *csi.NodePublishVolumeRequest) ([]string, error) {
+	flags := []string{"--subdir=" + request.GetVolumeId()}
+	isReadOnly := request.GetReadonly() || slices.Contains([]csi.VolumeCapability_AccessMode_Mode{
+		csi.VolumeCapability_AccessMode_SINGLE_NODE_READER_ONLY, csi.VolumeCapability_AccessMode_MULTI_NODE_READER_ONLY,
+	}, request.GetVolumeCapability().GetAccessMode().GetMode())
+	for _, option := range request.GetVolumeCapability().GetMount().GetMountFlags() {
+		switch key, _, hasValue := strings.Cut(option, "="); {
+		case option == "ro":
+			isReadOnly = true
+		case hasValue && (key == "cache-size" || key == "log-level"):
+			flags = append(flags, "--"+option)
+		case !slices.Contains([]string{"rw", "nosuid", "nodev", "noatime"}, option):
+			return nil, status.Errorf(codes.InvalidArgument, "mount option %q is not supported: expected ro, cache-size=SIZE or log-level=LEVEL", option)
+		}
+	}
+	if isReadOnly {
+		flags = append(flags, "--read-only")
+	}
+	return flags, nil
+}
+
+func (service *nodeService) NodeUnpublishVolume(ctx context.Context, request *csi.NodeUnpublishVolumeRequest) (*csi.NodeUnpublishVolumeResponse, error) {
+	target := request.GetTargetPath()
+	if err := cmp.Or(requireField("volume_id", request.GetVolumeId()), requireField("target_path", target)); err != nil {
+		return nil, err
+	}
+	end, err := service.operations.begin(target)
+	if err != nil {
+		return nil, err
+	}
+	defer end()
+	if err := newPublication(service.options, target).unpublish(ctx); err != nil {
+		return nil, status.Error(codes.Internal, err.Error())
+	}
+	return &csi.NodeUnpublishVolumeResponse{}, nil
+}
+
+func (service *nodeService) NodeGetVolumeStats(ctx context.Context, request *csi.NodeGetVolumeStatsRequest) (*csi.NodeGetVolumeStatsResponse, error) {
+	id, path := request.GetVolumeId(), request.GetVolumePath()
+	if err := cmp.Or(requireField("volume_id", id), requireField("volume_path", path), checkVolumeID(id), checkMounted(path)); err != nil {
+		return nil, err
+	}
+	usage, err := service.probeMount(ctx, path)
+	if err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	blockSize := usage.Frsize
+	return &csi.NodeGetVolumeStatsResponse{Usage: []*csi.VolumeUsage{{
+		Unit:      csi.VolumeUsage_BYTES,
+		Total:     int64(usage.Blocks) * blockSize,
+		Available: int64(usage.Bavail) * blockSize,
+		Used:      int64(usage.Blocks-usage.Bfree) * blockSize,
+	}}}, nil
+}
+
+func (service *nodeService) NodeGetVolumeHealth(ctx context.Context, request *csi.NodeGetVolumeHealthRequest) (*csi.NodeGetVolumeHealthResponse, error) {
+	id, path := request.GetVolumeId(), request.GetVolumePublishPath()
+	if err := cmp.Or(requireField("volume_id", id), checkVolumeID(id)); err != nil {
+		return nil, err
+	}
+	health := &csi.VolumeHealth{VolumeId: id}
+	// Only a published volume has a condition on this node.
+	if path != "" {
+		err := checkMounted(path)
+		if err == nil {
+			_, err = service.probeMount(ctx, path)
+		}
+		if err != nil {
+			health.HealthStatuses = []*csi.VolumeHealth_VolumeHealthEntry{{
+				Status: csi.VolumeHealthErrorType_INACCESSIBLE, Reason: "MountUnavailable", Message: status.Convert(err).Message(),
+			}}
+		}
+	}
+	return &csi.NodeGetVolumeHealthResponse{VolumeHealth: health}, nil
+}
+
+func checkMounted(path string) error {
+	if !supervisor.IsMountPoint(path) {
+		return status.Errorf(codes.NotFound, "nothing is mounted at %s", path)
+	}
+	return nil
+}
+
+// probeMount returns the usage of the file system at path, if its root is accessible.
+func (service *nodeService) probeMount(ctx context.Context, path string) (*unix.Statfs_t, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	select {
+	case result := <-service.probes.DoChan(path, func() (any, error) {
+		usage := &unix.Statfs_t{}
+		if err := unix.Stat(path, &unix.Stat_t{}); err != nil {
+			return usage, fmt.Errorf("stat %s: %w", path, err)
+		}
+		return usage, unix.Statfs(path, usage)
+	}):
+		return result.Val.(*unix.Statfs_t), result.Err
+	case <-ctx.Done():
+		return nil, fmt.Errorf("the mount at %s does not answer: %w", path, ctx.Err())
+	}
+}
