@@ -83,6 +83,9 @@ func (handle *Handle) SetLock(ctx context.Context, lock Lock, isBlocking bool) e
 }
 
 func (handle *Handle) lockRange(ctx context.Context, lock Lock, bytes lockrange.Range, isBlocking bool) error {
+	if !handle.isAccessModeSufficient(lock) {
+		return syscall.EBADF
+	}
 	// The create may bind to another inode, and the lock must be on that one.
 	if _, err := handle.commitCreate(ctx); err != nil {
 		return err
@@ -104,8 +107,24 @@ func (handle *Handle) lockRange(ctx context.Context, lock Lock, bytes lockrange.
 	if err := locks.Acquire(ctx, handle.getLockSession(), target, handle.getLockOwner(lock), bytes, isBlocking); err != nil {
 		return err
 	}
+	if handle.isReleased.Load() {
+		// Release ran during the wait, and did not see this lock.
+		locks.ReleaseDescriptor(target.Inode, handle)
+		return syscall.EBADF
+	}
 	handle.discardUnleasedState()
 	return nil
+}
+
+// isAccessModeSufficient applies the rule of fcntl(2). flock(2) has none.
+func (handle *Handle) isAccessModeSufficient(lock Lock) bool {
+	if lock.Kind == LockKindFlock {
+		return true
+	}
+	if lock.Mode == LockModeExclusive {
+		return handle.isWritable()
+	}
+	return handle.flags&syscall.O_ACCMODE != syscall.O_WRONLY
 }
 
 func (handle *Handle) unlockRange(ctx context.Context, lock Lock, bytes lockrange.Range) error {

@@ -173,7 +173,8 @@ func (state *state) evictSession(store kv.Writer, id uint64) controlpb.Outcome {
 	if state.getSession(id) == nil {
 		return outcomeSessionEnded
 	}
-	state.shared.EvictedSessions = append(evicted[max(0, len(evicted)+1-maxEvictedCount):], id)
+	evicted = append(evicted, id)
+	state.shared.EvictedSessions = evicted[max(0, len(evicted)-maxEvictedCount):]
 	state.advanceSession(store, id, stateEvicted)
 	return outcomeDone
 }

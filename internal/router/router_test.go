@@ -61,9 +61,9 @@ func TestFailoverResendsInOrderAndReturns(t *testing.T) {
 func TestStallOfAllReplicasKeepsTheLease(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		_, lease := f.read()
-		for _, delay := range []time.Duration{0, 100, 200, 300, 400} {
+		for delay := time.Duration(0); delay < time.Second/2; delay += 100 * time.Millisecond {
 			f.setFault(faultStalled, 0, 1, 2)
-			time.Sleep(time.Second + delay*time.Millisecond)
+			time.Sleep(time.Second + delay)
 			f.setFault(faultNone, 1, 2)
 			time.Sleep(50 * time.Millisecond)
 			f.setFault(faultNone, 0)
