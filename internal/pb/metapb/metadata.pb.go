@@ -675,6 +675,7 @@ type Request struct {
 	//	*Request_GetExtents
 	//	*Request_GetXattrs
 	//	*Request_Revalidate
+	//	*Request_GetUsage
 	Kind          isRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -801,6 +802,15 @@ func (x *Request) GetRevalidate() *Revalidate {
 	return nil
 }
 
+func (x *Request) GetGetUsage() *GetUsage {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_GetUsage); ok {
+			return x.GetUsage
+		}
+	}
+	return nil
+}
+
 type isRequest_Kind interface {
 	isRequest_Kind()
 }
@@ -833,6 +843,10 @@ type Request_Revalidate struct {
 	Revalidate *Revalidate `protobuf:"bytes,10,opt,name=revalidate,proto3,oneof"`
 }
 
+type Request_GetUsage struct {
+	GetUsage *GetUsage `protobuf:"bytes,11,opt,name=get_usage,json=getUsage,proto3,oneof"`
+}
+
 func (*Request_Operation) isRequest_Kind() {}
 
 func (*Request_Lookup) isRequest_Kind() {}
@@ -846,6 +860,8 @@ func (*Request_GetExtents) isRequest_Kind() {}
 func (*Request_GetXattrs) isRequest_Kind() {}
 
 func (*Request_Revalidate) isRequest_Kind() {}
+
+func (*Request_GetUsage) isRequest_Kind() {}
 
 // Operation runs exactly once, however often and to whichever replica it is sent.
 type Operation struct {
@@ -1132,7 +1148,7 @@ type ReadDirectory struct {
 	Directory uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
 	// Empty on the first page.
 	AfterName []byte `protobuf:"bytes,2,opt,name=after_name,json=afterName,proto3" json:"after_name,omitempty"`
-	// At most 4096.
+	// A page may hold fewer entries.
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Response.index of the first page. Later pages are at least that recent and need no trip.
 	StartIndex uint64 `protobuf:"varint,4,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
@@ -1305,6 +1321,43 @@ func (x *GetXattrs) GetInode() uint64 {
 	return 0
 }
 
+// GetUsage yields the shard's counters as the replica has them. They may lag.
+type GetUsage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetUsage) Reset() {
+	*x = GetUsage{}
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetUsage) ProtoMessage() {}
+
+func (x *GetUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetUsage.ProtoReflect.Descriptor instead.
+func (*GetUsage) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{17}
+}
+
 // Revalidate asks for new grants on cached facts, at most 65536 in all.
 type Revalidate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1317,7 +1370,7 @@ type Revalidate struct {
 
 func (x *Revalidate) Reset() {
 	*x = Revalidate{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[17]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1382,7 @@ func (x *Revalidate) String() string {
 func (*Revalidate) ProtoMessage() {}
 
 func (x *Revalidate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[17]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1395,7 @@ func (x *Revalidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revalidate.ProtoReflect.Descriptor instead.
 func (*Revalidate) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Revalidate) GetNames() []*NameFact {
@@ -1371,7 +1424,7 @@ type InodeVersion struct {
 
 func (x *InodeVersion) Reset() {
 	*x = InodeVersion{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[18]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1436,7 @@ func (x *InodeVersion) String() string {
 func (*InodeVersion) ProtoMessage() {}
 
 func (x *InodeVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[18]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1449,7 @@ func (x *InodeVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeVersion.ProtoReflect.Descriptor instead.
 func (*InodeVersion) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *InodeVersion) GetInode() uint64 {
@@ -1440,13 +1493,14 @@ type Response struct {
 	Xattrs           []*Xattr         `protobuf:"bytes,11,rep,name=xattrs,proto3" json:"xattrs,omitempty"`
 	// After Revalidate: for its names and then its inodes, whether each is unchanged and leased again.
 	IsRevalidated []bool `protobuf:"varint,12,rep,packed,name=is_revalidated,json=isRevalidated,proto3" json:"is_revalidated,omitempty"`
+	Usage         *Usage `protobuf:"bytes,13,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[19]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1512,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[19]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1525,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Response) GetId() uint64 {
@@ -1558,6 +1612,13 @@ func (x *Response) GetIsRevalidated() []bool {
 	return nil
 }
 
+func (x *Response) GetUsage() *Usage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
 type NameFact struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Directory uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
@@ -1570,7 +1631,7 @@ type NameFact struct {
 
 func (x *NameFact) Reset() {
 	*x = NameFact{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1643,7 @@ func (x *NameFact) String() string {
 func (*NameFact) ProtoMessage() {}
 
 func (x *NameFact) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1656,7 @@ func (x *NameFact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameFact.ProtoReflect.Descriptor instead.
 func (*NameFact) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NameFact) GetDirectory() uint64 {
@@ -1639,7 +1700,7 @@ type InodeFact struct {
 
 func (x *InodeFact) Reset() {
 	*x = InodeFact{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1712,7 @@ func (x *InodeFact) String() string {
 func (*InodeFact) ProtoMessage() {}
 
 func (x *InodeFact) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1725,7 @@ func (x *InodeFact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeFact.ProtoReflect.Descriptor instead.
 func (*InodeFact) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *InodeFact) GetAttributes() *Attributes {
@@ -1758,7 +1819,7 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\fInvalidation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\"\n" +
 	"\x04keys\x18\x02 \x03(\v2\x0e.kivo.meta.KeyR\x04keys\x12!\n" +
-	"\fown_sequence\x18\x03 \x01(\x04R\vownSequence\"\xdc\x03\n" +
+	"\fown_sequence\x18\x03 \x01(\x04R\vownSequence\"\x90\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1f\n" +
@@ -1775,7 +1836,8 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\n" +
 	"revalidate\x18\n" +
 	" \x01(\v2\x15.kivo.meta.RevalidateH\x00R\n" +
-	"revalidateB\x06\n" +
+	"revalidate\x122\n" +
+	"\tget_usage\x18\v \x01(\v2\x13.kivo.meta.GetUsageH\x00R\bgetUsageB\x06\n" +
 	"\x04kind\"\xf0\x01\n" +
 	"\tOperation\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1a\n" +
@@ -1808,7 +1870,9 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\"!\n" +
 	"\tGetXattrs\x12\x14\n" +
-	"\x05inode\x18\x01 \x01(\x06R\x05inode\"h\n" +
+	"\x05inode\x18\x01 \x01(\x06R\x05inode\"\n" +
+	"\n" +
+	"\bGetUsage\"h\n" +
 	"\n" +
 	"Revalidate\x12)\n" +
 	"\x05names\x18\x01 \x03(\v2\x13.kivo.meta.NameFactR\x05names\x12/\n" +
@@ -1816,7 +1880,7 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\fInodeVersion\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
-	"\x0fcontent_version\x18\x03 \x01(\x04R\x0econtentVersion\"\xb9\x03\n" +
+	"\x0fcontent_version\x18\x03 \x01(\x04R\x0econtentVersion\"\xe1\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x11.kivo.meta.StatusR\x06status\x12\x18\n" +
@@ -1831,7 +1895,8 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\x13is_end_of_directory\x18\n" +
 	" \x01(\bR\x10isEndOfDirectory\x12(\n" +
 	"\x06xattrs\x18\v \x03(\v2\x10.kivo.meta.XattrR\x06xattrs\x12%\n" +
-	"\x0eis_revalidated\x18\f \x03(\bR\risRevalidated\"v\n" +
+	"\x0eis_revalidated\x18\f \x03(\bR\risRevalidated\x12&\n" +
+	"\x05usage\x18\r \x01(\v2\x10.kivo.meta.UsageR\x05usage\"v\n" +
 	"\bNameFact\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12/\n" +
 	"\x05entry\x18\x02 \x01(\v2\x19.kivo.meta.DirectoryEntryR\x05entry\x12\x1b\n" +
@@ -1868,7 +1933,7 @@ func file_internal_pb_metapb_metadata_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_metapb_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_pb_metapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_pb_metapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_pb_metapb_metadata_proto_goTypes = []any{
 	(Status)(0),                // 0: kivo.meta.Status
 	(*ClientFrame)(nil),        // 1: kivo.meta.ClientFrame
@@ -1888,30 +1953,32 @@ var file_internal_pb_metapb_metadata_proto_goTypes = []any{
 	(*ReadDirectory)(nil),      // 15: kivo.meta.ReadDirectory
 	(*GetExtents)(nil),         // 16: kivo.meta.GetExtents
 	(*GetXattrs)(nil),          // 17: kivo.meta.GetXattrs
-	(*Revalidate)(nil),         // 18: kivo.meta.Revalidate
-	(*InodeVersion)(nil),       // 19: kivo.meta.InodeVersion
-	(*Response)(nil),           // 20: kivo.meta.Response
-	(*NameFact)(nil),           // 21: kivo.meta.NameFact
-	(*InodeFact)(nil),          // 22: kivo.meta.InodeFact
-	(*LockEvent)(nil),          // 23: kivo.meta.LockEvent
-	(*NamespaceOperation)(nil), // 24: kivo.meta.NamespaceOperation
-	(*LockOperation)(nil),      // 25: kivo.meta.LockOperation
-	(*NamespaceResult)(nil),    // 26: kivo.meta.NamespaceResult
-	(*LockResult)(nil),         // 27: kivo.meta.LockResult
-	(*Xattr)(nil),              // 28: kivo.meta.Xattr
-	(*DirectoryEntry)(nil),     // 29: kivo.meta.DirectoryEntry
-	(*Attributes)(nil),         // 30: kivo.meta.Attributes
-	(*Extent)(nil),             // 31: kivo.meta.Extent
+	(*GetUsage)(nil),           // 18: kivo.meta.GetUsage
+	(*Revalidate)(nil),         // 19: kivo.meta.Revalidate
+	(*InodeVersion)(nil),       // 20: kivo.meta.InodeVersion
+	(*Response)(nil),           // 21: kivo.meta.Response
+	(*NameFact)(nil),           // 22: kivo.meta.NameFact
+	(*InodeFact)(nil),          // 23: kivo.meta.InodeFact
+	(*LockEvent)(nil),          // 24: kivo.meta.LockEvent
+	(*NamespaceOperation)(nil), // 25: kivo.meta.NamespaceOperation
+	(*LockOperation)(nil),      // 26: kivo.meta.LockOperation
+	(*NamespaceResult)(nil),    // 27: kivo.meta.NamespaceResult
+	(*LockResult)(nil),         // 28: kivo.meta.LockResult
+	(*Xattr)(nil),              // 29: kivo.meta.Xattr
+	(*Usage)(nil),              // 30: kivo.meta.Usage
+	(*DirectoryEntry)(nil),     // 31: kivo.meta.DirectoryEntry
+	(*Attributes)(nil),         // 32: kivo.meta.Attributes
+	(*Extent)(nil),             // 33: kivo.meta.Extent
 }
 var file_internal_pb_metapb_metadata_proto_depIdxs = []int32{
 	4,  // 0: kivo.meta.ClientFrame.attach:type_name -> kivo.meta.SessionToken
 	10, // 1: kivo.meta.ClientFrame.requests:type_name -> kivo.meta.Request
 	5,  // 2: kivo.meta.ClientFrame.heartbeat:type_name -> kivo.meta.Heartbeat
 	3,  // 3: kivo.meta.ServerFrame.messages:type_name -> kivo.meta.ServerMessage
-	20, // 4: kivo.meta.ServerMessage.response:type_name -> kivo.meta.Response
+	21, // 4: kivo.meta.ServerMessage.response:type_name -> kivo.meta.Response
 	9,  // 5: kivo.meta.ServerMessage.invalidation:type_name -> kivo.meta.Invalidation
 	6,  // 6: kivo.meta.ServerMessage.heartbeat_reply:type_name -> kivo.meta.HeartbeatReply
-	23, // 7: kivo.meta.ServerMessage.lock_event:type_name -> kivo.meta.LockEvent
+	24, // 7: kivo.meta.ServerMessage.lock_event:type_name -> kivo.meta.LockEvent
 	7,  // 8: kivo.meta.HeartbeatReply.leases:type_name -> kivo.meta.ShardLease
 	8,  // 9: kivo.meta.Invalidation.keys:type_name -> kivo.meta.Key
 	11, // 10: kivo.meta.Request.operation:type_name -> kivo.meta.Operation
@@ -1920,28 +1987,30 @@ var file_internal_pb_metapb_metadata_proto_depIdxs = []int32{
 	15, // 13: kivo.meta.Request.read_directory:type_name -> kivo.meta.ReadDirectory
 	16, // 14: kivo.meta.Request.get_extents:type_name -> kivo.meta.GetExtents
 	17, // 15: kivo.meta.Request.get_xattrs:type_name -> kivo.meta.GetXattrs
-	18, // 16: kivo.meta.Request.revalidate:type_name -> kivo.meta.Revalidate
-	24, // 17: kivo.meta.Operation.namespace:type_name -> kivo.meta.NamespaceOperation
-	25, // 18: kivo.meta.Operation.lock:type_name -> kivo.meta.LockOperation
-	26, // 19: kivo.meta.OperationResult.namespace:type_name -> kivo.meta.NamespaceResult
-	27, // 20: kivo.meta.OperationResult.lock:type_name -> kivo.meta.LockResult
-	21, // 21: kivo.meta.Revalidate.names:type_name -> kivo.meta.NameFact
-	19, // 22: kivo.meta.Revalidate.inodes:type_name -> kivo.meta.InodeVersion
-	0,  // 23: kivo.meta.Response.status:type_name -> kivo.meta.Status
-	21, // 24: kivo.meta.Response.names:type_name -> kivo.meta.NameFact
-	22, // 25: kivo.meta.Response.inodes:type_name -> kivo.meta.InodeFact
-	12, // 26: kivo.meta.Response.result:type_name -> kivo.meta.OperationResult
-	28, // 27: kivo.meta.Response.xattrs:type_name -> kivo.meta.Xattr
-	29, // 28: kivo.meta.NameFact.entry:type_name -> kivo.meta.DirectoryEntry
-	30, // 29: kivo.meta.InodeFact.attributes:type_name -> kivo.meta.Attributes
-	31, // 30: kivo.meta.InodeFact.extents:type_name -> kivo.meta.Extent
-	1,  // 31: kivo.meta.Metadata.Attach:input_type -> kivo.meta.ClientFrame
-	2,  // 32: kivo.meta.Metadata.Attach:output_type -> kivo.meta.ServerFrame
-	32, // [32:33] is the sub-list for method output_type
-	31, // [31:32] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	19, // 16: kivo.meta.Request.revalidate:type_name -> kivo.meta.Revalidate
+	18, // 17: kivo.meta.Request.get_usage:type_name -> kivo.meta.GetUsage
+	25, // 18: kivo.meta.Operation.namespace:type_name -> kivo.meta.NamespaceOperation
+	26, // 19: kivo.meta.Operation.lock:type_name -> kivo.meta.LockOperation
+	27, // 20: kivo.meta.OperationResult.namespace:type_name -> kivo.meta.NamespaceResult
+	28, // 21: kivo.meta.OperationResult.lock:type_name -> kivo.meta.LockResult
+	22, // 22: kivo.meta.Revalidate.names:type_name -> kivo.meta.NameFact
+	20, // 23: kivo.meta.Revalidate.inodes:type_name -> kivo.meta.InodeVersion
+	0,  // 24: kivo.meta.Response.status:type_name -> kivo.meta.Status
+	22, // 25: kivo.meta.Response.names:type_name -> kivo.meta.NameFact
+	23, // 26: kivo.meta.Response.inodes:type_name -> kivo.meta.InodeFact
+	12, // 27: kivo.meta.Response.result:type_name -> kivo.meta.OperationResult
+	29, // 28: kivo.meta.Response.xattrs:type_name -> kivo.meta.Xattr
+	30, // 29: kivo.meta.Response.usage:type_name -> kivo.meta.Usage
+	31, // 30: kivo.meta.NameFact.entry:type_name -> kivo.meta.DirectoryEntry
+	32, // 31: kivo.meta.InodeFact.attributes:type_name -> kivo.meta.Attributes
+	33, // 32: kivo.meta.InodeFact.extents:type_name -> kivo.meta.Extent
+	1,  // 33: kivo.meta.Metadata.Attach:input_type -> kivo.meta.ClientFrame
+	2,  // 34: kivo.meta.Metadata.Attach:output_type -> kivo.meta.ServerFrame
+	34, // [34:35] is the sub-list for method output_type
+	33, // [33:34] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_metadata_proto_init() }
@@ -1965,6 +2034,7 @@ func file_internal_pb_metapb_metadata_proto_init() {
 		(*Request_GetExtents)(nil),
 		(*Request_GetXattrs)(nil),
 		(*Request_Revalidate)(nil),
+		(*Request_GetUsage)(nil),
 	}
 	file_internal_pb_metapb_metadata_proto_msgTypes[10].OneofWrappers = []any{
 		(*Operation_Namespace)(nil),
@@ -1976,7 +2046,7 @@ func file_internal_pb_metapb_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_metapb_metadata_proto_rawDesc), len(file_internal_pb_metapb_metadata_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,127 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/kivane/kivo/internal/lease"
+	"github.com/kivane/kivo/internal/namespace"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shardstate"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// answer is a response under construction. All its facts come from one state of the shard.
+type answer struct {
+	*call
+	replica   *Replica
+	now       time.Time
+	response  *metapb.Response
+	condition lease.Condition
+	offers    []offer
+	// chainInode is the inode of the chain that was computed last.
+	chainInode   volume.InodeID
+	chain        shardstate.Chain
+	isChainFound bool
+}
+
+// offer is a sublease that the response carries if it has not been recalled by the time it is sent.
+type offer struct {
+	key   volume.Key
+	scope volume.InodeID
+	grant lease.GrantID
+	// isLeased is the field of the response that announces the sublease. Several offers may share one.
+	isLeased *bool
+}
+
+func (replica *Replica) newAnswer(current *call, now time.Time) *answer {
+	return &answer{call: current, replica: replica, now: now, response: &metapb.Response{Index: replica.appliedIndex}}
+}
+
+func (reply *answer) getChain(inode volume.InodeID) (chain shardstate.Chain, isFound bool) {
+	if reply.chainInode != inode {
+		reply.chainInode = inode
+		reply.chain, reply.isChainFound = reply.replica.state.GetChain(reply.replica.store, inode)
+	}
+	return reply.chain, reply.isChainFound
+}
+
+// isHeld reports whether every change of key waits for this replica. Nobody holds the keys of an inode that does not exist.
+func (reply *answer) isHeld(key volume.Key) bool {
+	chain, isFound := reply.getChain(key.Inode)
+	return isFound && reply.replica.hasLease(reply.now) && reply.replica.state.GetHolders(key, chain).Has(reply.replica.Region)
+}
+
+func (reply *answer) addDependencies(key volume.Key) {
+	chain, _ := reply.getChain(key.Inode)
+	reply.replica.collectDependencies(key, chain, &reply.condition)
+}
+
+// offerLease subleases key with the response, if that is possible now, and reports whether it is.
+func (reply *answer) offerLease(key volume.Key, isLeased *bool) bool {
+	if _, isFenced := reply.replica.getFence(key); isFenced || reply.IsUncached || !reply.isHeld(key) {
+		return false
+	}
+	scope := key.Inode
+	if key.Kind == volume.KindInode {
+		chain, _ := reply.getChain(key.Inode)
+		scope = chain.GetParent()
+	}
+	*isLeased = true
+	reply.offers = append(reply.offers, offer{key: key, scope: scope, isLeased: isLeased})
+	return true
+}
+
+func (reply *answer) addName(key volume.Key, entry *metapb.DirectoryEntry, isLeaseUseful bool) {
+	fact := &metapb.NameFact{Directory: uint64(key.Inode), Entry: entry}
+	reply.response.Names = append(reply.response.Names, fact)
+	reply.addDependencies(key)
+	if isLeaseUseful {
+		reply.offerLease(key, &fact.IsLeased)
+	}
+}
+
+func (reply *answer) addInode(attributes *metapb.Attributes) *metapb.InodeFact {
+	inode, fact := volume.InodeID(attributes.Inode), &metapb.InodeFact{Attributes: attributes}
+	reply.response.Inodes = append(reply.response.Inodes, fact)
+	reply.addDependencies(volume.InodeKey(inode))
+	reply.offerLease(volume.InodeKey(inode), &fact.IsLeased)
+	if isDirectory(attributes) {
+		fact.IsBusy = reply.replica.advisor.IsChangedByOthers(inode, reply.attachment.connection.GetSession(), reply.now)
+		reply.offerListing(inode, &fact.IsListingLeased)
+	}
+	return fact
+}
+
+// offerListing subleases the listing of directory, unless the next write would recall it at once.
+func (reply *answer) offerListing(directory volume.InodeID, isLeased *bool) bool {
+	key := volume.ListingKey(directory)
+	if reply.replica.advisor.IsBusy(directory, reply.now) || namespace.IsBlocked(reply.replica.store, key) || !reply.offerLease(key, isLeased) {
+		return false
+	}
+	reply.addListingDependencies(directory)
+	return true
+}
+
+func (reply *answer) addListingDependencies(directory volume.InodeID) {
+	reply.addDependencies(volume.ListingKey(directory))
+	reply.addDependencies(getAnyNameKey(directory))
+}
+
+// send registers the offered subleases, and responds once the facts are released.
+func (reply *answer) send() {
+	replica, holder := reply.replica, reply.attachment.holder
+	for position := range reply.offers {
+		offered := &reply.offers[position]
+		offered.grant = replica.subleases.Grant(holder, offered.key, offered.scope, reply.now)
+	}
+	replica.awaitRelease(reply.condition, reply.attachment, func() {
+		for _, offered := range reply.offers {
+			// The invalidation of a recalled sublease is already on the stream, ahead of this response.
+			if offered.grant == 0 || holder.GetGrant(offered.key) != offered.grant {
+				*offered.isLeased = false
+			}
+		}
+		reply.response.LeaseEpoch = holder.GetEpoch()
+		reply.respond(reply.response)
+	})
+}

@@ -1,0 +1,161 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kivane/kivo/internal/lease"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// maxRequestCount bounds the unanswered requests of one client in one shard.
+const maxRequestCount = 8192
+
+// Connection is the ordered stream to one client.
+type Connection interface {
+	GetSession() volume.SessionID
+	// NextID returns a number that increases over the life of the stream.
+	NextID() uint64
+	// Send queues message without blocking. If it cannot, it ends the stream and sends nothing more.
+	Send(message *metapb.ServerMessage)
+}
+
+// Attachment is one client's use of one replica.
+type Attachment struct {
+	replica    *Replica
+	connection Connection
+	// The replica's mutex guards the remaining fields.
+	holder       *lease.Holder
+	requestCount int
+	isDetached   bool
+}
+
+// Attach connects a client to the replica.
+func (replica *Replica) Attach(connection Connection) *Attachment {
+	replica.mutex.Lock()
+	defer replica.mutex.Unlock()
+	attachment := &Attachment{replica: replica, connection: connection}
+	attachment.holder = replica.subleases.Connect(leaseClient{connection})
+	session := connection.GetSession()
+	replica.attachments[session] = append(replica.attachments[session], attachment)
+	return attachment
+}
+
+// GetReplica returns the replica that the client is attached to.
+func (attachment *Attachment) GetReplica() *Replica { return attachment.replica }
+
+// Detach ends the attachment. Unless the client has returned its subleases, they last until its lease runs out.
+func (attachment *Attachment) Detach(isReturned bool) {
+	replica := attachment.replica
+	replica.mutex.Lock()
+	defer replica.mutex.Unlock()
+	attachment.isDetached = true
+	session := attachment.connection.GetSession()
+	replica.attachments[session] = slices.DeleteFunc(replica.attachments[session], func(other *Attachment) bool { return other == attachment })
+	if len(replica.attachments[session]) == 0 {
+		delete(replica.attachments, session)
+	}
+	replica.subleases.Disconnect(attachment.holder, isReturned)
+	replica.processFinishedRecalls()
+}
+
+// Acknowledge finishes the client's recalls with these IDs.
+func (attachment *Attachment) Acknowledge(ids []uint64) {
+	replica := attachment.replica
+	replica.mutex.Lock()
+	defer replica.mutex.Unlock()
+	for _, id := range ids {
+		replica.subleases.Acknowledge(attachment.holder, id)
+	}
+	replica.processFinishedRecalls()
+}
+
+// Renew extends the client's subleases. It returns nil if the client should not use this replica.
+func (attachment *Attachment) Renew() *metapb.ShardLease {
+	replica := attachment.replica
+	replica.mutex.Lock()
+	defer replica.mutex.Unlock()
+	if !replica.isServing() {
+		return nil
+	}
+	now := time.Now()
+	renewal := &metapb.ShardLease{Shard: uint32(replica.id), Epoch: attachment.holder.GetEpoch(), IsStalled: true}
+	if replica.hasLease(now) {
+		renewal.IsStalled = volume.LeaseTerm-replica.regionLease.end.Sub(now) > stallThreshold
+		if !replica.state.IsFenced(attachment.connection.GetSession()) {
+			renewal.DurationNanoseconds = int64(max(0, replica.subleases.Renew(attachment.holder, replica.regionLease.end, now).Sub(now)))
+		}
+	}
+	return renewal
+}
+
+// Serve starts request. Its response is sent on the connection, now or later.
+func (attachment *Attachment) Serve(request *metapb.Request) {
+	replica := attachment.replica
+	replica.mutex.Lock()
+	defer replica.mutex.Unlock()
+	attachment.requestCount++
+	current := &call{Request: request, attachment: attachment, startTime: time.Now()}
+	switch err := validateRequest(replica.id, request); {
+	case err != nil:
+		current.respond(&metapb.Response{Status: metapb.Status_STATUS_INVALID, Message: err.Error()})
+	case !replica.isServing() || attachment.requestCount > maxRequestCount:
+		current.respond(&metapb.Response{Status: metapb.Status_STATUS_UNAVAILABLE})
+	case replica.state.IsFenced(attachment.connection.GetSession()):
+		current.respond(&metapb.Response{Status: metapb.Status_STATUS_FENCED})
+	case request.GetOperation() != nil:
+		replica.startOperation(current)
+	default:
+		replica.attemptRead(&read{call: current, arrivalFence: replica.fences.last}, current.startTime)
+	}
+}
+
+func (attachment *Attachment) isAbandoned() bool { return attachment != nil && attachment.isDetached }
+
+// getExemptSession returns the session whose recalls the attachment's requests do not wait for.
+func (attachment *Attachment) getExemptSession() volume.SessionID {
+	if attachment == nil {
+		return 0
+	}
+	return attachment.connection.GetSession()
+}
+
+// call is one request that has not been answered.
+type call struct {
+	*metapb.Request
+	attachment *Attachment
+	startTime  time.Time
+}
+
+func (current *call) respond(response *metapb.Response) {
+	current.attachment.requestCount--
+	current.attachment.replica.observeResponse(current, response)
+	response.Id = current.Id
+	current.attachment.connection.Send(&metapb.ServerMessage{Kind: &metapb.ServerMessage_Response{Response: response}})
+}
+
+// leaseClient adapts a Connection to the sublease table.
+type leaseClient struct{ Connection }
+
+func (client leaseClient) Invalidate(recall *lease.Recall) {
+	invalidation := &metapb.Invalidation{Id: recall.ID, OwnSequence: recall.OwnSequence, Keys: make([]*metapb.Key, len(recall.Keys))}
+	for position, key := range recall.Keys {
+		invalidation.Keys[position] = metapb.EncodeKey(key)
+	}
+	client.Send(&metapb.ServerMessage{Kind: &metapb.ServerMessage_Invalidation{Invalidation: invalidation}})
+}
+
+func (replica *Replica) expireSubleases(now time.Time) {
+	if timedOut := replica.subleases.Expire(now); len(timedOut) > 0 {
+		replica.observeTimedOutRecalls(timedOut, now)
+		replica.processFinishedRecalls()
+	}
+}
+
+func (replica *Replica) processFinishedRecalls() {
+	if replica.state != nil {
+		replica.sendProgress()
+		replica.finishReleased()
+	}
+}

@@ -1,0 +1,66 @@
+package shard
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+)
+
+// Metrics are shared by the replicas of one node.
+type Metrics struct {
+	requestDurations map[string]prometheus.Observer
+	shedRequests     prometheus.Counter
+	orderedReads     prometheus.Counter
+	recallTimeouts   prometheus.Counter
+	takeovers        prometheus.Counter
+}
+
+// NewMetrics registers the metrics on registerer.
+func NewMetrics(registerer prometheus.Registerer) *Metrics {
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	durations := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name:    "kivo_shard_request_duration_seconds",
+		Help:    "Time from the arrival of a client request to its response.",
+		Buckets: []float64{.0005, .002, .01, .025, .035, .04, .05, .075, .08, .1, .15, .25, .5, 1, 2.5, 5},
+	}, []string{"kind"})
+	metrics := &Metrics{
+		requestDurations: map[string]prometheus.Observer{},
+		shedRequests:     newCounter("kivo_shard_shed_requests_total", "Client requests refused because the replica was overloaded or not serving."),
+		orderedReads:     newCounter("kivo_shard_ordered_reads_total", "Reads that went through the log because the region did not hold their keys."),
+		recallTimeouts:   newCounter("kivo_shard_recall_timeouts_total", "Recalls that ended because the client's lease ran out."),
+		takeovers:        newCounter("kivo_shard_takeovers_total", "Region leases that this node expired."),
+	}
+	for _, kind := range []string{"write", "namespace", "confirm", "lock", "lookup", "listing", "revalidate", "read"} {
+		metrics.requestDurations[kind] = durations.WithLabelValues(kind)
+	}
+	return metrics
+}
+
+// describeRequest returns the metric label of request, and an inode that it concerns.
+func describeRequest(request *metapb.Request) (kind string, inode uint64) {
+	change := request.GetOperation().GetNamespace()
+	switch {
+	case change.GetWrite() != nil:
+		return "write", change.GetWrite().Inode
+	case change.GetConfirmUpload() != nil:
+		return "confirm", change.GetConfirmUpload().Inode
+	case len(change.GetTransaction().GetEntries()) > 0:
+		return "namespace", change.GetTransaction().Entries[0].GetDirectory()
+	case change != nil:
+		return "namespace", change.GetSetXattr().GetInode()
+	case request.GetOperation() != nil:
+		return "lock", request.GetOperation().GetLock().GetInode()
+	case request.GetLookup() != nil:
+		return "lookup", request.GetLookup().Directory
+	case request.GetReadDirectory() != nil:
+		return "listing", request.GetReadDirectory().Directory
+	case request.GetRevalidate() != nil:
+		return "revalidate", 0
+	default:
+		return "read", request.GetGetInode().GetInode() | request.GetGetExtents().GetInode() | request.GetGetXattrs().GetInode()
+	}
+}

@@ -1,0 +1,115 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kivane/kivo/internal/namespace"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shardstate"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// blockedRetryInterval is the longest wait of a blocked operation whose cause is not among its keys.
+const blockedRetryInterval = 200 * time.Millisecond
+
+// blockedOperation met an intent or an unconfirmed upload, or applied before its predecessor.
+type blockedOperation struct {
+	*call
+	keys      []volume.Key
+	retryTime time.Time
+}
+
+func (replica *Replica) startOperation(current *call) {
+	if replica.proposals.isFull() {
+		current.respond(&metapb.Response{Status: metapb.Status_STATUS_UNAVAILABLE})
+		return
+	}
+	current.GetOperation().Session = uint64(current.attachment.connection.GetSession())
+	replica.proposeOperation(current, current.startTime)
+}
+
+func (replica *Replica) proposeOperation(current *call, now time.Time) {
+	replica.propose(&metapb.LogEntry{Kind: &metapb.LogEntry_Operation{Operation: current.GetOperation()}}, &proposal{
+		isAbandoned: current.attachment.isAbandoned,
+		onApplied:   func(entry *appliedEntry) { replica.completeOperation(current, entry) },
+	}, now)
+}
+
+func (replica *Replica) completeOperation(current *call, entry *appliedEntry) {
+	switch entry.Disposition {
+	case shardstate.Fenced:
+		current.respond(&metapb.Response{Status: metapb.Status_STATUS_FENCED})
+	case shardstate.Refused:
+		current.respond(&metapb.Response{Status: metapb.Status_STATUS_INVALID, Message: "the operation or its predecessor is below the session's floor"})
+	case shardstate.Blocked:
+		replica.parked.operations = append(replica.parked.operations,
+			blockedOperation{current, replica.getFencedKeys(current.GetOperation()), entry.now.Add(blockedRetryInterval)})
+	case shardstate.Replayed:
+		// This replica no longer knows which keys the first execution changed.
+		reply := replica.newAnswer(current, entry.now)
+		reply.response.Result = entry.Operation
+		reply.condition.AddCumulative(entry.Operation.Index)
+		reply.send()
+	case shardstate.Applied:
+		reply := replica.newAnswer(current, entry.now)
+		reply.response.Result, reply.condition = entry.Operation, replica.getEntryCondition(entry)
+		reply.addOperationFacts(entry)
+		reply.send()
+	}
+}
+
+// addOperationFacts adds the new state of what the operation changed, and the changes that its result reveals.
+func (reply *answer) addOperationFacts(entry *appliedEntry) {
+	replica, operation := reply.replica, entry.GetOperation()
+	if len(entry.Changes) == 0 {
+		for _, key := range replica.getFencedKeys(operation) {
+			reply.addDependencies(key)
+		}
+	}
+	if operation.GetNamespace().GetBatch() != nil {
+		return
+	}
+	// An uploader may cache its own unconfirmed Write: a rollback would be a change like any other.
+	isUndecided := func(key volume.Key) bool {
+		return operation.GetNamespace().GetWrite() == nil && namespace.IsBlocked(replica.store, key)
+	}
+	var inodes []volume.InodeID
+	for _, change := range entry.Changes {
+		switch key := change.Key; {
+		case key.Kind == volume.KindSubtree || isUndecided(key):
+		case key.Kind != volume.KindName:
+			inodes = append(inodes, key.Inode)
+		default:
+			if found, errno := namespace.Lookup(replica.store, key.Inode, key.Name); errno == 0 {
+				// Leasing a name that was just removed would only cost the next creator a recall.
+				reply.addName(key, found, found.Inode != 0)
+			}
+		}
+	}
+	for _, attributes := range entry.Created {
+		inodes = append(inodes, volume.InodeID(attributes.Inode))
+	}
+	slices.Sort(inodes)
+	for _, inode := range slices.Compact(inodes) {
+		if attributes, isFound := namespace.GetAttributes(replica.store, inode); isFound && !isUndecided(volume.InodeKey(inode)) {
+			reply.addInode(attributes)
+		}
+	}
+}
+
+func (replica *Replica) retryBlockedOperations(now time.Time) {
+	isBlocked := func(key volume.Key) bool {
+		return key.Kind != volume.KindListing && namespace.IsBlocked(replica.store, key)
+	}
+	replica.parked.operations = slices.DeleteFunc(replica.parked.operations, func(blocked blockedOperation) bool {
+		if blocked.attachment.isAbandoned() {
+			return true
+		}
+		if now.Before(blocked.retryTime) && slices.ContainsFunc(blocked.keys, isBlocked) {
+			return false
+		}
+		replica.proposeOperation(blocked.call, now)
+		return true
+	})
+}

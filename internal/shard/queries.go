@@ -1,0 +1,226 @@
+package shard
+
+import (
+	"syscall"
+	"time"
+
+	"github.com/kivane/kivo/internal/namespace"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// The page sizes bound the time for which one request holds the replica's mutex.
+const (
+	maxPageSize           = 2048
+	maxPageSizeWithInodes = 512
+	// A Lookup or GetInode carries enough extents to read a small file without another request.
+	firstExtentCount, firstInlineSize = 16, 2 * volume.MaxInlineSize
+	pageExtentCount, pageInlineSize   = 1024, 1 << 20
+	// settledAge is the time since its last change after which a file of a busy directory is leased by a listing.
+	settledAge = 10 * time.Second
+)
+
+func (attempt *readAttempt) execute() syscall.Errno {
+	switch kind := attempt.Kind.(type) {
+	case *metapb.Request_Lookup:
+		return attempt.lookup(kind.Lookup)
+	case *metapb.Request_GetInode:
+		return attempt.getInode(volume.InodeID(kind.GetInode.Inode), 0, firstExtentCount, firstInlineSize)
+	case *metapb.Request_GetExtents:
+		return attempt.getInode(volume.InodeID(kind.GetExtents.Inode), kind.GetExtents.Offset, pageExtentCount, pageInlineSize)
+	case *metapb.Request_GetXattrs:
+		return attempt.getXattrs(volume.InodeID(kind.GetXattrs.Inode))
+	case *metapb.Request_ReadDirectory:
+		return attempt.readDirectory(kind.ReadDirectory)
+	case *metapb.Request_Revalidate:
+		attempt.revalidate(kind.Revalidate)
+	case *metapb.Request_GetUsage:
+		attempt.response.Usage = namespace.GetUsage(attempt.replica.store)
+	}
+	return 0
+}
+
+func (attempt *readAttempt) lookup(request *metapb.Lookup) syscall.Errno {
+	replica, key := attempt.replica, volume.NameKey(volume.InodeID(request.Directory), string(request.Name))
+	entry, errno := namespace.Lookup(replica.store, key.Inode, key.Name)
+	if errno != 0 {
+		// The directory may be one that an intent is about to create.
+		attempt.require(volume.InodeKey(key.Inode), false)
+		attempt.addDependencies(volume.InodeKey(key.Inode))
+	}
+	inode := volume.InodeID(entry.GetInode())
+	attempt.require(key, inode != 0)
+	if inode == 0 && attempt.acquire != nil {
+		attempt.acquireMissingName(key, request)
+	}
+	if errno != 0 {
+		return errno
+	}
+	attempt.addName(key, entry, true)
+	if inode != 0 && inode.Shard() == replica.id {
+		return attempt.getInode(inode, 0, firstExtentCount, firstInlineSize)
+	}
+	return 0
+}
+
+// acquireMissingName chooses the leases for a name that is absent here, and may have been created elsewhere a moment ago.
+func (attempt *readAttempt) acquireMissingName(key volume.Key, request *metapb.Lookup) {
+	advisor := attempt.replica.advisor
+	if attempt.isHeld(key) || attempt.acquireSubtree(key) || advisor.IsCoolingDown(key, attempt.now) {
+		return
+	}
+	attempt.acquire.IfPresent = request
+	if advisor.RecordMissingName(key) {
+		attempt.addAcquiredKey(key)
+	}
+}
+
+func (attempt *readAttempt) getInode(inode volume.InodeID, offset uint64, extentCount, inlineSize int) syscall.Errno {
+	attributes, errno := attempt.requireInode(inode)
+	if errno != 0 {
+		return errno
+	}
+	if isDirectory(attributes) {
+		attempt.requireDirectoryTimes(inode)
+	}
+	fact := attempt.addInode(attributes)
+	if attributes.Mode&syscall.S_IFMT == syscall.S_IFREG && extentCount > 0 && attempt.acquire == nil {
+		fact.ExtentsStart = offset
+		fact.Extents, fact.ExtentsEnd, errno = namespace.GetExtents(attempt.replica.store, inode, offset, extentCount, inlineSize)
+	}
+	return errno
+}
+
+func (attempt *readAttempt) requireInode(inode volume.InodeID) (*metapb.Attributes, syscall.Errno) {
+	attempt.require(volume.InodeKey(inode), true)
+	attributes, isFound := namespace.GetAttributes(attempt.replica.store, inode)
+	if !isFound {
+		attempt.addDependencies(volume.InodeKey(inode))
+		return nil, syscall.ESTALE
+	}
+	return attributes, 0
+}
+
+// requireDirectoryTimes makes a directory's times and link count exact, unless it is under frequent writes.
+func (attempt *readAttempt) requireDirectoryTimes(directory volume.InodeID) {
+	replica, key := attempt.replica, volume.ListingKey(directory)
+	switch {
+	case replica.advisor.IsBusy(directory, attempt.now) || replica.advisor.IsCoolingDown(key, attempt.now):
+	case attempt.acquire == nil && replica.advisor.IsRecalledRepeatedly(key) && !attempt.isHeld(key):
+		// Paths through a directory that is written again and again must not stall whenever its cool-down ends.
+		if !replica.proposals.isFull() {
+			acquire := &metapb.Acquire{Keys: []*metapb.Key{metapb.EncodeKey(key)}}
+			replica.propose(&metapb.LogEntry{Kind: &metapb.LogEntry_Acquire{Acquire: acquire}}, &proposal{}, attempt.now)
+		}
+	default:
+		attempt.require(key, true)
+		attempt.addDependencies(key)
+	}
+}
+
+func (attempt *readAttempt) getXattrs(inode volume.InodeID) (errno syscall.Errno) {
+	if errno = attempt.getInode(inode, 0, 0, 0); errno == 0 {
+		attempt.response.Xattrs, errno = namespace.GetXattrs(attempt.replica.store, inode)
+	}
+	return errno
+}
+
+func (attempt *readAttempt) readDirectory(request *metapb.ReadDirectory) syscall.Errno {
+	replica, directory := attempt.replica, volume.InodeID(request.Directory)
+	isBusy := replica.advisor.IsBusy(directory, attempt.now)
+	if request.StartIndex == 0 || request.StartIndex > replica.appliedIndex {
+		attempt.require(volume.ListingKey(directory), !isBusy)
+		attempt.require(volume.InodeKey(directory), true)
+	}
+	attributes, isFound := namespace.GetAttributes(replica.store, directory)
+	attempt.addListingDependencies(directory)
+	if !isFound {
+		return syscall.ESTALE
+	}
+	limit := maxPageSize
+	if request.WithInodes {
+		limit = maxPageSizeWithInodes
+	}
+	if request.Limit != 0 {
+		limit = min(limit, int(request.Limit))
+	}
+	entries, isEnd, errno := namespace.ReadDirectory(replica.store, directory, string(request.AfterName), limit)
+	if errno != 0 {
+		return errno
+	}
+	attempt.response.IsEndOfDirectory = isEnd
+	if fact := attempt.addInode(attributes); namespace.IsBlocked(replica.store, volume.InodeKey(directory)) {
+		// Only a later page gets here without waiting for the intent.
+		fact.IsLeased = false
+	}
+	hasBlockedKeys := request.WithInodes && namespace.HasBlockedKeys(replica.store)
+	for _, entry := range entries {
+		fact := &metapb.NameFact{Directory: request.Directory, Entry: entry}
+		attempt.response.Names = append(attempt.response.Names, fact)
+		if request.WithInodes {
+			attempt.leaseListedEntry(fact, isBusy, hasBlockedKeys)
+		}
+	}
+	return 0
+}
+
+// leaseListedEntry leases the name and the inode of an entry, so that the stat calls of `ls -l` need no request.
+func (attempt *readAttempt) leaseListedEntry(fact *metapb.NameFact, isBusy, hasBlockedKeys bool) {
+	replica, inode := attempt.replica, volume.InodeID(fact.Entry.Inode)
+	nameKey, inodeKey := volume.NameKey(volume.InodeID(fact.Directory), string(fact.Entry.Name)), volume.InodeKey(inode)
+	if hasBlockedKeys && (namespace.IsBlocked(replica.store, nameKey) || namespace.IsBlocked(replica.store, inodeKey)) {
+		return
+	}
+	attributes, isLocal := namespace.GetAttributes(replica.store, inode)
+	// The new files of a spool are about to be claimed from anywhere.
+	isSettled := !isBusy || (isLocal && attempt.now.Sub(time.Unix(attributes.ChangeTime.GetSeconds(), 0)) > settledAge)
+	if isSettled && isBusy {
+		attempt.acquireLease(nameKey)
+	}
+	if attempt.offerLease(nameKey, &fact.IsLeased) {
+		attempt.addDependencies(nameKey)
+	}
+	if !isLocal {
+		return
+	}
+	if isSettled {
+		attempt.acquireLease(inodeKey)
+	}
+	if _, isFenced := replica.getFence(inodeKey); !isFenced && attempt.isHeld(inodeKey) {
+		// Without its listing a directory's times could lag although it is quiet.
+		if !isDirectory(attributes) || attempt.isHeld(volume.ListingKey(inode)) {
+			attempt.addInode(attributes)
+		}
+	}
+}
+
+// revalidate leases the facts again that have not changed. It vouches for nothing else, so it needs no recent state.
+func (attempt *readAttempt) revalidate(request *metapb.Revalidate) {
+	store := attempt.replica.store
+	results := make([]bool, len(request.Names)+len(request.Inodes))
+	attempt.response.IsRevalidated = results
+	hasBlockedKeys := namespace.HasBlockedKeys(store)
+	lease := func(key volume.Key, result *bool) bool {
+		attempt.acquireLease(key)
+		if (hasBlockedKeys && namespace.IsBlocked(store, key)) || !attempt.offerLease(key, result) {
+			return false
+		}
+		attempt.addDependencies(key)
+		return true
+	}
+	for position, fact := range request.Names {
+		key := volume.NameKey(volume.InodeID(fact.Directory), string(fact.Entry.GetName()))
+		if entry, errno := namespace.Lookup(store, key.Inode, key.Name); errno == 0 && entry.Inode == fact.Entry.GetInode() {
+			lease(key, &results[position])
+		}
+	}
+	for position, fact := range request.Inodes {
+		inode, result := volume.InodeID(fact.Inode), &results[len(request.Names)+position]
+		attributes, isFound := namespace.GetAttributes(store, inode)
+		if !isFound || attributes.Version != fact.Version || (fact.ContentVersion != 0 && attributes.ContentVersion != fact.ContentVersion) {
+			continue
+		}
+		isInodeLeased := lease(volume.InodeKey(inode), result)
+		*result = (fact.ContentVersion == 0 || lease(volume.ListingKey(inode), result)) && isInodeLeased
+	}
+}

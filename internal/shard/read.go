@@ -1,0 +1,164 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kivane/kivo/internal/namespace"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// maxAcquireKeyCount bounds the keys of one Acquire entry.
+const maxAcquireKeyCount = 8192
+
+// read is a request that changes nothing.
+//
+// The local state of a key is recent enough for it if this region holds the key
+// and has applied the entries that it had fenced when the read arrived, or if
+// the read was ordered in the log.
+type read struct {
+	*call
+	arrivalFence fence
+	isOrdered    bool
+	// freshIndex is the applied index at which the state first was recent enough, or 0.
+	freshIndex uint64
+
+	// A parked read waits for one of these.
+	awaitedFence fence
+	blockedKey   volume.Key
+}
+
+// parkedRequests wait for later entries.
+type parkedRequests struct {
+	reads      []*read
+	operations []blockedOperation
+}
+
+// readAttempt executes a read on the current state and collects the reasons why the result cannot be used.
+type readAttempt struct {
+	*answer
+	read *read
+	// acquire is the entry that the read must wait for, or nil.
+	acquire      *metapb.Acquire
+	acquiredKeys map[volume.Key]struct{}
+	isParked     bool
+}
+
+func (replica *Replica) attemptRead(current *read, now time.Time) {
+	attempt := &readAttempt{answer: replica.newAnswer(current.call, now), read: current}
+	current.awaitedFence, current.blockedKey = fence{}, volume.Key{}
+	attempt.response.Errno = uint32(attempt.execute())
+	switch {
+	case attempt.acquire != nil && replica.proposals.isFull():
+		current.respond(&metapb.Response{Status: metapb.Status_STATUS_UNAVAILABLE})
+	case attempt.acquire != nil:
+		replica.Metrics.orderedReads.Inc()
+		replica.propose(&metapb.LogEntry{Kind: &metapb.LogEntry_Acquire{Acquire: attempt.acquire}}, &proposal{
+			isAbandoned: current.attachment.isAbandoned,
+			onApplied: func(entry *appliedEntry) {
+				current.isOrdered = true
+				replica.attemptRead(current, entry.now)
+			},
+		}, now)
+	case attempt.isParked:
+		if current.freshIndex == 0 && current.awaitedFence.index == 0 {
+			current.freshIndex = replica.appliedIndex
+		}
+		replica.parked.reads = append(replica.parked.reads, current)
+	default:
+		attempt.send()
+	}
+}
+
+func (replica *Replica) resumeReads(now time.Time) {
+	var resumed []*read
+	replica.parked.reads = slices.DeleteFunc(replica.parked.reads, func(parked *read) bool {
+		if parked.attachment.isAbandoned() {
+			return true
+		}
+		if parked.awaitedFence.isOutstanding(replica.appliedIndex, replica.appliedTerm) ||
+			(parked.blockedKey.Inode != 0 && replica.isUndecided(parked, parked.blockedKey)) {
+			return false
+		}
+		resumed = append(resumed, parked)
+		return true
+	})
+	for _, current := range resumed {
+		replica.attemptRead(current, now)
+	}
+}
+
+// isUndecided reports whether the read must wait for an intent or an upload that holds key.
+func (replica *Replica) isUndecided(current *read, key volume.Key) bool {
+	index, isBlocked := namespace.GetBlockingIndex(replica.store, key)
+	// Intents on different names can overlap without end, and those that follow the read cannot have been acknowledged before it.
+	isLater := key.Kind == volume.KindListing && current.freshIndex != 0 && index > current.freshIndex
+	return isBlocked && !isLater
+}
+
+// require makes the answer depend on the current value of key. If isLeaseUseful,
+// a trip through the log also leases the key.
+func (attempt *readAttempt) require(key volume.Key, isLeaseUseful bool) {
+	replica, current := attempt.replica, attempt.read
+	if !current.isOrdered {
+		if !attempt.isHeld(key) {
+			attempt.order()
+			if isLeaseUseful {
+				attempt.acquireLease(key)
+			}
+			return
+		}
+		// Only the last fence of a key is known. Waiting for later ones would starve a read of a hot key.
+		if last, isFenced := replica.getFence(key); isFenced && current.arrivalFence.isOutstanding(replica.appliedIndex, replica.appliedTerm) {
+			if last.term != current.arrivalFence.term || last.index > current.arrivalFence.index {
+				last = current.arrivalFence
+			}
+			if last.index > current.awaitedFence.index {
+				current.awaitedFence = last
+			}
+			attempt.isParked = true
+		}
+	}
+	if replica.isUndecided(current, key) {
+		current.blockedKey, attempt.isParked = key, true
+	}
+}
+
+// order sends the read through the log.
+func (attempt *readAttempt) order() {
+	if attempt.acquire == nil {
+		attempt.acquire, attempt.acquiredKeys = &metapb.Acquire{}, map[volume.Key]struct{}{}
+	}
+}
+
+// acquireLease sends the read through the log to take the widest useful lease that covers key, if there is one.
+func (attempt *readAttempt) acquireLease(key volume.Key) {
+	if attempt.read.isOrdered || attempt.isHeld(key) || attempt.acquireSubtree(key) {
+		return
+	}
+	if !attempt.replica.advisor.IsCoolingDown(key, attempt.now) {
+		attempt.addAcquiredKey(key)
+	}
+}
+
+// acquireSubtree is acquireLease for the widest quiet subtree above key, and reports whether there is one.
+func (attempt *readAttempt) acquireSubtree(key volume.Key) bool {
+	chain, isFound := attempt.getChain(key.Inode)
+	if key.Kind == volume.KindInode {
+		chain = chain[1:]
+	}
+	root, isQuiet := attempt.replica.advisor.FindQuietSubtree(chain, attempt.now)
+	if isFound && isQuiet {
+		attempt.addAcquiredKey(volume.SubtreeKey(root))
+	}
+	return isFound && isQuiet
+}
+
+func (attempt *readAttempt) addAcquiredKey(key volume.Key) {
+	attempt.order()
+	if _, isAdded := attempt.acquiredKeys[key]; !isAdded && len(attempt.acquiredKeys) < maxAcquireKeyCount {
+		attempt.acquiredKeys[key] = struct{}{}
+		attempt.acquire.Keys = append(attempt.acquire.Keys, metapb.EncodeKey(key))
+	}
+}

@@ -1,0 +1,202 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/kivane/kivo/internal/lease"
+	"github.com/kivane/kivo/internal/ownership"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shardstate"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// releaseState holds answers back until the regions that held their keys have confirmed.
+type releaseState struct {
+	tracker *lease.Tracker
+	waiters []*waiter
+	// peers holds the newest progress of each other region.
+	peers    [volume.RegionCount]*metapb.Progress
+	sequence uint64
+	// isProgressChanged means that the next tick sends the progress. isProgressAwaited means that it is sent at once.
+	isProgressChanged, isProgressAwaited bool
+	// While the recalls of a snapshot at restoredIndex are outstanding, only the entries up to heldIndex are confirmed.
+	restoredIndex, heldIndex uint64
+}
+
+// waiter is an answer that is computed and not yet released.
+type waiter struct {
+	condition lease.Condition
+	// attachment is nil if a node asked.
+	attachment *Attachment
+	finish     func()
+}
+
+func (release *releaseState) restore(previousIndex, restoredIndex uint64) {
+	release.tracker = lease.NewTracker(restoredIndex)
+	if previousIndex > release.restoredIndex {
+		release.heldIndex = previousIndex
+	}
+	release.restoredIndex = restoredIndex
+}
+
+// No name is empty or contains a slash, so these two keys stand for aspects of a directory that only the tracker needs.
+
+// getAllNamesKey returns the key that changes when a region loses the listing that covered every name of directory.
+func getAllNamesKey(directory volume.InodeID) volume.Key { return volume.NameKey(directory, "") }
+
+// getAnyNameKey returns the key that changes with each name of directory. Only listings depend
+// on it, so a name that is slow to release delays no operation on another name.
+func getAnyNameKey(directory volume.InodeID) volume.Key { return volume.NameKey(directory, "/") }
+
+func getLossKey(loss shardstate.Loss) volume.Key {
+	if loss.Key.Kind == volume.KindListing {
+		return getAllNamesKey(loss.Key.Inode)
+	}
+	return loss.Key
+}
+
+// trackChanges records the confirmations that the entry needs.
+func (replica *Replica) trackChanges(entry *appliedEntry) {
+	tracker := replica.release.tracker
+	var involved volume.RegionSet
+	for _, loss := range entry.Losses {
+		tracker.Record(getLossKey(loss), loss.Regions, entry.index, 0)
+		involved |= loss.Regions
+	}
+	fencedKeys := replica.getFencedKeys(entry.GetOperation())
+	for _, change := range entry.Changes {
+		var fenceTerm uint64
+		if slices.Contains(fencedKeys, change.Key) {
+			fenceTerm = entry.term
+		}
+		tracker.Record(change.Key, change.Holders, entry.index, fenceTerm)
+		involved |= change.Holders
+		switch change.Key.Kind {
+		case volume.KindName:
+			tracker.Record(getAnyNameKey(change.Key.Inode), change.Holders, entry.index, fenceTerm)
+		case volume.KindInode, volume.KindSubtree:
+			var ancestors lease.Condition
+			replica.collectAncestors(change.Chain, &ancestors)
+			tracker.Inherit(change.Key, ancestors)
+		default:
+		}
+	}
+	replica.release.isProgressChanged = true
+	replica.release.isProgressAwaited = replica.release.isProgressAwaited || involved.Has(replica.Region)
+}
+
+// collectDependencies adds to condition the unreleased changes that key depends on. chain is that of key.Inode.
+func (replica *Replica) collectDependencies(key volume.Key, chain shardstate.Chain, condition *lease.Condition) {
+	replica.release.tracker.Collect(key, condition)
+	if key.Kind == volume.KindName {
+		replica.release.tracker.Collect(getAllNamesKey(key.Inode), condition)
+	}
+	replica.collectAncestors(chain, condition)
+}
+
+func (replica *Replica) collectAncestors(chain shardstate.Chain, condition *lease.Condition) {
+	replica.release.tracker.Collect(volume.SubtreeKey(ownership.DefaultInode), condition)
+	for _, inode := range chain {
+		replica.release.tracker.Collect(volume.SubtreeKey(inode), condition)
+	}
+}
+
+// getEntryCondition returns the confirmations that release what the entry changed.
+func (replica *Replica) getEntryCondition(entry *appliedEntry) lease.Condition {
+	var condition lease.Condition
+	for _, change := range entry.Changes {
+		replica.collectDependencies(change.Key, change.Chain, &condition)
+	}
+	for _, loss := range entry.Losses {
+		replica.release.tracker.Collect(getLossKey(loss), &condition)
+	}
+	return condition
+}
+
+// isMet reports whether requirement is confirmed, for a request of session exempt.
+func (replica *Replica) isMet(requirement lease.Requirement, exempt volume.SessionID) bool {
+	regionLease := replica.state.Regions.Get(requirement.Region)
+	switch {
+	case !regionLease.IsActive:
+		return true
+	case requirement.Region == replica.Region:
+		return replica.holdsGeneration() && replica.getConfirmedIndex() >= requirement.Index && !replica.subleases.IsBlocking(requirement, exempt)
+	default:
+		progress := replica.release.peers[requirement.Region]
+		return progress.GetGeneration() == regionLease.Generation && requirement.IsMetBy(progress)
+	}
+}
+
+// awaitRelease calls finish, under the mutex, once condition is met.
+func (replica *Replica) awaitRelease(condition lease.Condition, attachment *Attachment, finish func()) {
+	if pending := (&waiter{condition, attachment, finish}); !replica.tryFinish(pending) {
+		replica.release.waiters = append(replica.release.waiters, pending)
+	}
+}
+
+func (replica *Replica) finishReleased() {
+	replica.release.waiters = slices.DeleteFunc(replica.release.waiters, replica.tryFinish)
+}
+
+func (replica *Replica) tryFinish(pending *waiter) bool {
+	if pending.attachment.isAbandoned() {
+		return true
+	}
+	exempt := pending.attachment.getExemptSession()
+	pending.condition = slices.DeleteFunc(pending.condition, func(requirement lease.Requirement) bool {
+		return replica.isMet(requirement, exempt)
+	})
+	if len(pending.condition) > 0 {
+		return false
+	}
+	pending.finish()
+	return true
+}
+
+// getConfirmedIndex returns the index up to which every entry has started its recalls.
+func (replica *Replica) getConfirmedIndex() uint64 {
+	if replica.subleases.IsBlocking(lease.Requirement{Index: replica.release.restoredIndex}, 0) {
+		return replica.release.heldIndex
+	}
+	return replica.appliedIndex
+}
+
+func (replica *Replica) getProgress() *metapb.Progress {
+	replica.release.sequence++
+	return &metapb.Progress{
+		Shard:          uint32(replica.id),
+		Region:         uint32(replica.Region),
+		Generation:     replica.state.Regions.Get(replica.Region).Generation,
+		Sequence:       replica.release.sequence,
+		AppliedIndex:   replica.getConfirmedIndex(),
+		FencedTerm:     replica.fences.last.term,
+		FencedIndex:    replica.fences.last.index,
+		BlockedIndexes: replica.subleases.GetBlockedIndexes(),
+	}
+}
+
+func (replica *Replica) flushProgress() {
+	if replica.release.isProgressAwaited {
+		replica.sendProgress()
+	}
+}
+
+func (replica *Replica) sendProgress() {
+	replica.release.isProgressChanged, replica.release.isProgressAwaited = false, false
+	if replica.holdsGeneration() {
+		replica.SendProgress(replica.getProgress())
+	}
+}
+
+func (replica *Replica) mergeProgress(progress *metapb.Progress) {
+	if known := replica.release.peers[progress.Region]; isNewer(progress, known) {
+		replica.release.peers[progress.Region] = progress
+	}
+}
+
+func isNewer(progress, known *metapb.Progress) bool {
+	if progress.Generation != known.GetGeneration() {
+		return progress.Generation > known.GetGeneration()
+	}
+	return progress.Sequence > known.GetSequence()
+}

@@ -1,0 +1,181 @@
+// Package shard runs the local replicas of shards. A Replica proposes its clients'
+// operations, answers their reads, subleases to them, and holds each answer
+// until the changes that it depends on are released. docs/architecture.md describes the protocol.
+package shard
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/kivane/kivo/internal/kv"
+	"github.com/kivane/kivo/internal/lease"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/raftgroup"
+	"github.com/kivane/kivo/internal/shardstate"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+const tickInterval = 50 * time.Millisecond
+
+// Environment is what a node provides to its replicas.
+type Environment struct {
+	Region  volume.Region
+	Logger  *slog.Logger
+	Metrics *Metrics
+	// SendProgress delivers progress to the shard's replicas in the other regions. It must not block, and may lose it.
+	SendProgress func(progress *metapb.Progress)
+	// Fail stops the node because of a state that this release cannot run on.
+	Fail func(err error)
+}
+
+// Replica is the local replica of one shard. It implements raftgroup.StateMachine.
+type Replica struct {
+	Environment
+	id    volume.ShardID
+	group raftgroup.Group
+	// incarnation identifies this replica in the log. A restarted one has forgotten
+	// its subleases, so it must not continue its predecessor's generation.
+	incarnation uint64
+	inbox       inbox
+	closed      chan struct{}
+	done        chan struct{}
+
+	// mutex guards the remaining fields. It is held while the store is read, and never while waiting.
+	mutex sync.Mutex
+	// state is nil until Restore, while a snapshot is installed, and after Close.
+	state *shardstate.State
+	// store is the batch during Apply, and otherwise the live state.
+	store        kv.Reader
+	appliedIndex uint64
+	appliedTerm  uint64
+	role         raftgroup.Role
+	isStopping   bool
+
+	proposals   proposalTable
+	regionLease regionLease
+	release     releaseState
+	fences      fenceTable
+	parked      parkedRequests
+	subleases   *lease.Subleases
+	advisor     *lease.Advisor
+	attachments map[volume.SessionID][]*Attachment
+	report      reportState
+}
+
+// NewReplica starts the replica of group.
+func NewReplica(group raftgroup.Group, environment Environment) *Replica {
+	replica := &Replica{
+		Environment: environment,
+		id:          volume.ShardID(group.GetID()),
+		group:       group,
+		incarnation: rand.Uint64(),
+		inbox:       inbox{signal: make(chan struct{}, 1)},
+		closed:      make(chan struct{}),
+		done:        make(chan struct{}),
+		proposals:   proposalTable{pending: map[uint64]*proposal{}},
+		fences:      fenceTable{byKey: map[volume.Key]fence{}},
+		subleases:   lease.NewSubleases(),
+		advisor:     lease.NewAdvisor(),
+		attachments: map[volume.SessionID][]*Attachment{},
+	}
+	replica.Logger = environment.Logger.With("shard", replica.id)
+	go replica.run()
+	return replica
+}
+
+// Restore implements raftgroup.StateMachine.
+func (replica *Replica) Restore(store kv.Reader, appliedIndex uint64) {
+	state, err := shardstate.Load(replica.id, store)
+	if err != nil {
+		replica.Fail(err)
+		return
+	}
+	replica.mutex.Lock()
+	defer replica.mutex.Unlock()
+	now := time.Now()
+	replica.release.restore(replica.appliedIndex, appliedIndex)
+	replica.state, replica.store, replica.appliedIndex = state, store, appliedIndex
+	replica.regionLease.restartTimers(now)
+	// The snapshot does not say which keys changed.
+	replica.subleases.RecallAll(lease.Cause{Index: appliedIndex}, now)
+	replica.resendProposals(now)
+	replica.maintainRegionLease(now)
+}
+
+// Suspend implements raftgroup.StateMachine.
+func (replica *Replica) Suspend() {
+	replica.mutex.Lock()
+	defer replica.mutex.Unlock()
+	replica.state, replica.store = nil, nil
+}
+
+// OnRoleChange implements raftgroup.StateMachine.
+func (replica *Replica) OnRoleChange(role raftgroup.Role) {
+	replica.mutex.Lock()
+	defer replica.mutex.Unlock()
+	replica.role = role
+	if role.Leader != 0 && replica.state != nil {
+		now := time.Now()
+		replica.resendProposals(now)
+		replica.maintainRegionLease(now)
+	}
+}
+
+// Close implements raftgroup.StateMachine.
+func (replica *Replica) Close() {
+	replica.Suspend()
+	close(replica.closed)
+	<-replica.done
+}
+
+// run handles what arrives from callers that must not wait for the mutex, and the timers.
+func (replica *Replica) run() {
+	defer close(replica.done)
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for tickCount := 0; ; {
+		select {
+		case <-replica.closed:
+			return
+		case <-replica.inbox.signal:
+			replica.processInbox()
+		case <-ticker.C:
+			tickCount++
+			replica.tick(tickCount)
+		}
+	}
+}
+
+func (replica *Replica) tick(tickCount int) {
+	const ticksPerPrune = 10
+	replica.mutex.Lock()
+	defer replica.mutex.Unlock()
+	if replica.state == nil {
+		return
+	}
+	now := time.Now()
+	replica.expireSubleases(now)
+	replica.maintainRegionLease(now)
+	replica.expirePeers(now)
+	replica.resendLostProposals(now)
+	replica.retryBlockedOperations(now)
+	replica.resumeReads(now)
+	replica.finishReleased()
+	if replica.release.isProgressChanged {
+		replica.sendProgress()
+	}
+	replica.release.tracker.Prune(func(requirement lease.Requirement) bool { return replica.isMet(requirement, 0) })
+	replica.fences.prune(replica.appliedIndex, replica.appliedTerm)
+	if tickCount%ticksPerPrune == 0 {
+		replica.advisor.Prune(now)
+		replica.report.prune(now)
+		replica.relinquishExcessLeases(now)
+	}
+}
+
+// isServing reports whether clients should use this replica.
+func (replica *Replica) isServing() bool {
+	return replica.state != nil && replica.role.IsAssigned && !replica.isStopping
+}

@@ -1,0 +1,169 @@
+package shardserver
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shard"
+	"github.com/kivane/kivo/internal/transport"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// A client that leaves this much unread loses its stream, so a slow reader cannot grow the node's memory.
+var senderLimits = transport.SenderLimits{QueueSize: 32 << 20, BatchSize: 1 << 20}
+
+// shardBits is the number of low bits of an invalidation ID that name its shard.
+const shardBits = 8
+
+type metadataService struct {
+	metapb.UnimplementedMetadataServer
+	host *Host
+}
+
+// clientStream is one client's connection to this node.
+type clientStream struct {
+	host    *Host
+	session volume.SessionID
+	sender  *transport.Sender[*metapb.ServerMessage]
+	cancel  context.CancelCauseFunc
+	lastID  atomic.Uint64
+
+	// sendMutex makes a dropped message the end of the stream: no later one may be delivered without it.
+	sendMutex    sync.Mutex
+	isOverflowed bool
+
+	// Only the receiving goroutine uses attachments.
+	attachments map[volume.ShardID]*shard.Attachment
+}
+
+func (service *metadataService) Attach(server metapb.Metadata_AttachServer) error {
+	frame, err := server.Recv()
+	if err != nil {
+		return err
+	}
+	session, err := service.host.Authenticate(server.Context(), frame.Attach)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(server.Context())
+	defer cancel(nil)
+	stream := &clientStream{
+		host: service.host, session: session, cancel: cancel,
+		sender:      transport.NewSender(senderLimits, (*metapb.ServerMessage).SizeVT),
+		attachments: map[volume.ShardID]*shard.Attachment{},
+	}
+	// Recv and Send both return once this handler has.
+	go func() { cancel(stream.receive(frame, server)) }()
+	go func() {
+		cancel(stream.sender.Run(ctx, func(messages []*metapb.ServerMessage) error {
+			return server.Send(&metapb.ServerFrame{Messages: messages})
+		}))
+	}()
+	<-ctx.Done()
+	if err := context.Cause(ctx); !errors.Is(err, io.EOF) {
+		return err
+	}
+	return nil
+}
+
+// receive processes frame and the following ones. It returns io.EOF if the client ends the stream.
+func (stream *clientStream) receive(frame *metapb.ClientFrame, server metapb.Metadata_AttachServer) (err error) {
+	isReturned := false
+	defer func() {
+		for _, attachment := range stream.attachments {
+			attachment.Detach(isReturned)
+		}
+	}()
+	for ; err == nil; frame, err = server.Recv() {
+		stream.acknowledge(frame.AcknowledgedInvalidations)
+		if isReturned = frame.Heartbeat.GetIsDetaching(); isReturned {
+			return io.EOF
+		}
+		if frame.Heartbeat != nil {
+			stream.renew(frame.Heartbeat)
+		}
+		for _, request := range frame.Requests {
+			if attachment := stream.getAttachment(volume.ShardID(request.Shard)); attachment != nil {
+				attachment.Serve(request)
+			} else {
+				stream.send(&metapb.ServerMessage{Kind: &metapb.ServerMessage_Response{
+					Response: &metapb.Response{Id: request.Id, Status: metapb.Status_STATUS_UNAVAILABLE},
+				}})
+			}
+		}
+	}
+	return err
+}
+
+// getAttachment returns the attachment to the node's current replica of id, or nil.
+func (stream *clientStream) getAttachment(id volume.ShardID) *shard.Attachment {
+	replica, attachment := stream.host.GetReplica(id), stream.attachments[id]
+	switch {
+	case attachment != nil && attachment.GetReplica() != replica:
+		// The requests that the closed replica held are never answered. The client resends them on a new stream.
+		stream.cancel(status.Errorf(codes.Unavailable, "the replica of shard %d has closed", id))
+		return nil
+	case attachment == nil && replica != nil:
+		attachment = replica.Attach(shardConnection{stream, id})
+		stream.attachments[id] = attachment
+	}
+	return attachment
+}
+
+func (stream *clientStream) acknowledge(ids []uint64) {
+	if len(ids) == 0 {
+		return
+	}
+	idsByShard := map[volume.ShardID][]uint64{}
+	for _, id := range ids {
+		shardID := volume.ShardID(id % (1 << shardBits))
+		idsByShard[shardID] = append(idsByShard[shardID], id)
+	}
+	for shardID, shardIDs := range idsByShard {
+		if attachment := stream.attachments[shardID]; attachment != nil {
+			attachment.Acknowledge(shardIDs)
+		}
+	}
+}
+
+func (stream *clientStream) renew(heartbeat *metapb.Heartbeat) {
+	reply := &metapb.HeartbeatReply{Id: heartbeat.Id}
+	for id := range volume.ShardID(len(stream.host.ClusterMap.Get().Shards)) {
+		if attachment := stream.getAttachment(id); attachment != nil {
+			if renewal := attachment.Renew(); renewal != nil {
+				reply.Leases = append(reply.Leases, renewal)
+			}
+		}
+	}
+	stream.send(&metapb.ServerMessage{Kind: &metapb.ServerMessage_HeartbeatReply{HeartbeatReply: reply}})
+}
+
+func (stream *clientStream) send(message *metapb.ServerMessage) {
+	stream.sendMutex.Lock()
+	defer stream.sendMutex.Unlock()
+	if !stream.isOverflowed && stream.sender.TrySend(message) != nil {
+		stream.isOverflowed = true
+		stream.cancel(status.Errorf(codes.ResourceExhausted, "the client left more than %d bytes unread", senderLimits.QueueSize))
+	}
+}
+
+// shardConnection is the stream as one replica sees it.
+type shardConnection struct {
+	stream *clientStream
+	id     volume.ShardID
+}
+
+func (connection shardConnection) GetSession() volume.SessionID { return connection.stream.session }
+
+func (connection shardConnection) NextID() uint64 {
+	return connection.stream.lastID.Add(1)<<shardBits | uint64(connection.id)
+}
+
+func (connection shardConnection) Send(message *metapb.ServerMessage) { connection.stream.send(message) }
