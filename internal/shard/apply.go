@@ -66,6 +66,10 @@ func (replica *Replica) processOutcome(entry *appliedEntry) {
 		replica.trackChanges(entry)
 		replica.observeWrites(entry)
 	}
+	if len(entry.Changes) > 0 {
+		replica.countWrite(entry)
+	}
+	replica.observeHandoff(entry)
 	replica.observeRegionLease(entry)
 	for _, notification := range entry.LockEvents {
 		for _, attachment := range replica.attachments[notification.Session] {

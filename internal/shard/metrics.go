@@ -14,6 +14,7 @@ type Metrics struct {
 	orderedReads     prometheus.Counter
 	recallTimeouts   prometheus.Counter
 	takeovers        prometheus.Counter
+	handoffs         prometheus.Counter
 }
 
 // NewMetrics registers the metrics on registerer.
@@ -32,6 +33,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		shedRequests:     newCounter("kivo_shard_shed_requests_total", "Client requests refused because the replica was overloaded or not serving."),
 		orderedReads:     newCounter("kivo_shard_ordered_reads_total", "Reads that went through the log because the region did not hold their keys."),
 		recallTimeouts:   newCounter("kivo_shard_recall_timeouts_total", "Recalls that ended because the client's lease ran out."),
+		handoffs:         newCounter("kivo_shard_handoffs_total", "Changes of a subtree's owner that this node proposed."),
 		takeovers:        newCounter("kivo_shard_takeovers_total", "Region leases that this node expired."),
 	}
 	for _, kind := range []string{"write", "namespace", "confirm", "lock", "lookup", "listing", "revalidate", "read"} {

@@ -61,7 +61,10 @@ type Replica struct {
 	subleases   *lease.Subleases
 	advisor     *lease.Advisor
 	attachments map[volume.SessionID][]*Attachment
-	report      reportState
+	migration   migrationState
+	// lastHandoffIndex is the last applied change of a record.
+	lastHandoffIndex uint64
+	report           reportState
 }
 
 // NewReplica starts the replica of group.

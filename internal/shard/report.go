@@ -27,7 +27,9 @@ type Report struct {
 	ActiveRegions, AwayRegions                   volume.RegionSet
 	RecordCount, RegionLeaseCount, SubleaseCount int
 	SlowRecalls                                  []SlowRecall
-	SlowRequests                                 []SlowRequest
+	// BusyInodes have the most writes. Only the leader knows them.
+	BusyInodes   []volume.InodeID
+	SlowRequests []SlowRequest
 }
 
 // SlowRecall is a recall that a client is slow to acknowledge, or never did.
@@ -66,6 +68,9 @@ func (replica *Replica) GetReport() (report Report, err error) {
 			SubleaseCount:    replica.subleases.Count(),
 			SlowRecalls:      slices.Clone(replica.report.timedOutRecalls),
 			SlowRequests:     slices.Clone(replica.report.slowRequests),
+		}
+		if replica.migration.traffic != nil {
+			report.BusyInodes = replica.migration.traffic.GetBusiest(maxReportedCount)
 		}
 		for home := range volume.AllRegions.All() {
 			if replica.state.Regions.GetOwner(home) != home {

@@ -50,6 +50,7 @@ func NewHost(options Options) *Host {
 	host := &Host{Options: options, replicaMetrics: shard.NewMetrics(options.Metrics)}
 	metapb.RegisterMetadataServer(host.Services.Allow(pki.RoleClient, pki.RoleAdmin), &metadataService{host: host})
 	metapb.RegisterShardsServer(host.Services.Allow(pki.RoleNode, pki.RoleAdmin), &shardsService{host: host})
+	metapb.RegisterOwnershipServer(host.Services.Allow(pki.RoleNode, pki.RoleClient, pki.RoleAdmin), &ownershipService{host: host})
 	host.Mesh.Handle(progressChannel, host.receiveProgress)
 	return host
 }
@@ -153,10 +154,6 @@ func encodeSessions(sessions []volume.SessionID) *metapb.SessionList {
 		list.Sessions = append(list.Sessions, uint64(session))
 	}
 	return list
-}
-
-func (host *Host) getShardsClient(node volume.NodeID) metapb.ShardsClient {
-	return metapb.NewShardsClient(host.Pool.Get(node, transport.ClassMetadata))
 }
 
 func (host *Host) sendProgress(progress *metapb.Progress) {

@@ -166,4 +166,6 @@ func (connection shardConnection) NextID() uint64 {
 	return connection.stream.lastID.Add(1)<<shardBits | uint64(connection.id)
 }
 
-func (connection shardConnection) Send(message *metapb.ServerMessage) { connection.stream.send(message) }
+func (connection shardConnection) Send(message *metapb.ServerMessage) {
+	connection.stream.send(message)
+}

@@ -1364,7 +1364,9 @@ type LocateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Inode uint64                 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
 	// If not 0, also find the name of this inode in the directory.
-	Child         uint64 `protobuf:"fixed64,2,opt,name=child,proto3" json:"child,omitempty"`
+	Child uint64 `protobuf:"fixed64,2,opt,name=child,proto3" json:"child,omitempty"`
+	// Order the read in the log, rather than answer from a replica that may lag.
+	IsCurrent     bool `protobuf:"varint,3,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1411,6 +1413,13 @@ func (x *LocateRequest) GetChild() uint64 {
 		return x.Child
 	}
 	return 0
+}
+
+func (x *LocateRequest) GetIsCurrent() bool {
+	if x != nil {
+		return x.IsCurrent
+	}
+	return false
 }
 
 // Location describes the ownership of an inode and its position in the namespace.
@@ -1607,10 +1616,12 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\fwrite_counts\x18\x03 \x03(\rR\vwriteCounts\"y\n" +
 	"\x0fTrafficResponse\x128\n" +
 	"\x0eparent_records\x18\x01 \x03(\v2\x11.kivo.meta.RecordR\rparentRecords\x12,\n" +
-	"\x12last_handoff_index\x18\x02 \x01(\x04R\x10lastHandoffIndex\";\n" +
+	"\x12last_handoff_index\x18\x02 \x01(\x04R\x10lastHandoffIndex\"Z\n" +
 	"\rLocateRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x14\n" +
-	"\x05child\x18\x02 \x01(\x06R\x05child\"\xe9\x01\n" +
+	"\x05child\x18\x02 \x01(\x06R\x05child\x12\x1d\n" +
+	"\n" +
+	"is_current\x18\x03 \x01(\bR\tisCurrent\"\xe9\x01\n" +
 	"\bLocation\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x06R\x06parent\x12\x1d\n" +
@@ -1627,10 +1638,11 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\x0eREASON_TRAFFIC\x10\x02\x12\x11\n" +
 	"\rREASON_SHARED\x10\x03\x12\x11\n" +
 	"\rREASON_PARENT\x10\x04\x12\x13\n" +
-	"\x0fREASON_OPERATOR\x10\x052\xcb\x01\n" +
+	"\x0fREASON_OPERATOR\x10\x052\x92\x01\n" +
 	"\x06Shards\x12>\n" +
 	"\aExecute\x12\x19.kivo.meta.ExecuteRequest\x1a\x18.kivo.meta.CommandResult\x12H\n" +
-	"\x0fExchangeTraffic\x12\x19.kivo.meta.TrafficRequest\x1a\x1a.kivo.meta.TrafficResponse\x127\n" +
+	"\x0fExchangeTraffic\x12\x19.kivo.meta.TrafficRequest\x1a\x1a.kivo.meta.TrafficResponse2D\n" +
+	"\tOwnership\x127\n" +
 	"\x06Locate\x12\x18.kivo.meta.LocateRequest\x1a\x13.kivo.meta.LocationB+Z)github.com/kivane/kivo/internal/pb/metapbb\x06proto3"
 
 var (
@@ -1701,10 +1713,10 @@ var file_internal_pb_metapb_shard_proto_depIdxs = []int32{
 	14, // 22: kivo.meta.Location.record:type_name -> kivo.meta.Record
 	5,  // 23: kivo.meta.Shards.Execute:input_type -> kivo.meta.ExecuteRequest
 	16, // 24: kivo.meta.Shards.ExchangeTraffic:input_type -> kivo.meta.TrafficRequest
-	19, // 25: kivo.meta.Shards.Locate:input_type -> kivo.meta.LocateRequest
+	19, // 25: kivo.meta.Ownership.Locate:input_type -> kivo.meta.LocateRequest
 	4,  // 26: kivo.meta.Shards.Execute:output_type -> kivo.meta.CommandResult
 	18, // 27: kivo.meta.Shards.ExchangeTraffic:output_type -> kivo.meta.TrafficResponse
-	20, // 28: kivo.meta.Shards.Locate:output_type -> kivo.meta.Location
+	20, // 28: kivo.meta.Ownership.Locate:output_type -> kivo.meta.Location
 	26, // [26:29] is the sub-list for method output_type
 	23, // [23:26] is the sub-list for method input_type
 	23, // [23:23] is the sub-list for extension type_name
@@ -1743,7 +1755,7 @@ func file_internal_pb_metapb_shard_proto_init() {
 			NumEnums:      1,
 			NumMessages:   20,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   2,
 		},
 		GoTypes:           file_internal_pb_metapb_shard_proto_goTypes,
 		DependencyIndexes: file_internal_pb_metapb_shard_proto_depIdxs,

@@ -21,7 +21,6 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Shards_Execute_FullMethodName         = "/kivo.meta.Shards/Execute"
 	Shards_ExchangeTraffic_FullMethodName = "/kivo.meta.Shards/ExchangeTraffic"
-	Shards_Locate_FullMethodName          = "/kivo.meta.Shards/Locate"
 )
 
 // ShardsClient is the client API for Shards service.
@@ -32,7 +31,6 @@ const (
 type ShardsClient interface {
 	Execute(ctx context.Context, in *ExecuteRequest, opts ...grpc.CallOption) (*CommandResult, error)
 	ExchangeTraffic(ctx context.Context, in *TrafficRequest, opts ...grpc.CallOption) (*TrafficResponse, error)
-	Locate(ctx context.Context, in *LocateRequest, opts ...grpc.CallOption) (*Location, error)
 }
 
 type shardsClient struct {
@@ -63,16 +61,6 @@ func (c *shardsClient) ExchangeTraffic(ctx context.Context, in *TrafficRequest, 
 	return out, nil
 }
 
-func (c *shardsClient) Locate(ctx context.Context, in *LocateRequest, opts ...grpc.CallOption) (*Location, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Location)
-	err := c.cc.Invoke(ctx, Shards_Locate_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 // ShardsServer is the server API for Shards service.
 // All implementations must embed UnimplementedShardsServer
 // for forward compatibility.
@@ -81,7 +69,6 @@ func (c *shardsClient) Locate(ctx context.Context, in *LocateRequest, opts ...gr
 type ShardsServer interface {
 	Execute(context.Context, *ExecuteRequest) (*CommandResult, error)
 	ExchangeTraffic(context.Context, *TrafficRequest) (*TrafficResponse, error)
-	Locate(context.Context, *LocateRequest) (*Location, error)
 	mustEmbedUnimplementedShardsServer()
 }
 
@@ -97,9 +84,6 @@ func (UnimplementedShardsServer) Execute(context.Context, *ExecuteRequest) (*Com
 }
 func (UnimplementedShardsServer) ExchangeTraffic(context.Context, *TrafficRequest) (*TrafficResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ExchangeTraffic not implemented")
-}
-func (UnimplementedShardsServer) Locate(context.Context, *LocateRequest) (*Location, error) {
-	return nil, status.Error(codes.Unimplemented, "method Locate not implemented")
 }
 func (UnimplementedShardsServer) mustEmbedUnimplementedShardsServer() {}
 func (UnimplementedShardsServer) testEmbeddedByValue()                {}
@@ -158,24 +142,6 @@ func _Shards_ExchangeTraffic_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Shards_Locate_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(LocateRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(ShardsServer).Locate(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Shards_Locate_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ShardsServer).Locate(ctx, req.(*LocateRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 // Shards_ServiceDesc is the grpc.ServiceDesc for Shards service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -191,9 +157,111 @@ var Shards_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "ExchangeTraffic",
 			Handler:    _Shards_ExchangeTraffic_Handler,
 		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "internal/pb/metapb/shard.proto",
+}
+
+const (
+	Ownership_Locate_FullMethodName = "/kivo.meta.Ownership/Locate"
+)
+
+// OwnershipClient is the client API for Ownership service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// Ownership tells nodes, clients and administrators who owns an inode.
+type OwnershipClient interface {
+	Locate(ctx context.Context, in *LocateRequest, opts ...grpc.CallOption) (*Location, error)
+}
+
+type ownershipClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewOwnershipClient(cc grpc.ClientConnInterface) OwnershipClient {
+	return &ownershipClient{cc}
+}
+
+func (c *ownershipClient) Locate(ctx context.Context, in *LocateRequest, opts ...grpc.CallOption) (*Location, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Location)
+	err := c.cc.Invoke(ctx, Ownership_Locate_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// OwnershipServer is the server API for Ownership service.
+// All implementations must embed UnimplementedOwnershipServer
+// for forward compatibility.
+//
+// Ownership tells nodes, clients and administrators who owns an inode.
+type OwnershipServer interface {
+	Locate(context.Context, *LocateRequest) (*Location, error)
+	mustEmbedUnimplementedOwnershipServer()
+}
+
+// UnimplementedOwnershipServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedOwnershipServer struct{}
+
+func (UnimplementedOwnershipServer) Locate(context.Context, *LocateRequest) (*Location, error) {
+	return nil, status.Error(codes.Unimplemented, "method Locate not implemented")
+}
+func (UnimplementedOwnershipServer) mustEmbedUnimplementedOwnershipServer() {}
+func (UnimplementedOwnershipServer) testEmbeddedByValue()                   {}
+
+// UnsafeOwnershipServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to OwnershipServer will
+// result in compilation errors.
+type UnsafeOwnershipServer interface {
+	mustEmbedUnimplementedOwnershipServer()
+}
+
+func RegisterOwnershipServer(s grpc.ServiceRegistrar, srv OwnershipServer) {
+	// If the following call panics, it indicates UnimplementedOwnershipServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&Ownership_ServiceDesc, srv)
+}
+
+func _Ownership_Locate_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LocateRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OwnershipServer).Locate(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ownership_Locate_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OwnershipServer).Locate(ctx, req.(*LocateRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// Ownership_ServiceDesc is the grpc.ServiceDesc for Ownership service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var Ownership_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "kivo.meta.Ownership",
+	HandlerType: (*OwnershipServer)(nil),
+	Methods: []grpc.MethodDesc{
 		{
 			MethodName: "Locate",
-			Handler:    _Shards_Locate_Handler,
+			Handler:    _Ownership_Locate_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -513,6 +513,7 @@ func (m *LocateRequest) CloneVT() *LocateRequest {
 	r := new(LocateRequest)
 	r.Inode = m.Inode
 	r.Child = m.Child
+	r.IsCurrent = m.IsCurrent
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1823,6 +1824,16 @@ func (m *LocateRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsCurrent {
+		i--
+		if m.IsCurrent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Child != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Child))
@@ -2455,6 +2466,9 @@ func (m *LocateRequest) SizeVT() (n int) {
 	}
 	if m.Child != 0 {
 		n += 9
+	}
+	if m.IsCurrent {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5252,6 +5266,26 @@ func (m *LocateRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Child = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCurrent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCurrent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
