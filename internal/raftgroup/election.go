@@ -64,11 +64,11 @@ func (replica *replica) tick() {
 	timer.silence += tickInterval
 	timer.elapsed += tickInterval
 	if replica.leader != 0 && timer.silence >= leaderTimeout {
-		replica.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
+		_ = replica.node.ForgetLeader() // Raft returns errors only for proposals.
 	}
 	if timer.elapsed >= electionTimeout && timer.elapsed >= replica.getElectionTimeout() && replica.canCampaign() {
-		timer.elapsed, timer.jitter = 0, rand.N(electionJitter) //nolint:gosec // The jitter need not be unpredictable.
-		replica.step(&raftpb.Message{Type: raftpb.MsgHup.Enum()})
+		timer.elapsed, timer.jitter = 0, rand.N(electionJitter)
+		_ = replica.node.Campaign() // Raft returns errors only for proposals.
 	}
 }
 

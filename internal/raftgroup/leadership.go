@@ -175,7 +175,8 @@ func (replica *replica) maintainLeaderPlacement() {
 	if target != 0 && leadership.transferDuration >= delay {
 		replica.logger.Info("transferring leadership", "node", getReplicaNode(target))
 		leadership.transferDuration = -transferRetryDelay
-		replica.step(&raftpb.Message{Type: raftpb.MsgTransferLeader.Enum(), From: &target})
+		replica.node.TransferLeader(target)
+		replica.isDirty = true
 	}
 }
 
