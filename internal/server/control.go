@@ -1,5 +1,57 @@
 package server
 
-type controlArea struct{}
+import (
+	"context"
+	"errors"
 
-func (node *Node) startControl() error { return nil }
+	"google.golang.org/grpc"
+
+	"github.com/kivane/kivo/internal/control"
+	"github.com/kivane/kivo/internal/kv"
+	"github.com/kivane/kivo/internal/pb/controlpb"
+	"github.com/kivane/kivo/internal/pb/statuspb"
+	"github.com/kivane/kivo/internal/pki"
+	"github.com/kivane/kivo/internal/transport"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+type controlArea struct {
+	control *control.Service
+}
+
+func (node *Node) startControl() error {
+	node.control = control.NewService(control.Config{
+		Region: node.Region, ClusterMap: node.ClusterMap, Shards: controlShards{node},
+		Connect: func(id volume.NodeID) grpc.ClientConnInterface { return node.Pool.Get(id, transport.ClassMetadata) },
+		Logger:  node.Logger, Registerer: node.Metrics,
+	})
+	node.raftHost.RegisterControlFactory(node.control.NewStateMachine)
+	controlpb.RegisterControlServer(node.Services.Allow(pki.RoleClient, pki.RoleAdmin), node.control.NewClientServer())
+	controlpb.RegisterControlPeerServer(node.Services.Allow(pki.RoleNode), node.control.NewPeerServer())
+	controlpb.RegisterSessionAdminServer(node.Services.Allow(pki.RoleAdmin), node.control.NewAdminServer())
+	node.AddStatus("sessions", func(context.Context) *statuspb.Section { return node.control.GetStatus() })
+	node.AddReadinessCheck(node.control.CheckReady)
+	node.Go(func(ctx context.Context) error {
+		node.control.Run(ctx)
+		return nil
+	})
+	return nil
+}
+
+// GetControl returns the node's access to the control log.
+func (node *Node) GetControl() *control.Service { return node.control }
+
+// controlShards implements control.Shards. It resolves the shard host at each call, because that starts later.
+type controlShards struct{ node *Node }
+
+func (shards controlShards) FenceSessions(ctx context.Context, id volume.ShardID, sessions []volume.SessionID) error {
+	return errors.ErrUnsupported
+}
+
+func (shards controlShards) PurgeSessions(ctx context.Context, id volume.ShardID, sessions []volume.SessionID) error {
+	return errors.ErrUnsupported
+}
+
+func (shards controlShards) ViewLocalReplica(ctx context.Context, id volume.ShardID, view func(kv.Reader)) error {
+	return errors.ErrUnsupported
+}
