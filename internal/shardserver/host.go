@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -49,8 +48,8 @@ type Host struct {
 func NewHost(options Options) *Host {
 	host := &Host{Options: options, replicaMetrics: shard.NewMetrics(options.Metrics)}
 	metapb.RegisterMetadataServer(host.Services.Allow(pki.RoleClient, pki.RoleAdmin), &metadataService{host: host})
-	metapb.RegisterShardsServer(host.Services.Allow(pki.RoleNode, pki.RoleAdmin), &shardsService{host: host})
-	metapb.RegisterOwnershipServer(host.Services.Allow(pki.RoleNode, pki.RoleClient, pki.RoleAdmin), &ownershipService{host: host})
+	metapb.RegisterShardsServer(host.Services.Allow(pki.RoleNode), &shardsService{host: host})
+	metapb.RegisterOwnershipServer(host.Services.Allow(pki.RoleClient, pki.RoleAdmin), &ownershipService{host: host})
 	host.Mesh.Handle(progressChannel, host.receiveProgress)
 	return host
 }
@@ -105,35 +104,11 @@ func (host *Host) Resign(ctx context.Context) {
 
 // Execute applies command in any shard at least once. It returns when the changes are released, or ctx ends.
 func (host *Host) Execute(ctx context.Context, id volume.ShardID, command *metapb.Command) (*metapb.CommandResult, error) {
-	const attemptTimeout, retryInterval = 2 * volume.LeaseTerm, 100 * time.Millisecond
-	if shardCount := len(host.ClusterMap.Get().Shards); int(id) >= shardCount {
-		return nil, fmt.Errorf("shard %d does not exist: the volume has %d shards", id, shardCount)
-	}
 	if size := command.SizeVT(); size > volume.MaxOperationSize {
 		return nil, fmt.Errorf("the command has %d bytes, and the limit is %d", size, volume.MaxOperationSize)
 	}
-	for region := host.Region; ; region = (region + 1) % volume.RegionCount {
-		result, err := func() (*metapb.CommandResult, error) {
-			attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
-			defer cancel()
-			node := clustermap.GetShardNode(host.ClusterMap.Get(), id, region)
-			if replica := host.GetReplica(id); node == host.Node && replica != nil {
-				return replica.Execute(attemptCtx, command)
-			}
-			if !host.Mesh.IsDirect(node) {
-				return nil, fmt.Errorf("node %d is unreachable", node)
-			}
-			return host.getShardsClient(node).Execute(attemptCtx, &metapb.ExecuteRequest{Shard: uint32(id), Command: command})
-		}()
-		if err == nil {
-			return result, nil
-		}
-		select {
-		case <-ctx.Done():
-			return nil, fmt.Errorf("execute a command in shard %d: %w (last attempt: %w)", id, context.Cause(ctx), err)
-		case <-time.After(retryInterval):
-		}
-	}
+	request := &metapb.ExecuteRequest{Shard: uint32(id), Command: command}
+	return callShard(ctx, host, id, host.Region, request, (*shardsService).Execute, metapb.ShardsClient.Execute)
 }
 
 // FenceSessions makes the shard refuse the sessions. It returns once their earlier operations are visible everywhere.

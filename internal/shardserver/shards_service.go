@@ -27,6 +27,22 @@ func (service *shardsService) Execute(ctx context.Context, request *metapb.Execu
 	return replica.Execute(ctx, request.Command)
 }
 
+func (service *shardsService) ExchangeTraffic(_ context.Context, request *metapb.TrafficRequest) (*metapb.TrafficResponse, error) {
+	replica, err := service.host.requireReplica(volume.ShardID(request.Shard))
+	if err != nil {
+		return nil, err
+	}
+	return replica.ExchangeTraffic(request)
+}
+
+func (service *shardsService) Locate(ctx context.Context, request *metapb.LocateRequest) (*metapb.Location, error) {
+	replica, err := service.host.requireReplica(volume.InodeID(request.Inode).Shard())
+	if err != nil {
+		return nil, err
+	}
+	return replica.Locate(ctx, request)
+}
+
 func (host *Host) requireReplica(id volume.ShardID) (*shard.Replica, error) {
 	if replica := host.GetReplica(id); replica != nil {
 		return replica, nil

@@ -1518,6 +1518,380 @@ func (x *Location) GetWriteRates() []float64 {
 	return nil
 }
 
+type GetOwnerRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Inode         uint64                 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetOwnerRequest) Reset() {
+	*x = GetOwnerRequest{}
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetOwnerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetOwnerRequest) ProtoMessage() {}
+
+func (x *GetOwnerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetOwnerRequest.ProtoReflect.Descriptor instead.
+func (*GetOwnerRequest) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *GetOwnerRequest) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+type SetOwnerRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Inode uint64                 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	// If absent, the home stays.
+	Home          *uint32 `protobuf:"varint,2,opt,name=home,proto3,oneof" json:"home,omitempty"`
+	IsPinned      bool    `protobuf:"varint,3,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetOwnerRequest) Reset() {
+	*x = SetOwnerRequest{}
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetOwnerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetOwnerRequest) ProtoMessage() {}
+
+func (x *SetOwnerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetOwnerRequest.ProtoReflect.Descriptor instead.
+func (*SetOwnerRequest) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *SetOwnerRequest) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *SetOwnerRequest) GetHome() uint32 {
+	if x != nil && x.Home != nil {
+		return *x.Home
+	}
+	return 0
+}
+
+func (x *SetOwnerRequest) GetIsPinned() bool {
+	if x != nil {
+		return x.IsPinned
+	}
+	return false
+}
+
+type Owner struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Location *Location              `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
+	// The path of the inode that has the record. Empty for a shard's default record.
+	RecordPath    []byte `protobuf:"bytes,2,opt,name=record_path,json=recordPath,proto3" json:"record_path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Owner) Reset() {
+	*x = Owner{}
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Owner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Owner) ProtoMessage() {}
+
+func (x *Owner) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Owner.ProtoReflect.Descriptor instead.
+func (*Owner) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Owner) GetLocation() *Location {
+	if x != nil {
+		return x.Location
+	}
+	return nil
+}
+
+func (x *Owner) GetRecordPath() []byte {
+	if x != nil {
+		return x.RecordPath
+	}
+	return nil
+}
+
+type GetActivityRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetActivityRequest) Reset() {
+	*x = GetActivityRequest{}
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetActivityRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetActivityRequest) ProtoMessage() {}
+
+func (x *GetActivityRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetActivityRequest.ProtoReflect.Descriptor instead.
+func (*GetActivityRequest) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{23}
+}
+
+type Activity struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BusySubtrees  []*BusySubtree         `protobuf:"bytes,1,rep,name=busy_subtrees,json=busySubtrees,proto3" json:"busy_subtrees,omitempty"`
+	SlowRequests  []*SlowRequest         `protobuf:"bytes,2,rep,name=slow_requests,json=slowRequests,proto3" json:"slow_requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Activity) Reset() {
+	*x = Activity{}
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Activity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Activity) ProtoMessage() {}
+
+func (x *Activity) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Activity.ProtoReflect.Descriptor instead.
+func (*Activity) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Activity) GetBusySubtrees() []*BusySubtree {
+	if x != nil {
+		return x.BusySubtrees
+	}
+	return nil
+}
+
+func (x *Activity) GetSlowRequests() []*SlowRequest {
+	if x != nil {
+		return x.SlowRequests
+	}
+	return nil
+}
+
+type BusySubtree struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Location      *Location              `protobuf:"bytes,2,opt,name=location,proto3" json:"location,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BusySubtree) Reset() {
+	*x = BusySubtree{}
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BusySubtree) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BusySubtree) ProtoMessage() {}
+
+func (x *BusySubtree) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BusySubtree.ProtoReflect.Descriptor instead.
+func (*BusySubtree) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *BusySubtree) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *BusySubtree) GetLocation() *Location {
+	if x != nil {
+		return x.Location
+	}
+	return nil
+}
+
+type SlowRequest struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Session             uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	Kind                string                 `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	Path                []byte                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	DurationNanoseconds int64                  `protobuf:"varint,4,opt,name=duration_nanoseconds,json=durationNanoseconds,proto3" json:"duration_nanoseconds,omitempty"`
+	AgeNanoseconds      int64                  `protobuf:"varint,5,opt,name=age_nanoseconds,json=ageNanoseconds,proto3" json:"age_nanoseconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *SlowRequest) Reset() {
+	*x = SlowRequest{}
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlowRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlowRequest) ProtoMessage() {}
+
+func (x *SlowRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlowRequest.ProtoReflect.Descriptor instead.
+func (*SlowRequest) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *SlowRequest) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *SlowRequest) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *SlowRequest) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *SlowRequest) GetDurationNanoseconds() int64 {
+	if x != nil {
+		return x.DurationNanoseconds
+	}
+	return 0
+}
+
+func (x *SlowRequest) GetAgeNanoseconds() int64 {
+	if x != nil {
+		return x.AgeNanoseconds
+	}
+	return 0
+}
+
 var File_internal_pb_metapb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_pb_metapb_shard_proto_rawDesc = "" +
@@ -1631,19 +2005,46 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\x06record\x18\x05 \x01(\v2\x11.kivo.meta.RecordR\x06record\x12!\n" +
 	"\fowner_region\x18\x06 \x01(\rR\vownerRegion\x12\x1f\n" +
 	"\vwrite_rates\x18\a \x03(\x01R\n" +
-	"writeRates*\x7f\n" +
+	"writeRates\"'\n" +
+	"\x0fGetOwnerRequest\x12\x14\n" +
+	"\x05inode\x18\x01 \x01(\x06R\x05inode\"f\n" +
+	"\x0fSetOwnerRequest\x12\x14\n" +
+	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x17\n" +
+	"\x04home\x18\x02 \x01(\rH\x00R\x04home\x88\x01\x01\x12\x1b\n" +
+	"\tis_pinned\x18\x03 \x01(\bR\bisPinnedB\a\n" +
+	"\x05_home\"Y\n" +
+	"\x05Owner\x12/\n" +
+	"\blocation\x18\x01 \x01(\v2\x13.kivo.meta.LocationR\blocation\x12\x1f\n" +
+	"\vrecord_path\x18\x02 \x01(\fR\n" +
+	"recordPath\"\x14\n" +
+	"\x12GetActivityRequest\"\x84\x01\n" +
+	"\bActivity\x12;\n" +
+	"\rbusy_subtrees\x18\x01 \x03(\v2\x16.kivo.meta.BusySubtreeR\fbusySubtrees\x12;\n" +
+	"\rslow_requests\x18\x02 \x03(\v2\x16.kivo.meta.SlowRequestR\fslowRequests\"R\n" +
+	"\vBusySubtree\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12/\n" +
+	"\blocation\x18\x02 \x01(\v2\x13.kivo.meta.LocationR\blocation\"\xab\x01\n" +
+	"\vSlowRequest\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
+	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x12\n" +
+	"\x04path\x18\x03 \x01(\fR\x04path\x121\n" +
+	"\x14duration_nanoseconds\x18\x04 \x01(\x03R\x13durationNanoseconds\x12'\n" +
+	"\x0fage_nanoseconds\x18\x05 \x01(\x03R\x0eageNanoseconds*\x7f\n" +
 	"\x06Reason\x12\x12\n" +
 	"\x0eREASON_DEFAULT\x10\x00\x12\x12\n" +
 	"\x0eREASON_CREATED\x10\x01\x12\x12\n" +
 	"\x0eREASON_TRAFFIC\x10\x02\x12\x11\n" +
 	"\rREASON_SHARED\x10\x03\x12\x11\n" +
 	"\rREASON_PARENT\x10\x04\x12\x13\n" +
-	"\x0fREASON_OPERATOR\x10\x052\x92\x01\n" +
+	"\x0fREASON_OPERATOR\x10\x052\xcb\x01\n" +
 	"\x06Shards\x12>\n" +
 	"\aExecute\x12\x19.kivo.meta.ExecuteRequest\x1a\x18.kivo.meta.CommandResult\x12H\n" +
-	"\x0fExchangeTraffic\x12\x19.kivo.meta.TrafficRequest\x1a\x1a.kivo.meta.TrafficResponse2D\n" +
-	"\tOwnership\x127\n" +
-	"\x06Locate\x12\x18.kivo.meta.LocateRequest\x1a\x13.kivo.meta.LocationB+Z)github.com/kivane/kivo/internal/pb/metapbb\x06proto3"
+	"\x0fExchangeTraffic\x12\x19.kivo.meta.TrafficRequest\x1a\x1a.kivo.meta.TrafficResponse\x127\n" +
+	"\x06Locate\x12\x18.kivo.meta.LocateRequest\x1a\x13.kivo.meta.Location2\xc2\x01\n" +
+	"\tOwnership\x128\n" +
+	"\bGetOwner\x12\x1a.kivo.meta.GetOwnerRequest\x1a\x10.kivo.meta.Owner\x128\n" +
+	"\bSetOwner\x12\x1a.kivo.meta.SetOwnerRequest\x1a\x10.kivo.meta.Owner\x12A\n" +
+	"\vGetActivity\x12\x1d.kivo.meta.GetActivityRequest\x1a\x13.kivo.meta.ActivityB+Z)github.com/kivane/kivo/internal/pb/metapbb\x06proto3"
 
 var (
 	file_internal_pb_metapb_shard_proto_rawDescOnce sync.Once
@@ -1658,7 +2059,7 @@ func file_internal_pb_metapb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_metapb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_pb_metapb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_pb_metapb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_pb_metapb_shard_proto_goTypes = []any{
 	(Reason)(0),                    // 0: kivo.meta.Reason
 	(*LogEntry)(nil),               // 1: kivo.meta.LogEntry
@@ -1681,14 +2082,21 @@ var file_internal_pb_metapb_shard_proto_goTypes = []any{
 	(*TrafficResponse)(nil),        // 18: kivo.meta.TrafficResponse
 	(*LocateRequest)(nil),          // 19: kivo.meta.LocateRequest
 	(*Location)(nil),               // 20: kivo.meta.Location
-	(*Operation)(nil),              // 21: kivo.meta.Operation
-	(*NamespaceCommand)(nil),       // 22: kivo.meta.NamespaceCommand
-	(*NamespaceCommandResult)(nil), // 23: kivo.meta.NamespaceCommandResult
-	(*Key)(nil),                    // 24: kivo.meta.Key
-	(*Lookup)(nil),                 // 25: kivo.meta.Lookup
+	(*GetOwnerRequest)(nil),        // 21: kivo.meta.GetOwnerRequest
+	(*SetOwnerRequest)(nil),        // 22: kivo.meta.SetOwnerRequest
+	(*Owner)(nil),                  // 23: kivo.meta.Owner
+	(*GetActivityRequest)(nil),     // 24: kivo.meta.GetActivityRequest
+	(*Activity)(nil),               // 25: kivo.meta.Activity
+	(*BusySubtree)(nil),            // 26: kivo.meta.BusySubtree
+	(*SlowRequest)(nil),            // 27: kivo.meta.SlowRequest
+	(*Operation)(nil),              // 28: kivo.meta.Operation
+	(*NamespaceCommand)(nil),       // 29: kivo.meta.NamespaceCommand
+	(*NamespaceCommandResult)(nil), // 30: kivo.meta.NamespaceCommandResult
+	(*Key)(nil),                    // 31: kivo.meta.Key
+	(*Lookup)(nil),                 // 32: kivo.meta.Lookup
 }
 var file_internal_pb_metapb_shard_proto_depIdxs = []int32{
-	21, // 0: kivo.meta.LogEntry.operation:type_name -> kivo.meta.Operation
+	28, // 0: kivo.meta.LogEntry.operation:type_name -> kivo.meta.Operation
 	2,  // 1: kivo.meta.LogEntry.command:type_name -> kivo.meta.Command
 	6,  // 2: kivo.meta.LogEntry.acquire:type_name -> kivo.meta.Acquire
 	7,  // 3: kivo.meta.LogEntry.relinquish:type_name -> kivo.meta.Relinquish
@@ -1696,32 +2104,42 @@ var file_internal_pb_metapb_shard_proto_depIdxs = []int32{
 	9,  // 5: kivo.meta.LogEntry.renew:type_name -> kivo.meta.Renew
 	10, // 6: kivo.meta.LogEntry.expire:type_name -> kivo.meta.Expire
 	11, // 7: kivo.meta.LogEntry.failback:type_name -> kivo.meta.Failback
-	22, // 8: kivo.meta.Command.namespace:type_name -> kivo.meta.NamespaceCommand
+	29, // 8: kivo.meta.Command.namespace:type_name -> kivo.meta.NamespaceCommand
 	3,  // 9: kivo.meta.Command.fence:type_name -> kivo.meta.SessionList
 	3,  // 10: kivo.meta.Command.purge:type_name -> kivo.meta.SessionList
 	15, // 11: kivo.meta.Command.set_record:type_name -> kivo.meta.SetRecord
-	23, // 12: kivo.meta.CommandResult.namespace:type_name -> kivo.meta.NamespaceCommandResult
+	30, // 12: kivo.meta.CommandResult.namespace:type_name -> kivo.meta.NamespaceCommandResult
 	2,  // 13: kivo.meta.ExecuteRequest.command:type_name -> kivo.meta.Command
-	24, // 14: kivo.meta.Acquire.keys:type_name -> kivo.meta.Key
-	25, // 15: kivo.meta.Acquire.if_present:type_name -> kivo.meta.Lookup
-	24, // 16: kivo.meta.Relinquish.keys:type_name -> kivo.meta.Key
+	31, // 14: kivo.meta.Acquire.keys:type_name -> kivo.meta.Key
+	32, // 15: kivo.meta.Acquire.if_present:type_name -> kivo.meta.Lookup
+	31, // 16: kivo.meta.Relinquish.keys:type_name -> kivo.meta.Key
 	13, // 17: kivo.meta.Renew.progress:type_name -> kivo.meta.Progress
 	0,  // 18: kivo.meta.Record.reason:type_name -> kivo.meta.Reason
 	14, // 19: kivo.meta.SetRecord.record:type_name -> kivo.meta.Record
 	17, // 20: kivo.meta.TrafficRequest.children:type_name -> kivo.meta.ChildTraffic
 	14, // 21: kivo.meta.TrafficResponse.parent_records:type_name -> kivo.meta.Record
 	14, // 22: kivo.meta.Location.record:type_name -> kivo.meta.Record
-	5,  // 23: kivo.meta.Shards.Execute:input_type -> kivo.meta.ExecuteRequest
-	16, // 24: kivo.meta.Shards.ExchangeTraffic:input_type -> kivo.meta.TrafficRequest
-	19, // 25: kivo.meta.Ownership.Locate:input_type -> kivo.meta.LocateRequest
-	4,  // 26: kivo.meta.Shards.Execute:output_type -> kivo.meta.CommandResult
-	18, // 27: kivo.meta.Shards.ExchangeTraffic:output_type -> kivo.meta.TrafficResponse
-	20, // 28: kivo.meta.Ownership.Locate:output_type -> kivo.meta.Location
-	26, // [26:29] is the sub-list for method output_type
-	23, // [23:26] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	20, // 23: kivo.meta.Owner.location:type_name -> kivo.meta.Location
+	26, // 24: kivo.meta.Activity.busy_subtrees:type_name -> kivo.meta.BusySubtree
+	27, // 25: kivo.meta.Activity.slow_requests:type_name -> kivo.meta.SlowRequest
+	20, // 26: kivo.meta.BusySubtree.location:type_name -> kivo.meta.Location
+	5,  // 27: kivo.meta.Shards.Execute:input_type -> kivo.meta.ExecuteRequest
+	16, // 28: kivo.meta.Shards.ExchangeTraffic:input_type -> kivo.meta.TrafficRequest
+	19, // 29: kivo.meta.Shards.Locate:input_type -> kivo.meta.LocateRequest
+	21, // 30: kivo.meta.Ownership.GetOwner:input_type -> kivo.meta.GetOwnerRequest
+	22, // 31: kivo.meta.Ownership.SetOwner:input_type -> kivo.meta.SetOwnerRequest
+	24, // 32: kivo.meta.Ownership.GetActivity:input_type -> kivo.meta.GetActivityRequest
+	4,  // 33: kivo.meta.Shards.Execute:output_type -> kivo.meta.CommandResult
+	18, // 34: kivo.meta.Shards.ExchangeTraffic:output_type -> kivo.meta.TrafficResponse
+	20, // 35: kivo.meta.Shards.Locate:output_type -> kivo.meta.Location
+	23, // 36: kivo.meta.Ownership.GetOwner:output_type -> kivo.meta.Owner
+	23, // 37: kivo.meta.Ownership.SetOwner:output_type -> kivo.meta.Owner
+	25, // 38: kivo.meta.Ownership.GetActivity:output_type -> kivo.meta.Activity
+	33, // [33:39] is the sub-list for method output_type
+	27, // [27:33] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_shard_proto_init() }
@@ -1747,13 +2165,14 @@ func file_internal_pb_metapb_shard_proto_init() {
 		(*Command_Purge)(nil),
 		(*Command_SetRecord)(nil),
 	}
+	file_internal_pb_metapb_shard_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_metapb_shard_proto_rawDesc), len(file_internal_pb_metapb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Shards_Execute_FullMethodName         = "/kivo.meta.Shards/Execute"
 	Shards_ExchangeTraffic_FullMethodName = "/kivo.meta.Shards/ExchangeTraffic"
+	Shards_Locate_FullMethodName          = "/kivo.meta.Shards/Locate"
 )
 
 // ShardsClient is the client API for Shards service.
@@ -31,6 +32,7 @@ const (
 type ShardsClient interface {
 	Execute(ctx context.Context, in *ExecuteRequest, opts ...grpc.CallOption) (*CommandResult, error)
 	ExchangeTraffic(ctx context.Context, in *TrafficRequest, opts ...grpc.CallOption) (*TrafficResponse, error)
+	Locate(ctx context.Context, in *LocateRequest, opts ...grpc.CallOption) (*Location, error)
 }
 
 type shardsClient struct {
@@ -61,6 +63,16 @@ func (c *shardsClient) ExchangeTraffic(ctx context.Context, in *TrafficRequest, 
 	return out, nil
 }
 
+func (c *shardsClient) Locate(ctx context.Context, in *LocateRequest, opts ...grpc.CallOption) (*Location, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Location)
+	err := c.cc.Invoke(ctx, Shards_Locate_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ShardsServer is the server API for Shards service.
 // All implementations must embed UnimplementedShardsServer
 // for forward compatibility.
@@ -69,6 +81,7 @@ func (c *shardsClient) ExchangeTraffic(ctx context.Context, in *TrafficRequest, 
 type ShardsServer interface {
 	Execute(context.Context, *ExecuteRequest) (*CommandResult, error)
 	ExchangeTraffic(context.Context, *TrafficRequest) (*TrafficResponse, error)
+	Locate(context.Context, *LocateRequest) (*Location, error)
 	mustEmbedUnimplementedShardsServer()
 }
 
@@ -84,6 +97,9 @@ func (UnimplementedShardsServer) Execute(context.Context, *ExecuteRequest) (*Com
 }
 func (UnimplementedShardsServer) ExchangeTraffic(context.Context, *TrafficRequest) (*TrafficResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ExchangeTraffic not implemented")
+}
+func (UnimplementedShardsServer) Locate(context.Context, *LocateRequest) (*Location, error) {
+	return nil, status.Error(codes.Unimplemented, "method Locate not implemented")
 }
 func (UnimplementedShardsServer) mustEmbedUnimplementedShardsServer() {}
 func (UnimplementedShardsServer) testEmbeddedByValue()                {}
@@ -142,6 +158,24 @@ func _Shards_ExchangeTraffic_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Shards_Locate_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LocateRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ShardsServer).Locate(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Shards_Locate_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ShardsServer).Locate(ctx, req.(*LocateRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Shards_ServiceDesc is the grpc.ServiceDesc for Shards service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -157,22 +191,32 @@ var Shards_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "ExchangeTraffic",
 			Handler:    _Shards_ExchangeTraffic_Handler,
 		},
+		{
+			MethodName: "Locate",
+			Handler:    _Shards_Locate_Handler,
+		},
 	},
 	Streams:  []grpc.StreamDesc{},
 	Metadata: "internal/pb/metapb/shard.proto",
 }
 
 const (
-	Ownership_Locate_FullMethodName = "/kivo.meta.Ownership/Locate"
+	Ownership_GetOwner_FullMethodName    = "/kivo.meta.Ownership/GetOwner"
+	Ownership_SetOwner_FullMethodName    = "/kivo.meta.Ownership/SetOwner"
+	Ownership_GetActivity_FullMethodName = "/kivo.meta.Ownership/GetActivity"
 )
 
 // OwnershipClient is the client API for Ownership service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Ownership tells nodes, clients and administrators who owns an inode.
+// Ownership is served by every node, for inodes of any shard.
 type OwnershipClient interface {
-	Locate(ctx context.Context, in *LocateRequest, opts ...grpc.CallOption) (*Location, error)
+	GetOwner(ctx context.Context, in *GetOwnerRequest, opts ...grpc.CallOption) (*Owner, error)
+	// The remaining methods require the admin role.
+	SetOwner(ctx context.Context, in *SetOwnerRequest, opts ...grpc.CallOption) (*Owner, error)
+	// GetActivity reports on the node's own replicas.
+	GetActivity(ctx context.Context, in *GetActivityRequest, opts ...grpc.CallOption) (*Activity, error)
 }
 
 type ownershipClient struct {
@@ -183,10 +227,30 @@ func NewOwnershipClient(cc grpc.ClientConnInterface) OwnershipClient {
 	return &ownershipClient{cc}
 }
 
-func (c *ownershipClient) Locate(ctx context.Context, in *LocateRequest, opts ...grpc.CallOption) (*Location, error) {
+func (c *ownershipClient) GetOwner(ctx context.Context, in *GetOwnerRequest, opts ...grpc.CallOption) (*Owner, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Location)
-	err := c.cc.Invoke(ctx, Ownership_Locate_FullMethodName, in, out, cOpts...)
+	out := new(Owner)
+	err := c.cc.Invoke(ctx, Ownership_GetOwner_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ownershipClient) SetOwner(ctx context.Context, in *SetOwnerRequest, opts ...grpc.CallOption) (*Owner, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Owner)
+	err := c.cc.Invoke(ctx, Ownership_SetOwner_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ownershipClient) GetActivity(ctx context.Context, in *GetActivityRequest, opts ...grpc.CallOption) (*Activity, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Activity)
+	err := c.cc.Invoke(ctx, Ownership_GetActivity_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -197,9 +261,13 @@ func (c *ownershipClient) Locate(ctx context.Context, in *LocateRequest, opts ..
 // All implementations must embed UnimplementedOwnershipServer
 // for forward compatibility.
 //
-// Ownership tells nodes, clients and administrators who owns an inode.
+// Ownership is served by every node, for inodes of any shard.
 type OwnershipServer interface {
-	Locate(context.Context, *LocateRequest) (*Location, error)
+	GetOwner(context.Context, *GetOwnerRequest) (*Owner, error)
+	// The remaining methods require the admin role.
+	SetOwner(context.Context, *SetOwnerRequest) (*Owner, error)
+	// GetActivity reports on the node's own replicas.
+	GetActivity(context.Context, *GetActivityRequest) (*Activity, error)
 	mustEmbedUnimplementedOwnershipServer()
 }
 
@@ -210,8 +278,14 @@ type OwnershipServer interface {
 // pointer dereference when methods are called.
 type UnimplementedOwnershipServer struct{}
 
-func (UnimplementedOwnershipServer) Locate(context.Context, *LocateRequest) (*Location, error) {
-	return nil, status.Error(codes.Unimplemented, "method Locate not implemented")
+func (UnimplementedOwnershipServer) GetOwner(context.Context, *GetOwnerRequest) (*Owner, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetOwner not implemented")
+}
+func (UnimplementedOwnershipServer) SetOwner(context.Context, *SetOwnerRequest) (*Owner, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetOwner not implemented")
+}
+func (UnimplementedOwnershipServer) GetActivity(context.Context, *GetActivityRequest) (*Activity, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetActivity not implemented")
 }
 func (UnimplementedOwnershipServer) mustEmbedUnimplementedOwnershipServer() {}
 func (UnimplementedOwnershipServer) testEmbeddedByValue()                   {}
@@ -234,20 +308,56 @@ func RegisterOwnershipServer(s grpc.ServiceRegistrar, srv OwnershipServer) {
 	s.RegisterService(&Ownership_ServiceDesc, srv)
 }
 
-func _Ownership_Locate_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(LocateRequest)
+func _Ownership_GetOwner_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetOwnerRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(OwnershipServer).Locate(ctx, in)
+		return srv.(OwnershipServer).GetOwner(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Ownership_Locate_FullMethodName,
+		FullMethod: Ownership_GetOwner_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(OwnershipServer).Locate(ctx, req.(*LocateRequest))
+		return srv.(OwnershipServer).GetOwner(ctx, req.(*GetOwnerRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ownership_SetOwner_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetOwnerRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OwnershipServer).SetOwner(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ownership_SetOwner_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OwnershipServer).SetOwner(ctx, req.(*SetOwnerRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ownership_GetActivity_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetActivityRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OwnershipServer).GetActivity(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ownership_GetActivity_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OwnershipServer).GetActivity(ctx, req.(*GetActivityRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -260,8 +370,16 @@ var Ownership_ServiceDesc = grpc.ServiceDesc{
 	HandlerType: (*OwnershipServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
-			MethodName: "Locate",
-			Handler:    _Ownership_Locate_Handler,
+			MethodName: "GetOwner",
+			Handler:    _Ownership_GetOwner_Handler,
+		},
+		{
+			MethodName: "SetOwner",
+			Handler:    _Ownership_SetOwner_Handler,
+		},
+		{
+			MethodName: "GetActivity",
+			Handler:    _Ownership_GetActivity_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
