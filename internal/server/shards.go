@@ -1,5 +1,36 @@
 package server
 
-type shardsArea struct{}
+import (
+	"context"
+	"fmt"
 
-func (node *Node) startShards() error { return nil }
+	"github.com/kivane/kivo/internal/pb/statuspb"
+	"github.com/kivane/kivo/internal/shardserver"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+type shardsArea struct {
+	shards *shardserver.Host
+}
+
+func (node *Node) startShards() error {
+	node.shards = shardserver.NewHost(shardserver.Options{
+		Node: node.ID, Region: node.Region, ClusterMap: node.ClusterMap,
+		Services: node.Services, Pool: node.Pool, Mesh: node.Mesh, Logger: node.Logger, Metrics: node.Metrics,
+		Authenticate: node.control.Authenticate, Fail: node.Fail,
+	})
+	node.raftHost.RegisterShardFactory(node.shards.NewStateMachine)
+	node.OnDrain(node.shards.Resign)
+	node.AddReadinessCheck(node.shards.CheckReady)
+	node.AddStatus("leases", func(ctx context.Context) *statuspb.Section {
+		return node.shards.GetStatus(ctx, func(session volume.SessionID) string { return fmt.Sprintf("session %d", session) })
+	})
+	node.Go(func(ctx context.Context) error {
+		node.shards.RunOwnershipPolicy(ctx)
+		return nil
+	})
+	return nil
+}
+
+// GetShards returns the node's shard replicas.
+func (node *Node) GetShards() *shardserver.Host { return node.shards }
