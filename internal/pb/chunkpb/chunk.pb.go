@@ -792,10 +792,11 @@ func (x *Cursor) GetSequence() uint64 {
 }
 
 type ChangesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	Groups        []*GroupCursor         `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
-	WithRefusals  bool                   `protobuf:"varint,3,opt,name=with_refusals,json=withRefusals,proto3" json:"with_refusals,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Node   uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Groups []*GroupCursor         `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	// Return the refusals and no changes.
+	IsCheckIn     bool `protobuf:"varint,3,opt,name=is_check_in,json=isCheckIn,proto3" json:"is_check_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -844,9 +845,9 @@ func (x *ChangesRequest) GetGroups() []*GroupCursor {
 	return nil
 }
 
-func (x *ChangesRequest) GetWithRefusals() bool {
+func (x *ChangesRequest) GetIsCheckIn() bool {
 	if x != nil {
-		return x.WithRefusals
+		return x.IsCheckIn
 	}
 	return false
 }
@@ -856,9 +857,7 @@ type GroupCursor struct {
 	Group            uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	PlacementVersion uint64                 `protobuf:"varint,2,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
 	// The requester has durably applied the group's changes through this cursor.
-	Cursor *Cursor `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// Report the group's state without listing changes.
-	IsCheckIn     bool `protobuf:"varint,4,opt,name=is_check_in,json=isCheckIn,proto3" json:"is_check_in,omitempty"`
+	Cursor        *Cursor `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -912,13 +911,6 @@ func (x *GroupCursor) GetCursor() *Cursor {
 		return x.Cursor
 	}
 	return nil
-}
-
-func (x *GroupCursor) GetIsCheckIn() bool {
-	if x != nil {
-		return x.IsCheckIn
-	}
-	return false
 }
 
 type ChangesReply struct {
@@ -1044,7 +1036,7 @@ func (x *Refusal) GetCounter() uint64 {
 
 type GroupChanges struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The node has a different placement version, and no other field is set.
+	// The node has a different placement version, and sets no other field but requester_cursor.
 	IsPlacementDifferent bool `protobuf:"varint,1,opt,name=is_placement_different,json=isPlacementDifferent,proto3" json:"is_placement_different,omitempty"`
 	// The node has never finished a refill of the group.
 	IsNew bool `protobuf:"varint,2,opt,name=is_new,json=isNew,proto3" json:"is_new,omitempty"`
@@ -1241,16 +1233,15 @@ const file_internal_pb_chunkpb_chunk_proto_rawDesc = "" +
 	"\vDeleteReply\":\n" +
 	"\x06Cursor\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"z\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"u\n" +
 	"\x0eChangesRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12/\n" +
-	"\x06groups\x18\x02 \x03(\v2\x17.kivo.chunk.GroupCursorR\x06groups\x12#\n" +
-	"\rwith_refusals\x18\x03 \x01(\bR\fwithRefusals\"\x9c\x01\n" +
+	"\x06groups\x18\x02 \x03(\v2\x17.kivo.chunk.GroupCursorR\x06groups\x12\x1e\n" +
+	"\vis_check_in\x18\x03 \x01(\bR\tisCheckIn\"|\n" +
 	"\vGroupCursor\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12+\n" +
 	"\x11placement_version\x18\x02 \x01(\x04R\x10placementVersion\x12*\n" +
-	"\x06cursor\x18\x03 \x01(\v2\x12.kivo.chunk.CursorR\x06cursor\x12\x1e\n" +
-	"\vis_check_in\x18\x04 \x01(\bR\tisCheckIn\"\x9a\x01\n" +
+	"\x06cursor\x18\x03 \x01(\v2\x12.kivo.chunk.CursorR\x06cursor\"\x9a\x01\n" +
 	"\fChangesReply\x120\n" +
 	"\x06groups\x18\x01 \x03(\v2\x18.kivo.chunk.GroupChangesR\x06groups\x12/\n" +
 	"\brefusals\x18\x02 \x03(\v2\x13.kivo.chunk.RefusalR\brefusals\x12'\n" +

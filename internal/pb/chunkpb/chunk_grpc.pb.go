@@ -35,7 +35,8 @@ type ChunksClient interface {
 	// The first frame carries the header. The payloads add up to the chunk. The
 	// node forwards them to the group's replicas and answers when two have synced the chunk.
 	Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[UploadFrame, UploadReply], error)
-	// The payload of the only reply is the chunk's checksum table followed by the blocks that overlap the range.
+	// One request; it is declared as a stream so that the handler can receive frames.
+	// The payload of the reply is the chunk's checksum table followed by the blocks that overlap the range.
 	Read(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[ReadRequest, ReadReply], error)
 	Locate(ctx context.Context, in *ReferenceList, opts ...grpc.CallOption) (*LocateReply, error)
 	GetHealth(ctx context.Context, in *HealthRequest, opts ...grpc.CallOption) (*Health, error)
@@ -105,7 +106,8 @@ type ChunksServer interface {
 	// The first frame carries the header. The payloads add up to the chunk. The
 	// node forwards them to the group's replicas and answers when two have synced the chunk.
 	Upload(grpc.ClientStreamingServer[UploadFrame, UploadReply]) error
-	// The payload of the only reply is the chunk's checksum table followed by the blocks that overlap the range.
+	// One request; it is declared as a stream so that the handler can receive frames.
+	// The payload of the reply is the chunk's checksum table followed by the blocks that overlap the range.
 	Read(grpc.ClientStreamingServer[ReadRequest, ReadReply]) error
 	Locate(context.Context, *ReferenceList) (*LocateReply, error)
 	GetHealth(context.Context, *HealthRequest) (*Health, error)

@@ -356,7 +356,7 @@ func (m *ChangesRequest) CloneVT() *ChangesRequest {
 	}
 	r := new(ChangesRequest)
 	r.Node = m.Node
-	r.WithRefusals = m.WithRefusals
+	r.IsCheckIn = m.IsCheckIn
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]*GroupCursor, len(rhs))
 		for k, v := range rhs {
@@ -383,7 +383,6 @@ func (m *GroupCursor) CloneVT() *GroupCursor {
 	r.Group = m.Group
 	r.PlacementVersion = m.PlacementVersion
 	r.Cursor = m.Cursor.CloneVT()
-	r.IsCheckIn = m.IsCheckIn
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1307,9 +1306,9 @@ func (m *ChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.WithRefusals {
+	if m.IsCheckIn {
 		i--
-		if m.WithRefusals {
+		if m.IsCheckIn {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1366,16 +1365,6 @@ func (m *GroupCursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.IsCheckIn {
-		i--
-		if m.IsCheckIn {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
 	}
 	if m.Cursor != nil {
 		size, err := m.Cursor.MarshalToSizedBufferVT(dAtA[:i])
@@ -1972,7 +1961,7 @@ func (m *ChangesRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.WithRefusals {
+	if m.IsCheckIn {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1994,9 +1983,6 @@ func (m *GroupCursor) SizeVT() (n int) {
 	if m.Cursor != nil {
 		l = m.Cursor.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.IsCheckIn {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3794,7 +3780,7 @@ func (m *ChangesRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WithRefusals", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCheckIn", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3811,7 +3797,7 @@ func (m *ChangesRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-			m.WithRefusals = bool(v != 0)
+			m.IsCheckIn = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3945,26 +3931,6 @@ func (m *GroupCursor) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsCheckIn", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsCheckIn = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

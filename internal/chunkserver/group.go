@@ -1,0 +1,170 @@
+package chunkserver
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/chunkstore"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// standing is what a node may say about a group. Both flags are false at every
+// start, because the disk may be empty or old, and after every new assignment.
+type standing struct {
+	placement chunk.Placement
+	// canAcknowledge means that the store has every refusal that this region has made in the group.
+	canAcknowledge bool
+	// canDeny means that the store has every chunk that this region has
+	// acknowledged in the group, so that it may answer "absent".
+	canDeny bool
+}
+
+// groupState is the node's progress in one placement group.
+type groupState struct {
+	standing
+	id chunk.GroupID
+	// refilledVersion is the since-version of the assignment for which a refill
+	// last finished, or 0. It is persisted.
+	refilledVersion uint64
+	// term increases whenever earlier answers of peers stop counting.
+	term    uint64
+	sources map[volume.NodeID]*sourceProgress
+	// followerSequences holds how far each member has applied this store's log, under the current placement.
+	followerSequences map[volume.NodeID]uint64
+	// isDropping keeps repair away while a leftover copy is being removed.
+	isDropping bool
+	// trimmedSequence is how far tombstones have been trimmed. Only runTrimming uses it.
+	trimmedSequence uint64
+}
+
+// sourceProgress is how much of one peer's log of a group this node has applied.
+type sourceProgress struct {
+	cursor chunkstore.Cursor // Persisted.
+	// isCheckedIn means that, in this term, the peer's refusals have been
+	// imported and its cursor has been checked for a rollback of this store.
+	isCheckedIn bool
+	isNew       bool
+	// drainTime is zero, or a time in this term before which all of the peer's changes have been applied.
+	drainTime   time.Time
+	storedBytes int64
+}
+
+func (group *groupState) getSource(node volume.NodeID) *sourceProgress {
+	if group.sources[node] == nil {
+		group.sources[node] = &sourceProgress{}
+	}
+	return group.sources[node]
+}
+
+func (group *groupState) isRefilled(region volume.Region) bool {
+	return group.refilledVersion == group.placement.SinceVersions[region]
+}
+
+// startTerm withdraws the node's standing. Cursors stay, because they describe this disk whatever its age.
+func (group *groupState) startTerm() {
+	group.term++
+	group.canAcknowledge, group.canDeny = false, false
+	for _, source := range group.sources {
+		*source = sourceProgress{cursor: source.cursor}
+	}
+}
+
+// evaluate raises the standing of the node that is assigned in region.
+// expectedPeers are the nodes that are up or may be: any of them may hold data
+// of the group from an earlier placement, so all must have answered.
+//
+// An acknowledged chunk, like a decisive refusal, is in two regions. So a store
+// that may have lost either gets them all back from the two other regions
+// together. One region is enough after a restart, provided that it has not seen the disk go back.
+func (group *groupState) evaluate(region volume.Region, expectedPeers []volume.NodeID) {
+	areAllDrained := true
+	for _, node := range expectedPeers {
+		source := group.getSource(node)
+		if !source.isCheckedIn {
+			return
+		}
+		areAllDrained = areAllDrained && !source.drainTime.IsZero()
+	}
+	checkedInCount, drainedCount, isPartnerNew := 0, 0, false
+	for partnerRegion, node := range group.placement.Nodes {
+		if volume.Region(partnerRegion) == region {
+			continue
+		}
+		if source := group.getSource(node); source.isCheckedIn {
+			checkedInCount++
+			isPartnerNew = isPartnerNew || source.isNew
+			if !source.drainTime.IsZero() {
+				drainedCount++
+			}
+		}
+	}
+	requiredCount := volume.RegionCount - 1
+	if group.isRefilled(region) {
+		requiredCount = 1
+	}
+	// Two new stores are a cluster whose third region has not started yet. Neither can have refused anything.
+	group.canAcknowledge = group.canAcknowledge || checkedInCount >= requiredCount || isPartnerNew
+	if areAllDrained && drainedCount >= requiredCount {
+		group.canDeny = true
+		group.refilledVersion = group.placement.SinceVersions[region]
+	}
+}
+
+// isDrainedSince reports whether the changes that every other assigned node made before start have been applied.
+func (group *groupState) isDrainedSince(self volume.NodeID, start time.Time) bool {
+	for _, node := range group.placement.Nodes {
+		if node == self {
+			continue
+		}
+		if drainTime := group.getSource(node).drainTime; drainTime.IsZero() || drainTime.Before(start) {
+			return false
+		}
+	}
+	return true
+}
+
+// getFollowedSequence returns the sequence through which every other assigned node has applied this store's log.
+func (group *groupState) getFollowedSequence(self volume.NodeID) uint64 {
+	sequence := uint64(math.MaxUint64)
+	for _, node := range group.placement.Nodes {
+		if node != self {
+			sequence = min(sequence, group.followerSequences[node])
+		}
+	}
+	return sequence
+}
+
+// A metadata key is a group and a source node. Node 0 holds the group's refilledVersion.
+const scrubPositionKey = math.MaxUint64
+
+func makeMetadataKey(group chunk.GroupID, source volume.NodeID) uint64 {
+	return uint64(group)<<32 | uint64(source)
+}
+
+func encodeIntegers(integers ...uint64) (data []byte) {
+	for _, integer := range integers {
+		data = binary.BigEndian.AppendUint64(data, integer)
+	}
+	return data
+}
+
+func loadGroups(metadata map[uint64][]byte, groupCount int) []*groupState {
+	groups := make([]*groupState, groupCount)
+	for index := range groups {
+		groups[index] = &groupState{id: chunk.GroupID(index), sources: map[volume.NodeID]*sourceProgress{}}
+	}
+	for key, value := range metadata {
+		switch index, source := key>>32, volume.NodeID(uint32(key)); {
+		case index >= uint64(groupCount):
+		case source == 0:
+			groups[index].refilledVersion = binary.BigEndian.Uint64(value)
+		default:
+			groups[index].getSource(source).cursor = chunkstore.Cursor{
+				Epoch: binary.BigEndian.Uint64(value), Sequence: binary.BigEndian.Uint64(value[8:]),
+			}
+		}
+	}
+	return groups
+}

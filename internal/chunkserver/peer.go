@@ -1,0 +1,114 @@
+package chunkserver
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/clustermap"
+	"github.com/kivane/kivo/internal/pb/chunkpb"
+	"github.com/kivane/kivo/internal/pb/clusterpb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// peer is another node. replica.state guards the fields after the signals.
+type peer struct {
+	id volume.NodeID
+	// ctx ends when the node is removed.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// lateBudget bounds the chunks that are still being sent to the peer after two other nodes acknowledged them.
+	lateBudget                byteBudget
+	checkInSignal, pullSignal chan struct{}
+
+	// linkCtx ends when the direct link goes down, and is replaced when it is up again.
+	linkCtx    context.Context
+	cancelLink context.CancelFunc
+	isOut      bool
+	// failingSince is when the exchanges with the peer began to fail, or zero.
+	failingSince time.Time
+	usage     *chunkpb.Usage
+}
+
+func (peer *peer) isDirect() bool { return peer.linkCtx.Err() == nil }
+
+// isServing reports whether the peer's link is up and its store has not been failing for peerGrace.
+func (peer *peer) isServing() bool {
+	return peer.isDirect() && (peer.failingSince.IsZero() || time.Since(peer.failingSince) < peerGrace)
+}
+
+func (peer *peer) wake() {
+	notify(peer.checkInSignal)
+	notify(peer.pullSignal)
+}
+
+func (replica *replica) adoptPeersLocked(clusterMap *clusterpb.ClusterMap) {
+	for _, node := range clusterMap.Nodes {
+		id := volume.NodeID(node.Id)
+		peer := replica.state.peers[id]
+		switch {
+		case clustermap.IsRemoved(node) && peer != nil:
+			peer.cancel()
+			delete(replica.state.peers, id)
+			continue
+		case clustermap.IsRemoved(node) || id == replica.config.Node:
+			continue
+		case peer == nil:
+			peer = replica.addPeerLocked(id)
+		}
+		peer.isOut = node.State == clusterpb.NodeState_NODE_STATE_OUT
+		switch _, isDirect := replica.config.Links.RoundTrip(id); {
+		case !isDirect:
+			peer.cancelLink()
+		case !peer.isDirect():
+			peer.linkCtx, peer.cancelLink = context.WithCancel(peer.ctx)
+			peer.failingSince = time.Time{}
+			peer.wake()
+		}
+	}
+}
+
+func (replica *replica) addPeerLocked(id volume.NodeID) *peer {
+	added := &peer{id: id, lateBudget: newByteBudget(), checkInSignal: make(chan struct{}, 1), pullSignal: make(chan struct{}, 1)}
+	added.ctx, added.cancel = context.WithCancel(replica.ctx)
+	added.linkCtx, added.cancelLink = context.WithCancel(added.ctx)
+	added.cancelLink()
+	replica.state.peers[id] = added
+	replica.users.Go(func() { replica.runCheckIns(added) })
+	replica.users.Go(func() { replica.runPulls(added) })
+	return added
+}
+
+// getLinkContext returns a context that ends when the direct link to node goes
+// down, or ErrUnavailable if it is down now. The link to this node itself is always up.
+func (replica *replica) getLinkContext(node volume.NodeID) (context.Context, error) {
+	if node == replica.config.Node {
+		return replica.ctx, nil
+	}
+	replica.state.Lock()
+	defer replica.state.Unlock()
+	if peer := replica.state.peers[node]; peer != nil && peer.isDirect() {
+		return peer.linkCtx, nil
+	}
+	return nil, makeNoLinkError(node)
+}
+
+func makeNoLinkError(node volume.NodeID) error {
+	return fmt.Errorf("%w: no link to node %d", chunk.ErrUnavailable, node)
+}
+
+// callNode runs call with a context that also ends after chunk.TransferTimeout or when the link to node goes down.
+func (replica *replica) callNode(ctx context.Context, node volume.NodeID, call func(context.Context) error) error {
+	linkCtx, err := replica.getLinkContext(node)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, chunk.TransferTimeout)
+	defer cancel()
+	defer context.AfterFunc(linkCtx, cancel)()
+	if err := call(ctx); err != nil {
+		return fmt.Errorf("node %d: %w", node, err)
+	}
+	return nil
+}

@@ -1,0 +1,203 @@
+package chunkserver
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/chunkstore"
+	"github.com/kivane/kivo/internal/pb/chunkpb"
+	"github.com/kivane/kivo/internal/transport"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+const (
+	// forwardGrace is how long repair waits for a recent chunk's forward before it fetches the chunk.
+	forwardGrace = 300 * time.Millisecond
+	// The fetches from one peer hold at most fetchWindow bytes, and each counts as at least minFetchWeight.
+	fetchWindow    = 64 << 20
+	minFetchWeight = 64 << 10
+	// damageRetryInterval separates attempts to replace a damaged chunk.
+	damageRetryInterval = 5 * time.Second
+
+	// scrubRate is in bytes per second.
+	scrubRate = 32 << 20
+	// After a pass the scrub pauses for scrubPauseFactor times its duration, within these bounds.
+	scrubPauseFactor = 9
+	minScrubPause    = time.Minute
+	maxScrubPause    = 7 * 24 * time.Hour
+)
+
+// applyChanges makes the store reflect changes of peer's log. isRecent means that they reach the log's end.
+func (replica *replica) applyChanges(peer *peer, changes []*chunkpb.Change, isRecent bool) error {
+	var missing, deleted []chunk.Reference
+	for _, change := range changes {
+		reference, err := chunk.ParseReference(change.Reference)
+		if err != nil {
+			return err
+		}
+		// Only a deletion that removes a copy is logged again. Otherwise tombstones would circulate for ever.
+		switch state, err := replica.store.GetState(reference.ID); {
+		case err != nil:
+			return err
+		case change.IsDeletion && (state == chunkstore.StateStored || state == chunkstore.StateDamaged):
+			deleted = append(deleted, reference)
+		case !change.IsDeletion && state == chunkstore.StateAbsent:
+			missing = append(missing, reference)
+		}
+	}
+	if err := replica.deleteLocally(deleted); err != nil || len(missing) == 0 {
+		return err
+	}
+	if isRecent {
+		if err := chunk.Sleep(peer.ctx, forwardGrace); err != nil {
+			return err
+		}
+	}
+	fetches := newFetchGroup(peer.ctx)
+	for _, reference := range missing {
+		if fetches.start(reference, func(ctx context.Context) error { return replica.repairFromSource(ctx, reference, peer.id) }) != nil {
+			break
+		}
+	}
+	return fetches.wait()
+}
+
+func (replica *replica) repairFromSource(ctx context.Context, reference chunk.Reference, source volume.NodeID) error {
+	err := replica.fetchChunk(ctx, reference, source)
+	// The chunk has been deleted, or the source's copy is damaged and will be listed again once it is repaired.
+	if errors.Is(err, chunk.ErrNotFound) || errors.Is(err, chunk.ErrRefused) || errors.Is(err, chunk.ErrCorrupt) {
+		return nil
+	}
+	// Two references with one ID come only from a faulty client, and must not block the log.
+	if errors.Is(err, chunk.ErrInvalid) {
+		replica.logFailure("repair", err)
+		return nil
+	}
+	return err
+}
+
+// fetchGroup runs fetches concurrently within fetchWindow, until one fails.
+type fetchGroup struct {
+	ctx     context.Context
+	parent  context.Context
+	fetches *errgroup.Group
+	window  *semaphore.Weighted
+}
+
+func newFetchGroup(parent context.Context) fetchGroup {
+	fetches, ctx := errgroup.WithContext(parent)
+	return fetchGroup{ctx: ctx, parent: parent, fetches: fetches, window: semaphore.NewWeighted(fetchWindow)}
+}
+
+// start fails only if wait will.
+func (group fetchGroup) start(reference chunk.Reference, fetch func(context.Context) error) error {
+	weight := int64(max(reference.Size, minFetchWeight))
+	if err := group.window.Acquire(group.ctx, weight); err != nil {
+		return err
+	}
+	group.fetches.Go(func() error {
+		defer group.window.Release(weight)
+		return fetch(group.ctx)
+	})
+	return nil
+}
+
+func (group fetchGroup) wait() error { return errors.Join(group.fetches.Wait(), group.parent.Err()) }
+
+// fetchChunk returns nil once the store has an intact copy, which it reads from source if need be.
+func (replica *replica) fetchChunk(ctx context.Context, reference chunk.Reference, source volume.NodeID) error {
+	endArrival, earlier := replica.arrivals.begin(reference.ID)
+	for earlier != nil {
+		if !waitForSignal(ctx, earlier, chunk.TransferTimeout) {
+			return context.Cause(ctx)
+		}
+		endArrival, earlier = replica.arrivals.begin(reference.ID)
+	}
+	defer endArrival()
+	switch state, err := replica.store.GetState(reference.ID); {
+	case err != nil || state == chunkstore.StateStored:
+		return err
+	case state == chunkstore.StateDeleted:
+		return fmt.Errorf("%w: %v has been deleted", chunk.ErrRefused, reference.ID)
+	}
+	if err := replica.repairLimiter.WaitN(ctx, reference.Size); err != nil {
+		return err
+	}
+	return replica.callNode(ctx, source, func(ctx context.Context) error { return replica.copyChunk(ctx, reference, source) })
+}
+
+func (replica *replica) copyChunk(ctx context.Context, reference chunk.Reference, source volume.NodeID) error {
+	content, err := chunk.ReadSpan(ctx, replica.config.Pool.Get(source, transport.ClassBulk), reference, reference.FullSpan())
+	if err != nil {
+		return err
+	}
+	record := chunkstore.NewRecord(reference)
+	defer record.Free()
+	data := chunk.SliceFrom(content, chunk.TableSize(reference.Size))
+	err = record.Append(data)
+	data.Free()
+	content.Free()
+	if err == nil {
+		err = replica.store.Put(record, chunkstore.PurposeRepair)
+	}
+	if err != nil {
+		return err
+	}
+	replica.metrics.repairedBytes.Add(float64(reference.Size))
+	replica.state.Lock()
+	defer replica.state.Unlock()
+	replica.state.repairedBytes += int64(reference.Size)
+	return nil
+}
+
+// runDamageRepair replaces damaged chunks with a copy from another node.
+func (replica *replica) runDamageRepair() {
+	for waitForSignal(replica.ctx, replica.store.DamageSignal(), damageRetryInterval) {
+		fetches := newFetchGroup(replica.ctx)
+		err := replica.store.VisitDamaged(func(reference chunk.Reference) error {
+			return fetches.start(reference, func(ctx context.Context) error {
+				current, err := replica.getStanding(reference.Group)
+				for _, node := range current.placement.Nodes {
+					if err == nil && node != replica.config.Node && replica.fetchChunk(ctx, reference, node) == nil {
+						break
+					}
+				}
+				return nil // The chunk stays marked if no node has a copy now.
+			})
+		})
+		replica.logFailure("repair damaged chunks", errors.Join(fetches.wait(), err))
+	}
+}
+
+// runScrub verifies all chunks again and again. It resumes at savedPosition, so that restarts do not starve late segments.
+func (replica *replica) runScrub(savedPosition []byte) {
+	var position uint64
+	if savedPosition != nil {
+		position = binary.BigEndian.Uint64(savedPosition)
+	}
+	limiter := rate.NewLimiter(scrubRate, volume.MaxChunkSize)
+	for passStart := time.Now(); replica.ctx.Err() == nil; {
+		var err error
+		position, err = replica.store.Scrub(replica.ctx, position, limiter)
+		if replica.ctx.Err() != nil {
+			return
+		}
+		replica.logFailure("scrub", err)
+		replica.saveMetadata(scrubPositionKey, encodeIntegers(position))
+		if position == 0 {
+			if err == nil {
+				replica.metrics.scrubPasses.Inc()
+			}
+			_ = chunk.Sleep(replica.ctx, min(max(scrubPauseFactor*time.Since(passStart), minScrubPause), maxScrubPause))
+			passStart = time.Now()
+		}
+	}
+}

@@ -1,0 +1,107 @@
+package chunkserver
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// peerGrace is how long a peer still counts as possibly up: after this node's start, and after a failed exchange.
+const peerGrace = 2 * time.Second
+
+func (replica *replica) adoptPlacementLocked(group *groupState, placement chunk.Placement) {
+	previous, self, region := group.placement, replica.config.Node, replica.config.Region
+	if placement == previous {
+		return
+	}
+	group.placement = placement
+	group.followerSequences = map[volume.NodeID]uint64{}
+	if placement.SinceVersions[region] != previous.SinceVersions[region] || placement.IsMember(self) != previous.IsMember(self) {
+		group.startTerm()
+	}
+	if !placement.IsMember(self) {
+		// The group's chunks will be dropped, so a later assignment must start from the beginning.
+		for node := range group.sources {
+			replica.saveMetadata(makeMetadataKey(group.id, node), nil)
+		}
+		clear(group.sources)
+		return
+	}
+	for _, peer := range replica.state.peers {
+		peer.wake()
+	}
+}
+
+// saveMetadata ignores errors, which mean that the store has failed and that this replica is about to be replaced.
+func (replica *replica) saveMetadata(key uint64, value []byte) { _ = replica.store.SetMetadata(key, value) }
+
+// evaluateGroupsLocked raises the standing of each assigned group as far as the peers' answers allow.
+func (replica *replica) evaluateGroupsLocked() {
+	var expectedPeers []volume.NodeID
+	for node, peer := range replica.state.peers {
+		isStarting := !peer.isOut && time.Since(replica.startTime) < peerGrace
+		if isStarting || peer.isServing() {
+			expectedPeers = append(expectedPeers, node)
+		}
+	}
+	for _, group := range replica.state.groups {
+		if group.canDeny || !group.placement.IsAssigned(replica.config.Node) {
+			continue
+		}
+		previousVersion := group.refilledVersion
+		group.evaluate(replica.config.Region, expectedPeers)
+		if group.refilledVersion != previousVersion {
+			replica.saveMetadata(makeMetadataKey(group.id, 0), encodeIntegers(group.refilledVersion))
+		}
+	}
+}
+
+// recordLostState makes every group need a refill, durably. Whatever was lost
+// was lost before the store was opened, so once is enough.
+func (replica *replica) recordLostState(witness volume.NodeID) {
+	replica.lossOnce.Do(func() {
+		replica.config.Logger.Warn("chunk store is empty or older than a peer remembers; refilling it", "witness", witness)
+		replica.state.Lock()
+		for _, group := range replica.state.groups {
+			group.startTerm()
+			group.refilledVersion = 0
+			replica.saveMetadata(makeMetadataKey(group.id, 0), nil)
+		}
+		for _, peer := range replica.state.peers {
+			peer.wake()
+		}
+		replica.state.Unlock()
+		replica.logFailure("record lost state", replica.store.Sync())
+	})
+}
+
+// checkAssignment returns ErrUnavailable unless this node is assigned under placementVersion.
+func (replica *replica) checkAssignment(id chunk.GroupID, placementVersion uint64) (standing, error) {
+	current, err := replica.getStanding(id)
+	if err == nil && (current.placement.Version() != placementVersion || !current.placement.IsAssigned(replica.config.Node)) {
+		err = fmt.Errorf("%w: node %d has version %d of the placement of group %d, and the request has %d",
+			chunk.ErrUnavailable, replica.config.Node, current.placement.Version(), id, placementVersion)
+	}
+	return current, err
+}
+
+// checkAcknowledgement decides whether a chunk that has just been stored counts
+// towards its upload. It must follow the write: a node that takes over the
+// group, or a refusal, then either finds the chunk or makes this check fail.
+func (replica *replica) checkAcknowledgement(id chunk.ID, placementVersion uint64) error {
+	switch current, err := replica.checkAssignment(id.Group, placementVersion); {
+	case err != nil:
+		return err
+	case replica.store.IsRefused(id):
+		return fmt.Errorf("%w: recovery gave up on %v", chunk.ErrRefused, id)
+	case !current.canAcknowledge:
+		return fmt.Errorf("%w: node %d has not checked in with the peers of group %d", chunk.ErrUnavailable, replica.config.Node, id.Group)
+	}
+	return nil
+}
+
+func (replica *replica) makeUnknownError(id chunk.ID) error {
+	return fmt.Errorf("%w: node %d lacks %v and has not caught up with its group", chunk.ErrUnavailable, replica.config.Node, id)
+}

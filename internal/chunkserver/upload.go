@@ -1,0 +1,186 @@
+package chunkserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/chunkstore"
+	"github.com/kivane/kivo/internal/pb/chunkpb"
+	"github.com/kivane/kivo/internal/pki"
+	"github.com/kivane/kivo/internal/transport"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// acknowledgementCount is the number of regions that must sync a chunk.
+const acknowledgementCount = 2
+
+// incomingChunk is an upload stream whose first frame has been read.
+type incomingChunk struct {
+	stream    grpc.ServerStream
+	header    chunkpb.UploadFrame
+	reference chunk.Reference
+	frame     chunk.Frame // Its payload has not been consumed.
+}
+
+// serveIncoming reads the first frame of stream, calls serve, and acknowledges the chunk if that succeeds.
+func (server *Server) serveIncoming(stream grpc.ServerStream, serve func(*replica, *incomingChunk) error) error {
+	// Only the sender's deadline can interrupt a receive, which holds memory.
+	if deadline, hasDeadline := stream.Context().Deadline(); !hasDeadline || time.Until(deadline) > 2*chunk.TransferTimeout {
+		return fmt.Errorf("%w: an upload needs a deadline within %v", chunk.ErrInvalid, 2*chunk.TransferTimeout)
+	}
+	incoming := &incomingChunk{stream: stream}
+	incoming.frame.Message = &incoming.header
+	defer func() { incoming.frame.Payload.Free() }()
+	err := stream.RecvMsg(&incoming.frame)
+	if err != nil {
+		return err
+	}
+	if incoming.reference, err = chunk.ParseReference(incoming.header.Reference); err != nil {
+		return err
+	}
+	if _, err = useReplica(server, func(replica *replica) (any, error) { return nil, serve(replica, incoming) }); err != nil {
+		return err
+	}
+	return stream.SendMsg(&chunk.Frame{})
+}
+
+// receive fills record and calls onProgress after each frame. The last call follows verification.
+func (incoming *incomingChunk) receive(record *chunkstore.Record, onProgress func()) error {
+	for {
+		if incoming.frame.Payload.Len() == 0 {
+			return fmt.Errorf("%w: frame of %v has no payload", chunk.ErrInvalid, incoming.reference.ID)
+		}
+		if err := record.Append(incoming.frame.Payload); err != nil {
+			return err
+		}
+		onProgress()
+		if record.IsFull() {
+			return nil
+		}
+		incoming.frame.Payload.Free()
+		incoming.frame = chunk.Frame{}
+		if err := incoming.stream.RecvMsg(&incoming.frame); err != nil {
+			return fmt.Errorf("receive %v after %d bytes: %w", incoming.reference.ID, record.FilledSize(), err)
+		}
+	}
+}
+
+// admitChunk returns an empty record once budget has room for it, and the function that releases both.
+func (replica *replica) admitChunk(
+	ctx context.Context, budget byteBudget, reference chunk.Reference,
+) (record *chunkstore.Record, release func(), err error) {
+	endArrival, _ := replica.arrivals.begin(reference.ID)
+	if err := budget.acquire(ctx, reference.Size); err != nil {
+		endArrival()
+		return nil, nil, err
+	}
+	record = chunkstore.NewRecord(reference)
+	return record, func() {
+		record.Free()
+		budget.release(reference.Size)
+		endArrival()
+	}, nil
+}
+
+// storeUpload returns nil if this node acknowledges the chunk.
+func (replica *replica) storeUpload(record *chunkstore.Record, reference chunk.Reference, placementVersion uint64) error {
+	start := time.Now()
+	if err := replica.store.Put(record, chunkstore.PurposeUpload); err != nil {
+		return err
+	}
+	replica.metrics.writeSeconds.Observe(time.Since(start).Seconds())
+	replica.metrics.writtenBytes.Add(float64(reference.Size))
+	return replica.checkAcknowledgement(reference.ID, placementVersion)
+}
+
+// servePut stores a chunk that another node forwards.
+func (replica *replica) servePut(incoming *incomingChunk) error {
+	reference, placementVersion := incoming.reference, incoming.header.PlacementVersion
+	if _, err := replica.checkAssignment(reference.Group, placementVersion); err != nil {
+		return err
+	}
+	record, release, err := replica.admitChunk(incoming.stream.Context(), replica.putBudget, reference)
+	if err != nil {
+		return err
+	}
+	defer release()
+	if err := incoming.receive(record, func() {}); err != nil {
+		return err
+	}
+	return replica.storeUpload(record, reference, placementVersion)
+}
+
+// serveUpload forwards a client's chunk to the group's nodes as it arrives, and
+// returns at the second acknowledgement. This node need not be one of them.
+func (replica *replica) serveUpload(incoming *incomingChunk) error {
+	ctx, reference := incoming.stream.Context(), incoming.reference
+	if err := replica.authorizeUpload(ctx, incoming); err != nil {
+		return err
+	}
+	placement, forwards, err := replica.planForwards(reference)
+	if err != nil {
+		return err
+	}
+	defer forwards.abandon(replica.metrics)
+	record, release, err := replica.admitChunk(ctx, replica.uploadBudget, reference)
+	if err != nil {
+		return err
+	}
+	results := make(chan error, volume.RegionCount)
+	for _, forward := range forwards {
+		replica.startForward(forward, record, placement.Version(), results)
+	}
+	if err := incoming.receive(record, func() { forwards.publish(record.FilledSize()) }); err != nil {
+		release()
+		return err
+	}
+	resultCount := len(forwards)
+	if placement.IsAssigned(replica.config.Node) {
+		resultCount++
+		replica.users.Go(func() {
+			defer release()
+			results <- replica.storeUpload(record, reference, placement.Version())
+		})
+	} else {
+		defer release()
+	}
+	if err := waitForAcknowledgements(ctx, results, resultCount); err != nil {
+		return err
+	}
+	forwards.detach()
+	return nil
+}
+
+func (replica *replica) authorizeUpload(ctx context.Context, incoming *incomingChunk) error {
+	if transport.PeerIdentity(ctx).Role == pki.RoleNode {
+		return nil
+	}
+	token := incoming.header.Token
+	if token == nil || volume.SessionID(token.Session) != incoming.reference.Session {
+		return fmt.Errorf("%w: chunk %v needs the token of session %d", chunk.ErrUnauthorized, incoming.reference.ID, incoming.reference.Session)
+	}
+	return replica.config.Authorize(ctx, token)
+}
+
+func waitForAcknowledgements(ctx context.Context, results <-chan error, resultCount int) error {
+	var failures []error
+	successCount := 0
+	for resultCount-len(failures) >= acknowledgementCount {
+		select {
+		case err := <-results:
+			if err != nil {
+				failures = append(failures, err)
+			} else if successCount++; successCount == acknowledgementCount {
+				return nil
+			}
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return fmt.Errorf("fewer than %d regions acknowledged: %w", acknowledgementCount, errors.Join(failures...))
+}
