@@ -14,8 +14,6 @@ type Placement struct {
 	// map version that assigned each node.
 	Nodes         [volume.RegionCount]volume.NodeID
 	SinceVersions [volume.RegionCount]uint64
-	// Incoming is the node that copies the group ahead of a move, or 0.
-	Incoming volume.NodeID
 }
 
 // GetPlacement returns the assignment of group, or ErrInvalid if there is no such group.
@@ -28,11 +26,11 @@ func GetPlacement(clusterMap *clusterpb.ClusterMap, group GroupID) (Placement, e
 
 // ParsePlacement converts a placement of a valid cluster map.
 func ParsePlacement(message *clusterpb.Placement) Placement {
-	placement := Placement{Incoming: volume.NodeID(message.IncomingNode)}
+	var placement Placement
 	for region := range placement.Nodes {
 		placement.Nodes[region] = volume.NodeID(message.Nodes[region])
-		placement.SinceVersions[region] = 1
 	}
+	copy(placement.SinceVersions[:], message.SinceVersions)
 	return placement
 }
 
@@ -42,9 +40,4 @@ func (placement Placement) Version() uint64 { return slices.Max(placement.SinceV
 // IsAssigned reports whether node is in Nodes.
 func (placement Placement) IsAssigned(node volume.NodeID) bool {
 	return slices.Contains(placement.Nodes[:], node)
-}
-
-// IsMember reports whether node is assigned or incoming.
-func (placement Placement) IsMember(node volume.NodeID) bool {
-	return placement.IsAssigned(node) || placement.Incoming == node
 }

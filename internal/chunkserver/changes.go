@@ -73,6 +73,9 @@ func (replica *replica) describeGroups(request *chunkpb.ChangesRequest, sequence
 	replica.state.Lock()
 	defer replica.state.Unlock()
 	follower := volume.NodeID(request.Node)
+	if peer := replica.state.peers[follower]; peer != nil {
+		peer.adoptEpoch(request.Epoch)
+	}
 	reply := &chunkpb.ChangesReply{Usage: replica.getUsageLocked(replica.config.Node)}
 	for index, requested := range request.Groups {
 		group, err := replica.getGroupLocked(chunk.GroupID(requested.Group))

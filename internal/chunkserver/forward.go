@@ -17,7 +17,7 @@ import (
 type forward struct {
 	peer           *peer
 	reference      chunk.Reference
-	ctx            context.Context
+	linkCtx, ctx   context.Context
 	cancel         context.CancelFunc
 	validSize      atomic.Int64
 	progressSignal chan struct{}
@@ -40,27 +40,26 @@ func (replica *replica) planForwards(reference chunk.Reference) (chunk.Placement
 	if err != nil {
 		return chunk.Placement{}, nil, err
 	}
+	if !group.placement.IsAssigned(replica.config.Node) {
+		return chunk.Placement{}, nil, fmt.Errorf("%w: node %d is not assigned to group %d", chunk.ErrUnavailable, replica.config.Node, group.id)
+	}
 	var peers []*peer
-	localCount := 0
 	for _, node := range group.placement.Nodes {
-		usage := replica.getUsageLocked(node)
-		if node == replica.config.Node {
-			localCount++
-		} else if peer := replica.state.peers[node]; peer != nil && peer.isDirect() {
+		if peer := replica.state.peers[node]; peer != nil && peer.isDirect() {
 			peers = append(peers, peer)
-		} else {
+		} else if node != replica.config.Node {
 			continue
 		}
-		if usage != nil && usage.Free < uint64(reference.Size) {
+		if usage := replica.getUsageLocked(node); usage != nil && usage.Free < uint64(reference.Size) {
 			return chunk.Placement{}, nil, fmt.Errorf("%w: node %d has %d bytes free, and %v has %d",
 				chunk.ErrNoSpace, node, usage.Free, reference.ID, reference.Size)
 		}
 	}
-	if localCount+len(peers) < acknowledgementCount {
+	if 1+len(peers) < acknowledgementCount {
 		return chunk.Placement{}, nil, fmt.Errorf("%w: node %d reaches fewer than %d regions of group %d",
 			chunk.ErrUnavailable, replica.config.Node, acknowledgementCount, reference.Group)
 	}
-	if localCount+len(peers) > acknowledgementCount {
+	if 1+len(peers) > acknowledgementCount {
 		if index := slices.IndexFunc(peers, func(peer *peer) bool { return !peer.lateBudget.hasRoom(reference.Size) }); index >= 0 {
 			peers = slices.Delete(peers, index, index+1)
 			replica.metrics.skippedForwards.Inc()
@@ -68,13 +67,13 @@ func (replica *replica) planForwards(reference chunk.Reference) (chunk.Placement
 	}
 	forwards := make(forwardSet, len(peers))
 	for index, peer := range peers {
-		forwards[index] = &forward{peer: peer, reference: reference, progressSignal: make(chan struct{}, 1)}
+		forwards[index] = &forward{peer: peer, reference: reference, linkCtx: peer.linkCtx, progressSignal: make(chan struct{}, 1)}
 		forwards[index].ctx, forwards[index].cancel = context.WithCancel(peer.linkCtx)
 	}
 	return group.placement, forwards, nil
 }
 
-func (replica *replica) startForward(forward *forward, record *chunkstore.Record, placementVersion uint64, results chan<- error) {
+func (replica *replica) startForward(forward *forward, record *chunkstore.Record, placementVersion uint64, results chan<- copyResult) {
 	size := forward.reference.Size
 	transfer := chunk.Transfer{
 		Method:      chunkpb.Replication_Put_FullMethodName,
@@ -89,7 +88,7 @@ func (replica *replica) startForward(forward *forward, record *chunkstore.Record
 		if err != nil {
 			err = fmt.Errorf("node %d: %w", forward.peer.id, err)
 		}
-		results <- err
+		results <- copyResult{forward.linkCtx, err}
 	})
 }
 

@@ -42,13 +42,19 @@ type groupState struct {
 // sourceProgress is how much of one peer's log of a group this node has applied.
 type sourceProgress struct {
 	cursor chunkstore.Cursor // Persisted.
-	// isCheckedIn means that, in this term, the peer's refusals have been
-	// imported and its cursor has been checked for a rollback of this store.
-	isCheckedIn bool
+	// checkInTime is zero, or when in this term the peer's refusals were
+	// imported and its cursor was checked for a rollback of this store.
+	checkInTime time.Time
 	isNew       bool
 	// drainTime is zero, or a time in this term before which all of the peer's changes have been applied.
 	drainTime   time.Time
 	storedBytes int64
+}
+
+func (source *sourceProgress) isCheckedIn() bool { return !source.checkInTime.IsZero() }
+
+func (source *sourceProgress) isDrainedSince(start time.Time) bool {
+	return !source.drainTime.Before(start)
 }
 
 func (group *groupState) getSource(node volume.NodeID) *sourceProgress {
@@ -78,24 +84,33 @@ func (group *groupState) startTerm() {
 // An acknowledged chunk, like a decisive refusal, is in two regions. So a store
 // that may have lost either gets them all back from the two other regions
 // together. One region is enough after a restart, provided that it has not seen the disk go back.
+//
+// Only a listing that began after the last check-in counts. Until its check-in,
+// a peer may complete an upload with an acknowledgement from this node's previous disk.
 func (group *groupState) evaluate(region volume.Region, expectedPeers []volume.NodeID) {
+	var lastCheckIn time.Time
+	for _, source := range group.sources {
+		if source.checkInTime.After(lastCheckIn) {
+			lastCheckIn = source.checkInTime
+		}
+	}
 	areAllDrained := true
 	for _, node := range expectedPeers {
 		source := group.getSource(node)
-		if !source.isCheckedIn {
+		if !source.isCheckedIn() {
 			return
 		}
-		areAllDrained = areAllDrained && !source.drainTime.IsZero()
+		areAllDrained = areAllDrained && source.isDrainedSince(lastCheckIn)
 	}
 	checkedInCount, drainedCount, isPartnerNew := 0, 0, false
 	for partnerRegion, node := range group.placement.Nodes {
 		if volume.Region(partnerRegion) == region {
 			continue
 		}
-		if source := group.getSource(node); source.isCheckedIn {
+		if source := group.getSource(node); source.isCheckedIn() {
 			checkedInCount++
 			isPartnerNew = isPartnerNew || source.isNew
-			if !source.drainTime.IsZero() {
+			if source.isDrainedSince(lastCheckIn) {
 				drainedCount++
 			}
 		}
@@ -115,10 +130,7 @@ func (group *groupState) evaluate(region volume.Region, expectedPeers []volume.N
 // isDrainedSince reports whether the changes that every other assigned node made before start have been applied.
 func (group *groupState) isDrainedSince(self volume.NodeID, start time.Time) bool {
 	for _, node := range group.placement.Nodes {
-		if node == self {
-			continue
-		}
-		if drainTime := group.getSource(node).drainTime; drainTime.IsZero() || drainTime.Before(start) {
+		if node != self && !group.getSource(node).isDrainedSince(start) {
 			return false
 		}
 	}

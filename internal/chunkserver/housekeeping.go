@@ -92,7 +92,7 @@ func (replica *replica) trimGroups() error {
 		replica.state.Lock()
 		followedSequence := group.getFollowedSequence(self)
 		// A leftover copy goes only when all three assigned nodes have applied all of it.
-		isDropping := summary.ChunkCount > 0 && !group.placement.IsMember(self) && followedSequence >= summary.LastSequence
+		isDropping := summary.ChunkCount > 0 && !group.placement.IsAssigned(self) && followedSequence >= summary.LastSequence
 		group.isDropping = isDropping
 		replica.state.Unlock()
 

@@ -22,13 +22,14 @@ type peer struct {
 	lateBudget                byteBudget
 	checkInSignal, pullSignal chan struct{}
 
-	// linkCtx ends when the direct link goes down, and is replaced when it is up again.
+	epoch uint64 // Of the peer's store, as last announced.
+	// linkCtx ends when the direct link goes down or epoch changes, and is replaced while the link is up.
 	linkCtx    context.Context
 	cancelLink context.CancelFunc
 	isOut      bool
 	// failingSince is when the exchanges with the peer began to fail, or zero.
 	failingSince time.Time
-	usage     *chunkpb.Usage
+	usage        *chunkpb.Usage
 }
 
 func (peer *peer) isDirect() bool { return peer.linkCtx.Err() == nil }
@@ -36,6 +37,15 @@ func (peer *peer) isDirect() bool { return peer.linkCtx.Err() == nil }
 // isServing reports whether the peer's link is up and its store has not been failing for peerGrace.
 func (peer *peer) isServing() bool {
 	return peer.isDirect() && (peer.failingSince.IsZero() || time.Since(peer.failingSince) < peerGrace)
+}
+
+// adoptEpoch voids the acknowledgements of the peer's earlier store, which may be lost, in uploads that are still running.
+func (peer *peer) adoptEpoch(epoch uint64) {
+	if epoch != peer.epoch && peer.isDirect() {
+		peer.cancelLink()
+		peer.linkCtx, peer.cancelLink = context.WithCancel(peer.ctx)
+	}
+	peer.epoch = epoch
 }
 
 func (peer *peer) wake() {

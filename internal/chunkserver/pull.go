@@ -74,14 +74,14 @@ func (replica *replica) prepareExchange(peer *peer, isCheckIn bool) *exchange {
 	exchange := &exchange{
 		peer:      peer,
 		startTime: time.Now(),
-		request:   &chunkpb.ChangesRequest{Node: uint32(replica.config.Node), IsCheckIn: isCheckIn},
+		request:   &chunkpb.ChangesRequest{Node: uint32(replica.config.Node), Epoch: replica.store.Epoch(), IsCheckIn: isCheckIn},
 	}
 	for _, group := range replica.state.groups {
-		if !group.placement.IsMember(replica.config.Node) || group.isDropping && !isCheckIn {
+		if !group.placement.IsAssigned(replica.config.Node) || group.isDropping && !isCheckIn {
 			continue
 		}
 		source := group.getSource(peer.id)
-		if source.isCheckedIn && isCheckIn {
+		if source.isCheckedIn() && isCheckIn {
 			continue
 		}
 		exchange.isPartner = exchange.isPartner || group.placement.IsAssigned(peer.id)
@@ -160,9 +160,15 @@ func (replica *replica) checkIn(peer *peer) error {
 	if err := replica.store.ImportRefusals(refusals); err != nil {
 		return err
 	}
-	return replica.recordExchange(exchange, func(_ *groupState, source *sourceProgress, page *chunkpb.GroupChanges) {
-		source.isCheckedIn, source.isNew = true, page.IsNew
+	err := replica.recordExchange(exchange, func(_ *groupState, source *sourceProgress, page *chunkpb.GroupChanges) {
+		source.checkInTime, source.isNew = time.Now(), page.IsNew
 	})
+	replica.state.Lock()
+	defer replica.state.Unlock()
+	for _, peer := range replica.state.peers {
+		notify(peer.pullSignal) // Only later listings finish a refill.
+	}
+	return err
 }
 
 // pullPage applies one page of the peer's logs.

@@ -22,7 +22,7 @@ type replica struct {
 	// Uploads that this node forwards wait for its peers' puts, so the two must not share a budget.
 	uploadBudget, putBudget, readBudget byteBudget
 	lossOnce                            sync.Once
-	isFullSweepRequested atomic.Bool
+	isFullSweepRequested                atomic.Bool
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -48,12 +48,12 @@ func startReplica(server *Server, store *chunkstore.Store) (*replica, error) {
 		return nil, err
 	}
 	replica := &replica{
-		Server:          server,
-		store:           store,
-		startTime:       time.Now(),
-		uploadBudget:    newByteBudget(),
-		putBudget:       newByteBudget(),
-		readBudget:      newByteBudget(),
+		Server:       server,
+		store:        store,
+		startTime:    time.Now(),
+		uploadBudget: newByteBudget(),
+		putBudget:    newByteBudget(),
+		readBudget:   newByteBudget(),
 	}
 	replica.ctx, replica.cancel = context.WithCancel(context.Background())
 	replica.state.peers = map[volume.NodeID]*peer{}

@@ -18,10 +18,10 @@ func (replica *replica) adoptPlacementLocked(group *groupState, placement chunk.
 	}
 	group.placement = placement
 	group.followerSequences = map[volume.NodeID]uint64{}
-	if placement.SinceVersions[region] != previous.SinceVersions[region] || placement.IsMember(self) != previous.IsMember(self) {
+	if placement.SinceVersions[region] != previous.SinceVersions[region] {
 		group.startTerm()
 	}
-	if !placement.IsMember(self) {
+	if !placement.IsAssigned(self) {
 		// The group's chunks will be dropped, so a later assignment must start from the beginning.
 		for node := range group.sources {
 			replica.saveMetadata(makeMetadataKey(group.id, node), nil)
@@ -35,7 +35,9 @@ func (replica *replica) adoptPlacementLocked(group *groupState, placement chunk.
 }
 
 // saveMetadata ignores errors, which mean that the store has failed and that this replica is about to be replaced.
-func (replica *replica) saveMetadata(key uint64, value []byte) { _ = replica.store.SetMetadata(key, value) }
+func (replica *replica) saveMetadata(key uint64, value []byte) {
+	_ = replica.store.SetMetadata(key, value)
+}
 
 // evaluateGroupsLocked raises the standing of each assigned group as far as the peers' answers allow.
 func (replica *replica) evaluateGroupsLocked() {

@@ -26,8 +26,6 @@ type Status struct {
 	RefillingGroupCount int
 	// LaggingGroupCount counts the other groups that may lack a chunk that another region has.
 	LaggingGroupCount int
-	// IncomingGroupCount counts the groups that are being copied ahead of a move.
-	IncomingGroupCount int
 	// LeftoverGroupCount counts the groups that have moved away and whose chunks are still kept.
 	LeftoverGroupCount int
 	// BacklogBytes estimates what repair has yet to copy, and RepairEstimate how long that takes.
@@ -86,23 +84,19 @@ func (replica *replica) getStatusLocked(currentSince time.Time) Status {
 	for _, group := range replica.state.groups {
 		summary := replica.store.GetGroupSummary(group.id)
 		status.ChunkCount += summary.ChunkCount
-		if !group.placement.IsMember(self) {
+		if !group.placement.IsAssigned(self) {
 			if summary.ChunkCount > 0 {
 				status.LeftoverGroupCount++
 			}
 			continue
 		}
 		isCurrent := group.isDrainedSince(self, currentSince)
-		if group.placement.IsAssigned(self) {
-			status.AssignedGroupCount++
-			status.DamagedCount += summary.DamagedCount
-			if !group.canDeny {
-				status.RefillingGroupCount++
-			} else if !isCurrent {
-				status.LaggingGroupCount++
-			}
-		} else {
-			status.IncomingGroupCount++
+		status.AssignedGroupCount++
+		status.DamagedCount += summary.DamagedCount
+		if !group.canDeny {
+			status.RefillingGroupCount++
+		} else if !isCurrent {
+			status.LaggingGroupCount++
 		}
 		var largestSize int64
 		for _, source := range group.sources {
@@ -117,19 +111,4 @@ func (replica *replica) getStatusLocked(currentSince time.Time) Status {
 		status.RepairEstimate = time.Duration(float64(status.BacklogBytes) / replica.state.repairRate * float64(time.Second))
 	}
 	return status
-}
-
-// GetCompleteGroups returns the incoming groups of this node that have caught up with all three assigned nodes.
-func (server *Server) GetCompleteGroups() []uint32 {
-	groups, _ := useReplica(server, func(replica *replica) (groups []uint32, err error) {
-		replica.state.Lock()
-		defer replica.state.Unlock()
-		for _, group := range replica.state.groups {
-			if group.placement.Incoming == replica.config.Node && group.isDrainedSince(replica.config.Node, time.Time{}) {
-				groups = append(groups, uint32(group.id))
-			}
-		}
-		return groups, nil
-	})
-	return groups
 }

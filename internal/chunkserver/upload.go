@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -116,7 +117,7 @@ func (replica *replica) servePut(incoming *incomingChunk) error {
 }
 
 // serveUpload forwards a client's chunk to the group's nodes as it arrives, and
-// returns at the second acknowledgement. This node need not be one of them.
+// returns at the second acknowledgement.
 func (replica *replica) serveUpload(incoming *incomingChunk) error {
 	ctx, reference := incoming.stream.Context(), incoming.reference
 	if err := replica.authorizeUpload(ctx, incoming); err != nil {
@@ -131,7 +132,7 @@ func (replica *replica) serveUpload(incoming *incomingChunk) error {
 	if err != nil {
 		return err
 	}
-	results := make(chan error, volume.RegionCount)
+	results := make(chan copyResult, volume.RegionCount)
 	for _, forward := range forwards {
 		replica.startForward(forward, record, placement.Version(), results)
 	}
@@ -139,17 +140,11 @@ func (replica *replica) serveUpload(incoming *incomingChunk) error {
 		release()
 		return err
 	}
-	resultCount := len(forwards)
-	if placement.IsAssigned(replica.config.Node) {
-		resultCount++
-		replica.users.Go(func() {
-			defer release()
-			results <- replica.storeUpload(record, reference, placement.Version())
-		})
-	} else {
+	replica.users.Go(func() {
 		defer release()
-	}
-	if err := waitForAcknowledgements(ctx, results, resultCount); err != nil {
+		results <- copyResult{replica.ctx, replica.storeUpload(record, reference, placement.Version())}
+	})
+	if err := waitForAcknowledgements(ctx, results, len(forwards)+1); err != nil {
 		return err
 	}
 	forwards.detach()
@@ -167,20 +162,37 @@ func (replica *replica) authorizeUpload(ctx context.Context, incoming *incomingC
 	return replica.config.Authorize(ctx, token)
 }
 
-func waitForAcknowledgements(ctx context.Context, results <-chan error, resultCount int) error {
+// copyResult is one node's answer. A nil err is an acknowledgement for as long as linkCtx lasts.
+type copyResult struct {
+	linkCtx context.Context
+	err     error
+}
+
+func waitForAcknowledgements(ctx context.Context, results <-chan copyResult, pendingCount int) error {
 	var failures []error
-	successCount := 0
-	for resultCount-len(failures) >= acknowledgementCount {
+	var acknowledgements []copyResult
+	for ; len(acknowledgements) < acknowledgementCount; pendingCount-- {
+		if len(acknowledgements)+pendingCount < acknowledgementCount {
+			return fmt.Errorf("fewer than %d regions acknowledged: %w", acknowledgementCount, errors.Join(failures...))
+		}
 		select {
-		case err := <-results:
-			if err != nil {
-				failures = append(failures, err)
-			} else if successCount++; successCount == acknowledgementCount {
-				return nil
+		case result := <-results:
+			if result.err != nil {
+				failures = append(failures, result.err)
+			} else {
+				acknowledgements = append(acknowledgements, result)
 			}
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
+		acknowledgements = slices.DeleteFunc(acknowledgements, func(result copyResult) bool {
+			if result.linkCtx.Err() != nil {
+				failures = append(failures, errAcknowledgerLost)
+			}
+			return result.linkCtx.Err() != nil
+		})
 	}
-	return fmt.Errorf("fewer than %d regions acknowledged: %w", acknowledgementCount, errors.Join(failures...))
+	return nil
 }
+
+var errAcknowledgerLost = errors.New("a node restarted or was cut off after it acknowledged")

@@ -796,7 +796,9 @@ type ChangesRequest struct {
 	Node   uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	Groups []*GroupCursor         `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
 	// Return the refusals and no changes.
-	IsCheckIn     bool `protobuf:"varint,3,opt,name=is_check_in,json=isCheckIn,proto3" json:"is_check_in,omitempty"`
+	IsCheckIn bool `protobuf:"varint,3,opt,name=is_check_in,json=isCheckIn,proto3" json:"is_check_in,omitempty"`
+	// The epoch of the requester's store.
+	Epoch         uint64 `protobuf:"fixed64,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -850,6 +852,13 @@ func (x *ChangesRequest) GetIsCheckIn() bool {
 		return x.IsCheckIn
 	}
 	return false
+}
+
+func (x *ChangesRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 type GroupCursor struct {
@@ -1233,11 +1242,12 @@ const file_internal_pb_chunkpb_chunk_proto_rawDesc = "" +
 	"\vDeleteReply\":\n" +
 	"\x06Cursor\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"u\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x8b\x01\n" +
 	"\x0eChangesRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12/\n" +
 	"\x06groups\x18\x02 \x03(\v2\x17.kivo.chunk.GroupCursorR\x06groups\x12\x1e\n" +
-	"\vis_check_in\x18\x03 \x01(\bR\tisCheckIn\"|\n" +
+	"\vis_check_in\x18\x03 \x01(\bR\tisCheckIn\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x06R\x05epoch\"|\n" +
 	"\vGroupCursor\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12+\n" +
 	"\x11placement_version\x18\x02 \x01(\x04R\x10placementVersion\x12*\n" +

@@ -29,7 +29,7 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Chunks is the service between clients and any node. Upload and Read use the
+// Chunks is the service between clients and nodes. Upload and Read use the
 // codec of package chunk, which sends a payload after the message.
 type ChunksClient interface {
 	// The first frame carries the header. The payloads add up to the chunk. The
@@ -100,7 +100,7 @@ func (c *chunksClient) GetHealth(ctx context.Context, in *HealthRequest, opts ..
 // All implementations must embed UnimplementedChunksServer
 // for forward compatibility.
 //
-// Chunks is the service between clients and any node. Upload and Read use the
+// Chunks is the service between clients and nodes. Upload and Read use the
 // codec of package chunk, which sends a payload after the message.
 type ChunksServer interface {
 	// The first frame carries the header. The payloads add up to the chunk. The

@@ -357,6 +357,7 @@ func (m *ChangesRequest) CloneVT() *ChangesRequest {
 	r := new(ChangesRequest)
 	r.Node = m.Node
 	r.IsCheckIn = m.IsCheckIn
+	r.Epoch = m.Epoch
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]*GroupCursor, len(rhs))
 		for k, v := range rhs {
@@ -1306,6 +1307,12 @@ func (m *ChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Epoch != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Epoch))
+		i--
+		dAtA[i] = 0x21
+	}
 	if m.IsCheckIn {
 		i--
 		if m.IsCheckIn {
@@ -1963,6 +1970,9 @@ func (m *ChangesRequest) SizeVT() (n int) {
 	}
 	if m.IsCheckIn {
 		n += 2
+	}
+	if m.Epoch != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3798,6 +3808,16 @@ func (m *ChangesRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsCheckIn = bool(v != 0)
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Epoch = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
