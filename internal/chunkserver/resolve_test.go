@@ -1,0 +1,197 @@
+package chunkserver
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/mem"
+
+	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/chunk/chunktest"
+	"github.com/kivane/kivo/internal/chunkstore"
+	"github.com/kivane/kivo/internal/pb/metapb"
+)
+
+// linkDetectionTime exceeds the time in which nodes notice a partition, and peerGrace.
+const linkDetectionTime = 5 * time.Second
+
+func (node *testNode) storeDirectly(message *metapb.ChunkReference) {
+	t := node.cluster.t
+	reference, err := chunk.ParseReference(message)
+	require.NoError(t, err)
+	record := chunkstore.NewRecord(reference)
+	defer record.Free()
+	require.NoError(t, record.Append(mem.BufferSlice{mem.SliceBuffer(getContent(message))}))
+	require.NoError(t, node.mu.replica.store.Put(record, chunkstore.PurposeUpload))
+}
+
+func (node *testNode) requireDecision(reference *metapb.ChunkReference, expectedDurable bool) {
+	t := node.cluster.t
+	t.Helper()
+	isDurable, err := node.ResolveUpload(t.Context(), reference)
+	require.NoError(t, err)
+	require.Equal(t, expectedDurable, isDurable)
+}
+
+func (node *testNode) requireNoDecision(reference *metapb.ChunkReference) {
+	node.cluster.t.Helper()
+	_, err := node.ResolveUpload(node.cluster.t.Context(), reference)
+	require.ErrorIs(node.cluster.t, err, chunk.ErrUnavailable)
+}
+
+func TestResolveReplicatesASingleCopy(t *testing.T) {
+	runCluster(t, 1, func(_ *testing.T, cluster *testCluster) {
+		client := cluster.newClient(east)
+		reference := client.makeReference(1)
+		cluster.nodes[europe].storeDirectly(reference)
+		cluster.nodes[east].requireDecision(reference, true)
+		cluster.nodes[europe].kill()
+		client.requireContent(reference)
+	})
+}
+
+// In each case east and west refuse while europe is cut off. Then east loses
+// its refusal, and the upload is attempted through east and europe alone.
+func TestRefusalOutlivesItsStore(t *testing.T) {
+	for name, replaceEast := range map[string]func(cluster *testCluster, oldDisk *vfs.MemFS) *testNode{
+		"power loss": func(cluster *testCluster, _ *vfs.MemFS) *testNode {
+			cluster.nodes[east].kill()
+			cluster.nodes[east].start()
+			return cluster.nodes[east]
+		},
+		"wipe": func(cluster *testCluster, _ *vfs.MemFS) *testNode {
+			cluster.nodes[east].restartOn(vfs.NewCrashableMem())
+			return cluster.nodes[east]
+		},
+		"old disk": func(cluster *testCluster, oldDisk *vfs.MemFS) *testNode {
+			cluster.nodes[east].restartOn(oldDisk)
+			return cluster.nodes[east]
+		},
+		"move": func(cluster *testCluster, _ *vfs.MemFS) *testNode {
+			cluster.nodes[east].kill()
+			cluster.moveGroups(east, cluster.nodes[3])
+			return cluster.nodes[3]
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 2, func(t *testing.T, cluster *testCluster) {
+				client := cluster.newClient(east)
+				reference := client.makeReference(100)
+				oldDisk := chunktest.CloneDisk(cluster.nodes[east].disk, 100, 0)
+				client.uploadChunks(1, 5000)
+				cluster.waitUntilHealthy()
+				cluster.partition("europe")
+				time.Sleep(linkDetectionTime)
+				cluster.nodes[west].requireDecision(reference, false)
+
+				cluster.heal()
+				cluster.partition("west")
+				successor := replaceEast(cluster, oldDisk)
+				time.Sleep(linkDetectionTime)
+				require.Error(t, client.sendOnce(successor, reference))
+
+				cluster.heal()
+				cluster.waitUntilHealthy()
+				cluster.partition("west")
+				time.Sleep(linkDetectionTime)
+				require.ErrorIs(t, client.sendOnce(successor, reference), chunk.ErrRefused)
+				require.NoError(t, client.sendOnce(successor, client.makeReference(101)))
+			})
+		})
+	}
+}
+
+// In each case east and west acknowledge while europe is cut off. Then east loses the chunk and west is cut off.
+func TestStoreThatLostStateNeverAnswersAbsent(t *testing.T) {
+	for name, replaceEast := range map[string]func(cluster *testCluster, oldDisk *vfs.MemFS){
+		"wipe":     func(cluster *testCluster, _ *vfs.MemFS) { cluster.nodes[east].restartOn(vfs.NewCrashableMem()) },
+		"old disk": func(cluster *testCluster, oldDisk *vfs.MemFS) { cluster.nodes[east].restartOn(oldDisk) },
+		"move": func(cluster *testCluster, _ *vfs.MemFS) {
+			cluster.nodes[east].kill()
+			cluster.moveGroups(east, cluster.nodes[3])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 2, func(t *testing.T, cluster *testCluster) {
+				client := cluster.newClient(east)
+				oldDisk := chunktest.CloneDisk(cluster.nodes[east].disk, 100, 0)
+				client.uploadChunks(1, 5000)
+				cluster.waitUntilHealthy()
+				cluster.nodes[europe].kill()
+				reference := client.uploadChunks(1, 5000)[0]
+
+				cluster.partition("west")
+				replaceEast(cluster, oldDisk)
+				cluster.nodes[europe].start()
+				time.Sleep(linkDetectionTime)
+				cluster.nodes[europe].requireNoDecision(reference)
+				_, err := client.Read(t.Context(), reference, 0, 1)
+				require.ErrorIs(t, err, chunk.ErrUnavailable)
+
+				cluster.heal()
+				cluster.waitUntilHealthy()
+				cluster.nodes[europe].requireDecision(reference, true)
+				cluster.requireThreeCopies(reference)
+			})
+		})
+	}
+}
+
+func TestNodeWithAnOldMapGetsNoAcknowledgement(t *testing.T) {
+	runCluster(t, 2, func(t *testing.T, cluster *testCluster) {
+		client := cluster.newClient(east)
+		cluster.moveGroups(east, cluster.nodes[3], cluster.nodes[east])
+		synctest.Wait()
+		require.ErrorIs(t, client.sendOnce(cluster.nodes[east], client.makeReference(100)), chunk.ErrUnavailable)
+		client.requireContent(client.uploadChunks(4, 5000)...)
+	})
+}
+
+func TestAcknowledgementOfAWipedStoreDoesNotCount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 1)
+		diskResumed := make(chan struct{})
+		cluster.nodes[east].wrapFS = delaySegmentSyncs(func() { <-diskResumed })
+		cluster.startAll()
+		client := cluster.newClient(east)
+		reference := client.makeReference(1)
+		cluster.nodes[europe].kill()
+		result := make(chan error)
+		go func() { result <- client.sendOnce(cluster.nodes[east], reference) }()
+		chunktest.WaitUntil(t, time.Second, "a copy in west", func() bool { return cluster.nodes[west].getState(reference) == chunkstore.StateStored })
+		cluster.nodes[west].restartOn(vfs.NewCrashableMem())
+		time.Sleep(linkDetectionTime)
+		close(diskResumed)
+		require.ErrorIs(t, <-result, chunk.ErrUnavailable)
+	})
+}
+
+func TestUploadRacingWithResolveIsNeverBothAcknowledgedAndRefused(t *testing.T) {
+	runCluster(t, 1, func(t *testing.T, cluster *testCluster) {
+		client := cluster.newClient(europe)
+		var races sync.WaitGroup
+		var isAcknowledged, isRefused [120]bool
+		for index := range isAcknowledged {
+			reference := client.makeReference(uint64(index))
+			races.Go(func() {
+				time.Sleep(time.Duration(index) * 3 * time.Millisecond)
+				isAcknowledged[index] = client.sendOnce(cluster.nodes[index%3], reference) == nil
+			})
+			races.Go(func() {
+				isDurable, err := cluster.nodes[index/3%3].ResolveUpload(t.Context(), reference)
+				isRefused[index] = err == nil && !isDurable
+			})
+		}
+		races.Wait()
+		require.Contains(t, isAcknowledged, true)
+		require.Contains(t, isRefused, true)
+		for index := range isAcknowledged {
+			assert.False(t, isAcknowledged[index] && isRefused[index], "chunk %d", index)
+		}
+	})
+}

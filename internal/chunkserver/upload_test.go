@@ -1,0 +1,234 @@
+package chunkserver
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/mem"
+
+	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/chunk/chunktest"
+	"github.com/kivane/kivo/internal/chunkstore"
+	"github.com/kivane/kivo/internal/pb/chunkpb"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/transport"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// sendOnce makes one attempt to upload reference through node.
+func (client *testClient) sendOnce(node *testNode, reference *metapb.ChunkReference) error {
+	transfer := chunk.Transfer{
+		Method: chunkpb.Chunks_Upload_FullMethodName,
+		Header: &chunkpb.UploadFrame{Reference: reference, Token: client.token},
+		Data:   mem.SliceBuffer(getContent(reference)),
+	}
+	return transfer.Send(client.t.Context(), client.pool.Get(node.member.ID, transport.ClassSmallChunks))
+}
+
+// countRoundTrips returns how many times roundTrip fits in the virtual time that run takes.
+func countRoundTrips(roundTrip time.Duration, run func()) int {
+	start := time.Now()
+	run()
+	return int(time.Since(start) / roundTrip)
+}
+
+// delaySegmentSyncs makes each sync of a segment wait for delay.
+func delaySegmentSyncs(delay func()) func(vfs.FS) vfs.FS {
+	return func(disk vfs.FS) vfs.FS {
+		return errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileSyncData && strings.HasSuffix(operation.Path, ".segment") {
+				delay()
+			}
+			return nil
+		}))
+	}
+}
+
+func TestUploadTakesOneTripAndReachesThreeRegionsWithoutRepair(t *testing.T) {
+	runCluster(t, 1, func(t *testing.T, cluster *testCluster) {
+		for region, nearestRoundTrip := range []time.Duration{30 * time.Millisecond, 30 * time.Millisecond, 70 * time.Millisecond} {
+			client := cluster.newClient(volume.Region(region))
+			var references []*metapb.ChunkReference
+			require.Equal(t, 1, countRoundTrips(nearestRoundTrip, func() { references = client.uploadChunks(8, 16<<10) }))
+			references = append(references, client.uploadChunks(1, 1<<20+1)...)
+			cluster.waitUntilHealthy()
+			cluster.requireThreeCopies(references...)
+			require.Zero(t, countRoundTrips(nearestRoundTrip, func() { client.requireContent(references...) }))
+		}
+		for _, node := range cluster.nodes {
+			require.Zero(t, node.getRepairedBytes())
+		}
+	})
+}
+
+func TestRangeReadsAndSizeLimits(t *testing.T) {
+	runCluster(t, 1, func(t *testing.T, cluster *testCluster) {
+		client := cluster.newClient(east)
+		reference := client.uploadChunks(1, volume.MaxChunkSize)[0]
+		content := getContent(reference)
+		for _, bounds := range [][2]uint32{{0, 1}, {chunk.BlockSize - 1, 2}, {12345, 1 << 20}, {volume.MaxChunkSize - 1, 1}} {
+			data, err := cluster.newClient(europe).Read(t.Context(), reference, bounds[0], bounds[1])
+			require.NoError(t, err)
+			require.Equal(t, content[bounds[0]:][:bounds[1]], data)
+		}
+		_, err := client.Read(t.Context(), reference, volume.MaxChunkSize, 1)
+		require.ErrorIs(t, err, chunk.ErrInvalid)
+		_, err = client.Read(t.Context(), client.makeReference(99), 0, 1)
+		require.ErrorIs(t, err, chunk.ErrNotFound)
+		require.ErrorIs(t, client.startUpload(1, 0).Wait(t.Context()), chunk.ErrInvalid)
+		require.ErrorIs(t, client.startUpload(1, volume.MaxChunkSize+1).Wait(t.Context()), chunk.ErrInvalid)
+	})
+}
+
+func TestUploadNeedsTheSessionsTokenAndMatchingData(t *testing.T) {
+	runCluster(t, 1, func(t *testing.T, cluster *testCluster) {
+		client, other, node := cluster.newClient(east), cluster.newClient(east), cluster.nodes[east]
+		require.ErrorIs(t, client.sendOnce(node, other.makeReference(1)), chunk.ErrUnauthorized)
+		other.token.Secret = []byte("guess")
+		require.ErrorIs(t, other.startUpload(1, 5000).Wait(t.Context()), chunk.ErrUnauthorized)
+
+		wrongChecksum, wrongGroup := client.makeReference(1), client.makeReference(2)
+		wrongChecksum.Checksum++
+		wrongGroup.PlacementGroup = 4
+		require.ErrorIs(t, client.sendOnce(node, wrongChecksum), chunk.ErrCorrupt)
+		require.ErrorIs(t, client.sendOnce(node, wrongGroup), chunk.ErrInvalid)
+
+		replication := chunkpb.NewReplicationClient(client.pool.Get(node.member.ID, transport.ClassMetadata))
+		_, err := replication.Delete(t.Context(), &chunkpb.ReferenceList{})
+		require.ErrorIs(t, chunk.FromStatus(err), chunk.ErrUnauthorized)
+		require.Zero(t, node.getStatus().ChunkCount)
+
+		reference, err := node.UploadChunk(t.Context(), 1<<63, 1, 5, chunktest.GenerateData(5, 5000))
+		require.NoError(t, err)
+		client.requireContent(reference)
+	})
+}
+
+func TestSilentFailureDelaysOnlyTheFirstUpload(t *testing.T) {
+	for _, target := range []string{"west", "europe", "east-west", "east>west", "west>east", "east-node-0"} {
+		t.Run(target, func(t *testing.T) {
+			runCluster(t, 1, func(t *testing.T, cluster *testCluster) {
+				client := cluster.newClient(east)
+				references := client.uploadChunks(4, 5000)
+				cluster.partition(target)
+				require.Zero(t, countRoundTrips(4*time.Second, func() { references = append(references, client.uploadChunks(4, 5000)...) }))
+				for range 20 {
+					require.Zero(t, countRoundTrips(250*time.Millisecond, func() { references = append(references, client.uploadChunks(1, 5000)...) }))
+				}
+				client.requireContent(references...)
+				cluster.heal()
+				cluster.waitUntilHealthy()
+				cluster.requireThreeCopies(references...)
+			})
+		})
+	}
+}
+
+func TestIsolatedRegionAcknowledgesNothingUntilItHeals(t *testing.T) {
+	runCluster(t, 1, func(t *testing.T, cluster *testCluster) {
+		client := cluster.newClient(europe)
+		cluster.partition("europe")
+		upload := client.startUpload(1, 5000)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		require.ErrorIs(t, upload.Wait(ctx), context.DeadlineExceeded)
+		cluster.heal()
+		require.NoError(t, upload.Wait(t.Context()))
+		cluster.nodes[europe].kill()
+		client.requireContent(upload.Reference())
+	})
+}
+
+func TestSurvivorRestartsWithoutTheLostRegion(t *testing.T) {
+	runCluster(t, 1, func(t *testing.T, cluster *testCluster) {
+		client := cluster.newClient(east)
+		cluster.nodes[europe].kill()
+		references := client.uploadChunks(8, 5000)
+		for _, node := range cluster.nodes[:europe] {
+			node.kill()
+			node.start()
+			references = append(references, client.uploadChunks(8, 5000)...)
+		}
+		client.requireContent(references...)
+		chunktest.WaitUntil(t, 10*time.Second, "a decision", func() bool {
+			isDurable, err := cluster.nodes[east].ResolveUpload(t.Context(), client.makeReference(99))
+			require.False(t, isDurable)
+			return err == nil
+		})
+	})
+}
+
+func TestNewClusterAcceptsUploadsBeforeItsThirdRegionStarts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 1)
+		cluster.nodes[east].start()
+		cluster.nodes[west].start()
+		references := cluster.newClient(east).uploadChunks(4, 5000)
+		cluster.nodes[europe].start()
+		cluster.waitUntilHealthy()
+		cluster.requireThreeCopies(references...)
+	})
+}
+
+func TestSlowRegionIsLeftToRepairOnceItsBudgetIsSpent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 1)
+		diskResumed := make(chan struct{})
+		cluster.nodes[europe].wrapFS = delaySegmentSyncs(func() { <-diskResumed })
+		cluster.startAll()
+		const size, lateCount = 20_000, 5
+		budget := cluster.nodes[east].mu.replica.state.peers[cluster.nodes[europe].member.ID].lateBudget
+		require.True(t, budget.small.TryAcquire(smallBudgetSize-lateCount*size))
+
+		client := cluster.newClient(east)
+		var references []*metapb.ChunkReference
+		for range 3 * lateCount {
+			require.Equal(t, 1, countRoundTrips(30*time.Millisecond, func() { references = append(references, client.uploadChunks(1, size)...) }))
+		}
+		require.Positive(t, cluster.nodes[europe].getStatus().LaggingGroupCount)
+		close(diskResumed)
+		cluster.waitUntilHealthy()
+		cluster.requireThreeCopies(references...)
+		require.Equal(t, 2*lateCount*size, cluster.nodes[europe].getRepairedBytes())
+		require.True(t, budget.small.TryAcquire(lateCount*size), "the budget is released")
+	})
+}
+
+func TestFullClusterReturnsNoSpaceAndRecoversAfterDeletion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 1)
+		// Only europe is small, and an upload from east must not outrun it.
+		cluster.nodes[east].start()
+		cluster.nodes[west].start()
+		cluster.capacity = chunkstore.MinCapacity
+		cluster.nodes[europe].start()
+		cluster.waitUntilHealthy()
+		client := cluster.newClient(east)
+		var references []*metapb.ChunkReference
+		for {
+			upload := client.startUpload(1, volume.MaxChunkSize)
+			if err := upload.Wait(t.Context()); err != nil {
+				require.ErrorIs(t, err, chunk.ErrNoSpace)
+				break
+			}
+			references = append(references, upload.Reference())
+			cluster.waitUntilHealthy()
+		}
+		require.InDelta(t, 0.85, float64(len(references)*volume.MaxChunkSize)/chunkstore.MinCapacity, 0.1)
+		cluster.requireThreeCopies(references...)
+		client.requireContent(references[0])
+		capacity, err := client.Capacity(t.Context())
+		require.NoError(t, err)
+		require.Less(t, capacity.FreeBytes, uint64(volume.MaxChunkSize))
+		require.Less(t, capacity.TotalBytes, uint64(chunkstore.MinCapacity))
+
+		require.NoError(t, cluster.nodes[west].DeleteChunks(t.Context(), references))
+		chunktest.WaitUntil(t, 10*time.Second, "a successful upload", func() bool { return client.startUpload(1, volume.MaxChunkSize).Wait(t.Context()) == nil })
+	})
+}
