@@ -58,6 +58,9 @@ func (replica *replica) runHousekeeping() {
 		state.repairRate += repairRateWeight * (float64(state.repairedBytes)/housekeepingInterval.Seconds() - state.repairRate)
 		state.repairedBytes = 0
 		replica.state.Unlock()
+		if replica.hasUnsyncedMetadata.Swap(false) {
+			replica.logFailure("sync metadata", replica.store.Sync())
+		}
 	}
 }
 

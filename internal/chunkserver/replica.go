@@ -22,6 +22,7 @@ type replica struct {
 	// Uploads that this node forwards wait for its peers' puts, so the two must not share a budget.
 	uploadBudget, putBudget, readBudget byteBudget
 	lossOnce                            sync.Once
+	hasUnsyncedMetadata                 atomic.Bool
 	isFullSweepRequested                atomic.Bool
 
 	ctx    context.Context

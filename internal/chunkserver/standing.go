@@ -34,9 +34,11 @@ func (replica *replica) adoptPlacementLocked(group *groupState, placement chunk.
 	}
 }
 
-// saveMetadata ignores errors, which mean that the store has failed and that this replica is about to be replaced.
+// saveMetadata stores a value, which is durable within housekeepingInterval. It
+// ignores errors, which mean that the store has failed and is about to be reopened.
 func (replica *replica) saveMetadata(key uint64, value []byte) {
 	_ = replica.store.SetMetadata(key, value)
+	replica.hasUnsyncedMetadata.Store(true)
 }
 
 // evaluateGroupsLocked raises the standing of each assigned group as far as the peers' answers allow.

@@ -52,7 +52,8 @@ func (server *Server) GetStatus(ctx context.Context) (Status, error) {
 				status.BacklogBytes > maxCurrentBacklog || !replica.arePartnersDirectLocked()
 			replica.state.Unlock()
 			if isFinal || !waitForSignal(ctx, progressSignal, currencyTimeout) {
-				return status, nil
+				// A refill that is reported as finished must stay so after a power loss.
+				return status, replica.store.Sync()
 			}
 		}
 	})
