@@ -43,6 +43,7 @@ func searchStates(t *testing.T, source []byte, optimization string, macros ...st
 func TestModels(t *testing.T) {
 	for _, program := range []string{"spin", "gcc"} {
 		if _, err := exec.LookPath(program); err != nil {
+			require.Empty(t, os.Getenv("KIVO_REQUIRE_TOOLS"), "%s is required: %v", program, err)
 			t.Skipf("checking the models needs %s", program)
 		}
 	}

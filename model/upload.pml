@@ -6,7 +6,8 @@
  * confirmed chunk survives the loss of any one disk.
  *
  * One store may lose its disk. It then imports the refusals of both others
- * before it acknowledges, and their chunks before it refuses. Messages may be
+ * before it acknowledges, and their chunks before it refuses. First it checks in
+ * with the node that forwards the upload, which voids its earlier acknowledgement. Messages may be
  * delayed and repeated without bound. Sets of stores are bit masks.
  */
 #define STORE_COUNT 3
@@ -19,9 +20,9 @@ mtype entry = ABSENT;
 /* The stores. */
 byte copies, refusals, wiped, lacks_refusals, lacks_chunks;
 
-/* The client counts the acknowledgements of one attempt, which has a deadline. */
+/* The forwarding node counts the acknowledgements of one attempt. */
 byte acknowledgements;
-bool is_attempt_older_than_wipe, is_uploaded, has_close_returned, was_read;
+bool has_checked_in, is_uploaded, has_close_returned, was_read;
 
 /* A recovering leader asks twice. It counts a store that refused in both rounds without a restart. */
 byte reported_copies, first_refusals, second_refusals;
@@ -74,13 +75,19 @@ end:
 #endif
 
   :: d_step { wiped == 0 ->
-       wiped = SELF; lacks_refusals = SELF; lacks_chunks = SELF; is_attempt_older_than_wipe = true;
+       wiped = SELF; lacks_refusals = SELF; lacks_chunks = SELF;
        copies = copies & ~SELF; refusals = refusals & ~SELF; first_refusals = first_refusals & ~SELF }
   :: d_step { lacks_refusals & SELF -> lacks_refusals = 0; if :: refusals != 0 -> refusals = refusals | SELF :: else fi }
-#ifdef BREAK_REFILL_STARTS_AFTER_THE_UPLOAD_DEADLINE
+  :: d_step { (wiped & SELF) && !has_checked_in ->
+       has_checked_in = true;
+#ifndef BREAK_CHECK_IN_VOIDS_ACKNOWLEDGEMENTS
+       acknowledgements = acknowledgements & ~SELF
+#endif
+     }
+#ifdef BREAK_REFILL_STARTS_AFTER_CHECK_IN
   :: d_step { lacks_chunks & SELF ->
 #else
-  :: d_step { (lacks_chunks & SELF) && !is_attempt_older_than_wipe ->
+  :: d_step { (lacks_chunks & SELF) && has_checked_in ->
 #endif
        lacks_chunks = 0; if :: copies != 0 -> copies = copies | SELF :: else fi }
   od
@@ -95,7 +102,7 @@ end:
 #else
   :: d_step { HAS_TWO(acknowledgements) -> is_uploaded = true }
 #endif
-  :: d_step { acknowledgements = 0; is_attempt_older_than_wipe = false } /* the attempt's deadline */
+  :: d_step { acknowledgements = 0 } /* a new attempt */
   :: d_step { entry != ABSENT && is_uploaded -> has_close_returned = true }
   :: d_step { has_close_returned -> log_outcome(CONFIRMED) }
 

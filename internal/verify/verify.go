@@ -11,12 +11,13 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
 	"github.com/kivane/kivo/internal/verify/check"
+	"github.com/kivane/kivo/internal/verify/fault"
 	"github.com/kivane/kivo/internal/verify/history"
 	"github.com/kivane/kivo/internal/verify/workload"
 )
@@ -45,7 +46,13 @@ func (r *Recorder) Validate() error {
 	if r.WorkersPerMount < 1 || r.WorkersPerMount > MaxWorkersPerMount {
 		return fmt.Errorf("%d workers per mount: expected 1 to %d", r.WorkersPerMount, MaxWorkersPerMount)
 	}
-	for _, name := range r.Template.Workloads {
+	if len(r.Mounts) == 0 {
+		return errors.New("there is no mount to run on")
+	}
+	for index, name := range r.Template.Workloads {
+		if slices.Contains(r.Template.Workloads[:index], name) {
+			return fmt.Errorf("workload %q is named twice", name)
+		}
 		if !slices.Contains(workload.ListWorkloads(), name) {
 			return fmt.Errorf("unknown workload %q: expected one of %v", name, workload.ListWorkloads())
 		}
@@ -53,11 +60,17 @@ func (r *Recorder) Validate() error {
 	return nil
 }
 
-// Record runs the workloads until wait returns. wait may inject faults meanwhile.
-// A call that does not return in time stays pending in the history.
-func (r *Recorder) Record(wait func() error) error {
+// ErrNotStarted is returned by Record if it ran no workload.
+var ErrNotStarted = errors.New("the workloads did not start")
+
+// Record runs the workloads for duration or until ctx ends, under the faults of
+// injector if that is not nil. A call that does not return stays pending in the history.
+func (r *Recorder) Record(ctx context.Context, duration time.Duration, injector *fault.Injector) error {
+	if earlier, _ := filepath.Glob(filepath.Join(r.Template.OutputDirectory, "*"+history.FileExtension)); len(earlier) > 0 {
+		return fmt.Errorf("%w: %s holds the history of another run", ErrNotStarted, r.Template.OutputDirectory)
+	}
 	if err := workload.Prepare(r.Mounts[0], r.Template.RunDirectory); err != nil {
-		return fmt.Errorf("creating the initial files in %s: %w", r.Mounts[0].Path, err)
+		return fmt.Errorf("%w: creating the initial files in %s: %w", ErrNotStarted, r.Mounts[0].Path, err)
 	}
 	var configs []workload.Config
 	for _, mount := range r.Mounts {
@@ -68,8 +81,12 @@ func (r *Recorder) Record(wait func() error) error {
 		}
 	}
 	workers, err := r.startWorkers(configs)
-	if err == nil {
-		err = wait()
+	ctx, cancel := context.WithTimeout(ctx, duration)
+	defer cancel()
+	if err == nil && injector != nil {
+		err = injector.Run(ctx, r.Template.Clock, r.Template.OutputDirectory)
+	} else if err == nil {
+		<-ctx.Done()
 	}
 	return errors.Join(err, stopWorkers(workers))
 }
@@ -162,22 +179,6 @@ func RunWorker(ctx context.Context, input io.Reader) error {
 		cancel()
 	}()
 	return workload.Run(ctx, config)
-}
-
-// ParseMounts parses values of the form REGION=PATH. The mounts are named HOST-REGION-INDEX.
-func ParseMounts(values []string, host string) (mounts []workload.Mount, err error) {
-	for index, value := range values {
-		region, path, _ := strings.Cut(value, "=")
-		if region == "" || path == "" {
-			return nil, fmt.Errorf("mount is %q: expected REGION=PATH", value)
-		}
-		mount, err := workload.NewMount(fmt.Sprintf("%s-%s-%d", host, region, index), region, path)
-		if err != nil {
-			return nil, err
-		}
-		mounts = append(mounts, mount)
-	}
-	return mounts, nil
 }
 
 // Check loads the histories in directories and checks them. Each host's clock

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/internal/verify/check"
@@ -31,8 +32,10 @@ func TestMain(m *testing.M) {
 
 // recordUntil runs workloads on three mounts of the given directories until isDone accepts a report, and then audits.
 func recordUntil(t *testing.T, paths [3]string, workloads []history.Workload, isDone func(*check.Report) bool) *check.Report {
-	mounts, err := ParseMounts([]string{"east=" + paths[0], "west=" + paths[1], "europe=" + paths[2]}, "host")
-	require.NoError(t, err)
+	var mounts []workload.Mount
+	for index, region := range []string{"east", "west", "europe"} {
+		mounts = append(mounts, workload.Mount{Name: region + "-0", Region: region, Path: paths[index]})
+	}
 	output := t.TempDir()
 	recorder := Recorder{
 		WorkerCommand: []string{os.Args[0], workerArgument}, Mounts: mounts, WorkersPerMount: 2,
@@ -41,13 +44,15 @@ func recordUntil(t *testing.T, paths [3]string, workloads []history.Workload, is
 	for _, mount := range mounts {
 		require.NoError(t, workload.Prepare(mount, "run"))
 	}
-	require.NoError(t, recorder.Record(func() error {
-		require.Eventually(t, func() bool {
-			report, err := Check([]string{output}, 0)
-			return err == nil && isDone(report)
-		}, 2*time.Minute, time.Second)
-		return nil
-	}))
+	ctx, stop := context.WithCancel(t.Context())
+	recorded := make(chan error, 1)
+	go func() { recorded <- recorder.Record(ctx, time.Hour, nil) }()
+	assert.Eventually(t, func() bool {
+		report, err := Check([]string{output}, 0)
+		return err == nil && isDone(report)
+	}, 2*time.Minute, time.Second)
+	stop()
+	require.NoError(t, <-recorded)
 	require.NoError(t, recorder.Audit(t.Context()))
 	report, err := Check([]string{output}, 0)
 	require.NoError(t, err)
@@ -90,9 +95,7 @@ func TestSeparateDirectoriesFail(t *testing.T) {
 }
 
 func TestBadInputIsRefused(t *testing.T) {
-	_, err := ParseMounts([]string{"/mnt"}, "host")
-	require.ErrorContains(t, err, "expected REGION=PATH")
-	_, err = ParseMounts([]string{"east=" + filepath.Join(t.TempDir(), "missing")}, "host")
+	_, err := workload.NewMount("east-0", "east", filepath.Join(t.TempDir(), "missing"))
 	require.ErrorIs(t, err, os.ErrNotExist)
 	require.ErrorContains(t, (&Recorder{}).Validate(), "0 workers per mount")
 

@@ -17,7 +17,7 @@ func checkLockExclusion(finding *Finding, run *history.History) {
 		}
 	}
 	for _, operations := range groupByKey(run.Operations) {
-		grants := filterOperations(operations, isCompletedKind(history.LockExclusive, history.LockShared))
+		grants := filterOperations(filterOperations(operations, isKind(history.LockExclusive, history.LockShared)), (*operation).IsSuccessful)
 		for index, holder := range grants {
 			use := lastUses[holder.ID]
 			if use == nil || use.Kind != history.Write && isImpaired(run.Faults, holder, holder.Start, use.End) {

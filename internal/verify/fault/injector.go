@@ -6,9 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"time"
 
 	"github.com/kivane/kivo/internal/verify/history"
@@ -22,44 +20,48 @@ const (
 
 // Injector runs plans against a dev cluster, through the kivo command.
 type Injector struct {
+	Schedule *Schedule
 	// Executable is the path of the kivo command.
 	Executable string
 	// Directory is the dev cluster's directory, and AdminConfigPath its admin.yaml.
 	Directory, AdminConfigPath string
-	// DataDirectories maps the name of each node to its data directory.
-	DataDirectories map[string]string
-	Clock           history.Clock
-	Writer          *history.Writer
 }
 
-// Run injects plans until ctx ends or an action fails, and leaves no fault in effect.
-func (i *Injector) Run(ctx context.Context, schedule *Schedule) error {
+// Run injects plans until ctx ends or an action fails, and leaves no fault in
+// effect. It records the faults in outputDirectory.
+func (i *Injector) Run(ctx context.Context, clock history.Clock, outputDirectory string) (err error) {
+	writer, err := history.CreateWriter(outputDirectory, "faults")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, writer.Close()) }()
 	for {
-		plan := schedule.DrawPlan()
+		plan := i.Schedule.DrawPlan()
 		if sleep(ctx, plan.Gap); ctx.Err() != nil {
 			return nil
 		}
-		if err := i.runPlan(ctx, plan); err != nil {
+		fault, err := i.runPlan(ctx, clock, plan)
+		if err := errors.Join(err, writer.WriteFault(fault)); err != nil {
 			return fmt.Errorf("fault %s of %s: %w", plan.Kind, plan.Target, err)
 		}
 	}
 }
 
-func (i *Injector) runPlan(ctx context.Context, plan Plan) error {
+func (i *Injector) runPlan(ctx context.Context, clock history.Clock, plan Plan) (*history.Fault, error) {
 	fault := history.Fault{Kind: plan.Kind, Target: plan.Target, Impaired: plan.Impaired, Isolated: plan.Isolated}
 	slog.Info("injecting fault", "kind", plan.Kind, "target", plan.Target)
-	fault.Start = i.Clock.Now()
+	fault.Start = clock.Now()
 	err := i.runActions(ctx, plan.Inject)
-	fault.Injected = i.Clock.Now()
+	fault.Injected = clock.Now()
 	if err == nil {
 		err = i.runActions(ctx, plan.Hold)
 	}
-	fault.Healing = i.Clock.Now()
+	fault.Healing = clock.Now()
 	for _, action := range plan.Undo {
 		err = errors.Join(err, i.runAction(ctx, action))
 	}
-	fault.End = i.Clock.Now()
-	return errors.Join(err, i.Writer.WriteFault(&fault))
+	fault.End = clock.Now()
+	return &fault, err
 }
 
 func (i *Injector) runActions(ctx context.Context, actions []Action) error {
@@ -73,8 +75,6 @@ func (i *Injector) runActions(ctx context.Context, actions []Action) error {
 
 // runAction runs action to completion. The end of ctx shortens only a Sleep.
 func (i *Injector) runAction(ctx context.Context, action Action) error {
-	dataDirectory := i.DataDirectories[action.Target]
-	copyDirectory := filepath.Clean(dataDirectory) + ".old"
 	switch action.Verb {
 	case Sleep:
 		sleep(ctx, action.Duration)
@@ -85,10 +85,6 @@ func (i *Injector) runAction(ctx context.Context, action Action) error {
 		err := i.runCommand(ctx, tryHandoffTimeout, "owner", "move", "--config", i.AdminConfigPath, action.Path, action.Target)
 		slog.Debug("tried a handoff", "path", action.Path, "region", action.Target, "error", err)
 		return nil
-	case CopyDisk:
-		return errors.Join(os.RemoveAll(copyDirectory), os.CopyFS(copyDirectory, os.DirFS(dataDirectory)))
-	case RestoreDisk:
-		return errors.Join(os.RemoveAll(dataDirectory), os.Rename(copyDirectory, dataDirectory))
 	case WaitHealthy:
 		return i.runCommand(ctx, commandTimeout, "status", "--config", i.AdminConfigPath, "--wait-healthy", healthTimeout.String())
 	default:

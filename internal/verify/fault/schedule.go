@@ -24,6 +24,9 @@ const (
 	Pause     Verb = "pause"
 	Resume    Verb = "resume"
 	Wipe      Verb = "wipe"
+	Stop      Verb = "stop"
+	Snapshot  Verb = "snapshot"
+	Restore   Verb = "restore"
 )
 
 // The other verbs.
@@ -31,12 +34,10 @@ const (
 	Sleep       Verb = "sleep"        // waits for Duration
 	Handoff     Verb = "handoff"      // moves the ownership of Path to the region Target
 	TryHandoff  Verb = "try-handoff"  // a Handoff that another fault may prevent
-	CopyDisk    Verb = "copy-disk"    // copies the data directory of the stopped node Target
-	RestoreDisk Verb = "restore-disk" // replaces that directory with the copy
 	WaitHealthy Verb = "wait-healthy" // waits until everything has three current copies
 )
 
-var undoVerbs = map[Verb]Verb{Partition: Heal, Kill: Start, Pause: Resume}
+var undoVerbs = map[Verb]Verb{Partition: Heal, Kill: Start, Stop: Start, Wipe: Start, Restore: Start, Pause: Resume}
 
 // Action is one step of a Plan.
 type Action struct {
@@ -80,6 +81,8 @@ var planners = map[string]func(*Schedule) Plan{
 	"partition-node":   func(s *Schedule) Plan { return s.planOutage(Partition, s.topology.Nodes) },
 	"kill-region":      func(s *Schedule) Plan { return s.planOutage(Kill, s.topology.Regions) },
 	"kill-node":        func(s *Schedule) Plan { return s.planOutage(Kill, s.topology.Nodes) },
+	"stop-node":        func(s *Schedule) Plan { return s.planOutage(Stop, s.topology.Nodes) },
+	"stop-mount":       func(s *Schedule) Plan { return s.planMountOutage(Stop) },
 	"kill-mount":       func(s *Schedule) Plan { return s.planMountOutage(Kill) },
 	"pause-region":     func(s *Schedule) Plan { return s.planOutage(Pause, s.topology.Regions) },
 	"pause-node":       func(s *Schedule) Plan { return s.planOutage(Pause, s.topology.Nodes) },
@@ -133,9 +136,8 @@ func (s *Schedule) drawBetween(low, high time.Duration) time.Duration {
 
 // drawSleep draws a time around the lease term, around the session term, or past the promised recovery time.
 func (s *Schedule) drawSleep() Action {
-	seconds := chooseOne(s, [2]time.Duration{1, 5}, [2]time.Duration{1, 5}, [2]time.Duration{5, 13}, [2]time.Duration{5, 13},
-		[2]time.Duration{13, 20}, [2]time.Duration{13, 20}, [2]time.Duration{33, 36})
-	return Action{Verb: Sleep, Duration: s.drawBetween(seconds[0]*time.Second, seconds[1]*time.Second)}
+	seconds := chooseOne(s, [][2]int{{1, 5}, {1, 5}, {5, 13}, {5, 13}, {13, 20}, {13, 20}, {33, 36}}...)
+	return Action{Verb: Sleep, Duration: s.drawBetween(time.Duration(seconds[0])*time.Second, time.Duration(seconds[1])*time.Second)}
 }
 
 func (s *Schedule) planOutage(verb Verb, targets []string) Plan {
@@ -194,8 +196,7 @@ func (s *Schedule) planTotalOutage() Plan {
 }
 
 func (s *Schedule) planWipe() Plan {
-	plan := s.planOutage(Kill, s.topology.Nodes)
-	plan.Inject[0].Verb = Wipe
+	plan := s.planOutage(Wipe, s.topology.Nodes)
 	plan.Undo = append(plan.Undo, Action{Verb: WaitHealthy})
 	return plan
 }
@@ -204,10 +205,10 @@ func (s *Schedule) planOldDisk() Plan {
 	node := chooseOne(s, s.topology.Nodes...)
 	return Plan{
 		Target: node,
-		Inject: []Action{{Verb: Kill, Target: node}, {Verb: CopyDisk, Target: node}, {Verb: Start, Target: node}},
+		Inject: []Action{{Verb: Snapshot, Target: node}},
 		Hold: []Action{
 			{Verb: Sleep, Duration: s.drawBetween(2*time.Second, 10*time.Second)},
-			{Verb: Kill, Target: node}, {Verb: RestoreDisk, Target: node},
+			{Verb: Restore, Target: node},
 		},
 		Undo: []Action{{Verb: Start, Target: node}, {Verb: WaitHealthy}},
 	}

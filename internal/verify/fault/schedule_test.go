@@ -37,9 +37,6 @@ func TestScheduleIsSeededCoversAllKindsAndUndoesEveryFault(t *testing.T) {
 			for _, action := range slices.Concat(plan.Inject, plan.Hold, plan.Undo) {
 				require.LessOrEqual(t, action.Duration, 20*time.Second)
 				delete(needed, action)
-				if action.Verb == Wipe {
-					action.Verb = Kill
-				}
 				if undo, isFault := undoVerbs[action.Verb]; isFault {
 					needed[Action{Verb: undo, Target: action.Target}] = true
 				}

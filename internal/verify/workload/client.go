@@ -133,15 +133,15 @@ func (c *client) waitForNextSlot(period time.Duration) int64 {
 func formatSlot(slot int64) string { return strconv.FormatInt(slot, 10) }
 
 // readFile records a read of the file called key.
-func (c *client) readFile(key, method string) *history.Operation {
-	return c.call(history.Operation{Kind: history.Read, Key: key, Method: method}, func(result *history.Result) error {
+func (c *client) readFile(key, method string) {
+	c.call(history.Operation{Kind: history.Read, Key: key, Method: method}, func(result *history.Result) error {
 		return inspectFile(result, c.getPath(key), method)
 	})
 }
 
 // statName records an lstat of key.
-func (c *client) statName(key string) *history.Operation {
-	return c.call(history.Operation{Kind: history.Stat, Key: key}, func(result *history.Result) error {
+func (c *client) statName(key string) {
+	c.call(history.Operation{Kind: history.Stat, Key: key}, func(result *history.Result) error {
 		return inspectName(result, c.getPath(key))
 	})
 }

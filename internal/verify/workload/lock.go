@@ -89,7 +89,10 @@ func (r lockedRegister) runSection(c *client) {
 		operation.Kind, lockType = history.LockShared, unix.F_RDLCK
 	}
 	operation.Method = chooseOne(c, r.methods...)
-	section.acquisition = c.call(operation, func(*history.Result) error { return section.acquire(operation.Method, lockType) })
+	section.acquisition = c.call(operation, func(result *history.Result) error {
+		// POSIX deadlock detection treats a process as one thread, so it sees cycles among this worker's goroutines.
+		return expectErrno(result, section.acquire(operation.Method, lockType), unix.EDEADLK)
+	})
 	if !section.acquisition.IsSuccessful() {
 		return
 	}

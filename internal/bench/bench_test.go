@@ -1,0 +1,168 @@
+package bench
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const clientArgument = "bench-client"
+
+func TestMain(m *testing.M) {
+	if len(os.Args) == 2 && os.Args[1] == clientArgument {
+		if err := RunClientProcess(context.Background(), os.Stdin, os.Stdout); err != nil {
+			fmt.Fprintln(os.Stderr, err)
+			os.Exit(1)
+		}
+		return
+	}
+	os.Exit(m.Run())
+}
+
+// newTestConfig returns a short run on three mounts of one local directory.
+func newTestConfig(t *testing.T, workload string) *Config {
+	network, err := ParseNetwork("east-west=30ms,east-europe=70ms,west-europe=80ms")
+	require.NoError(t, err)
+	directory := t.TempDir()
+	config := &Config{
+		Workload: workload, RunID: "run", Host: "host", Rate: 100, ClientCount: 2, ProcessCount: 1, Concurrency: 16,
+		Duration: 500 * time.Millisecond, FileSize: 5000, Network: network, Seed: 1,
+	}
+	for _, region := range network.listRegions() {
+		config.Targets = append(config.Targets, Target{Region: region, MountPath: directory})
+	}
+	return config
+}
+
+func runBenchmark(t *testing.T, config *Config) *Result {
+	result, err := Run(t.Context(), config, []string{os.Args[0], clientArgument})
+	require.NoError(t, err)
+	return result
+}
+
+func TestEveryWorkloadPassesOnALocalDirectory(t *testing.T) {
+	for _, name := range ListWorkloads() {
+		t.Run(name, func(t *testing.T) {
+			result := runBenchmark(t, newTestConfig(t, name))
+			require.NoError(t, result.Err(), "%v", result)
+			require.Positive(t, result.AuditedCount)
+			require.NotEmpty(t, result.Timeline)
+		})
+	}
+}
+
+func TestUnreplicatedWritesAreWrongAnswers(t *testing.T) {
+	for _, name := range []string{"save", "fsync", "append", "spool"} {
+		config := newTestConfig(t, name)
+		config.Targets[1].MountPath = t.TempDir()
+		require.ErrorContains(t, runBenchmark(t, config).Err(), "wrong answers", name)
+	}
+}
+
+func TestReplacedProcessesLoseNoAcknowledgedChange(t *testing.T) {
+	config := newTestConfig(t, "publisher")
+	config.Lifetime, config.Duration, config.ProcessCount = 200*time.Millisecond, 2*time.Second, 2
+	result := runBenchmark(t, config)
+	require.NoError(t, result.Err(), "%v", result)
+	require.Positive(t, result.DepartureCount)
+}
+
+func TestDamageIsAWrongAnswer(t *testing.T) {
+	volume := mountFileSystem(t.TempDir())
+	const name = "file.1048581"
+	require.NoError(t, saveFile(volume, name, 0))
+	require.NoError(t, verifyFile(volume, name))
+	content, err := os.ReadFile(volume.getPath(name))
+	require.NoError(t, err)
+	flipped := slices.Clone(content)
+	flipped[len(flipped)-1] ^= 1
+	for _, damaged := range [][]byte{flipped, content[:len(content)-1], append(content, 0)} {
+		require.NoError(t, os.WriteFile(volume.getPath(name), damaged, 0o644))
+		require.ErrorIs(t, verifyFile(volume, name), errWrongAnswer)
+	}
+	for _, records := range [][]byte{slices.Repeat(encodeRecord("a"), 2), encodeRecord("a")[:recordSize-1], encodeRecord("b")} {
+		require.NoError(t, os.WriteFile(volume.getPath(name), records, 0o644))
+		require.ErrorIs(t, useFile(volume, name, os.O_RDONLY, func(opened file) error {
+			return checkRecords(opened, []receipt{{Name: "a"}})
+		}), errWrongAnswer)
+	}
+	require.ErrorIs(t, useFile(volume, name, os.O_RDONLY, func(opened file) error {
+		return checkCounter(opened, []receipt{{Offset: 1}, {Offset: 1}})
+	}), errWrongAnswer)
+}
+
+func TestLatencyIncludesTheWaitBehindAStalledRequest(t *testing.T) {
+	synctest.Test(t, func(*testing.T) {
+		collector, start := &reporter{}, time.Now()
+		client := &loadClient{reporter: collector, slots: make(chan struct{}, 1), window: window{start, start.Add(time.Minute)}}
+		for range 3 {
+			(&request{loadClient: client, due: start}).start(func(r *request) {
+				r.measure(saveOperation, 0, func() error { time.Sleep(time.Second); return nil })
+			})
+		}
+		client.requests.Wait()
+		require.Equal(t, 3*time.Second, collector.takeBatch().Samples[2].Latency)
+	})
+}
+
+func TestFileSizesMatchTheTargetDistribution(t *testing.T) {
+	random, sizes := rand.New(rand.NewPCG(1, 1)), make([]int64, 100_000)
+	for index := range sizes {
+		sizes[index] = drawFileSize(random)
+	}
+	slices.Sort(sizes)
+	require.InEpsilon(t, 10e3, sizes[50_000], 0.05)
+	require.InEpsilon(t, 150e3, sizes[90_000], 0.05)
+}
+
+func TestFloors(t *testing.T) {
+	config := newTestConfig(t, "save")
+	for kind, expected := range map[operation][]int64{saveOperation: {30, 70, 30}, saveSharedOperation: {30, 140, 60}} {
+		for index, region := range []string{"east", "europe", "west"} {
+			require.Equal(t, expected[index], floors[kind].compute(config, region).Milliseconds(), "%s in %s", kind, region)
+		}
+	}
+}
+
+func TestMergedPercentilesComeFromAllSamples(t *testing.T) {
+	config := newTestConfig(t, "save")
+	writeResult := func(count int, latency time.Duration) string {
+		result := newResult(config)
+		result.addBatch(config, "east", batch{Samples: slices.Repeat([]sample{{Operation: saveOperation, Latency: latency}}, count)})
+		require.NoError(t, result.summarize())
+		encoded, err := json.Marshal(result)
+		require.NoError(t, err)
+		path := filepath.Join(t.TempDir(), "result.json")
+		require.NoError(t, os.WriteFile(path, encoded, 0o644))
+		return path
+	}
+	paths := []string{writeResult(980, 30*time.Millisecond), writeResult(20, time.Second)}
+	merged, err := MergeFiles(paths)
+	require.NoError(t, err)
+	require.EqualValues(t, 1000, merged.Totals[0].Count)
+	require.InEpsilon(t, 30, merged.Totals[0].P50Milliseconds, 0.01)
+	require.InEpsilon(t, 1000, merged.Totals[0].P99Milliseconds, 0.01)
+
+	config.RunID = "other"
+	_, err = MergeFiles(append(paths, writeResult(1, time.Second)))
+	require.ErrorContains(t, err, "expected run run")
+}
+
+func TestInvalidConfigNamesEachCause(t *testing.T) {
+	config := newTestConfig(t, "flood")
+	config.Rate, config.Targets[0].Region = -1, "mars"
+	for _, cause := range []string{`unknown workload "flood"`, "rate is -1", `region "mars"`} {
+		require.ErrorContains(t, config.Validate(), cause)
+	}
+	_, err := ParseNetwork("east=30ms")
+	require.ErrorContains(t, err, "expected REGION-REGION=DURATION")
+}

@@ -1,0 +1,105 @@
+// Package bench offers load to a volume at a fixed rate, times each request
+// from when it was due, and verifies every answer.
+//
+// A coordinator process creates the directories, starts the client processes,
+// merges their samples, and finally reads back what they were told is saved.
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Limits of a Config.
+const (
+	MaxClientCount = 10_000
+	MaxConcurrency = 10_000
+	MaxFileSize    = 1 << 40
+	MaxRate        = 10_000_000
+)
+
+// Target is one way to reach the volume: a mount, or else a client configuration for the Go API.
+type Target struct {
+	Region     string
+	MountPath  string
+	ConfigPath string
+}
+
+// Config describes the part of a run that one host performs.
+type Config struct {
+	Workload string
+	Targets  []Target
+	// RunID names the run's directory, and is the same on all hosts. Host is not.
+	RunID, Host string
+	// Rate is the number of requests per second from each region of Targets.
+	Rate float64
+	// ClientCount clients share the rate of each region. Through the Go API each has its own session.
+	ClientCount int
+	// ProcessCount processes share the clients of each region.
+	ProcessCount int
+	// Concurrency bounds the requests in progress per client. Further requests wait, and the wait is measured.
+	Concurrency      int
+	Warmup, Duration time.Duration
+	// StartTime, if set, is when the warm-up begins on all hosts.
+	StartTime time.Time
+	// FileSize, if not 0, replaces the workload's sizes.
+	FileSize int64
+	// IsExclusive adds O_EXCL to creates.
+	IsExclusive bool
+	// DeleteShare of the saved files are deleted deleteDelay after their save.
+	DeleteShare float64
+	// Rotation, if not 0, gives the whole load to one region at a time, for this long each.
+	Rotation time.Duration
+	// Lifetime, if not 0, is the mean time after which a client process is replaced.
+	Lifetime time.Duration
+	Network  Network
+	// MetricsURLs are the nodes' Prometheus endpoints, from which server requests are counted.
+	MetricsURLs []string
+	Seed        uint64
+}
+
+// ListWorkloads returns the names of all workloads, sorted.
+func ListWorkloads() []string { return slices.Sorted(maps.Keys(workloads)) }
+
+// Validate returns an error that names every invalid field.
+func (c *Config) Validate() error {
+	var errs []error
+	require := func(isValid bool, format string, arguments ...any) {
+		if !isValid {
+			errs = append(errs, fmt.Errorf(format, arguments...))
+		}
+	}
+	_, isKnown := workloads[c.Workload]
+	require(isKnown, "unknown workload %q: expected %s", c.Workload, strings.Join(ListWorkloads(), ", "))
+	require(len(c.Targets) > 0, "no mount or client configuration to run on")
+	require(c.Rate > 0 && c.Rate <= MaxRate, "rate is %v: expected more than 0 and at most %d", c.Rate, MaxRate)
+	require(c.ClientCount > 0 && c.ClientCount <= MaxClientCount, "%d clients: expected 1 to %d", c.ClientCount, MaxClientCount)
+	require(c.ProcessCount > 0 && c.ProcessCount <= c.ClientCount, "%d processes: expected 1 to the client count, %d", c.ProcessCount, c.ClientCount)
+	require(c.Concurrency > 0 && c.Concurrency <= MaxConcurrency, "concurrency is %d: expected 1 to %d", c.Concurrency, MaxConcurrency)
+	require(c.Duration > 0, "duration is %v: expected more than 0", c.Duration)
+	require(min(c.Warmup, c.Rotation, c.Lifetime) >= 0, "warm-up, rotation and lifetime must not be negative")
+	require(c.FileSize >= 0 && c.FileSize <= MaxFileSize, "file size is %d: expected at most %d", c.FileSize, MaxFileSize)
+	require(c.DeleteShare >= 0 && c.DeleteShare <= 1, "delete share is %v: expected 0 to 1", c.DeleteShare)
+	for _, name := range []string{c.RunID, c.Host} {
+		require(name != "" && !strings.ContainsAny(name, "/+") && name[0] != '.', "run ID or host is %q: expected a file name without '+' or a leading '.'", name)
+	}
+	for _, target := range c.Targets {
+		require(slices.Contains(c.Network.listRegions(), target.Region), "region %q has no round-trip time; known regions are %v", target.Region, c.Network.listRegions())
+	}
+	return errors.Join(errs...)
+}
+
+// groupTargets returns the targets of each region, ordered by region.
+func (c *Config) groupTargets() (groups [][]Target) {
+	for _, region := range c.Network.listRegions() {
+		group := slices.DeleteFunc(slices.Clone(c.Targets), func(target Target) bool { return target.Region != region })
+		if len(group) > 0 {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}

@@ -1,0 +1,137 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kivane/kivo/client"
+)
+
+// closeTimeout bounds the end of a client session.
+const closeTimeout = 10 * time.Second
+
+type file interface {
+	io.ReaderAt
+	io.WriteCloser
+	io.WriterAt
+	Sync() error
+	// Lock waits for an exclusive lock on the whole file. Close releases it.
+	Lock() error
+}
+
+// fileSystem is the part of a volume's interface that the workloads use. Names are relative to its root.
+type fileSystem interface {
+	OpenFile(name string, flags int) (file, error)
+	Stat(name string) (fs.FileInfo, error)
+	ReadDir(name string) ([]fs.DirEntry, error)
+	MkdirAll(name string) error
+	Rename(oldName, newName string) error
+	Remove(name string) error
+	Close() error
+}
+
+// connect returns the file system of target. Calls through the Go API end with ctx.
+func connect(ctx context.Context, target Target, name string) (fileSystem, error) {
+	if target.MountPath != "" {
+		_, err := os.Stat(target.MountPath)
+		return mountFileSystem(target.MountPath), err
+	}
+	session, err := client.Connect(ctx, client.Options{ConfigPath: target.ConfigPath, Region: target.Region, Name: "bench-" + name})
+	return &apiFileSystem{ctx, session}, err
+}
+
+type mountFileSystem string
+
+func (m mountFileSystem) getPath(name string) string { return filepath.Join(string(m), name) }
+
+func (m mountFileSystem) OpenFile(name string, flags int) (file, error) {
+	// os.OpenFile would add calls to fcntl and epoll_ctl that a C program does not make.
+	for {
+		descriptor, err := unix.Open(m.getPath(name), flags|unix.O_CLOEXEC, 0o644)
+		if err == nil {
+			return mountFile{os.NewFile(uintptr(descriptor), name)}, nil
+		} else if !errors.Is(err, unix.EINTR) {
+			return nil, &fs.PathError{Op: "open", Path: name, Err: err}
+		}
+	}
+}
+
+func (m mountFileSystem) Rename(oldName, newName string) error {
+	// os.Rename would look the new name up once more.
+	for {
+		if err := unix.Rename(m.getPath(oldName), m.getPath(newName)); !errors.Is(err, unix.EINTR) {
+			return os.NewSyscallError("rename", err)
+		}
+	}
+}
+
+func (m mountFileSystem) Stat(name string) (fs.FileInfo, error) { return os.Stat(m.getPath(name)) }
+func (m mountFileSystem) ReadDir(name string) ([]fs.DirEntry, error) {
+	return os.ReadDir(m.getPath(name))
+}
+func (m mountFileSystem) MkdirAll(name string) error { return os.MkdirAll(m.getPath(name), 0o755) }
+func (m mountFileSystem) Remove(name string) error   { return os.Remove(m.getPath(name)) }
+func (mountFileSystem) Close() error                 { return nil }
+
+type mountFile struct{ *os.File }
+
+func (f mountFile) Lock() error {
+	for {
+		if err := unix.Flock(int(f.Fd()), unix.LOCK_EX); !errors.Is(err, unix.EINTR) {
+			return os.NewSyscallError("flock", err)
+		}
+	}
+}
+
+type apiFileSystem struct {
+	ctx     context.Context
+	session *client.Client
+}
+
+func (a *apiFileSystem) OpenFile(name string, flags int) (file, error) {
+	opened, err := a.session.OpenFile(a.ctx, name, flags, 0o644)
+	return apiFile{opened, a.ctx}, err
+}
+
+func (a *apiFileSystem) Stat(name string) (fs.FileInfo, error) { return a.session.Stat(a.ctx, name) }
+func (a *apiFileSystem) ReadDir(name string) ([]fs.DirEntry, error) {
+	return a.session.ReadDir(a.ctx, name)
+}
+func (a *apiFileSystem) MkdirAll(name string) error { return a.session.MkdirAll(a.ctx, name, 0o755) }
+func (a *apiFileSystem) Remove(name string) error   { return a.session.Remove(a.ctx, name) }
+
+func (a *apiFileSystem) Rename(oldName, newName string) error {
+	return a.session.Rename(a.ctx, oldName, newName)
+}
+
+func (a *apiFileSystem) Close() error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(a.ctx), closeTimeout)
+	defer cancel()
+	return a.session.Close(ctx)
+}
+
+type apiFile struct {
+	*client.File
+	ctx context.Context
+}
+
+func (f apiFile) Lock() error {
+	return f.Handle().SetLock(f.ctx, client.Lock{Kind: client.LockKindFlock, Owner: rand.Uint64(), Mode: client.LockModeExclusive}, true)
+}
+
+// useFile opens name, calls use and closes the file.
+func useFile(volume fileSystem, name string, flags int, use func(file) error) error {
+	opened, err := volume.OpenFile(name, flags)
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(opened), opened.Close())
+}

@@ -1,0 +1,158 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+)
+
+// drainTimeout is how long after the end of the run a request that was due may still start.
+const drainTimeout = 10 * time.Second
+
+// window is the time in which a process issues requests.
+type window struct {
+	// RunStart is the start of the warm-up, from which due times are counted.
+	RunStart time.Time
+	End      time.Time
+}
+
+// loadClient issues one share of a region's requests.
+type loadClient struct {
+	config   *Config
+	name     string
+	target   Target
+	volume   fileSystem
+	reporter *reporter
+	images   *imageList
+	// ownDirectory is written by this client alone.
+	ownDirectory string
+	idleFiles    chan *openFile
+	queuedJobs   chan string
+
+	window   window
+	slots    chan struct{}
+	requests sync.WaitGroup
+}
+
+func newLoadClient(ctx context.Context, config *Config, name string, target Target, reporter *reporter, images *imageList) (*loadClient, error) {
+	volume, err := connect(ctx, target, name)
+	if err != nil {
+		return nil, err
+	}
+	client := &loadClient{
+		config: config, name: name, target: target, volume: volume, reporter: reporter, images: images,
+		ownDirectory: path.Join(target.Region, "clients", name),
+		idleFiles:    make(chan *openFile, config.Concurrency),
+		queuedJobs:   make(chan string, maxQueuedJobs),
+		slots:        make(chan struct{}, config.Concurrency),
+	}
+	if err := volume.MkdirAll(client.getPath(client.ownDirectory)); err != nil {
+		return nil, errors.Join(err, volume.Close())
+	}
+	return client, nil
+}
+
+func (c *Config) getRoot() string { return path.Join("bench", c.RunID) }
+
+func (c *loadClient) getPath(name string) string { return "bench/" + c.config.RunID + "/" + name }
+
+// run issues requests with Poisson arrivals until the window ends or ctx does.
+func (c *loadClient) run(ctx context.Context, window window) error {
+	c.window = window
+	random := rand.New(rand.NewPCG(c.config.Seed, xxh3.HashString(c.name)))
+	rate := c.config.Rate / float64(c.config.ClientCount)
+	regions := c.config.Network.listRegions()
+	if c.config.Rotation > 0 {
+		rate *= float64(len(regions))
+	}
+	due := slices.MaxFunc([]time.Time{window.RunStart, time.Now()}, time.Time.Compare)
+	for sequence := 0; ; sequence++ {
+		due = due.Add(time.Duration(random.ExpFloat64() / rate * float64(time.Second)))
+		if !due.Before(window.End) {
+			break
+		}
+		if c.config.Rotation > 0 && regions[int(due.Sub(window.RunStart)/c.config.Rotation)%len(regions)] != c.target.Region {
+			continue
+		}
+		if !sleepUntil(ctx, due) {
+			break
+		}
+		next := &request{loadClient: c, ctx: ctx, due: due, id: c.name + "-" + strconv.Itoa(sequence)}
+		next.random = rand.New(rand.NewPCG(random.Uint64(), random.Uint64()))
+		next.start(workloads[c.config.Workload].chooseRequest(random))
+	}
+	c.requests.Wait()
+	var err error
+	for len(c.idleFiles) > 0 {
+		err = errors.Join(err, (<-c.idleFiles).Close())
+	}
+	return errors.Join(err, c.volume.Close())
+}
+
+// sleepUntil reports whether deadline arrived before ctx ended.
+func sleepUntil(ctx context.Context, deadline time.Time) bool {
+	if delay := time.Until(deadline); delay > 0 {
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// request is one arrival. It runs one or more operations in series.
+type request struct {
+	*loadClient
+	ctx    context.Context
+	id     string
+	random *rand.Rand
+	// due is when the next operation should start: at the arrival, and then when the previous one ends.
+	due time.Time
+}
+
+// start waits for a free slot and then runs the request in the background.
+func (r *request) start(run func(*request)) {
+	r.slots <- struct{}{}
+	if time.Since(r.window.End) > drainTimeout {
+		<-r.slots
+		r.reporter.addMissedRequest()
+		return
+	}
+	r.requests.Go(func() {
+		defer func() { <-r.slots }()
+		run(r)
+	})
+}
+
+// runLater starts a further request after delay, unless the run ends before then.
+func (r *request) runLater(delay time.Duration, run func(*request)) {
+	later := *r
+	if later.due = r.due.Add(delay); later.due.Before(r.window.End) {
+		r.requests.Go(func() {
+			if sleepUntil(later.ctx, later.due) {
+				later.start(run)
+			}
+		})
+	}
+}
+
+// measure runs one operation, reports its latency from when it was due, and returns whether it succeeded.
+func (r *request) measure(kind operation, byteCount int64, run func() error) bool {
+	err := run()
+	end := time.Now()
+	if err != nil {
+		r.reporter.addFailure(kind, fmt.Errorf("%s by %s: %w", kind, r.name, err))
+	} else {
+		r.reporter.addSample(sample{Operation: kind, Due: r.due.Sub(r.window.RunStart), Latency: end.Sub(r.due), ByteCount: byteCount})
+	}
+	r.due = end
+	return err == nil
+}

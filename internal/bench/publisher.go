@@ -1,0 +1,208 @@
+package bench
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	codeDirectoryCount   = 20
+	codeFileCount        = 400
+	renderDirectoryCount = 64
+	// sessionsPerClient sets the number of session files, which all clients of a region share.
+	sessionsPerClient = 100
+	sessionSize       = 512
+	recentImageCount  = 5000
+	prepareWorkers    = 32
+)
+
+// publisherWorkload is the traffic of a web publisher. Code, rendered images,
+// sessions and fsyncs stay in one region. Uploads and the spool are shared.
+var publisherWorkload = workload{
+	headline: saveOperation,
+	prepare:  preparePublisher,
+	requests: []weightedRequest{
+		{25, statCode}, {15, readCode}, {15, statMissing}, {25, readImage},
+		{8, renderImage}, {2, publishUpload}, {2.5, consumeUpload}, {3, updateSession}, {4.5, syncBlock},
+		{0.02, saveBulkFile},
+	},
+}
+
+// drawRank draws a Zipf-distributed index below count.
+func drawRank(random *rand.Rand, count int) int {
+	return int(rand.NewZipf(random, 1.1, 4, uint64(count-1)).Uint64())
+}
+
+func getCodeName(index int) string {
+	size := 500 + rand.New(rand.NewPCG(uint64(index), 0)).IntN(30_000)
+	return fmt.Sprintf("code/%d/file%d.%d", index%codeDirectoryCount, index, size)
+}
+
+func getRenderDirectory(region string, index int) string {
+	return fmt.Sprintf("%s/render/%02x", region, index)
+}
+
+func preparePublisher(volume fileSystem, root, region string) error {
+	directories := []string{path.Join(region, "sessions")}
+	for index := range codeDirectoryCount {
+		directories = append(directories, path.Dir(getCodeName(index)))
+	}
+	for index := range renderDirectoryCount {
+		directories = append(directories, getRenderDirectory(region, index))
+	}
+	if err := createDirectories(volume, root, directories); err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(prepareWorkers)
+	for index := range codeFileCount {
+		group.Go(func() error {
+			name := path.Join(root, getCodeName(index))
+			if info, err := volume.Stat(name); err == nil && info.Size() == getFileSize(name) {
+				return nil
+			}
+			// Hosts that race to save a file write the same bytes, and none truncates.
+			return saveFile(volume, name, 0)
+		})
+	}
+	return group.Wait()
+}
+
+func createDirectories(volume fileSystem, root string, directories []string) error {
+	var group errgroup.Group
+	group.SetLimit(prepareWorkers)
+	for _, directory := range directories {
+		group.Go(func() error { return volume.MkdirAll(path.Join(root, directory)) })
+	}
+	return group.Wait()
+}
+
+func statCode(r *request) {
+	name := getCodeName(drawRank(r.random, codeFileCount))
+	r.measure(statCodeOperation, 0, func() error {
+		info, err := r.volume.Stat(r.getPath(name))
+		if err == nil && info.Size() != getFileSize(name) {
+			return fmt.Errorf("%w: %s has %d bytes", errWrongAnswer, name, info.Size())
+		}
+		return requireExistence(err)
+	})
+}
+
+func readCode(r *request) { r.read(readCodeOperation, getCodeName(drawRank(r.random, codeFileCount))) }
+
+func (r *request) read(kind operation, name string) bool {
+	return r.measure(kind, getFileSize(name), func() error { return verifyFile(r.volume, r.getPath(name)) })
+}
+
+func statMissing(r *request) {
+	name := getCodeName(drawRank(r.random, codeFileCount)) + ".override"
+	r.measure(statMissingOperation, 0, func() error {
+		_, err := r.volume.Stat(r.getPath(name))
+		if err == nil {
+			return fmt.Errorf("%w: %s exists", errWrongAnswer, name)
+		} else if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	})
+}
+
+// imageList holds the images that the clients of one process most recently saved or heard of.
+type imageList struct {
+	mutex sync.Mutex
+	names [recentImageCount]string
+	count int
+}
+
+func (l *imageList) addImage(name string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.names[l.count%recentImageCount] = name
+	l.count++
+}
+
+// drawImage favours recent images. It returns "" if there is none.
+func (l *imageList) drawImage(random *rand.Rand) string {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.count == 0 {
+		return ""
+	}
+	return l.names[(l.count-1-drawRank(random, min(l.count, recentImageCount)))%recentImageCount]
+}
+
+func readImage(r *request) {
+	if name := r.images.drawImage(r.random); name != "" {
+		r.read(readImageOperation, name)
+	} else {
+		readCode(r)
+	}
+}
+
+func renderImage(r *request) {
+	directory := getRenderDirectory(r.target.Region, r.random.IntN(renderDirectoryCount))
+	if name := path.Join(directory, r.generateName(drawFileSize(r.random))); r.saveAndKeep(saveOperation, name) {
+		r.images.addImage(name)
+	}
+}
+
+// publishUpload saves an upload and announces it with a job that is named after it.
+func publishUpload(r *request) {
+	if name, isKept := saveUpload(r); isKept {
+		r.images.addImage(name)
+		deliverJob(r, fmt.Sprintf("%s+.%d", path.Base(name), jobSize))
+	}
+}
+
+// consumeUpload claims a job, usually from another region, and reads the upload that it announces.
+func consumeUpload(r *request) {
+	if job, isClaimed := claimJob(r); isClaimed {
+		upload, _, _ := strings.Cut(job, "+")
+		if name := path.Join(uploadDirectory, upload); r.read(readUploadOperation, name) {
+			r.images.addImage(name)
+		}
+	}
+}
+
+// updateSession increments the counter in a locked file, as PHP rewrites a session.
+func updateSession(r *request) {
+	// Sessions belong to different users, so they are far less skewed than code and images.
+	count := sessionsPerClient * r.config.ClientCount
+	index := rand.NewZipf(r.random, 1.1, float64(count)/4, uint64(count-1)).Uint64()
+	updated := receipt{Kind: incrementedCounter, Name: fmt.Sprintf("%s/sessions/%s-%d", r.target.Region, r.config.Host, index)}
+	if r.measure(sessionOperation, sessionSize, func() error {
+		return useFile(r.volume, r.getPath(updated.Name), os.O_RDWR|os.O_CREATE, func(opened file) error {
+			if err := opened.Lock(); err != nil {
+				return err
+			}
+			counter, err := readCounter(opened)
+			if err != nil {
+				return err
+			}
+			updated.Offset = counter + 1
+			_, err = opened.WriteAt(binary.LittleEndian.AppendUint64(make([]byte, 0, sessionSize), uint64(counter+1))[:sessionSize], 0)
+			return err
+		})
+	}) {
+		r.reporter.addReceipt(updated)
+	}
+}
+
+// readCounter returns the counter of a session file, which is 0 if the file is empty.
+func readCounter(opened file) (int64, error) {
+	var content [sessionSize]byte
+	if _, err := opened.ReadAt(content[:], 0); err != nil && !errors.Is(err, io.EOF) {
+		return 0, err
+	}
+	return int64(binary.LittleEndian.Uint64(content[:])), nil
+}

@@ -1,0 +1,270 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path"
+	"time"
+)
+
+// operation names a timed step. A request consists of one or more.
+type operation string
+
+const (
+	saveOperation        operation = "save"
+	saveSharedOperation  operation = "save-shared"
+	bulkOperation        operation = "bulk"
+	fsyncOperation       operation = "fsync"
+	appendOperation      operation = "append"
+	deliverOperation     operation = "deliver"
+	listOperation        operation = "list"
+	claimOperation       operation = "claim"
+	deleteOperation      operation = "delete"
+	sessionOperation     operation = "session"
+	readCodeOperation    operation = "read-code"
+	statCodeOperation    operation = "stat-code"
+	statMissingOperation operation = "stat-missing"
+	readImageOperation   operation = "read-image"
+	readUploadOperation  operation = "read-upload"
+)
+
+// floors holds the durable mutations. A save's floor leaves out the transfer time.
+var floors = map[operation]floor{
+	saveOperation:       {commitCount: 1, isCreate: true},
+	saveSharedOperation: {commitCount: 1, sharedLookupCount: 1, isCreate: true},
+	bulkOperation:       {commitCount: 1, isCreate: true},
+	fsyncOperation:      {commitCount: 1},
+	appendOperation:     {commitCount: 1},
+	deliverOperation:    {commitCount: 1, sharedLookupCount: 1},
+	claimOperation:      {commitCount: 1, sharedLookupCount: 1},
+	deleteOperation:     {commitCount: 1},
+	sessionOperation:    {commitCount: 2},
+}
+
+const (
+	// smallFileSize is the largest save that is also reported apart, because its floor needs no transfer time.
+	smallFileSize   = 256 << 10
+	smallFileSuffix = "<=256KiB"
+
+	defaultBulkSize = 64 << 20
+	fsyncSize       = 4 << 10
+	jobSize         = 1 << 10
+	deleteDelay     = 10 * time.Second
+	// maxQueuedJobs bounds the jobs that a client remembers from one listing.
+	maxQueuedJobs = 16
+)
+
+// Directories and files below the run's directory that all regions write.
+const (
+	uploadDirectory  = "shared/uploads/2027/01"
+	spoolTemporary   = "shared/spool/tmp"
+	spoolQueue       = "shared/spool/new"
+	spoolClaimed     = "shared/spool/cur"
+	sharedAppendFile = "shared/log/records"
+)
+
+type weightedRequest struct {
+	weight float64
+	run    func(*request)
+}
+
+type workload struct {
+	// headline is the operation whose latency is also reported per second.
+	headline operation
+	requests []weightedRequest
+	// prepare creates the files that the requests of region expect.
+	prepare func(volume fileSystem, root, region string) error
+}
+
+var workloads = map[string]workload{
+	"save":        {headline: saveOperation, requests: []weightedRequest{{1, saveOwnFile}}},
+	"save-shared": {headline: saveSharedOperation, requests: []weightedRequest{{1, func(r *request) { saveUpload(r) }}}},
+	"bulk":        {headline: bulkOperation, requests: []weightedRequest{{1, saveBulkFile}}},
+	"fsync":       {headline: fsyncOperation, requests: []weightedRequest{{1, syncBlock}}},
+	"append":      {headline: appendOperation, requests: []weightedRequest{{1, appendRecord}}},
+	"spool":       {headline: deliverOperation, requests: []weightedRequest{{1, runSpoolCycle}}},
+	"publisher":   publisherWorkload,
+}
+
+func (w workload) chooseRequest(random *rand.Rand) func(*request) {
+	total := 0.0
+	for _, candidate := range w.requests {
+		total += candidate.weight
+	}
+	remaining := random.Float64() * total
+	for _, candidate := range w.requests {
+		if remaining -= candidate.weight; remaining < 0 {
+			return candidate.run
+		}
+	}
+	return w.requests[0].run
+}
+
+// drawFileSize draws from a log-normal distribution with a median of 10 KB and a p90 of 150 KB.
+func drawFileSize(random *rand.Rand) int64 {
+	const median, p90, normalP90 = 10e3, 150e3, 1.2815515655
+	return int64(min(defaultBulkSize, math.Ceil(median*math.Exp(random.NormFloat64()*math.Log(p90/median)/normalP90))))
+}
+
+// generateName returns a new file name that encodes size, or the configured size if there is one.
+func (r *request) generateName(size int64) string {
+	if r.config.FileSize != 0 {
+		size = r.config.FileSize
+	}
+	return fmt.Sprintf("%s.%d", r.id, size)
+}
+
+// save times the save of name, and reports whether it succeeded.
+func (r *request) save(kind operation, name string) bool {
+	flags := os.O_TRUNC
+	if r.config.IsExclusive {
+		flags = os.O_EXCL
+	}
+	return r.measure(kind, getFileSize(name), func() error { return saveFile(r.volume, r.getPath(name), flags) })
+}
+
+// saveAndKeep saves name and then either has it audited or deletes it later. It reports whether the file stays.
+func (r *request) saveAndKeep(kind operation, name string) bool {
+	if !r.save(kind, name) {
+		return false
+	}
+	if r.random.Float64() < r.config.DeleteShare {
+		r.runLater(deleteDelay, func(r *request) {
+			r.measure(deleteOperation, 0, func() error { return requireExistence(r.volume.Remove(r.getPath(name))) })
+		})
+		return false
+	}
+	r.reporter.addReceipt(receipt{Kind: savedFile, Name: name})
+	return true
+}
+
+func saveOwnFile(r *request) {
+	r.saveAndKeep(saveOperation, path.Join(r.ownDirectory, r.generateName(drawFileSize(r.random))))
+}
+
+func saveBulkFile(r *request) {
+	r.saveAndKeep(bulkOperation, path.Join(r.ownDirectory, r.generateName(defaultBulkSize)))
+}
+
+// saveUpload returns the name of the new file, and whether it stays.
+func saveUpload(r *request) (string, bool) {
+	name := path.Join(uploadDirectory, r.generateName(drawFileSize(r.random)))
+	return name, r.saveAndKeep(saveSharedOperation, name)
+}
+
+// openFile is a file that stays open between requests. One request uses it at a time.
+type openFile struct {
+	file
+	name string
+	size int64
+}
+
+// useOpenFile times use on an idle file of the client. If there is none, it opens name.
+func (r *request) useOpenFile(kind operation, size int64, name string, flags int, use func(*openFile) error) bool {
+	return r.measure(kind, size, func() error {
+		var current *openFile
+		select {
+		case current = <-r.idleFiles:
+		default:
+			opened, err := r.volume.OpenFile(r.getPath(name), os.O_WRONLY|os.O_CREATE|flags)
+			if err != nil {
+				return err
+			}
+			current = &openFile{file: opened, name: name}
+		}
+		err := use(current)
+		if err == nil {
+			err = current.Sync()
+		}
+		if err != nil {
+			return errors.Join(err, current.Close())
+		}
+		r.idleFiles <- current
+		return nil
+	})
+}
+
+func syncBlock(r *request) {
+	synced := receipt{Kind: syncedRange, Size: fsyncSize}
+	if r.useOpenFile(fsyncOperation, fsyncSize, path.Join(r.ownDirectory, r.id), 0, func(current *openFile) error {
+		block := make([]byte, fsyncSize)
+		generateContent(block, getContentKey(current.name), current.size)
+		synced.Name, synced.Offset = current.name, current.size
+		current.size += fsyncSize
+		_, err := current.WriteAt(block, synced.Offset)
+		return err
+	}) {
+		r.reporter.addReceipt(synced)
+	}
+}
+
+func appendRecord(r *request) {
+	if r.useOpenFile(appendOperation, recordSize, sharedAppendFile, os.O_APPEND, func(current *openFile) error {
+		_, err := current.Write(encodeRecord(r.id))
+		return err
+	}) {
+		r.reporter.addReceipt(receipt{Kind: appendedRecord, Name: r.id})
+	}
+}
+
+func runSpoolCycle(r *request) {
+	deliverJob(r, fmt.Sprintf("%s.%d", r.id, jobSize))
+	appendRecord(r)
+	if job, isClaimed := claimJob(r); isClaimed {
+		r.measure(readUploadOperation, jobSize, func() error { return verifyFile(r.volume, r.getPath(path.Join(spoolClaimed, job))) })
+	}
+}
+
+// deliverJob saves a job under a temporary name and renames it into the queue.
+func deliverJob(r *request, job string) {
+	temporary := path.Join(spoolTemporary, job)
+	if r.save(saveSharedOperation, temporary) && r.measure(deliverOperation, 0, func() error {
+		return requireExistence(r.volume.Rename(r.getPath(temporary), r.getPath(path.Join(spoolQueue, job))))
+	}) {
+		r.reporter.addReceipt(receipt{Kind: deliveredJob, Name: job})
+	}
+}
+
+// claimJob tries to claim a job from the client's last listing of the queue. Losing the race is a valid answer.
+func claimJob(r *request) (job string, isClaimed bool) {
+	if len(r.queuedJobs) == 0 {
+		r.measure(listOperation, 0, r.listJobs)
+	}
+	select {
+	case job = <-r.queuedJobs:
+	default:
+		return "", false
+	}
+	r.measure(claimOperation, 0, func() error {
+		err := r.volume.Rename(r.getPath(path.Join(spoolQueue, job)), r.getPath(path.Join(spoolClaimed, job)))
+		if isClaimed = err == nil; errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	})
+	if isClaimed {
+		r.reporter.addReceipt(receipt{Kind: claimedJob, Name: job})
+	}
+	return job, isClaimed
+}
+
+func (r *request) listJobs() error {
+	entries, err := r.volume.ReadDir(r.getPath(spoolQueue))
+	for index := 1; index < len(entries); index++ {
+		if entries[index].Name() == entries[index-1].Name() {
+			return fmt.Errorf("%w: a listing has job %s twice", errWrongAnswer, entries[index].Name())
+		}
+	}
+	// A small random share of the queue keeps both collisions and listings rare.
+	for _, index := range r.random.Perm(len(entries))[:min(maxQueuedJobs, (len(entries)+15)/16)] {
+		select {
+		case r.queuedJobs <- entries[index].Name():
+		default:
+		}
+	}
+	return requireExistence(err)
+}
