@@ -71,6 +71,10 @@ func (inode *Inode) WithXattrs(xattrs []*metapb.Xattr) *Inode {
 	return &extended
 }
 
+func (inode *Inode) isDirectory() bool {
+	return inode.Attributes.GetMode()&syscall.S_IFMT == syscall.S_IFDIR
+}
+
 func (inode *Inode) getSize() int64 {
 	size := int64(len(inode.Attributes.GetSymlinkTarget())) + entryOverhead
 	for _, window := range inode.windows {
@@ -123,8 +127,7 @@ func (cache *Cache) GetInode(inode volume.InodeID) (InodeView, bool) {
 		LinkedTime: cached.linkedTime,
 		IsRecalled: !getExpiry(cached.recalledLease).IsZero(),
 	}
-	isDirectory := cached.inode.Attributes.GetMode()&syscall.S_IFMT == syscall.S_IFDIR
-	if isDirectory && view.IsLeased() && getExpiry(cached.listingLease).IsZero() {
+	if cached.inode.isDirectory() && view.IsLeased() && getExpiry(cached.listingLease).IsZero() {
 		if limit := view.Stamp.Time.Add(MaxDirectoryLag); !limit.After(time.Now()) {
 			view.ValidUntil = time.Time{}
 		} else if limit.Before(view.ValidUntil) {

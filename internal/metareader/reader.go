@@ -22,9 +22,10 @@ var errMissingFact = errors.New("the response lacks the requested fact")
 
 // Reader is safe for concurrent use.
 type Reader struct {
-	cache        *metacache.Cache
-	getSession   func() *router.Session
-	hits, misses prometheus.Counter
+	cache         *metacache.Cache
+	getSession    func() *router.Session
+	hits, misses  prometheus.Counter
+	revalidations prometheus.Counter
 
 	mu sync.Mutex
 	// flights holds a channel for each key that is being fetched, which is closed afterwards.
@@ -39,6 +40,9 @@ func New(cache *metacache.Cache, getSession func() *router.Session, registerer p
 	return &Reader{
 		cache: cache, getSession: getSession, flights: make(map[volume.Key]chan struct{}),
 		hits: reads.WithLabelValues("hit"), misses: reads.WithLabelValues("miss"),
+		revalidations: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
+			Name: "kivo_client_revalidations_total", Help: "Requests that renew cached facts after their lease became void.",
+		}),
 	}
 }
 
@@ -209,12 +213,20 @@ func (reader *Reader) fetchInode(ctx context.Context, query Query) (metacache.In
 // A key whose last answer had none is therefore fetched by each caller.
 func (reader *Reader) load(ctx context.Context, key volume.Key, peek func() (metacache.Validity, bool), fetch func() error) error {
 	validity, isUsable := peek()
+	if !isUsable && validity.NeedsRevalidation {
+		if err := reader.revalidateShard(ctx, key.Inode.Shard()); err != nil {
+			return err
+		}
+		validity, isUsable = peek()
+	}
 	if !isUsable && (validity.IsGranted || validity.Stamp.Tick == 0) {
 		endFlight, err := reader.joinFlight(ctx, key)
 		if err != nil {
 			return err
 		}
-		defer endFlight()
+		if endFlight != nil {
+			defer endFlight()
+		}
 		_, isUsable = peek()
 	}
 	if isUsable {
@@ -224,7 +236,8 @@ func (reader *Reader) load(ctx context.Context, key volume.Key, peek func() (met
 	return fetch()
 }
 
-// joinFlight waits for the flight of key if there is one. Otherwise it starts one, which lasts until end is called.
+// joinFlight waits for the flight of key if there is one, and then returns a nil end.
+// Otherwise it starts one, which lasts until end is called.
 func (reader *Reader) joinFlight(ctx context.Context, key volume.Key) (end func(), err error) {
 	reader.mu.Lock()
 	flight, isInFlight := reader.flights[key]
@@ -236,7 +249,7 @@ func (reader *Reader) joinFlight(ctx context.Context, key volume.Key) (end func(
 	if isInFlight {
 		select {
 		case <-flight:
-			return func() {}, nil
+			return nil, nil
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
