@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 
 	"github.com/kivane/kivo/internal/metacache"
 	"github.com/kivane/kivo/internal/pb/metapb"
@@ -41,7 +40,9 @@ func (backend transactionBackend) GetAttributes(ctx context.Context, inode volum
 }
 
 func (backend transactionBackend) GetUsage(ctx context.Context, shard volume.ShardID) (*metapb.Usage, error) {
-	return nil, errors.ErrUnsupported
+	request := &metapb.Request{Shard: uint32(shard), Kind: &metapb.Request_GetUsage{GetUsage: &metapb.GetUsage{}}}
+	response, err := backend.inodes.router.Session().Call(ctx, request, nil)
+	return response.GetUsage(), err
 }
 
 func (backend transactionBackend) NewInode(ctx context.Context, shard volume.ShardID) (volume.InodeID, error) {
