@@ -1,12 +1,15 @@
 package control
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/kivane/kivo/internal/pb/controlpb"
 	"github.com/kivane/kivo/internal/pb/statuspb"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -21,6 +24,30 @@ func (service *Service) CheckReady() error {
 		return nil
 	default:
 		return errors.New("the node has not reached the control log yet")
+	}
+}
+
+func describeSession(record *controlpb.SessionRecord) string {
+	client := record.GetOpening().GetClient()
+	return fmt.Sprintf("session %d (host %q, mount %q)", record.GetId(), client.GetHostName(), client.GetMountName())
+}
+
+// NewSessionNamer returns a function that describes a session to operators. Its
+// first call lists the sessions; if that fails, it gives only their numbers.
+func (service *Service) NewSessionNamer(ctx context.Context) func(volume.SessionID) string {
+	listSessions := sync.OnceValues(func() (*controlpb.ListSessionsResponse, error) {
+		ctx, cancel := context.WithTimeout(ctx, peerAttemptTimeout)
+		defer cancel()
+		return service.ListSessions(ctx)
+	})
+	return func(id volume.SessionID) string {
+		listing, _ := listSessions()
+		for _, session := range listing.GetSessions() {
+			if session.GetRecord().GetId() == uint64(id) {
+				return describeSession(session.GetRecord())
+			}
+		}
+		return fmt.Sprintf("session %d", id)
 	}
 }
 
@@ -49,8 +76,7 @@ func (service *Service) GetStatus() *statuspb.Section {
 			continue
 		}
 		if lateCount++; lateCount <= maxWarningCount {
-			client := sessions[id].GetOpening().GetClient()
-			warning := fmt.Sprintf("session %d (host %q, mount %q) has not renewed for %v", id, client.GetHostName(), client.GetMountName(), idleDuration.Round(time.Second))
+			warning := fmt.Sprintf("%s has not renewed for %v", describeSession(sessions[id]), idleDuration.Round(time.Second))
 			if isEnding(sessions[id]) {
 				warning += "; it keeps its locks until every shard has fenced it"
 			}

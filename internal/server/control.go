@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"errors"
 
 	"google.golang.org/grpc"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/kivane/kivo/internal/pb/controlpb"
 	"github.com/kivane/kivo/internal/pb/statuspb"
 	"github.com/kivane/kivo/internal/pki"
+	"github.com/kivane/kivo/internal/shard"
 	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -45,13 +45,26 @@ func (node *Node) GetControl() *control.Service { return node.control }
 type controlShards struct{ node *Node }
 
 func (shards controlShards) FenceSessions(ctx context.Context, id volume.ShardID, sessions []volume.SessionID) error {
-	return errors.ErrUnsupported
+	return shards.node.shards.FenceSessions(ctx, id, sessions)
 }
 
 func (shards controlShards) PurgeSessions(ctx context.Context, id volume.ShardID, sessions []volume.SessionID) error {
-	return errors.ErrUnsupported
+	return shards.node.shards.PurgeSessions(ctx, id, sessions)
 }
 
 func (shards controlShards) ViewLocalReplica(ctx context.Context, id volume.ShardID, view func(kv.Reader)) error {
-	return errors.ErrUnsupported
+	replica := shards.node.shards.GetReplica(id)
+	if replica == nil {
+		return shard.ErrUnavailable
+	}
+	if err := replica.Barrier(ctx); err != nil {
+		return err
+	}
+	snapshot, err := replica.NewSnapshot()
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	view(snapshot)
+	return nil
 }
