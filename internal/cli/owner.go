@@ -1,0 +1,214 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/config"
+	"github.com/kivane/kivo/internal/mount"
+	"github.com/kivane/kivo/internal/pb/clusterpb"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/transport"
+)
+
+const ownerTimeout = 30 * time.Second
+
+func init() { register(groupInspect, newOwnerCommand) }
+
+// ownerReport is the output of `kivo owner`.
+type ownerReport struct {
+	Home        string `json:"home"`
+	OwnerRegion string `json:"owner_region"`
+	Epoch       uint64 `json:"epoch"`
+	IsPinned    bool   `json:"pinned"`
+	// RecordPath is the subtree that moves as one. It is empty where a shard's default applies.
+	RecordPath      string             `json:"record_path"`
+	Reason          string             `json:"reason"`
+	ChangedAt       time.Time          `json:"changed_at,omitzero"`
+	WritesPerSecond map[string]float64 `json:"writes_per_second"`
+}
+
+var ownerReasons = map[metapb.Reason]string{
+	metapb.Reason_REASON_DEFAULT:  "the hub owns what no record covers",
+	metapb.Reason_REASON_CREATED:  "created from this region",
+	metapb.Reason_REASON_TRAFFIC:  "most writes came from this region",
+	metapb.Reason_REASON_SHARED:   "written from several regions, so the hub owns it",
+	metapb.Reason_REASON_PARENT:   "followed its parent",
+	metapb.Reason_REASON_OPERATOR: "set by an operator",
+}
+
+func newOwnerReport(location *metapb.Location, recordPath []byte, regions []string) ownerReport {
+	record := location.GetRecord()
+	report := ownerReport{
+		Home: regions[record.GetHome()], OwnerRegion: regions[location.GetOwnerRegion()], Epoch: record.GetEpoch(), IsPinned: record.GetIsPinned(),
+		RecordPath: escapeClientName(recordPath), Reason: ownerReasons[record.GetReason()], WritesPerSecond: map[string]float64{},
+	}
+	if changed := record.GetChangedUnixNanoseconds(); changed != 0 {
+		report.ChangedAt = time.Unix(0, changed).UTC().Truncate(time.Millisecond)
+	}
+	for region, rate := range location.GetWriteRates() {
+		report.WritesPerSecond[regions[region]] = rate
+	}
+	return report
+}
+
+func newOwnerCommand(global *globalOptions) *cobra.Command {
+	var isJSON bool
+	// newRun returns the body of a command that sends change, or only asks if change is nil.
+	newRun := func(change *metapb.SetOwnerRequest) func(*cobra.Command, []string) error {
+		return func(command *cobra.Command, arguments []string) error {
+			ctx, cancel := context.WithTimeout(command.Context(), ownerTimeout)
+			defer cancel()
+			report, regions, err := runOwner(ctx, global, arguments, change)
+			if err != nil {
+				return err
+			}
+			if isJSON {
+				return printJSON(command, report)
+			}
+			return printOwner(command, report, regions)
+		}
+	}
+	command := &cobra.Command{
+		Use:   "owner PATH",
+		Short: "Show which region owns a path, and why",
+		Long: `Show which region owns a path, the recent writes of each region, and the reason for the last move.
+PATH is a path inside a mount, or else a path from the root of the volume that --config names.
+The owner differs from the home while the home region is down.`,
+		Example: "  kivo owner /mnt/kivo/uploads\n  kivo owner /uploads/2027 --config admin.yaml --json",
+		Args:    cobra.ExactArgs(1),
+		RunE:    newRun(nil),
+	}
+	command.PersistentFlags().BoolVar(&isJSON, "json", false, "print JSON")
+	command.AddCommand(&cobra.Command{
+		Use: "pin PATH [REGION]", Short: "Keep a subtree in a region, or in its current home",
+		Example: "  kivo owner pin /uploads europe", Args: cobra.RangeArgs(1, 2), RunE: newRun(&metapb.SetOwnerRequest{IsPinned: true}),
+	}, &cobra.Command{
+		Use: "unpin PATH", Short: "Let a subtree follow its writers again",
+		Example: "  kivo owner unpin /uploads", Args: cobra.ExactArgs(1), RunE: newRun(&metapb.SetOwnerRequest{}),
+	}, &cobra.Command{
+		Use: "move PATH REGION", Short: "Hand a subtree to a region now, and leave it free to move again",
+		Example: "  kivo owner move /uploads west", Args: cobra.ExactArgs(2), RunE: newRun(&metapb.SetOwnerRequest{}),
+	})
+	return command
+}
+
+func runOwner(ctx context.Context, global *globalOptions, arguments []string, change *metapb.SetOwnerRequest) (ownerReport, []string, error) {
+	configPath, inode, err := resolveOwnerPath(ctx, global, arguments[0], change != nil)
+	if err != nil {
+		return ownerReport{}, nil, err
+	}
+	clientConfig, err := config.LoadClient(configPath)
+	if err != nil {
+		return ownerReport{}, nil, err
+	}
+	if len(arguments) == 2 {
+		region, err := clientConfig.Cluster.FindRegion(arguments[1])
+		if err != nil {
+			return ownerReport{}, nil, usageError{err}
+		}
+		change.Home = new(uint32(region))
+	}
+	endpoint, err := transport.LoadEndpoint(clientConfig)
+	if err != nil {
+		return ownerReport{}, nil, err
+	}
+	owner, err := callOwnership(ctx, endpoint, func(ctx context.Context, service metapb.OwnershipClient) (*metapb.Owner, error) {
+		if change == nil {
+			return service.GetOwner(ctx, &metapb.GetOwnerRequest{Inode: uint64(inode)})
+		}
+		change.Inode = uint64(inode)
+		return service.SetOwner(ctx, change)
+	})
+	if err != nil {
+		return ownerReport{}, nil, fmt.Errorf("%q: %w", arguments[0], err)
+	}
+	return newOwnerReport(owner.Location, owner.RecordPath, endpoint.Cluster.Regions), endpoint.Cluster.Regions, nil
+}
+
+// resolveOwnerPath returns the inode of path and the configuration to ask about it with.
+func resolveOwnerPath(ctx context.Context, global *globalOptions, path string, isChange bool) (configPath string, inode client.Inode, err error) {
+	configPath, configErr := global.getConfigPath()
+	location, mountErr := mount.GetLocation(path)
+	switch {
+	case configErr != nil && isChange:
+		return "", 0, fmt.Errorf("changing an owner needs the administrator's configuration: %w", configErr)
+	case configErr != nil && mountErr != nil:
+		return "", 0, errors.Join(mountErr, configErr)
+	case configErr != nil:
+		return location.ConfigPath, location.Inode, nil
+	case mountErr == nil:
+		return configPath, location.Inode, nil
+	}
+	connection, err := client.Connect(ctx, client.Options{ConfigPath: configPath, Name: "kivo owner"})
+	if err != nil {
+		return "", 0, err
+	}
+	attributes, err := connection.Resolve(ctx, path)
+	return configPath, attributes.Inode, errors.Join(err, connection.Close(ctx))
+}
+
+// callOwnership runs call on one founding node after another, without waiting for a silent one, until one gives a definite answer.
+func callOwnership(ctx context.Context, endpoint transport.Endpoint, call func(context.Context, metapb.OwnershipClient) (*metapb.Owner, error)) (*metapb.Owner, error) {
+	const hedgeDelay = 500 * time.Millisecond
+	pool := transport.NewPool(endpoint, func() *clusterpb.ClusterMap { return nil })
+	defer pool.Close()
+	type answer struct {
+		owner *metapb.Owner
+		err   error
+	}
+	members := endpoint.Cluster.Nodes
+	answers := make(chan answer, len(members))
+	var failures []error
+	for startedCount := 0; len(failures) < len(members); {
+		if startedCount < len(members) {
+			service := metapb.NewOwnershipClient(pool.Get(members[startedCount].ID, transport.ClassMetadata))
+			startedCount++
+			go func() {
+				owner, err := call(ctx, service)
+				answers <- answer{owner, err}
+			}()
+		}
+		select {
+		case <-time.After(hedgeDelay):
+		case first := <-answers:
+			failure := errors.New(status.Convert(first.err).Message())
+			switch status.Code(first.err) {
+			case codes.OK:
+				return first.owner, nil
+			case codes.NotFound, codes.PermissionDenied, codes.FailedPrecondition:
+				return nil, failure
+			default:
+				failures = append(failures, failure)
+			}
+		}
+	}
+	return nil, fmt.Errorf("no node answered: %w", errors.Join(failures...))
+}
+
+func printOwner(command *cobra.Command, report ownerReport, regions []string) error {
+	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "Owner:\t%s\nHome:\t%s\nEpoch:\t%d\nPinned:\t%t\n", report.OwnerRegion, report.Home, report.Epoch, report.IsPinned)
+	if report.RecordPath != "" {
+		fmt.Fprintf(table, "Record:\t%s, set at %s\n", report.RecordPath, report.ChangedAt.Format(time.RFC3339))
+	}
+	fmt.Fprintf(table, "Reason:\t%s\nWrites/s:\t%s\n", report.Reason, formatWriteRates(report, regions))
+	return table.Flush()
+}
+
+func formatWriteRates(report ownerReport, regions []string) string {
+	rates := make([]string, len(regions))
+	for position, region := range regions {
+		rates[position] = fmt.Sprintf("%s %.1f", region, report.WritesPerSecond[region])
+	}
+	return strings.Join(rates, ", ")
+}

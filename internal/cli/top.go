@@ -1,0 +1,143 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kivane/kivo/internal/health"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/transport"
+)
+
+func init() { register(groupInspect, newTopCommand) }
+
+type topReport struct {
+	Subtrees []topSubtree `json:"subtrees"`
+	Requests []topRequest `json:"slowest_requests"`
+	// SilentNodes did not answer, so their shards and clients are missing.
+	SilentNodes []string `json:"silent_nodes"`
+}
+
+type topSubtree struct {
+	Path string `json:"path"`
+	ownerReport
+	totalRate float64
+}
+
+type topRequest struct {
+	Milliseconds float64 `json:"milliseconds"`
+	Kind         string  `json:"kind"`
+	Path         string  `json:"path"`
+	Session      uint64  `json:"session"`
+	Node         string  `json:"node"`
+	AgeSeconds   float64 `json:"age_seconds"`
+}
+
+func newTopCommand(global *globalOptions) *cobra.Command {
+	var (
+		isJSON   bool
+		rowCount uint
+	)
+	command := &cobra.Command{
+		Use:     "top",
+		Short:   "Show the busiest subtrees and the slowest requests",
+		Long:    "Show the subtrees with the most writes in the last 4 s, with their owners, and the slowest requests of the last minute.",
+		Example: "  kivo top\n  watch kivo top --rows 5\n  kivo top --json | jq '.subtrees[0]'",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			endpoint, err := global.loadEndpoint()
+			if err != nil {
+				return err
+			}
+			report, err := collectTop(command.Context(), endpoint)
+			if err != nil {
+				return err
+			}
+			report.Subtrees = report.Subtrees[:min(uint(len(report.Subtrees)), rowCount)]
+			report.Requests = report.Requests[:min(uint(len(report.Requests)), rowCount)]
+			if isJSON {
+				return printJSON(command, report)
+			}
+			return printTop(command, report, endpoint.Cluster.Regions)
+		},
+	}
+	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
+	command.Flags().UintVar(&rowCount, "rows", 10, "rows per table")
+	return command
+}
+
+func collectTop(ctx context.Context, endpoint transport.Endpoint) (*topReport, error) {
+	const timeout = 10 * time.Second
+	collector, err := health.NewCollector(endpoint)
+	if err != nil {
+		return nil, err
+	}
+	defer collector.Close()
+	nodes := collector.GetStatus(ctx).Nodes
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	activities, failures := make([]*metapb.Activity, len(nodes)), make([]error, len(nodes))
+	var group sync.WaitGroup
+	for position, node := range nodes {
+		if node.IsReachable {
+			service := metapb.NewOwnershipClient(collector.Pool.Get(node.ID, transport.ClassMetadata))
+			group.Go(func() { activities[position], failures[position] = service.GetActivity(ctx, &metapb.GetActivityRequest{}) })
+		}
+	}
+	group.Wait()
+
+	report := &topReport{Subtrees: []topSubtree{}, Requests: []topRequest{}, SilentNodes: []string{}}
+	for position, activity := range activities {
+		if activity == nil {
+			report.SilentNodes = append(report.SilentNodes, nodes[position].Name)
+		}
+		report.add(nodes[position].Name, activity, endpoint.Cluster.Regions)
+	}
+	if len(report.SilentNodes) == len(nodes) {
+		return nil, errors.Join(errors.New("no node answered; `kivo status` says why"), errors.Join(failures...))
+	}
+	slices.SortFunc(report.Subtrees, func(left, right topSubtree) int { return cmp.Compare(right.totalRate, left.totalRate) })
+	slices.SortFunc(report.Requests, func(left, right topRequest) int { return cmp.Compare(right.Milliseconds, left.Milliseconds) })
+	return report, nil
+}
+
+func (report *topReport) add(node string, activity *metapb.Activity, regions []string) {
+	for _, subtree := range activity.GetBusySubtrees() {
+		row := topSubtree{Path: escapeClientName(subtree.Path), ownerReport: newOwnerReport(subtree.Location, nil, regions)}
+		for _, rate := range row.WritesPerSecond {
+			row.totalRate += rate
+		}
+		report.Subtrees = append(report.Subtrees, row)
+	}
+	for _, request := range activity.GetSlowRequests() {
+		report.Requests = append(report.Requests, topRequest{
+			Milliseconds: time.Duration(request.DurationNanoseconds).Round(100*time.Microsecond).Seconds() * 1000,
+			Kind:         request.Kind, Path: escapeClientName(request.Path), Session: request.Session, Node: node,
+			AgeSeconds: time.Duration(request.AgeNanoseconds).Round(time.Second).Seconds(),
+		})
+	}
+}
+
+func printTop(command *cobra.Command, report *topReport, regions []string) error {
+	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "WRITES/S\tOWNER\tBY REGION\tSUBTREE")
+	for _, row := range report.Subtrees {
+		fmt.Fprintf(table, "%.1f\t%s\t%s\t%s\n", row.totalRate, row.OwnerRegion, formatWriteRates(row.ownerReport, regions), row.Path)
+	}
+	fmt.Fprintln(table, "\nDURATION\tAGO\tKIND\tSESSION\tNODE\tPATH")
+	for _, row := range report.Requests {
+		fmt.Fprintf(table, "%.1f ms\t%.0f s\t%s\t%d\t%s\t%s\n", row.Milliseconds, row.AgeSeconds, row.Kind, row.Session, row.Node, row.Path)
+	}
+	if len(report.SilentNodes) > 0 {
+		fmt.Fprintf(table, "\nNo answer from %v.\n", report.SilentNodes)
+	}
+	return table.Flush()
+}
