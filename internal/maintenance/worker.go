@@ -23,8 +23,8 @@ const (
 
 	// rescanInterval is the time after which a worker returns to the items that it could not finish.
 	rescanInterval = 2 * time.Second
-	// batchTimeout bounds the work on one batch of items.
-	batchTimeout = 15 * time.Second
+	// batchTimeout bounds the work on one batch of items, including a collection round that waits for a dead session.
+	batchTimeout = time.Minute
 )
 
 // task is one kind of work on one queue.
@@ -44,7 +44,7 @@ func (s *service) listTasks() []task {
 		{name: "recover_intents", queue: metapb.Queue_QUEUE_INTENTS, minAge: recoveryAge, batchSize: 512, process: s.recoverIntents},
 		{name: "recover_uploads", queue: metapb.Queue_QUEUE_UPLOADS, minAge: recoveryAge, batchSize: 512, process: s.recoverUploads},
 		{name: "forget_outcomes", queue: metapb.Queue_QUEUE_OUTCOMES, minAge: recoveryAge, batchSize: 512, process: s.forgetOutcomes},
-		{name: "collect_orphans", queue: metapb.Queue_QUEUE_ORPHANS, minAge: orphanAge, batchSize: 16384, process: s.collectOrphans},
+		{name: "collect_orphans", queue: metapb.Queue_QUEUE_ORPHANS, minAge: orphanAge, batchSize: 65536, process: s.collectOrphans},
 		{name: "reclaim_ranges", queue: metapb.Queue_QUEUE_ERASED_RANGES, batchSize: 16, process: s.completeItems},
 		{name: "merge_extents", queue: metapb.Queue_QUEUE_MERGES, batchSize: 32, process: s.mergeExtents},
 		{

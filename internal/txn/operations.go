@@ -18,6 +18,8 @@ type NewInode struct {
 	UID, GID      uint32
 	Device        uint64
 	SymlinkTarget string
+	// Shard, if set, overrides the placement policy for a directory.
+	Shard *volume.ShardID
 }
 
 func checkNames(names ...Name) error {
@@ -38,7 +40,7 @@ func (c *Coordinator) Create(ctx context.Context, name Name, inode NewInode) (*m
 	shard := name.Directory.Shard()
 	if inode.Mode&syscall.S_IFMT == syscall.S_IFDIR {
 		var err error
-		if shard, err = c.placeDirectory(ctx, name.Directory, template); err != nil {
+		if shard, err = c.placeDirectory(ctx, name.Directory, template, inode.Shard); err != nil {
 			return nil, err
 		}
 	}
@@ -52,7 +54,7 @@ func (c *Coordinator) Create(ctx context.Context, name Name, inode NewInode) (*m
 
 // placeDirectory chooses the shard of a new directory. Another shard than the
 // parent's cannot read the parent, so template then inherits its group here.
-func (c *Coordinator) placeDirectory(ctx context.Context, parentID volume.InodeID, template *metapb.Attributes) (volume.ShardID, error) {
+func (c *Coordinator) placeDirectory(ctx context.Context, parentID volume.InodeID, template *metapb.Attributes, override *volume.ShardID) (volume.ShardID, error) {
 	parent, err := c.backend.GetAttributes(ctx, parentID)
 	if errors.Is(err, syscall.ESTALE) {
 		err = syscall.ENOENT
@@ -64,6 +66,9 @@ func (c *Coordinator) placeDirectory(ctx context.Context, parentID volume.InodeI
 		c.background.Go(func() { c.placer.refreshUsage(c.ctx) })
 	}
 	shard := c.placer.chooseShard(parent)
+	if override != nil {
+		shard = *override
+	}
 	if shard != parentID.Shard() {
 		namespace.InheritGroup(parent, template)
 	}

@@ -1,0 +1,74 @@
+package namespacetest
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+type chunkID struct{ session, counter uint64 }
+
+// ChunkStore stands for the chunk stores of all regions. It implements maintenance.Chunks.
+type ChunkStore struct {
+	mu     sync.Mutex
+	chunks map[chunkID][]byte
+}
+
+func newChunkStore() *ChunkStore { return &ChunkStore{chunks: map[chunkID][]byte{}} }
+
+// UploadChunk stores data.
+func (store *ChunkStore) UploadChunk(_ context.Context, session volume.SessionID, counter uint64, inode volume.InodeID, data []byte) (*metapb.ChunkReference, error) {
+	store.mu.Lock()
+	defer store.mu.Unlock()
+	store.chunks[chunkID{uint64(session), counter}] = bytes.Clone(data)
+	return &metapb.ChunkReference{Session: uint64(session), Counter: counter, Inode: uint64(inode), Size: uint32(len(data))}, nil
+}
+
+// ReadChunk returns the data of chunk.
+func (store *ChunkStore) ReadChunk(chunk *metapb.ChunkReference) ([]byte, error) {
+	store.mu.Lock()
+	defer store.mu.Unlock()
+	data, isFound := store.chunks[chunkID{chunk.Session, chunk.Counter}]
+	if !isFound {
+		return nil, fmt.Errorf("chunk %d of session %d is not stored", chunk.Counter, chunk.Session)
+	}
+	return data, nil
+}
+
+// ResolveUpload reports whether chunk is stored.
+func (store *ChunkStore) ResolveUpload(_ context.Context, chunk *metapb.ChunkReference) (bool, error) {
+	_, err := store.ReadChunk(chunk)
+	return err == nil, nil
+}
+
+// DeleteChunks deletes chunks.
+func (store *ChunkStore) DeleteChunks(_ context.Context, chunks []*metapb.ChunkReference) error {
+	store.mu.Lock()
+	defer store.mu.Unlock()
+	for _, chunk := range chunks {
+		delete(store.chunks, chunkID{chunk.Session, chunk.Counter})
+	}
+	return nil
+}
+
+// LocateChunks implements fsck.Source.
+func (store *ChunkStore) LocateChunks(_ context.Context, chunks []*metapb.ChunkReference) ([]volume.RegionSet, error) {
+	copies := make([]volume.RegionSet, len(chunks))
+	for position, chunk := range chunks {
+		if _, err := store.ReadChunk(chunk); err == nil {
+			copies[position] = volume.AllRegions
+		}
+	}
+	return copies, nil
+}
+
+// CountChunks returns the number of stored chunks.
+func (store *ChunkStore) CountChunks() int {
+	store.mu.Lock()
+	defer store.mu.Unlock()
+	return len(store.chunks)
+}
