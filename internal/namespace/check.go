@@ -183,11 +183,10 @@ func (c *checker) checkLinks(record *inodeRecord, links []link, expectedCount ui
 			c.report(record.id(), "its type is %#o, but its entry in directory %d says %#o", record.fileType(), link.directory, link.fileType)
 		}
 	}
-	if len(links) > int(expectedCount) {
-		c.report(record.id(), "%d entries name it, but its link count allows %d", len(links), expectedCount)
-		return
+	if uint32(len(links))+record.RemoteLinkCount != expectedCount {
+		c.report(record.id(), "%d entries of its shard and %d of others name it, but its link count requires %d", len(links), record.RemoteLinkCount, expectedCount)
 	}
-	remote := &fsckpb.RemotelyLinkedInode{Inode: uint64(record.id()), Type: record.fileType(), RemoteLinkCount: expectedCount - uint32(len(links))}
+	remote := &fsckpb.RemotelyLinkedInode{Inode: uint64(record.id()), Type: record.fileType(), RemoteLinkCount: record.RemoteLinkCount}
 	switch parent := volume.InodeID(record.Attributes.Parent); {
 	case parent == 0:
 	case parent.Shard() != c.shard:

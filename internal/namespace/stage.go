@@ -164,6 +164,17 @@ func (s *stage) changeLinks(change linkChange) syscall.Errno {
 	if errno := changeLinkCount(record, change); errno != 0 {
 		return errno
 	}
+	// Only the directory's shard can verify a remote entry. Counting them ensures
+	// that a faulty client cannot remove an inode that a local entry names.
+	if change.from != 0 && !s.isLocal(change.from) {
+		if record.RemoteLinkCount == 0 {
+			return syscall.EAGAIN
+		}
+		record.RemoteLinkCount--
+	}
+	if change.to != 0 && !s.isLocal(change.to) {
+		record.RemoteLinkCount++
+	}
 	if attributes := record.Attributes; attributes.Parent == uint64(change.from) || attributes.Parent == 0 {
 		attributes.Parent = uint64(change.to)
 	}

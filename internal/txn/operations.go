@@ -40,7 +40,7 @@ func (c *Coordinator) Create(ctx context.Context, name Name, inode NewInode) (*m
 	shard := name.Directory.Shard()
 	if inode.Mode&syscall.S_IFMT == syscall.S_IFDIR {
 		var err error
-		if shard, err = c.placeDirectory(ctx, name.Directory, template, inode.Shard); err != nil {
+		if shard, err = c.placeDirectory(ctx, name, template, inode.Shard); err != nil {
 			return nil, err
 		}
 	}
@@ -54,8 +54,8 @@ func (c *Coordinator) Create(ctx context.Context, name Name, inode NewInode) (*m
 
 // placeDirectory chooses the shard of a new directory. Another shard than the
 // parent's cannot read the parent, so template then inherits its group here.
-func (c *Coordinator) placeDirectory(ctx context.Context, parentID volume.InodeID, template *metapb.Attributes, override *volume.ShardID) (volume.ShardID, error) {
-	parent, err := c.backend.GetAttributes(ctx, parentID)
+func (c *Coordinator) placeDirectory(ctx context.Context, name Name, template *metapb.Attributes, override *volume.ShardID) (volume.ShardID, error) {
+	parent, err := c.backend.GetAttributes(ctx, name.Directory)
 	if errors.Is(err, syscall.ESTALE) {
 		err = syscall.ENOENT
 	}
@@ -65,11 +65,11 @@ func (c *Coordinator) placeDirectory(ctx context.Context, parentID volume.InodeI
 	if c.placer.claimRefresh() {
 		c.background.Go(func() { c.placer.refreshUsage(c.ctx) })
 	}
-	shard := c.placer.chooseShard(parent)
+	shard := c.placer.chooseShard(parent, name.Name)
 	if override != nil {
 		shard = *override
 	}
-	if shard != parentID.Shard() {
+	if shard != name.Directory.Shard() {
 		namespace.InheritGroup(parent, template)
 	}
 	return shard, nil

@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 	"math/rand/v2"
+	"regexp"
 	"sync"
 	"time"
 
@@ -12,12 +13,13 @@ import (
 
 // A directory in its parent's shard shares the parent's leases and ownership
 // record, and renames between the two need no intents. So a new directory stays
-// there unless the parent is wide or its shard is well above the mean in size.
+// there unless that shard is well above the mean in size, or the directory looks
+// like one bucket of many. Buckets are often created before they are filled,
+// when sizes say nothing yet, and an inode never changes shard.
 const (
 	// pinnedSiblingCount subdirectories always stay, which keeps tmp, new and cur together.
 	pinnedSiblingCount = 3
-	// wideSiblingCount subdirectories make a parent wide. Such trees are often
-	// created before they are filled, when sizes say nothing yet.
+	// A directory is a bucket if it has wideSiblingCount siblings, or its name matches bucketName.
 	wideSiblingCount = 16
 	// A shard is oversized above oversizeFactor times the mean inode count, plus oversizeMargin.
 	oversizeFactor = 1.25
@@ -26,6 +28,9 @@ const (
 	usageRefreshInterval = 250 * time.Millisecond
 	usageTimeout         = 5 * time.Second
 )
+
+// bucketName matches the levels of date trees and of hashed trees.
+var bucketName = regexp.MustCompile(`^([0-9]{1,4}|[0-9a-fA-F]{1,2})$`)
 
 // placer chooses the shards of new directories.
 type placer struct {
@@ -49,7 +54,7 @@ func newPlacer(backend Backend, shardCount int) *placer {
 	return p
 }
 
-func (p *placer) chooseShard(parent *metapb.Attributes) volume.ShardID {
+func (p *placer) chooseShard(parent *metapb.Attributes, name string) volume.ShardID {
 	parentShard := volume.InodeID(parent.Inode).Shard()
 	siblingCount := int(parent.LinkCount) - 2
 	if siblingCount < pinnedSiblingCount {
@@ -62,7 +67,8 @@ func (p *placer) chooseShard(parent *metapb.Attributes) volume.ShardID {
 	for _, count := range counts {
 		mean += float64(count) / float64(len(counts))
 	}
-	if siblingCount < wideSiblingCount && float64(counts[parentShard]) <= oversizeFactor*mean+oversizeMargin {
+	isBucket := siblingCount >= wideSiblingCount || bucketName.MatchString(name)
+	if !isBucket && float64(counts[parentShard]) <= oversizeFactor*mean+oversizeMargin {
 		return parentShard
 	}
 	for range counts {

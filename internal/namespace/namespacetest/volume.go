@@ -27,6 +27,8 @@ type Volume struct {
 	*ChunkStore
 	// ChecksObserver makes every entry compare the whole shard with what it told its observer. Set it first.
 	ChecksObserver bool
+	// LastRowCount is the number of rows that the latest entry read or wrote.
+	LastRowCount int
 
 	t      testing.TB
 	shards []*shard
@@ -61,14 +63,26 @@ func NewVolume(t testing.TB, shardCount int) *Volume {
 // GetStore returns the state of a shard, for tests that inspect or corrupt it while nothing else runs.
 func (v *Volume) GetStore(id volume.ShardID) *kv.Memory { return v.shards[id].store }
 
-// countingWriter counts the writes of one entry.
+// countingWriter counts the rows that one entry accesses.
 type countingWriter struct {
 	kv.Writer
-	writeCount int
+	readCount, writeCount int
 }
 
 func (w *countingWriter) Set(key, value []byte) { w.writeCount++; w.Writer.Set(key, value) }
 func (w *countingWriter) Delete(key []byte)     { w.writeCount++; w.Writer.Delete(key) }
+
+func (w *countingWriter) Get(key []byte) ([]byte, bool) {
+	w.readCount++
+	return w.Writer.Get(key)
+}
+
+func (w *countingWriter) Scan(start, end []byte, visit func(key, value []byte) bool) {
+	w.Writer.Scan(start, end, func(key, value []byte) bool {
+		w.readCount++
+		return visit(key, value)
+	})
+}
 
 // applyEntry gives ctx its index and observer, and runs apply under the volume's mutex.
 func (v *Volume) applyEntry(ctx *namespace.Context, apply func(store *countingWriter)) {
@@ -79,7 +93,9 @@ func (v *Volume) applyEntry(ctx *namespace.Context, apply func(store *countingWr
 	observer := newObserver(v.t, shard, v.ChecksObserver)
 	ctx.Index, ctx.Time, ctx.Observer = shard.index, time.Now(), observer
 	ctx.IsFenced = func(session volume.SessionID) bool { return v.isFenced[session] }
-	apply(&countingWriter{Writer: shard.store})
+	store := &countingWriter{Writer: shard.store}
+	apply(store)
+	v.LastRowCount = store.readCount + store.writeCount
 	observer.checkChanges()
 }
 

@@ -2273,8 +2273,10 @@ type InodeRecord struct {
 	// The inline bytes added at the end of the file since the last QUEUE_MERGES item, and where they start.
 	UnmergedSize   uint32 `protobuf:"varint,8,opt,name=unmerged_size,json=unmergedSize,proto3" json:"unmerged_size,omitempty"`
 	UnmergedOffset uint64 `protobuf:"varint,9,opt,name=unmerged_offset,json=unmergedOffset,proto3" json:"unmerged_offset,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The number of entries for the inode in directories of other shards.
+	RemoteLinkCount uint32 `protobuf:"varint,10,opt,name=remote_link_count,json=remoteLinkCount,proto3" json:"remote_link_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *InodeRecord) Reset() {
@@ -2366,6 +2368,13 @@ func (x *InodeRecord) GetUnmergedSize() uint32 {
 func (x *InodeRecord) GetUnmergedOffset() uint64 {
 	if x != nil {
 		return x.UnmergedOffset
+	}
+	return 0
+}
+
+func (x *InodeRecord) GetRemoteLinkCount() uint32 {
+	if x != nil {
+		return x.RemoteLinkCount
 	}
 	return 0
 }
@@ -3014,7 +3023,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x16NamespaceCommandResult\x123\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x1b.kivo.meta.TransactionStateR\x06states\x12#\n" +
 	"\ris_referenced\x18\x02 \x03(\bR\fisReferenced\x12.\n" +
-	"\x13first_merge_counter\x18\x03 \x01(\x04R\x11firstMergeCounter\"\xfe\x02\n" +
+	"\x13first_merge_counter\x18\x03 \x01(\x04R\x11firstMergeCounter\"\xaa\x03\n" +
 	"\vInodeRecord\x125\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x15.kivo.meta.AttributesR\n" +
@@ -3029,7 +3038,9 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\buploader\x18\x06 \x01(\x04R\buploader\x12>\n" +
 	"\x0epending_writes\x18\a \x03(\v2\x17.kivo.meta.PendingWriteR\rpendingWrites\x12#\n" +
 	"\runmerged_size\x18\b \x01(\rR\funmergedSize\x12'\n" +
-	"\x0funmerged_offset\x18\t \x01(\x04R\x0eunmergedOffset\"v\n" +
+	"\x0funmerged_offset\x18\t \x01(\x04R\x0eunmergedOffset\x12*\n" +
+	"\x11remote_link_count\x18\n" +
+	" \x01(\rR\x0fremoteLinkCount\"v\n" +
 	"\fPendingWrite\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x124\n" +

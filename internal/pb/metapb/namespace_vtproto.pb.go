@@ -802,6 +802,7 @@ func (m *InodeRecord) CloneVT() *InodeRecord {
 	r.Uploader = m.Uploader
 	r.UnmergedSize = m.UnmergedSize
 	r.UnmergedOffset = m.UnmergedOffset
+	r.RemoteLinkCount = m.RemoteLinkCount
 	if rhs := m.Layers; rhs != nil {
 		tmpContainer := make([]*LayerRange, len(rhs))
 		for k, v := range rhs {
@@ -2993,6 +2994,11 @@ func (m *InodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RemoteLinkCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemoteLinkCount))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.UnmergedOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnmergedOffset))
 		i--
@@ -4347,6 +4353,9 @@ func (m *InodeRecord) SizeVT() (n int) {
 	}
 	if m.UnmergedOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnmergedOffset))
+	}
+	if m.RemoteLinkCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemoteLinkCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9656,6 +9665,25 @@ func (m *InodeRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnmergedOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemoteLinkCount", wireType)
+			}
+			m.RemoteLinkCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemoteLinkCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

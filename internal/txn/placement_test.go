@@ -1,0 +1,98 @@
+package txn_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kivane/kivo/internal/namespace/namespacetest"
+	"github.com/kivane/kivo/internal/txn"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// builder creates paths under the default placement policy.
+type builder struct {
+	*namespacetest.Volume
+	t           *testing.T
+	client      *namespacetest.Client
+	directories map[string]volume.InodeID
+}
+
+func runBuilder(t *testing.T, build func(*builder)) {
+	synctest.Test(t, func(t *testing.T) {
+		v := namespacetest.NewVolume(t, volume.DefaultShardCount)
+		build(&builder{Volume: v, t: t, client: v.NewClient(0, time.Millisecond), directories: map[string]volume.InodeID{"": volume.RootInode}})
+	})
+}
+
+func (b *builder) makeAll(path string) volume.InodeID {
+	if b.directories[path] == 0 {
+		slash := strings.LastIndex(path, "/")
+		attributes, err := b.client.Coordinator.Create(b.t.Context(), newName(b.makeAll(path[:slash]), path[slash+1:]), txn.NewInode{Mode: syscall.S_IFDIR})
+		require.NoError(b.t, err)
+		b.directories[path] = volume.InodeID(attributes.Inode)
+	}
+	return b.directories[path]
+}
+
+func (b *builder) fill(path string, firstName, count int) {
+	for name := range count {
+		_, err := namespacetest.FileSystem{Client: b.client}.Create(uint64(b.makeAll(path)), fmt.Sprint("file", firstName+name), syscall.S_IFREG, 0, "")
+		require.NoError(b.t, err)
+	}
+}
+
+func (b *builder) requireBalanced() {
+	report := b.RequireConsistent()
+	skew := float64(slices.Max(report.ShardInodeCounts)) * volume.DefaultShardCount / float64(report.InodeCount)
+	b.t.Logf("the largest shard has %.2f times the mean: %v", skew, report.ShardInodeCounts)
+	require.LessOrEqual(b.t, skew, 2.0)
+}
+
+func TestSmallTreesStayTogether(t *testing.T) {
+	runBuilder(t, func(b *builder) {
+		for _, path := range []string{"/site/media/1", "/site/media/2", "/site/bin", "/site/css", "/site/doc", "/site/etc", "/site/lib"} {
+			require.Zero(b.t, b.makeAll(path).Shard(), path)
+		}
+		b.fill("/site/media", 0, 3000)
+		for _, path := range []string{"/spool/tmp", "/spool/new", "/spool/cur"} {
+			require.Equal(b.t, b.makeAll(path).Shard(), b.makeAll("/spool").Shard(), path)
+			time.Sleep(time.Second)
+		}
+		require.NotZero(b.t, b.makeAll("/site/var").Shard(), "an oversized shard gets no further siblings")
+	})
+}
+
+func TestHashedTreeSpreads(t *testing.T) {
+	for _, fanOuts := range [][2]int{{256, 1}, {16, 64}, {16, 16}} {
+		for _, isPrecreated := range []bool{false, true} {
+			runBuilder(t, func(b *builder) {
+				getPath := func(hash int) string { return fmt.Sprintf("/cache/%x/%x", hash/fanOuts[1], hash%fanOuts[1]) }
+				for hash := 0; isPrecreated && hash < fanOuts[0]*fanOuts[1]; hash++ {
+					b.makeAll(getPath(hash))
+				}
+				random := rand.New(rand.NewPCG(1, 0))
+				for name := range 10_000 {
+					b.fill(getPath(random.IntN(fanOuts[0]*fanOuts[1])), name, 1)
+				}
+				b.requireBalanced()
+			})
+		}
+	}
+}
+
+func TestDateTreeSpreads(t *testing.T) {
+	runBuilder(t, func(b *builder) {
+		for month := range 8 * 12 {
+			b.fill(fmt.Sprintf("/uploads/%d/%02d", 2020+month/12, 1+month%12), 0, 1000)
+		}
+		b.requireBalanced()
+	})
+}
