@@ -1,14 +1,15 @@
 PREFIX ?= /usr/local
 GOLANGCI_LINT ?= golangci-lint
-VERSION ?= $(shell git describe --always --dirty 2>/dev/null || echo unknown)
+VERSION ?= $(shell git describe --match 'v*' --always --dirty 2>/dev/null || echo unknown)
 BUILD = CGO_ENABLED=0 go build -trimpath
+LDFLAGS = -X github.com/kivane/kivo/internal/version.linked=$(VERSION)
 # Tests that start the kivo binary have inputs that the test cache does not track.
 TEST = go test -count=1 -timeout 30m
 
 .PHONY: build test test-short test-race demo install lint generate dist clean
 
 build:
-	$(BUILD) -o bin/kivo ./cmd/kivo
+	$(BUILD) -ldflags='$(LDFLAGS)' -o bin/kivo ./cmd/kivo
 
 test:
 	$(TEST) ./...
@@ -23,8 +24,13 @@ test-race:
 demo: build
 	bin/kivo dev demo
 
+# mount(8) looks for mount.kivo only in /sbin, which needs root.
 install: build
 	install -D -m 755 bin/kivo $(DESTDIR)$(PREFIX)/bin/kivo
+ifneq ($(filter /usr /usr/local,$(PREFIX)),)
+	mkdir -p $(DESTDIR)/sbin
+	ln -sf $(PREFIX)/bin/kivo $(DESTDIR)/sbin/mount.kivo
+endif
 
 lint:
 	go vet ./...
@@ -39,7 +45,7 @@ dist: dist-amd64 dist-arm64
 
 dist-%: ARCHIVE = kivo-$(VERSION)-linux-$*
 dist-%:
-	GOOS=linux GOARCH=$* $(BUILD) -ldflags=-s -o dist/$(ARCHIVE)/kivo ./cmd/kivo
+	GOOS=linux GOARCH=$* $(BUILD) -ldflags='-s $(LDFLAGS)' -o dist/$(ARCHIVE)/kivo ./cmd/kivo
 	cp -r LICENSE README.md docs deploy dist/$(ARCHIVE)
 	tar -C dist --owner=0 --group=0 --remove-files -czf dist/$(ARCHIVE).tar.gz $(ARCHIVE)
 

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kivane/kivo/internal/demo"
 	"github.com/kivane/kivo/internal/devcluster"
 	"github.com/kivane/kivo/internal/supervisor"
 	"github.com/kivane/kivo/internal/topology"
@@ -31,7 +33,7 @@ func newDevCommand(*globalOptions) *cobra.Command {
 		Example: "  kivo dev up --detach\n  kivo dev fault partition east\n  kivo dev down",
 	}
 	command.PersistentFlags().StringVar(&dev.directory, "dir", ".kivo", "`directory` of the dev cluster")
-	command.AddCommand(dev.newUpCommand(), dev.newDownCommand(), dev.newFaultCommand(), dev.newListCommand())
+	command.AddCommand(dev.newUpCommand(), dev.newDownCommand(), dev.newFaultCommand(), dev.newListCommand(), newDemoCommand())
 	return command
 }
 
@@ -210,4 +212,23 @@ func (dev *devOptions) printLayout(command *cobra.Command, layout *devcluster.La
 	}
 	fmt.Fprintf(table, "For other commands: export %s=%s\n", configVariable, layout.AdminConfig)
 	return table.Flush()
+}
+
+func newDemoCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "demo",
+		Short:   "Save, read and lose a region on a temporary dev cluster, and print the timings",
+		Example: "  kivo dev demo",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			executable, err := os.Executable()
+			if err != nil {
+				return err
+			}
+			if !command.Flags().Changed("log-level") {
+				slog.SetDefault(slog.New(slog.DiscardHandler))
+			}
+			return demo.Run(command.Context(), executable, command.OutOrStdout())
+		},
+	}
 }

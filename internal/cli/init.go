@@ -56,6 +56,7 @@ Keep ca.key private: it issues all certificates.`,
 	flags.IntVar(&cluster.ShardCount, "shards", cluster.ShardCount, "number of metadata shards; fixed for the life of the cluster")
 	flags.IntVar(&cluster.PlacementGroupCount, "placement-groups", cluster.PlacementGroupCount, "number of chunk placement groups; fixed for the life of the cluster")
 	flags.StringVar(&template.DataDirectory, "data-directory", "data", "data `directory` on each host; a relative path starts at node.yaml")
+	flags.StringVar(&template.Listen, "listen", "", "`address` that each node binds, such as :7400 (default: its own address)")
 	flags.StringVar(&template.HTTPListen, "http-listen", "", "`address` of each node's metrics, health and pprof endpoints, such as :7401")
 	flags.Var(&template.Capacity, "capacity", "disk space of each node (default: the whole file system)")
 	return command

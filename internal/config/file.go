@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"go.yaml.in/yaml/v3"
@@ -26,8 +27,9 @@ type ByteSize int64
 // Set parses text. Together with String and Type it makes ByteSize a flag value.
 func (size *ByteSize) Set(text string) error {
 	value, err := humanize.ParseBytes(text)
-	if err != nil || value > math.MaxInt64 {
-		return fmt.Errorf("invalid size %q: expected a number of bytes with an optional unit, such as 512MiB", text)
+	// ParseBytes would read the decimal comma of "1,5 GiB" as a thousands separator.
+	if err != nil || value > math.MaxInt64 || strings.Contains(text, ",") {
+		return fmt.Errorf("invalid size %q: expected a number without commas and an optional unit, such as 512MiB or 1.5TB", text)
 	}
 	*size = ByteSize(value)
 	return nil

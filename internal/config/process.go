@@ -91,13 +91,17 @@ func (node *Node) complete(path string) error {
 	node.Listen = cmp.Or(node.Listen, node.Address)
 	node.CacheSize = cmp.Or(node.CacheSize, DefaultCacheSize)
 	node.RepairRate = cmp.Or(node.RepairRate, DefaultRepairRate)
+	return cmp.Or(node.Validate(), resolvePaths(path, &node.DataDirectory))
+}
+
+// Validate returns the first setting that is invalid or contradicts node.Cluster.
+func (node *Node) Validate() error {
 	return cmp.Or(
 		node.Cluster.ValidateMember(node.Member),
 		node.checkFoundingNodes(),
 		requireValue("data_directory", node.DataDirectory),
 		validateListenAddress("listen", node.Listen),
 		validateListenAddress("http_listen", node.HTTPListen),
-		resolvePaths(path, &node.DataDirectory),
 	)
 }
 

@@ -9,6 +9,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"net/url"
 	"time"
@@ -52,16 +53,28 @@ func NewAuthority(clusterID string) (*Authority, error) {
 	return ParseAuthority(pair)
 }
 
-// ParseAuthority returns the authority whose certificate is the first in pair.
+// ParseAuthority returns the authority of pair.Key. During a rotation, pair.Certificate lists other authorities too.
 func ParseAuthority(pair KeyPair) (*Authority, error) {
-	parsed, err := tls.X509KeyPair(pair.Certificate, pair.Key)
-	if err != nil {
-		return nil, fmt.Errorf("parse certificate authority: %w", err)
+	for block, rest := pem.Decode(pair.Certificate); block != nil; block, rest = pem.Decode(rest) {
+		if parsed, err := tls.X509KeyPair(pem.EncodeToMemory(block), pair.Key); err == nil && parsed.Leaf.IsCA {
+			return &Authority{KeyPair: pair, certificate: parsed.Leaf, key: parsed.PrivateKey}, nil
+		}
 	}
-	if !parsed.Leaf.IsCA {
-		return nil, fmt.Errorf("certificate %q is not a certificate authority", parsed.Leaf.Subject.CommonName)
-	}
-	return &Authority{KeyPair: pair, certificate: parsed.Leaf, key: parsed.PrivateKey}, nil
+	return nil, errors.New("the authority's key matches none of the authority certificates")
+}
+
+// EncodeCertificate returns the PEM certificate of this authority alone.
+func (authority *Authority) EncodeCertificate() []byte {
+	return encodeCertificate(authority.certificate.Raw)
+}
+
+// HasSigned reports whether this authority issued certificate.
+func (authority *Authority) HasSigned(certificate *x509.Certificate) bool {
+	return certificate.CheckSignatureFrom(authority.certificate) == nil
+}
+
+func encodeCertificate(der []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
 }
 
 // Issue creates a key and a certificate for identity. Only node certificates can authenticate a server.
@@ -107,7 +120,7 @@ func createKeyPair(template *x509.Certificate, validity time.Duration, issuer *A
 		return KeyPair{}, fmt.Errorf("encode key: %w", err)
 	}
 	return KeyPair{
-		Certificate: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateDER}),
+		Certificate: encodeCertificate(certificateDER),
 		Key:         pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}),
 	}, nil
 }

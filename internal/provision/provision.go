@@ -47,7 +47,7 @@ type Directory struct {
 	Cluster *config.Cluster
 	// Validity is the lifetime of the certificates that the methods issue.
 	Validity time.Duration
-	// authority.Certificate lists every trusted authority, the signing one first.
+	// authority.Certificate lists every trusted authority.
 	authority *pki.Authority
 }
 
@@ -76,6 +76,10 @@ func AddFounder(cluster *config.Cluster, region, address string) {
 // authority, an administrator, one client per region, and each founding node with the settings of template.
 func Create(path string, cluster *config.Cluster, template config.Node) (*Directory, error) {
 	if err := cluster.Validate(); err != nil {
+		return nil, err
+	}
+	template.Member = cluster.Nodes[0]
+	if err := new(completeNode(cluster, template)).Validate(); err != nil {
 		return nil, err
 	}
 	if entries, err := os.ReadDir(path); len(entries) > 0 {
@@ -136,25 +140,25 @@ func GetClientPath(root, name string) string {
 
 // ListNodeNames returns the names of the nodes that have a configuration, sorted.
 func (directory *Directory) ListNodeNames() ([]string, error) {
-	return directory.listNames(GetNodePath(".", "*"))
-}
-
-func (directory *Directory) listNames(pattern string) ([]string, error) {
-	names, err := fs.Glob(os.DirFS(directory.Path), pattern)
+	names, err := directory.findFiles(GetNodePath(".", "*"))
 	for index, path := range names {
 		names[index] = filepath.Base(filepath.Dir(path))
 	}
 	return names, err
 }
 
+// findFiles returns the relative paths that match pattern.
+func (directory *Directory) findFiles(pattern string) ([]string, error) {
+	return fs.Glob(os.DirFS(directory.Path), pattern)
+}
+
 // WriteNode writes settings and a new certificate at GetNodePath. It sets the
 // paths of the cluster file and the credentials; the data directory defaults to data/ beside them.
 func (directory *Directory) WriteNode(settings config.Node) error {
-	if err := directory.Cluster.ValidateMember(settings.Member); err != nil {
+	settings = completeNode(directory.Cluster, settings)
+	if err := settings.Validate(); err != nil {
 		return err
 	}
-	settings.Connection = newConnection(settings.Proxy)
-	settings.DataDirectory = cmp.Or(settings.DataDirectory, "data")
 	identity := pki.Identity{Role: pki.RoleNode, Name: settings.Name, Node: settings.ID}
 	return directory.writeBundle(GetNodePath(directory.Path, settings.Name), identity, settings)
 }
@@ -172,6 +176,12 @@ func (directory *Directory) WriteClient(name string, role pki.Role, settings con
 	}
 	settings.Connection = newConnection(settings.Proxy)
 	return directory.writeBundle(GetClientPath(directory.Path, name), pki.Identity{Role: role, Name: name}, settings)
+}
+
+func completeNode(cluster *config.Cluster, settings config.Node) config.Node {
+	settings.Connection = newConnection(settings.Proxy)
+	settings.Cluster, settings.DataDirectory = cluster, cmp.Or(settings.DataDirectory, "data")
+	return settings
 }
 
 func newConnection(proxy string) config.Connection {

@@ -3,8 +3,14 @@ package version
 
 import "runtime/debug"
 
-// Get returns the module version that the go command derived from the repository's tags and commit.
+// linked is set by the Makefile.
+var linked string
+
+// Get returns the version from the Makefile, or else the module version from the go command.
 func Get() string {
+	if linked != "" {
+		return linked
+	}
 	if info, isAvailable := debug.ReadBuildInfo(); isAvailable && info.Main.Version != "" {
 		return info.Main.Version
 	}

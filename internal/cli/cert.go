@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kivane/kivo/internal/config"
+	"github.com/kivane/kivo/internal/pki"
+	"github.com/kivane/kivo/internal/provision"
+)
+
+func init() { register(groupOperate, newCertCommand) }
+
+// certOptions are the flags of `kivo cert` and its subcommands.
+type certOptions struct {
+	global   *globalOptions
+	validity time.Duration
+}
+
+func newCertCommand(global *globalOptions) *cobra.Command {
+	cert := &certOptions{global: global}
+	command := &cobra.Command{
+		Use:   "cert",
+		Short: "Issue and rotate certificates",
+		Long: `Issue and rotate certificates in the directory of admin.yaml, which "kivo init" wrote.
+Running nodes and mounts use replaced files for their next connections, without a restart.
+To replace the authority, run add-ca, renew and retire-ca, and copy the files to all hosts after each.`,
+		Example: "  kivo cert issue web --region east\n  kivo cert renew",
+	}
+	command.PersistentFlags().DurationVar(&cert.validity, "validity", pki.DefaultValidity, "lifetime of new certificates")
+	command.AddCommand(
+		cert.newIssueCommand(),
+		cert.newRotationCommand("renew", "Replace every key and certificate", "tls.key and tls.crt", (*provision.Directory).RenewCertificates),
+		cert.newRotationCommand("add-ca", "Create a new signing authority, and keep trusting the earlier ones", "ca.crt", (*provision.Directory).AddAuthority),
+		cert.newRotationCommand("retire-ca", "Stop trusting the earlier authorities and their certificates", "ca.crt", (*provision.Directory).RetireAuthorities),
+	)
+	return command
+}
+
+func (cert *certOptions) openDirectory() (*provision.Directory, error) {
+	if cert.validity <= 0 || cert.validity > pki.AuthorityValidity {
+		return nil, usageError{fmt.Errorf("--validity is %s: expected a positive duration of at most %s", cert.validity, pki.AuthorityValidity)}
+	}
+	path, err := cert.global.getConfigPath()
+	if err != nil {
+		return nil, err
+	}
+	directory, err := provision.Open(filepath.Dir(path))
+	if err == nil {
+		directory.Validity = cert.validity
+	}
+	return directory, err
+}
+
+func (cert *certOptions) newIssueCommand() *cobra.Command {
+	var region, role string
+	command := &cobra.Command{
+		Use:     "issue NAME",
+		Short:   "Write the configuration and certificate of a further client or administrator",
+		Example: "  kivo cert issue web --region east\n  kivo cert issue on-call --role admin --validity 720h",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			directory, err := cert.openDirectory()
+			if err != nil {
+				return err
+			}
+			path := provision.GetClientPath(directory.Path, arguments[0])
+			if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+				return errors.Join(fmt.Errorf("%s already exists", path), err)
+			}
+			if err := directory.WriteClient(arguments[0], pki.Role(role), config.Client{Region: region}); err != nil {
+				return err
+			}
+			fmt.Fprintln(command.OutOrStdout(), path)
+			return nil
+		},
+	}
+	command.Flags().StringVar(&region, "region", "", "region in which the client runs")
+	command.Flags().StringVar(&role, "role", string(pki.RoleClient), "client or admin")
+	return command
+}
+
+func (cert *certOptions) newRotationCommand(name, summary, changedFiles string, rotate func(*provision.Directory) error) *cobra.Command {
+	return &cobra.Command{
+		Use:     name,
+		Short:   summary,
+		Example: "  kivo cert " + name + " --config admin.yaml",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			directory, err := cert.openDirectory()
+			if err != nil {
+				return err
+			}
+			if err := rotate(directory); err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Copy %s from each directory in %s/{nodes,clients} to its hosts.\n", changedFiles, directory.Path)
+			return nil
+		},
+	}
+}

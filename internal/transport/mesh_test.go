@@ -1,0 +1,164 @@
+package transport
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kivane/kivo/internal/topology"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+const sendInterval = 10 * time.Millisecond
+
+// numberedFlow sends increasing numbers between two nodes and records those that arrive.
+type numberedFlow struct {
+	send      func(payload []byte)
+	sentCount uint64
+
+	mu       sync.Mutex
+	received []uint64
+}
+
+func newNumberedFlow(nodes *fixture, source, destination volume.NodeID, channel Channel) *numberedFlow {
+	flow := &numberedFlow{send: func(payload []byte) { nodes.meshes[source].Send(destination, channel, payload) }}
+	nodes.meshes[destination].Handle(channel, func(actualSource volume.NodeID, payload []byte) {
+		flow.mu.Lock()
+		defer flow.mu.Unlock()
+		if actualSource == source {
+			flow.received = append(flow.received, binary.BigEndian.Uint64(payload))
+		}
+	})
+	return flow
+}
+
+func (flow *numberedFlow) sendFor(duration time.Duration) {
+	for range duration / sendInterval {
+		flow.sentCount++
+		flow.send(binary.BigEndian.AppendUint64(nil, flow.sentCount))
+		time.Sleep(sendInterval)
+	}
+}
+
+// checkOrderAndCountLosses fails on a reordered or duplicated message.
+func (flow *numberedFlow) checkOrderAndCountLosses(t *testing.T) int {
+	time.Sleep(time.Second)
+	flow.mu.Lock()
+	defer flow.mu.Unlock()
+	require.IsIncreasing(t, flow.received)
+	return int(flow.sentCount) - len(flow.received)
+}
+
+func TestMeshDeliversEverythingOnAStableNetwork(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, nodes *fixture) {
+		flow := newNumberedFlow(nodes, west, europe, 1)
+		flow.sendFor(3 * time.Second)
+		require.Zero(t, flow.checkOrderAndCountLosses(t))
+		roundTrip, isDirect := nodes.meshes[west].RoundTrip(europe)
+		require.True(t, isDirect)
+		require.Equal(t, 80*time.Millisecond, roundTrip)
+	})
+}
+
+func TestMeshRelaysAroundAFailedLink(t *testing.T) {
+	for _, target := range []string{"east-west", "east>west", "west>east"} {
+		for _, channel := range []Channel{1, Urgent | 1} {
+			runWithFixture(t, func(t *testing.T, nodes *fixture) {
+				flow := newNumberedFlow(nodes, east, west, channel)
+				flow.sendFor(2 * time.Second)
+				require.NoError(t, nodes.network.Partition(target))
+				flow.sendFor(30 * time.Second)
+				require.False(t, nodes.meshes[east].IsDirect(west))
+				require.True(t, nodes.meshes[east].IsReachable(west))
+				require.LessOrEqual(t, flow.checkOrderAndCountLosses(t), int((pongTimeout+pingInterval)/sendInterval)+2, target)
+
+				require.NoError(t, nodes.network.Heal(target))
+				flow.sendFor(2 * time.Second)
+				lossCount := flow.checkOrderAndCountLosses(t)
+				require.NoError(t, nodes.network.Partition("europe"))
+				flow.sendFor(2 * time.Second)
+				require.Equal(t, lossCount, flow.checkOrderAndCountLosses(t), "messages still used the relay")
+			})
+		}
+	}
+}
+
+func TestMeshKeepsOrderUnderFlappingLinks(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, nodes *fixture) {
+		random := rand.New(rand.NewPCG(1, 2))
+		targets := []string{"east-west", "east>west", "west>east", "east>europe", "west", "europe"}
+		flow := newNumberedFlow(nodes, east, west, 1)
+		for range 100 {
+			require.NoError(t, nodes.network.Partition(targets[random.IntN(len(targets))]))
+			flow.sendFor(time.Duration(random.IntN(1000)) * time.Millisecond)
+			require.NoError(t, nodes.network.Heal(topology.AllTargets))
+			flow.sendFor(time.Duration(random.IntN(500)) * time.Millisecond)
+		}
+		flow.sendFor(2 * time.Second)
+		require.Positive(t, flow.checkOrderAndCountLosses(t), "the faults had no effect")
+		require.Equal(t, flow.sentCount, slices.Max(flow.received))
+	})
+}
+
+func TestMeshAcceptsARestartedSource(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, nodes *fixture) {
+		flow := newNumberedFlow(nodes, east, west, 1)
+		flow.sendFor(2 * time.Second)
+		time.Sleep(time.Second)
+		nodes.stops[east]()
+		time.Sleep(time.Second)
+		require.False(t, nodes.meshes[west].IsReachable(east))
+		nodes.startNode(east)
+		flow.sendFor(time.Second)
+		require.Zero(t, flow.checkOrderAndCountLosses(t))
+	})
+}
+
+func TestHubIsOppositeTheLongestLinkAndSurvivesItsFailure(t *testing.T) {
+	for links, expected := range map[string]volume.Region{
+		"west-europe=80ms":                0,
+		"east-europe=100ms":               1,
+		"east-west=100ms":                 2,
+		"east-west=80ms,east-europe=81ms": 0,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			roundTrips := topology.DefaultRoundTrips()
+			require.NoError(t, roundTrips.Set(links))
+			nodes := newFixture(t, roundTrips)
+			waitAndCheckHub := func() {
+				time.Sleep(10 * time.Second)
+				for node, mesh := range nodes.meshes {
+					require.Equal(t, expected, mesh.Hub(), "node %d with %s", node, links)
+				}
+			}
+			waitAndCheckHub()
+			require.NoError(t, nodes.network.Partition(topology.Regions()[expected]))
+			waitAndCheckHub()
+			// A restarted node cannot measure all links now, and adopts its peer's choice.
+			restarted := volume.NodeID(expected+1)%volume.RegionCount + 1
+			nodes.stops[restarted]()
+			nodes.startNode(restarted)
+			waitAndCheckHub()
+			require.NoError(t, nodes.network.Heal(topology.AllTargets))
+			waitAndCheckHub()
+		})
+	}
+}
+
+func TestHubIgnoresShortSpikes(t *testing.T) {
+	var selector hubSelector
+	for now := time.Duration(0); now < time.Minute; now += pingInterval {
+		links := linkRoundTrips{80 * time.Millisecond, 70 * time.Millisecond, 30 * time.Millisecond}
+		if now%(2*hubChangeDelay) < hubChangeDelay/2 {
+			links[1] = 200 * time.Millisecond
+		}
+		selector.observe(now, links)
+		require.Zero(t, selector.choice)
+	}
+}
