@@ -179,19 +179,24 @@ func (m *mutation) bindExistingFile(create *metapb.Create, entry *metapb.Directo
 	if file == nil {
 		panicCorrupt("entry %q of directory %d names the missing inode %d", entry.Name, create.Directory, entry.Inode)
 	}
-	permission := uint32(syscall.S_IWOTH)
-	switch attributes := file.Attributes; {
-	case create.Uid == 0:
-		return file, 0
-	case create.Uid == attributes.Uid:
-		permission = syscall.S_IWUSR
-	case create.Gid == attributes.Gid || slices.Contains(create.Groups, attributes.Gid):
-		permission = syscall.S_IWGRP
-	}
-	if file.Attributes.Mode&permission == 0 {
+	if !MayBind(create, file.Attributes) {
 		return nil, syscall.EACCES
 	}
 	return file, 0
+}
+
+// MayBind reports whether the user of create may write file.
+func MayBind(create *metapb.Create, file *metapb.Attributes) bool {
+	permission := uint32(syscall.S_IWOTH)
+	switch {
+	case create.Uid == 0:
+		return true
+	case create.Uid == file.Uid:
+		permission = syscall.S_IWUSR
+	case create.Gid == file.Gid || slices.Contains(create.Groups, file.Gid):
+		permission = syscall.S_IWGRP
+	}
+	return file.Mode&permission != 0
 }
 
 // checkWriteLocks lets the uploader's chained Writes pass its own upload. No intent can hold the inode meanwhile.
