@@ -3,7 +3,6 @@ package control
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -67,6 +66,9 @@ func validateOpenRequest(request *controlpb.OpenSessionRequest) error {
 	if version := request.GetProtocolVersion(); version != controlpb.ProtocolVersion {
 		return status.Errorf(codes.InvalidArgument, "the client has protocol version %d, expected %d", version, controlpb.ProtocolVersion)
 	}
+	if request.GetNonce() == 0 {
+		return status.Error(codes.InvalidArgument, "the request has no nonce")
+	}
 	client := request.GetClient()
 	if client.GetRegion() >= volume.RegionCount {
 		return status.Errorf(codes.InvalidArgument, "region index %d is not below %d", client.GetRegion(), volume.RegionCount)
@@ -84,7 +86,7 @@ func (server *clientServer) OpenSession(ctx context.Context, request *controlpb.
 	// Copying the fields keeps unknown ones, whose size is unchecked, out of the log.
 	client := request.GetClient()
 	opening := &controlpb.OpenCommand{
-		Nonce: rand.Uint64(), Previous: request.GetPrevious().GetSession(), UnixTime: time.Now().Unix(),
+		Nonce: request.GetNonce(), Previous: request.GetPrevious().GetSession(), UnixTime: time.Now().Unix(),
 		Client: &controlpb.ClientIdentity{HostName: client.GetHostName(), MountName: client.GetMountName(), Region: client.GetRegion()},
 	}
 	result, err := server.executeForSession(ctx, request.GetPrevious(), &controlpb.Command{Kind: &controlpb.Command_Open{Open: opening}})
@@ -93,6 +95,12 @@ func (server *clientServer) OpenSession(ctx context.Context, request *controlpb.
 	}
 	if result.GetOutcome() == outcomePending {
 		return nil, status.Errorf(codes.Unavailable, "session %d is not yet fenced in every shard", opening.GetPrevious())
+	}
+	if result.GetWasAlreadyOpen() {
+		renewed, err := server.service.renewSession(ctx, &controlpb.Renewal{Session: result.GetSession()})
+		if err != nil || !renewed.GetIsRenewed() {
+			return nil, status.Errorf(codes.Unavailable, "session %d, which an earlier attempt opened, could not be renewed", result.GetSession())
+		}
 	}
 	token, err := server.service.tokens.issueToken(ctx, result.GetSession())
 	if err != nil {

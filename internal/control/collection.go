@@ -27,6 +27,8 @@ type round struct {
 	id uint64
 	// pending holds the sessions that must still report.
 	pending map[volume.SessionID]bool
+	// lastSession is the newest session that the round has considered.
+	lastSession uint64
 	// openInodes is immutable once done is closed.
 	openInodes map[volume.InodeID]bool
 	done       chan struct{}
@@ -79,13 +81,14 @@ func (collector *collector) advanceRound(state *state, now time.Time) {
 	for id, record := range state.sessions {
 		previous := volume.SessionID(record.GetOpening().GetPrevious())
 		delete(collector.graceDeadlines, previous)
-		if current := collector.current; current != nil && current.pending[previous] {
-			delete(current.pending, previous)
+		// A successor inherits open files. Any other new session cannot open what was unlinked before the round.
+		if current := collector.current; current != nil && previous != 0 && uint64(id) > current.lastSession {
 			current.pending[id] = true
 		}
 	}
 
 	if current := collector.current; current != nil {
+		current.lastSession = state.shared.GetLastSession()
 		maps.DeleteFunc(current.pending, func(id volume.SessionID, _ bool) bool {
 			_, isInGracePeriod := collector.graceDeadlines[id]
 			return state.sessions[id] == nil && !isInGracePeriod
@@ -96,6 +99,7 @@ func (collector *collector) advanceRound(state *state, now time.Time) {
 		close(current.done)
 	}
 	if collector.current, collector.next = collector.next, nil; collector.current != nil {
+		collector.current.lastSession = state.shared.GetLastSession()
 		for id := range state.sessions {
 			collector.current.pending[id] = true
 		}

@@ -111,7 +111,9 @@ func (leader *leader) listSessions(ctx context.Context) (*controlpb.ListSessions
 	}
 	for id, record := range state.sessions {
 		idleDuration := time.Since(leader.getTimerLocked(id).renewalTime)
-		response.Sessions = append(response.Sessions, &controlpb.SessionStatus{Record: record.CloneVT(), IdleNanoseconds: int64(idleDuration)})
+		record = record.CloneVT()
+		record.Opening.Nonce = 0 // It would yield the session's token.
+		response.Sessions = append(response.Sessions, &controlpb.SessionStatus{Record: record, IdleNanoseconds: int64(idleDuration)})
 	}
 	slices.SortFunc(response.Sessions, func(left, right *controlpb.SessionStatus) int {
 		return cmp.Compare(left.GetRecord().GetId(), right.GetRecord().GetId())

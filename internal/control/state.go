@@ -125,10 +125,9 @@ func (state *state) isLive(id uint64) bool {
 	return record != nil && record.GetState() == stateLive
 }
 
-// findSession scans all sessions. isMatch must hold for at most one, or any match must do.
-func (state *state) findSession(isMatch func(*controlpb.OpenCommand) bool) *controlpb.SessionRecord {
+func (state *state) findSessionByNonce(nonce uint64) *controlpb.SessionRecord {
 	for _, record := range state.sessions {
-		if isMatch(record.GetOpening()) {
+		if record.GetOpening().GetNonce() == nonce {
 			return record
 		}
 	}
@@ -140,8 +139,9 @@ func (state *state) openSession(store kv.Writer, opening *controlpb.OpenCommand)
 		state.advanceSession(store, previous, stateExpired)
 		return &controlpb.CommandResult{Outcome: outcomePending}
 	}
-	record := state.findSession(func(other *controlpb.OpenCommand) bool { return other.GetNonce() == opening.GetNonce() })
-	if record == nil {
+	record := state.findSessionByNonce(opening.GetNonce())
+	wasAlreadyOpen := record != nil
+	if !wasAlreadyOpen {
 		if len(state.sessions) >= MaxSessionCount || state.shared.LastInodeRange == math.MaxUint32 {
 			return &controlpb.CommandResult{Outcome: outcomeLimitReached}
 		}
@@ -152,7 +152,7 @@ func (state *state) openSession(store kv.Writer, opening *controlpb.OpenCommand)
 		kv.SetMessage(store, encodeSessionKey(record.Id), record)
 	}
 	return &controlpb.CommandResult{
-		Session: record.Id, InodeRange: record.FirstInodeRange,
+		Session: record.Id, InodeRange: record.FirstInodeRange, WasAlreadyOpen: wasAlreadyOpen,
 		WasPreviousEvicted: slices.Contains(state.shared.EvictedSessions, opening.GetPrevious()),
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -177,6 +178,7 @@ func (router *Router) openSession(ctx context.Context, previous *metapb.SessionT
 	request := &controlpb.OpenSessionRequest{
 		ProtocolVersion: controlpb.ProtocolVersion,
 		Previous:        previous,
+		Nonce:           rand.Uint64() | 1,
 		Client: &controlpb.ClientIdentity{
 			HostName:  truncateName(router.config.HostName),
 			MountName: truncateName(router.config.MountName),

@@ -90,8 +90,10 @@ type OpenSessionRequest struct {
 	// The client's last session. It is fenced and purged in every shard before the new one opens.
 	Previous          *metapb.SessionToken `protobuf:"bytes,3,opt,name=previous,proto3" json:"previous,omitempty"`
 	ClusterMapVersion uint64               `protobuf:"varint,4,opt,name=cluster_map_version,json=clusterMapVersion,proto3" json:"cluster_map_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Random, secret and not 0. Attempts with the same nonce open one session.
+	Nonce         uint64 `protobuf:"fixed64,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OpenSessionRequest) Reset() {
@@ -148,6 +150,13 @@ func (x *OpenSessionRequest) GetPrevious() *metapb.SessionToken {
 func (x *OpenSessionRequest) GetClusterMapVersion() uint64 {
 	if x != nil {
 		return x.ClusterMapVersion
+	}
+	return 0
+}
+
+func (x *OpenSessionRequest) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
 	}
 	return 0
 }
@@ -668,12 +677,13 @@ const file_internal_pb_controlpb_control_proto_rawDesc = "" +
 	"\thost_name\x18\x01 \x01(\fR\bhostName\x12\x1d\n" +
 	"\n" +
 	"mount_name\x18\x02 \x01(\fR\tmountName\x12\x16\n" +
-	"\x06region\x18\x03 \x01(\rR\x06region\"\xda\x01\n" +
+	"\x06region\x18\x03 \x01(\rR\x06region\"\xf0\x01\n" +
 	"\x12OpenSessionRequest\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x124\n" +
 	"\x06client\x18\x02 \x01(\v2\x1c.kivo.control.ClientIdentityR\x06client\x123\n" +
 	"\bprevious\x18\x03 \x01(\v2\x17.kivo.meta.SessionTokenR\bprevious\x12.\n" +
-	"\x13cluster_map_version\x18\x04 \x01(\x04R\x11clusterMapVersion\"\xd2\x01\n" +
+	"\x13cluster_map_version\x18\x04 \x01(\x04R\x11clusterMapVersion\x12\x14\n" +
+	"\x05nonce\x18\x05 \x01(\x06R\x05nonce\"\xd2\x01\n" +
 	"\x13OpenSessionResponse\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.kivo.meta.SessionTokenR\x05token\x12\x1f\n" +
 	"\vinode_range\x18\x02 \x01(\rR\n" +

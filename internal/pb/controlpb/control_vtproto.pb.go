@@ -57,6 +57,7 @@ func (m *OpenSessionRequest) CloneVT() *OpenSessionRequest {
 	r.ProtocolVersion = m.ProtocolVersion
 	r.Client = m.Client.CloneVT()
 	r.ClusterMapVersion = m.ClusterMapVersion
+	r.Nonce = m.Nonce
 	if rhs := m.Previous; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *metapb.SessionToken }); ok {
 			r.Previous = vtpb.CloneVT()
@@ -379,6 +380,12 @@ func (m *OpenSessionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Nonce != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Nonce))
+		i--
+		dAtA[i] = 0x29
 	}
 	if m.ClusterMapVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterMapVersion))
@@ -1027,6 +1034,9 @@ func (m *OpenSessionRequest) SizeVT() (n int) {
 	if m.ClusterMapVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterMapVersion))
 	}
+	if m.Nonce != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1533,6 +1543,16 @@ func (m *OpenSessionRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
+			}
+			m.Nonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

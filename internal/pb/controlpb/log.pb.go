@@ -348,12 +348,11 @@ func (*Command_ClusterMap) isCommand_Kind() {}
 
 // OpenCommand opens a session, unless the previous one still exists. That one is then ended.
 type OpenCommand struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Identifies the command, so that a duplicate opens no second session.
-	Nonce         uint64          `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Client        *ClientIdentity `protobuf:"bytes,2,opt,name=client,proto3" json:"client,omitempty"`
-	Previous      uint64          `protobuf:"varint,3,opt,name=previous,proto3" json:"previous,omitempty"`
-	UnixTime      int64           `protobuf:"varint,4,opt,name=unix_time,json=unixTime,proto3" json:"unix_time,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Client        *ClientIdentity        `protobuf:"bytes,2,opt,name=client,proto3" json:"client,omitempty"`
+	Previous      uint64                 `protobuf:"varint,3,opt,name=previous,proto3" json:"previous,omitempty"`
+	UnixTime      int64                  `protobuf:"varint,4,opt,name=unix_time,json=unixTime,proto3" json:"unix_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -573,8 +572,10 @@ type CommandResult struct {
 	Session            uint64                 `protobuf:"varint,3,opt,name=session,proto3" json:"session,omitempty"`
 	InodeRange         uint32                 `protobuf:"varint,4,opt,name=inode_range,json=inodeRange,proto3" json:"inode_range,omitempty"`
 	WasPreviousEvicted bool                   `protobuf:"varint,5,opt,name=was_previous_evicted,json=wasPreviousEvicted,proto3" json:"was_previous_evicted,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// An earlier command opened the session, so its term may have started before this one was sent.
+	WasAlreadyOpen bool `protobuf:"varint,6,opt,name=was_already_open,json=wasAlreadyOpen,proto3" json:"was_already_open,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CommandResult) Reset() {
@@ -638,6 +639,13 @@ func (x *CommandResult) GetInodeRange() uint32 {
 func (x *CommandResult) GetWasPreviousEvicted() bool {
 	if x != nil {
 		return x.WasPreviousEvicted
+	}
+	return false
+}
+
+func (x *CommandResult) GetWasAlreadyOpen() bool {
+	if x != nil {
+		return x.WasAlreadyOpen
 	}
 	return false
 }
@@ -839,14 +847,15 @@ const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\n" +
 	"MoveTicket\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
-	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\"\xca\x01\n" +
+	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\"\xf4\x01\n" +
 	"\rCommandResult\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x15.kivo.control.OutcomeR\aoutcome\x12\x1b\n" +
 	"\ttoken_key\x18\x02 \x01(\fR\btokenKey\x12\x18\n" +
 	"\asession\x18\x03 \x01(\x04R\asession\x12\x1f\n" +
 	"\vinode_range\x18\x04 \x01(\rR\n" +
 	"inodeRange\x120\n" +
-	"\x14was_previous_evicted\x18\x05 \x01(\bR\x12wasPreviousEvicted\"\x83\x02\n" +
+	"\x14was_previous_evicted\x18\x05 \x01(\bR\x12wasPreviousEvicted\x12(\n" +
+	"\x10was_already_open\x18\x06 \x01(\bR\x0ewasAlreadyOpen\"\x83\x02\n" +
 	"\fControlState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1b\n" +
 	"\ttoken_key\x18\x02 \x01(\fR\btokenKey\x12!\n" +

@@ -230,6 +230,7 @@ func (m *CommandResult) CloneVT() *CommandResult {
 	r.Session = m.Session
 	r.InodeRange = m.InodeRange
 	r.WasPreviousEvicted = m.WasPreviousEvicted
+	r.WasAlreadyOpen = m.WasAlreadyOpen
 	if rhs := m.TokenKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -788,6 +789,16 @@ func (m *CommandResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WasAlreadyOpen {
+		i--
+		if m.WasAlreadyOpen {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.WasPreviousEvicted {
 		i--
 		if m.WasPreviousEvicted {
@@ -1209,6 +1220,9 @@ func (m *CommandResult) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InodeRange))
 	}
 	if m.WasPreviousEvicted {
+		n += 2
+	}
+	if m.WasAlreadyOpen {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2368,6 +2382,26 @@ func (m *CommandResult) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.WasPreviousEvicted = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasAlreadyOpen", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasAlreadyOpen = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
