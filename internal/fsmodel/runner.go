@@ -98,6 +98,16 @@ func (r *Runner) Step() {
 	}
 }
 
+// AddDirectories creates count numbered directories in the root, which the placement
+// policy spreads over the shards. Steps work within them, and never move or remove them.
+func (r *Runner) AddDirectories(count int) {
+	r.t.Helper()
+	for number := range count {
+		r.steps = append(r.steps, "client 0: ")
+		r.createNode(r.clients[0], r.root, fmt.Sprint(number), newNode(syscall.S_IFDIR|0o755, 0))
+	}
+}
+
 // CompareAll reads the whole tree through every client.
 func (r *Runner) CompareAll() {
 	r.t.Helper()
@@ -144,10 +154,14 @@ func (r *Runner) create(client FileSystem) []*node {
 	if mode&syscall.S_IFMT == syscall.S_IFLNK {
 		child.content = []byte("../" + pick(r, names))
 	}
-	var err error
-	child.inode, err = client.Create(directory.inode, name, mode, child.gid, string(child.content))
-	r.expect(directory.create(name, child), err, "create %d/%q with mode %#o as %d", directory.inode, name, mode, child.inode)
+	r.createNode(client, directory, name, child)
 	return []*node{directory, child}
+}
+
+func (r *Runner) createNode(client FileSystem, directory *node, name string, child *node) {
+	var err error
+	child.inode, err = client.Create(directory.inode, name, child.mode, child.gid, string(child.content))
+	r.expect(directory.create(name, child), err, "create %d/%q with mode %#o as %d", directory.inode, name, child.mode, child.inode)
 }
 
 func (r *Runner) link(client FileSystem) []*node {
