@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"syscall"
 
@@ -92,9 +93,6 @@ func (inodes *InodeClient) changeXattr(ctx context.Context, inode Inode, change 
 		response, err := session.Execute(ctx, id.Shard(), operation, func(reply router.Reply) {
 			inodes.metadata.InstallResult(reply, stamp, volume.InodeKey(id))
 		})
-		if errno := response.GetResult().GetNamespace().GetErrno(); errno != 0 {
-			return syscall.Errno(errno)
-		}
-		return err
+		return cmp.Or(err, response.GetResult().GetNamespace().GetError())
 	})
 }

@@ -97,7 +97,8 @@ func (inode *Inode) inherit(previous *Inode) {
 	kept := slices.DeleteFunc(slices.Clone(previous.windows), func(window Window) bool {
 		return added.Start <= window.Start && window.End <= added.End
 	})
-	inode.windows = append(kept[max(0, len(kept)-maxWindowCount+1):], added)
+	kept = append(kept, added)
+	inode.windows = kept[max(0, len(kept)-maxWindowCount):]
 }
 
 // InodeView is a cached inode.

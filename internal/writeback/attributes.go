@@ -15,6 +15,7 @@ func newAttributeChange(size *uint64, attributes *metapb.AttributeChange, isBuff
 		isAccepted: func(batch *writebuffer.Batch) bool { return size == nil || batch.AcceptsTruncate(*size) },
 		apply: func(changed *commit) (int, *writebuffer.Pack) {
 			changed.isBuffered = changed.isBuffered || isBuffered
+			changed.isAtomic = changed.isAtomic || !isBuffered
 			if size != nil {
 				changed.batch.Truncate(*size)
 				changed.batch.MarkModified(time.Now())
@@ -50,6 +51,9 @@ func (table *Table) SetAttributes(ctx context.Context, inode volume.InodeID, siz
 
 // SetChangeTime sets nothing but the ctime of inode, in the background. Its failure is no loss.
 func (table *Table) SetChangeTime(ctx context.Context, inode volume.InodeID, changeTime *metapb.Timestamp) error {
-	_, err := table.applyChange(ctx, inode, newAttributeChange(nil, &metapb.AttributeChange{ChangeTime: changeTime}, false))
+	_, err := table.applyChange(ctx, inode, change{apply: func(changed *commit) (int, *writebuffer.Pack) {
+		changed.batch.SetAttributes(&metapb.AttributeChange{ChangeTime: changeTime})
+		return 0, nil
+	}})
 	return err
 }

@@ -1,11 +1,12 @@
 package writeback
 
 import (
+	"cmp"
 	"context"
 	"slices"
-	"syscall"
 	"time"
 
+	"github.com/kivane/kivo/internal/chunkclient"
 	"github.com/kivane/kivo/internal/metacache"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/router"
@@ -26,6 +27,8 @@ type commit struct {
 	uploads []*upload
 	// isBuffered is set if a call has reported one of the changes as accepted, so a failure is a loss.
 	isBuffered bool
+	// isAtomic is set if a change must not be visible before it commits, because its call is still waiting.
+	isAtomic bool
 
 	isSealed bool
 	// sequence is 0 until the commit is submitted.
@@ -39,8 +42,9 @@ type commit struct {
 }
 
 type upload struct {
-	pack   *writebuffer.Pack
-	cancel context.CancelFunc
+	pack     *writebuffer.Pack
+	transfer *chunkclient.Upload
+	cancel   context.CancelFunc
 }
 
 // waitForEnd waits until awaited, which may be nil, has finished or failed. It fails only if ctx ends.
@@ -76,7 +80,7 @@ func (file *File) startUploadLocked(owner *commit, pack *writebuffer.Pack) {
 	ctx, cancel := context.WithCancel(owner.session.Context())
 	transfer := table.config.Chunks.Upload(ctx, owner.session.Token(), file.id, pack.Data)
 	pack.Chunk = transfer.Reference()
-	started := &upload{pack: pack, cancel: cancel}
+	started := &upload{pack: pack, transfer: transfer, cancel: cancel}
 	owner.uploads = append(owner.uploads, started)
 	table.goroutines.Go(func() {
 		defer cancel()
@@ -93,10 +97,7 @@ func (file *File) handleUploadEnd(owner *commit, ended *upload, err error) {
 		return
 	}
 	if err != nil {
-		if sessionErr := owner.session.Err(); sessionErr != nil {
-			err = sessionErr
-		}
-		file.failLocked(slices.Index(file.commits, owner), err)
+		file.failLocked(slices.Index(file.commits, owner), cmp.Or(owner.session.Err(), err))
 		return
 	}
 	owner.uploads = slices.DeleteFunc(owner.uploads, func(other *upload) bool { return other == ended })
@@ -110,11 +111,12 @@ func (file *File) handleUploadEnd(owner *commit, ended *upload, err error) {
 
 // advanceLocked finishes and submits every commit that is ready, in order.
 func (file *File) advanceLocked() {
+	if file.isRelocating {
+		return
+	}
 	for len(file.commits) > 0 && file.commits[0].result != nil {
-		first := file.commits[0]
-		file.commits = slices.Delete(file.commits, 0, 1)
-		file.committedIndex = first.result.GetIndex()
-		file.finishLocked(first, nil)
+		file.committedIndex = file.commits[0].result.GetIndex()
+		file.finishFirstLocked()
 	}
 	var predecessor uint64
 	for index, next := range file.commits {
@@ -144,7 +146,7 @@ func (file *File) getInode() volume.InodeID {
 func (file *File) submitLocked(submitted *commit, predecessor uint64) (err error) {
 	write := submitted.batch.Encode()
 	write.Inode, write.Create = uint64(file.getInode()), submitted.create
-	operation := metapb.NewOperation(&metapb.NamespaceOperation{Kind: &metapb.NamespaceOperation_Write{Write: write}})
+	operation := newWriteOperation(write)
 	operation.Predecessor = predecessor
 	stamp := file.table.config.Metadata.Cache().NewStamp()
 	file.table.metrics.commits.Inc()
@@ -152,6 +154,10 @@ func (file *File) submitLocked(submitted *commit, predecessor uint64) (err error
 		file.handleReply(submitted, stamp, reply)
 	})
 	return err
+}
+
+func newWriteOperation(write *metapb.Write) *metapb.Operation {
+	return metapb.NewOperation(&metapb.NamespaceOperation{Kind: &metapb.NamespaceOperation_Write{Write: write}})
 }
 
 func (file *File) handleReply(answered *commit, stamp metacache.Stamp, reply router.Reply) {
@@ -164,15 +170,14 @@ func (file *File) handleReply(answered *commit, stamp metacache.Stamp, reply rou
 		keys = append(keys, getNameKey(create), volume.InodeKey(volume.InodeID(create.GetDirectory())))
 	}
 	file.table.config.Metadata.InstallResult(reply, stamp, keys...)
-	if answered.isFinished {
+	if answered.isFinished || file.isRelocating {
 		return
 	}
-
-	err := reply.Err
-	if errno := result.GetNamespace().GetErrno(); errno != 0 {
-		err = syscall.Errno(errno)
+	if target := findForeignFile(answered.create, result.GetNamespace()); target != 0 {
+		file.startRelocationLocked(target)
+		return
 	}
-	if err != nil {
+	if err := cmp.Or(reply.Err, result.GetNamespace().GetError()); err != nil {
 		file.failLocked(slices.Index(file.commits, answered), err)
 		return
 	}
@@ -205,6 +210,12 @@ func (file *File) failLocked(index int, err error) {
 	for _, failed := range failed {
 		file.finishLocked(failed, err)
 	}
+}
+
+func (file *File) finishFirstLocked() {
+	first := file.commits[0]
+	file.commits = slices.Delete(file.commits, 0, 1)
+	file.finishLocked(first, nil)
 }
 
 // finishLocked releases what finished holds. The caller has removed it from the queue.

@@ -37,6 +37,8 @@ type File struct {
 	initial *metapb.Attributes
 	// committedIndex is the log index of the last finished commit.
 	committedIndex uint64
+	// isRelocating is set once the create has met a file of another shard.
+	isRelocating bool
 	// openCount counts descriptors whose inode was validated, and writerCount those that may write.
 	openCount, writerCount int
 }

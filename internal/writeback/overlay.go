@@ -95,12 +95,12 @@ func (table *Table) GetOverlay(ctx context.Context, inode volume.InodeID, read *
 	return overlay.Commit(ctx)
 }
 
-// capture reports false if the changes include appends whose effect cannot be predicted.
+// capture reports false if the changes must commit first: atomic ones, and appends whose effect cannot be predicted.
 func (overlay *Overlay) capture(read *writebuffer.Read) bool {
 	file := overlay.file
 	file.mu.Lock()
 	defer file.mu.Unlock()
-	if file.binding.Load() != nil {
+	if file.binding.Load() != nil || slices.ContainsFunc(file.commits, func(unfinished *commit) bool { return unfinished.isAtomic }) {
 		return false
 	}
 	entryChangeTime := overlay.EntryChangeTime
