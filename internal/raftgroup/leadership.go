@@ -58,11 +58,19 @@ func newLeadership(replica *replica) *leadership {
 	}
 }
 
-func (leadership *leadership) observeResponse(message *raftgrouppb.RaftMessage) {
+func (replica *replica) observeResponse(message *raftgrouppb.RaftMessage) {
+	leadership := replica.leadership
 	isHeartbeatResponse := message.Type == int32(raftpb.MsgHeartbeatResp)
 	leadership.isProbeDue = leadership.isProbeDue || isHeartbeatResponse || message.Reject
-	if follower := leadership.followers[message.From]; follower != nil && isHeartbeatResponse {
-		follower.appliedIndex = message.AppliedIndex
+	follower := leadership.followers[message.From]
+	if follower == nil || !isHeartbeatResponse || message.Term != leadership.term {
+		return
+	}
+	follower.appliedIndex = message.AppliedIndex
+	if !follower.isCaughtUp && message.AppliedIndex > follower.matchIndex {
+		// What a follower has applied is durable there and matches this log. Saying
+		// so spares it a second snapshot when the acknowledgement of the first was lost.
+		replica.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &message.From, Term: &message.Term, Index: &message.AppliedIndex})
 	}
 }
 

@@ -151,7 +151,7 @@ func (replica *replica) receiveMessage(wire *raftgrouppb.RaftMessage) {
 		}
 	}
 	if replica.leadership != nil {
-		replica.leadership.observeResponse(wire)
+		replica.observeResponse(wire)
 	}
 	replica.step(fromWireMessage(wire))
 }

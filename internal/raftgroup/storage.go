@@ -46,7 +46,8 @@ func openStorage(config *Config) (*storage, error) {
 	}
 	store := &storage{config: config, failed: make(chan struct{})}
 	if _, err := config.FileSystem.Stat(store.getPath(corruptMarkerName)); errors.Is(err, os.ErrNotExist) {
-		if err = store.openDatabases(); !pebble.IsCorruptionError(err) {
+		// A damaged manifest makes Pebble look for files that it has deleted.
+		if err = store.openDatabases(); !pebble.IsCorruptionError(err) && !errors.Is(err, os.ErrNotExist) {
 			return store, err
 		}
 		config.Logger.Error("metadata store is corrupt", "error", err)
