@@ -72,7 +72,7 @@ func GetBlockingIndex(store kv.Reader, key volume.Key) (index uint64, isBlocked 
 }
 
 // checkClaims returns 0 if no lock conflicts with claims, and otherwise
-// errnoBlocked or, for the prepare of transaction preparing, usually EAGAIN.
+// errBlocked or, for the prepare of transaction preparing, usually EAGAIN.
 //
 // Prepares hold locks in other shards, so waiting could deadlock. They wait
 // only for uploads, which wait for nothing, and for earlier transactions of
@@ -93,7 +93,7 @@ func (m *mutation) checkClaims(preparing *metapb.TransactionID, claims ...claim)
 			if preparing != nil && other != nil && (other.Session != preparing.Session || other.Number >= preparing.Number) {
 				return syscall.EAGAIN
 			}
-			errno = errnoBlocked
+			errno = errBlocked
 		}
 	}
 	return errno

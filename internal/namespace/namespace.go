@@ -33,8 +33,8 @@ const (
 	MaxXattrTotalSize = 512 << 10
 )
 
-// errnoBlocked is the internal outcome of an operation that must be proposed again.
-const errnoBlocked = syscall.EINPROGRESS
+// errBlocked is the internal outcome of an operation that must be proposed again.
+const errBlocked = syscall.EINPROGRESS
 
 // Observer learns which keys an entry changes.
 type Observer interface {
@@ -83,7 +83,7 @@ func Apply(ctx *Context, store kv.Writer, operation *metapb.NamespaceOperation) 
 	}
 	m := newMutation(ctx, store)
 	result = m.applyOperation(operation)
-	if result.Errno == uint32(errnoBlocked) {
+	if result.Errno == uint32(errBlocked) {
 		return nil, true
 	}
 	m.saveUsage()
@@ -125,7 +125,7 @@ func (m *mutation) applyBatch(batch *metapb.Batch, result *metapb.NamespaceResul
 	}
 	for _, operation := range batch.Operations {
 		operationResult := m.applyOperation(operation)
-		if operationResult.Errno == uint32(errnoBlocked) {
+		if operationResult.Errno == uint32(errBlocked) {
 			operationResult = &metapb.NamespaceResult{Errno: uint32(syscall.EAGAIN)}
 		}
 		result.Results = append(result.Results, operationResult)

@@ -207,7 +207,7 @@ func (m *mutation) checkWriteLocks(file *inodeRecord, claims []claim) syscall.Er
 	last := file.PendingWrites[len(file.PendingWrites)-1]
 	isChained := m.Predecessor != nil && file.Uploader == uint64(m.Session) && m.Sequence > last.Sequence
 	if !isChained || len(file.PendingWrites) >= MaxPendingWriteCount {
-		return errnoBlocked
+		return errBlocked
 	}
 	return 0
 }

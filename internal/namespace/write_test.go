@@ -3,6 +3,7 @@ package namespace_test
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"syscall"
 	"testing"
 
@@ -199,4 +200,21 @@ func TestLimitsAreEnforced(t *testing.T) {
 	f.requireErrno(syscall.EEXIST, setXattr(0, 1, 1))
 	f.requireErrno(syscall.ENOSPC, setXattr(namespace.MaxXattrCount, 1, 0))
 	f.RequireConsistent()
+}
+
+func TestMergeOfChangedBytesIsIgnored(t *testing.T) {
+	f := newFixture(t)
+	f.requireErrno(0, f.write(writer, newCreate(10, "name", "abcdef")))
+	merge := func(counter uint64, data string) {
+		chunk, err := f.UploadChunk(context.Background(), namespace.GetMergeSession(0), counter, 10, []byte(data))
+		require.NoError(t, err)
+		digest := sha256.Sum256([]byte(data))
+		f.execute(&metapb.NamespaceCommand{Merges: []*metapb.Merge{{Inode: 10, Offset: 1, Chunk: chunk, Digest: digest[:]}}})
+	}
+	f.requireErrno(0, f.write(writer, &metapb.Write{Inode: 10, Extents: newInlineExtent(2, "C")}))
+	merge(1, "bcde")
+	require.Zero(t, f.RequireConsistent().ChunkCount)
+	merge(2, "bCde")
+	require.EqualValues(t, 1, f.RequireConsistent().ChunkCount)
+	require.Equal(t, "abCdef", string(f.describe(10).Content))
 }
