@@ -63,6 +63,7 @@ type entry struct {
 	recallCount   int
 	// linkedTime is the last time at which the inode was known to have a link.
 	linkedTime time.Time
+	busyUntil  time.Time
 
 	listing *listing
 }

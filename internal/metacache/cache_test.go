@@ -170,3 +170,18 @@ func TestSizeStaysWithinCapacity(t *testing.T) {
 	}
 	require.Zero(t, cache.Size())
 }
+
+func TestDirectoryStopsBeingBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cache, lease := New(1<<20), &fakeLease{remaining: time.Hour}
+		response := newDirectoryResponse(1, true)
+		response.Inodes[0].IsBusy = true
+		cache.Install(response, cache.NewStamp(), lease)
+		cache.Install(newNameResponse("a", 9, 1), cache.NewStamp(), lease)
+		view, _ := cache.GetName(volume.NameKey(testInode, "a"))
+		require.True(t, view.IsDirectoryBusy)
+		time.Sleep(busyDuration)
+		view, _ = cache.GetName(volume.NameKey(testInode, "a"))
+		require.False(t, view.IsDirectoryBusy)
+	})
+}

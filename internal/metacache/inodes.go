@@ -12,6 +12,8 @@ import (
 const (
 	// MaxDirectoryLag bounds the age of a directory's times and link count without a listing lease.
 	MaxDirectoryLag = 500 * time.Millisecond
+	// busyDuration is how long a directory counts as busy after a fact said so. No invalidation ends that state.
+	busyDuration = time.Second
 	// maxWindowCount bounds the extent windows of one inode. The oldest is dropped first.
 	maxWindowCount = 256
 	// extentOverhead estimates a decoded extent with its chunk reference, in bytes.
@@ -30,12 +32,11 @@ type Inode struct {
 	Attributes *metapb.Attributes
 	windows    []Window
 	xattrs     []*metapb.Xattr
-	isBusy     bool
 }
 
 // NewInode returns the snapshot that fact describes.
 func NewInode(fact *metapb.InodeFact) *Inode {
-	inode := &Inode{Attributes: fact.GetAttributes(), isBusy: fact.GetIsBusy()}
+	inode := &Inode{Attributes: fact.GetAttributes()}
 	if fact.GetExtentsStart() < fact.GetExtentsEnd() {
 		window := Window{Start: fact.GetExtentsStart(), End: fact.GetExtentsEnd(), Extents: fact.GetExtents()}
 		for _, extent := range window.Extents {
@@ -162,6 +163,9 @@ func (cache *Cache) installInodeLocked(fact *metapb.InodeFact, origin Origin) {
 		installed.recallCount, installed.linkedTime = cached.recallCount, cached.linkedTime
 	}
 	installed.markLinked(origin.Stamp.Time)
+	if fact.GetIsBusy() {
+		installed.busyUntil = origin.Stamp.Time.Add(busyDuration)
+	}
 	cache.storeLocked(key, installed, installed.inode.getSize())
 }
 

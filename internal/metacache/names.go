@@ -1,6 +1,8 @@
 package metacache
 
 import (
+	"time"
+
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -29,7 +31,7 @@ func (cache *Cache) GetName(key volume.Key) (NameView, bool) {
 	}
 	view := NameView{Validity: cached.origin.getValidity(), Inode: volume.InodeID(cached.name.GetInode()), Type: cached.name.GetType()}
 	if directory, isCached := cache.entries.Peek(volume.InodeKey(key.Inode)); isCached {
-		view.IsDirectoryBusy = directory.inode.isBusy
+		view.IsDirectoryBusy = time.Now().Before(directory.busyUntil)
 	}
 	return view, true
 }
