@@ -44,6 +44,7 @@ func runServer(ctx context.Context, settings *config.Node) error {
 	if err != nil {
 		return err
 	}
+	endpoint.NeedsWarmup = true
 	listener, err := transport.ListenTCP(ctx, settings.Listen)
 	if err != nil {
 		return err

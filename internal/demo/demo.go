@@ -21,6 +21,8 @@ import (
 const (
 	fileSize  = 10_000
 	saveCount = 9
+	// articleName is in a directory that east creates and uses, and therefore owns.
+	articleName = "east/article"
 	// timeout bounds the steps after the cluster has started.
 	timeout = 2 * time.Minute
 )
@@ -103,23 +105,21 @@ func (demo *scenario) measureSaves(ctx context.Context, region string) error {
 }
 
 func (demo *scenario) showFailover(ctx context.Context) error {
-	// The directory was created and used only by east, which therefore owns it.
-	const name = "east/article"
 	first, second := generateContent(), generateContent()
 	steps := []struct {
 		heading, label string
 		run            func() error
 	}{
-		{"Save a file in east, and read the same bytes in the other regions:", "save in east", demo.newSave(ctx, "east", name, first)},
-		{"", "first read in west", demo.newRead(ctx, "west", name, first)},
-		{"", "first read in europe", demo.newRead(ctx, "europe", name, first)},
-		{"", "second read in europe", demo.newRead(ctx, "europe", name, first)},
+		{"Save a file in east, and read the same bytes in the other regions:", "save in east", demo.newSave(ctx, "east", first)},
+		{"", "first read in west", demo.newRead(ctx, "west", first)},
+		{"", "first read in europe", demo.newRead(ctx, "europe", first)},
+		{"", "second read in europe", demo.newRead(ctx, "europe", first)},
 		{"Cut off east, which owns the file:", "", demo.newFault(ctx, devcluster.Partition)},
-		{"", "read in west", demo.newRead(ctx, "west", name, first)},
-		{"", "overwrite in west, with the failover", demo.newSave(ctx, "west", name, second)},
-		{"", "read the new bytes in europe", demo.newRead(ctx, "europe", name, second)},
+		{"", "read in west", demo.newRead(ctx, "west", first)},
+		{"", "overwrite in west, with the failover", demo.newSave(ctx, "west", second)},
+		{"", "read the new bytes in europe", demo.newRead(ctx, "europe", second)},
 		{"Reconnect east:", "", demo.newFault(ctx, devcluster.Heal)},
-		{"", "read the new bytes in east", demo.newRead(ctx, "east", name, second)},
+		{"", "read the new bytes in east", demo.newRead(ctx, "east", second)},
 	}
 	for _, step := range steps {
 		if step.heading != "" {
@@ -136,13 +136,13 @@ func (demo *scenario) showFailover(ctx context.Context) error {
 	return nil
 }
 
-func (demo *scenario) newSave(ctx context.Context, region, name string, content []byte) func() error {
-	return func() error { return demo.regions[region].WriteFile(ctx, name, content, 0o644) }
+func (demo *scenario) newSave(ctx context.Context, region string, content []byte) func() error {
+	return func() error { return demo.regions[region].WriteFile(ctx, articleName, content, 0o644) }
 }
 
-func (demo *scenario) newRead(ctx context.Context, region, name string, expected []byte) func() error {
+func (demo *scenario) newRead(ctx context.Context, region string, expected []byte) func() error {
 	return func() error {
-		actual, err := demo.regions[region].ReadFile(ctx, name)
+		actual, err := demo.regions[region].ReadFile(ctx, articleName)
 		if err == nil && !bytes.Equal(actual, expected) {
 			err = errors.New("the content differs from the last save")
 		}

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/topology"
-	"github.com/kivane/kivo/internal/transport"
 )
 
 const (
@@ -87,7 +86,7 @@ func (network *network) connect(ctx context.Context, client net.Conn, source top
 	if err := cmp.Or(network.WaitForPath(ctx, source, destination), network.WaitForPath(ctx, destination, source)); err != nil {
 		return nil, destination, err
 	}
-	server, err := transport.DialTCP(ctx, request.Host)
+	server, err := (&net.Dialer{}).DialContext(ctx, "tcp", request.Host)
 	if err != nil {
 		return nil, destination, err
 	}

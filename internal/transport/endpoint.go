@@ -42,6 +42,8 @@ type Endpoint struct {
 	Cluster     *config.Cluster
 	Credentials *pki.Credentials
 	Dial        Dialer
+	// NeedsWarmup makes a mesh open its wide-area connections, and their congestion windows, before their first use.
+	NeedsWarmup bool
 }
 
 // LoadEndpoint returns the endpoint of a client or administrator.

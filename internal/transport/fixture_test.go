@@ -31,12 +31,13 @@ const (
 
 // fixture is three nodes that run only the mesh and an admin service, inside a synctest bubble.
 type fixture struct {
-	t          *testing.T
-	network    *memnet.Network
-	directory  *provision.Directory
-	clusterMap *clusterpb.ClusterMap
-	meshes     map[volume.NodeID]*Mesh
-	stops      map[volume.NodeID]func()
+	t           *testing.T
+	network     *memnet.Network
+	directory   *provision.Directory
+	clusterMap  *clusterpb.ClusterMap
+	needsWarmup bool
+	meshes      map[volume.NodeID]*Mesh
+	stops       map[volume.NodeID]func()
 }
 
 func createDirectory(t *testing.T) *provision.Directory {
@@ -74,7 +75,7 @@ func (nodes *fixture) startNode(node volume.NodeID) {
 	endpoint, err := NewEndpoint(settings.Connection)
 	require.NoError(nodes.t, err)
 	host := nodes.network.NewHost(member.Name, member.Region)
-	endpoint.Dial = host.Dial
+	endpoint.Dial, endpoint.NeedsWarmup = host.Dial, nodes.needsWarmup
 	server, pool, listener := NewServer(endpoint), NewPool(endpoint, nodes.getMap), host.Listen(member.Address)
 	statuspb.RegisterStatusServer(server.Allow(pki.RoleAdmin), identityService{})
 	mesh := NewMesh(server, pool, volume.Region(node-1), slog.New(slog.DiscardHandler), prometheus.NewRegistry())
@@ -121,7 +122,7 @@ func (identityService) GetReport(ctx context.Context, _ *statuspb.ReportRequest)
 	return &statuspb.Report{Version: PeerIdentity(ctx).String()}, nil
 }
 
-func requestIdentity(ctx context.Context, pool *Pool, node volume.NodeID) (string, error) {
-	report, err := statuspb.NewStatusClient(pool.Get(node, ClassMetadata)).GetReport(ctx, &statuspb.ReportRequest{})
+func requestIdentity(ctx context.Context, pool *Pool) (string, error) {
+	report, err := statuspb.NewStatusClient(pool.Get(west, ClassMetadata)).GetReport(ctx, &statuspb.ReportRequest{})
 	return report.GetVersion(), err
 }

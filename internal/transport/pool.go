@@ -76,6 +76,10 @@ func (pool *Pool) Get(node volume.NodeID, class Class) grpc.ClientConnInterface 
 	if class == ClassBulk {
 		key.index = pool.bulkCount.Add(1) % BulkConnectionCount
 	}
+	return pool.getConnection(key)
+}
+
+func (pool *Pool) getConnection(key connectionKey) grpc.ClientConnInterface {
 	pool.mu.RLock()
 	connection := pool.connections[key]
 	pool.mu.RUnlock()

@@ -28,12 +28,12 @@ func TestServicesAcceptOnlyTheirRoles(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, nodes *fixture) {
 		admin := nodes.newPool(nodes.loadAdminEndpoint())
 		client := nodes.newPool(nodes.loadEndpoint(provision.GetClientPath(nodes.directory.Path, "east")))
-		identity, err := requestIdentity(t.Context(), admin, west)
+		identity, err := requestIdentity(t.Context(), admin)
 		require.NoError(t, err)
 		require.Equal(t, `admin "admin"`, identity)
 
 		for _, pool := range []*Pool{client, nodes.meshes[east].pool} {
-			_, err := requestIdentity(t.Context(), pool, west)
+			_, err := requestIdentity(t.Context(), pool)
 			require.Equal(t, codes.PermissionDenied, status.Code(err))
 			require.ErrorContains(t, err, "requires a role in [admin]")
 		}
@@ -73,7 +73,7 @@ func TestMismatchedCallersGetTheCause(t *testing.T) {
 			"signed by unknown authority":           nodes.newPool(otherAuthority),
 			"valid for node-3.":                     nodes.newPool(otherNode),
 		} {
-			_, err := requestIdentity(t.Context(), pool, west)
+			_, err := requestIdentity(t.Context(), pool)
 			require.ErrorContains(t, err, expected)
 		}
 	})
@@ -91,7 +91,7 @@ func TestAuthorityRotationKeepsLinksAndRevokesOldCertificates(t *testing.T) {
 		rotate := func(step func() error) {
 			require.NoError(t, step())
 			time.Sleep(2 * time.Second)
-			_, err := requestIdentity(t.Context(), nodes.newPool(admin), west)
+			_, err := requestIdentity(t.Context(), nodes.newPool(admin))
 			require.NoError(t, err)
 		}
 
@@ -101,10 +101,10 @@ func TestAuthorityRotationKeepsLinksAndRevokesOldCertificates(t *testing.T) {
 		require.NoError(t, os.Rename(filepath.Dir(departedPath), movedPath))
 		departed := nodes.loadEndpoint(filepath.Join(movedPath, filepath.Base(departedPath)))
 		rotate(directory.RenewCertificates)
-		_, err := requestIdentity(t.Context(), nodes.newPool(departed), west)
+		_, err := requestIdentity(t.Context(), nodes.newPool(departed))
 		require.NoError(t, err)
 		rotate(directory.RetireAuthorities)
-		_, err = requestIdentity(t.Context(), nodes.newPool(departed), west)
+		_, err = requestIdentity(t.Context(), nodes.newPool(departed))
 		require.ErrorContains(t, err, "unknown certificate authority")
 
 		select {
@@ -120,7 +120,7 @@ func TestInvalidReplacementKeepsThePreviousCertificate(t *testing.T) {
 		keyPath := filepath.Join(filepath.Dir(provision.GetNodePath(nodes.directory.Path, "west-node-0")), "tls.key")
 		require.NoError(t, os.WriteFile(keyPath, nil, 0o600))
 		time.Sleep(2 * time.Second)
-		_, err := requestIdentity(t.Context(), nodes.newPool(nodes.loadAdminEndpoint()), west)
+		_, err := requestIdentity(t.Context(), nodes.newPool(nodes.loadAdminEndpoint()))
 		require.NoError(t, err)
 	})
 }
@@ -128,21 +128,21 @@ func TestInvalidReplacementKeepsThePreviousCertificate(t *testing.T) {
 func TestCallsEndDuringSilentPartitionAndResumeAfterIt(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, nodes *fixture) {
 		pool := nodes.newPool(nodes.loadAdminEndpoint())
-		_, err := requestIdentity(t.Context(), pool, west)
+		_, err := requestIdentity(t.Context(), pool)
 		require.NoError(t, err)
 
 		require.NoError(t, nodes.network.Partition("west"))
 		ctx, cancel := context.WithTimeout(t.Context(), clientKeepaliveInterval+keepaliveTimeout+time.Second)
 		defer cancel()
-		_, err = requestIdentity(ctx, pool, west)
+		_, err = requestIdentity(ctx, pool)
 		require.Equal(t, codes.Unavailable, status.Code(err))
-		_, err = requestIdentity(t.Context(), pool, west)
+		_, err = requestIdentity(t.Context(), pool)
 		require.Equal(t, codes.Unavailable, status.Code(err))
 
 		time.Sleep(time.Minute)
 		require.NoError(t, nodes.network.Heal("west"))
 		time.Sleep(time.Second)
-		_, err = requestIdentity(t.Context(), pool, west)
+		_, err = requestIdentity(t.Context(), pool)
 		require.NoError(t, err)
 	})
 }

@@ -1,56 +1,128 @@
 package transport
 
 import (
-	"bufio"
 	"context"
-	"fmt"
 	"net"
-	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// socketBufferSize, which the kernel doubles, lets one connection fill gRPC's stream window.
+	socketBufferSize = streamWindowSize / 2
+	// Slow start costs little below minWideAreaRoundTrip.
+	minWideAreaRoundTrip = 2 * time.Millisecond
+	// idleGap is below the retransmission timeout, after which Linux shrinks CUBIC's window.
+	idleGap = 200 * time.Millisecond
+	// busyPeriod is the time without an idleGap after which a connection returns to CUBIC.
+	busyPeriod = 2 * time.Second
+
+	idleRestartSetting = "/proc/sys/net/ipv4/tcp_slow_start_after_idle"
 )
 
 // DialTCP is the Dialer for real networks.
 func DialTCP(ctx context.Context, address string) (net.Conn, error) {
-	var dialer net.Dialer
-	return dialer.DialContext(ctx, "tcp", address)
+	dialer := net.Dialer{Control: configureSocket}
+	connection, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return adaptToPath(connection.(*net.TCPConn)), nil
 }
 
 // ListenTCP opens the listener of a node.
 func ListenTCP(ctx context.Context, address string) (net.Listener, error) {
-	var listenConfig net.ListenConfig
-	return listenConfig.Listen(ctx, "tcp", address)
-}
-
-// NewProxyDialer returns a Dialer that tunnels through the HTTP CONNECT proxy at proxyAddress.
-func NewProxyDialer(proxyAddress string) Dialer {
-	return func(ctx context.Context, address string) (net.Conn, error) {
-		connection, err := DialTCP(ctx, proxyAddress)
-		if err != nil {
-			return nil, fmt.Errorf("connect to proxy: %w", err)
-		}
-		stopClosing := context.AfterFunc(ctx, func() { connection.Close() })
-		err = requestTunnel(connection, address)
-		if !stopClosing() {
-			err = ctx.Err()
-		}
-		if err != nil {
-			connection.Close()
-			return nil, fmt.Errorf("connect to %s through proxy %s: %w", address, proxyAddress, err)
-		}
-		return connection, nil
-	}
-}
-
-func requestTunnel(connection net.Conn, address string) error {
-	if _, err := fmt.Fprintf(connection, "CONNECT %s HTTP/1.1\r\nHost: %[1]s\r\n\r\n", address); err != nil {
-		return err
-	}
-	// A TLS server sends nothing before the client does, so the reader buffers only the response.
-	response, err := http.ReadResponse(bufio.NewReader(connection), nil) //nolint:bodyclose // The body is the tunnel.
+	listenConfig := net.ListenConfig{Control: configureSocket}
+	// A Multipath TCP socket refuses some of the options.
+	listenConfig.SetMultipathTCP(false)
+	listener, err := listenConfig.Listen(ctx, "tcp", address)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("proxy answered %q", response.Status)
+	return tcpListener{listener}, nil
+}
+
+type tcpListener struct{ net.Listener }
+
+func (listener tcpListener) Accept() (net.Conn, error) {
+	connection, err := listener.Listener.Accept()
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	return adaptToPath(connection.(*net.TCPConn)), nil
+}
+
+// configureSocket runs before the handshake, which fixes the window scale. An
+// option that the process may not set keeps the system's default. SO_SNDBUF is no
+// substitute for SO_SNDBUFFORCE: it is capped by wmem_max and disables autotuning.
+func configureSocket(_, _ string, socket syscall.RawConn) error {
+	setCongestionControl(socket, "cubic")
+	return socket.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, socketBufferSize)
+		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, socketBufferSize)
+	})
+}
+
+func setCongestionControl(socket syscall.RawConn, algorithm string) {
+	_ = socket.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, algorithm)
+	})
+}
+
+// adaptToPath returns a switchingConnection for a wide-area path on a system that restarts slow start after idle.
+func adaptToPath(connection *net.TCPConn) net.Conn {
+	socket, err := connection.SyscallConn()
+	if err != nil {
+		return connection
+	}
+	isWideArea := false
+	_ = socket.Control(func(descriptor uintptr) {
+		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		if isWideArea = err == nil && time.Duration(info.Rtt)*time.Microsecond >= minWideAreaRoundTrip; isWideArea {
+			// gRPC sets this only on an unwrapped *net.TCPConn.
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(keepaliveTimeout.Milliseconds()))
+		}
+	})
+	if !isWideArea {
+		return connection
+	}
+	if setting, err := os.ReadFile(idleRestartSetting); err == nil && strings.TrimSpace(string(setting)) == "0" {
+		return connection
+	}
+	return &switchingConnection{Conn: connection, setAlgorithm: func(algorithm string) { setCongestionControl(socket, algorithm) }, lastWriteTime: time.Now()}
+}
+
+// switchingConnection uses BBR while traffic is sparse and CUBIC while it is
+// dense. CUBIC loses its window when idle. BBR keeps it, but on a busy connection
+// it pauses for 200 ms every 10 s to measure the round trip. The window survives
+// a switch. See journal/tcp.md.
+type switchingConnection struct {
+	net.Conn
+	setAlgorithm func(algorithm string)
+
+	mu            sync.Mutex
+	lastWriteTime time.Time
+	lastGapTime   time.Time // Zero while CUBIC is in use.
+}
+
+func (connection *switchingConnection) Write(data []byte) (int, error) {
+	connection.mu.Lock()
+	defer connection.mu.Unlock()
+	now, isSparse := time.Now(), !connection.lastGapTime.IsZero()
+	if now.Sub(connection.lastWriteTime) >= idleGap {
+		if connection.lastGapTime = now; !isSparse {
+			connection.setAlgorithm("bbr")
+		}
+	} else if isSparse && now.Sub(connection.lastGapTime) >= busyPeriod {
+		connection.lastGapTime = time.Time{}
+		connection.setAlgorithm("cubic")
+	}
+	size, err := connection.Conn.Write(data)
+	connection.lastWriteTime = time.Now()
+	return size, err
 }

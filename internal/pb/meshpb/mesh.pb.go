@@ -25,7 +25,9 @@ type Batch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Messages []*Message             `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
 	// Nanoseconds on the sender's monotonic clock, or 0.
-	PingTime      int64 `protobuf:"varint,2,opt,name=ping_time,json=pingTime,proto3" json:"ping_time,omitempty"`
+	PingTime int64 `protobuf:"varint,2,opt,name=ping_time,json=pingTime,proto3" json:"ping_time,omitempty"`
+	// Ignored. It opens the congestion window of a new connection.
+	Padding       []byte `protobuf:"bytes,3,opt,name=padding,proto3" json:"padding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -72,6 +74,13 @@ func (x *Batch) GetPingTime() int64 {
 		return x.PingTime
 	}
 	return 0
+}
+
+func (x *Batch) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
 }
 
 type Message struct {
@@ -245,10 +254,11 @@ var File_internal_pb_meshpb_mesh_proto protoreflect.FileDescriptor
 
 const file_internal_pb_meshpb_mesh_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/pb/meshpb/mesh.proto\x12\tkivo.mesh\"T\n" +
+	"\x1dinternal/pb/meshpb/mesh.proto\x12\tkivo.mesh\"n\n" +
 	"\x05Batch\x12.\n" +
 	"\bmessages\x18\x01 \x03(\v2\x12.kivo.mesh.MessageR\bmessages\x12\x1b\n" +
-	"\tping_time\x18\x02 \x01(\x03R\bpingTime\"\xb5\x01\n" +
+	"\tping_time\x18\x02 \x01(\x03R\bpingTime\x12\x18\n" +
+	"\apadding\x18\x03 \x01(\fR\apadding\"\xb5\x01\n" +
 	"\aMessage\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12 \n" +
 	"\vdestination\x18\x02 \x01(\rR\vdestination\x12 \n" +
