@@ -81,8 +81,9 @@ func (replica *replica) sampleSequence() error {
 	}
 	replica.state.Lock()
 	defer replica.state.Unlock()
-	history := replica.state.history
-	replica.state.history = append(history[max(history.findSample(maxTombstoneAge), 0):], sequenceSample{time.Now(), head.Sequence})
+	history := &replica.state.history
+	*history = (*history)[max(history.findSample(maxTombstoneAge), 0):]
+	*history = append(*history, sequenceSample{time.Now(), head.Sequence})
 	return nil
 }
 

@@ -419,11 +419,11 @@ func TestOpenNamesTheCauseOfRefusal(t *testing.T) {
 	require.ErrorContains(t, err, "expected at least")
 }
 
-func encodeSegment(id segmentID, sizes ...int) (segment []byte) {
+func encodeSegment(sizes ...int) (segment []byte) {
 	for counter, size := range sizes {
 		reference, data := makeChunk(uint64(counter), size)
 		header := make([]byte, recordHeaderSize)
-		encodeRecordHeader(header, reference, location{segment: id, offset: int64(len(segment))})
+		encodeRecordHeader(header, reference, location{segment: 1, offset: int64(len(segment))})
 		segment = slices.Concat(segment, header, chunk.Table{}.AppendBlocks(data), data)
 	}
 	return segment
@@ -440,17 +440,17 @@ func listCounters(t *testing.T, segment []byte) (counters []uint64) {
 }
 
 func TestScanSkipsOnlyTheDamagedRecord(t *testing.T) {
-	start, end := len(encodeSegment(1, 10)), len(encodeSegment(1, 10, 20))
+	start, end := len(encodeSegment(10)), len(encodeSegment(10, 20))
 	for offset := start; offset < end; offset++ {
-		segment := encodeSegment(1, 10, 20, 30)
+		segment := encodeSegment(10, 20, 30)
 		segment[offset] ^= 1
 		require.Equal(t, []uint64{0, 2}, listCounters(t, segment))
 	}
-	require.Empty(t, listCounters(t, append([]byte("x"), encodeSegment(1, 10)...)), "records at another location are data")
+	require.Empty(t, listCounters(t, append([]byte("x"), encodeSegment(10)...)), "records at another location are data")
 }
 
 func FuzzScanRecords(f *testing.F) {
-	f.Add(encodeSegment(1, 10, 20))
-	f.Add(encodeSegment(1, 100)[:90])
+	f.Add(encodeSegment(10, 20))
+	f.Add(encodeSegment(100)[:90])
 	f.Fuzz(func(t *testing.T, segment []byte) { listCounters(t, segment) })
 }
