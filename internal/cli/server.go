@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -39,6 +41,14 @@ On SIGINT or SIGTERM the node hands its work to other nodes and exits.`,
 	}
 }
 
+func restartProcess() {
+	executable, err := os.Executable()
+	if err == nil {
+		err = syscall.Exec(executable, os.Args, os.Environ())
+	}
+	slog.Error("cannot restart the process", "error", err)
+}
+
 func runServer(ctx context.Context, settings *config.Node) error {
 	endpoint, err := transport.NewEndpoint(settings.Connection)
 	if err != nil {
@@ -51,7 +61,7 @@ func runServer(ctx context.Context, settings *config.Node) error {
 	}
 	logger, registry := slog.With("node", settings.Name), diagnostics.NewRegistry()
 	node, err := server.Start(server.Options{
-		Config: settings, Endpoint: endpoint, Listener: listener, FS: vfs.Default, Logger: logger, Metrics: registry,
+		Config: settings, Endpoint: endpoint, Listener: listener, FS: vfs.Default, Logger: logger, Metrics: registry, Restart: restartProcess,
 	})
 	if err != nil {
 		return err

@@ -18,15 +18,17 @@ import (
 const FormatVersion = 1
 
 // Cluster is the cluster file, which all processes share. It determines
-// version 1 of the cluster map, so only the addresses in it may ever change.
+// version 1 of the cluster map, so only the addresses and AddedNodes may ever change.
 type Cluster struct {
 	Version             int      `yaml:"version"`
 	ID                  string   `yaml:"id"`
 	Regions             []string `yaml:"regions,flow"`
 	ShardCount          int      `yaml:"shards"`
 	PlacementGroupCount int      `yaml:"placement_groups"`
-	// Nodes are the founding nodes. Nodes added later exist only in the control log.
+	// Nodes are the founding nodes, including any that have been removed since.
 	Nodes []Member `yaml:"nodes"`
+	// AddedNodes let a process find the cluster when no founding node is left. The control log decides who is a member.
+	AddedNodes []Member `yaml:"added_nodes,omitempty"`
 }
 
 // Member identifies a node and the address at which other processes reach it.
@@ -60,17 +62,30 @@ func (cluster *Cluster) FindRegion(name string) (volume.Region, error) {
 	return volume.Region(index), nil
 }
 
-// NewInitialMap returns version 1 of the cluster map.
+// ListMembers returns the founding nodes and then the added ones.
+func (cluster *Cluster) ListMembers() []Member {
+	return slices.Concat(cluster.Nodes, cluster.AddedNodes)
+}
+
+// NewInitialMap returns version 1 of the cluster map. It lists AddedNodes without
+// placements. Those differ between copies of the file, and must not enter replicated state.
 func (cluster *Cluster) NewInitialMap() (*clusterpb.ClusterMap, error) {
 	var nodes []*clusterpb.Node
-	for _, member := range cluster.Nodes {
+	for _, member := range cluster.ListMembers() {
 		region, err := cluster.FindRegion(member.Region)
 		if err != nil {
 			return nil, err
 		}
 		nodes = append(nodes, &clusterpb.Node{Id: uint32(member.ID), Name: member.Name, Region: uint32(region), Address: member.Address})
 	}
-	return clustermap.NewInitial(cluster.Regions, nodes, cluster.ShardCount, cluster.PlacementGroupCount)
+	founders, added := nodes[:len(cluster.Nodes)], nodes[len(cluster.Nodes):]
+	initialMap, err := clustermap.NewInitial(cluster.Regions, founders, cluster.ShardCount, cluster.PlacementGroupCount)
+	if err != nil {
+		return nil, err
+	}
+	initialMap.Nodes = slices.Concat(initialMap.Nodes, added)
+	slices.SortFunc(initialMap.Nodes, func(left, right *clusterpb.Node) int { return cmp.Compare(left.GetId(), right.GetId()) })
+	return initialMap, nil
 }
 
 // Fingerprint is a hash of every setting that must be equal in all copies of the cluster file.
@@ -93,7 +108,7 @@ func (cluster *Cluster) Validate() error {
 		validateCount("shards", cluster.ShardCount, volume.MaxShardCount),
 		validateCount("placement_groups", cluster.PlacementGroupCount, clustermap.MaxPlacementGroupCount),
 		cluster.validateRegions(),
-		validateCount("the number of nodes", len(cluster.Nodes), clustermap.MaxNodeCount),
+		validateCount("the number of nodes", len(cluster.ListMembers()), clustermap.MaxNodeCount),
 		cluster.validateNodes(),
 	)
 }
@@ -114,14 +129,17 @@ func (cluster *Cluster) validateRegions() error {
 }
 
 func (cluster *Cluster) validateNodes() error {
-	for index, member := range cluster.Nodes {
-		if err := cluster.ValidateMember(member); err != nil {
-			return fmt.Errorf("nodes[%d]: %w", index, err)
-		}
-		for _, other := range cluster.Nodes[:index] {
-			if err := checkDistinct(member, other); err != nil {
-				return fmt.Errorf("nodes[%d]: %w", index, err)
+	members := cluster.ListMembers()
+	for index, member := range members {
+		err := cluster.ValidateMember(member)
+		for _, other := range members[:index] {
+			// An added node may take the name and address of a node that was removed.
+			if err == nil && (index < len(cluster.Nodes) || member.ID == other.ID) {
+				err = checkDistinct(member, other)
 			}
+		}
+		if err != nil {
+			return fmt.Errorf("node entry %d (%q): %w", index+1, member.Name, err)
 		}
 	}
 	for _, region := range cluster.Regions {

@@ -121,3 +121,18 @@ func FuzzValidClusterHasInitialMap(f *testing.F) {
 		}
 	})
 }
+
+func TestAddedNodesAreSeedsWithoutPlacements(t *testing.T) {
+	original, extended := &Cluster{}, &Cluster{}
+	require.NoError(t, decodeDocument([]byte(clusterText), original))
+	require.NoError(t, decodeDocument([]byte(clusterText+`added_nodes: [{id: 4, name: east-node-1, region: east, address: "10.1.0.1:7400"}]`), extended))
+	require.NoError(t, extended.Validate())
+	require.Equal(t, original.Fingerprint(), extended.Fingerprint())
+	expected, err := original.NewInitialMap()
+	require.NoError(t, err)
+	actual, err := extended.NewInitialMap()
+	require.NoError(t, err)
+	require.Equal(t, "east-node-1", actual.Nodes[3].GetName())
+	actual.Nodes = actual.Nodes[:3]
+	require.Equal(t, expected.String(), actual.String())
+}

@@ -15,6 +15,7 @@ import (
 	"strings"
 
 	"github.com/dustin/go-humanize"
+	"github.com/google/renameio/v2"
 	"go.yaml.in/yaml/v3"
 )
 
@@ -48,7 +49,7 @@ func (size *ByteSize) UnmarshalYAML(node *yaml.Node) error {
 	return nil
 }
 
-// Save writes a Cluster, Node or Client to path.
+// Save writes a Cluster, Node or Client to path, atomically.
 func Save(path string, configuration any) error {
 	var buffer bytes.Buffer
 	encoder := yaml.NewEncoder(&buffer)
@@ -56,7 +57,7 @@ func Save(path string, configuration any) error {
 	if err := errors.Join(encoder.Encode(configuration), encoder.Close()); err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	return os.WriteFile(path, buffer.Bytes(), 0o644)
+	return renameio.WriteFile(path, buffer.Bytes(), 0o644, renameio.WithTempDir(filepath.Dir(path)))
 }
 
 // decodeFile reads the YAML document at path into target. kind names the expected file in errors.

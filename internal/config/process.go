@@ -98,18 +98,18 @@ func (node *Node) complete(path string) error {
 func (node *Node) Validate() error {
 	return cmp.Or(
 		node.Cluster.ValidateMember(node.Member),
-		node.checkFoundingNodes(),
+		node.checkClusterEntry(),
 		requireValue("data_directory", node.DataDirectory),
 		validateListenAddress("listen", node.Listen),
 		validateListenAddress("http_listen", node.HTTPListen),
 	)
 }
 
-// checkFoundingNodes requires the node to equal one founding node or to differ from all.
-func (node *Node) checkFoundingNodes() error {
-	for _, founder := range node.Cluster.Nodes {
-		if err := checkDistinct(node.Member, founder); err != nil && node.Member != founder {
-			return fmt.Errorf("id, name, region and address %+v do not match %+v in %s", node.Member, founder, node.ClusterFile)
+// checkClusterEntry compares the node with the cluster file's entry of the same ID, if there is one.
+func (node *Node) checkClusterEntry() error {
+	for _, entry := range node.Cluster.ListMembers() {
+		if entry.ID == node.ID && entry != node.Member {
+			return fmt.Errorf("id, name, region and address %+v do not match %+v in %s", node.Member, entry, node.ClusterFile)
 		}
 	}
 	return nil

@@ -203,10 +203,13 @@ func (cluster *controller) addNodeLocked(name string) error {
 	}
 	cluster.network.destinations.Store(node.Address, host)
 	node.HTTPListen, node.Capacity = added.HTTPAddress, cmp.Or(cluster.settings.Capacity, node.Capacity)
-	if node.DataDirectory, err = filepath.Rel(filepath.Dir(path), node.DataDirectory); err != nil {
-		return err
+	// Relative paths keep the directory movable.
+	for _, file := range []*string{&node.DataDirectory, &node.ClusterFile, &node.TLS.CA, &node.TLS.Certificate, &node.TLS.Key} {
+		if *file, err = filepath.Rel(filepath.Dir(path), *file); err != nil {
+			return err
+		}
 	}
-	return cluster.directory.WriteNode(*node)
+	return config.Save(path, node)
 }
 
 func (cluster *controller) addMemberLocked(description Member, isMount bool) (added *member, err error) {

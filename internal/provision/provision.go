@@ -163,6 +163,17 @@ func (directory *Directory) WriteNode(settings config.Node) error {
 	return directory.writeBundle(GetNodePath(directory.Path, settings.Name), identity, settings)
 }
 
+// SetAddedNodes replaces added_nodes in every copy of the cluster file.
+func (directory *Directory) SetAddedNodes(members []config.Member) error {
+	updated := *directory.Cluster
+	updated.AddedNodes = members
+	if err := updated.Validate(); err != nil {
+		return err
+	}
+	directory.Cluster = &updated
+	return directory.forEachBundle(func(bundle string) error { return config.Save(filepath.Join(bundle, ClusterFileName), &updated) })
+}
+
 // WriteClient writes settings and a new certificate with role at GetClientPath.
 func (directory *Directory) WriteClient(name string, role pki.Role, settings config.Client) error {
 	if err := config.ValidateName("client name", name); err != nil {

@@ -21,7 +21,7 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// Options are a node's configuration and its access to the outside. All are required.
+// Options are a node's configuration and its access to the outside. All but Restart are required.
 type Options struct {
 	Config   *config.Node
 	Endpoint transport.Endpoint
@@ -30,6 +30,8 @@ type Options struct {
 	FS       vfs.FS
 	Logger   *slog.Logger
 	Metrics  prometheus.Registerer
+	// Restart replaces the process with a new run of the same node. It returns only if that fails.
+	Restart func()
 }
 
 // Node is a running server. Each subsystem has a start method and an embedded

@@ -134,10 +134,10 @@ func (pool *Pool) addConnection(key connectionKey) (*grpc.ClientConn, error) {
 }
 
 func (pool *Pool) dialNode(ctx context.Context, node volume.NodeID) (net.Conn, error) {
-	// The cluster file is the operator's way to change a founding node's address.
-	for _, founder := range pool.endpoint.Cluster.Nodes {
-		if founder.ID == node {
-			return pool.endpoint.Dial(ctx, founder.Address)
+	// The cluster file is the operator's way to change a node's address.
+	for _, entry := range pool.endpoint.Cluster.ListMembers() {
+		if entry.ID == node {
+			return pool.endpoint.Dial(ctx, entry.Address)
 		}
 	}
 	for _, member := range pool.getMap().GetNodes() {
