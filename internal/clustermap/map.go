@@ -107,9 +107,19 @@ func IsMember(placement *clusterpb.Placement, node volume.NodeID) bool {
 	return IsAssigned(placement, node) || node != 0 && placement.GetIncomingNode() == uint32(node)
 }
 
-// GetPlacements returns the placements of the shards, the control log and the placement groups.
-func GetPlacements(clusterMap *clusterpb.ClusterMap) []*clusterpb.Placement {
-	return slices.Concat(clusterMap.Shards, []*clusterpb.Placement{clusterMap.Control}, clusterMap.PlacementGroups)
+// CountMemberships returns the number of placements of which node is a member.
+func CountMemberships(placements []*clusterpb.Placement, node volume.NodeID) (count int) {
+	for _, placement := range placements {
+		if IsMember(placement, node) {
+			count++
+		}
+	}
+	return count
+}
+
+// GetRaftPlacements returns the placements of the shards in order, followed by that of the control log.
+func GetRaftPlacements(clusterMap *clusterpb.ClusterMap) []*clusterpb.Placement {
+	return append(slices.Clip(clusterMap.Shards), clusterMap.Control)
 }
 
 // Validate returns an error unless every query of this package is defined on clusterMap.
@@ -117,7 +127,7 @@ func Validate(clusterMap *clusterpb.ClusterMap) error {
 	if err := cmp.Or(validateNodes(clusterMap), validateCounts(len(clusterMap.GetShards()), len(clusterMap.GetPlacementGroups()))); err != nil {
 		return err
 	}
-	for _, placement := range GetPlacements(clusterMap) {
+	for _, placement := range append(GetRaftPlacements(clusterMap), clusterMap.PlacementGroups...) {
 		if len(placement.GetNodes()) != volume.RegionCount || len(placement.SinceVersions) != volume.RegionCount {
 			return fmt.Errorf("placement has %d nodes and %d versions, expected %d of each",
 				len(placement.GetNodes()), len(placement.GetSinceVersions()), volume.RegionCount)

@@ -48,8 +48,10 @@ func (node *Node) startRaft() error {
 	return nil
 }
 
-// runRaft starts the replicas. They stop before any other subsystem releases its resources.
+// runRaft starts the replicas and the membership controller. The replicas stop
+// before any other subsystem releases its resources.
 func (node *Node) runRaft() error {
+	node.startMembership()
 	node.raftHost.Start()
 	node.OnStop(func() error {
 		node.raftHost.Stop()

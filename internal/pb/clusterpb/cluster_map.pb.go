@@ -87,8 +87,10 @@ type ClusterMap struct {
 	Control *Placement   `protobuf:"bytes,5,opt,name=control,proto3" json:"control,omitempty"`
 	// Indexed by placement group ID.
 	PlacementGroups []*Placement `protobuf:"bytes,6,rep,name=placement_groups,json=placementGroups,proto3" json:"placement_groups,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// How long a node may be unreachable before it is marked out. 0 selects the default.
+	OutTimeoutNanoseconds int64 `protobuf:"varint,7,opt,name=out_timeout_nanoseconds,json=outTimeoutNanoseconds,proto3" json:"out_timeout_nanoseconds,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ClusterMap) Reset() {
@@ -161,6 +163,13 @@ func (x *ClusterMap) GetPlacementGroups() []*Placement {
 		return x.PlacementGroups
 	}
 	return nil
+}
+
+func (x *ClusterMap) GetOutTimeoutNanoseconds() int64 {
+	if x != nil {
+		return x.OutTimeoutNanoseconds
+	}
+	return 0
 }
 
 type Node struct {
@@ -307,7 +316,7 @@ var File_internal_pb_clusterpb_cluster_map_proto protoreflect.FileDescriptor
 
 const file_internal_pb_clusterpb_cluster_map_proto_rawDesc = "" +
 	"\n" +
-	"'internal/pb/clusterpb/cluster_map.proto\x12\fkivo.cluster\"\x92\x02\n" +
+	"'internal/pb/clusterpb/cluster_map.proto\x12\fkivo.cluster\"\xca\x02\n" +
 	"\n" +
 	"ClusterMap\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
@@ -315,7 +324,8 @@ const file_internal_pb_clusterpb_cluster_map_proto_rawDesc = "" +
 	"\x05nodes\x18\x03 \x03(\v2\x12.kivo.cluster.NodeR\x05nodes\x12/\n" +
 	"\x06shards\x18\x04 \x03(\v2\x17.kivo.cluster.PlacementR\x06shards\x121\n" +
 	"\acontrol\x18\x05 \x01(\v2\x17.kivo.cluster.PlacementR\acontrol\x12B\n" +
-	"\x10placement_groups\x18\x06 \x03(\v2\x17.kivo.cluster.PlacementR\x0fplacementGroups\"\x8b\x01\n" +
+	"\x10placement_groups\x18\x06 \x03(\v2\x17.kivo.cluster.PlacementR\x0fplacementGroups\x126\n" +
+	"\x17out_timeout_nanoseconds\x18\a \x01(\x03R\x15outTimeoutNanoseconds\"\x8b\x01\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +

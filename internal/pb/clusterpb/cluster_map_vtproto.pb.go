@@ -26,6 +26,7 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 	r := new(ClusterMap)
 	r.Version = m.Version
 	r.Control = m.Control.CloneVT()
+	r.OutTimeoutNanoseconds = m.OutTimeoutNanoseconds
 	if rhs := m.Regions; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -140,6 +141,11 @@ func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OutTimeoutNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutTimeoutNanoseconds))
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.PlacementGroups) > 0 {
 		for iNdEx := len(m.PlacementGroups) - 1; iNdEx >= 0; iNdEx-- {
@@ -380,6 +386,9 @@ func (m *ClusterMap) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.OutTimeoutNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutTimeoutNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -665,6 +674,25 @@ func (m *ClusterMap) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutTimeoutNanoseconds", wireType)
+			}
+			m.OutTimeoutNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutTimeoutNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,230 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"path/filepath"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kivane/kivo/internal/clustermap"
+	"github.com/kivane/kivo/internal/config"
+	"github.com/kivane/kivo/internal/membership"
+	"github.com/kivane/kivo/internal/pb/clusterpb"
+	"github.com/kivane/kivo/internal/pb/membershippb"
+	"github.com/kivane/kivo/internal/provision"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+func init() { register(groupOperate, newNodeCommand) }
+
+func newNodeCommand(global *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "node",
+		Short: "List, add, drain and remove nodes",
+		Long: `List, add, drain and remove nodes while the volume is in use.
+Data moves only between the nodes of one region, and keeps three copies throughout.`,
+	}
+	command.AddCommand(
+		newNodeListCommand(global), newNodeAddCommand(global), newNodeResumeCommand(global), newNodeOutTimeoutCommand(global),
+		newNodeDrainCommand(global, "drain", "Move all data off a node", "is drained and can be stopped", (*membership.Client).DrainNode),
+		newNodeDrainCommand(global, "remove", "Drain a node, live or dead, and remove it for good",
+			"is removed: stop it and delete its data directory", (*membership.Client).RemoveNode),
+	)
+	return command
+}
+
+// withMembershipClient adapts run to cobra's RunE.
+func withMembershipClient(
+	global *globalOptions, run func(*cobra.Command, *membership.Client, []string) error,
+) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		endpoint, err := global.loadEndpoint()
+		if err != nil {
+			return err
+		}
+		client, err := membership.Connect(command.Context(), endpoint)
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		return run(command, client, arguments)
+	}
+}
+
+type nodeListing struct {
+	ID                  uint32 `json:"id"`
+	Name                string `json:"name"`
+	Region              string `json:"region"`
+	Address             string `json:"address"`
+	State               string `json:"state"`
+	IsReachable         bool   `json:"reachable"`
+	RaftGroupCount      int    `json:"raft_groups"`
+	PlacementGroupCount int    `json:"placement_groups"`
+}
+
+func listNodes(client *membership.Client) (listings []nodeListing) {
+	clusterMap := client.GetMap()
+	for region := range volume.Region(volume.RegionCount) {
+		for _, node := range clustermap.GetRegionNodes(clusterMap, region) {
+			id := volume.NodeID(node.Id)
+			listing := nodeListing{
+				ID: node.Id, Name: node.Name, Region: clusterMap.Regions[region], Address: node.Address,
+				State: membership.FormatState(node.State), IsReachable: client.IsReachable(id),
+			}
+			listing.RaftGroupCount = clustermap.CountMemberships(clustermap.GetRaftPlacements(clusterMap), id)
+			listing.PlacementGroupCount = clustermap.CountMemberships(clusterMap.PlacementGroups, id)
+			listings = append(listings, listing)
+		}
+	}
+	return listings
+}
+
+func newNodeListCommand(global *globalOptions) *cobra.Command {
+	var isJSON bool
+	command := &cobra.Command{
+		Use:     "list",
+		Short:   "List the nodes and what each holds",
+		Example: "  kivo node list --config admin.yaml",
+		Args:    cobra.NoArgs,
+		RunE: withMembershipClient(global, func(command *cobra.Command, client *membership.Client, _ []string) error {
+			if isJSON {
+				return printJSON(command, listNodes(client))
+			}
+			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+			fmt.Fprintln(table, "NODE\tREGION\tADDRESS\tSTATE\tREACHABLE\tRAFT GROUPS\tPLACEMENT GROUPS")
+			for _, node := range listNodes(client) {
+				fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%t\t%d\t%d\n",
+					node.Name, node.Region, node.Address, node.State, node.IsReachable, node.RaftGroupCount, node.PlacementGroupCount)
+			}
+			return table.Flush()
+		}),
+	}
+	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
+	return command
+}
+
+func newNodeAddCommand(global *globalOptions) *cobra.Command {
+	var settings config.Node
+	command := &cobra.Command{
+		Use:   "add REGION HOST[:PORT]",
+		Short: "Add a node and write its configuration",
+		Long: `Add a node to a region, and write its configuration and certificate to nodes/NAME
+beside admin.yaml, which needs ca.key there. Once the node runs, it receives its
+share of the region's data.`,
+		Example: "  kivo node add east 10.1.0.2 --config kivo-cluster/admin.yaml",
+		Args:    cobra.ExactArgs(2),
+		RunE: withMembershipClient(global, func(command *cobra.Command, client *membership.Client, arguments []string) error {
+			path, err := global.getConfigPath()
+			if err != nil {
+				return err
+			}
+			directory, err := provision.Open(filepath.Dir(path))
+			if err != nil {
+				return err
+			}
+			region, err := directory.Cluster.FindRegion(arguments[0])
+			if err != nil {
+				return usageError{err}
+			}
+			address := arguments[1]
+			if _, _, err := net.SplitHostPort(address); err != nil {
+				address = net.JoinHostPort(strings.Trim(address, "[]"), defaultNodePort)
+			}
+			node := client.NewNode(region, settings.Name, address)
+			settings.Member = config.Member{ID: volume.NodeID(node.Id), Name: node.Name, Region: arguments[0], Address: address}
+			// The map comes first, so that a conflicting name cannot overwrite another node's files.
+			if err := client.AddNode(command.Context(), node); err != nil {
+				return err
+			}
+			if err := directory.WriteNode(settings); err != nil {
+				return fmt.Errorf("%w; undo the addition with \"kivo node remove %s\"", err, node.Name)
+			}
+			nodePath := provision.GetNodePath(directory.Path, node.Name)
+			fmt.Fprintf(command.OutOrStdout(), "Added %s. Copy %s to its host and run:\n  kivo server --config %s\n",
+				node.Name, filepath.Dir(nodePath), nodePath)
+			return nil
+		}),
+	}
+	flags := command.Flags()
+	flags.StringVar(&settings.Name, "name", "", "`name` of the node (default: REGION-node-INDEX)")
+	flags.StringVar(&settings.DataDirectory, "data-directory", "data", "data `directory` on the host; a relative path starts at node.yaml")
+	flags.StringVar(&settings.Listen, "listen", "", "`address` that the node binds, such as :7400 (default: its own address)")
+	flags.StringVar(&settings.HTTPListen, "http-listen", "", "`address` of the node's metrics, health and pprof endpoints, such as :7401")
+	flags.Var(&settings.Capacity, "capacity", "disk space of the node (default: the whole file system)")
+	return command
+}
+
+func newNodeDrainCommand(
+	global *globalOptions, verb, summary, outcome string,
+	drain func(*membership.Client, context.Context, *clusterpb.Node, func(*membershippb.DrainProgress)) error,
+) *cobra.Command {
+	return &cobra.Command{
+		Use:   verb + " NAME",
+		Short: summary,
+		Long: summary + `. The command waits until nothing depends on the node.
+If it is interrupted the drain continues: run it again, or cancel with "kivo node resume".`,
+		Example: "  kivo node " + verb + " east-node-1 --config admin.yaml",
+		Args:    cobra.ExactArgs(1),
+		RunE: withMembershipClient(global, func(command *cobra.Command, client *membership.Client, arguments []string) error {
+			node, err := client.FindNode(arguments[0])
+			if err != nil {
+				return err
+			}
+			previous := &membershippb.DrainProgress{}
+			err = drain(client, command.Context(), node, func(progress *membershippb.DrainProgress) {
+				if !proto.Equal(progress, previous) {
+					fmt.Fprintf(command.ErrOrStderr(), "%d Raft groups and %d placement groups left\n", progress.RaftGroupCount, progress.PlacementGroupCount)
+				}
+				previous = progress
+			})
+			if err == nil {
+				fmt.Fprintf(command.OutOrStdout(), "%s %s.\n", node.Name, outcome)
+			}
+			return err
+		}),
+	}
+}
+
+func newNodeResumeCommand(global *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:     "resume NAME",
+		Short:   "Let a drained node receive data again",
+		Example: "  kivo node resume east-node-1 --config admin.yaml",
+		Args:    cobra.ExactArgs(1),
+		RunE: withMembershipClient(global, func(command *cobra.Command, client *membership.Client, arguments []string) error {
+			node, err := client.FindNode(arguments[0])
+			if err != nil {
+				return err
+			}
+			return client.ResumeNode(command.Context(), node)
+		}),
+	}
+}
+
+func newNodeOutTimeoutCommand(global *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:     "out-timeout [DURATION]",
+		Short:   "Show or set how long a node may be down before its data is rebuilt elsewhere",
+		Example: "  kivo node out-timeout 30m --config admin.yaml",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: withMembershipClient(global, func(command *cobra.Command, client *membership.Client, arguments []string) error {
+			if len(arguments) > 0 {
+				timeout, err := time.ParseDuration(arguments[0])
+				if err != nil {
+					return usageError{err}
+				}
+				if err := client.SetOutTimeout(command.Context(), timeout); err != nil {
+					return err
+				}
+			}
+			fmt.Fprintln(command.OutOrStdout(), membership.GetOutTimeout(client.GetMap()))
+			return nil
+		}),
+	}
+}
