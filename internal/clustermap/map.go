@@ -122,12 +122,17 @@ func GetRaftPlacements(clusterMap *clusterpb.ClusterMap) []*clusterpb.Placement 
 	return append(slices.Clip(clusterMap.Shards), clusterMap.Control)
 }
 
+// GetPlacements returns the placements of the Raft groups and of the placement groups.
+func GetPlacements(clusterMap *clusterpb.ClusterMap) []*clusterpb.Placement {
+	return append(GetRaftPlacements(clusterMap), clusterMap.PlacementGroups...)
+}
+
 // Validate returns an error unless every query of this package is defined on clusterMap.
 func Validate(clusterMap *clusterpb.ClusterMap) error {
 	if err := cmp.Or(validateNodes(clusterMap), validateCounts(len(clusterMap.GetShards()), len(clusterMap.GetPlacementGroups()))); err != nil {
 		return err
 	}
-	for _, placement := range append(GetRaftPlacements(clusterMap), clusterMap.PlacementGroups...) {
+	for _, placement := range GetPlacements(clusterMap) {
 		if len(placement.GetNodes()) != volume.RegionCount || len(placement.SinceVersions) != volume.RegionCount {
 			return fmt.Errorf("placement has %d nodes and %d versions, expected %d of each",
 				len(placement.GetNodes()), len(placement.GetSinceVersions()), volume.RegionCount)

@@ -52,7 +52,9 @@ func (client *Client) Close() { client.collector.Close() }
 func (client *Client) GetMap() *clusterpb.ClusterMap { return client.collector.ClusterMap.Get() }
 
 // IsReachable reports whether node answered when the client connected.
-func (client *Client) IsReachable(node volume.NodeID) bool { return slices.Contains(client.reachable, node) }
+func (client *Client) IsReachable(node volume.NodeID) bool {
+	return slices.Contains(client.reachable, node)
+}
 
 // errUnavailable is wrapped by the error of a call that no node could carry out.
 var errUnavailable = errors.New("no node could change the cluster map")

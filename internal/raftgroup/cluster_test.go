@@ -324,8 +324,8 @@ func (cluster *testCluster) changePlacement(publisher volume.NodeID, group Group
 	cluster.boots[publisher].Load().holder.Update(next)
 }
 
-// waitUntil polls condition for two minutes and returns how long it took.
-func (cluster *testCluster) waitUntil(description string, condition func() bool) time.Duration {
+// waitUntil polls condition for two minutes.
+func (cluster *testCluster) waitUntil(description string, condition func() bool) {
 	cluster.t.Helper()
 	start := time.Now()
 	for !condition() {
@@ -339,7 +339,6 @@ func (cluster *testCluster) waitUntil(description string, condition func() bool)
 		}
 		time.Sleep(10 * time.Millisecond)
 	}
-	return time.Since(start)
 }
 
 // waitUntilHealthy waits until the assigned nodes are the only, current voters of every group, led from the hub.

@@ -42,10 +42,12 @@ func newElectionTimer() electionTimer {
 }
 
 func (timer *electionTimer) observeMessage(messageType raftpb.MessageType, sender uint64) {
-	if messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat {
+	switch messageType {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		timer.silence, timer.elapsed, timer.lastLeader = 0, 0, sender
-	} else if messageType == raftpb.MsgVote || messageType == raftpb.MsgTimeoutNow {
+	case raftpb.MsgVote, raftpb.MsgTimeoutNow:
 		timer.elapsed = 0
+	default:
 	}
 }
 

@@ -198,10 +198,10 @@ func (host *Host) isConnected(node volume.NodeID) bool {
 
 // hasDirectLink reports whether source, as far as this node knows, reaches target without a relay.
 func (host *Host) hasDirectLink(source, target volume.NodeID) bool {
-	switch {
-	case source == target:
+	switch source {
+	case target:
 		return true
-	case source == host.config.Node:
+	case host.config.Node:
 		return host.config.Network.IsDirect(target)
 	default:
 		return slices.Contains(host.getPeer(source).heartbeat.GetDirectNodes(), uint32(target))

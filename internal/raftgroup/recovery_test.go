@@ -177,7 +177,7 @@ func TestDivergentReplicaIsRebuilt(t *testing.T) {
 		healthy := cluster.getMachine(west, 0)
 		for _, node := range []volume.NodeID{europe, east} {
 			damaged, store := cluster.getMachine(node, 0), cluster.getHost(node).store
-			key := append(store.getMachineKeyspace(0).Prefix, getValueKey(8)...)
+			key := slices.Concat(store.getMachineKeyspace(0).Prefix, getValueKey(8))
 			require.NoError(t, store.state.Set(key, []byte("wrong"), pebble.NoSync))
 			cluster.waitUntil("the replica is replaced", func() bool {
 				machine := cluster.getMachine(node, 0)
