@@ -1,24 +1,26 @@
-// Package datacache caches blocks of chunks. Chunks are immutable, so the cache needs no leases.
+// Package datacache caches ranges of chunks. Chunks are immutable, so the cache needs no leases.
 package datacache
 
 import (
+	"container/list"
 	"context"
-	"math"
 	"sync"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/pb/metapb"
 )
 
 const (
-	// BlockSize is the unit of caching, in bytes. It is a multiple of the chunk stores' checksum block.
-	BlockSize = 256 << 10
-	// blockOverhead estimates the bytes of a cached block apart from its data.
-	blockOverhead = 256
+	// blockSize aligns all fetches, since chunk stores transfer whole checksum blocks.
+	blockSize = chunk.BlockSize
+	// maxSpanSize bounds one fetch, in bytes. A span does not cross a multiple of it.
+	maxSpanSize = 1 << 20
+	// spanOverhead estimates the bytes of a span and its share of the index, apart from its data.
+	spanOverhead = 512
 	// maxPrefetchSize bounds the bytes that are being fetched with no reader waiting.
 	maxPrefetchSize = 64 << 20
 )
@@ -26,19 +28,27 @@ const (
 // ReadFunc returns length verified bytes of a chunk at offset.
 type ReadFunc func(ctx context.Context, chunk *metapb.ChunkReference, offset, length uint32) ([]byte, error)
 
-type blockKey struct {
+// segmentKey identifies maxSpanSize aligned bytes of a chunk.
+type segmentKey struct {
 	session, counter uint64
 	index            uint32
 }
 
-// block is immutable once done is closed.
-type block struct {
-	done chan struct{}
-	data []byte
-	err  error
+// segment maps each of its blocks to the span that holds it, or to nil.
+type segment [maxSpanSize / blockSize]*span
+
+// span is the range [start, end) of a chunk that one request fetched. data and err are immutable once done is closed.
+type span struct {
+	key        segmentKey
+	start, end uint32
+	done       chan struct{}
+	data       []byte
+	err        error
+	// element is nil until the span is stored.
+	element *list.Element
 }
 
-// Cache holds the most recently used blocks, and fetches each missing block once for all its readers.
+// Cache holds the most recently used spans, and fetches each missing block once for all its readers.
 type Cache struct {
 	capacity     int64
 	read         ReadFunc
@@ -49,10 +59,10 @@ type Cache struct {
 	fetchedBytes prometheus.Counter
 
 	mu       sync.Mutex
-	isClosed bool
 	size     int64
-	stored   *simplelru.LRU[blockKey, []byte]
-	fetching map[blockKey]*block
+	segments map[segmentKey]*segment
+	// stored holds the fetched spans, the most recently used first.
+	stored list.List
 }
 
 // New returns an empty cache of capacity bytes. registerer may be nil.
@@ -61,151 +71,154 @@ func New(capacity int64, read ReadFunc, registerer prometheus.Registerer) *Cache
 		capacity:   capacity,
 		read:       read,
 		prefetches: semaphore.NewWeighted(min(maxPrefetchSize, capacity/2)),
-		fetching:   make(map[blockKey]*block),
+		segments:   make(map[segmentKey]*segment),
 		fetchedBytes: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
 			Name: "kivo_client_fetched_bytes_total", Help: "Bytes read from chunk stores.",
 		}),
 	}
 	cache.ctx, cache.cancel = context.WithCancel(context.Background())
-	// NewLRU fails only for a size below 1.
-	cache.stored, _ = simplelru.NewLRU(math.MaxInt, func(_ blockKey, data []byte) { cache.size -= getCharge(data) })
 	return cache
 }
-
-func getCharge(data []byte) int64 { return int64(cap(data)) + blockOverhead }
 
 // Close ends all fetches.
 func (cache *Cache) Close() {
 	cache.mu.Lock()
-	cache.isClosed = true
-	cache.mu.Unlock()
 	cache.cancel()
+	cache.mu.Unlock()
 	cache.goroutines.Wait()
 }
 
-// Size returns the memory of the stored blocks, in bytes.
+// Size returns the memory of the stored spans, in bytes.
 func (cache *Cache) Size() int64 {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	return cache.size
 }
 
-// StoreChunk caches the whole, immutable data of chunk if it fits one block.
-func (cache *Cache) StoreChunk(chunk *metapb.ChunkReference, data []byte) {
-	if len(data) <= BlockSize {
-		cache.mu.Lock()
-		defer cache.mu.Unlock()
-		cache.storeLocked(getKey(chunk, 0), data)
+// MaxReadaheadSize returns how many bytes one reader may prefetch without evicting them itself.
+func (cache *Cache) MaxReadaheadSize() uint64 {
+	return uint64(min(maxPrefetchSize/4, cache.capacity/8))
+}
+
+// StoreChunk caches the whole, immutable data of a chunk if it fits one span.
+func (cache *Cache) StoreChunk(reference *metapb.ChunkReference, data []byte) {
+	if len(data) > maxSpanSize {
+		return
 	}
-}
-
-// Gather copies ranges of chunks into buffers, and fetches the missing blocks in parallel.
-type Gather struct {
-	cache  *Cache
-	copies []pendingCopy
-}
-
-type pendingCopy struct {
-	source      *block
-	offset      uint32
-	destination []byte
-}
-
-// NewGather returns an empty Gather.
-func (cache *Cache) NewGather() Gather { return Gather{cache: cache} }
-
-// Add fills destination with the bytes of chunk at offset, at the latest in Wait.
-func (gather *Gather) Add(destination []byte, chunk *metapb.ChunkReference, offset uint32) {
-	for len(destination) > 0 {
-		blockOffset := offset % BlockSize
-		length := min(len(destination), int(BlockSize-blockOffset))
-		if data, source := gather.cache.getBlock(chunk, offset/BlockSize, false); source == nil {
-			copy(destination[:length], data[blockOffset:])
-		} else {
-			gather.copies = append(gather.copies, pendingCopy{source, blockOffset, destination[:length]})
-		}
-		destination, offset = destination[length:], offset+uint32(length)
-	}
-}
-
-// IsComplete reports whether all bytes have been copied.
-func (gather *Gather) IsComplete() bool { return len(gather.copies) == 0 }
-
-// Wait completes the copies. The fetches continue if ctx ends first.
-func (gather *Gather) Wait(ctx context.Context) error {
-	for _, pending := range gather.copies {
-		select {
-		case <-pending.source.done:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		if pending.source.err != nil {
-			return pending.source.err
-		}
-		copy(pending.destination, pending.source.data[pending.offset:])
-	}
-	return nil
-}
-
-// Prefetch starts to fetch length bytes of chunk at offset, as far as the limit on prefetches allows.
-func (cache *Cache) Prefetch(chunk *metapb.ChunkReference, offset, length uint32) {
-	for index := offset / BlockSize; index*BlockSize < offset+length; index++ {
-		cache.getBlock(chunk, index, true)
-	}
-}
-
-// getBlock returns either the data of a stored block, or a block that is being fetched.
-func (cache *Cache) getBlock(chunk *metapb.ChunkReference, index uint32, isPrefetch bool) ([]byte, *block) {
-	key := getKey(chunk, index)
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	if data, isStored := cache.stored.Get(key); isStored {
-		return data, nil
+	if key := getKey(reference, 0); cache.segments[key] == nil {
+		stored := cache.addSpanLocked(key, 0, uint32(len(data)))
+		stored.data = data
+		cache.finishSpanLocked(stored)
 	}
-	if fetching := cache.fetching[key]; fetching != nil {
-		return nil, fetching
-	}
-	length := min(BlockSize, chunk.GetSize()-index*BlockSize)
-	if isPrefetch && !cache.prefetches.TryAcquire(int64(length)) {
-		return nil, nil
-	}
-	fetching := &block{done: make(chan struct{})}
-	if cache.isClosed {
-		fetching.err = context.Canceled
-		close(fetching.done)
-		return nil, fetching
-	}
-	cache.fetching[key] = fetching
-	cache.goroutines.Go(func() {
-		fetching.data, fetching.err = cache.read(cache.ctx, chunk, index*BlockSize, length)
-		cache.finishFetch(key, fetching)
-		if isPrefetch {
-			cache.prefetches.Release(int64(length))
-		}
-	})
-	return nil, fetching
 }
 
-func (cache *Cache) finishFetch(key blockKey, fetched *block) {
+// Prefetch starts to fetch length bytes of a chunk at offset, as far as the limit on prefetches
+// allows. It rounds the end up, so that a sequence of small prefetches makes few requests.
+func (cache *Cache) Prefetch(reference *metapb.ChunkReference, offset, length uint32) {
+	end := min(roundUp(offset+length, maxSpanSize), reference.GetSize())
+	for offset < end {
+		found, _ := cache.getSpan(reference, offset, end, true)
+		if found == nil {
+			return
+		}
+		offset = found.end
+	}
+}
+
+// getSpan returns the span that holds offset. If there is none, it fetches the missing
+// blocks from there up to end. It returns nil if that would exceed the limit on prefetches.
+func (cache *Cache) getSpan(reference *metapb.ChunkReference, offset, end uint32, isPrefetch bool) (found *span, isStored bool) {
+	key := getKey(reference, offset)
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	blocks := cache.segments[key]
+	if found = blocks.getSpan(offset); found != nil {
+		if found.element != nil {
+			cache.stored.MoveToFront(found.element)
+		}
+		return found, found.element != nil
+	}
+	start, limit := offset-offset%blockSize, min(end, (key.index+1)*maxSpanSize)
+	for end = start + blockSize; end < limit && blocks.getSpan(end) == nil; {
+		end += blockSize
+	}
+	end = min(end, reference.GetSize())
+	if isPrefetch && !cache.prefetches.TryAcquire(int64(end-start)) {
+		return nil, false
+	}
+	found = cache.addSpanLocked(key, start, end)
+	if found.err = cache.ctx.Err(); found.err != nil {
+		cache.finishSpanLocked(found)
+		return found, false
+	}
+	cache.goroutines.Go(func() { cache.fetch(reference, found, isPrefetch) })
+	return found, false
+}
+
+func (cache *Cache) fetch(reference *metapb.ChunkReference, fetched *span, isPrefetch bool) {
+	fetched.data, fetched.err = cache.read(cache.ctx, reference, fetched.start, fetched.end-fetched.start)
 	cache.fetchedBytes.Add(float64(len(fetched.data)))
+	if isPrefetch {
+		cache.prefetches.Release(int64(fetched.end - fetched.start))
+	}
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	delete(cache.fetching, key)
-	if fetched.err == nil {
-		cache.storeLocked(key, fetched.data)
-	}
-	close(fetched.done)
+	cache.finishSpanLocked(fetched)
 }
 
-func (cache *Cache) storeLocked(key blockKey, data []byte) {
-	cache.stored.Remove(key)
-	cache.stored.Add(key, data)
-	cache.size += getCharge(data)
+func (cache *Cache) addSpanLocked(key segmentKey, start, end uint32) *span {
+	added := &span{key: key, start: start, end: end, done: make(chan struct{})}
+	if cache.segments[key] == nil {
+		cache.segments[key] = new(segment)
+	}
+	cache.segments[key].setSpan(start, end, added)
+	return added
+}
+
+// finishSpanLocked stores finished, or removes it if its fetch failed.
+func (cache *Cache) finishSpanLocked(finished *span) {
+	close(finished.done)
+	if finished.err != nil {
+		cache.removeSpanLocked(finished)
+		return
+	}
+	finished.element = cache.stored.PushFront(finished)
+	cache.size += finished.getSize()
 	for cache.size > cache.capacity {
-		cache.stored.RemoveOldest()
+		oldest := cache.stored.Remove(cache.stored.Back()).(*span)
+		cache.size -= oldest.getSize()
+		cache.removeSpanLocked(oldest)
 	}
 }
 
-func getKey(chunk *metapb.ChunkReference, index uint32) blockKey {
-	return blockKey{session: chunk.GetSession(), counter: chunk.GetCounter(), index: index}
+func (cache *Cache) removeSpanLocked(removed *span) {
+	blocks := cache.segments[removed.key]
+	blocks.setSpan(removed.start, removed.end, nil)
+	if *blocks == (segment{}) {
+		delete(cache.segments, removed.key)
+	}
 }
+
+func (stored *span) getSize() int64 { return int64(cap(stored.data)) + spanOverhead }
+
+// getSpan accepts a nil segment. offset counts from the start of the chunk.
+func (blocks *segment) getSpan(offset uint32) *span {
+	if blocks == nil {
+		return nil
+	}
+	return blocks[offset%maxSpanSize/blockSize]
+}
+
+func (blocks *segment) setSpan(start, end uint32, holder *span) {
+	for offset := start; offset < end; offset += blockSize {
+		blocks[offset%maxSpanSize/blockSize] = holder
+	}
+}
+
+func getKey(reference *metapb.ChunkReference, offset uint32) segmentKey {
+	return segmentKey{session: reference.GetSession(), counter: reference.GetCounter(), index: offset / maxSpanSize}
+}
+
+func roundUp(value, unit uint32) uint32 { return (value + unit - 1) / unit * unit }
