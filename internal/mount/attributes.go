@@ -46,8 +46,8 @@ func (handler *handler) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *f
 			return getStatus(errStateLost)
 		}
 	}
-	inode := handler.getInode(input.NodeId)
-	attributes, err := handler.inodes.GetAttributes(handler.ctx, inode)
+	inode := handler.cache.getIdentity(input.NodeId)
+	attributes, err := handler.getAttributes(handler.ctx, inode)
 	if err == nil {
 		err = handler.cache.refreshPages(handler.ctx, &handler.reply, inode, &attributes)
 	}
@@ -59,7 +59,7 @@ func (handler *handler) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *f
 }
 
 func (handler *handler) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
-	inode := handler.getInode(input.NodeId)
+	inode := handler.cache.getIdentity(input.NodeId)
 	attributes, err := handler.changeAttributes(inode, input)
 	if err != nil {
 		return getStatus(err)
@@ -97,9 +97,9 @@ func (handler *handler) changeAttributes(inode client.Inode, input *fuse.SetAttr
 		change.Size = nil
 	}
 	if change == (client.AttributeChange{}) {
-		return handler.inodes.GetAttributes(handler.ctx, inode)
+		return handler.getAttributes(handler.ctx, inode)
 	}
-	return handler.inodes.SetAttributes(handler.ctx, inode, change)
+	return handler.inodes.SetAttributes(handler.ctx, getVolumeInode(inode), change)
 }
 
 func decodeAttributeChange(input *fuse.SetAttrIn) client.AttributeChange {
@@ -125,7 +125,7 @@ func (handler *handler) getMode(inode client.Inode) (uint32, error) {
 	if mode, _ := handler.cache.getModeAndParent(inode); mode != 0 {
 		return mode, nil
 	}
-	attributes, err := handler.inodes.GetAttributes(handler.ctx, inode)
+	attributes, err := handler.getAttributes(handler.ctx, inode)
 	return attributes.Mode, err
 }
 
@@ -148,7 +148,7 @@ func (handler *handler) clearPrivileges(inode client.Inode) error {
 	if change.Mode == nil {
 		return nil
 	}
-	attributes, err := handler.inodes.SetAttributes(handler.ctx, inode, change)
+	attributes, err := handler.inodes.SetAttributes(handler.ctx, getVolumeInode(inode), change)
 	if err != nil {
 		return err
 	}

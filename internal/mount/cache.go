@@ -133,7 +133,8 @@ func newKernelCache(kernel kernelNotifier, table *supervisor.HandleTable, metric
 	return cache
 }
 
-func (cache *kernelCache) getInode(nodeID uint64) client.Inode {
+// getIdentity returns the key of a node in the cache: its inode number, with aliasBit if the node ID has it.
+func (cache *kernelCache) getIdentity(nodeID uint64) client.Inode {
 	if nodeID == fuse.FUSE_ROOT_ID {
 		return client.Inode(cache.root.Load())
 	}
@@ -217,8 +218,8 @@ func (cache *kernelCache) grantAttributes(reply *reply, inode client.Inode, attr
 	return timeout
 }
 
-// isLeasedAs reports whether invalidations of attributes will name inode. They
-// do not if inode is the first number of a create that was bound to an existing file.
+// isLeasedAs reports whether invalidations of attributes will name inode. They do
+// not for an alias, or for the first number of a create that was bound to an existing file.
 func isLeasedAs(inode client.Inode, attributes *client.Attributes) bool {
 	return attributes.Inode == inode && !attributes.ValidUntil.IsZero()
 }

@@ -67,7 +67,7 @@ func Serve(ctx context.Context, link *supervisor.Link, options Options) error {
 		options.OnConnect(connection)
 	}
 	var background sync.WaitGroup
-	background.Go(func() { fileSystem.maintainCache(ctx) })
+	background.Go(func() { fileSystem.maintainCache(ctx, server.getOldestLookupTime) })
 	if err = link.ReportReady(); err == nil {
 		fileSystem.logger.Info("mount is ready", "subdirectory", options.Subdirectory, "is_restart", isRestart)
 		<-ctx.Done()

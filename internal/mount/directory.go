@@ -85,8 +85,9 @@ func (handler *handler) fillListedEntry(name client.Name, inode client.Inode, ou
 		return
 	}
 	if timeout := handler.cache.grantEntry(&handler.reply, name, &entry); timeout > 0 {
-		handler.fillEntry(&entry, out)
+		handler.fillEntry(inode, &entry, out)
 		out.SetEntryTimeout(timeout)
+		handler.names.addName(name, inode, timeout)
 	}
 }
 

@@ -27,10 +27,14 @@ func (handler *handler) getOpenFile(number uint64) (*openFile, *client.Handle, e
 
 func (handler *handler) Create(_ <-chan struct{}, input *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	flags := int(input.Flags) & openFlagsMask
+	initial := getNewInode(&input.InHeader, input.Mode)
+	if input.Uid != 0 && flags&syscall.O_EXCL == 0 {
+		initial.Groups = readThreadStatus(input.Pid).getGroups()
+	}
 	var handle *client.Handle
 	var entry client.Entry
 	status := handler.createEntry(&input.InHeader, name, &out.EntryOut, func(directory client.Inode) (_ client.Entry, err error) {
-		handle, entry, err = handler.inodes.Create(handler.ctx, directory, name, flags, getNewInode(&input.InHeader, input.Mode))
+		handle, entry, err = handler.inodes.Create(handler.ctx, directory, name, flags, initial)
 		return entry, err
 	})
 	if status == fuse.Status(syscall.EEXIST) && flags&syscall.O_EXCL == 0 {
@@ -43,7 +47,7 @@ func (handler *handler) Create(_ <-chan struct{}, input *fuse.CreateIn, name str
 }
 
 func (handler *handler) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	inode := handler.getInode(input.NodeId)
+	inode := handler.cache.getIdentity(input.NodeId)
 	flags := int(input.Flags) & openFlagsMask &^ syscall.O_EXCL
 	if flags&syscall.O_TRUNC != 0 {
 		if err := handler.checkWritable(); err != nil {
@@ -56,7 +60,7 @@ func (handler *handler) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Op
 			}
 		}
 	}
-	handle, attributes, err := handler.inodes.Open(handler.ctx, inode, flags)
+	handle, attributes, err := handler.inodes.Open(handler.ctx, getVolumeInode(inode), flags)
 	if err != nil {
 		return getStatus(err)
 	}

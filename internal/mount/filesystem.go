@@ -19,6 +19,7 @@ type fileSystem struct {
 	metrics     *metrics
 	table       *supervisor.HandleTable
 	cache       *kernelCache
+	names       *nameHistory
 	files       *fileTable
 	directories *directoryTable
 	// lockWaiters has one element for each blocking lock request in progress.
@@ -38,6 +39,7 @@ func newFileSystem(kernel kernelNotifier, table *supervisor.HandleTable, options
 		metrics:     metrics,
 		table:       table,
 		cache:       newKernelCache(kernel, table, metrics),
+		names:       newNameHistory(),
 		files:       newFileTable(table),
 		directories: newDirectoryTable(),
 		lockWaiters: make(chan struct{}, maxLockWaiterCount),
@@ -86,7 +88,15 @@ type request struct {
 	reply reply
 }
 
-func (handler *handler) getInode(nodeID uint64) client.Inode { return handler.cache.getInode(nodeID) }
+// getInode returns the inode to pass to the client.
+func (handler *handler) getInode(nodeID uint64) client.Inode {
+	return getVolumeInode(handler.cache.getIdentity(nodeID))
+}
+
+// getAttributes accepts an alias.
+func (fileSystem *fileSystem) getAttributes(ctx context.Context, identity client.Inode) (client.Attributes, error) {
+	return fileSystem.inodes.GetAttributes(ctx, getVolumeInode(identity))
+}
 
 // getStatus converts an error of the client. It never yields ENOSYS, which would
 // make the kernel skip the operation from then on and report success.

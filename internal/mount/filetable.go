@@ -25,7 +25,7 @@ var (
 // openFile is a FUSE file handle. Its number is its index in the handle table plus one.
 type openFile struct {
 	number uint64
-	// inode is the kernel's identity of the file, also after its create was bound to another inode.
+	// inode is the kernel's identity of the file: possibly an alias, or the first number of a bound create.
 	inode client.Inode
 	flags int
 	slot  *supervisor.Slot
@@ -57,7 +57,7 @@ func (file *openFile) getHandle(ctx context.Context, inodes *client.InodeClient)
 	if file.isLost {
 		return nil, errStateLost
 	}
-	handle, _, err := inodes.Open(ctx, file.inode, file.flags&^syscall.O_TRUNC)
+	handle, _, err := inodes.Open(ctx, getVolumeInode(file.inode), file.flags&^syscall.O_TRUNC)
 	if errors.Is(err, syscall.ESTALE) {
 		return nil, fmt.Errorf("inode %d was deleted while the mount daemon was restarted: %w", file.inode, syscall.EIO)
 	} else if err != nil {

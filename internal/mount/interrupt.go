@@ -1,12 +1,8 @@
 package mount
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"fmt"
-	"os"
-	"strconv"
 	"time"
 	"unsafe"
 
@@ -51,6 +47,7 @@ type interruptibleCall struct {
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
 	unique    uint64
+	opcode    uint32
 	threadID  uint32
 	class     operationClass
 	startTime time.Time
@@ -61,7 +58,7 @@ func newInterruptibleCall(header *fuse.InHeader, class operationClass) *interrup
 	if header.Opcode == opcodeRead && isPageRead((*fuse.ReadIn)(unsafe.Pointer(header))) {
 		class = classMutation
 	}
-	call := &interruptibleCall{unique: header.Unique, threadID: header.Pid, class: class, startTime: time.Now()}
+	call := &interruptibleCall{unique: header.Unique, opcode: header.Opcode, threadID: header.Pid, class: class, startTime: time.Now()}
 	call.ctx, call.cancel = context.WithCancelCause(context.Background())
 	return call
 }
@@ -73,7 +70,7 @@ func (call *interruptibleCall) handleInterrupt() {
 		return
 	}
 	for {
-		pending, err := readPendingSignals(call.threadID)
+		pending, err := readThreadStatus(call.threadID).getPendingSignals()
 		if err != nil {
 			// The caller is in a PID namespace that the daemon cannot see.
 			pending = ^(killSignals | terminationSignals)
@@ -112,27 +109,4 @@ func (call *interruptibleCall) getFinalStatus(status fuse.Status) fuse.Status {
 		return fuse.EIO
 	}
 	return status
-}
-
-func readPendingSignals(threadID uint32) (signalSet, error) {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", threadID))
-	if err != nil {
-		return 0, err
-	}
-	return parsePendingSignals(status)
-}
-
-// parsePendingSignals returns the unblocked signals that are pending on a thread or its process.
-func parsePendingSignals(status []byte) (signalSet, error) {
-	var sets [3]signalSet
-	for index, field := range [...]string{"\nSigPnd:\t", "\nShdPnd:\t", "\nSigBlk:\t"} {
-		_, rest, _ := bytes.Cut(status, []byte(field))
-		digits, _, _ := bytes.Cut(rest, []byte("\n"))
-		set, err := strconv.ParseUint(string(digits), 16, 64)
-		if err != nil {
-			return 0, fmt.Errorf("field %q of a process status: %w", field, err)
-		}
-		sets[index] = signalSet(set)
-	}
-	return (sets[0] | sets[1]) &^ sets[2], nil
 }

@@ -91,7 +91,7 @@ func (handler *handler) refreshAfterLock(file *openFile) {
 	if !handler.cache.needsRefresh(file) {
 		return
 	}
-	attributes, err := handler.inodes.GetAttributes(handler.ctx, file.inode)
+	attributes, err := handler.getAttributes(handler.ctx, file.inode)
 	if err == nil {
 		err = handler.cache.refreshPages(handler.ctx, &handler.reply, file.inode, &attributes)
 	}

@@ -19,7 +19,7 @@ const (
 
 // maintainCache removes lapsed records and renews the pages of open files, until ctx ends.
 // Mapped files cause no requests, so nothing else would extend their deadline.
-func (fileSystem *fileSystem) maintainCache(ctx context.Context) {
+func (fileSystem *fileSystem) maintainCache(ctx context.Context, getOldestLookupTime func() time.Time) {
 	var renewals sync.WaitGroup
 	defer renewals.Wait()
 	var renewing sync.Map
@@ -33,6 +33,7 @@ func (fileSystem *fileSystem) maintainCache(ctx context.Context) {
 			return
 		}
 		fileSystem.cache.removeLapsedRecords()
+		fileSystem.names.removeLapsedNames(getOldestLookupTime())
 		for _, inode := range fileSystem.cache.getExpiringFiles(time.Now().Add(pageRenewalWindow)) {
 			if _, isRenewing := renewing.LoadOrStore(inode, nil); isRenewing {
 				continue
@@ -52,7 +53,7 @@ func (fileSystem *fileSystem) renewPages(ctx context.Context, inode client.Inode
 	defer cancel()
 	renewal := reply{startTime: time.Now()}
 	// After an error the deadline stays, and the supervisor drops the pages.
-	if attributes, err := fileSystem.inodes.GetAttributes(ctx, inode); err == nil {
+	if attributes, err := fileSystem.getAttributes(ctx, inode); err == nil {
 		fileSystem.cache.beginRefresh(&renewal, inode, &attributes)
 	}
 }

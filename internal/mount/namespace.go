@@ -15,10 +15,10 @@ func (handler *handler) getName(directoryID uint64, name string) client.Name {
 }
 
 // fillEntry encodes entry with a zero entry timeout, and counts the kernel's reference.
-func (handler *handler) fillEntry(entry *client.Entry, out *fuse.EntryOut) {
-	out.NodeId = handler.cache.getNodeID(entry.Inode)
+func (handler *handler) fillEntry(identity client.Inode, entry *client.Entry, out *fuse.EntryOut) {
+	out.NodeId = handler.cache.getNodeID(identity)
 	encodeAttributes(&entry.Attributes, &out.Attr)
-	out.SetAttrTimeout(handler.cache.grantAttributes(&handler.reply, entry.Inode, &entry.Attributes, 1))
+	out.SetAttrTimeout(handler.cache.grantAttributes(&handler.reply, identity, &entry.Attributes, 1))
 }
 
 func (handler *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
@@ -33,19 +33,23 @@ func (handler *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name st
 		out.SetEntryTimeout(handler.cache.grantEntry(&handler.reply, key, &entry))
 		return fuse.OK
 	}
-	if err == nil {
-		err = handler.cache.refreshPages(handler.ctx, &handler.reply, entry.Inode, &entry.Attributes)
-	}
 	if err != nil {
 		return getStatus(err)
 	}
-	handler.fillEntry(&entry, out)
-	out.SetEntryTimeout(handler.cache.grantEntry(&handler.reply, key, &entry))
+	identity := handler.chooseIdentity(key, &entry, header.Pid)
+	if err := handler.cache.refreshPages(handler.ctx, &handler.reply, identity, &entry.Attributes); err != nil {
+		return getStatus(err)
+	}
+	handler.fillEntry(identity, &entry, out)
+	if identity == entry.Inode {
+		out.SetEntryTimeout(handler.cache.grantEntry(&handler.reply, key, &entry))
+	}
+	handler.names.addName(key, identity, out.EntryTimeout())
 	return fuse.OK
 }
 
 func (handler *handler) Forget(nodeID, lookupCount uint64) {
-	handler.cache.forgetNode(handler.getInode(nodeID), lookupCount)
+	handler.cache.forgetNode(handler.cache.getIdentity(nodeID), lookupCount)
 }
 
 func (handler *handler) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {
@@ -64,6 +68,7 @@ func (handler *handler) changeEntry(header *fuse.InHeader, name string, change f
 		return getStatus(err)
 	}
 	handler.cache.forgetEntry(key)
+	handler.names.removeName(key)
 	return fuse.OK
 }
 
@@ -73,7 +78,7 @@ func (handler *handler) createEntry(header *fuse.InHeader, name string, out *fus
 	return handler.changeEntry(header, name, func(directory client.Inode) error {
 		entry, err := create(directory)
 		if err == nil {
-			handler.fillEntry(&entry, out)
+			handler.fillEntry(entry.Inode, &entry, out)
 		}
 		return err
 	})
@@ -145,5 +150,7 @@ func (handler *handler) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName,
 		return getStatus(err)
 	}
 	handler.cache.moveEntries(source, target, flags == client.RenameExchange)
+	handler.names.removeName(source)
+	handler.names.removeName(target)
 	return fuse.OK
 }

@@ -2,6 +2,7 @@ package mount
 
 // Opcodes of linux/fuse.h that are handled outside go-fuse.
 const (
+	opcodeLookup    = 1
 	opcodeRead      = 15
 	opcodeInit      = 26
 	opcodeInterrupt = 36
@@ -36,7 +37,7 @@ func (operation operation) needsSession() bool {
 
 // operations is indexed by opcode. The gaps are operations that the mount does not support.
 var operations = [...]operation{
-	1:               {"lookup", classRepeatable},
+	opcodeLookup:    {"lookup", classRepeatable},
 	2:               {"forget", classLocal},
 	3:               {"getattr", classRepeatable},
 	4:               {"setattr", classMutation},

@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -54,10 +55,8 @@ type worker struct {
 	// memory holds input and output. It is mapped, so only the pages that requests touch are resident.
 	memory, input, output []byte
 	wakeup                chan struct{}
-
-	mutex sync.Mutex
 	// call is the request in progress, or nil.
-	call *interruptibleCall
+	call atomic.Pointer[interruptibleCall]
 }
 
 func newServer(device *os.File, fileSystem *fileSystem) *server {
@@ -201,7 +200,7 @@ func (server *server) serveRequest(worker *worker, header *fuse.InHeader, size i
 	}
 	operation := getOperation(header.Opcode)
 	call := newInterruptibleCall(header, operation.class)
-	worker.setCall(call)
+	worker.call.Store(call)
 	worker.ctx = call.ctx
 	worker.cache.beginReply(&worker.reply, call.startTime)
 
@@ -218,7 +217,7 @@ func (server *server) serveRequest(worker *worker, header *fuse.InHeader, size i
 		server.fileSystem.metrics.observeRequest(header.Opcode, fuse.Status(-reply.Status), time.Since(call.startTime))
 	}
 	worker.cache.finishReply(&worker.reply)
-	worker.setCall(nil)
+	worker.call.Store(nil)
 	call.cancel(nil)
 }
 
@@ -249,32 +248,38 @@ func (server *server) writeReply(reply []byte) {
 	}
 }
 
-func (worker *worker) setCall(call *interruptibleCall) {
-	worker.mutex.Lock()
-	defer worker.mutex.Unlock()
-	worker.call = call
-}
-
 func (server *server) serveInterrupt(worker *worker, interrupt *fuse.InterruptIn) {
-	if call := server.findCall(interrupt.Unique); call != nil {
-		go call.handleInterrupt()
-		return
+	for _, call := range server.getCalls() {
+		if call.unique == interrupt.Unique {
+			go call.handleInterrupt()
+			return
+		}
 	}
 	// Another worker has read the request but not registered it yet, or has
 	// answered it. EAGAIN makes the kernel repeat the interrupt in the first case.
 	server.writeReply(worker.output[:worker.encodeError(interrupt.InHeader.Unique, fuse.EAGAIN)])
 }
 
-func (server *server) findCall(unique uint64) *interruptibleCall {
+// getCalls returns the requests in progress.
+func (server *server) getCalls() []*interruptibleCall {
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
+	var calls []*interruptibleCall
 	for worker := range server.workers {
-		worker.mutex.Lock()
-		call := worker.call
-		worker.mutex.Unlock()
-		if call != nil && call.unique == unique {
-			return call
+		if call := worker.call.Load(); call != nil {
+			calls = append(calls, call)
 		}
 	}
-	return nil
+	return calls
+}
+
+// getOldestLookupTime returns the start of the oldest LOOKUP in progress, or the current time.
+func (server *server) getOldestLookupTime() time.Time {
+	oldest := time.Now()
+	for _, call := range server.getCalls() {
+		if call.opcode == opcodeLookup && call.startTime.Before(oldest) {
+			oldest = call.startTime
+		}
+	}
+	return oldest
 }

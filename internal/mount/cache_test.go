@@ -1,0 +1,307 @@
+package mount
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/supervisor"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+const testInode client.Inode = 7
+
+var testName = client.Name{Directory: 5, Name: "a"}
+
+// fakeKernel records notifications. Those that can block wait while unblocked is open.
+type fakeKernel struct {
+	mutex           sync.Mutex
+	notifications   []string
+	unblocked       chan struct{}
+	attributesError error
+}
+
+func (kernel *fakeKernel) record(canBlock bool, format string, arguments ...any) error {
+	kernel.mutex.Lock()
+	kernel.notifications = append(kernel.notifications, fmt.Sprintf(format, arguments...))
+	unblocked, err := kernel.unblocked, kernel.attributesError
+	kernel.mutex.Unlock()
+	if !canBlock {
+		return err
+	}
+	if unblocked != nil {
+		<-unblocked
+	}
+	return nil
+}
+
+func (kernel *fakeKernel) InvalidateAttributes(nodeID uint64) error {
+	return kernel.record(false, "attributes %d", nodeID)
+}
+
+func (kernel *fakeKernel) ExtendSize(nodeID, size uint64) error {
+	return kernel.record(false, "size %d %d", nodeID, size)
+}
+
+func (kernel *fakeKernel) DropPages(nodeID uint64) error {
+	return kernel.record(true, "pages %d", nodeID)
+}
+
+func (kernel *fakeKernel) InvalidateEntry(_ uint64, name string, isExpireOnly bool) error {
+	return kernel.record(true, "entry %s expire_only=%t", name, isExpireOnly)
+}
+
+func (kernel *fakeKernel) takeNotifications() []string {
+	synctest.Wait()
+	kernel.mutex.Lock()
+	defer kernel.mutex.Unlock()
+	taken := slices.Clone(kernel.notifications)
+	kernel.notifications = nil
+	return taken
+}
+
+func (kernel *fakeKernel) block() (unblock func()) {
+	kernel.mutex.Lock()
+	defer kernel.mutex.Unlock()
+	kernel.unblocked = make(chan struct{})
+	return func() { close(kernel.unblocked) }
+}
+
+type cacheFixture struct {
+	*kernelCache
+	t      *testing.T
+	kernel *fakeKernel
+	files  *fileTable
+}
+
+func newTestTable(t *testing.T) *supervisor.HandleTable {
+	table, err := supervisor.NewHandleTable()
+	require.NoError(t, err)
+	table.SetCapabilities(fuse.CAP_DIRECT_IO_ALLOW_MMAP)
+	t.Cleanup(func() { assert.NoError(t, table.Close()) })
+	return table
+}
+
+func runCacheTest(t *testing.T, test func(*testing.T, *cacheFixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		kernel, table := &fakeKernel{}, newTestTable(t)
+		test(t, &cacheFixture{newKernelCache(kernel, table, newMetrics(prometheus.NewRegistry())), t, kernel, newFileTable(table)})
+		synctest.Wait()
+	})
+}
+
+func newLeasedEntry(mode uint32, version uint64) *client.Entry {
+	validUntil := time.Now().Add(volume.LeaseTerm)
+	return &client.Entry{
+		Attributes:     client.Attributes{Inode: testInode, Mode: mode, Size: 9, ContentVersion: version, ValidUntil: validUntil},
+		NameValidUntil: validUntil,
+	}
+}
+
+func (fixture *cacheFixture) newReply() *reply {
+	started := &reply{}
+	fixture.beginReply(started, time.Now())
+	return started
+}
+
+// answerLookup returns the entry and attribute timeouts.
+func (fixture *cacheFixture) answerLookup(reply *reply, entry *client.Entry) [2]time.Duration {
+	defer fixture.finishReply(reply)
+	return [2]time.Duration{fixture.grantEntry(reply, testName, entry), fixture.grantAttributes(reply, testInode, &entry.Attributes, 1)}
+}
+
+// recall returns how long the invalidation of the test name and inode takes.
+func (fixture *cacheFixture) recall() time.Duration {
+	start := time.Now()
+	fixture.Invalidate(client.Invalidation{Names: []client.Name{testName}, Inodes: []client.Inode{testInode}})
+	return time.Since(start)
+}
+
+func (fixture *cacheFixture) open(flags int, version uint64) (*openFile, uint32) {
+	file, err := fixture.files.addFile(testInode, flags, nil)
+	require.NoError(fixture.t, err)
+	return file, fixture.openFile(fixture.newReply(), file, &newLeasedEntry(syscall.S_IFREG, version).Attributes, false)
+}
+
+func (fixture *cacheFixture) fillPages(file *openFile) {
+	fixture.beginTransfer(file, true, false)
+	fixture.endTransfer(file)
+}
+
+func TestTimeoutsEndBeforeTheLease(t *testing.T) {
+	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+		entry := newLeasedEntry(syscall.S_IFREG, 1)
+		assert.Equal(t, [2]time.Duration{maxKernelTimeout, maxKernelTimeout}, fixture.answerLookup(fixture.newReply(), entry))
+		entry.NameValidUntil, entry.ValidUntil = time.Now().Add(3*replySlack), time.Time{}
+		assert.Equal(t, [2]time.Duration{2 * replySlack, 0}, fixture.answerLookup(fixture.newReply(), entry))
+	})
+}
+
+func TestBoundCreateGetsNoAttributeTimeout(t *testing.T) {
+	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+		assert.Zero(t, fixture.grantAttributes(fixture.newReply(), testInode+1, &newLeasedEntry(syscall.S_IFREG, 1).Attributes, 0))
+	})
+}
+
+func TestReplyThatOverlapsRecallGetsNoTimeout(t *testing.T) {
+	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+		overlapping := fixture.newReply()
+		fixture.recall()
+		assert.Zero(t, fixture.answerLookup(overlapping, newLeasedEntry(syscall.S_IFREG, 1)))
+		assert.Empty(t, fixture.kernel.takeNotifications())
+	})
+}
+
+func TestRecallNotifiesOnlyWhatTheKernelHolds(t *testing.T) {
+	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+		fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1))
+		assert.Zero(t, fixture.recall())
+		assert.Equal(t, []string{"entry a expire_only=false", "attributes 7"}, fixture.kernel.takeNotifications())
+		fixture.recall()
+		assert.Empty(t, fixture.kernel.takeNotifications(), "already revoked")
+
+		fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1))
+		time.Sleep(maxKernelTimeout + replySlack + retentionTime)
+		fixture.recall()
+		assert.Empty(t, fixture.kernel.takeNotifications(), "lapsed")
+		time.Sleep(retentionTime)
+		fixture.removeLapsedRecords()
+		assert.Empty(t, fixture.entries)
+		assert.Empty(t, fixture.nodes)
+	})
+}
+
+func TestDirectoryEntryIsOnlyExpired(t *testing.T) {
+	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+		fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFDIR, 1))
+		time.Sleep(replySlack)
+		fixture.recall()
+		assert.Contains(t, fixture.kernel.takeNotifications(), "entry a expire_only=true")
+	})
+}
+
+func TestBlockedNotificationWaitsForTheTimeout(t *testing.T) {
+	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+		fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1))
+		defer fixture.kernel.block()()
+		assert.Equal(t, maxKernelTimeout+replySlack, fixture.recall())
+	})
+}
+
+func TestOwnRecallCompletesWithItsCall(t *testing.T) {
+	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+		fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1))
+		unlink := fixture.newReply()
+		fixture.beginMutation(unlink, testName)
+		time.AfterFunc(time.Millisecond, func() {
+			fixture.forgetEntry(testName)
+			fixture.finishReply(unlink)
+		})
+		start := time.Now()
+		fixture.Invalidate(client.Invalidation{Names: []client.Name{testName}, IsOwn: true})
+		assert.Equal(t, time.Millisecond, time.Since(start))
+		assert.Empty(t, fixture.kernel.takeNotifications())
+	})
+}
+
+func TestRenameRevokesTheMovedEntry(t *testing.T) {
+	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+		fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1))
+		fixture.moveEntries(testName, client.Name{Directory: 6, Name: "b"}, false)
+		assert.Equal(t, []string{"entry b expire_only=false"}, fixture.kernel.takeNotifications())
+	})
+}
+
+func TestNotificationThatOvertakesItsReplyIsRepeated(t *testing.T) {
+	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+		fixture.kernel.attributesError = syscall.ENOENT
+		fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1))
+		assert.GreaterOrEqual(t, fixture.recall(), replySlack)
+
+		fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1))
+		fixture.forgetNode(testInode, 2)
+		assert.Zero(t, fixture.recall(), "the kernel has evicted the inode")
+	})
+}
+
+func TestLateReplyIsRevoked(t *testing.T) {
+	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+		late, entry := fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1)
+		fixture.grantEntry(late, testName, entry)
+		fixture.grantAttributes(late, testInode, &entry.Attributes, 1)
+		time.Sleep(time.Minute)
+		fixture.removeLapsedRecords()
+		fixture.finishReply(late)
+		assert.ElementsMatch(t, []string{"entry a expire_only=false", "attributes 7"}, fixture.kernel.takeNotifications())
+	})
+}
+
+func TestPagesAreKeptOnlyForTheSameVersion(t *testing.T) {
+	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+		first, flags := fixture.open(syscall.O_RDONLY, 1)
+		assert.Zero(t, flags, "unknown pages")
+		second, flags := fixture.open(syscall.O_RDONLY, 1)
+		assert.Zero(t, flags, "the first open may not have dropped them yet")
+		fixture.fillPages(first)
+		fixture.closeFile(first)
+		fixture.closeFile(second)
+		time.Sleep(time.Minute)
+		fixture.removeLapsedRecords()
+
+		file, flags := fixture.open(syscall.O_RDONLY, 1)
+		assert.EqualValues(t, fuse.FOPEN_KEEP_CACHE, flags)
+		fixture.closeFile(file)
+		_, flags = fixture.open(syscall.O_RDONLY, 2)
+		assert.Zero(t, flags)
+		assert.Empty(t, fixture.kernel.takeNotifications())
+	})
+}
+
+func TestChangingFileIsOpenedForDirectIO(t *testing.T) {
+	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+		fixture.open(syscall.O_RDONLY, 1)
+		fixture.recall()
+		_, flags := fixture.open(syscall.O_RDONLY, 2)
+		assert.NotZero(t, flags&fuse.FOPEN_DIRECT_IO)
+		time.Sleep(quietTime)
+		_, flags = fixture.open(syscall.O_RDONLY, 2)
+		assert.Zero(t, flags&fuse.FOPEN_DIRECT_IO)
+		_, flags = fixture.open(syscall.O_RDWR|syscall.O_APPEND, 2)
+		assert.NotZero(t, flags&fuse.FOPEN_DIRECT_IO)
+	})
+}
+
+func TestNewVersionDropsPagesBeforeItsSize(t *testing.T) {
+	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+		file, _ := fixture.open(syscall.O_RDONLY, 1)
+		fixture.fillPages(file)
+		for range 2 {
+			require.NoError(t, fixture.refreshPages(t.Context(), fixture.newReply(), testInode, &newLeasedEntry(syscall.S_IFREG, 2).Attributes))
+		}
+		assert.Equal(t, []string{"pages 7", "size 7 9"}, fixture.kernel.takeNotifications())
+	})
+}
+
+func TestRecallWaitsForPagesUnlessTransferBlocksThem(t *testing.T) {
+	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+		file, _ := fixture.open(syscall.O_RDONLY, 1)
+		fixture.fillPages(file)
+		const dropTime = 42 * time.Millisecond
+		time.AfterFunc(dropTime, fixture.kernel.block())
+		assert.Equal(t, dropTime, fixture.recall())
+
+		defer fixture.kernel.block()()
+		fixture.beginTransfer(file, true, false)
+		assert.Equal(t, blockedNotificationTimeout, fixture.recall())
+	})
+}

@@ -1,0 +1,204 @@
+package mount_test
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"regexp"
+	"sync"
+	"testing"
+	"unsafe"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/kivane/kivo/internal/devcluster"
+	"github.com/kivane/kivo/internal/supervisor"
+)
+
+// cachedFile is an open, mapped file in the west whose pages the kernel holds.
+type cachedFile struct {
+	*os.File
+	mapping []byte
+	data    []byte
+}
+
+func newCachedFile(t *testing.T, cluster *testCluster, name string) cachedFile {
+	data := generateData(1, 64<<10)
+	writeFile(t, cluster.east+"/"+name, data)
+	waitUntilCached(t, cluster, cluster.west+"/"+name)
+	file := openFile(t, cluster.west+"/"+name, os.O_RDONLY)
+	cached := cachedFile{file, mapFile(t, file, len(data), unix.PROT_READ), data}
+	for method, result := range cached.startReads() {
+		requireEqualData(t, data, (<-result).data, method)
+	}
+	return cached
+}
+
+type readResult struct {
+	data []byte
+	err  error
+}
+
+// startReads reads the file by each method, concurrently.
+func (file cachedFile) startReads() map[string]chan readResult {
+	results := make(map[string]chan readResult)
+	for method, read := range map[string]func() ([]byte, error){
+		"read":     func() ([]byte, error) { return readFromStart(file.File) },
+		"sendfile": func() ([]byte, error) { return readWithSendfile(file.File) },
+		"mmap":     func() ([]byte, error) { return readMapping(file.mapping) },
+	} {
+		result := make(chan readResult, 1)
+		results[method] = result
+		go func() {
+			data, err := read()
+			result <- readResult{data, err}
+		}()
+	}
+	return results
+}
+
+// countResidentPages asks the kernel without causing a request.
+func (file cachedFile) countResidentPages(t *testing.T) int {
+	residency := make([]byte, len(file.mapping)/os.Getpagesize())
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&file.mapping[0])), uintptr(len(file.mapping)), uintptr(unsafe.Pointer(&residency[0])))
+	require.Zero(t, errno)
+	return bytes.Count(residency, []byte{1})
+}
+
+func TestKilledDaemonIsRestarted(t *testing.T) {
+	runOnCluster(t, func(cluster *testCluster) {
+		clean := newCachedFile(t, cluster, "clean")
+		writeFile(t, cluster.west+"/dirty", []byte("saved"))
+		dirty := openFile(t, cluster.west+"/dirty", os.O_RDWR)
+
+		stopping := make(chan struct{})
+		var group sync.WaitGroup
+		group.Go(func() {
+			// A request that the dying daemon had read fails, but the bare directory never shows.
+			for {
+				select {
+				case <-stopping:
+					return
+				default:
+					_, err := os.Stat(cluster.west + "/clean")
+					assert.NotErrorIs(t, err, unix.ENOENT)
+					assert.NotErrorIs(t, err, unix.ENOTCONN)
+				}
+			}
+		})
+		_, err := dirty.WriteString("never")
+		require.NoError(t, err)
+		cluster.Fault(devcluster.Kill, "west-0")
+		requireContent(t, cluster.west+"/clean", clean.data)
+		close(stopping)
+		group.Wait()
+
+		_, err = dirty.WriteString("later")
+		require.ErrorIs(t, err, unix.EIO)
+		require.ErrorIs(t, dirty.Sync(), unix.EIO)
+		require.ErrorIs(t, dirty.Close(), unix.EIO)
+		assert.Equal(t, 1, cluster.sumMetric(t, "west-0", "kivo_mount_failed_closes_total"))
+		log, err := os.ReadFile(devcluster.GetLogPath(cluster.Directory, "west-0"))
+		require.NoError(t, err)
+		assert.Contains(t, string(log), "close failed")
+		// The kernel must not keep a write that the volume lost.
+		remote, err := os.ReadFile(cluster.east + "/dirty")
+		require.NoError(t, err)
+		requireContent(t, cluster.west+"/dirty", remote)
+
+		// A descriptor that lost nothing keeps working, and stays coherent.
+		expected := generateData(2, len(clean.data))
+		overwriteFile(t, cluster.east+"/clean", expected)
+		actual, err := readFromStart(clean.File)
+		require.NoError(t, err)
+		requireEqualData(t, expected, actual, "old descriptor")
+
+		// The holder of a lost lock must not write any file.
+		require.NoError(t, unix.Flock(int(clean.Fd()), unix.LOCK_EX))
+		cluster.Fault(devcluster.Kill, "west-0")
+		require.ErrorIs(t, os.WriteFile(cluster.west+"/guarded", nil, 0o644), unix.EIO)
+		require.ErrorIs(t, unix.Flock(int(clean.Fd()), unix.LOCK_UN), unix.EIO)
+		writeFile(t, cluster.west+"/guarded", nil)
+	})
+}
+
+func TestPausedDaemonServesNothingPastItsLease(t *testing.T) {
+	runOnCluster(t, func(cluster *testCluster) {
+		file := newCachedFile(t, cluster, "file")
+		require.Positive(t, file.countResidentPages(t))
+		cluster.Fault(devcluster.Pause, "west-0")
+		expected := generateData(2, len(file.data))
+		// This returns when the lease of the paused mount has ended.
+		overwriteFile(t, cluster.east+"/file", expected)
+		assert.Zero(t, file.countResidentPages(t))
+
+		results := file.startReads()
+		cluster.Fault(devcluster.Resume, "west-0")
+		for method, result := range results {
+			actual := <-result
+			require.NoError(t, actual.err, method)
+			requireEqualData(t, expected, actual.data, method)
+		}
+	})
+}
+
+func TestCutOffMountFailsAndRecovers(t *testing.T) {
+	runOnCluster(t, func(cluster *testCluster) {
+		file := newCachedFile(t, cluster, "file")
+		dirty := openFile(t, cluster.west+"/dirty", os.O_CREATE|os.O_WRONLY)
+		require.NoError(t, dirty.Sync())
+		cluster.Fault(devcluster.Partition, "west")
+		_, err := dirty.WriteString("never")
+		require.NoError(t, err)
+		expected := generateData(2, len(file.data))
+		overwriteFile(t, cluster.east+"/file", expected)
+
+		for method, result := range file.startReads() {
+			assert.Error(t, (<-result).err, method)
+		}
+		_, err = os.Stat(cluster.west + "/file")
+		require.ErrorIs(t, err, unix.EIO)
+		require.ErrorIs(t, dirty.Close(), unix.EIO)
+
+		cluster.Fault(devcluster.Heal, "west")
+		waitUntil(t, "the mount has recovered", func() bool { return os.WriteFile(cluster.west+"/new", nil, 0o644) == nil })
+		for method, result := range file.startReads() {
+			actual := <-result
+			require.NoError(t, actual.err, method)
+			requireEqualData(t, expected, actual.data, method)
+		}
+		requireContent(t, cluster.west+"/dirty", nil)
+	})
+}
+
+func TestCutOffMountIsInterruptedAndUnmounted(t *testing.T) {
+	runOnCluster(t, func(cluster *testCluster) {
+		mountPoint, stateFile := cluster.addMount(t)
+		cluster.Fault(devcluster.Partition, "west")
+
+		// The session outlasts these steps, so without signals the calls would still be waiting.
+		command := exec.Command("mkdir", mountPoint+"/directory")
+		require.NoError(t, command.Start())
+		waitUntil(t, "mkdir waits for the mount", func() bool {
+			function, _ := os.ReadFile(fmt.Sprintf("/proc/%d/wchan", command.Process.Pid))
+			return regexp.MustCompile("request_wait_answer|fuse").Match(function)
+		})
+		require.NoError(t, command.Process.Signal(unix.SIGTERM))
+		require.ErrorContains(t, command.Wait(), "signal: terminated")
+
+		signal.Notify(make(chan os.Signal, 1), unix.SIGALRM)
+		stop := signalThread(unix.SIGALRM)
+		err := unix.Stat(mountPoint+"/absent", &unix.Stat_t{})
+		stop()
+		require.ErrorIs(t, err, unix.EINTR)
+
+		output, err := exec.Command("fusermount3", "-u", mountPoint).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		assert.False(t, supervisor.IsMountPoint(mountPoint))
+		waitUntil(t, "the supervisor has exited", func() bool { return !isPresent(stateFile) })
+	})
+}

@@ -1,0 +1,46 @@
+package mount
+
+import (
+	"syscall"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kivane/kivo/client"
+)
+
+func TestRestartFailsOnlyFilesThatLostState(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shared := newTestTable(t)
+		table := newFileTable(shared)
+		addFile := func(inode client.Inode) *openFile {
+			file, err := table.addFile(inode, syscall.O_RDWR, nil)
+			require.NoError(t, err)
+			return file
+		}
+		succeed := func() error { return nil }
+		saved, dirty, besideDirty, changedDuringSave, locked, closed := addFile(2), addFile(3), addFile(3), addFile(4), addFile(5), addFile(6)
+		require.NoError(t, saved.bufferChange(succeed))
+		require.NoError(t, saved.saveChanges(succeed))
+		require.NoError(t, dirty.bufferChange(succeed))
+		require.NoError(t, changedDuringSave.saveChanges(func() error { return changedDuringSave.bufferChange(succeed) }))
+		locked.slot.HoldsLock.Store(true)
+		table.removeFile(closed)
+
+		for range 2 {
+			table = newFileTable(shared)
+			assert.False(t, table.getFile(saved.number).isLost)
+			for _, file := range []*openFile{dirty, besideDirty, changedDuringSave, locked} {
+				assert.True(t, table.getFile(file.number).isLost, "file %d", file.number)
+			}
+			assert.Nil(t, table.getFile(closed.number))
+			require.ErrorIs(t, table.checkWritable(), errLockLost)
+		}
+		assert.Equal(t, closed.number, addFile(3).number)
+		table.forgetLostLock(table.getFile(locked.number))
+		require.NoError(t, table.checkWritable())
+		assert.False(t, newFileTable(shared).getFile(closed.number).isLost, "opened after the loss")
+	})
+}

@@ -1,0 +1,213 @@
+package mount_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/kivane/kivo/internal/devcluster/devtest"
+	"github.com/kivane/kivo/internal/supervisor"
+)
+
+const (
+	isolatedVariable = "KIVO_TEST_ISOLATED"
+	// waitTimeout only bounds a test that has failed.
+	waitTimeout  = 60 * time.Second
+	pollInterval = 20 * time.Millisecond
+	nobodyID     = 65534
+)
+
+// testCluster is a dev cluster with one mount per region.
+type testCluster struct {
+	*devtest.Cluster
+	east, west, europe string
+}
+
+// runOnCluster runs test in parallel with others, in a process of its own. A shared process
+// would hand every test's descriptors to the children of the others, which flush them on exec.
+func runOnCluster(t *testing.T, test func(*testCluster)) {
+	if os.Getenv(isolatedVariable) != "" {
+		cluster := devtest.Start(t, "--shards", "4", "--rtt", "east-west=3ms,east-europe=7ms,west-europe=8ms")
+		test(&testCluster{cluster, cluster.GetMountPath("east-0"), cluster.GetMountPath("west-0"), cluster.GetMountPath("europe-0")})
+		return
+	}
+	if testing.Short() {
+		t.Skip("dev clusters do not run with -short")
+	}
+	devtest.RequireFUSE(t)
+	t.Parallel()
+	command := exec.Command(os.Args[0], "-test.v", "-test.timeout=5m", "-test.run=^"+t.Name()+"$")
+	command.Env = append(os.Environ(), isolatedVariable+"=1")
+	output, err := command.CombinedOutput()
+	t.Logf("%s", output)
+	require.NoError(t, err)
+}
+
+// runInDirectory runs a subtest with paths that lead to a new directory.
+func (cluster *testCluster) runInDirectory(t *testing.T, name string, test func(*testing.T, *testCluster)) {
+	t.Run(name, func(t *testing.T) {
+		inner := &testCluster{cluster.Cluster, filepath.Join(cluster.east, name), filepath.Join(cluster.west, name), filepath.Join(cluster.europe, name)}
+		require.NoError(t, os.Mkdir(inner.east, 0o755))
+		test(t, inner)
+	})
+}
+
+// addMount runs kivo mount --detach in the west.
+func (cluster *testCluster) addMount(t *testing.T, flags ...string) (mountPoint, stateFile string) {
+	directory := t.TempDir()
+	mountPoint, stateFile = filepath.Join(directory, "mount"), filepath.Join(directory, "state")
+	require.NoError(t, os.Mkdir(mountPoint, 0o755))
+	t.Cleanup(func() {
+		assert.NoError(t, supervisor.ForceUnmount(mountPoint))
+		waitUntil(t, "the supervisor has exited", func() bool { return !isPresent(stateFile) })
+	})
+	cluster.Run(append([]string{
+		"mount", mountPoint, "--detach", "--config", cluster.ClientConfigs["west"], "--state-file", stateFile, "--log-file", filepath.Join(directory, "log"),
+	}, flags...)...)
+	return mountPoint, stateFile
+}
+
+// sumMetric returns the sum of a mount's samples whose name and labels match pattern.
+func (cluster *testCluster) sumMetric(t *testing.T, mountName, pattern string) (sum int) {
+	for _, mount := range cluster.Mounts {
+		if mount.Name != mountName {
+			continue
+		}
+		response, err := http.Get("http://" + mount.HTTPAddress + "/metrics")
+		require.NoError(t, err)
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, response.Body.Close())
+		require.NoError(t, err)
+		for _, match := range regexp.MustCompile(`(?m)^`+pattern+` (\S+)$`).FindAllSubmatch(body, -1) {
+			value, err := strconv.ParseFloat(string(match[len(match)-1]), 64)
+			require.NoError(t, err)
+			sum += int(value)
+		}
+	}
+	return sum
+}
+
+func (cluster *testCluster) countRequests(t *testing.T, mountName, operation string) int {
+	return cluster.sumMetric(t, mountName, fmt.Sprintf(`kivo_mount_request_duration_seconds_count\{operation="%s"\}`, operation))
+}
+
+func waitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(pollInterval) {
+		require.True(t, time.Now().Before(deadline), "timed out waiting until %s", description)
+	}
+}
+
+func isPresent(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
+}
+
+func generateData(seed byte, size int) []byte {
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(data)
+	return data
+}
+
+func writeFile(t *testing.T, path string, data []byte) {
+	t.Helper()
+	require.NoError(t, os.WriteFile(path, data, 0o644))
+}
+
+func requireContent(t *testing.T, path string, expected []byte) {
+	t.Helper()
+	actual, err := os.ReadFile(path)
+	require.NoError(t, err)
+	requireEqualData(t, expected, actual, path)
+}
+
+func requireEqualData(t *testing.T, expected, actual []byte, description string) {
+	t.Helper()
+	require.True(t, bytes.Equal(expected, actual), "%s: expected %d bytes %.24q, got %d bytes %.24q", description, len(expected), expected, len(actual), actual)
+}
+
+// openFile returns a file that is closed at the end of the test.
+func openFile(t *testing.T, path string, flags int) *os.File {
+	t.Helper()
+	file, err := os.OpenFile(path, flags, 0o644)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = file.Close() })
+	return file
+}
+
+func getStatus(t *testing.T, path string) (status unix.Stat_t) {
+	t.Helper()
+	require.NoError(t, unix.Lstat(path, &status))
+	return status
+}
+
+func mapFile(t *testing.T, file *os.File, size, protection int) []byte {
+	t.Helper()
+	mapping, err := unix.Mmap(int(file.Fd()), 0, size, protection, unix.MAP_SHARED)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = unix.Munmap(mapping) })
+	return mapping
+}
+
+// captureOutput returns what produce writes to a descriptor.
+func captureOutput(produce func(descriptor int) (int, error)) ([]byte, error) {
+	descriptor, err := unix.MemfdCreate("output", unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	defer unix.Close(descriptor)
+	size, err := produce(descriptor)
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, size)
+	_, err = unix.Pread(descriptor, data, 0)
+	return data, err
+}
+
+// readMapping faults inside a system call, where a failure is EFAULT instead of SIGBUS.
+func readMapping(mapping []byte) ([]byte, error) {
+	return captureOutput(func(output int) (int, error) { return unix.Write(output, mapping) })
+}
+
+func readWithSendfile(file *os.File) ([]byte, error) {
+	return captureOutput(func(output int) (int, error) { return unix.Sendfile(output, int(file.Fd()), new(int64), 1<<30) })
+}
+
+func readFromStart(file *os.File) ([]byte, error) {
+	return io.ReadAll(io.NewSectionReader(file, 0, 1<<30))
+}
+
+// runAsNobody runs call on a thread whose file system user has no privileges.
+// Paths must be relative to a descriptor, because that user cannot traverse the temporary directory.
+func runAsNobody(t *testing.T, call func() error) error {
+	if os.Geteuid() != 0 {
+		t.Skip("changing the user needs root")
+	}
+	result := make(chan error)
+	go func() {
+		// The thread stays locked, so it exits with the goroutine.
+		runtime.LockOSThread()
+		if err := errors.Join(unix.Setfsgid(nobodyID), unix.Setfsuid(nobodyID)); err != nil {
+			result <- err
+			return
+		}
+		result <- call()
+	}()
+	return <-result
+}

@@ -1,0 +1,69 @@
+package mount
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// amd64Rename is SYS_RENAME, which other architectures lack.
+const amd64Rename = 82
+
+// threadStatus is the content of /proc/PID/status, for what FUSE requests do not say about their caller.
+type threadStatus string
+
+// readThreadStatus returns an empty status for a thread outside the daemon's PID namespace.
+func readThreadStatus(threadID uint32) threadStatus {
+	content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", threadID))
+	return threadStatus(content)
+}
+
+// getField is not misled by the name of the thread, in which the kernel escapes newlines.
+func (status threadStatus) getField(name string) string {
+	_, rest, _ := strings.Cut(string(status), "\n"+name+":\t")
+	value, _, _ := strings.Cut(rest, "\n")
+	return value
+}
+
+// getPendingSignals returns the unblocked signals that are pending on the thread or its process.
+func (status threadStatus) getPendingSignals() (signalSet, error) {
+	var sets [3]signalSet
+	for index, name := range [...]string{"SigPnd", "ShdPnd", "SigBlk"} {
+		set, err := strconv.ParseUint(status.getField(name), 16, 64)
+		if err != nil {
+			return 0, fmt.Errorf("field %s of a thread status: %w", name, err)
+		}
+		sets[index] = signalSet(set)
+	}
+	return (sets[0] | sets[1]) &^ sets[2], nil
+}
+
+// getGroups returns the supplementary groups.
+func (status threadStatus) getGroups() []uint32 {
+	var groups []uint32
+	for text := range strings.FieldsSeq(status.getField("Groups")) {
+		if group, err := strconv.ParseUint(text, 10, 32); err == nil {
+			groups = append(groups, uint32(group))
+		}
+	}
+	return groups
+}
+
+// isRenaming reports whether a thread that waits for a reply is in a rename system
+// call. It reports false if the daemon may not trace the thread.
+func isRenaming(threadID uint32) bool {
+	for deadline := time.Now().Add(time.Second); time.Now().Before(deadline); time.Sleep(firstRetryDelay) {
+		content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", threadID))
+		// The thread may not have gone to sleep yet.
+		if text, _, _ := strings.Cut(string(content), " "); text != "running\n" {
+			number, err := strconv.Atoi(text)
+			return err == nil && (number == unix.SYS_RENAMEAT || number == unix.SYS_RENAMEAT2 || runtime.GOARCH == "amd64" && number == amd64Rename)
+		}
+	}
+	return false
+}
