@@ -27,7 +27,7 @@ import (
 const (
 	isolatedVariable = "KIVO_TEST_ISOLATED"
 	// waitTimeout only bounds a test that has failed.
-	waitTimeout  = 60 * time.Second
+	waitTimeout  = 30 * time.Second
 	pollInterval = 20 * time.Millisecond
 	nobodyID     = 65534
 )
@@ -199,15 +199,10 @@ func runAsNobody(t *testing.T, call func() error) error {
 	if os.Geteuid() != 0 {
 		t.Skip("changing the user needs root")
 	}
-	result := make(chan error)
-	go func() {
-		// The thread stays locked, so it exits with the goroutine.
-		runtime.LockOSThread()
-		if err := errors.Join(unix.Setfsgid(nobodyID), unix.Setfsuid(nobodyID)); err != nil {
-			result <- err
-			return
-		}
-		result <- call()
-	}()
-	return <-result
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	require.NoError(t, errors.Join(unix.Setfsgid(nobodyID), unix.Setfsuid(nobodyID)))
+	err := call()
+	require.NoError(t, errors.Join(unix.Setfsuid(0), unix.Setfsgid(0)))
+	return err
 }
