@@ -14,16 +14,33 @@ const (
 	xattrReplace = 2
 )
 
+// CheckXattrs returns the error of giving xattrs to an inode that has none, or 0.
+func CheckXattrs(xattrs []*metapb.Xattr) syscall.Errno {
+	totalSize := 0
+	for _, xattr := range xattrs {
+		name, value := xattr.GetName(), xattr.GetValue()
+		switch totalSize += len(name) + len(value); {
+		case len(name) == 0 || len(name) > volume.MaxNameSize:
+			return syscall.ERANGE
+		case len(value) > volume.MaxXattrValueSize:
+			return syscall.E2BIG
+		case bytes.IndexByte(name, 0) >= 0:
+			return syscall.EINVAL
+		case len(xattrs) > MaxXattrCount || totalSize > MaxXattrTotalSize:
+			return syscall.ENOSPC
+		}
+	}
+	return 0
+}
+
 func (m *mutation) applySetXattr(request *metapb.SetXattr, result *metapb.NamespaceResult) syscall.Errno {
-	name, value := request.Xattr.GetName(), request.Xattr.GetValue()
-	switch {
-	case len(name) == 0 || len(name) > volume.MaxNameSize:
-		return syscall.ERANGE
-	case len(value) > volume.MaxXattrValueSize:
-		return syscall.E2BIG
-	case bytes.IndexByte(name, 0) >= 0 || request.Flags&^(xattrCreate|xattrReplace) != 0:
+	if errno := CheckXattrs([]*metapb.Xattr{request.Xattr}); errno != 0 {
+		return errno
+	}
+	if request.Flags&^(xattrCreate|xattrReplace) != 0 {
 		return syscall.EINVAL
 	}
+	name, value := request.Xattr.Name, request.Xattr.Value
 	record, errno := m.loadOperand(request.Inode)
 	if errno != 0 {
 		return errno

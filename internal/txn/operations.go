@@ -39,9 +39,21 @@ func (c *Coordinator) Create(ctx context.Context, name Name, inode NewInode) (*m
 	template := &metapb.Attributes{Mode: inode.Mode, Uid: inode.UID, Gid: inode.GID, Device: inode.Device, SymlinkTarget: []byte(inode.SymlinkTarget)}
 	shard := name.Directory.Shard()
 	if inode.Mode&syscall.S_IFMT == syscall.S_IFDIR {
-		var err error
-		if shard, err = c.placeDirectory(ctx, name, template, inode.Shard); err != nil {
-			return nil, err
+		pendingCount := c.placer.startMkdir(name.Directory)
+		defer c.placer.finishMkdir(name.Directory)
+		parent, err := c.backend.GetAttributes(ctx, name.Directory)
+		if err != nil {
+			return nil, convertStale(err)
+		}
+		if c.placer.claimRefresh() {
+			c.background.Go(func() { c.placer.refreshUsage(c.ctx) })
+		}
+		if shard = c.placer.chooseShard(name, int(parent.LinkCount)-2+pendingCount); inode.Shard != nil {
+			shard = *inode.Shard
+		}
+		// Only the parent's shard can read the parent at apply.
+		if shard != name.Directory.Shard() {
+			namespace.InheritGroup(parent, template)
 		}
 	}
 	id, err := c.backend.NewInode(ctx, shard)
@@ -52,27 +64,12 @@ func (c *Coordinator) Create(ctx context.Context, name Name, inode NewInode) (*m
 	return c.addEntry(ctx, name, fact{inode: id, fileType: inode.Mode & syscall.S_IFMT}, template)
 }
 
-// placeDirectory chooses the shard of a new directory. Another shard than the
-// parent's cannot read the parent, so template then inherits its group here.
-func (c *Coordinator) placeDirectory(ctx context.Context, name Name, template *metapb.Attributes, override *volume.ShardID) (volume.ShardID, error) {
-	parent, err := c.backend.GetAttributes(ctx, name.Directory)
+// convertStale turns the error of reading a removed directory into that of changing one.
+func convertStale(err error) error {
 	if errors.Is(err, syscall.ESTALE) {
-		err = syscall.ENOENT
+		return syscall.ENOENT
 	}
-	if err != nil {
-		return 0, err
-	}
-	if c.placer.claimRefresh() {
-		c.background.Go(func() { c.placer.refreshUsage(c.ctx) })
-	}
-	shard := c.placer.chooseShard(parent, name.Name)
-	if override != nil {
-		shard = *override
-	}
-	if shard != name.Directory.Shard() {
-		namespace.InheritGroup(parent, template)
-	}
-	return shard, nil
+	return err
 }
 
 // Link gives inode, whose S_IFMT bits are fileType, another name.

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -40,6 +39,8 @@ type placer struct {
 		sync.Mutex
 		// inodeCounts has the last known size of each shard.
 		inodeCounts []uint64
+		// pendingCounts has the mkdirs in progress for each parent, which its link count may not show yet.
+		pendingCounts map[volume.InodeID]int
 		// lastShard rotates, so that one client spreads directories evenly.
 		lastShard    int
 		isRefreshing bool
@@ -50,13 +51,29 @@ type placer struct {
 func newPlacer(backend Backend, shardCount int) *placer {
 	p := &placer{backend: backend}
 	p.mu.inodeCounts = make([]uint64, shardCount)
+	p.mu.pendingCounts = map[volume.InodeID]int{}
 	p.mu.lastShard = rand.IntN(shardCount)
 	return p
 }
 
-func (p *placer) chooseShard(parent *metapb.Attributes, name string) volume.ShardID {
-	parentShard := volume.InodeID(parent.Inode).Shard()
-	siblingCount := int(parent.LinkCount) - 2
+// startMkdir returns the number of other mkdirs in progress in parent. finishMkdir must follow.
+func (p *placer) startMkdir(parent volume.InodeID) (otherCount int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.mu.pendingCounts[parent]++
+	return p.mu.pendingCounts[parent] - 1
+}
+
+func (p *placer) finishMkdir(parent volume.InodeID) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.mu.pendingCounts[parent]--; p.mu.pendingCounts[parent] == 0 {
+		delete(p.mu.pendingCounts, parent)
+	}
+}
+
+func (p *placer) chooseShard(name Name, siblingCount int) volume.ShardID {
+	parentShard := name.Directory.Shard()
 	if siblingCount < pinnedSiblingCount {
 		return parentShard
 	}
@@ -67,7 +84,7 @@ func (p *placer) chooseShard(parent *metapb.Attributes, name string) volume.Shar
 	for _, count := range counts {
 		mean += float64(count) / float64(len(counts))
 	}
-	isBucket := siblingCount >= wideSiblingCount || bucketName.MatchString(name)
+	isBucket := siblingCount >= wideSiblingCount || bucketName.MatchString(name.Name)
 	if !isBucket && float64(counts[parentShard]) <= oversizeFactor*mean+oversizeMargin {
 		return parentShard
 	}

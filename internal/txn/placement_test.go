@@ -5,14 +5,17 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/internal/namespace/namespacetest"
+	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/txn"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -93,6 +96,21 @@ func TestDateTreeSpreads(t *testing.T) {
 		for month := range 8 * 12 {
 			b.fill(fmt.Sprintf("/uploads/%d/%02d", 2020+month/12, 1+month%12), 0, 1000)
 		}
+		b.requireBalanced()
+	})
+}
+
+func TestConcurrentSiblingsSpread(t *testing.T) {
+	runBuilder(t, func(b *builder) {
+		var creators sync.WaitGroup
+		for name := range 256 {
+			creators.Go(func() {
+				_, err := b.client.Coordinator.Create(b.t.Context(), newName(volume.RootInode, fmt.Sprint("user", name)), txn.NewInode{Mode: syscall.S_IFDIR})
+				assert.NoError(b.t, err)
+			})
+		}
+		creators.Wait()
+		b.WaitUntilEmpty(time.Second, metapb.Queue_QUEUE_INTENTS)
 		b.requireBalanced()
 	})
 }

@@ -74,11 +74,8 @@ func (v *view) find(ctx context.Context, name Name) (fact, error) {
 		return known, nil
 	}
 	entry, err := v.backend.Lookup(ctx, name)
-	if errors.Is(err, syscall.ESTALE) {
-		err = syscall.ENOENT
-	}
 	if err != nil {
-		return fact{}, err
+		return fact{}, convertStale(err)
 	}
 	v.snapshotCount++
 	return v.record(name, entry, v.snapshotCount), nil
