@@ -2,9 +2,11 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"path/filepath"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -142,7 +144,7 @@ share of the region's data.`,
 			if err := client.AddNode(command.Context(), node); err != nil {
 				return err
 			}
-			if err := directory.WriteNode(settings); err != nil {
+			if err := errors.Join(directory.SetAddedNodes(getAddedMembers(directory.Cluster, client.GetMap())), directory.WriteNode(settings)); err != nil {
 				return fmt.Errorf("%w; undo the addition with \"kivo node remove %s\"", err, node.Name)
 			}
 			nodePath := provision.GetNodePath(directory.Path, node.Name)
@@ -158,6 +160,17 @@ share of the region's data.`,
 	flags.StringVar(&settings.HTTPListen, "http-listen", "", "`address` of the node's metrics, health and pprof endpoints, such as :7401")
 	flags.Var(&settings.Capacity, "capacity", "disk space of the node (default: the whole file system)")
 	return command
+}
+
+// getAddedMembers returns the nodes of clusterMap that are neither founders nor removed.
+func getAddedMembers(cluster *config.Cluster, clusterMap *clusterpb.ClusterMap) (members []config.Member) {
+	for _, node := range clusterMap.Nodes {
+		id := volume.NodeID(node.Id)
+		if !clustermap.IsRemoved(node) && !slices.ContainsFunc(cluster.Nodes, func(founder config.Member) bool { return founder.ID == id }) {
+			members = append(members, config.Member{ID: id, Name: node.Name, Region: clusterMap.Regions[node.Region], Address: node.Address})
+		}
+	}
+	return members
 }
 
 func newNodeDrainCommand(

@@ -154,7 +154,7 @@ func (host *Host) advanceCheckIn() {
 		}
 	}
 	isComplete := hasRemoteWitness && (hasAllAnswers || time.Now().After(host.checkInDeadline))
-	isFounder := clustermap.GetNode(host.foundingMap, host.config.Node) != nil
+	isFounder := clustermap.CountMemberships(clustermap.GetRaftPlacements(host.foundingMap), host.config.Node) > 0
 	switch {
 	case isLost && (isComplete || host.isCheckedIn):
 		host.config.Logger.Warn("the data directory was wiped or rolled back; rebuilding every replica from its peers")
@@ -163,7 +163,7 @@ func (host *Host) advanceCheckIn() {
 	case host.disk.IsInitialized && isComplete:
 		host.finishCheckIn()
 	case !host.disk.IsInitialized && !isFounder && isComplete:
-		host.startGeneration(1)
+		host.startGeneration(0)
 	case !host.disk.IsInitialized && isFounder && host.haveFoundingPeersAnswered():
 		host.createFoundingReplicas()
 		host.finishCheckIn()

@@ -37,7 +37,7 @@ type Network interface {
 type Limits struct {
 	// CacheSize is the block cache of the state database, in bytes.
 	CacheSize int64
-	// MemTableSize is the size of one memtable of each database, in bytes.
+	// MemTableSize is the size of one memtable of the state database, in bytes.
 	MemTableSize uint64
 	// MaxLogSize is the log that one group keeps for a replica that is behind, in bytes.
 	MaxLogSize uint64

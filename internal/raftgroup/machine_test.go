@@ -1,7 +1,6 @@
 package raftgroup
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
 	"sync"
@@ -76,11 +75,13 @@ func (history *history) getAcknowledgedCount() int {
 func (history *history) verifyAcknowledgements(group GroupID, state kv.Reader) {
 	history.mutex.Lock()
 	defer history.mutex.Unlock()
+	stored := make(map[string]string)
+	state.Scan(nil, nil, func(key, value []byte) bool {
+		stored[string(key)] = string(value)
+		return true
+	})
 	for position, expected := range history.acknowledged {
-		if position.group != group {
-			continue
-		}
-		if actual, _ := state.Get(getValueKey(position.index)); !bytes.Equal(actual, expected) {
+		if position.group == group && stored[string(getValueKey(position.index))] != string(expected) {
 			history.t.Errorf("%s lost the acknowledged entry at index %d", group, position.index)
 		}
 	}

@@ -102,7 +102,10 @@ func (store *storage) newOptions() *pebble.Options {
 func (store *storage) newLogOptions() *pebble.Options {
 	options := store.newOptions()
 	options.CacheSize = 16 << 20
-	options.L0CompactionThreshold = 8
+	// The WAL keeps several files of the memtable's size, so a small one saves disk space.
+	options.MemTableSize /= 4
+	options.MemTableStopWritesThreshold *= 2
+	options.FlushDelayDeleteRange = 2 * stateFlushInterval
 	options.TargetFileSizes[0] = 16 << 20
 	options.Levels[0].BlockSize = 64 << 10
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
@@ -133,6 +136,9 @@ func (store *storage) newStateOptions() *pebble.Options {
 
 func (store *storage) close() error { return errors.Join(store.state.Close(), store.log.Close()) }
 
+// ErrRebuildPending is wrapped by a storage failure that the next Open repairs.
+var ErrRebuildPending = errors.New("the metadata store will be rebuilt from its peers at the next start")
+
 // errCorruption marks stored data that is readable but wrong.
 var errCorruption = errors.New("corrupt data")
 
@@ -150,8 +156,10 @@ func (store *storage) reportFailure(err error) {
 	store.failureOnce.Do(func() {
 		store.config.Logger.Error("metadata store failed", "error", err)
 		if errors.Is(err, errCorruption) || pebble.IsCorruptionError(err) {
-			if err := store.writeCorruptMarker(); err != nil {
-				store.config.Logger.Error("cannot mark the metadata store as corrupt", "error", err)
+			if markerError := store.writeCorruptMarker(); markerError != nil {
+				err = errors.Join(err, markerError)
+			} else {
+				err = errors.Join(err, ErrRebuildPending)
 			}
 		}
 		close(store.failed)

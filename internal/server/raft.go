@@ -25,7 +25,7 @@ func (node *Node) startRaft() error {
 		Node: node.ID, FileSystem: node.FS, Directory: node.DataPath("metadata"),
 		Network: raftNetwork{node.Mesh, node.Pool}, ClusterMap: node.ClusterMap,
 		Limits: raftgroup.Limits{CacheSize: int64(node.Config.CacheSize)},
-		Logger: node.Logger, Metrics: node.Metrics, OnStorageFailure: node.Fail,
+		Logger: node.Logger, Metrics: node.Metrics, OnStorageFailure: node.handleStorageFailure,
 	})
 	if err != nil {
 		return err
@@ -58,6 +58,15 @@ func (node *Node) runRaft() error {
 		return nil
 	})
 	return nil
+}
+
+// handleStorageFailure restarts the process after corruption, before the
+// goroutine that met it can panic or answer with what it read.
+func (node *Node) handleStorageFailure(err error) {
+	if errors.Is(err, raftgroup.ErrRebuildPending) && node.Restart != nil {
+		node.Restart()
+	}
+	node.Fail(err)
 }
 
 // GetRaftStatus describes the node's replicas.

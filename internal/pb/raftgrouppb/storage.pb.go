@@ -30,7 +30,7 @@ type DiskRecord struct {
 	FoundingDigest uint64 `protobuf:"fixed64,3,opt,name=founding_digest,json=foundingDigest,proto3" json:"founding_digest,omitempty"`
 	// False until the first check-in has ended.
 	IsInitialized bool `protobuf:"varint,4,opt,name=is_initialized,json=isInitialized,proto3" json:"is_initialized,omitempty"`
-	// 0 on a founding disk. It rises whenever a peer proves that state was lost.
+	// Starts at 0, and rises whenever a peer proves that state was lost.
 	Generation uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Oldest first.
 	Boots         []*Boot `protobuf:"bytes,6,rep,name=boots,proto3" json:"boots,omitempty"`
