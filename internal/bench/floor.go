@@ -59,6 +59,9 @@ func (f floor) compute(config *Config, region string) time.Duration {
 	if f.isCreate && config.IsExclusive {
 		f.commitCount++
 	}
+	if config.Targets[0].MountPath == "" {
+		f.sharedLookupCount = 0 // Only the kernel must look a name up first.
+	}
 	links := config.Network[region]
 	return time.Duration(f.commitCount)*slices.Min(slices.Collect(maps.Values(links))) +
 		time.Duration(f.sharedLookupCount)*links[config.Network.findHub()]

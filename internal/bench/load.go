@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
 )
 
 // drainTimeout is how long after the end of the run a request that was due may still start.
@@ -99,11 +100,17 @@ func (c *loadClient) run(ctx context.Context, window window) error {
 
 // sleepUntil reports whether deadline arrived before ctx ended.
 func sleepUntil(ctx context.Context, deadline time.Time) bool {
-	if delay := time.Until(deadline); delay > 0 {
+	// An idle Go runtime fires timers up to 1 ms late, which would count as latency.
+	const timerResolution = 1200 * time.Microsecond
+	if delay := time.Until(deadline) - timerResolution; delay > 0 {
 		select {
 		case <-time.After(delay):
 		case <-ctx.Done():
 		}
+	}
+	for delay := time.Until(deadline); delay > 0 && ctx.Err() == nil; delay = time.Until(deadline) {
+		remaining := unix.NsecToTimespec(delay.Nanoseconds())
+		_ = unix.Nanosleep(&remaining, nil) // After EINTR the loop sleeps again.
 	}
 	return ctx.Err() == nil
 }
