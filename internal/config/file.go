@@ -3,6 +3,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -69,9 +70,26 @@ func decodeFile(kind, path string, target any) error {
 	defer file.Close()
 	content, err := io.ReadAll(io.LimitReader(file, MaxFileSize+1))
 	if err == nil {
-		err = decodeDocument(content, target)
+		err = cmp.Or(checkKind(kind, content), decodeDocument(content, target))
 	}
 	return annotateError(kind, path, err)
+}
+
+// checkKind explains the common mistake of passing one kind of file for another.
+func checkKind(kind string, content []byte) error {
+	var keys map[string]any
+	if len(content) > MaxFileSize || yaml.Unmarshal(content, &keys) != nil {
+		return nil // decodeDocument reports these.
+	}
+	switch {
+	case kind != "cluster" && keys["regions"] != nil && keys["tls"] == nil:
+		return errors.New("this is a cluster file: expected node.yaml, client.yaml or admin.yaml")
+	case kind == "client" && keys["data_directory"] != nil:
+		return errors.New("this is a node configuration: expected client.yaml or admin.yaml")
+	case kind == "node" && keys["tls"] != nil && keys["data_directory"] == nil && keys["id"] == nil:
+		return errors.New("this is a client or admin configuration: expected node.yaml")
+	}
+	return nil
 }
 
 // decodeDocument rejects unknown and repeated keys, and a second document.

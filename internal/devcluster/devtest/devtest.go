@@ -22,8 +22,11 @@ import (
 	"github.com/kivane/kivo/internal/supervisor"
 )
 
-// RequireFUSEVariable, if set, makes a test fail instead of skip where FUSE is unavailable.
-const RequireFUSEVariable = "KIVO_REQUIRE_FUSE"
+// If these environment variables are set, a test fails instead of skipping where FUSE or a program is unavailable.
+const (
+	RequireFUSEVariable  = "KIVO_REQUIRE_FUSE"
+	RequireToolsVariable = "KIVO_REQUIRE_TOOLS"
+)
 
 const (
 	commandTimeout = 3 * time.Minute
@@ -57,6 +60,17 @@ func RequireFUSE(t testing.TB) {
 		require.Empty(t, os.Getenv(RequireFUSEVariable), "FUSE is required: %v", err)
 		t.Skipf("FUSE is unavailable: %v", err)
 	}
+}
+
+// RequireTool returns the path of the program called name, and skips the test if it is not installed.
+func RequireTool(t testing.TB, name string) string {
+	t.Helper()
+	path, err := exec.LookPath(name)
+	if err != nil {
+		require.Empty(t, os.Getenv(RequireToolsVariable), "%s is required: %v", name, err)
+		t.Skipf("%s is not installed", name)
+	}
+	return path
 }
 
 // Cluster is a dev cluster in a temporary directory. Its methods fail the test on errors.

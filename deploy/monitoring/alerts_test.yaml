@@ -1,0 +1,117 @@
+# For promtool test rules. In each test, instance a must fire and instance b must not.
+rule_files: [alerts.yaml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="kivo-node",instance="a"}', values: 0x70}
+      - {series: 'up{job="kivo-node",instance="b"}', values: 1x70}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="KivoNodeDown", alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{instance="a"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'kivo_mesh_links_down{job="kivo-node",instance="a"}', values: 1x70}
+      - {series: 'kivo_mesh_links_down{job="kivo-node",instance="b"}', values: 0x70}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="KivoLinkDown", alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{instance="a"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'kivo_raft_leaderless_groups{job="kivo-node",instance="a"}', values: 3x70}
+      - {series: 'kivo_raft_leaderless_groups{job="kivo-node",instance="b"}', values: 0x70}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="KivoNoLeader", alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{instance="a"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'kivo_raft_rebuilding_groups{job="kivo-node",instance="a"}', values: 0x70}
+      - {series: 'kivo_raft_rebuilding_groups{job="kivo-node",instance="b"}', values: 0x70}
+      - {series: 'kivo_chunk_refilling_groups{job="kivo-node",instance="a"}', values: 5x70}
+      - {series: 'kivo_chunk_refilling_groups{job="kivo-node",instance="b"}', values: 5x30 0x39}
+      - {series: 'kivo_chunk_lagging_groups{job="kivo-node",instance="a"}', values: 0x70}
+      - {series: 'kivo_chunk_lagging_groups{job="kivo-node",instance="b"}', values: 0x70}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="KivoRepairUnfinished", alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{instance="a"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'kivo_chunk_damaged{job="kivo-node",instance="a"}', values: 1x70}
+      - {series: 'kivo_chunk_damaged{job="kivo-node",instance="b"}', values: 0x65 1x4}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="KivoChunkDamaged", alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{instance="a"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'kivo_raft_checksum_mismatches_total{job="kivo-node",instance="a"}', values: 0x60 1x9}
+      - {series: 'kivo_raft_checksum_mismatches_total{job="kivo-node",instance="b"}', values: 0x70}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="KivoReplicaDiverged", alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{instance="a"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'kivo_chunk_free_bytes{job="kivo-node",instance="a"}', values: 10x70}
+      - {series: 'kivo_chunk_free_bytes{job="kivo-node",instance="b"}', values: 20x70}
+      - {series: 'kivo_chunk_disk_bytes{job="kivo-node",instance="a"}', values: 90x70}
+      - {series: 'kivo_chunk_disk_bytes{job="kivo-node",instance="b"}', values: 80x70}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="KivoDiskLow", alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{instance="a"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'kivo_chunk_free_bytes{job="kivo-node",instance="a"}', values: 2x70}
+      - {series: 'kivo_chunk_free_bytes{job="kivo-node",instance="b"}', values: 10x70}
+      - {series: 'kivo_chunk_disk_bytes{job="kivo-node",instance="a"}', values: 98x70}
+      - {series: 'kivo_chunk_disk_bytes{job="kivo-node",instance="b"}', values: 90x70}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="KivoDiskFull", alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{instance="a"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'kivo_raft_log_sync_seconds_sum{job="kivo-node",instance="a"}', values: 0+50x70}
+      - {series: 'kivo_raft_log_sync_seconds_sum{job="kivo-node",instance="b"}', values: 0+1x70}
+      - {series: 'kivo_raft_log_sync_seconds_count{job="kivo-node",instance="a"}', values: 0+1000x70}
+      - {series: 'kivo_raft_log_sync_seconds_count{job="kivo-node",instance="b"}', values: 0+1000x70}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="KivoDiskSlow", alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{instance="a"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'kivo_shard_shed_requests_total{job="kivo-node",instance="a"}', values: 0+6000x70}
+      - {series: 'kivo_shard_shed_requests_total{job="kivo-node",instance="b"}', values: 0x60 6000x9}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="KivoOverloaded", alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{instance="a"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'kivo_certificate_expiry_timestamp_seconds{job="kivo-node",instance="a"}', values: 86400x70}
+      - {series: 'kivo_certificate_expiry_timestamp_seconds{job="kivo-node",instance="b"}', values: 8640000x70}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="KivoCertificateExpiring", alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{instance="a"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'kivo_mount_failed_closes_total{job="kivo-mount",instance="a"}', values: 0x65 1x4}
+      - {series: 'kivo_mount_failed_closes_total{job="kivo-mount",instance="b"}', values: 1x70}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="KivoCloseFailed", alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{instance="a"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'kivo_client_remote_shards{job="kivo-mount",instance="a"}', values: 16x70}
+      - {series: 'kivo_client_remote_shards{job="kivo-mount",instance="b"}', values: 0x70}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="KivoMountRemote", alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{instance="a"}', value: 1}]
