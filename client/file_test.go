@@ -370,3 +370,19 @@ func TestAttributeChangeIsInvisibleBeforeItsCommit(t *testing.T) {
 		changer.Wait()
 	})
 }
+
+func TestSizeNeverEndsInsideAnotherClientsRecord(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		west, east := connectClient(t, cluster, "west"), connectClient(t, cluster, "east")
+		east.save("log", nil)
+		first, second := west.open("log", os.O_WRONLY|os.O_APPEND), east.open("log", os.O_WRONLY|os.O_APPEND)
+		writeAll(t, first, []byte("short;"))
+		size := west.stat("log").Size
+		writeAll(t, second, []byte("a longer record;"))
+		require.NoError(t, second.Close())
+		require.NoError(t, first.Close())
+		content, err := east.ReadFile(t.Context(), "log")
+		require.NoError(t, err)
+		require.Equal(t, "short;", string(content[:size]))
+	})
+}

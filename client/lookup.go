@@ -151,16 +151,11 @@ func (inodes *InodeClient) getAttributes(ctx context.Context, query metareader.Q
 		return Attributes{}, err
 	}
 	base, err := inodes.getBase(ctx, &overlay, query)
-	if err == nil && !overlay.IsExact() {
-		if overlay, err = overlay.Commit(ctx); err == nil {
-			base, err = inodes.getBase(ctx, &overlay, query)
-		}
-	}
 	if err != nil {
 		return Attributes{}, err
 	}
 	attributes := decodeAttributes(overlay.Apply(base.Attributes), base.ValidUntil)
-	if overlay.HasAppends() || overlay.Inode != query.Inode {
+	if overlay.Inode != query.Inode {
 		attributes.ValidUntil = time.Time{}
 	}
 	if overlay.EntryChangeTime != nil {

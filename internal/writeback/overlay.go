@@ -12,7 +12,8 @@ import (
 // Overlay is what a client must add to the committed state of an inode to see its own changes.
 //
 // It is taken before that state is fetched. The state may then include some of the changes
-// already, which is harmless for all but appends: their offset is chosen at apply.
+// already, which is harmless because they are idempotent. Appends are never overlaid: apply
+// chooses their offset, so a predicted size could end inside another client's record.
 type Overlay struct {
 	writebuffer.Summary
 	// Inode is the number under which the cluster knows the inode.
@@ -25,9 +26,6 @@ type Overlay struct {
 	EntryChangeTime *metapb.Timestamp
 	// HasWriter is set if the file is open for writing.
 	HasWriter bool
-
-	file        *File
-	firstAppend *commit
 }
 
 // GetBaseOverlay returns an overlay that says where the committed state of inode is, and has no changes.
@@ -40,13 +38,17 @@ func (table *Table) GetBaseOverlay(ctx context.Context, inode volume.InodeID) (O
 	if err != nil {
 		return Overlay{}, err
 	}
+	return file.getBaseOverlay(), nil
+}
+
+func (file *File) getBaseOverlay() Overlay {
 	file.mu.Lock()
 	defer file.mu.Unlock()
-	return file.getBaseOverlayLocked(), nil
+	return file.getBaseOverlayLocked()
 }
 
 func (file *File) getBaseOverlayLocked() Overlay {
-	return Overlay{Inode: file.getInode(), Initial: file.initial, MinimumIndex: file.committedIndex, HasWriter: file.writerCount > 0, file: file}
+	return Overlay{Inode: file.getInode(), Initial: file.initial, MinimumIndex: file.committedIndex, HasWriter: file.writerCount > 0}
 }
 
 // HasChanges reports whether GetOverlay may add anything to the committed state of inode.
@@ -72,80 +74,50 @@ func (table *Table) hasCommit(inode volume.InodeID, isMatch func(*commit) bool) 
 	return slices.ContainsFunc(file.commits, isMatch)
 }
 
-// GetOverlay returns the unfinished changes of inode. If read is not nil, it also fills the
-// ranges that they cover. It first commits appends that are in flight or that read would need.
+// GetOverlay returns the unfinished changes of inode. If read is not nil, it also fills the ranges that they cover.
+// If a change must not be seen before its commit, GetOverlay waits for all changes, and returns an overlay without them.
 func (table *Table) GetOverlay(ctx context.Context, inode volume.InodeID, read *writebuffer.Read) (Overlay, error) {
 	table.mu.RLock()
-	overlay := Overlay{Inode: inode, file: table.files[inode]}
+	file := table.files[inode]
+	var entryChangeTime *metapb.Timestamp
 	if pending := table.directories[inode]; pending != nil {
-		overlay.EntryChangeTime = pending.changeTime
+		entryChangeTime = pending.changeTime
 	}
 	table.mu.RUnlock()
-	if overlay.file == nil {
-		return overlay, nil
+	if file == nil {
+		return Overlay{Inode: inode, EntryChangeTime: entryChangeTime}, nil
 	}
-	file, err := overlay.file.resolve(ctx)
+	file, err := file.resolve(ctx)
 	if err != nil {
 		return Overlay{}, err
 	}
-	overlay.file = file
-	if overlay.capture(read) {
-		return overlay, nil
+	overlay, isCaptured := file.captureOverlay(read)
+	if !isCaptured {
+		// Changes that are made during the wait are concurrent with the caller, so it need not see them.
+		if err := file.startSync().waitForEnd(ctx); err != nil {
+			return Overlay{}, err
+		}
+		overlay = file.getBaseOverlay()
 	}
-	return overlay.Commit(ctx)
+	overlay.EntryChangeTime = entryChangeTime
+	return overlay, nil
 }
 
-// capture reports false if the changes must commit first: atomic ones, and appends whose effect cannot be predicted.
-func (overlay *Overlay) capture(read *writebuffer.Read) bool {
-	file := overlay.file
+func (file *File) captureOverlay(read *writebuffer.Read) (overlay Overlay, isCaptured bool) {
 	file.mu.Lock()
 	defer file.mu.Unlock()
-	if file.binding.Load() != nil || slices.ContainsFunc(file.commits, func(unfinished *commit) bool { return unfinished.isAtomic }) {
-		return false
+	isHidden := func(unfinished *commit) bool { return unfinished.isAtomic || unfinished.batch.HasAppends() }
+	if file.binding.Load() != nil || slices.ContainsFunc(file.commits, isHidden) {
+		return Overlay{}, false
 	}
-	entryChangeTime := overlay.EntryChangeTime
-	*overlay = file.getBaseOverlayLocked()
-	overlay.EntryChangeTime = entryChangeTime
+	overlay = file.getBaseOverlayLocked()
 	for _, unfinished := range file.commits {
-		if overlay.firstAppend == nil && unfinished.batch.HasAppends() {
-			overlay.firstAppend = unfinished
-		}
 		overlay.Add(&unfinished.batch)
 	}
-	if read == nil {
-		return overlay.isExactLocked()
+	if read != nil {
+		for _, unfinished := range slices.Backward(file.commits) {
+			read.Overlay(&unfinished.batch)
+		}
 	}
-	if overlay.firstAppend != nil {
-		return false
-	}
-	for _, unfinished := range slices.Backward(file.commits) {
-		read.Overlay(&unfinished.batch)
-	}
-	return true
-}
-
-// IsExact reports whether the state that was fetched since GetOverlay lacks all appends of the overlay.
-func (overlay *Overlay) IsExact() bool {
-	if overlay.firstAppend == nil {
-		return true
-	}
-	overlay.file.mu.Lock()
-	defer overlay.file.mu.Unlock()
-	return overlay.isExactLocked()
-}
-
-func (overlay *Overlay) isExactLocked() bool {
-	return overlay.firstAppend == nil || overlay.firstAppend.sequence == 0 || overlay.Initial != nil
-}
-
-// Commit waits for the changes of the overlay, and returns an overlay without them.
-// Later changes are concurrent with the caller, so it need not see them.
-func (overlay *Overlay) Commit(ctx context.Context) (Overlay, error) {
-	file := overlay.file
-	if err := file.startSync().waitForEnd(ctx); err != nil {
-		return Overlay{}, err
-	}
-	file.mu.Lock()
-	defer file.mu.Unlock()
-	return file.getBaseOverlayLocked(), nil
+	return overlay, true
 }

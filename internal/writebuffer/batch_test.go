@@ -107,11 +107,6 @@ func TestBatchesMatchModel(t *testing.T) {
 		}
 		getBatch(func(*Batch) bool { return false })
 
-		var summary Summary
-		for _, batch := range batches {
-			summary.Add(batch)
-		}
-		require.EqualValues(t, len(expected), summary.GetSize(uint64(len(committed))))
 		for _, batch := range batches {
 			// The overlay must be right whichever prefix of the batches the base already includes.
 			if !usesAppends {

@@ -7,15 +7,14 @@ import (
 	"github.com/kivane/kivo/internal/pb/metapb"
 )
 
-// Summary is the effect of a sequence of batches on an inode's attributes.
-// Without appends it is idempotent, so the base may already include some of the batches.
+// Summary is the effect of a sequence of batches without appends on an inode's
+// attributes. It is idempotent, so the base may already include some of the batches.
 type Summary struct {
-	// The size is minimumSize after a truncate, and otherwise max(base + appendedSize, minimumSize).
-	minimumSize  uint64
-	appendedSize uint64
-	isTruncated  bool
-	writtenSize  uint64
-	change       *metapb.AttributeChange
+	// The size is minimumSize after a truncate, and otherwise at least minimumSize.
+	minimumSize uint64
+	isTruncated bool
+	writtenSize uint64
+	change      *metapb.AttributeChange
 }
 
 // Add extends the sequence by batch.
@@ -23,10 +22,7 @@ func (summary *Summary) Add(batch *Batch) {
 	if batch.truncateSize != nil {
 		summary.isTruncated, summary.minimumSize = true, *batch.truncateSize
 	}
-	appendedSize := getEnd(batch.appends)
-	summary.minimumSize = max(summary.minimumSize, getEnd(batch.writes)) + appendedSize
-	summary.appendedSize += appendedSize
-	summary.writtenSize += appendedSize
+	summary.minimumSize = max(summary.minimumSize, getEnd(batch.writes))
 	for _, segment := range batch.writes {
 		summary.writtenSize += uint64(segment.length)
 	}
@@ -36,15 +32,12 @@ func (summary *Summary) Add(batch *Batch) {
 	mergeChange(summary.change, &batch.attributes)
 }
 
-// HasAppends reports whether any batch has appends.
-func (summary *Summary) HasAppends() bool { return summary.appendedSize > 0 }
-
 // GetSize returns the size of a file whose committed size is baseSize.
 func (summary *Summary) GetSize(baseSize uint64) uint64 {
 	if summary.isTruncated {
 		return summary.minimumSize
 	}
-	return max(baseSize+summary.appendedSize, summary.minimumSize)
+	return max(baseSize, summary.minimumSize)
 }
 
 // Apply returns base with the changes. It returns base itself if there are none.
