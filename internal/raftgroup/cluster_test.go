@@ -49,6 +49,8 @@ type clusterOptions struct {
 	nodeCount, shardCount int
 	// configure, if set, changes each node's configuration.
 	configure func(*Config)
+	// newMachine, if set, replaces testMachine.
+	newMachine func(*testBoot, Group) StateMachine
 }
 
 // testCluster runs hosts on an in-memory network with the reference round trips.
@@ -205,7 +207,12 @@ func (cluster *testCluster) start(node volume.NodeID) {
 	var err error
 	boot.host, err = Open(cluster.newConfig(boot))
 	require.NoError(cluster.t, err)
-	factory := func(group Group) StateMachine { return newTestMachine(boot, group) }
+	factory := func(group Group) StateMachine {
+		if cluster.options.newMachine != nil {
+			return cluster.options.newMachine(boot, group)
+		}
+		return newTestMachine(boot, group)
+	}
 	boot.host.RegisterShardFactory(factory)
 	boot.host.RegisterControlFactory(factory)
 
