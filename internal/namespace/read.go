@@ -78,10 +78,15 @@ func GetExtents(store kv.Reader, inode volume.InodeID, offset uint64, maxCount, 
 	if record == nil {
 		return nil, 0, syscall.ESTALE
 	}
+	extents, end = readExtents(store, record, offset, maxCount, maxInlineSize)
+	return extents, end, 0
+}
+
+func readExtents(store kv.Reader, record *inodeRecord, offset uint64, maxCount, maxInlineSize int) (extents []*metapb.Extent, end uint64) {
 	end = volume.MaxFileSize
 	inlineSize := 0
 	for _, layerRange := range splitByLayer(record.Layers, offset, record.Attributes.Size) {
-		scanExtents(store, inode, layerRange, func(extent *metapb.Extent) bool {
+		scanExtents(store, record.id(), layerRange, func(extent *metapb.Extent) bool {
 			inlineSize += len(extent.InlineData)
 			if len(extents) > 0 && (len(extents) >= maxCount || inlineSize > maxInlineSize) {
 				end = extent.Offset
@@ -94,7 +99,7 @@ func GetExtents(store kv.Reader, inode volume.InodeID, offset uint64, maxCount, 
 			break
 		}
 	}
-	return extents, end, 0
+	return extents, end
 }
 
 // GetXattrs returns all extended attributes of inode, in byte order of their names.
@@ -103,16 +108,20 @@ func GetXattrs(store kv.Reader, inode volume.InodeID) ([]*metapb.Xattr, syscall.
 	if record == nil {
 		return nil, syscall.ESTALE
 	}
+	return readXattrs(store, record), 0
+}
+
+func readXattrs(store kv.Reader, record *inodeRecord) []*metapb.Xattr {
 	if record.Attributes.XattrCount == 0 {
-		return nil, 0
+		return nil
 	}
 	var xattrs []*metapb.Xattr
-	prefix := makeXattrKey(inode, nil)
+	prefix := makeXattrKey(record.id(), nil)
 	store.Scan(prefix, makePrefixEnd(prefix), func(key, value []byte) bool {
 		xattrs = append(xattrs, &metapb.Xattr{Name: bytes.Clone(key[len(prefix):]), Value: bytes.Clone(value)})
 		return true
 	})
-	return xattrs, 0
+	return xattrs
 }
 
 // GetUsage returns the counters of the shard.
@@ -123,4 +132,21 @@ func GetUsage(store kv.Reader) *metapb.Usage {
 		usage.QueueLengths = append(usage.QueueLengths, make([]uint64, missingCount)...)
 	}
 	return usage
+}
+
+// MaxDescribedEntryCount bounds the names of one DescribeEntries request.
+const MaxDescribedEntryCount = 256
+
+// DescribeInode returns the attributes and extended attributes of inode, and its extents if they are few.
+func DescribeInode(store kv.Reader, inode volume.InodeID) *metapb.EntryDescription {
+	const maxExtentCount, maxInlineSize = 16, 2 * volume.MaxInlineSize
+	record := loadInode(store, inode)
+	if record == nil {
+		return &metapb.EntryDescription{}
+	}
+	description := &metapb.EntryDescription{Attributes: record.Attributes, Xattrs: readXattrs(store, record)}
+	if extents, end := readExtents(store, record, 0, maxExtentCount, maxInlineSize); end == volume.MaxFileSize {
+		description.Extents, description.HasAllExtents = extents, true
+	}
+	return description
 }

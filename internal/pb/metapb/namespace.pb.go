@@ -1709,6 +1709,139 @@ func (x *NamespaceResult) GetResults() []*NamespaceResult {
 	return nil
 }
 
+// DescribeEntries reads many names of one directory with their inodes, and grants no leases.
+type DescribeEntries struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Directory uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	// At most 256.
+	Names         [][]byte `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeEntries) Reset() {
+	*x = DescribeEntries{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeEntries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeEntries) ProtoMessage() {}
+
+func (x *DescribeEntries) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeEntries.ProtoReflect.Descriptor instead.
+func (*DescribeEntries) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *DescribeEntries) GetDirectory() uint64 {
+	if x != nil {
+		return x.Directory
+	}
+	return 0
+}
+
+func (x *DescribeEntries) GetNames() [][]byte {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+type EntryDescription struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	IsAbsent bool                   `protobuf:"varint,1,opt,name=is_absent,json=isAbsent,proto3" json:"is_absent,omitempty"`
+	// Unset if the name or its inode is undecided, the inode is in another shard,
+	// or the response is full. The client then reads the name by itself.
+	Attributes *Attributes `protobuf:"bytes,2,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	Xattrs     []*Xattr    `protobuf:"bytes,3,rep,name=xattrs,proto3" json:"xattrs,omitempty"`
+	// All extents, unless there are too many.
+	Extents       []*Extent `protobuf:"bytes,4,rep,name=extents,proto3" json:"extents,omitempty"`
+	HasAllExtents bool      `protobuf:"varint,5,opt,name=has_all_extents,json=hasAllExtents,proto3" json:"has_all_extents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryDescription) Reset() {
+	*x = EntryDescription{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryDescription) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryDescription) ProtoMessage() {}
+
+func (x *EntryDescription) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryDescription.ProtoReflect.Descriptor instead.
+func (*EntryDescription) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *EntryDescription) GetIsAbsent() bool {
+	if x != nil {
+		return x.IsAbsent
+	}
+	return false
+}
+
+func (x *EntryDescription) GetAttributes() *Attributes {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+func (x *EntryDescription) GetXattrs() []*Xattr {
+	if x != nil {
+		return x.Xattrs
+	}
+	return nil
+}
+
+func (x *EntryDescription) GetExtents() []*Extent {
+	if x != nil {
+		return x.Extents
+	}
+	return nil
+}
+
+func (x *EntryDescription) GetHasAllExtents() bool {
+	if x != nil {
+		return x.HasAllExtents
+	}
+	return false
+}
+
 // Usage holds the counters of one shard.
 type Usage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1730,7 +1863,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1875,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1888,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Usage) GetInodeCount() uint64 {
@@ -1817,7 +1950,7 @@ type QueueItem struct {
 
 func (x *QueueItem) Reset() {
 	*x = QueueItem{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1962,7 @@ func (x *QueueItem) String() string {
 func (*QueueItem) ProtoMessage() {}
 
 func (x *QueueItem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +1975,7 @@ func (x *QueueItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueItem.ProtoReflect.Descriptor instead.
 func (*QueueItem) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *QueueItem) GetQueue() Queue {
@@ -1913,7 +2046,7 @@ type LayerRange struct {
 
 func (x *LayerRange) Reset() {
 	*x = LayerRange{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +2058,7 @@ func (x *LayerRange) String() string {
 func (*LayerRange) ProtoMessage() {}
 
 func (x *LayerRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +2071,7 @@ func (x *LayerRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayerRange.ProtoReflect.Descriptor instead.
 func (*LayerRange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LayerRange) GetLayer() uint64 {
@@ -1986,7 +2119,7 @@ type NamespaceCommand struct {
 
 func (x *NamespaceCommand) Reset() {
 	*x = NamespaceCommand{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2131,7 @@ func (x *NamespaceCommand) String() string {
 func (*NamespaceCommand) ProtoMessage() {}
 
 func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2144,7 @@ func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommand.ProtoReflect.Descriptor instead.
 func (*NamespaceCommand) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NamespaceCommand) GetQueries() []*TransactionID {
@@ -2082,7 +2215,7 @@ type UploadDecision struct {
 
 func (x *UploadDecision) Reset() {
 	*x = UploadDecision{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2094,7 +2227,7 @@ func (x *UploadDecision) String() string {
 func (*UploadDecision) ProtoMessage() {}
 
 func (x *UploadDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2107,7 +2240,7 @@ func (x *UploadDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadDecision.ProtoReflect.Descriptor instead.
 func (*UploadDecision) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *UploadDecision) GetUpload() *QueueItem {
@@ -2138,7 +2271,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2283,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2296,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{25}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Merge) GetInode() uint64 {
@@ -2207,7 +2340,7 @@ type NamespaceCommandResult struct {
 
 func (x *NamespaceCommandResult) Reset() {
 	*x = NamespaceCommandResult{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2352,7 @@ func (x *NamespaceCommandResult) String() string {
 func (*NamespaceCommandResult) ProtoMessage() {}
 
 func (x *NamespaceCommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2365,7 @@ func (x *NamespaceCommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommandResult.ProtoReflect.Descriptor instead.
 func (*NamespaceCommandResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{26}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NamespaceCommandResult) GetStates() []TransactionState {
@@ -2281,7 +2414,7 @@ type InodeRecord struct {
 
 func (x *InodeRecord) Reset() {
 	*x = InodeRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2293,7 +2426,7 @@ func (x *InodeRecord) String() string {
 func (*InodeRecord) ProtoMessage() {}
 
 func (x *InodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2306,7 +2439,7 @@ func (x *InodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeRecord.ProtoReflect.Descriptor instead.
 func (*InodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{27}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *InodeRecord) GetAttributes() *Attributes {
@@ -2390,7 +2523,7 @@ type PendingWrite struct {
 
 func (x *PendingWrite) Reset() {
 	*x = PendingWrite{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2535,7 @@ func (x *PendingWrite) String() string {
 func (*PendingWrite) ProtoMessage() {}
 
 func (x *PendingWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2548,7 @@ func (x *PendingWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
 func (*PendingWrite) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{28}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PendingWrite) GetIndex() uint64 {
@@ -2455,7 +2588,7 @@ type UndoRecord struct {
 
 func (x *UndoRecord) Reset() {
 	*x = UndoRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2467,7 +2600,7 @@ func (x *UndoRecord) String() string {
 func (*UndoRecord) ProtoMessage() {}
 
 func (x *UndoRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2480,7 +2613,7 @@ func (x *UndoRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoRecord.ProtoReflect.Descriptor instead.
 func (*UndoRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{29}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *UndoRecord) GetSize() uint64 {
@@ -2530,7 +2663,7 @@ type ExtentChange struct {
 
 func (x *ExtentChange) Reset() {
 	*x = ExtentChange{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2542,7 +2675,7 @@ func (x *ExtentChange) String() string {
 func (*ExtentChange) ProtoMessage() {}
 
 func (x *ExtentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2555,7 +2688,7 @@ func (x *ExtentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentChange.ProtoReflect.Descriptor instead.
 func (*ExtentChange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{30}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ExtentChange) GetLayer() uint64 {
@@ -2594,7 +2727,7 @@ type TransactionRecord struct {
 
 func (x *TransactionRecord) Reset() {
 	*x = TransactionRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2606,7 +2739,7 @@ func (x *TransactionRecord) String() string {
 func (*TransactionRecord) ProtoMessage() {}
 
 func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2619,7 +2752,7 @@ func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRecord.ProtoReflect.Descriptor instead.
 func (*TransactionRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{31}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TransactionRecord) GetState() TransactionState {
@@ -2670,7 +2803,7 @@ type KeyClaim struct {
 
 func (x *KeyClaim) Reset() {
 	*x = KeyClaim{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2682,7 +2815,7 @@ func (x *KeyClaim) String() string {
 func (*KeyClaim) ProtoMessage() {}
 
 func (x *KeyClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2695,7 +2828,7 @@ func (x *KeyClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyClaim.ProtoReflect.Descriptor instead.
 func (*KeyClaim) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{32}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *KeyClaim) GetInode() uint64 {
@@ -2736,7 +2869,7 @@ type KeyLock struct {
 
 func (x *KeyLock) Reset() {
 	*x = KeyLock{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +2881,7 @@ func (x *KeyLock) String() string {
 func (*KeyLock) ProtoMessage() {}
 
 func (x *KeyLock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +2894,7 @@ func (x *KeyLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyLock.ProtoReflect.Descriptor instead.
 func (*KeyLock) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{33}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *KeyLock) GetHolders() []*KeyHolder {
@@ -2784,7 +2917,7 @@ type KeyHolder struct {
 
 func (x *KeyHolder) Reset() {
 	*x = KeyHolder{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2796,7 +2929,7 @@ func (x *KeyHolder) String() string {
 func (*KeyHolder) ProtoMessage() {}
 
 func (x *KeyHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2809,7 +2942,7 @@ func (x *KeyHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHolder.ProtoReflect.Descriptor instead.
 func (*KeyHolder) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{34}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *KeyHolder) GetTransaction() *TransactionID {
@@ -2979,7 +3112,18 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\rappend_offset\x18\x03 \x01(\x04R\fappendOffset\x122\n" +
 	"\aentries\x18\x04 \x03(\v2\x18.kivo.meta.ObservedEntryR\aentries\x12-\n" +
 	"\x06inodes\x18\x05 \x03(\v2\x15.kivo.meta.AttributesR\x06inodes\x124\n" +
-	"\aresults\x18\x06 \x03(\v2\x1a.kivo.meta.NamespaceResultR\aresults\"\xdb\x01\n" +
+	"\aresults\x18\x06 \x03(\v2\x1a.kivo.meta.NamespaceResultR\aresults\"E\n" +
+	"\x0fDescribeEntries\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x14\n" +
+	"\x05names\x18\x02 \x03(\fR\x05names\"\xe5\x01\n" +
+	"\x10EntryDescription\x12\x1b\n" +
+	"\tis_absent\x18\x01 \x01(\bR\bisAbsent\x125\n" +
+	"\n" +
+	"attributes\x18\x02 \x01(\v2\x15.kivo.meta.AttributesR\n" +
+	"attributes\x12(\n" +
+	"\x06xattrs\x18\x03 \x03(\v2\x10.kivo.meta.XattrR\x06xattrs\x12+\n" +
+	"\aextents\x18\x04 \x03(\v2\x11.kivo.meta.ExtentR\aextents\x12&\n" +
+	"\x0fhas_all_extents\x18\x05 \x01(\bR\rhasAllExtents\"\xdb\x01\n" +
 	"\x05Usage\x12\x1f\n" +
 	"\vinode_count\x18\x01 \x01(\x04R\n" +
 	"inodeCount\x12\x1d\n" +
@@ -3103,7 +3247,7 @@ func file_internal_pb_metapb_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_metapb_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_pb_metapb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_internal_pb_metapb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_internal_pb_metapb_namespace_proto_goTypes = []any{
 	(Queue)(0),                     // 0: kivo.meta.Queue
 	(TransactionState)(0),          // 1: kivo.meta.TransactionState
@@ -3127,21 +3271,23 @@ var file_internal_pb_metapb_namespace_proto_goTypes = []any{
 	(*Batch)(nil),                  // 19: kivo.meta.Batch
 	(*ObservedEntry)(nil),          // 20: kivo.meta.ObservedEntry
 	(*NamespaceResult)(nil),        // 21: kivo.meta.NamespaceResult
-	(*Usage)(nil),                  // 22: kivo.meta.Usage
-	(*QueueItem)(nil),              // 23: kivo.meta.QueueItem
-	(*LayerRange)(nil),             // 24: kivo.meta.LayerRange
-	(*NamespaceCommand)(nil),       // 25: kivo.meta.NamespaceCommand
-	(*UploadDecision)(nil),         // 26: kivo.meta.UploadDecision
-	(*Merge)(nil),                  // 27: kivo.meta.Merge
-	(*NamespaceCommandResult)(nil), // 28: kivo.meta.NamespaceCommandResult
-	(*InodeRecord)(nil),            // 29: kivo.meta.InodeRecord
-	(*PendingWrite)(nil),           // 30: kivo.meta.PendingWrite
-	(*UndoRecord)(nil),             // 31: kivo.meta.UndoRecord
-	(*ExtentChange)(nil),           // 32: kivo.meta.ExtentChange
-	(*TransactionRecord)(nil),      // 33: kivo.meta.TransactionRecord
-	(*KeyClaim)(nil),               // 34: kivo.meta.KeyClaim
-	(*KeyLock)(nil),                // 35: kivo.meta.KeyLock
-	(*KeyHolder)(nil),              // 36: kivo.meta.KeyHolder
+	(*DescribeEntries)(nil),        // 22: kivo.meta.DescribeEntries
+	(*EntryDescription)(nil),       // 23: kivo.meta.EntryDescription
+	(*Usage)(nil),                  // 24: kivo.meta.Usage
+	(*QueueItem)(nil),              // 25: kivo.meta.QueueItem
+	(*LayerRange)(nil),             // 26: kivo.meta.LayerRange
+	(*NamespaceCommand)(nil),       // 27: kivo.meta.NamespaceCommand
+	(*UploadDecision)(nil),         // 28: kivo.meta.UploadDecision
+	(*Merge)(nil),                  // 29: kivo.meta.Merge
+	(*NamespaceCommandResult)(nil), // 30: kivo.meta.NamespaceCommandResult
+	(*InodeRecord)(nil),            // 31: kivo.meta.InodeRecord
+	(*PendingWrite)(nil),           // 32: kivo.meta.PendingWrite
+	(*UndoRecord)(nil),             // 33: kivo.meta.UndoRecord
+	(*ExtentChange)(nil),           // 34: kivo.meta.ExtentChange
+	(*TransactionRecord)(nil),      // 35: kivo.meta.TransactionRecord
+	(*KeyClaim)(nil),               // 36: kivo.meta.KeyClaim
+	(*KeyLock)(nil),                // 37: kivo.meta.KeyLock
+	(*KeyHolder)(nil),              // 38: kivo.meta.KeyHolder
 }
 var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	3,  // 0: kivo.meta.Attributes.access_time:type_name -> kivo.meta.Timestamp
@@ -3173,38 +3319,41 @@ var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	20, // 26: kivo.meta.NamespaceResult.entries:type_name -> kivo.meta.ObservedEntry
 	2,  // 27: kivo.meta.NamespaceResult.inodes:type_name -> kivo.meta.Attributes
 	21, // 28: kivo.meta.NamespaceResult.results:type_name -> kivo.meta.NamespaceResult
-	0,  // 29: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
-	15, // 30: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
-	4,  // 31: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
-	24, // 32: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
-	15, // 33: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
-	18, // 34: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
-	26, // 35: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
-	23, // 36: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
-	4,  // 37: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
-	27, // 38: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
-	23, // 39: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
-	4,  // 40: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
-	1,  // 41: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
-	2,  // 42: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
-	24, // 43: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
-	30, // 44: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
-	3,  // 45: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
-	24, // 46: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
-	32, // 47: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
-	24, // 48: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
-	5,  // 49: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
-	1,  // 50: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
-	14, // 51: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
-	3,  // 52: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
-	34, // 53: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
-	36, // 54: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
-	15, // 55: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	2,  // 29: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
+	7,  // 30: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
+	5,  // 31: kivo.meta.EntryDescription.extents:type_name -> kivo.meta.Extent
+	0,  // 32: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
+	15, // 33: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
+	4,  // 34: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
+	26, // 35: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
+	15, // 36: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
+	18, // 37: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
+	28, // 38: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
+	25, // 39: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
+	4,  // 40: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
+	29, // 41: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
+	25, // 42: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
+	4,  // 43: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
+	1,  // 44: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
+	2,  // 45: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
+	26, // 46: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
+	32, // 47: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
+	3,  // 48: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
+	26, // 49: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
+	34, // 50: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
+	26, // 51: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
+	5,  // 52: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
+	1,  // 53: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
+	14, // 54: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
+	3,  // 55: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
+	36, // 56: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
+	38, // 57: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
+	15, // 58: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_namespace_proto_init() }
@@ -3228,7 +3377,7 @@ func file_internal_pb_metapb_namespace_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_metapb_namespace_proto_rawDesc), len(file_internal_pb_metapb_namespace_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
