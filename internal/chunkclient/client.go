@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -66,6 +67,7 @@ type Client struct {
 }
 
 type metrics struct {
+	smallUploadSeconds           prometheus.Histogram
 	uploadedBytes, readBytes     prometheus.Counter
 	uploadRetries, readFallbacks prometheus.Counter
 }
@@ -76,6 +78,10 @@ func New(config Config) *Client {
 		return promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	client := &Client{config: config, metrics: metrics{
+		smallUploadSeconds: promauto.With(config.Registerer).NewHistogram(prometheus.HistogramOpts{
+			Name: "kivo_chunk_client_small_upload_seconds", Help: "Time until two regions have synced a chunk of up to 256 KiB.",
+			Buckets: prometheus.ExponentialBuckets(0.008, math.Sqrt2, 20),
+		}),
 		uploadedBytes: newCounter("kivo_chunk_client_uploaded_bytes_total", "Bytes of acknowledged uploads."),
 		readBytes:     newCounter("kivo_chunk_client_read_bytes_total", "Bytes of verified reads."),
 		uploadRetries: newCounter("kivo_chunk_client_upload_retries_total", "Upload attempts that failed and were retried."),

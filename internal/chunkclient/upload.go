@@ -99,11 +99,15 @@ func (client *Client) storeChunk(ctx context.Context, token *metapb.SessionToken
 		Header: &chunkpb.UploadFrame{Reference: reference.ToMessage(), Token: token},
 		Data:   mem.SliceBuffer(data),
 	}
+	start := time.Now()
 	err := client.retry(ctx, chunk.UploadTimeout, func(ctx context.Context) error {
 		return client.filterNoSpace(client.sendToAnyNode(ctx, reference, transfer))
 	})
 	if err != nil {
 		return fmt.Errorf("upload chunk %v: %w", reference.ID, err)
+	}
+	if len(data) <= chunk.MaxSmallSize {
+		client.metrics.smallUploadSeconds.Observe(time.Since(start).Seconds())
 	}
 	client.metrics.uploadedBytes.Add(float64(len(data)))
 	return nil
