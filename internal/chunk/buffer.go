@@ -8,9 +8,9 @@ import (
 )
 
 // Size class n holds buffers of 2^n + bufferSlack bytes, so that a chunk whose
-// size is a power of two shares a class with its table and record header.
+// size is a power of two shares a class with its table, record header and padding.
 const (
-	bufferSlack    = 2 << 10
+	bufferSlack    = 4 << 10
 	minBufferClass = 12
 	maxBufferClass = 22
 )

@@ -123,7 +123,7 @@ func (store *Store) copyRecord(reference chunk.Reference) error {
 	if err := store.readContent(reference, reference.FullSpan(), bytes[recordHeaderSize:]); err != nil {
 		return err
 	}
-	if err := store.appendRecord(store.compactionQueue, reference, bytes, purposeCompaction); err != nil {
+	if err := store.appendRecord(store.backgroundQueue, reference, bytes, purposeCompaction); err != nil {
 		return err
 	}
 	store.mu.Lock()

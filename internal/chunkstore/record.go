@@ -99,8 +99,10 @@ type Record struct {
 
 // NewRecord returns an empty record, which the caller must Free.
 func NewRecord(reference chunk.Reference) *Record {
-	bytes, buffer := chunk.AllocateBuffer(int(getRecordSize(reference)))
-	dataOffset := len(bytes) - reference.Size
+	recordSize := int(getRecordSize(reference))
+	bytes, buffer := chunk.AllocateBuffer(alignSize(recordSize))
+	bytes = bytes[:recordSize]
+	dataOffset := recordSize - reference.Size
 	return &Record{
 		reference:  reference,
 		bytes:      bytes,

@@ -29,7 +29,7 @@ func recoverStore(config Config) (*Store, error) {
 		epochEnds:        map[uint64]uint64{},
 		smallQueue:       make(chan *appendRequest),
 		bulkQueue:        make(chan *appendRequest),
-		compactionQueue:  make(chan *appendRequest),
+		backgroundQueue:  make(chan *appendRequest),
 		compactionSignal: make(chan struct{}, 1),
 		damageSignal:     make(chan struct{}, 1),
 	}

@@ -48,7 +48,7 @@ type Store struct {
 	epochEnds       map[uint64]uint64 // Last sequence of each earlier epoch.
 	smallQueue      chan *appendRequest
 	bulkQueue       chan *appendRequest
-	compactionQueue chan *appendRequest
+	backgroundQueue chan *appendRequest
 	// compactionSignal and damageSignal hold at most one pending notification.
 	compactionSignal chan struct{}
 	damageSignal     chan struct{}
@@ -95,7 +95,7 @@ func Open(config Config) (*Store, error) {
 	store.directoryLock = directoryLock
 	store.startWriters(store.smallQueue, smallWriterCount)
 	store.startWriters(store.bulkQueue, bulkWriterCount)
-	store.startWriters(store.compactionQueue, 1)
+	store.startWriters(store.backgroundQueue, 1)
 	store.workers.Go(store.runCompaction)
 	return store, nil
 }

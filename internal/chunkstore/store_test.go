@@ -22,6 +22,7 @@ import (
 
 	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/chunk/chunktest"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 const testDirectory = "/chunks"
@@ -453,4 +454,21 @@ func FuzzScanRecords(f *testing.F) {
 	f.Add(encodeSegment(10, 20))
 	f.Add(encodeSegment(100)[:90])
 	f.Fuzz(func(t *testing.T, segment []byte) { listCounters(t, segment) })
+}
+
+func TestRecordsOfEverySizeClassOnARealFileSystem(t *testing.T) {
+	config := makeConfig(vfs.Default)
+	config.Directory, config.Capacity = t.TempDir(), 0
+	store, err := Open(config)
+	require.NoError(t, err)
+	var references []chunk.Reference
+	for counter, size := range []int{1, chunk.MaxSmallSize, chunk.MaxSmallSize + 1, maxWriteSize, 1<<20 + 3000, volume.MaxChunkSize} {
+		references = append(references, putChunk(t, store, uint64(counter), size))
+	}
+	requireContent(t, store, references...)
+	require.NoError(t, errors.Join(store.Close(), removeIndex(config.FS, config.Directory)))
+	store, err = Open(config)
+	require.NoError(t, err)
+	defer store.Close()
+	requireContent(t, store, references...)
 }

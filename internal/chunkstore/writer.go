@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,6 +19,9 @@ const (
 	bulkWriterCount  = 4
 	// A group commit takes no further request once it has this many bytes.
 	groupCommitSize = 2 << 20
+	// maxWriteSize bounds the direct write that a small chunk can find ahead of it
+	// in the device's queue. The addend keeps a full chunk's header from needing a write of its own.
+	maxWriteSize = 512<<10 + directAlignment
 )
 
 type appendRequest struct {
@@ -33,11 +37,14 @@ func (store *Store) Put(record *Record, purpose Purpose) error {
 	if err := record.verifyTable(); err != nil {
 		return err
 	}
-	queue := store.bulkQueue
-	if record.reference.Size <= chunk.MaxSmallSize && purpose == PurposeUpload {
-		queue = store.smallQueue
+	switch {
+	case record.reference.Size > chunk.MaxSmallSize:
+		return store.appendRecord(store.bulkQueue, record.reference, padRecord(record.bytes), purpose)
+	case purpose == PurposeUpload:
+		return store.appendRecord(store.smallQueue, record.reference, record.bytes, purpose)
+	default:
+		return store.appendRecord(store.backgroundQueue, record.reference, record.bytes, purpose)
 	}
-	return store.appendRecord(queue, record.reference, record.bytes, purpose)
 }
 
 func (store *Store) appendRecord(queue chan<- *appendRequest, reference chunk.Reference, bytes []byte, purpose Purpose) error {
@@ -57,13 +64,14 @@ func (store *Store) appendRecord(queue chan<- *appendRequest, reference chunk.Re
 type segmentWriter struct {
 	store      *Store
 	sealSignal chan struct{}
+	isDirect   bool     // Whether every request is padded for direct I/O.
 	file       vfs.File // nil between segments.
 	end        location
 }
 
 func (store *Store) startWriters(queue <-chan *appendRequest, count int) {
 	for range count {
-		writer := &segmentWriter{store: store, sealSignal: make(chan struct{}, 1)}
+		writer := &segmentWriter{store: store, sealSignal: make(chan struct{}, 1), isDirect: queue == store.bulkQueue}
 		store.workers.Go(func() { writer.run(queue) })
 	}
 }
@@ -139,10 +147,12 @@ func (writer *segmentWriter) appendRequests(requests []*appendRequest, rejection
 func (writer *segmentWriter) writeRecords(requests []*appendRequest) error {
 	for _, request := range requests {
 		encodeRecordHeader(request.bytes, request.reference, writer.end)
-		writtenSize, err := writer.file.WriteAt(request.bytes, writer.end.offset)
-		writer.end.offset += int64(writtenSize)
-		if err != nil {
-			return err
+		for piece := range slices.Chunk(request.bytes, maxWriteSize) {
+			writtenSize, err := writer.file.WriteAt(piece, writer.end.offset)
+			writer.end.offset += int64(writtenSize)
+			if err != nil {
+				return err
+			}
 		}
 	}
 	return writer.file.SyncData()
@@ -163,6 +173,9 @@ func (writer *segmentWriter) ensureSegment() error {
 	file, err := store.config.FS.Create(store.getSegmentPath(id), vfs.WriteCategoryUnspecified)
 	if err == nil {
 		writer.file = file
+		if writer.isDirect {
+			enableDirectIO(file)
+		}
 		err = syncDirectory(store.config.FS, store.getSegmentsPath())
 	}
 	if err != nil {
