@@ -42,6 +42,7 @@ type definition struct {
 var definitions = []definition{
 	{name: "saved-files", promises: []int{1, 2}, workload: history.Save, runKey: checkSavedFile},
 	{name: "overwrite", promises: []int{1, 2, 4}, workload: history.Overwrite, runKey: checkOverwrite},
+	{name: "relocated", promises: []int{2}, workload: history.Relocated, runKey: checkOverwrite},
 	{name: "replace", promises: []int{2, 4, 6}, workload: history.Replace, runKey: checkRegister},
 	{name: "attributes", promises: []int{2, 6}, workload: history.Attributes, runKey: checkRegister},
 	{name: "names", promises: []int{2, 6}, workload: history.Names, runKey: checkName},

@@ -50,6 +50,7 @@ func checkMinority(finding *Finding, run *history.History) {
 // the faults. It can see a slow takeover only under a fault that lasts longer than that.
 func checkAvailability(finding *Finding, run *history.History) {
 	starts := make(map[history.Value]history.Time)
+	grants := filterOperations(run.Operations, isLockRequest)
 	for _, o := range run.Operations {
 		starts[o.ID] = o.Start
 		if o.Outcome == history.Pending {
@@ -70,7 +71,16 @@ func checkAvailability(finding *Finding, run *history.History) {
 				finding.addViolation([]*operation{o}, "a call failed although no fault impaired its mount")
 			}
 		}
-		if stall := measureStall(run.Faults, o); stall > RecoveryLimit {
+		waiting := *o
+		if isLockRequest(o) && o.End.Sub(o.Start) > RecoveryLimit {
+			// A waiter is not stalled while the lock goes to others.
+			for _, grant := range grants {
+				if grant.Key == o.Key && grant.IsSuccessful() && grant.End < o.End {
+					waiting.Start = max(waiting.Start, grant.End)
+				}
+			}
+		}
+		if stall := measureStall(run.Faults, &waiting); stall > RecoveryLimit {
 			finding.addViolation([]*operation{o}, "a call was still waiting %v after the last change of the faults, limit %v",
 				stall.Round(time.Millisecond), RecoveryLimit)
 		}
@@ -79,9 +89,6 @@ func checkAvailability(finding *Finding, run *history.History) {
 
 // measureStall returns the longest time for which o waited while no fault began and none impaired its mount.
 func measureStall(faults []*history.Fault, o *operation) (longest time.Duration) {
-	if isKind(history.LockExclusive, history.LockShared)(o) {
-		return 0 // The wait depends on the holders, whose own calls are measured.
-	}
 	since := o.Start
 	for _, fault := range faults {
 		if fault.Start > o.End {

@@ -4,6 +4,8 @@ import (
 	"github.com/kivane/kivo/internal/verify/history"
 )
 
+var isLockRequest = isKind(history.LockExclusive, history.LockShared)
+
 // checkLockExclusion checks that no lock is granted while a conflicting one is held.
 //
 // A lock is known to be held from its grant until the start of the last
@@ -17,7 +19,7 @@ func checkLockExclusion(finding *Finding, run *history.History) {
 		}
 	}
 	for _, operations := range groupByKey(run.Operations) {
-		grants := filterOperations(filterOperations(operations, isKind(history.LockExclusive, history.LockShared)), (*operation).IsSuccessful)
+		grants := filterOperations(filterOperations(operations, isLockRequest), (*operation).IsSuccessful)
 		for index, holder := range grants {
 			use := lastUses[holder.ID]
 			if use == nil || use.Kind != history.Write && isImpaired(run.Faults, holder, holder.Start, use.End) {

@@ -14,7 +14,8 @@ import (
 // FaultSummary describes all faults of one kind.
 type FaultSummary struct {
 	Count int `json:"count"`
-	// LongestStallSeconds is the longest wait of a call that overlapped such a fault, on a mount that it did not impair.
+	// LongestStallSeconds is the longest wait of a call that overlapped such a fault, on a mount that it did
+	// not impair. It leaves out waits for locks, and includes the up to 1.5 s that some operations sleep.
 	LongestStallSeconds float64 `json:"longest_stall_seconds"`
 }
 
@@ -43,7 +44,7 @@ func newReport(run *history.History) *Report {
 		summary := report.Faults[fault.Kind]
 		summary.Count++
 		for _, o := range run.Operations {
-			if o.Start <= fault.End && o.End >= fault.Start && !isImpaired(run.Faults, o, o.Start, o.End) {
+			if o.Start <= fault.End && o.End >= fault.Start && !isLockRequest(o) && !isImpaired(run.Faults, o, o.Start, o.End) {
 				summary.LongestStallSeconds = max(summary.LongestStallSeconds, measureStall(run.Faults, o).Seconds())
 			}
 		}

@@ -31,6 +31,7 @@ const (
 	Save       Workload = "save"
 	Replace    Workload = "replace"
 	Overwrite  Workload = "overwrite"
+	Relocated  Workload = "relocated"
 	Attributes Workload = "attributes"
 	Exclusive  Workload = "exclusive"
 	Names      Workload = "names"
@@ -58,7 +59,7 @@ const (
 	Remove Kind = "remove" // rmdir if Type is Directory, else unlink
 	Claim  Kind = "claim"  // renames the spool job Value out of the queue
 	Move   Kind = "move"   // moves a directory into another
-	Stage  Kind = "stage"  // saves a temporary file that no check observes
+	Stage  Kind = "stage"  // makes a change that no check observes
 )
 
 // Operations that observe the volume or take locks.

@@ -43,7 +43,7 @@ func (c *client) runStep(step func(*client)) {
 		c.callOnce(history.Operation{Kind: history.Browse, Key: "."}, func(*history.Result) error { return err })
 		return
 	}
-	c.directory = filepath.Join("/proc/self/fd", strconv.Itoa(int(root.Fd())), c.RunDirectory, string(c.workload))
+	c.directory = filepath.Join(getDescriptorPath(root), c.RunDirectory, string(c.workload))
 	step(c)
 }
 

@@ -31,9 +31,9 @@ var exclusiveDefinition = definition{
 
 // In the names workload all workers create, remove, look up and list the same name.
 var namesDefinition = definition{
-	directories: []string{"shared", "sources"},
+	directories: []string{"shared", "idle", "sources"},
 	newSteps:    func() []func(*client) { return []func(*client){newChangeNameStep(), observeName} },
-	audit:       func(c *client) { c.auditNames("shared") },
+	audit:       func(c *client) { c.auditEach([]string{"shared", "idle"}, (*client).auditNames) },
 }
 
 func (c *client) auditNames(directory string) {
@@ -42,14 +42,20 @@ func (c *client) auditNames(directory string) {
 
 func getSharedName(slot int64) string { return path.Join("shared", formatSlot(slot)) }
 
+func (c *client) getIdleName() string { return idlePrefix + formatSlot(c.getSlot(4*idlePeriod)) }
+
 // newChangeNameStep returns a step that leaves a name alone after a failure on
 // it. Each operation with unknown outcome doubles the checker's search.
 func newChangeNameStep() func(*client) {
-	var failedKey string
+	hasFailed := make(map[string]bool)
 	return func(c *client) {
 		c.sleepUpTo(400 * time.Millisecond)
-		if key := getSharedName(c.getSlot(namePeriod)); key != failedKey && !c.changeName(key) {
-			failedKey = key
+		key := getSharedName(c.getSlot(namePeriod))
+		if c.mayWriteIdleKeys() {
+			key = c.getIdleName()
+		}
+		if !hasFailed[key] && !c.changeName(key) {
+			hasFailed[key] = true
 		}
 	}
 }
@@ -112,6 +118,9 @@ func (c *client) removeName(key string, fileType history.FileType, remove func(p
 func observeName(c *client) {
 	c.sleepUpTo(150 * time.Millisecond)
 	key := getSharedName(c.getSlot(namePeriod) - chooseOne[int64](c, 0, 0, 0, 1, 10))
+	if c.drawChance(0.3) {
+		key = c.getIdleName()
+	}
 	if c.drawChance(0.7) {
 		c.statName(key)
 		return

@@ -2,9 +2,12 @@ package workload
 
 import (
 	"encoding/binary"
+	"errors"
 	"maps"
 	"os"
+	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -14,22 +17,33 @@ import (
 )
 
 // Every register workload has busy keys, whose leases are recalled all the time,
-// and quiet keys, which stay cached between writes.
+// quiet keys, which stay cached between writes, and idle keys, whose directory
+// is left alone for long enough to be leased whole and cached by the kernel.
 const (
-	quietPrefix          = "quiet/"
+	quietPrefix = "quiet/"
+	idlePrefix  = "idle/"
+	// idlePeriod is the time from one second of writes to idle keys to the next.
+	idlePeriod           = 16 * time.Second
 	quietWriteChance     = 0.1
 	registerReadInterval = 40 * time.Millisecond
 	registerWriteDelay   = 800 * time.Millisecond
 )
 
-// chooseWriteKey sleeps, then returns one of keys. It rarely returns a quiet one.
+// chooseWriteKey sleeps, then returns one of keys. It rarely returns a quiet or idle one.
 func (c *client) chooseWriteKey(keys []string) string {
 	c.sleepUpTo(registerWriteDelay)
 	for {
-		if key := chooseOne(c, keys...); !strings.HasPrefix(key, quietPrefix) || c.drawChance(quietWriteChance) {
+		switch key := chooseOne(c, keys...); {
+		case strings.HasPrefix(key, quietPrefix) && !c.drawChance(quietWriteChance):
+		case strings.HasPrefix(key, idlePrefix) && !c.mayWriteIdleKeys():
+		default:
 			return key
 		}
 	}
+}
+
+func (c *client) mayWriteIdleKeys() bool {
+	return time.Duration(c.Clock.Now())%idlePeriod < time.Second
 }
 
 func (c *client) chooseReadKey(keys []string) string {
@@ -39,9 +53,9 @@ func (c *client) chooseReadKey(keys []string) string {
 
 // The replace workload renames complete files over a few names.
 var (
-	replaceKeys       = []string{"busy/a", "busy/b", "quiet/a", "quiet/b"}
+	replaceKeys       = []string{"busy/a", "busy/b", "quiet/a", "idle/a"}
 	replaceDefinition = definition{
-		directories: []string{"busy", "quiet", "staging"},
+		directories: []string{"busy", "quiet", "idle", "staging"},
 		files:       mapToSize(replaceKeys, blockSize),
 		newSteps: listSteps(replaceFile, func(c *client) {
 			if key := c.chooseReadKey(replaceKeys); c.drawChance(0.3) {
@@ -60,7 +74,7 @@ func replaceFile(c *client) {
 	operation := history.Operation{
 		Kind: history.Write, Key: c.chooseWriteKey(replaceKeys), Value: c.generateValue(), Size: c.generateSize(),
 	}
-	temporaryName := chooseOne(c, "staging/", "busy/") + operation.Value.String()
+	temporaryName := path.Join(chooseOne(c, "staging", path.Dir(operation.Key)), operation.Value.String())
 	if c.stageFile(temporaryName, func(path string) error { return saveStampedFile(path, operation.Value, operation.Size) }) {
 		c.call(operation, func(*history.Result) error {
 			return renamePath(c.getPath(temporaryName), c.getPath(operation.Key), 0)
@@ -81,26 +95,29 @@ var (
 	overwriteFiles = map[string]int64{
 		"busy/inline": 1 << 10, "busy/chunk": 40 << 10, "busy/truncated": blockSize,
 		"quiet/inline": 1 << 10, "quiet/chunk": 200 << 10, "quiet/truncated": blockSize,
+		"idle/chunk": 40 << 10, "idle/truncated": blockSize,
 	}
 	overwriteKeys       = slices.Sorted(maps.Keys(overwriteFiles))
 	overwriteDefinition = definition{
-		directories: []string{"busy", "quiet"},
+		directories: []string{"busy", "quiet", "idle"},
 		files:       overwriteFiles,
-		newSteps: listSteps(overwriteFile, func(c *client) {
-			switch key := c.chooseReadKey(overwriteKeys); {
-			case !isTruncated(key):
-				c.readFile(key, c.chooseReadMethod())
-			case c.drawChance(0.3):
-				c.statName(key)
-			default: // A concurrent truncation makes an access to a mapping fail on any file system.
-				c.readFile(key, chooseOne(c, methodRead, methodSendfile))
-			}
-		}),
-		audit: func(c *client) { c.auditEach(overwriteKeys, auditFile) },
+		newSteps:    listSteps(overwriteFile, readOverwrittenFile),
+		audit:       func(c *client) { c.auditEach(overwriteKeys, auditFile) },
 	}
 )
 
 func isTruncated(key string) bool { return strings.HasSuffix(key, "truncated") }
+
+func readOverwrittenFile(c *client) {
+	switch key := c.chooseReadKey(overwriteKeys); {
+	case !isTruncated(key):
+		c.readFile(key, c.chooseReadMethod())
+	case c.drawChance(0.3):
+		c.statName(key)
+	default: // A concurrent truncation makes an access to a mapping fail on any file system.
+		c.readFile(key, chooseOne(c, methodRead, methodSendfile))
+	}
+}
 
 func overwriteFile(c *client) {
 	key, flags := c.chooseWriteKey(overwriteKeys), os.O_WRONLY
@@ -121,11 +138,12 @@ func overwriteFile(c *client) {
 	})
 }
 
-// The attributes workload uses the mtime or one extended attribute of a file as a register.
+// The attributes workload uses the mtime or one extended attribute of a file,
+// or the target of a symbolic link that is replaced by rename, as a register.
 var (
-	attributeKeys        = []string{"busy/mtime", "busy/xattr", "quiet/mtime", "quiet/xattr"}
+	attributeKeys        = []string{"busy/mtime", "busy/xattr", "quiet/mtime", "quiet/xattr", "quiet/symlink", "idle/mtime", "idle/xattr", "idle/symlink"}
 	attributesDefinition = definition{
-		directories: []string{"busy", "quiet"},
+		directories: []string{"busy", "quiet", "idle"},
 		files:       mapToSize(attributeKeys, 0),
 		newSteps:    listSteps(writeAttribute, func(c *client) { readAttribute(c, c.chooseReadKey(attributeKeys)) }),
 		audit:       func(c *client) { c.auditEach(attributeKeys, readAttribute) },
@@ -136,9 +154,18 @@ const extendedAttributeName = "user.value"
 
 func isExtendedAttribute(key string) bool { return strings.HasSuffix(key, "xattr") }
 
+func isSymlink(key string) bool { return strings.HasSuffix(key, "symlink") }
+
 func writeAttribute(c *client) {
 	key, value := c.chooseWriteKey(attributeKeys), c.generateValue()
 	c.call(history.Operation{Kind: history.Write, Key: key, Value: value}, func(*history.Result) error {
+		if isSymlink(key) {
+			temporary := c.getPath(key + value.String())
+			if err := os.Symlink(value.String(), temporary); err != nil {
+				return err
+			}
+			return renamePath(temporary, c.getPath(key), 0)
+		}
 		if !isExtendedAttribute(key) {
 			return setModificationTime(c.getPath(key), value)
 		}
@@ -148,7 +175,21 @@ func writeAttribute(c *client) {
 	})
 }
 
+func inspectSymlink(result *history.Result, path string) error {
+	target, err := os.Readlink(path)
+	if errors.Is(err, unix.EINVAL) { // The name is still the initial regular file.
+		target, err = history.InitialValue.String(), nil
+	}
+	value, _ := strconv.ParseUint(target, 16, 64)
+	result.Values = []history.Value{history.Value(value)}
+	return expectErrno(result, err, unix.ENOENT)
+}
+
 func readAttribute(c *client, key string) {
+	if isSymlink(key) {
+		c.call(history.Operation{Kind: history.Stat, Key: key}, func(result *history.Result) error { return inspectSymlink(result, c.getPath(key)) })
+		return
+	}
 	if !isExtendedAttribute(key) {
 		c.statStampedFile(key)
 		return

@@ -160,6 +160,8 @@ func listNames(path string) (names []string, err error) {
 	return names, err
 }
 
+func getDescriptorPath(file *os.File) string { return fmt.Sprintf("/proc/self/fd/%d", file.Fd()) }
+
 func isMountRoot(descriptor int) (bool, error) {
 	var status unix.Statx_t
 	err := unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, 0, &status)

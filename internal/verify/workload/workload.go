@@ -39,6 +39,7 @@ var definitions = map[history.Workload]definition{
 	history.Save:       saveDefinition,
 	history.Replace:    replaceDefinition,
 	history.Overwrite:  overwriteDefinition,
+	history.Relocated:  relocatedDefinition,
 	history.Attributes: attributesDefinition,
 	history.Exclusive:  exclusiveDefinition,
 	history.Names:      namesDefinition,
@@ -56,11 +57,14 @@ func ListWorkloads() []history.Workload { return slices.Sorted(maps.Keys(definit
 func ListPaths(workloads []history.Workload) (paths []string) {
 	for _, name := range workloads {
 		paths = append(paths, string(name))
-		if name == history.Moves || name == history.Unlinked {
+		if name == history.Relocated {
+			paths = append(paths, filepath.Join(string(name), treeParents[0]), filepath.Join(string(name), treeParents[1]))
+		}
+		if name == history.Moves || name == history.Unlinked || name == history.Relocated {
 			continue
 		}
 		for _, path := range append(slices.Sorted(maps.Keys(definitions[name].files)), definitions[name].directories...) {
-			if !slices.Contains(replaceKeys, path) {
+			if !slices.Contains(replaceKeys, path) && !isSymlink(path) {
 				paths = append(paths, filepath.Join(string(name), path))
 			}
 		}

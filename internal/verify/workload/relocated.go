@@ -1,0 +1,60 @@
+package workload
+
+import (
+	"os"
+	"path"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kivane/kivo/internal/verify/history"
+)
+
+// The relocated workload is the overwrite workload inside a tree that moves
+// between two parents. Each move can change the owner of every file in the tree,
+// and the lease that covers it, without changing the file.
+var relocatedDefinition = definition{
+	directories: []string{"right", "left/tree/busy", "left/tree/quiet", "left/tree/idle"},
+	files:       listRelocatedFiles(),
+	newSteps:    listSteps(relocateTree, runInTree(overwriteFile), runInTree(readOverwrittenFile)),
+	audit:       runInTree(overwriteDefinition.audit),
+}
+
+var treeParents = []string{"left", "right"}
+
+func listRelocatedFiles() map[string]int64 {
+	files := make(map[string]int64)
+	for key, size := range overwriteFiles {
+		files[path.Join("left/tree", key)] = size
+	}
+	return files
+}
+
+func relocateTree(c *client) {
+	if c.sleepUpTo(30 * time.Second); c.ctx.Err() != nil {
+		return
+	}
+	index := c.random.IntN(len(treeParents))
+	c.call(history.Operation{Kind: history.Stage, Key: "tree", Method: "to " + treeParents[1-index]}, func(result *history.Result) error {
+		return expectErrno(result, renamePath(c.getPath(treeParents[index], "tree"), c.getPath(treeParents[1-index], "tree"), 0), unix.ENOENT)
+	})
+}
+
+// runInTree returns a step that runs step relative to a descriptor of the tree, like a process whose working directory it is.
+func runInTree(step func(*client)) func(*client) {
+	return func(c *client) {
+		for _, parent := range treeParents {
+			var tree *os.File
+			if c.call(history.Operation{Kind: history.Browse, Key: parent}, func(result *history.Result) (err error) {
+				tree, err = os.OpenFile(c.getPath(parent, "tree"), unix.O_PATH, 0)
+				return expectErrno(result, err, unix.ENOENT)
+			}).IsSuccessful() {
+				inside := *c
+				inside.directory = getDescriptorPath(tree)
+				step(&inside)
+				_ = tree.Close() // Nothing is written through an O_PATH descriptor.
+				return
+			}
+		}
+	}
+}
