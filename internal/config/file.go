@@ -37,7 +37,20 @@ func (size *ByteSize) Set(text string) error {
 	return nil
 }
 
-func (size *ByteSize) String() string { return humanize.IBytes(uint64(*size)) }
+// String returns the exact size, in the largest binary unit that divides it.
+func (size *ByteSize) String() string {
+	count, unit := int64(*size), ""
+	for _, larger := range []string{"KiB", "MiB", "GiB", "TiB"} {
+		if count == 0 || count%1024 != 0 {
+			break
+		}
+		count, unit = count/1024, larger
+	}
+	return strconv.FormatInt(count, 10) + unit
+}
+
+// MarshalYAML implements yaml.Marshaler.
+func (size ByteSize) MarshalYAML() (any, error) { return size.String(), nil }
 
 // Type names the flag type in help output.
 func (*ByteSize) Type() string { return "size" }

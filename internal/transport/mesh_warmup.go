@@ -13,12 +13,13 @@ import (
 const (
 	// A warm-up sends padding in steps that double from firstPaddingSize, one
 	// per round trip as slow start does, so other traffic waits for at most one step.
-	firstPaddingSize  = 16 << 10
-	maxLogPaddingSize = 512 << 10
-	maxPaddingSize    = 2 << 20
-	// bulkPaddingBudget bounds the sum of the last steps of all bulk connections of a node.
-	bulkPaddingBudget = 64 << 20
-	warmupRetryDelay  = 500 * time.Millisecond
+	firstPaddingSize = 16 << 10
+	minPaddingSize   = 512 << 10
+	maxPaddingSize   = 2 << 20
+	// paddingBudget is shared by the last steps of one class on a node. Where that
+	// leaves a bulk connection less than minPaddingSize, bulk connections open on first use.
+	paddingBudget    = 64 << 20
+	warmupRetryDelay = 500 * time.Millisecond
 )
 
 // startWarmups keeps the connections to a node of another region open, and opens
@@ -40,10 +41,14 @@ func (peer *meshPeer) startWarmups(ctx context.Context, goroutines *sync.WaitGro
 			}
 		})
 	}
+	peerBudget := paddingBudget / len(*peer.mesh.peers.Load())
 	start(connectionKey{peer.node, ClassMetadata, 0}, firstPaddingSize, make(chan struct{}, 1))
-	start(connectionKey{peer.node, ClassLog, 0}, maxLogPaddingSize, make(chan struct{}, 1))
-	start(connectionKey{peer.node, ClassSmallChunks, 0}, maxPaddingSize, make(chan struct{}, 1))
-	bulkPaddingSize := min(maxPaddingSize, bulkPaddingBudget/BulkConnectionCount/len(*peer.mesh.peers.Load()))
+	start(connectionKey{peer.node, ClassLog, 0}, minPaddingSize, make(chan struct{}, 1))
+	start(connectionKey{peer.node, ClassSmallChunks, 0}, max(minPaddingSize, min(maxPaddingSize, peerBudget/2)), make(chan struct{}, 1))
+	bulkPaddingSize := min(maxPaddingSize, peerBudget/BulkConnectionCount)
+	if bulkPaddingSize < minPaddingSize {
+		return
+	}
 	bulkTurn := make(chan struct{}, 1)
 	for index := range uint32(BulkConnectionCount) {
 		start(connectionKey{peer.node, ClassBulk, index}, bulkPaddingSize, bulkTurn)
