@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/kivane/kivo/internal/metacache"
+	"github.com/kivane/kivo/internal/metareader"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -35,6 +36,8 @@ type directoryScan struct {
 	isEnd    bool
 	// startIndex is the log index of the first page.
 	startIndex uint64
+	// nextPage is requested ahead once the caller has read beyond the first page.
+	nextPage *metareader.Page
 
 	// cached holds the entries after the page, if the scan reads from the cache.
 	cached []metacache.ListingEntry
@@ -108,18 +111,26 @@ func (listing *Listing) startScan(ctx context.Context, withAttributes bool) erro
 	return nil
 }
 
+// requestPage asks for the page after the current one.
+func (listing *Listing) requestPage(withAttributes bool) *metareader.Page {
+	scan := listing.scan
+	return listing.inodes.metadata.StartPage(&metapb.ReadDirectory{
+		Directory:  uint64(listing.directory),
+		AfterName:  []byte(scan.lastName),
+		Limit:      uint32(min(scan.pageStart+uint64(len(scan.page))+firstPageEntryCount, maxPageEntryCount)),
+		StartIndex: scan.startIndex,
+		WithInodes: withAttributes,
+	})
+}
+
 func (listing *Listing) fetchPage(ctx context.Context, withAttributes bool) error {
 	scan, cache := listing.scan, listing.inodes.cache
-	entryCount := scan.pageStart + uint64(len(scan.page))
-	response, _, err := listing.inodes.metadata.Fetch(ctx, listing.directory, &metapb.Request{Kind: &metapb.Request_ReadDirectory{
-		ReadDirectory: &metapb.ReadDirectory{
-			Directory:  uint64(listing.directory),
-			AfterName:  []byte(scan.lastName),
-			Limit:      uint32(min(entryCount+firstPageEntryCount, maxPageEntryCount)),
-			StartIndex: scan.startIndex,
-			WithInodes: withAttributes,
-		},
-	}})
+	requested := scan.nextPage
+	if requested == nil {
+		requested = listing.requestPage(withAttributes)
+	}
+	scan.nextPage = nil
+	response, err := requested.Wait(ctx)
 	if err != nil {
 		return err
 	}
@@ -134,6 +145,9 @@ func (listing *Listing) fetchPage(ctx context.Context, withAttributes bool) erro
 		scan.startIndex, scan.contentVersion = response.GetIndex(), contentVersion
 	}
 	scan.setPage(entries, response.GetIsEndOfDirectory())
+	if scan.pageStart > 0 && !scan.isEnd {
+		scan.nextPage = listing.requestPage(withAttributes)
+	}
 
 	scan.isCollecting = scan.isCollecting && contentVersion == scan.contentVersion && scan.collectedSize <= cache.MaxListingSize()
 	if !scan.isCollecting {

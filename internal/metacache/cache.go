@@ -19,7 +19,7 @@ import (
 )
 
 // entryOverhead estimates the bytes of an entry apart from its variable-length parts.
-const entryOverhead = 384
+const entryOverhead = 448
 
 // Lease covers the grants of one shard, stream and epoch.
 type Lease interface {

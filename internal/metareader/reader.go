@@ -70,8 +70,8 @@ func getLease(reply router.Reply) metacache.Lease {
 	return reply.Lease
 }
 
-// Fetch sends a read about inode to its shard, and caches the facts of the response.
-func (reader *Reader) Fetch(ctx context.Context, inode volume.InodeID, request *metapb.Request) (*metapb.Response, metacache.Stamp, error) {
+// fetch sends a read about inode to its shard, and caches the facts of the response.
+func (reader *Reader) fetch(ctx context.Context, inode volume.InodeID, request *metapb.Request) (*metapb.Response, metacache.Stamp, error) {
 	reader.misses.Inc()
 	request.Shard = uint32(inode.Shard())
 	stamp := reader.cache.NewStamp()
@@ -89,7 +89,7 @@ func (reader *Reader) Lookup(ctx context.Context, key volume.Key, start metacach
 		return view.Validity, view.IsTrueAfter(start)
 	}
 	err = reader.load(ctx, key, peek, func() error {
-		response, stamp, err := reader.Fetch(ctx, key.Inode, &metapb.Request{Kind: &metapb.Request_Lookup{
+		response, stamp, err := reader.fetch(ctx, key.Inode, &metapb.Request{Kind: &metapb.Request_Lookup{
 			Lookup: &metapb.Lookup{Directory: uint64(key.Inode), Name: []byte(key.Name)},
 		}})
 		if err != nil {
@@ -184,7 +184,7 @@ func (reader *Reader) GetInode(ctx context.Context, query Query) (view metacache
 }
 
 func (reader *Reader) fetchInode(ctx context.Context, query Query) (metacache.InodeView, error) {
-	response, stamp, err := reader.Fetch(ctx, query.Inode, query.newRequest())
+	response, stamp, err := reader.fetch(ctx, query.Inode, query.newRequest())
 	if err != nil {
 		return metacache.InodeView{}, err
 	}
