@@ -86,7 +86,11 @@ func (handle *Handle) lockRange(ctx context.Context, lock Lock, bytes lockrange.
 	if !handle.isAccessModeSufficient(lock) {
 		return syscall.EBADF
 	}
-	// The create may bind to another inode, and the lock must be on that one.
+	// The create may bind to another inode, and the lock must be on that one. Usually
+	// it does not, and a lock that was requested beside the create saves a trip.
+	if overlay, err := handle.inodes.writes.GetBaseOverlay(ctx, handle.descriptor.ID()); err == nil && overlay.Initial != nil {
+		handle.getLockManager().Prefetch(handle.getLockSession(), handle.getLockTarget(lock.Kind), handle.getLockOwner(lock), bytes)
+	}
 	if _, err := handle.commitCreate(ctx); err != nil {
 		return err
 	}

@@ -133,6 +133,16 @@ func TestOnlyABlockerRefusesAndOnlyNonblockingRequests(t *testing.T) {
 	f.requireHeld(2, exclusive)
 }
 
+func TestOnlyUserOfRecordLocksGetsTheWholeFile(t *testing.T) {
+	f := newFixture(t)
+	target := lockrange.Range{Start: 5, End: 5, Mode: lockrange.Shared}
+	for session := range volume.SessionID(2) {
+		f.apply(session+1, &metapb.LockOperation{Kind: metapb.LockKind_LOCK_KIND_RECORD, Requests: []*metapb.LockRequest{{Range: target.Encode()}}})
+	}
+	f.requireHeld(1, shared)
+	f.requireHeld(2, target)
+}
+
 func TestReclaim(t *testing.T) {
 	low := lockrange.Range{End: 9, Mode: lockrange.Exclusive}
 	high := lockrange.Range{Start: 20, End: 29, Mode: lockrange.Exclusive}

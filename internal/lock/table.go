@@ -164,6 +164,9 @@ func (table *table) grantWaiters() {
 			remaining = append(remaining, waiter)
 		case table.countRanges() >= MaxRangeCount:
 			table.refuseWaiter(waiter, nil)
+		case table.id.kind == metapb.LockKind_LOCK_KIND_RECORD && len(table.holders) == 1:
+			// No other session uses the file, so the grantee's next ranges need no trip.
+			table.grantRange(grantee, lockrange.WholeFile(target.Mode))
 		default:
 			table.grantRange(grantee, target)
 		}

@@ -35,6 +35,8 @@ type fakeShard struct {
 	store          *kv.Memory
 	sessions       []*fakeSession
 	operationCount int
+	// isApplied is indexed by sequence, which is unique across sessions here.
+	isApplied map[uint64]bool
 }
 
 type fakeSession struct {
@@ -49,7 +51,7 @@ type fakeSession struct {
 }
 
 func newFakeShard(t *testing.T, seed uint64) *fakeShard {
-	return &fakeShard{t: t, random: rand.New(rand.NewPCG(seed, 0)), store: kv.NewMemory()}
+	return &fakeShard{t: t, random: rand.New(rand.NewPCG(seed, 0)), store: kv.NewMemory(), isApplied: map[uint64]bool{0: true}}
 }
 
 func (shard *fakeShard) newClient() *fakeSession {
@@ -98,17 +100,25 @@ func (session *fakeSession) Submit(_ volume.ShardID, operation *metapb.Operation
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
 	shard.operationCount++
-	shard.deliverLocked(func() {
+	operation.Sequence = uint64(shard.operationCount)
+	var apply func()
+	apply = func() {
 		shard.mu.Lock()
 		defer shard.mu.Unlock()
+		if !shard.isApplied[operation.GetPredecessor()] {
+			shard.deliverLocked(apply)
+			return
+		}
+		shard.isApplied[operation.GetSequence()] = true
 		reply := router.Reply{Err: session.Err()}
 		if reply.Err == nil {
 			result := lock.Apply(shard.store, session.id, operation.GetLock(), shard.notifyLocked)
 			reply.Response = &metapb.Response{Result: &metapb.OperationResult{Lock: result}}
 		}
 		shard.deliverLocked(func() { callback(reply) })
-	})
-	return 0, nil
+	}
+	shard.deliverLocked(apply)
+	return operation.GetSequence(), nil
 }
 
 func (session *fakeSession) expire() {

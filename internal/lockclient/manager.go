@@ -122,6 +122,12 @@ func (manager *Manager) FindConflict(ctx context.Context, session Session, targe
 	return Conflict{}, false, err
 }
 
+// Prefetch asks the log for the range without waiting, so that a following Acquire may need no trip.
+func (manager *Manager) Prefetch(session Session, target Target, owner Owner, bytes lockrange.Range) {
+	// Acquire reports the same failure.
+	_, _ = manager.addRequest(session, target, &request{owner: owner, target: bytes, isTest: true})
+}
+
 func (manager *Manager) runRequest(ctx context.Context, session Session, target Target, request *request) (Conflict, error) {
 	table, err := manager.addRequest(session, target, request)
 	if err != nil {
@@ -293,26 +299,27 @@ func (manager *Manager) deleteTableLocked(table *table) {
 	}
 }
 
-// submitLocked sends the table's one operation in flight. onDone, if set, runs
+// submitLocked sends an operation after the table's earlier ones. onDone, if set, runs
 // once under the mutex, when the result or the failure is in the table.
 func (manager *Manager) submitLocked(table *table, operation *metapb.LockOperation, onDone func()) {
 	session := manager.mu.session
+	operation.Inode, operation.Kind, operation.ClientId = uint64(table.target.Inode), table.target.Kind, manager.mu.clientID
+	message := table.log.startOperation(operation)
 	finishLocked := func(result *metapb.LockResult, err error) {
 		if err == nil && result.GetView() == nil {
 			err = fmt.Errorf("the shard refused the operation: %s", result.GetError())
 		}
-		if session == manager.mu.session && err == nil {
-			table.acceptResult(result.GetView())
-		} else if session == manager.mu.session && session.Err() == nil {
-			manager.logger.Error("lock operation failed", "inode", table.target.Inode, "error", err)
-			table.postponeOperation(time.Now())
+		if session == manager.mu.session && session.Err() == nil {
+			if table.log.finishOperation(message, err == nil, time.Now()); err == nil {
+				table.acceptView(result.GetView())
+			} else {
+				manager.logger.Error("lock operation failed", "inode", table.target.Inode, "error", err)
+			}
 		}
 		if onDone != nil {
 			onDone()
 		}
 	}
-	operation.Inode, operation.Kind, operation.ClientId = uint64(table.target.Inode), table.target.Kind, manager.mu.clientID
-	message := &metapb.Operation{Kind: &metapb.Operation_Lock{Lock: operation}}
 	_, err := session.Submit(table.target.Inode.Shard(), message, func(reply router.Reply) {
 		manager.mu.Lock()
 		defer manager.mu.Unlock()

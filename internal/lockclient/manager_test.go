@@ -223,7 +223,7 @@ func runRandomProcess(t *testing.T, random *rand.Rand, session *fakeSession, own
 		start := random.Uint64N(4)
 		bytes := lockrange.Range{Start: start, End: start + random.Uint64N(3), Mode: lockrange.Mode(1 + random.IntN(2))}
 		isInterrupted := random.IntN(4) == 0
-		timeout := time.Hour
+		timeout := 2 * time.Minute
 		if isInterrupted {
 			timeout = time.Duration(random.Int64N(int64(200 * time.Millisecond)))
 		}

@@ -42,7 +42,6 @@ func (manager *Manager) AdoptSession(session Session) {
 			manager.loseOwnersLocked(table)
 		} else if len(owned) > 0 {
 			reclaims.Add(1)
-			table.log.isInFlight = true
 			manager.submitLocked(table, &metapb.LockOperation{Reclaims: lockrange.EncodeAll(owned)}, func() {
 				defer reclaims.Done()
 				// If this session has ended too, the next one tries again.

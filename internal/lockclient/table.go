@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kivane/kivo/internal/lock"
 	"github.com/kivane/kivo/internal/lockrange"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
@@ -68,31 +67,6 @@ type request struct {
 	done     chan struct{}
 }
 
-// logState is what the current session knows of the table in the log.
-type logState struct {
-	// view is the newest that has arrived. Until isConfirmed, it may be a late
-	// event from before the table was last forgotten, and is not used.
-	view        *metapb.LockView
-	isConfirmed bool
-	// usable is the view's held ranges less the downgrades that it may not reflect.
-	usable                           lockrange.Set
-	unsentDowngrades, sentDowngrades []lockrange.Range
-	// mayHaveUnused is set if usable may exceed the owners' ranges.
-	mayHaveUnused bool
-	// At most one operation is in flight.
-	isInFlight bool
-	sendTime   time.Time
-	// retryTime delays the next operation after a failed one.
-	retryTime time.Time
-}
-
-func (log *logState) getView() *metapb.LockView {
-	if !log.isConfirmed {
-		return nil
-	}
-	return log.view
-}
-
 func (table *table) countRanges() int {
 	count := 0
 	for _, owner := range table.owners {
@@ -142,26 +116,7 @@ func (table *table) acceptView(view *metapb.LockView) {
 			table.finishRequest(table.requests[index], Conflict{Range: lockrange.Decode(refusal.GetConflict())}, ErrConflict)
 		}
 	}
-	log := &table.log
-	if view.GetVersion() > log.view.GetVersion() {
-		log.view = view
-	}
-	log.usable, log.mayHaveUnused = lockrange.DecodeAll(log.getView().GetHeld()), true
-	for _, downgrade := range slices.Concat(log.sentDowngrades, log.unsentDowngrades) {
-		log.usable.Lower(downgrade)
-	}
-}
-
-func (table *table) acceptResult(view *metapb.LockView) {
-	table.log.isInFlight, table.log.isConfirmed, table.log.sentDowngrades = false, true, nil
-	table.acceptView(view)
-}
-
-// postponeOperation undoes the start of an operation that changed nothing.
-func (table *table) postponeOperation(now time.Time) {
-	log := &table.log
-	log.unsentDowngrades = slices.Concat(log.sentDowngrades, log.unsentDowngrades)
-	log.isInFlight, log.sentDowngrades, log.retryTime = false, nil, now.Add(pollInterval)
+	table.log.adoptView(view)
 }
 
 func (table *table) mayOvertake(request *request, now time.Time) bool {
@@ -203,7 +158,7 @@ func (table *table) reconcile(now time.Time) *metapb.LockOperation {
 		return table.mayOvertake(request, now) && table.log.usable.Covers(request.target)
 	})
 	table.refuseNonblockingRequests(now)
-	return table.startOperation(now)
+	return table.log.buildOperation(table.listLogRequests(now), table.listRefusals(), now)
 }
 
 func (table *table) grantRequests(now time.Time, isEligible func(*request) bool) {
@@ -237,6 +192,12 @@ func (table *table) returnUnusedRanges(now time.Time) {
 	if !log.mayHaveUnused || !isDue {
 		return
 	}
+	// A downgrade in flight may hide part of a grant. Returning the other part
+	// would hide that one next, and the request would never see both.
+	held := lockrange.Set(lockrange.DecodeAll(log.getView().GetHeld()))
+	if slices.ContainsFunc(table.requests, func(request *request) bool { return request.wasUncovered && held.Covers(request.target) }) {
+		return
+	}
 	log.mayHaveUnused = false
 	for _, excess := range log.usable.ListExcess(table.mergeOwnedRanges()) {
 		log.usable.Lower(excess)
@@ -253,7 +214,7 @@ func (table *table) refuseNonblockingRequests(now time.Time) {
 			request.queueTime = now
 		}
 		// The timeout counts answered polls, so that an election does not cause a refusal.
-		isOverdue := !request.queueTime.IsZero() && !table.log.isInFlight && table.log.sendTime.Sub(request.queueTime) >= nonblockingTimeout
+		isOverdue := !request.queueTime.IsZero() && len(table.log.inFlight) == 0 && table.log.sendTime.Sub(request.queueTime) >= nonblockingTimeout
 		if conflict, isFound := table.findConflict(request.target, table.owners[request.owner.ID]); isFound {
 			table.finishRequest(request, conflict, ErrConflict)
 		} else if isOverdue {
@@ -263,38 +224,28 @@ func (table *table) refuseNonblockingRequests(now time.Time) {
 	}
 }
 
-func (table *table) startOperation(now time.Time) *metapb.LockOperation {
-	log := &table.log
-	if log.isInFlight || now.Before(log.retryTime) {
-		return nil
-	}
-	var refusals []*metapb.LockRefusal
-	for _, contender := range log.getView().GetContenders() {
-		if request := contender.GetRequest(); request.GetIsNonblocking() {
+// listRefusals answers the non-blocking contenders that a local process blocks.
+func (table *table) listRefusals() (refusals []*metapb.LockRefusal) {
+	for _, contender := range table.log.getView().GetContenders() {
+		if request := contender.GetRequest(); request.GetIsNonblocking() && !table.log.isRefusalInFlight(contender) {
 			if conflict, isFound := table.findConflict(lockrange.Decode(request.GetRange()), nil); isFound {
 				refusals = append(refusals, &metapb.LockRefusal{Session: contender.GetSession(), RequestId: request.GetId(), Conflict: conflict.Range.Encode()})
 			}
 		}
 	}
-	var requests []*metapb.LockRequest
-	var requestIDs []uint64
+	return refusals
+}
+
+// listLogRequests returns the requests that wait only for the log, in order of ID.
+func (table *table) listLogRequests(now time.Time) (requests []*metapb.LockRequest) {
 	for index, request := range table.requests {
-		if !log.usable.Covers(request.target) && !table.isBlockedLocally(index, now) {
-			requestIDs = append(requestIDs, request.id)
+		if !table.log.usable.Covers(request.target) && !table.isBlockedLocally(index, now) {
 			requests = append(requests, &metapb.LockRequest{
 				Id: request.id, Range: request.target.Encode(), IsNonblocking: !request.isBlocking, MayOvertake: table.mayOvertake(request, now),
 			})
 		}
 	}
-	isQueueCurrent := slices.Equal(requestIDs, slices.Sorted(slices.Values(log.getView().GetWaitingRequestIds())))
-	isPollDue := len(requests) > 0 && now.Sub(log.sendTime) >= pollInterval
-	if len(log.unsentDowngrades) == 0 && len(refusals) == 0 && isQueueCurrent && !isPollDue {
-		return nil
-	}
-	count := min(len(log.unsentDowngrades), lock.MaxRangeCount)
-	log.sentDowngrades, log.unsentDowngrades = log.unsentDowngrades[:count:count], log.unsentDowngrades[count:]
-	log.isInFlight, log.sendTime = true, now
-	return &metapb.LockOperation{Downgrades: lockrange.EncodeAll(log.sentDowngrades), Refusals: refusals, Requests: requests}
+	return requests
 }
 
 // needsTimer reports whether the passing of time alone can change what reconcile does.
@@ -305,5 +256,5 @@ func (table *table) needsTimer(now time.Time) bool {
 // isEmpty reports whether neither a process nor the log needs the table.
 func (table *table) isEmpty() bool {
 	view := table.log.getView()
-	return len(table.owners)+len(table.requests)+len(view.GetHeld())+len(view.GetWaitingRequestIds()) == 0 && !table.log.isInFlight
+	return len(table.owners)+len(table.requests)+len(view.GetHeld())+len(view.GetWaitingRequestIds()) == 0 && len(table.log.inFlight) == 0
 }
