@@ -15,7 +15,7 @@ import (
 )
 
 // callSessionAdmin runs call on a node that reaches the control log. It asks all
-// founding nodes at once and takes the first to answer, so a silent node costs nothing.
+// configured nodes at once and takes the first to answer, so a silent node costs nothing.
 func callSessionAdmin(ctx context.Context, global *globalOptions, timeout time.Duration, call func(context.Context, sessionAdmin) error) error {
 	endpoint, err := global.loadEndpoint()
 	if err != nil {
@@ -30,8 +30,9 @@ func callSessionAdmin(ctx context.Context, global *globalOptions, timeout time.D
 		admin sessionAdmin
 		err   error
 	}
-	answers := make(chan answer, len(endpoint.Cluster.Nodes))
-	for _, member := range endpoint.Cluster.Nodes {
+	members := endpoint.Cluster.ListMembers()
+	answers := make(chan answer, len(members))
+	for _, member := range members {
 		go func() {
 			admin := sessionAdmin{controlpb.NewSessionAdminClient(pool.Get(member.ID, transport.ClassMetadata)), endpoint.Cluster.Regions}
 			_, err := admin.ListSessions(ctx, &controlpb.ListSessionsRequest{})
@@ -42,7 +43,7 @@ func callSessionAdmin(ctx context.Context, global *globalOptions, timeout time.D
 		}()
 	}
 	var failures []error
-	for range endpoint.Cluster.Nodes {
+	for range members {
 		first := <-answers
 		if first.err != nil {
 			failures = append(failures, first.err)

@@ -18,9 +18,6 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// maxShardListingSize bounds the lock listing of one shard, in bytes, so that those of all shards fit in one message.
-const maxShardListingSize = transport.MaxMessageSize / volume.MaxShardCount / 2
-
 // replicaSelector stays with one region's replica of a group until a call fails there.
 type replicaSelector struct {
 	getNode func(*clusterpb.ClusterMap, volume.Region) volume.NodeID
@@ -113,9 +110,11 @@ func (server *peerServer) ListSessions(ctx context.Context, _ *controlpb.ListSes
 }
 
 func (server *peerServer) ListShardLocks(ctx context.Context, request *controlpb.ShardRequest) (*controlpb.ListLocksResponse, error) {
+	// The listings of all shards must fit in one message.
+	maxSize := transport.MaxMessageSize / 2 / len(server.service.config.ClusterMap.Get().GetShards())
 	response := &controlpb.ListLocksResponse{}
 	err := server.service.config.Shards.ViewLocalReplica(ctx, volume.ShardID(request.GetShard()), func(store kv.Reader) {
-		response.Locks, response.IsTruncated = lock.List(store, maxShardListingSize)
+		response.Locks, response.IsTruncated = lock.List(store, maxSize)
 	})
 	return response, err
 }

@@ -19,6 +19,8 @@ const (
 	MaxWaiterCount = 4096
 	// maxSplitRangeCount leaves room for downgrades, which can split a range of a full table.
 	maxSplitRangeCount = 2 * MaxRangeCount
+	// maxAbandonedHolderCount bounds the ended sessions that can reclaim from one table. The oldest is dropped.
+	maxAbandonedHolderCount = 1024
 )
 
 // Notify delivers an event to a session, if it is attached to this replica.
@@ -59,8 +61,7 @@ func PurgeSession(store kv.Writer, session volume.SessionID, notify Notify) {
 	for _, id := range listSessionTables(store, session) {
 		table := loadTable(store, id)
 		table.replaceRequests(session, nil)
-		holder := table.ensureHolder(session)
-		holder.isAbandoned = true
+		holder := table.abandonHolder(session)
 		table.grantWaiters()
 		table.notifyChanged(saveTable(store, table), session, notify)
 		if len(holder.ranges) > 0 {

@@ -208,6 +208,17 @@ func TestAbandonedHoldersAreBounded(t *testing.T) {
 	require.Empty(t, listing)
 }
 
+func TestChurnOfReadersDoesNotGrowATable(t *testing.T) {
+	f := newFixture(t)
+	for session := range volume.SessionID(maxAbandonedHolderCount + 10) {
+		f.lock(session+1, shared)
+		PurgeSession(f.store, session+1, f.notify)
+	}
+	holders := loadTable(f.store, tableID{inode: testInode}).holders
+	require.Len(t, holders, maxAbandonedHolderCount)
+	require.EqualValues(t, 11, holders[0].session)
+}
+
 func TestFullQueueRefuses(t *testing.T) {
 	f := newFixture(t)
 	f.lock(1, exclusive)

@@ -57,6 +57,22 @@ func (table *table) ensureHolder(session volume.SessionID) *holder {
 	return added
 }
 
+// abandonHolder keeps the abandoned holders in the order in which their sessions ended.
+func (table *table) abandonHolder(session volume.SessionID) *holder {
+	ended := table.ensureHolder(session)
+	ended.isAbandoned = true
+	table.holders = append(slices.DeleteFunc(table.holders, func(other *holder) bool { return other == ended }), ended)
+	abandonedCount := 0
+	for _, holder := range slices.Backward(table.holders) {
+		if holder.isAbandoned {
+			if abandonedCount++; abandonedCount > maxAbandonedHolderCount {
+				holder.ranges = nil
+			}
+		}
+	}
+	return ended
+}
+
 func (table *table) countRanges() int {
 	count := 0
 	for _, holder := range table.holders {

@@ -111,10 +111,10 @@ func TestCounterLosesNoIncrementWhileRegionsFail(t *testing.T) {
 		for index := range clientCount {
 			clients = append(clients, connect(t, cluster, regions[index%3]))
 		}
-		var incrementers sync.WaitGroup
+		var writers sync.WaitGroup
 		for _, c := range clients {
 			// All clients create the file at once, so the locks must follow the binding of the creates.
-			incrementers.Go(func() {
+			writers.Go(func() {
 				file, err := c.OpenFile(t.Context(), "counter", os.O_RDWR|os.O_CREATE, 0o644)
 				for index := 0; index < incrementCount && err == nil; index++ {
 					err = incrementCounter(t.Context(), file)
@@ -129,7 +129,7 @@ func TestCounterLosesNoIncrementWhileRegionsFail(t *testing.T) {
 			cluster.Start(region)
 			cluster.WaitUntilHealthy()
 		}
-		incrementers.Wait()
+		writers.Wait()
 		clients[0].requireContent(t, "counter", strconv.Itoa(clientCount*incrementCount))
 	})
 }

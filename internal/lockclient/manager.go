@@ -26,6 +26,8 @@ const (
 	MaxTableCount = router.MaxPendingRequestCount / 2
 	// checkInterval is the resolution of a table's timeouts.
 	checkInterval = 250 * time.Millisecond
+	// closeTimeout bounds Close when a shard is unreachable.
+	closeTimeout = 250 * time.Millisecond
 )
 
 var (
@@ -95,15 +97,37 @@ func NewManager(logger *slog.Logger) *Manager {
 	return manager
 }
 
-// Close fails the waiting requests. The end of the session releases the locks.
+// Close fails the waiting requests and returns the ranges that no process holds.
+// The others are given away only after the session is fenced, because writes under them may be in flight.
 func (manager *Manager) Close() {
+	answers, count := manager.returnAllUnusedRanges()
+	timeout := time.After(closeTimeout)
+	for range count {
+		select {
+		case <-answers:
+		case <-timeout:
+			return
+		}
+	}
+}
+
+func (manager *Manager) returnAllUnusedRanges() (answers chan struct{}, count int) {
 	manager.mu.Lock()
 	defer manager.mu.Unlock()
-	manager.mu.session = nil
+	answers = make(chan struct{}, len(manager.mu.tables))
 	for _, table := range manager.mu.tables {
-		table.detachFromSession()
+		table.failRequests()
+		table.lastUseTime = time.Time{}
+		if manager.mu.session.Err() == nil {
+			if operation := table.reconcile(time.Now()); operation != nil {
+				count++
+				manager.submitLocked(table, operation, func() { answers <- struct{}{} })
+			}
+		}
 		manager.deleteTableLocked(table)
 	}
+	manager.mu.session = nil
+	return answers, count
 }
 
 // Acquire gives owner the range, replacing what it holds there. A request that

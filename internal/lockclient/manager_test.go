@@ -192,6 +192,18 @@ func TestLostLockBlocksWritesUntilReleased(t *testing.T) {
 	}
 }
 
+func TestCloseReturnsOnlyUnusedRanges(t *testing.T) {
+	runWithClients(t, func(t *testing.T, shard *fakeShard, client, _ *fakeSession) {
+		require.NoError(t, client.tryLock(1, exclusive))
+		require.NoError(t, client.manager.Release(testTarget, 1, 10, lockrange.MaxOffset))
+		client.manager.Close()
+		listing, _ := lock.List(shard.store, 1<<20)
+		held := lockrange.DecodeAll(listing[0].GetTable().GetHolders()[0].GetRanges())
+		require.Equal(t, []lockrange.Range{{End: 9, Mode: lockrange.Exclusive}}, held)
+		require.ErrorIs(t, client.tryLock(1, exclusive), router.ErrSessionEnded)
+	})
+}
+
 func TestRangeLimit(t *testing.T) {
 	runWithClients(t, func(t *testing.T, _ *fakeShard, client, _ *fakeSession) {
 		require.NoError(t, client.tryLock(1, exclusive))

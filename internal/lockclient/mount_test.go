@@ -104,15 +104,15 @@ func incrementOnMount(path string, setLock func(int, bool) error) error {
 
 func testCounter(t *testing.T, m mounts, name string, setLock func(int, bool) error) {
 	const incrementCount = 10
-	var incrementers sync.WaitGroup
+	var writers sync.WaitGroup
 	for _, region := range regions {
-		incrementers.Go(func() {
+		writers.Go(func() {
 			for range incrementCount {
 				assert.NoError(t, incrementOnMount(m.getPath(region, name), setLock))
 			}
 		})
 	}
-	incrementers.Wait()
+	writers.Wait()
 	m.requireContent(t, name, strconv.Itoa(len(regions)*incrementCount))
 }
 

@@ -36,7 +36,8 @@ func (manager *Manager) AdoptSession(session Session) {
 		manager.mu.clientID = uint64(session.ID())
 	}
 	for _, table := range manager.mu.tables {
-		table.detachFromSession()
+		table.failRequests()
+		table.log = logState{}
 		owned := table.mergeOwnedRanges()
 		if session.FollowsEviction() {
 			manager.loseOwnersLocked(table)
@@ -55,12 +56,10 @@ func (manager *Manager) AdoptSession(session Session) {
 	}
 }
 
-// detachFromSession fails the waiting requests and forgets the log's state.
-func (table *table) detachFromSession() {
+func (table *table) failRequests() {
 	for len(table.requests) > 0 {
 		table.finishRequest(table.requests[0], Conflict{}, router.ErrSessionEnded)
 	}
-	table.log = logState{}
 }
 
 func (manager *Manager) loseOwnersLocked(table *table) {
