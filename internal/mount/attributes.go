@@ -49,7 +49,7 @@ func (handler *handler) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *f
 	inode := handler.cache.getIdentity(input.NodeId)
 	attributes, err := handler.getAttributes(handler.ctx, inode)
 	if err == nil {
-		err = handler.cache.refreshPages(handler.ctx, &handler.reply, inode, &attributes)
+		err = handler.refreshPages(inode, &attributes)
 	}
 	if err != nil {
 		return getStatus(err)
@@ -67,7 +67,7 @@ func (handler *handler) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *f
 	if input.Valid&fuse.FATTR_SIZE != 0 {
 		// A drop would wait for write-back, which the kernel suspends during a truncation.
 		handler.cache.beginRefresh(&handler.reply, inode, &attributes)
-	} else if err := handler.cache.refreshPages(handler.ctx, &handler.reply, inode, &attributes); err != nil {
+	} else if err := handler.refreshPages(inode, &attributes); err != nil {
 		return getStatus(err)
 	}
 	handler.fillAttributes(inode, &attributes, out)
@@ -80,7 +80,8 @@ func (handler *handler) changeAttributes(inode client.Inode, input *fuse.SetAttr
 	}
 	change := decodeAttributeChange(input)
 	if input.Valid&fuse.FATTR_KILL_SUIDGID != 0 && change.Mode == nil {
-		mode, err := handler.getMode(inode)
+		// A truncation follows a permission check, but chown does not.
+		mode, err := handler.getMode(inode, change.Size != nil)
 		if err != nil {
 			return client.Attributes{}, err
 		}
@@ -120,9 +121,9 @@ func getOptional[Value any](value Value, isSet bool) *Value {
 	return &value
 }
 
-// getMode returns the mode that the kernel has last been told, which it used for its permission check.
-func (handler *handler) getMode(inode client.Inode) (uint32, error) {
-	if mode, _ := handler.cache.getModeAndParent(inode); mode != 0 {
+// getMode returns the current mode, or with acceptsLastSeen the one that the kernel used for its permission check.
+func (handler *handler) getMode(inode client.Inode, acceptsLastSeen bool) (uint32, error) {
+	if mode, _ := handler.cache.getModeAndParent(inode); mode != 0 && acceptsLastSeen {
 		return mode, nil
 	}
 	attributes, err := handler.getAttributes(handler.ctx, inode)
@@ -140,7 +141,7 @@ func getUnprivilegedMode(mode uint32) *uint32 {
 
 // clearPrivileges clears the set-user-ID and set-group-ID bits before an unprivileged write.
 func (handler *handler) clearPrivileges(inode client.Inode) error {
-	mode, err := handler.getMode(inode)
+	mode, err := handler.getMode(inode, true)
 	if err != nil {
 		return err
 	}

@@ -30,7 +30,7 @@ const (
 // kernelNotifier is implemented by [supervisor.Link].
 type kernelNotifier interface {
 	InvalidateAttributes(nodeID uint64) error
-	ExtendSize(nodeID, size uint64) error
+	StoreByte(nodeID, offset uint64, value byte) error
 	DropPages(nodeID uint64) error
 	InvalidateEntry(directoryID uint64, name string, isExpireOnly bool) error
 }

@@ -49,8 +49,8 @@ func (kernel *fakeKernel) InvalidateAttributes(nodeID uint64) error {
 	return kernel.record(false, "attributes %d", nodeID)
 }
 
-func (kernel *fakeKernel) ExtendSize(nodeID, size uint64) error {
-	return kernel.record(false, "size %d %d", nodeID, size)
+func (kernel *fakeKernel) StoreByte(nodeID, offset uint64, _ byte) error {
+	return kernel.record(true, "store %d %d", nodeID, offset)
 }
 
 func (kernel *fakeKernel) DropPages(nodeID uint64) error {
@@ -135,7 +135,7 @@ func (fixture *cacheFixture) open(flags int, version uint64) (*openFile, uint32)
 
 func (fixture *cacheFixture) fillPages(file *openFile) {
 	fixture.beginTransfer(file, true, false)
-	fixture.endTransfer(file)
+	fixture.endTransfer(file, 0)
 }
 
 func TestTimeoutsEndBeforeTheLease(t *testing.T) {
@@ -281,14 +281,14 @@ func TestChangingFileIsOpenedForDirectIO(t *testing.T) {
 	})
 }
 
-func TestNewVersionDropsPagesBeforeItsSize(t *testing.T) {
+func TestNewVersionDropsPagesOnce(t *testing.T) {
 	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
 		file, _ := fixture.open(syscall.O_RDONLY, 1)
 		fixture.fillPages(file)
-		for range 2 {
-			require.NoError(t, fixture.refreshPages(t.Context(), fixture.newReply(), testInode, &newLeasedEntry(syscall.S_IFREG, 2).Attributes))
-		}
-		assert.Equal(t, []string{"pages 7", "size 7 9"}, fixture.kernel.takeNotifications())
+		attributes := &newLeasedEntry(syscall.S_IFREG, 2).Attributes
+		<-fixture.beginRefresh(fixture.newReply(), testInode, attributes)
+		assert.Nil(t, fixture.beginRefresh(fixture.newReply(), testInode, attributes))
+		assert.Equal(t, []string{"pages 7"}, fixture.kernel.takeNotifications())
 	})
 }
 

@@ -85,7 +85,7 @@ func (handler *handler) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byt
 		return nil, getStatus(err)
 	}
 	handler.cache.beginTransfer(file, isPageRead(input), false)
-	defer handler.cache.endTransfer(file)
+	defer handler.cache.endTransfer(file, 0)
 	size, err := handle.ReadAt(handler.ctx, buffer, int64(input.Offset))
 	if err != nil {
 		return nil, getStatus(err)
@@ -116,13 +116,16 @@ func (handler *handler) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byt
 	// The offset of an append is the kernel's cached size, which other mounts outdate.
 	isAppend := input.Flags&syscall.O_APPEND != 0 && input.WriteFlags&fuse.WRITE_CACHE == 0
 	handler.cache.beginTransfer(file, !isDirect, true)
-	defer handler.cache.endTransfer(file)
-	err = file.bufferChange(func() error {
-		if isAppend {
-			return handle.Append(handler.ctx, data)
-		}
-		return handle.WriteAt(handler.ctx, data, int64(input.Offset))
-	})
+	if isAppend {
+		err = file.bufferChange(func() error { return handle.Append(handler.ctx, data) })
+		handler.cache.endTransfer(file, 0)
+	} else {
+		err = file.bufferChange(func() error { return handle.WriteAt(handler.ctx, data, int64(input.Offset)) })
+		handler.cache.endTransfer(file, input.Offset+uint64(len(data)))
+	}
+	if err == nil && isAppend && isDirect {
+		handler.refreshAfterAppend(file)
+	}
 	if err != nil {
 		return 0, getStatus(err)
 	}

@@ -85,21 +85,6 @@ func (handler *handler) setLock(number uint64, lock client.Lock, isBlocking bool
 	return nil
 }
 
-// refreshAfterLock makes reads see what earlier holders wrote, since the kernel refreshes nothing when it gets a lock.
-// If the attributes cannot be fetched, the caches are dropped, and the next read reports the error.
-func (handler *handler) refreshAfterLock(file *openFile) {
-	if !handler.cache.needsRefresh(file) {
-		return
-	}
-	attributes, err := handler.getAttributes(handler.ctx, file.inode)
-	if err == nil {
-		err = handler.cache.refreshPages(handler.ctx, &handler.reply, file.inode, &attributes)
-	}
-	if err != nil {
-		handler.cache.discardPages(file.inode)
-	}
-}
-
 // releaseOwnerLocks drops the POSIX locks of a process that closes any descriptor of the file.
 func (handler *handler) releaseOwnerLocks(file *openFile, handle *client.Handle, owner uint64) error {
 	defer handler.recordLocks(file)

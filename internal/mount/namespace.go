@@ -24,7 +24,7 @@ func (handler *handler) fillEntry(identity client.Inode, entry *client.Entry, ou
 func (handler *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	key := handler.getName(header.NodeId, name)
 	entry, err := handler.inodes.LookupName(handler.ctx, key.Directory, name)
-	if err == nil && entry.ValidUntil.IsZero() && handler.cache.hasReaders(entry.Inode) {
+	if err == nil && entry.ValidUntil.IsZero() && handler.cache.hasCachedReaders(entry.Inode) {
 		// Unleased attributes may be outdated, and the reply sets the size that open files read with.
 		entry, err = handler.inodes.Lookup(handler.ctx, key.Directory, name)
 	}
@@ -37,7 +37,7 @@ func (handler *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name st
 		return getStatus(err)
 	}
 	identity := handler.chooseIdentity(key, &entry, header.Pid)
-	if err := handler.cache.refreshPages(handler.ctx, &handler.reply, identity, &entry.Attributes); err != nil {
+	if err := handler.refreshPages(identity, &entry.Attributes); err != nil {
 		return getStatus(err)
 	}
 	handler.fillEntry(identity, &entry, out)
@@ -112,7 +112,7 @@ func (handler *handler) Link(_ <-chan struct{}, input *fuse.LinkIn, name string,
 	return handler.createEntry(&input.InHeader, name, out, func(directory client.Inode) (client.Entry, error) {
 		entry, err := handler.inodes.Link(handler.ctx, handler.getInode(input.Oldnodeid), directory, name)
 		if err == nil {
-			err = handler.cache.refreshPages(handler.ctx, &handler.reply, entry.Inode, &entry.Attributes)
+			err = handler.refreshPages(entry.Inode, &entry.Attributes)
 		}
 		return entry, err
 	})

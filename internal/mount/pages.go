@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"context"
 	"slices"
 	"syscall"
 	"time"
@@ -28,8 +27,11 @@ const quietTime = time.Second
 type pageState struct {
 	// files holds the open files.
 	files []*openFile
-	// readerCount counts the files that can fill pages, and appenderCount those opened with O_APPEND.
-	readerCount, appenderCount int
+	// readerCount counts the files that can fill pages, cachedReaderCount those of them
+	// that are not opened for direct I/O, and appenderCount those opened with O_APPEND.
+	readerCount, cachedReaderCount, appenderCount int
+	// knownSize is a lower bound of the kernel's size, from stores and positional writes.
+	knownSize uint64
 	// transferCount counts the READ and WRITE requests in progress, which may hold page locks.
 	transferCount int
 	// isTracked is false while the kernel may hold pages that the other fields do not describe.
@@ -101,30 +103,9 @@ func (cache *kernelCache) beginRefresh(reply *reply, inode client.Inode, attribu
 	if node.pages.readerCount > 0 && node.pages.isStale() {
 		cache.startDropLocked(inode, node)
 	}
+	// The kernel drops the pages itself when the size shrinks, and a short read corrects its size.
+	node.pages.knownSize = min(node.pages.knownSize, attributes.Size)
 	return node.pages.dropped
-}
-
-// refreshPages returns when open files cannot read pages older than attributes.
-// It must precede a reply that raises the kernel's size, or readers would see
-// the zeros that pad the old last page.
-func (cache *kernelCache) refreshPages(ctx context.Context, reply *reply, inode client.Inode, attributes *client.Attributes) error {
-	dropped := cache.beginRefresh(reply, inode, attributes)
-	if dropped == nil {
-		return nil
-	}
-	select {
-	case <-dropped:
-	case <-ctx.Done():
-		return syscall.EINTR
-	}
-	// The drop makes the kernel discard the attributes of the reply.
-	cache.extendSize(inode, attributes.Size)
-	return nil
-}
-
-func (cache *kernelCache) extendSize(inode client.Inode, size uint64) {
-	cache.metrics.countNotification("size")
-	_ = cache.kernel.ExtendSize(cache.getNodeID(inode), size) // Fails only if the node or the mount is gone.
 }
 
 func (cache *kernelCache) startDropLocked(inode client.Inode, node *node) {
@@ -176,7 +157,7 @@ func (cache *kernelCache) recallPagesLocked(inodes []client.Inode) []pageDrop {
 
 // waitForRecalledPages waits for a drop unless a transfer blocks it. That transfer may
 // wait for the writer that waits for this recall. The drop then completes later, and
-// refreshPages waits for it.
+// the next refresh waits for it.
 func (cache *kernelCache) waitForRecalledPages(drop pageDrop) {
 	deadline := time.Now().Add(maxKernelTimeout)
 	for !waitUntil(drop.dropped, time.Now().Add(blockedNotificationTimeout)) {
@@ -216,6 +197,7 @@ func (cache *kernelCache) openFile(reply *reply, file *openFile, attributes *cli
 	isChanging := !isLeasedAs(file.inode, attributes) || now.Sub(pages.recallTime) < quietTime || pages.appenderCount > 0
 	if isWriter || isChanging && !isCreated && cache.table.GetCapabilities()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0 {
 		flags |= fuse.FOPEN_DIRECT_IO
+		file.isDirect = true
 	}
 	cache.addFileLocked(node, file)
 	return flags
@@ -245,6 +227,9 @@ func (cache *kernelCache) addFileLocked(node *node, file *openFile) {
 func (pages *pageState) countFile(file *openFile, change int) {
 	if file.isReadable() {
 		pages.readerCount += change
+	}
+	if file.isReadable() && !file.isDirect {
+		pages.cachedReaderCount += change
 	}
 	if file.isAppender() {
 		pages.appenderCount += change
@@ -287,26 +272,37 @@ func (cache *kernelCache) beginTransfer(file *openFile, fillsPages, isWrite bool
 	file.confirmOpenLocked()
 	pages := &file.node.pages
 	pages.transferCount++
-	if fillsPages && !pages.hasPages {
-		pages.hasPages, pages.oldestVersion = true, pages.latestVersion
-		cache.setPageDeadlineLocked(file.node, pages.deadline)
+	if fillsPages {
+		cache.addPagesLocked(file.node, pages.latestVersion)
 	}
 	// A page that is filled after a write reflects it too, until the commit changes the version.
 	pages.isWritten = pages.hasPages && (pages.isWritten || isWrite || file.slot.IsDirty.Load())
 }
 
-func (cache *kernelCache) endTransfer(file *openFile) {
+// addPagesLocked notes that pages are filled with data of version or a later one.
+func (cache *kernelCache) addPagesLocked(node *node, version uint64) {
+	if node.pages.hasPages {
+		node.pages.oldestVersion = min(node.pages.oldestVersion, version)
+		return
+	}
+	node.pages.hasPages, node.pages.oldestVersion = true, version
+	cache.setPageDeadlineLocked(node, node.pages.deadline)
+}
+
+// endTransfer takes the end of a positional write, or 0.
+func (cache *kernelCache) endTransfer(file *openFile, writeEnd uint64) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	file.node.pages.transferCount--
+	file.node.pages.knownSize = max(file.node.pages.knownSize, writeEnd)
 }
 
-// hasReaders reports whether inode is open for reading.
-func (cache *kernelCache) hasReaders(inode client.Inode) bool {
+// hasCachedReaders reports whether inode has readers that the kernel's size limits.
+func (cache *kernelCache) hasCachedReaders(inode client.Inode) bool {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	node := cache.nodes[inode]
-	return node != nil && node.pages.readerCount > 0
+	return node != nil && node.pages.cachedReaderCount > 0
 }
 
 // getExpiringFiles returns the open files that have pages with a deadline before limit.
@@ -320,11 +316,4 @@ func (cache *kernelCache) getExpiringFiles(limit time.Time) []client.Inode {
 		}
 	}
 	return inodes
-}
-
-// needsRefresh reports whether file can read pages. Without any, a read starts with a request.
-func (cache *kernelCache) needsRefresh(file *openFile) bool {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	return file.node.pages.hasPages || file.node.pages.dropped != nil
 }

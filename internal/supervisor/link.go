@@ -72,25 +72,26 @@ func (link *Link) InvalidateAttributes(nodeID uint64) error {
 	return link.notifier.InvalidateAttributes(nodeID)
 }
 
-// ExtendSize is [Notifier.ExtendSize].
-func (link *Link) ExtendSize(nodeID, size uint64) error {
-	return link.notifier.ExtendSize(nodeID, size)
+// StoreByte has the supervisor call [Notifier.StoreByte].
+func (link *Link) StoreByte(nodeID, offset uint64, value byte) error {
+	return link.callSupervisor(messageHeader{Kind: kindStoreByte, NodeID: nodeID, Offset: offset, Value: value}, "")
 }
 
 // DropPages has the supervisor call [Notifier.DropPages] on the whole file.
 func (link *Link) DropPages(nodeID uint64) error {
-	return link.callSupervisor(kindDropPages, nodeID, "")
+	return link.callSupervisor(messageHeader{Kind: kindDropPages, NodeID: nodeID}, "")
 }
 
 // InvalidateEntry has the supervisor call [Notifier.InvalidateEntry].
 func (link *Link) InvalidateEntry(directoryID uint64, name string, isExpireOnly bool) error {
+	header := messageHeader{Kind: kindRemoveEntry, NodeID: directoryID}
 	if isExpireOnly {
-		return link.callSupervisor(kindExpireEntry, directoryID, name)
+		header.Kind = kindExpireEntry
 	}
-	return link.callSupervisor(kindRemoveEntry, directoryID, name)
+	return link.callSupervisor(header, name)
 }
 
-func (link *Link) callSupervisor(kind messageKind, nodeID uint64, name string) error {
+func (link *Link) callSupervisor(header messageHeader, text string) error {
 	result := make(chan syscall.Errno, 1)
 	link.mutex.Lock()
 	link.lastID++
@@ -103,8 +104,8 @@ func (link *Link) callSupervisor(kind messageKind, nodeID uint64, name string) e
 		link.mutex.Unlock()
 	}()
 
-	request := message{messageHeader: messageHeader{Kind: kind, ID: id, NodeID: nodeID}, text: name}
-	if err := sendMessage(link.socket, request); err != nil {
+	header.ID = id
+	if err := sendMessage(link.socket, message{header, text}); err != nil {
 		return errors.Join(ErrDetached, err)
 	}
 	select {

@@ -29,6 +29,7 @@ const (
 	kindFailure
 	// The daemon asks for a notification. Text is the name of an entry.
 	kindDropPages
+	kindStoreByte
 	kindRemoveEntry
 	kindExpireEntry
 	// The supervisor has completed the notification with the same ID.
@@ -47,6 +48,8 @@ type messageHeader struct {
 	Errno  uint32
 	ID     uint64
 	NodeID uint64
+	Offset uint64
+	Value  byte
 }
 
 func sendMessage(socket *net.UnixConn, outgoing message) error {

@@ -11,9 +11,8 @@ import (
 // Notifier writes cache notifications to a FUSE device. Its methods fail with
 // ENOENT if the kernel does not hold the node or the name.
 //
-// InvalidateEntry and DropPages sleep uninterruptibly behind requests in
-// progress. A daemon that was killed in that state could never exit, so it
-// sends those two through its [Link].
+// All but InvalidateAttributes sleep uninterruptibly behind requests in progress.
+// A daemon that was killed in that state could never exit, so it sends them through its [Link].
 type Notifier struct {
 	device *os.File
 }
@@ -26,9 +25,10 @@ func (notifier *Notifier) InvalidateAttributes(nodeID uint64) error {
 	return notifier.notify(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: nodeID, Off: -1}, nil)
 }
 
-// ExtendSize raises the kernel's size of a file to at least size, by storing no data there. It never blocks.
-func (notifier *Notifier) ExtendSize(nodeID, size uint64) error {
-	return notifier.notify(fuse.NOTIFY_STORE_CACHE, fuse.NotifyStoreOut{Nodeid: nodeID, Offset: size}, nil)
+// StoreByte writes one byte into the page cache, which raises the kernel's size of
+// the file to at least offset+1. It waits for READ and WRITE requests on that page.
+func (notifier *Notifier) StoreByte(nodeID, offset uint64, value byte) error {
+	return notifier.notify(fuse.NOTIFY_STORE_CACHE, fuse.NotifyStoreOut{Nodeid: nodeID, Offset: offset, Size: 1}, []byte{value})
 }
 
 // DropPages expires the attributes of a node and drops its pages in a byte

@@ -91,6 +91,10 @@ func (daemon *daemonProcess) serveMessages() (failure error) {
 			go daemon.runNotification(request.ID, daemon.pageSlots, func() error {
 				return daemon.notifier.DropPages(request.NodeID, 0, 0)
 			})
+		case kindStoreByte:
+			go daemon.runNotification(request.ID, daemon.pageSlots, func() error {
+				return daemon.notifier.StoreByte(request.NodeID, request.Offset, request.Value)
+			})
 		default:
 			go daemon.runNotification(request.ID, daemon.entrySlots, func() error {
 				return daemon.notifier.InvalidateEntry(request.NodeID, request.text, request.Kind == kindExpireEntry)
