@@ -100,6 +100,8 @@ type node struct {
 	// lookupCount is a lower bound of the kernel's count, which predates the node.
 	lookupCount uint64
 	lastUse     time.Time
+	// saveTime is the last close or fsync of the descriptor that created the file.
+	saveTime time.Time
 	// mode and parent are from the last attributes seen.
 	mode   uint32
 	parent client.Inode
@@ -188,6 +190,10 @@ func (cache *kernelCache) grantEntry(reply *reply, name client.Name, entry *clie
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	now := time.Now()
+	if node := cache.nodes[entry.Inode]; node != nil && now.Sub(node.saveTime) < quietTime {
+		// A new file is often renamed next, and its entry would take the timeout along; see moveEntries.
+		return 0
+	}
 	timeout := cache.getTimeoutLocked(reply, name, entry.NameValidUntil, now)
 	if timeout > 0 {
 		granted := cache.entries[name]

@@ -29,6 +29,7 @@ type fakeKernel struct {
 	notifications   []string
 	unblocked       chan struct{}
 	attributesError error
+	entryErrors     []error
 }
 
 func (kernel *fakeKernel) record(canBlock bool, format string, arguments ...any) error {
@@ -58,7 +59,13 @@ func (kernel *fakeKernel) DropPages(nodeID uint64) error {
 }
 
 func (kernel *fakeKernel) InvalidateEntry(_ uint64, name string, isExpireOnly bool) error {
-	return kernel.record(true, "entry %s expire_only=%t", name, isExpireOnly)
+	err := kernel.record(true, "entry %s expire_only=%t", name, isExpireOnly)
+	kernel.mutex.Lock()
+	defer kernel.mutex.Unlock()
+	if len(kernel.entryErrors) > 0 {
+		err, kernel.entryErrors = kernel.entryErrors[0], kernel.entryErrors[1:]
+	}
+	return err
 }
 
 func (kernel *fakeKernel) takeNotifications() []string {
@@ -217,8 +224,13 @@ func TestOwnRecallCompletesWithItsCall(t *testing.T) {
 func TestRenameRevokesTheMovedEntry(t *testing.T) {
 	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
 		fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1))
+		time.Sleep(2 * replySlack)
+		// The first notification finds the entry that the rename replaces.
+		fixture.kernel.entryErrors = []error{syscall.ENOENT}
 		fixture.moveEntries(testName, client.Name{Directory: 6, Name: "b"}, false)
-		assert.Equal(t, []string{"entry b expire_only=false"}, fixture.kernel.takeNotifications())
+		time.Sleep(time.Millisecond)
+		assert.Equal(t, []string{"entry b expire_only=false", "entry b expire_only=false"}, fixture.kernel.takeNotifications())
+		assert.Empty(t, fixture.entries)
 	})
 }
 

@@ -18,18 +18,24 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestCoherence(t *testing.T) {
+func TestContentCoherence(t *testing.T) {
 	runOnCluster(t, func(cluster *testCluster) {
 		cluster.runInDirectory(t, "warm_reads", testWarmReads)
 		cluster.runInDirectory(t, "same_size_overwrite", testSameSizeOverwrite)
 		cluster.runInDirectory(t, "size_change", testSizeChange)
-		cluster.runInDirectory(t, "names", testNames)
+		cluster.runInDirectory(t, "followers", testFollowers)
+		cluster.runInDirectory(t, "routine_signals", testRoutineSignals)
+	})
+}
+
+func TestNameCoherence(t *testing.T) {
+	runOnCluster(t, func(cluster *testCluster) {
+		cluster.runInDirectory(t, "probed_name", testProbedName)
+		cluster.runInDirectory(t, "moved_entry", testMovedEntry)
 		cluster.runInDirectory(t, "listings", testListings)
 		cluster.runInDirectory(t, "crossed_unlinks", testCrossedUnlinks)
 		cluster.runInDirectory(t, "concurrent_rename", testConcurrentRename)
 		cluster.runInDirectory(t, "concurrent_create", testConcurrentCreate)
-		cluster.runInDirectory(t, "followers", testFollowers)
-		cluster.runInDirectory(t, "routine_signals", testRoutineSignals)
 	})
 }
 
@@ -101,24 +107,29 @@ func testSizeChange(t *testing.T, cluster *testCluster) {
 	}
 }
 
-func testNames(t *testing.T, cluster *testCluster) {
-	for round := range 10 {
-		// Each round has a quiet directory, in which the kernel caches names.
-		directory := fmt.Sprint("/", round)
-		require.NoError(t, os.Mkdir(cluster.west+directory, 0o755))
-		local, remote := cluster.west+directory, cluster.europe+directory
-		if round%2 == 0 {
-			waitUntilCached(t, cluster, local+"/a")
-			writeFile(t, remote+"/a", []byte("data"))
-			requireContent(t, local+"/a", []byte("data"))
-		} else {
-			// The kernel moves the cached entry with its timeout.
-			writeFile(t, local+"/b", nil)
-			waitUntilCached(t, cluster, local+"/b")
-			require.NoError(t, os.Rename(local+"/b", local+"/a"))
-		}
-		require.NoError(t, os.Remove(remote+"/a"))
-		require.False(t, isPresent(local+"/a"))
+func testProbedName(t *testing.T, cluster *testCluster) {
+	waitUntilCached(t, cluster, cluster.west+"/a")
+	writeFile(t, cluster.europe+"/a", []byte("data"))
+	requireContent(t, cluster.west+"/a", []byte("data"))
+	waitUntilCached(t, cluster, cluster.west+"/a")
+	require.NoError(t, os.Remove(cluster.europe+"/a"))
+	require.False(t, isPresent(cluster.west+"/a"))
+}
+
+// testMovedEntry renames cached names onto one that is too busy for a lease. The kernel moves their timeouts along.
+func testMovedEntry(t *testing.T, cluster *testCluster) {
+	const roundCount = 6
+	require.NoError(t, errors.Join(os.Mkdir(cluster.east+"/quiet", 0o755), os.Mkdir(cluster.east+"/busy", 0o755)))
+	for round := range roundCount {
+		writeFile(t, fmt.Sprint(cluster.west, "/quiet/", round), []byte("old"))
+	}
+	for round := range roundCount {
+		source := fmt.Sprint(cluster.west, "/quiet/", round)
+		waitUntilCached(t, cluster, source)
+		require.NoError(t, unix.Rename(source, cluster.west+"/busy/target"))
+		writeFile(t, cluster.east+"/busy/other", []byte("new"))
+		require.NoError(t, unix.Rename(cluster.east+"/busy/other", cluster.east+"/busy/target"))
+		requireContent(t, cluster.west+"/busy/target", []byte("new"))
 	}
 }
 

@@ -164,7 +164,9 @@ func (handler *handler) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Statu
 
 func (handler *handler) saveFile(file *openFile, save func(context.Context) error) error {
 	err := file.saveChanges(func() error { return save(handler.ctx) })
-	if err != nil && handler.ctx.Err() == nil {
+	if err == nil {
+		handler.cache.noteSave(file)
+	} else if handler.ctx.Err() == nil {
 		handler.cache.discardPages(file.inode)
 	}
 	return err

@@ -37,6 +37,7 @@ type openFile struct {
 	// Guarded by kernelCache.mutex.
 	node              *node
 	nodeIndex         int
+	isCreator         bool
 	isDirect          bool
 	isDropUnconfirmed bool
 	isReleased        bool

@@ -3,6 +3,7 @@ package mount_test
 import (
 	"bytes"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -13,6 +14,7 @@ import (
 	"regexp"
 	"runtime"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -51,7 +53,11 @@ func runOnCluster(t *testing.T, test func(*testCluster)) {
 	}
 	devtest.RequireFUSE(t)
 	t.Parallel()
-	command := exec.Command(os.Args[0], "-test.v", "-test.timeout=5m", "-test.run=^"+t.Name()+"$")
+	pattern := "^" + t.Name() + "$"
+	if _, subtests, isFiltered := strings.Cut(flag.Lookup("test.run").Value.String(), "/"); isFiltered {
+		pattern += "/" + subtests
+	}
+	command := exec.Command(os.Args[0], "-test.v", "-test.timeout=5m", "-test.run="+pattern)
 	command.Env = append(os.Environ(), isolatedVariable+"=1")
 	output, err := command.CombinedOutput()
 	t.Logf("%s", output)

@@ -145,14 +145,30 @@ func (cache *kernelCache) revokeEntry(name client.Name, isOwn bool) {
 	isExpireOnly := entry.isDirectory && (isOwn || !entry.isInTransit(now))
 	notified := make(chan struct{})
 	go func() {
-		cache.metrics.countNotification("entry")
-		if err := cache.kernel.InvalidateEntry(cache.getNodeID(name.Directory), name.Name, isExpireOnly); isNotified(err) {
+		if cache.notifyEntry(name, entry, isExpireOnly) {
 			cache.removeEntry(name, entry)
 			close(notified)
 		}
 	}()
 	if !waitUntil(notified, now.Add(max(entry.expiry.Sub(now), blockedNotificationTimeout))) {
 		cache.metrics.lapsedRecalls.Inc()
+	}
+}
+
+// notifyEntry reports whether the kernel has dropped entry. Recent kernels search for the name before they
+// wait for the directory lock, so ENOENT proves nothing while a lookup or rename is about to add the name.
+func (cache *kernelCache) notifyEntry(name client.Name, entry entryGrant, isExpireOnly bool) bool {
+	for delay := firstRetryDelay; ; delay *= 2 {
+		isInTransit := entry.isInTransit(time.Now())
+		cache.metrics.countNotification("entry")
+		err := cache.kernel.InvalidateEntry(cache.getNodeID(name.Directory), name.Name, isExpireOnly)
+		if !isInTransit || !errors.Is(err, syscall.ENOENT) {
+			return isNotified(err)
+		}
+		if _, _, isGranted := cache.getEntry(name); !isGranted {
+			return true
+		}
+		time.Sleep(delay)
 	}
 }
 
@@ -187,13 +203,20 @@ func (cache *kernelCache) moveEntries(oldName, newName client.Name, isExchange b
 	target, hasTarget := cache.entries[newName]
 	delete(cache.entries, oldName)
 	delete(cache.entries, newName)
+	revokeAs := func(name client.Name, moved entryGrant) {
+		moved.grantTime = time.Now()
+		cache.entries[name] = moved
+		go func() {
+			if cache.notifyEntry(name, moved, moved.isDirectory) {
+				cache.removeEntry(name, moved)
+			}
+		}()
+	}
 	if hasSource {
-		cache.entries[newName] = entryGrant{grant{expiry: source.expiry}, source.isDirectory}
-		go cache.revokeEntry(newName, false)
+		revokeAs(newName, source)
 	}
 	if hasTarget && isExchange {
-		cache.entries[oldName] = entryGrant{grant{expiry: target.expiry}, target.isDirectory}
-		go cache.revokeEntry(oldName, false)
+		revokeAs(oldName, target)
 	}
 }
 

@@ -190,7 +190,7 @@ func (cache *kernelCache) openFile(reply *reply, file *openFile, attributes *cli
 	case pages.hasPages && (pages.isWritten || pages.isStale()):
 		cache.startDropLocked(file.inode, node)
 	}
-	file.isDropUnconfirmed = flags == 0
+	file.isDropUnconfirmed, file.isCreator = flags == 0, isCreated
 
 	// Direct I/O delivers each write whole and without a request for security.capability.
 	isWriter := !file.isReadable() || file.isAppender()
@@ -257,6 +257,15 @@ func (cache *kernelCache) confirmOpen(file *openFile) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	file.confirmOpenLocked()
+}
+
+// noteSave is called after a successful close or fsync of file.
+func (cache *kernelCache) noteSave(file *openFile) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if file.isCreator {
+		file.node.saveTime = time.Now()
+	}
 }
 
 func (file *openFile) confirmOpenLocked() {
