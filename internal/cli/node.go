@@ -20,6 +20,7 @@ import (
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/membershippb"
 	"github.com/kivane/kivo/internal/provision"
+	"github.com/kivane/kivo/internal/raftgroup"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -34,6 +35,7 @@ Data moves only between the nodes of one region, and keeps three copies througho
 	}
 	command.AddCommand(
 		newNodeListCommand(global), newNodeAddCommand(global), newNodeResumeCommand(global), newNodeOutTimeoutCommand(global),
+		newNodeCompareCommand(global),
 		newNodeDrainCommand(global, "drain", "Move all data off a node", "is drained and can be stopped", (*membership.Client).DrainNode),
 		newNodeDrainCommand(global, "remove", "Drain a node, live or dead, and remove it for good",
 			"is removed: stop it and delete its data directory", (*membership.Client).RemoveNode),
@@ -239,5 +241,49 @@ func newNodeOutTimeoutCommand(global *globalOptions) *cobra.Command {
 			fmt.Fprintln(command.OutOrStdout(), membership.GetOutTimeout(client.GetMap()))
 			return nil
 		}),
+	}
+}
+
+func newNodeCompareCommand(global *globalOptions) *cobra.Command {
+	var timeout time.Duration
+	command := &cobra.Command{
+		Use:   "compare",
+		Short: "Compare the three replicas of every shard by checksum",
+		Long: `Compare the three replicas of every shard and of the control log by checksum, as the
+nodes do every hour. A replica that differs from the other two is rebuilt. The exit
+status is 1 unless all replicas were compared and agree.`,
+		Example: "  kivo node compare --config admin.yaml",
+		Args:    cobra.NoArgs,
+		RunE: withMembershipClient(global, func(command *cobra.Command, client *membership.Client, _ []string) error {
+			failureCount := 0
+			for _, group := range raftgroup.GetGroupIDs(client.GetMap()) {
+				ctx, cancel := context.WithTimeout(command.Context(), timeout)
+				comparison, err := client.CompareReplicas(ctx, group)
+				cancel()
+				if comparison.GetDistinctCount() != 1 {
+					failureCount++
+				}
+				fmt.Fprintf(command.OutOrStdout(), "%-10s %s\n", group, formatComparison(comparison, err))
+			}
+			if failureCount > 0 {
+				return fmt.Errorf("%d groups differ or were not compared", failureCount)
+			}
+			return nil
+		}),
+	}
+	command.Flags().DurationVar(&timeout, "timeout", 10*time.Minute, "time limit for each group")
+	return command
+}
+
+func formatComparison(comparison *membershippb.Comparison, err error) string {
+	switch comparison.GetDistinctCount() {
+	case 0:
+		return fmt.Sprint("not compared: ", err)
+	case 1:
+		return fmt.Sprint("identical at index ", comparison.Index)
+	case 2:
+		return fmt.Sprintf("one replica differs at index %d and is being rebuilt", comparison.Index)
+	default:
+		return fmt.Sprint("all replicas differ at index ", comparison.Index)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/kivane/kivo/internal/control"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/membershippb"
+	"github.com/kivane/kivo/internal/raftgroup"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -177,4 +178,16 @@ func (service *Service) SetOutTimeout(ctx context.Context, request *membershippb
 		next.OutTimeoutNanoseconds = request.Nanoseconds
 		return nil
 	})
+}
+
+// CompareReplicas implements membershippb.MembershipAdminServer.
+func (service *Service) CompareReplicas(ctx context.Context, request *membershippb.CompareRequest) (*membershippb.Comparison, error) {
+	if request.Group > uint32(raftgroup.ControlGroup) {
+		return nil, status.Errorf(codes.InvalidArgument, "group %d does not exist", request.Group)
+	}
+	comparison, err := service.config.CompareReplicas(ctx, raftgroup.GroupID(request.Group))
+	if err != nil {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	}
+	return &membershippb.Comparison{Index: comparison.Index, DistinctCount: uint32(comparison.DistinctCount)}, nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/kivane/kivo/internal/health"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/membershippb"
+	"github.com/kivane/kivo/internal/raftgroup"
 	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -149,4 +150,20 @@ func (client *Client) RemoveNode(ctx context.Context, node *clusterpb.Node, onPr
 func (client *Client) SetOutTimeout(ctx context.Context, timeout time.Duration) error {
 	_, err := callAnyNode(ctx, client, membershippb.MembershipAdminClient.SetOutTimeout, &membershippb.OutTimeoutRequest{Nanoseconds: int64(timeout)})
 	return err
+}
+
+// CompareReplicas compares the checksums of group's three replicas, which must all be up.
+func (client *Client) CompareReplicas(ctx context.Context, group raftgroup.GroupID) (*membershippb.Comparison, error) {
+	nodes := raftgroup.GetPlacement(client.GetMap(), group).Nodes
+	for _, node := range nodes {
+		if !client.IsReachable(volume.NodeID(node)) {
+			return nil, fmt.Errorf("node %q is unreachable", clustermap.GetNode(client.GetMap(), volume.NodeID(node)).Name)
+		}
+	}
+	admin := membershippb.NewMembershipAdminClient(client.collector.Pool.Get(volume.NodeID(nodes[0]), transport.ClassMetadata))
+	comparison, err := admin.CompareReplicas(ctx, &membershippb.CompareRequest{Group: uint32(group)})
+	if err != nil {
+		return nil, errors.New(status.Convert(err).Message())
+	}
+	return comparison, nil
 }

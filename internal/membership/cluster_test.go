@@ -17,6 +17,7 @@ import (
 	"github.com/kivane/kivo/internal/membership"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/membershippb"
+	"github.com/kivane/kivo/internal/raftgroup"
 	"github.com/kivane/kivo/internal/testcluster"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -78,11 +79,19 @@ func startWorkload(t *testing.T, cluster *testcluster.Cluster) *workload {
 	return load
 }
 
-// verifyAfterLossOf reads every file back through east while another region is down.
+// verifyAfterLossOf compares the replicas, and reads every file back through east while another region is down.
 func (load *workload) verifyAfterLossOf(region string) {
 	load.stop()
 	load.t.Logf("%d saves, the slowest in %s of virtual time", len(load.files), load.slowestSave)
 	load.cluster.WaitUntilHealthy()
+	admin := connectAdmin(load.t, load.cluster)
+	for _, group := range raftgroup.GetGroupIDs(admin.GetMap()) {
+		ctx, cancel := context.WithTimeout(load.t.Context(), time.Minute)
+		comparison, err := admin.CompareReplicas(ctx, group)
+		cancel()
+		require.NoError(load.t, err)
+		require.EqualValues(load.t, 1, comparison.DistinctCount, "the replicas of %s differ", group)
+	}
 	load.cluster.Kill(region)
 	reader := connectClient(load.t, load.cluster, "east")
 	require.Greater(load.t, len(load.files), 20)

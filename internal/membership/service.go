@@ -13,6 +13,7 @@ import (
 	"github.com/kivane/kivo/internal/clustermap"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/membershippb"
+	"github.com/kivane/kivo/internal/raftgroup"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -38,9 +39,11 @@ type Config struct {
 	// IsReachable includes nodes that are reachable only through a relay.
 	IsReachable func(volume.NodeID) bool
 	// GetReport describes this node.
-	GetReport  func() *membershippb.NodeReport
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	GetReport func() *membershippb.NodeReport
+	// CompareReplicas is raftgroup.Host.CompareReplicas.
+	CompareReplicas func(context.Context, raftgroup.GroupID) (raftgroup.Comparison, error)
+	Logger          *slog.Logger
+	Registerer      prometheus.Registerer
 }
 
 // Service is the membership subsystem of one node.

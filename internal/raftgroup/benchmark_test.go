@@ -78,13 +78,16 @@ func BenchmarkReplication(b *testing.B) {
 	for _, rate := range []int{300, 30000} {
 		for _, isEarlyCommit := range []bool{true, false} {
 			b.Run(fmt.Sprintf("rate=%d/early_commit=%t", rate, isEarlyCommit), func(b *testing.B) {
-				runReplicationBenchmark(b, rate, isEarlyCommit)
+				runReplicationBenchmark(b, rate, isEarlyCommit, false)
 			})
 		}
 	}
 }
 
-func runReplicationBenchmark(b *testing.B, rate int, isEarlyCommit bool) {
+// BenchmarkCatchUp cuts europe off for the first half of the run, and times east and west while it catches up.
+func BenchmarkCatchUp(b *testing.B) { runReplicationBenchmark(b, 30000, true, true) }
+
+func runReplicationBenchmark(b *testing.B, rate int, isEarlyCommit, hasOutage bool) {
 	run, directory := &benchmarkRun{}, b.TempDir()
 	cluster := newTestCluster(b, clusterOptions{
 		shardCount: benchmarkShardCount,
@@ -108,16 +111,25 @@ func runReplicationBenchmark(b *testing.B, rate int, isEarlyCommit bool) {
 	startCPUTime, dueTime := getProcessCPUTime(b), time.Duration(0)
 	run.start = time.Now()
 	b.ResetTimer()
-	for range b.N {
+	proposerCount := volume.RegionCount
+	if hasOutage {
+		cluster.isolate(europe)
+		proposerCount--
+	}
+	for count := range b.N {
+		if count == b.N/2 {
+			cluster.heal()
+		}
 		dueTime += time.Duration(random.ExpFloat64() * float64(time.Second) / float64(rate))
 		time.Sleep(dueTime - time.Since(run.start))
 		_, _ = source.Read(data)
-		data[0] = byte(1 + random.IntN(volume.RegionCount))
+		data[0] = byte(1 + random.IntN(proposerCount))
 		binary.BigEndian.PutUint64(data[1:], uint64(dueTime))
 		require.NoError(b, (*run.groups[data[0]][random.IntN(benchmarkShardCount)].Load()).Propose(data))
 	}
 	cluster.waitUntil("every entry is applied", func() bool { return run.appliedCount.Load() == int64(b.N) })
 	b.StopTimer()
+	b.ReportMetric(float64(cluster.getStatus(east, 0).Followers[1].Lag), "europe-lag-entries")
 
 	b.ReportMetric(float64((getProcessCPUTime(b)-startCPUTime).Microseconds())/float64(b.N), "cpu-µs/entry")
 	envelopeCount := 0.0
@@ -125,6 +137,7 @@ func runReplicationBenchmark(b *testing.B, rate int, isEarlyCommit bool) {
 		envelopeCount += testutil.ToFloat64(cluster.getHost(node).metrics.sentEnvelopes)
 		b.ReportMetric(float64(run.latencies[node].ValueAtQuantile(50))/1000, region+"-p50-ms")
 		b.ReportMetric(float64(run.latencies[node].ValueAtQuantile(99))/1000, region+"-p99-ms")
+		b.ReportMetric(float64(run.latencies[node].Max())/1000, region+"-max-ms")
 	}
 	b.ReportMetric(envelopeCount/float64(b.N), "envelopes/entry")
 }

@@ -1,6 +1,8 @@
 package raftgroup
 
 import (
+	"context"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -18,6 +20,44 @@ const (
 	checksumScanRate = 16 << 20
 	checksumScanStep = 256 << 10
 )
+
+// Comparison is the outcome of comparing the checksums of a group's voters.
+type Comparison struct {
+	// Index is 0 if there has been no comparison.
+	Index uint64 `json:"index"`
+	// DistinctCount is 1 if all agree, and 2 if one differs and is rebuilt. With 3, nothing is rebuilt.
+	DistinctCount int `json:"distinct_count"`
+}
+
+// CompareReplicas compares the voters of group now. It needs a local replica,
+// and waits until every voter has scanned its state or ctx ends.
+func (host *Host) CompareReplicas(ctx context.Context, group GroupID) (Comparison, error) {
+	outcomes, refusals := make(chan Comparison, 1), make(chan error, 1)
+	host.events.push(func() {
+		replica := host.getRunningReplica(uint32(group))
+		if replica == nil || !replica.isVoter(replica.id) {
+			refusals <- fmt.Errorf("node %d has no voter of %s", host.config.Node, group)
+			return
+		}
+		if err := replica.handle.proposeFrame(entryFrame{kind: entryKindChecksum}); err != nil {
+			refusals <- err
+			return
+		}
+		slot := host.slotsByID[group]
+		slot.onCompared = func(outcome Comparison) {
+			slot.onCompared = nil
+			outcomes <- outcome
+		}
+	})
+	select {
+	case outcome := <-outcomes:
+		return outcome, nil
+	case err := <-refusals:
+		return Comparison{}, err
+	case <-ctx.Done():
+		return Comparison{}, ctx.Err()
+	}
+}
 
 func (host *Host) getNextChecksumTime() time.Time {
 	interval := host.config.Limits.ChecksumInterval
@@ -88,9 +128,11 @@ func (replica *replica) compareChecksum(checksum *raftgrouppb.StateChecksum) {
 	}
 	ownSum := replica.checksums[replica.id].GetSum()
 	clear(replica.checksums)
-	replica.hasDiverged = len(voterCounts) > 2
+	replica.comparison = Comparison{Index: checksum.Index, DistinctCount: len(voterCounts)}
+	if onCompared := replica.host.slotsByID[replica.group].onCompared; onCompared != nil {
+		onCompared(replica.comparison)
+	}
 	if len(voterCounts) == 1 {
-		replica.verifiedIndex = checksum.Index
 		return
 	}
 	replica.host.metrics.checksumMismatches.Inc()

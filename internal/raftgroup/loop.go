@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/kivane/kivo/internal/clustermap"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/volume"
@@ -30,14 +32,15 @@ type loopState struct {
 	pendingWrites   []logWrite
 	pendingOutboxes []*outbox
 
-	tickCount    uint64
-	isStopping   bool
-	onHandedOver func()
+	catchUpLimiter *rate.Limiter
+	tickCount      uint64
+	isStopping     bool
+	onHandedOver   func()
 }
 
 func newLoopState(foundingMap *clusterpb.ClusterMap) loopState {
 	state := loopState{
-		foundingMap: foundingMap, clusterMap: foundingMap,
+		foundingMap: foundingMap, clusterMap: foundingMap, catchUpLimiter: rate.NewLimiter(catchUpRate, catchUpBurstSize),
 		peers: make(map[volume.NodeID]*peer), slotsByID: make(map[GroupID]*groupSlot),
 	}
 	for _, group := range GetGroupIDs(foundingMap) {

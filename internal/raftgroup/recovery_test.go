@@ -173,7 +173,10 @@ func setShortChecksumInterval(config *Config) { config.Limits.ChecksumInterval =
 func TestDivergentReplicaIsRebuilt(t *testing.T) {
 	runCluster(t, clusterOptions{configure: setShortChecksumInterval}, func(t *testing.T, cluster *testCluster) {
 		cluster.write(east, 0, 10, 100)
-		cluster.waitUntil("the replicas agree", func() bool { return cluster.getStatus(west, 0).VerifiedIndex > 10 })
+		comparison, err := cluster.getHost(west).CompareReplicas(t.Context(), 0)
+		require.NoError(t, err)
+		require.Equal(t, 1, comparison.DistinctCount)
+		require.Greater(t, comparison.Index, uint64(10))
 		healthy := cluster.getMachine(west, 0)
 		for _, node := range []volume.NodeID{europe, east} {
 			damaged, store := cluster.getMachine(node, 0), cluster.getHost(node).store
@@ -231,7 +234,7 @@ func TestCorruptFileIsNeverServedAndIsRebuilt(t *testing.T) {
 						cluster.stop(west)
 						cluster.start(west)
 					}
-					return cluster.getStatus(west, 0).VerifiedIndex > 0
+					return cluster.getStatus(west, 0).Comparison.DistinctCount == 1
 				})
 				cluster.verifyReplicas()
 				cluster.waitUntil("the quarantine is removed", func() bool {

@@ -3,6 +3,7 @@ package raftgroup
 import (
 	"log/slog"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -19,6 +20,9 @@ const (
 	maxInflightMessageCount = 4096
 	maxUncommittedSize      = 64 << 20
 	maxApplyingSize         = 16 << 20
+	// catchUpRate, in bytes per second, and catchUpBurstSize are shared by all groups of a node.
+	catchUpRate      = 128 << 20
+	catchUpBurstSize = 2 * maxMessageSize
 )
 
 // replica is the Raft node of one group. It belongs to the event loop.
@@ -66,11 +70,8 @@ type replica struct {
 	// offeredSnapshot is set while Raft decides whether it needs that snapshot.
 	offeredSnapshot *stagedSnapshot
 
-	checksums map[uint64]*raftgrouppb.StateChecksum
-	// verifiedIndex is the last index at which all voters had the same checksum.
-	verifiedIndex uint64
-	// hasDiverged is set if no two voters agreed at the last comparison.
-	hasDiverged bool
+	checksums  map[uint64]*raftgrouppb.StateChecksum
+	comparison Comparison
 }
 
 // newReplica takes a log that contains or ends at the applied index.
@@ -113,6 +114,27 @@ func (replica *replica) Snapshot() (*raftpb.Snapshot, error) {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
 	return toRaftSnapshot(&raftgrouppb.AppliedState{Index: index, Term: replica.getTerm(index), Configuration: replica.configuration}), nil
+}
+
+// Entries implements raft.Storage. It paces the applied entries that a leader
+// reads for followers that are behind, because reading and encoding them delays
+// every group. Raft asks again at the follower's next response.
+func (replica *replica) Entries(start, end, maxSize uint64) ([]*raftpb.Entry, error) {
+	// Only reads for an append message have this size limit, and only they may come back empty.
+	if maxSize != maxMessageSize || start > replica.applier.appliedIndex.Load() {
+		return replica.raftLog.Entries(start, end, maxSize)
+	}
+	limiter := replica.host.catchUpLimiter
+	if start > replica.truncatedIndex && limiter.Tokens() <= 0 {
+		return nil, nil
+	}
+	entries, err := replica.raftLog.Entries(start, end, maxSize)
+	size := uint64(0)
+	for _, entry := range entries {
+		size += getEntrySize(entry)
+	}
+	limiter.ReserveN(time.Now(), min(int(size), catchUpBurstSize))
+	return entries, err
 }
 
 func (replica *replica) isVoter(id uint64) bool {

@@ -19,6 +19,8 @@ type groupSlot struct {
 	hasData bool
 	// busyCount is the number of unfinished stops and deletions, during which no replica may start.
 	busyCount int
+	// onCompared, if set, receives the next comparison of the group's replicas.
+	onCompared func(Comparison)
 }
 
 func (host *Host) getFactory(group GroupID) Factory {

@@ -33,11 +33,10 @@ type GroupStatus struct {
 	// IsCaughtUp reports whether the replica has a leader and has applied what was committed a maintenance round ago.
 	IsCaughtUp bool   `json:"is_caught_up"`
 	LogSize    uint64 `json:"log_size"`
-	// VerifiedIndex is the last index at which all voters had the same checksum, since this node started.
-	VerifiedIndex uint64          `json:"verified_index"`
-	HasDiverged   bool            `json:"has_diverged"`
-	Voters        []volume.NodeID `json:"voters"`
-	Learners      []volume.NodeID `json:"learners,omitempty"`
+	// Comparison is the latest since the replica started.
+	Comparison Comparison      `json:"comparison"`
+	Voters     []volume.NodeID `json:"voters"`
+	Learners   []volume.NodeID `json:"learners,omitempty"`
 	// Followers is set on the leader.
 	Followers []FollowerStatus `json:"followers,omitempty"`
 }
@@ -82,7 +81,7 @@ func (replica *replica) fillStatus(status *GroupStatus, previous GroupStatus) {
 	status.CommitIndex = max(replica.record.CommitIndex, replica.leaderCommitIndex)
 	status.AppliedIndex = replica.applier.appliedIndex.Load()
 	status.IsCaughtUp = status.Leader != 0 && previous.Leader != 0 && status.AppliedIndex >= max(previous.CommitIndex, 1)
-	status.LogSize, status.VerifiedIndex, status.HasDiverged = replica.size, replica.verifiedIndex, replica.hasDiverged
+	status.LogSize, status.Comparison = replica.size, replica.comparison
 	for _, voter := range slices.Concat(replica.configuration.GetVoters(), replica.configuration.GetOutgoingVoters()) {
 		status.Voters = append(status.Voters, getReplicaNode(voter))
 	}

@@ -48,7 +48,7 @@ func newRaftSection(self volume.NodeID, status *raftgroup.Status, clusterMap *cl
 		section.Values[prefix+"_leader"] = int64(group.Leader)
 		section.Values[prefix+"_term"] = int64(group.Term)
 		section.Values[prefix+"_applied_index"] = int64(group.AppliedIndex)
-		section.Values[prefix+"_verified_index"] = int64(group.VerifiedIndex)
+		section.Values[prefix+"_compared_index"] = int64(group.Comparison.Index)
 		section.Values[prefix+"_lag"] = int64(group.CommitIndex - min(group.AppliedIndex, group.CommitIndex))
 		section.Values[prefix+"_voter_count"] = int64(len(group.Voters))
 		section.Values[prefix+"_learner_count"] = int64(len(group.Learners))
@@ -83,7 +83,7 @@ func getReplicaProblem(group raftgroup.GroupStatus) string {
 		return "no leader"
 	case !group.IsVoter || len(group.Voters) != volume.RegionCount || !group.IsCaughtUp:
 		return "catching up"
-	case group.HasDiverged:
+	case group.Comparison.DistinctCount == volume.RegionCount:
 		return "all three replicas have different checksums"
 	}
 	return ""

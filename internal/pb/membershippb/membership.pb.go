@@ -208,6 +208,102 @@ func (x *ReplicaReport) GetIsSettledVoter() bool {
 	return false
 }
 
+type CompareRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompareRequest) Reset() {
+	*x = CompareRequest{}
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompareRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompareRequest) ProtoMessage() {}
+
+func (x *CompareRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
+func (*CompareRequest) Descriptor() ([]byte, []int) {
+	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CompareRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+type Comparison struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	DistinctCount uint32                 `protobuf:"varint,2,opt,name=distinct_count,json=distinctCount,proto3" json:"distinct_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Comparison) Reset() {
+	*x = Comparison{}
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Comparison) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Comparison) ProtoMessage() {}
+
+func (x *Comparison) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
+func (*Comparison) Descriptor() ([]byte, []int) {
+	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Comparison) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Comparison) GetDistinctCount() uint32 {
+	if x != nil {
+		return x.DistinctCount
+	}
+	return 0
+}
+
 type NodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -217,7 +313,7 @@ type NodeRequest struct {
 
 func (x *NodeRequest) Reset() {
 	*x = NodeRequest{}
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[3]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -229,7 +325,7 @@ func (x *NodeRequest) String() string {
 func (*NodeRequest) ProtoMessage() {}
 
 func (x *NodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[3]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -242,7 +338,7 @@ func (x *NodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRequest.ProtoReflect.Descriptor instead.
 func (*NodeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{3}
+	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeRequest) GetNode() uint32 {
@@ -263,7 +359,7 @@ type DrainProgress struct {
 
 func (x *DrainProgress) Reset() {
 	*x = DrainProgress{}
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[4]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -275,7 +371,7 @@ func (x *DrainProgress) String() string {
 func (*DrainProgress) ProtoMessage() {}
 
 func (x *DrainProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[4]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -288,7 +384,7 @@ func (x *DrainProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainProgress.ProtoReflect.Descriptor instead.
 func (*DrainProgress) Descriptor() ([]byte, []int) {
-	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DrainProgress) GetRaftGroupCount() uint32 {
@@ -314,7 +410,7 @@ type OutTimeoutRequest struct {
 
 func (x *OutTimeoutRequest) Reset() {
 	*x = OutTimeoutRequest{}
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[5]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +422,7 @@ func (x *OutTimeoutRequest) String() string {
 func (*OutTimeoutRequest) ProtoMessage() {}
 
 func (x *OutTimeoutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[5]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +435,7 @@ func (x *OutTimeoutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutTimeoutRequest.ProtoReflect.Descriptor instead.
 func (*OutTimeoutRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OutTimeoutRequest) GetNanoseconds() int64 {
@@ -369,7 +465,13 @@ const file_internal_pb_membershippb_membership_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\fis_caught_up\x18\x02 \x01(\bR\n" +
 	"isCaughtUp\x12(\n" +
-	"\x10is_settled_voter\x18\x03 \x01(\bR\x0eisSettledVoter\"!\n" +
+	"\x10is_settled_voter\x18\x03 \x01(\bR\x0eisSettledVoter\"&\n" +
+	"\x0eCompareRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\"I\n" +
+	"\n" +
+	"Comparison\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12%\n" +
+	"\x0edistinct_count\x18\x02 \x01(\rR\rdistinctCount\"!\n" +
 	"\vNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\"m\n" +
 	"\rDrainProgress\x12(\n" +
@@ -378,7 +480,7 @@ const file_internal_pb_membershippb_membership_proto_rawDesc = "" +
 	"\x11OutTimeoutRequest\x12 \n" +
 	"\vnanoseconds\x18\x01 \x01(\x03R\vnanoseconds2b\n" +
 	"\x0eMembershipPeer\x12P\n" +
-	"\rGetNodeReport\x12\".kivo.membership.NodeReportRequest\x1a\x1b.kivo.membership.NodeReport2\xf0\x02\n" +
+	"\rGetNodeReport\x12\".kivo.membership.NodeReportRequest\x1a\x1b.kivo.membership.NodeReport2\xc1\x03\n" +
 	"\x0fMembershipAdmin\x127\n" +
 	"\aAddNode\x12\x12.kivo.cluster.Node\x1a\x18.kivo.cluster.ClusterMap\x12I\n" +
 	"\tDrainNode\x12\x1c.kivo.membership.NodeRequest\x1a\x1e.kivo.membership.DrainProgress\x12D\n" +
@@ -386,7 +488,8 @@ const file_internal_pb_membershippb_membership_proto_rawDesc = "" +
 	"ResumeNode\x12\x1c.kivo.membership.NodeRequest\x1a\x18.kivo.cluster.ClusterMap\x12D\n" +
 	"\n" +
 	"RemoveNode\x12\x1c.kivo.membership.NodeRequest\x1a\x18.kivo.cluster.ClusterMap\x12M\n" +
-	"\rSetOutTimeout\x12\".kivo.membership.OutTimeoutRequest\x1a\x18.kivo.cluster.ClusterMapB1Z/github.com/kivane/kivo/internal/pb/membershippbb\x06proto3"
+	"\rSetOutTimeout\x12\".kivo.membership.OutTimeoutRequest\x1a\x18.kivo.cluster.ClusterMap\x12O\n" +
+	"\x0fCompareReplicas\x12\x1f.kivo.membership.CompareRequest\x1a\x1b.kivo.membership.ComparisonB1Z/github.com/kivane/kivo/internal/pb/membershippbb\x06proto3"
 
 var (
 	file_internal_pb_membershippb_membership_proto_rawDescOnce sync.Once
@@ -400,33 +503,37 @@ func file_internal_pb_membershippb_membership_proto_rawDescGZIP() []byte {
 	return file_internal_pb_membershippb_membership_proto_rawDescData
 }
 
-var file_internal_pb_membershippb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_pb_membershippb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_pb_membershippb_membership_proto_goTypes = []any{
 	(*NodeReportRequest)(nil),    // 0: kivo.membership.NodeReportRequest
 	(*NodeReport)(nil),           // 1: kivo.membership.NodeReport
 	(*ReplicaReport)(nil),        // 2: kivo.membership.ReplicaReport
-	(*NodeRequest)(nil),          // 3: kivo.membership.NodeRequest
-	(*DrainProgress)(nil),        // 4: kivo.membership.DrainProgress
-	(*OutTimeoutRequest)(nil),    // 5: kivo.membership.OutTimeoutRequest
-	(*clusterpb.Node)(nil),       // 6: kivo.cluster.Node
-	(*clusterpb.ClusterMap)(nil), // 7: kivo.cluster.ClusterMap
+	(*CompareRequest)(nil),       // 3: kivo.membership.CompareRequest
+	(*Comparison)(nil),           // 4: kivo.membership.Comparison
+	(*NodeRequest)(nil),          // 5: kivo.membership.NodeRequest
+	(*DrainProgress)(nil),        // 6: kivo.membership.DrainProgress
+	(*OutTimeoutRequest)(nil),    // 7: kivo.membership.OutTimeoutRequest
+	(*clusterpb.Node)(nil),       // 8: kivo.cluster.Node
+	(*clusterpb.ClusterMap)(nil), // 9: kivo.cluster.ClusterMap
 }
 var file_internal_pb_membershippb_membership_proto_depIdxs = []int32{
 	2, // 0: kivo.membership.NodeReport.replicas:type_name -> kivo.membership.ReplicaReport
 	0, // 1: kivo.membership.MembershipPeer.GetNodeReport:input_type -> kivo.membership.NodeReportRequest
-	6, // 2: kivo.membership.MembershipAdmin.AddNode:input_type -> kivo.cluster.Node
-	3, // 3: kivo.membership.MembershipAdmin.DrainNode:input_type -> kivo.membership.NodeRequest
-	3, // 4: kivo.membership.MembershipAdmin.ResumeNode:input_type -> kivo.membership.NodeRequest
-	3, // 5: kivo.membership.MembershipAdmin.RemoveNode:input_type -> kivo.membership.NodeRequest
-	5, // 6: kivo.membership.MembershipAdmin.SetOutTimeout:input_type -> kivo.membership.OutTimeoutRequest
-	1, // 7: kivo.membership.MembershipPeer.GetNodeReport:output_type -> kivo.membership.NodeReport
-	7, // 8: kivo.membership.MembershipAdmin.AddNode:output_type -> kivo.cluster.ClusterMap
-	4, // 9: kivo.membership.MembershipAdmin.DrainNode:output_type -> kivo.membership.DrainProgress
-	7, // 10: kivo.membership.MembershipAdmin.ResumeNode:output_type -> kivo.cluster.ClusterMap
-	7, // 11: kivo.membership.MembershipAdmin.RemoveNode:output_type -> kivo.cluster.ClusterMap
-	7, // 12: kivo.membership.MembershipAdmin.SetOutTimeout:output_type -> kivo.cluster.ClusterMap
-	7, // [7:13] is the sub-list for method output_type
-	1, // [1:7] is the sub-list for method input_type
+	8, // 2: kivo.membership.MembershipAdmin.AddNode:input_type -> kivo.cluster.Node
+	5, // 3: kivo.membership.MembershipAdmin.DrainNode:input_type -> kivo.membership.NodeRequest
+	5, // 4: kivo.membership.MembershipAdmin.ResumeNode:input_type -> kivo.membership.NodeRequest
+	5, // 5: kivo.membership.MembershipAdmin.RemoveNode:input_type -> kivo.membership.NodeRequest
+	7, // 6: kivo.membership.MembershipAdmin.SetOutTimeout:input_type -> kivo.membership.OutTimeoutRequest
+	3, // 7: kivo.membership.MembershipAdmin.CompareReplicas:input_type -> kivo.membership.CompareRequest
+	1, // 8: kivo.membership.MembershipPeer.GetNodeReport:output_type -> kivo.membership.NodeReport
+	9, // 9: kivo.membership.MembershipAdmin.AddNode:output_type -> kivo.cluster.ClusterMap
+	6, // 10: kivo.membership.MembershipAdmin.DrainNode:output_type -> kivo.membership.DrainProgress
+	9, // 11: kivo.membership.MembershipAdmin.ResumeNode:output_type -> kivo.cluster.ClusterMap
+	9, // 12: kivo.membership.MembershipAdmin.RemoveNode:output_type -> kivo.cluster.ClusterMap
+	9, // 13: kivo.membership.MembershipAdmin.SetOutTimeout:output_type -> kivo.cluster.ClusterMap
+	4, // 14: kivo.membership.MembershipAdmin.CompareReplicas:output_type -> kivo.membership.Comparison
+	8, // [8:15] is the sub-list for method output_type
+	1, // [1:8] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
 	1, // [1:1] is the sub-list for extension extendee
 	0, // [0:1] is the sub-list for field type_name
@@ -443,7 +550,7 @@ func file_internal_pb_membershippb_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_membershippb_membership_proto_rawDesc), len(file_internal_pb_membershippb_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

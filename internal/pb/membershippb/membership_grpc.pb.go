@@ -126,11 +126,12 @@ var MembershipPeer_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	MembershipAdmin_AddNode_FullMethodName       = "/kivo.membership.MembershipAdmin/AddNode"
-	MembershipAdmin_DrainNode_FullMethodName     = "/kivo.membership.MembershipAdmin/DrainNode"
-	MembershipAdmin_ResumeNode_FullMethodName    = "/kivo.membership.MembershipAdmin/ResumeNode"
-	MembershipAdmin_RemoveNode_FullMethodName    = "/kivo.membership.MembershipAdmin/RemoveNode"
-	MembershipAdmin_SetOutTimeout_FullMethodName = "/kivo.membership.MembershipAdmin/SetOutTimeout"
+	MembershipAdmin_AddNode_FullMethodName         = "/kivo.membership.MembershipAdmin/AddNode"
+	MembershipAdmin_DrainNode_FullMethodName       = "/kivo.membership.MembershipAdmin/DrainNode"
+	MembershipAdmin_ResumeNode_FullMethodName      = "/kivo.membership.MembershipAdmin/ResumeNode"
+	MembershipAdmin_RemoveNode_FullMethodName      = "/kivo.membership.MembershipAdmin/RemoveNode"
+	MembershipAdmin_SetOutTimeout_FullMethodName   = "/kivo.membership.MembershipAdmin/SetOutTimeout"
+	MembershipAdmin_CompareReplicas_FullMethodName = "/kivo.membership.MembershipAdmin/CompareReplicas"
 )
 
 // MembershipAdminClient is the client API for MembershipAdmin service.
@@ -148,6 +149,8 @@ type MembershipAdminClient interface {
 	// RemoveNode removes a node whose drain is complete.
 	RemoveNode(ctx context.Context, in *NodeRequest, opts ...grpc.CallOption) (*clusterpb.ClusterMap, error)
 	SetOutTimeout(ctx context.Context, in *OutTimeoutRequest, opts ...grpc.CallOption) (*clusterpb.ClusterMap, error)
+	// CompareReplicas compares the checksums of a Raft group's voters. The node must be one of them.
+	CompareReplicas(ctx context.Context, in *CompareRequest, opts ...grpc.CallOption) (*Comparison, error)
 }
 
 type membershipAdminClient struct {
@@ -208,6 +211,16 @@ func (c *membershipAdminClient) SetOutTimeout(ctx context.Context, in *OutTimeou
 	return out, nil
 }
 
+func (c *membershipAdminClient) CompareReplicas(ctx context.Context, in *CompareRequest, opts ...grpc.CallOption) (*Comparison, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Comparison)
+	err := c.cc.Invoke(ctx, MembershipAdmin_CompareReplicas_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // MembershipAdminServer is the server API for MembershipAdmin service.
 // All implementations must embed UnimplementedMembershipAdminServer
 // for forward compatibility.
@@ -223,6 +236,8 @@ type MembershipAdminServer interface {
 	// RemoveNode removes a node whose drain is complete.
 	RemoveNode(context.Context, *NodeRequest) (*clusterpb.ClusterMap, error)
 	SetOutTimeout(context.Context, *OutTimeoutRequest) (*clusterpb.ClusterMap, error)
+	// CompareReplicas compares the checksums of a Raft group's voters. The node must be one of them.
+	CompareReplicas(context.Context, *CompareRequest) (*Comparison, error)
 	mustEmbedUnimplementedMembershipAdminServer()
 }
 
@@ -247,6 +262,9 @@ func (UnimplementedMembershipAdminServer) RemoveNode(context.Context, *NodeReque
 }
 func (UnimplementedMembershipAdminServer) SetOutTimeout(context.Context, *OutTimeoutRequest) (*clusterpb.ClusterMap, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetOutTimeout not implemented")
+}
+func (UnimplementedMembershipAdminServer) CompareReplicas(context.Context, *CompareRequest) (*Comparison, error) {
+	return nil, status.Error(codes.Unimplemented, "method CompareReplicas not implemented")
 }
 func (UnimplementedMembershipAdminServer) mustEmbedUnimplementedMembershipAdminServer() {}
 func (UnimplementedMembershipAdminServer) testEmbeddedByValue()                         {}
@@ -359,6 +377,24 @@ func _MembershipAdmin_SetOutTimeout_Handler(srv interface{}, ctx context.Context
 	return interceptor(ctx, in, info, handler)
 }
 
+func _MembershipAdmin_CompareReplicas_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CompareRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipAdminServer).CompareReplicas(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: MembershipAdmin_CompareReplicas_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipAdminServer).CompareReplicas(ctx, req.(*CompareRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // MembershipAdmin_ServiceDesc is the grpc.ServiceDesc for MembershipAdmin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -385,6 +421,10 @@ var MembershipAdmin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetOutTimeout",
 			Handler:    _MembershipAdmin_SetOutTimeout_Handler,
+		},
+		{
+			MethodName: "CompareReplicas",
+			Handler:    _MembershipAdmin_CompareReplicas_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
