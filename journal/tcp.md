@@ -44,3 +44,9 @@ connection therefore switches to BBR before the first write after a 200 ms gap, 
 and 10 messages/s its p99 was 72 and 75. Where the sysctl is 0, it stays on CUBIC.
 
 Not measured: lossy links, where BBR should give bulk transfers more bandwidth than CUBIC does.
+
+## One system call per flush
+
+A profile of a node that forwards bulk data showed 20% in `write`, because crypto/tls writes each 16 KiB record by
+itself. Collecting the records of one gRPC flush cut the CPU time of both ends of a loopback stream from 2.91, 2.99, 2.99
+and 2.84 s/GB to 2.68, 2.36, 2.35 and 2.51 (`BenchmarkStream`, alternating runs, on an overloaded host).

@@ -29,11 +29,13 @@ type peerInfo struct {
 
 func (rotating rotatingTLS) ClientHandshake(ctx context.Context, _ string, connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	tlsConfig := rotating.credentials.NewClientConfig(rotating.target)
-	return credentials.NewTLS(tlsConfig).ClientHandshake(ctx, tlsConfig.ServerName, connection)
+	return batchRecords(connection, func(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
+		return credentials.NewTLS(tlsConfig).ClientHandshake(ctx, tlsConfig.ServerName, connection)
+	})
 }
 
 func (rotating rotatingTLS) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	secured, info, err := credentials.NewTLS(rotating.credentials.NewServerConfig()).ServerHandshake(connection)
+	secured, info, err := batchRecords(connection, credentials.NewTLS(rotating.credentials.NewServerConfig()).ServerHandshake)
 	if err != nil {
 		return nil, nil, err
 	}
