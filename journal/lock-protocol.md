@@ -38,7 +38,8 @@ in ms, for east / west / europe. The three changes were built together, and each
 | Pipeline a table's operations | three regions loop on one lock, holding it 5 ms | 6-7 / 6-115 / 204-225 | 165-182 in each |
 
 Pipelining is a trade-off. With one operation in flight per table, a mount's next request waited for the answer to its
-release. Europe was then missing from the queue for 70 ms, and east and west relocked locally in that time: 35 to 41 locks
+release. By our reading, a mount was then missing from the queue for one commit, and the next holder relocked
+locally meanwhile. We measured 35 to 41 locks
 per second in all, of which europe got 4.5. With pipelining the order is strict: 14 to 18 per second, equally shared. We
 kept the strict order. The lost throughput exists only for critical sections that save nothing, since one save outlasts
 the gap. The unpipelined version is the parent of the commit "Pipeline lock operations and cut trips from first locks".
