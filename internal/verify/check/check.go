@@ -19,7 +19,9 @@ const (
 	// minCompletedShare is the share of completed operations below which a run is inconclusive.
 	minCompletedShare = 0.5
 
-	maxViolationsPerCheck = 5
+	maxViolationsPerCheck = 10
+	// maxSimilarViolations keeps one frequent violation from hiding a rare one.
+	maxSimilarViolations = 2
 	maxExampleOperations  = 12
 
 	errnoNotFound = "ENOENT"
@@ -83,20 +85,32 @@ type Finding struct {
 	// EvidenceCount is the number of results that could have contradicted the promise.
 	EvidenceCount  int `json:"evidence_count"`
 	ViolationCount int `json:"violation_count"`
-	// Violations holds the first maxViolationsPerCheck.
+	// Violations holds a sample.
 	Violations []Violation `json:"violations,omitempty"`
 	// Doubt says why the check is inconclusive.
 	Doubt string `json:"doubt,omitempty"`
+
+	similarCounts map[violationClass]int
+}
+
+// violationClass identifies similar violations, by their message and their last operation.
+type violationClass struct {
+	format   string
+	workload history.Workload
+	kind     history.Kind
 }
 
 // addViolation records a counter-example. Nil operations are skipped.
 func (f *Finding) addViolation(example []*operation, format string, arguments ...any) {
-	if f.ViolationCount++; len(f.Violations) == maxViolationsPerCheck {
-		return
-	}
+	f.ViolationCount++
 	example = slices.DeleteFunc(slices.Clone(example), func(o *operation) bool { return o == nil })
 	history.SortOperations(example)
 	example = slices.Compact(example)
+	last := example[len(example)-1]
+	class := violationClass{format, last.Workload, last.Kind}
+	if f.similarCounts[class]++; f.similarCounts[class] > maxSimilarViolations || len(f.Violations) == maxViolationsPerCheck {
+		return
+	}
 	message := fmt.Sprintf(format, arguments...)
 	if omittedCount := len(example) - maxExampleOperations; omittedCount > 0 {
 		example, message = example[omittedCount:], fmt.Sprintf("%s (%d earlier operations omitted)", message, omittedCount)
@@ -118,7 +132,7 @@ func Run(run *history.History) *Report {
 }
 
 func (d definition) evaluate(run *history.History) Finding {
-	finding := Finding{Check: d.name, Promises: d.promises}
+	finding := Finding{Check: d.name, Promises: d.promises, similarCounts: make(map[violationClass]int)}
 	operations := run.Operations
 	if d.workload != "" {
 		operations = filterOperations(operations, func(o *operation) bool { return o.Workload == d.workload })

@@ -41,7 +41,7 @@ func (m sequentialModel[State]) check(finding *Finding, operations []*operation)
 	operations = m.dropUninformative(operations)
 	switch m.search(operations, searchTimeout) {
 	case porcupine.Illegal:
-		if len(finding.Violations) < maxViolationsPerCheck {
+		if finding.ViolationCount < maxViolationsPerCheck {
 			operations = m.shrink(operations)
 		}
 		finding.addViolation(operations, "no order of these operations explains their results")

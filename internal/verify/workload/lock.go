@@ -22,7 +22,7 @@ type lockedRegister struct {
 
 var lockedRegisters = []lockedRegister{
 	{"data/flock", "data/flock", 2 << 10, []string{"flock"}},
-	{"data/flock-guarded", "locks/flock", 16 << 10, []string{"flock"}},
+	{"data/flock-guarded", remoteDirectory + "/flock", 16 << 10, []string{"flock"}},
 	{"data/fcntl", "data/fcntl", 16 << 10, []string{"posix", "ofd"}},
 	{"data/fcntl-guarded", "locks/fcntl", 2 << 10, []string{"posix", "ofd"}},
 }
@@ -31,7 +31,7 @@ var lockedRegisters = []lockedRegister{
 // every register. One goroutine per register opens its files, because closing
 // any descriptor releases the POSIX locks of the whole process.
 var lockDefinition = definition{
-	directories: []string{"data", "locks"},
+	directories: []string{"data", "locks", "unused", remoteDirectory},
 	files:       listLockFiles(),
 	newSteps: func() (steps []func(*client)) {
 		for _, register := range lockedRegisters {

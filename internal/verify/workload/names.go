@@ -31,7 +31,7 @@ var exclusiveDefinition = definition{
 
 // In the names workload all workers create, remove, look up and list the same name.
 var namesDefinition = definition{
-	directories: []string{"shared", "idle", "sources"},
+	directories: []string{"shared", "idle", "sources", remoteDirectory},
 	newSteps:    func() []func(*client) { return []func(*client){newChangeNameStep(), observeName} },
 	audit:       func(c *client) { c.auditEach([]string{"shared", "idle"}, (*client).auditNames) },
 }
@@ -77,7 +77,7 @@ func (c *client) changeName(key string) bool {
 }
 
 func (c *client) createName(key string, fileType history.FileType, method string) bool {
-	source := path.Join("sources", c.generateValue().String())
+	source := path.Join(chooseOne(c, "sources", remoteDirectory), c.generateValue().String())
 	if method == "link" || method == "rename" {
 		if !c.stageFile(source, func(path string) error { return saveFile(path, os.O_CREATE, nil) }) {
 			return false

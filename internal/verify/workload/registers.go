@@ -55,7 +55,7 @@ func (c *client) chooseReadKey(keys []string) string {
 var (
 	replaceKeys       = []string{"busy/a", "busy/b", "quiet/a", "idle/a"}
 	replaceDefinition = definition{
-		directories: []string{"busy", "quiet", "idle", "staging"},
+		directories: []string{"busy", "quiet", "idle", "staging", remoteDirectory},
 		files:       mapToSize(replaceKeys, blockSize),
 		newSteps: listSteps(replaceFile, func(c *client) {
 			if key := c.chooseReadKey(replaceKeys); c.drawChance(0.3) {
@@ -74,7 +74,7 @@ func replaceFile(c *client) {
 	operation := history.Operation{
 		Kind: history.Write, Key: c.chooseWriteKey(replaceKeys), Value: c.generateValue(), Size: c.generateSize(),
 	}
-	temporaryName := path.Join(chooseOne(c, "staging", path.Dir(operation.Key)), operation.Value.String())
+	temporaryName := path.Join(chooseOne(c, "staging", remoteDirectory, path.Dir(operation.Key)), operation.Value.String())
 	if c.stageFile(temporaryName, func(path string) error { return saveStampedFile(path, operation.Value, operation.Size) }) {
 		c.call(operation, func(*history.Result) error {
 			return renamePath(c.getPath(temporaryName), c.getPath(operation.Key), 0)

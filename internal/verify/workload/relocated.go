@@ -3,6 +3,7 @@ package workload
 import (
 	"os"
 	"path"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -11,32 +12,33 @@ import (
 )
 
 // The relocated workload is the overwrite workload inside a tree that moves
-// between two parents. Each move can change the owner of every file in the tree,
+// among four parents. Each move can change the owner of every file in the tree,
 // and the lease that covers it, without changing the file.
 var relocatedDefinition = definition{
-	directories: []string{"right", "left/tree/busy", "left/tree/quiet", "left/tree/idle"},
+	directories: slices.Concat(treeParents, []string{"a/tree/busy", "a/tree/quiet", "a/tree/idle"}),
 	files:       listRelocatedFiles(),
 	newSteps:    listSteps(relocateTree, runInTree(overwriteFile), runInTree(readOverwrittenFile)),
 	audit:       runInTree(overwriteDefinition.audit),
 }
 
-var treeParents = []string{"left", "right"}
+var treeParents = []string{"a", "b", "c", remoteDirectory}
 
 func listRelocatedFiles() map[string]int64 {
 	files := make(map[string]int64)
 	for key, size := range overwriteFiles {
-		files[path.Join("left/tree", key)] = size
+		files[path.Join("a/tree", key)] = size
 	}
 	return files
 }
 
 func relocateTree(c *client) {
-	if c.sleepUpTo(30 * time.Second); c.ctx.Err() != nil {
+	if c.sleepUpTo(15 * time.Second); c.ctx.Err() != nil {
 		return
 	}
-	index := c.random.IntN(len(treeParents))
-	c.call(history.Operation{Kind: history.Stage, Key: "tree", Method: "to " + treeParents[1-index]}, func(result *history.Result) error {
-		return expectErrno(result, renamePath(c.getPath(treeParents[index], "tree"), c.getPath(treeParents[1-index], "tree"), 0), unix.ENOENT)
+	parents := c.random.Perm(len(treeParents))
+	source, destination := treeParents[parents[0]], treeParents[parents[1]]
+	c.call(history.Operation{Kind: history.Stage, Key: "tree", Method: source + " to " + destination}, func(result *history.Result) error {
+		return expectErrno(result, renamePath(c.getPath(source, "tree"), c.getPath(destination, "tree"), 0), unix.ENOENT)
 	})
 }
 

@@ -24,6 +24,9 @@ import (
 // auditConcurrency is the number of files that one workload audits at a time.
 const auditConcurrency = 16
 
+// remoteDirectory is likely to lie in another shard than its siblings, if it is created after three of them.
+const remoteDirectory = "7"
+
 // definition is one workload.
 type definition struct {
 	// directories, and files with the size of their initial content, exist before the first step.
@@ -58,7 +61,9 @@ func ListPaths(workloads []history.Workload) (paths []string) {
 	for _, name := range workloads {
 		paths = append(paths, string(name))
 		if name == history.Relocated {
-			paths = append(paths, filepath.Join(string(name), treeParents[0]), filepath.Join(string(name), treeParents[1]))
+			for _, parent := range treeParents {
+				paths = append(paths, filepath.Join(string(name), parent))
+			}
 		}
 		if name == history.Moves || name == history.Unlinked || name == history.Relocated {
 			continue
