@@ -70,7 +70,7 @@ groups:
         expr: increase(kivo_mount_failed_closes_total[15m]) > 0
         labels: {severity: critical}
         annotations:
-          summary: A close failed, so a file was not saved. Shells ignore this error; the mount's log names the file.
+          summary: A close failed, so a file was not saved. Shells ignore this error; the mount's log names the inode and the process.
       - alert: KivoMountRemote
         expr: kivo_client_remote_shards > 0
         for: 10m
