@@ -22,7 +22,7 @@ const (
 	maxViolationsPerCheck = 10
 	// maxSimilarViolations keeps one frequent violation from hiding a rare one.
 	maxSimilarViolations = 2
-	maxExampleOperations  = 12
+	maxExampleOperations = 12
 
 	errnoNotFound = "ENOENT"
 )

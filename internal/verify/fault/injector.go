@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os/exec"
+	"sync"
 	"time"
 
 	"github.com/kivane/kivo/internal/verify/history"
@@ -14,7 +15,7 @@ import (
 
 const (
 	commandTimeout    = 2 * time.Minute
-	tryHandoffTimeout = 3 * time.Second
+	tryHandoffTimeout = 10 * time.Second
 	healthTimeout     = 100 * time.Second
 )
 
@@ -25,6 +26,8 @@ type Injector struct {
 	Executable string
 	// Directory is the dev cluster's directory, and AdminConfigPath its admin.yaml.
 	Directory, AdminConfigPath string
+
+	handoffs sync.WaitGroup
 }
 
 // Run injects plans until ctx ends or an action fails, and leaves no fault in
@@ -35,6 +38,7 @@ func (i *Injector) Run(ctx context.Context, clock history.Clock, outputDirectory
 		return err
 	}
 	defer func() { err = errors.Join(err, writer.Close()) }()
+	defer i.handoffs.Wait()
 	for {
 		plan := i.Schedule.DrawPlan()
 		if sleep(ctx, plan.Gap); ctx.Err() != nil {
@@ -82,8 +86,10 @@ func (i *Injector) runAction(ctx context.Context, action Action) error {
 	case Handoff:
 		return i.runCommand(ctx, commandTimeout, "owner", "move", "--config", i.AdminConfigPath, action.Path, action.Target)
 	case TryHandoff:
-		err := i.runCommand(ctx, tryHandoffTimeout, "owner", "move", "--config", i.AdminConfigPath, action.Path, action.Target)
-		slog.Debug("tried a handoff", "path", action.Path, "region", action.Target, "error", err)
+		i.handoffs.Go(func() {
+			err := i.runCommand(ctx, tryHandoffTimeout, "owner", "move", "--config", i.AdminConfigPath, action.Path, action.Target)
+			slog.Debug("tried a handoff", "path", action.Path, "region", action.Target, "error", err)
+		})
 		return nil
 	case WaitHealthy:
 		return i.runCommand(ctx, commandTimeout, "status", "--config", i.AdminConfigPath, "--wait-healthy", healthTimeout.String())

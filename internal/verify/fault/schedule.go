@@ -33,7 +33,7 @@ const (
 const (
 	Sleep       Verb = "sleep"        // waits for Duration
 	Handoff     Verb = "handoff"      // moves the ownership of Path to the region Target
-	TryHandoff  Verb = "try-handoff"  // a Handoff that another fault may prevent
+	TryHandoff  Verb = "try-handoff"  // starts a Handoff that another fault may interrupt, and does not wait for it
 	WaitHealthy Verb = "wait-healthy" // waits until everything has three current copies
 )
 
@@ -94,6 +94,8 @@ var planners = map[string]func(*Schedule) Plan{
 	"wipe":             (*Schedule).planWipe,
 	"old-disk":         (*Schedule).planOldDisk,
 	"handoff":          (*Schedule).planHandoffs,
+	"handoff-crash":    (*Schedule).planHandoffCrash,
+	"crash-loop":       (*Schedule).planCrashLoop,
 	"overlap":          (*Schedule).planOverlap,
 }
 
@@ -225,7 +227,28 @@ func (s *Schedule) planHandoffs() Plan {
 	return Plan{Target: "workload paths", Hold: s.drawHandoffs(Handoff, 30)}
 }
 
-// planOverlap fails a region in the middle of handoffs, and then a mount while the region is down.
+// planHandoffCrash kills a region while several handoffs are at random steps.
+func (s *Schedule) planHandoffCrash() Plan {
+	plan := s.planOutage(Kill, s.topology.Regions)
+	var handoffs []Action
+	for _, handoff := range s.drawHandoffs(TryHandoff, 12) {
+		handoffs = append(handoffs, handoff, Action{Verb: Sleep, Duration: s.drawBetween(0, 100*time.Millisecond)})
+	}
+	plan.Inject, plan.Hold = append(handoffs, plan.Inject...), []Action{{Verb: Sleep, Duration: s.drawBetween(0, 5*time.Second)}}
+	return plan
+}
+
+// planCrashLoop kills a mount's daemon repeatedly, so that its transactions and uploads stop at random steps.
+func (s *Schedule) planCrashLoop() Plan {
+	plan := s.planMountOutage(Kill)
+	plan.Hold = nil
+	for range 5 {
+		plan.Hold = append(plan.Hold, plan.Undo[0], Action{Verb: Sleep, Duration: s.drawBetween(500*time.Millisecond, 3*time.Second)}, plan.Inject[0])
+	}
+	return plan
+}
+
+// planOverlap fails a region after handoffs, and then a mount while the region is down.
 func (s *Schedule) planOverlap() Plan {
 	region := s.planOutage(chooseOne(s, Partition, Kill, Pause), s.topology.Regions)
 	if region.Inject[0].Verb == Partition {
