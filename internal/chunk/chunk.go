@@ -18,6 +18,8 @@ var (
 	ErrCorrupt = errors.New("chunk is corrupt")
 	// ErrNoSpace means that a store has reached its capacity.
 	ErrNoSpace = errors.New("chunk store is full")
+	// ErrAwaitingCollection is an ErrNoSpace while deleted files still occupy space.
+	ErrAwaitingCollection = fmt.Errorf("%w until deleted files have been collected", ErrNoSpace)
 	// ErrRefused means that recovery or collection has given up on the upload.
 	ErrRefused = errors.New("chunk upload was refused")
 	// ErrUnauthorized means that the token does not belong to the chunk's session, or that the session has ended.

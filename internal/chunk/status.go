@@ -14,6 +14,7 @@ var statusCodes = []struct {
 }{
 	{ErrNotFound, codes.NotFound},
 	{ErrCorrupt, codes.DataLoss},
+	{ErrAwaitingCollection, codes.FailedPrecondition},
 	{ErrNoSpace, codes.OutOfRange},
 	{ErrRefused, codes.Aborted},
 	{ErrUnauthorized, codes.PermissionDenied},

@@ -52,8 +52,8 @@ type Client struct {
 	config      Config
 	metrics     metrics
 	lastCounter atomic.Uint64
-	// fullSince is when an upload first met ErrNoSpace, or nil if one has succeeded since.
-	fullSince atomic.Pointer[time.Time]
+	// waitingSince is when uploads began to meet chunk.ErrAwaitingCollection, or nil.
+	waitingSince atomic.Pointer[time.Time]
 
 	ctx     context.Context
 	cancel  context.CancelCauseFunc

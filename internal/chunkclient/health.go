@@ -51,6 +51,13 @@ func (client *Client) fetchHealth(ctx context.Context, node volume.NodeID) error
 	return nil
 }
 
+// expireHealth makes the next use of the view refresh it, after an answer that contradicts it.
+func (client *Client) expireHealth() {
+	client.mu.Lock()
+	defer client.mu.Unlock()
+	client.mu.health.fetchTime = time.Time{}
+}
+
 func (client *Client) isLocal(node *clusterpb.Node) bool {
 	return node != nil && volume.Region(node.Region) == client.config.Region
 }

@@ -14,9 +14,9 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// noSpaceTimeout is how long uploads wait for the collection of recently
-// deleted files after the stores have filled up.
-const noSpaceTimeout = 10 * time.Second
+// collectionTimeout is how long uploads wait for the space of deleted files. It
+// exceeds the time that collection waits for a client that was killed.
+const collectionTimeout = time.Minute
 
 // Upload is a chunk on its way to two regions.
 type Upload struct {
@@ -101,7 +101,7 @@ func (client *Client) storeChunk(ctx context.Context, token *metapb.SessionToken
 	}
 	start := time.Now()
 	err := client.retry(ctx, chunk.UploadTimeout, func(ctx context.Context) error {
-		return client.filterNoSpace(client.sendToAnyNode(ctx, reference, transfer))
+		return client.filterNoSpace(client.sendToAnyNode(ctx, reference, transfer), start)
 	})
 	if err != nil {
 		return fmt.Errorf("upload chunk %v: %w", reference.ID, err)
@@ -132,17 +132,23 @@ func (client *Client) sendToAnyNode(ctx context.Context, reference chunk.Referen
 	return errors.Join(failures...)
 }
 
-// filterNoSpace makes ErrNoSpace retryable until no upload has succeeded for noSpaceTimeout.
-func (client *Client) filterNoSpace(err error) error {
-	if err == nil {
-		client.fullSince.Store(nil)
+// filterNoSpace makes chunk.ErrAwaitingCollection retryable, which slows a
+// writer to the pace of collection. An unlinked file that stays open is awaited
+// only once: after collectionTimeout with no other result, uploads fail at once.
+func (client *Client) filterNoSpace(err error, start time.Time) error {
+	if err == nil || errors.Is(err, ErrNoSpace) && !errors.Is(err, chunk.ErrAwaitingCollection) {
+		client.waitingSince.Store(nil)
 	}
-	if !errors.Is(err, ErrNoSpace) {
+	if errors.Is(err, ErrNoSpace) {
+		client.expireHealth()
+	}
+	if !errors.Is(err, chunk.ErrAwaitingCollection) {
 		return err
 	}
-	client.fullSince.CompareAndSwap(nil, new(time.Now()))
-	if fullSince := client.fullSince.Load(); fullSince == nil || time.Since(*fullSince) < noSpaceTimeout {
-		return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
+	client.waitingSince.CompareAndSwap(nil, new(time.Now()))
+	waitingSince := client.waitingSince.Load()
+	if waitingSince != nil && time.Since(*waitingSince) >= collectionTimeout || time.Since(start) >= 2*collectionTimeout {
+		return err
 	}
-	return err
+	return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
 }

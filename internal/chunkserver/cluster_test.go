@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -57,25 +58,25 @@ type testNode struct {
 	wrapFS     func(vfs.FS) vfs.FS
 	clusterMap *clustermap.Holder
 	host       *memnet.Host
+	hasGarbage atomic.Bool
 	stop       func() // nil while the node is stopped.
 }
 
 // runCluster calls test in virtual time, with all groups on the first node of each region.
-func runCluster(t *testing.T, nodesPerRegion int, test func(t *testing.T, cluster *testCluster)) {
+func runCluster(t *testing.T, nodeCount int, test func(t *testing.T, cluster *testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := newTestCluster(t, nodesPerRegion)
+		cluster := newTestCluster(t, nodeCount)
 		cluster.startAll()
 		test(t, cluster)
 	})
 }
 
-func newTestCluster(t *testing.T, nodesPerRegion int) *testCluster {
+func newTestCluster(t *testing.T, nodeCount int) *testCluster {
 	settings := provision.NewCluster(topology.Regions())
 	settings.ShardCount, settings.PlacementGroupCount = 2, 4
-	for index := range nodesPerRegion {
-		for _, region := range settings.Regions {
-			provision.AddFounder(settings, region, fmt.Sprintf("%s-node-%d:7400", region, index))
-		}
+	for index := range nodeCount {
+		region := settings.Regions[index%volume.RegionCount]
+		provision.AddFounder(settings, region, fmt.Sprintf("%s-node-%d:7400", region, index/volume.RegionCount))
 	}
 	directory, err := provision.Create(t.TempDir(), settings, config.Node{DataDirectory: "/data"})
 	require.NoError(t, err)
@@ -125,6 +126,7 @@ func (node *testNode) start() {
 	server, err := Open(Config{
 		Node: node.member.ID, Region: region, FS: disk, Directory: "/chunks", Capacity: cluster.capacity, RepairRate: 8 << 20,
 		ClusterMap: node.clusterMap, Pool: pool, Links: mesh, Logger: logger, Registerer: registry,
+		HasPendingGarbage: node.hasGarbage.Load,
 		Authorize: func(_ context.Context, token *metapb.SessionToken) error {
 			if string(token.Secret) != testSecret {
 				return chunk.ErrUnauthorized

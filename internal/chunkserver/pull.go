@@ -116,6 +116,9 @@ func (replica *replica) sendExchange(exchange *exchange) error {
 	}
 	replica.state.Lock()
 	defer replica.state.Unlock()
+	if exchange.reply.GetHasPendingGarbage() {
+		replica.state.lastGarbageTime = time.Now()
+	}
 	if err == nil {
 		peer.usage, peer.failingSince = exchange.reply.Usage, time.Time{}
 	} else if peer.failingSince.IsZero() {

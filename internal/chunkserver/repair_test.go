@@ -31,7 +31,8 @@ func (node *testNode) requireSoleCopies(references ...*metapb.ChunkReference) {
 }
 
 func TestReturningRegionCopiesOnlyWhatItMissed(t *testing.T) {
-	runCluster(t, 1, func(t *testing.T, cluster *testCluster) {
+	t.Parallel()
+	runCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 		client, returning := cluster.newClient(east), cluster.nodes[europe]
 		earlier := client.uploadChunks(100, 1000)
 		cluster.waitUntilHealthy()
@@ -49,7 +50,8 @@ func TestReturningRegionCopiesOnlyWhatItMissed(t *testing.T) {
 }
 
 func TestHealthyStatusIsNeverStale(t *testing.T) {
-	runCluster(t, 1, func(t *testing.T, cluster *testCluster) {
+	t.Parallel()
+	runCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 		client := cluster.newClient(east)
 		for counter := range uint64(10) {
 			reference := client.makeReference(counter)
@@ -61,8 +63,9 @@ func TestHealthyStatusIsNeverStale(t *testing.T) {
 }
 
 func TestEmptyOrOldDiskIsRefilled(t *testing.T) {
+	t.Parallel()
 	for _, isWiped := range []bool{true, false} {
-		runCluster(t, 1, func(t *testing.T, cluster *testCluster) {
+		runCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 			client, node := cluster.newClient(east), cluster.nodes[west]
 			references := client.uploadChunks(10, 1000)
 			cluster.waitUntilHealthy()
@@ -82,7 +85,8 @@ func TestEmptyOrOldDiskIsRefilled(t *testing.T) {
 }
 
 func TestRefillIsThrottledAndReportsItsBacklog(t *testing.T) {
-	runCluster(t, 1, func(t *testing.T, cluster *testCluster) {
+	t.Parallel()
+	runCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 		const count, size, rate = 32, 256 << 10, 256 << 10
 		node := cluster.nodes[west]
 		cluster.newClient(east).uploadChunks(count, size)
@@ -98,7 +102,8 @@ func TestRefillIsThrottledAndReportsItsBacklog(t *testing.T) {
 }
 
 func TestRepairPagesThroughALongLog(t *testing.T) {
-	runCluster(t, 1, func(t *testing.T, cluster *testCluster) {
+	t.Parallel()
+	runCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 		client := cluster.newClient(east)
 		cluster.nodes[europe].kill()
 		references := client.uploadChunks(8, 1000)
@@ -116,7 +121,8 @@ func TestRepairPagesThroughALongLog(t *testing.T) {
 }
 
 func TestMovedGroupIsDroppedOnlyWhenThreeOthersHaveIt(t *testing.T) {
-	runCluster(t, 2, func(t *testing.T, cluster *testCluster) {
+	t.Parallel()
+	runCluster(t, 4, func(t *testing.T, cluster *testCluster) {
 		client, previous, next := cluster.newClient(east), cluster.nodes[east], cluster.nodes[3]
 		references := client.uploadChunks(30, 1000)
 		cluster.nodes[europe].kill()
@@ -136,7 +142,8 @@ func TestMovedGroupIsDroppedOnlyWhenThreeOthersHaveIt(t *testing.T) {
 }
 
 func TestGroupSurvivesMovingInAllRegionsAtOnce(t *testing.T) {
-	runCluster(t, 2, func(_ *testing.T, cluster *testCluster) {
+	t.Parallel()
+	runCluster(t, 6, func(_ *testing.T, cluster *testCluster) {
 		references := cluster.newClient(east).uploadChunks(30, 1000)
 		for region := range volume.Region(volume.RegionCount) {
 			cluster.moveGroups(region, cluster.nodes[3+region])
@@ -148,8 +155,9 @@ func TestGroupSurvivesMovingInAllRegionsAtOnce(t *testing.T) {
 }
 
 func TestFlippedBytesAreNeverServedAndAreRepaired(t *testing.T) {
+	t.Parallel()
 	for _, isRead := range []bool{true, false} {
-		runCluster(t, 1, func(t *testing.T, cluster *testCluster) {
+		runCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 			client, node := cluster.newClient(east), cluster.nodes[east]
 			references := client.uploadChunks(20, 40_000)
 			cluster.waitUntilHealthy()
@@ -164,7 +172,8 @@ func TestFlippedBytesAreNeverServedAndAreRepaired(t *testing.T) {
 }
 
 func TestChunkDamagedEverywhereIsReportedAsCorrupt(t *testing.T) {
-	runCluster(t, 1, func(t *testing.T, cluster *testCluster) {
+	t.Parallel()
+	runCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 		client := cluster.newClient(east)
 		reference := client.uploadChunks(1, 5000)[0]
 		cluster.waitUntilHealthy()
@@ -178,7 +187,8 @@ func TestChunkDamagedEverywhereIsReportedAsCorrupt(t *testing.T) {
 }
 
 func TestIndexCorruptionHealsWithoutARestart(t *testing.T) {
-	runCluster(t, 1, func(t *testing.T, cluster *testCluster) {
+	t.Parallel()
+	runCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 		client, node := cluster.newClient(east), cluster.nodes[east]
 		references := client.uploadChunks(500, 100)
 		cluster.waitUntilHealthy()
@@ -210,7 +220,8 @@ func (set *referenceSet) findGarbage(_ context.Context, _ volume.ShardID, refere
 }
 
 func TestSweepCollectsOldUncommittedChunksAndMissedDeletions(t *testing.T) {
-	runCluster(t, 1, func(t *testing.T, cluster *testCluster) {
+	t.Parallel()
+	runCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 		client, shards := cluster.newClient(east), &referenceSet{}
 		references := client.uploadChunks(30, 1000)
 		committed, uncommitted, deleted := references[:10], references[10:20], references[20:]
@@ -242,8 +253,9 @@ func TestSweepCollectsOldUncommittedChunksAndMissedDeletions(t *testing.T) {
 
 // One region at a time suffers a random fault while all regions upload and delete.
 func TestRandomFaultsLoseNoAcknowledgedChunk(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(3) {
-		runCluster(t, 2, func(t *testing.T, cluster *testCluster) {
+		runCluster(t, 6, func(t *testing.T, cluster *testCluster) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			clients := []*testClient{cluster.newClient(east), cluster.newClient(west), cluster.newClient(europe)}
 			var live []*metapb.ChunkReference

@@ -38,6 +38,11 @@ type replica struct {
 		// repairRate is a moving average, in bytes per second.
 		repairRate    float64
 		repairedBytes int64 // Since repairRate was updated.
+		// hasLocalGarbage is what Config.HasPendingGarbage returned at localGarbageTime.
+		hasLocalGarbage  bool
+		localGarbageTime time.Time
+		// lastGarbageTime is when this node or a peer last had pending garbage.
+		lastGarbageTime time.Time
 		// progressSignal is closed and replaced after each page of changes.
 		progressSignal chan struct{}
 	}

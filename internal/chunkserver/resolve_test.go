@@ -45,7 +45,8 @@ func (node *testNode) requireNoDecision(reference *metapb.ChunkReference) {
 }
 
 func TestResolveReplicatesASingleCopy(t *testing.T) {
-	runCluster(t, 1, func(_ *testing.T, cluster *testCluster) {
+	t.Parallel()
+	runCluster(t, 3, func(_ *testing.T, cluster *testCluster) {
 		client := cluster.newClient(east)
 		reference := client.makeReference(1)
 		cluster.nodes[europe].storeDirectly(reference)
@@ -58,6 +59,7 @@ func TestResolveReplicatesASingleCopy(t *testing.T) {
 // In each case east and west refuse while europe is cut off. Then east loses
 // its refusal, and the upload is attempted through east and europe alone.
 func TestRefusalOutlivesItsStore(t *testing.T) {
+	t.Parallel()
 	for name, replaceEast := range map[string]func(cluster *testCluster, oldDisk *vfs.MemFS) *testNode{
 		"power loss": func(cluster *testCluster, _ *vfs.MemFS) *testNode {
 			cluster.nodes[east].kill()
@@ -79,7 +81,7 @@ func TestRefusalOutlivesItsStore(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runCluster(t, 2, func(t *testing.T, cluster *testCluster) {
+			runCluster(t, 4, func(t *testing.T, cluster *testCluster) {
 				client := cluster.newClient(east)
 				reference := client.makeReference(100)
 				oldDisk := chunktest.CloneDisk(cluster.nodes[east].disk, 100, 0)
@@ -108,6 +110,7 @@ func TestRefusalOutlivesItsStore(t *testing.T) {
 
 // In each case east and west acknowledge while europe is cut off. Then east loses the chunk and west is cut off.
 func TestStoreThatLostStateNeverAnswersAbsent(t *testing.T) {
+	t.Parallel()
 	for name, replaceEast := range map[string]func(cluster *testCluster, oldDisk *vfs.MemFS){
 		"wipe":     func(cluster *testCluster, _ *vfs.MemFS) { cluster.nodes[east].restartOn(vfs.NewCrashableMem()) },
 		"old disk": func(cluster *testCluster, oldDisk *vfs.MemFS) { cluster.nodes[east].restartOn(oldDisk) },
@@ -117,7 +120,7 @@ func TestStoreThatLostStateNeverAnswersAbsent(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runCluster(t, 2, func(t *testing.T, cluster *testCluster) {
+			runCluster(t, 4, func(t *testing.T, cluster *testCluster) {
 				client := cluster.newClient(east)
 				oldDisk := chunktest.CloneDisk(cluster.nodes[east].disk, 100, 0)
 				client.uploadChunks(1, 5000)
@@ -143,7 +146,8 @@ func TestStoreThatLostStateNeverAnswersAbsent(t *testing.T) {
 }
 
 func TestNodeWithAnOldMapGetsNoAcknowledgement(t *testing.T) {
-	runCluster(t, 2, func(t *testing.T, cluster *testCluster) {
+	t.Parallel()
+	runCluster(t, 4, func(t *testing.T, cluster *testCluster) {
 		client := cluster.newClient(east)
 		cluster.moveGroups(east, cluster.nodes[3], cluster.nodes[east])
 		synctest.Wait()
@@ -153,8 +157,9 @@ func TestNodeWithAnOldMapGetsNoAcknowledgement(t *testing.T) {
 }
 
 func TestAcknowledgementOfAWipedStoreDoesNotCount(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		cluster := newTestCluster(t, 1)
+		cluster := newTestCluster(t, 3)
 		diskResumed := make(chan struct{})
 		cluster.nodes[east].wrapFS = delaySegmentSyncs(func() { <-diskResumed })
 		cluster.startAll()
@@ -172,7 +177,8 @@ func TestAcknowledgementOfAWipedStoreDoesNotCount(t *testing.T) {
 }
 
 func TestUploadRacingWithResolveIsNeverBothAcknowledgedAndRefused(t *testing.T) {
-	runCluster(t, 1, func(t *testing.T, cluster *testCluster) {
+	t.Parallel()
+	runCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 		client := cluster.newClient(europe)
 		var races sync.WaitGroup
 		var isAcknowledged, isRefused [120]bool

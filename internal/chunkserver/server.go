@@ -47,9 +47,12 @@ type Config struct {
 	Pool       chunk.Connections
 	Links      Links
 	// Authorize returns chunk.ErrUnauthorized unless the token was issued to its session.
-	Authorize  func(context.Context, *metapb.SessionToken) error
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	Authorize func(context.Context, *metapb.SessionToken) error
+	// HasPendingGarbage reports whether a shard on this node has deleted data
+	// that it has yet to pass to DeleteChunks. It is called only while serving requests.
+	HasPendingGarbage func() bool
+	Logger            *slog.Logger
+	Registerer        prometheus.Registerer
 }
 
 // Server is the chunk subsystem of one node.

@@ -29,7 +29,9 @@ type chunksService struct {
 }
 
 func (service chunksService) Upload(stream chunkpb.Chunks_UploadServer) error {
-	return chunk.ToStatus(service.server.serveIncoming(stream, (*replica).serveUpload))
+	return chunk.ToStatus(service.server.serveIncoming(stream, func(replica *replica, incoming *incomingChunk) error {
+		return replica.qualifyNoSpace(replica.serveUpload(incoming))
+	}))
 }
 
 func (service chunksService) Read(stream chunkpb.Chunks_ReadServer) error {

@@ -51,7 +51,8 @@ func delaySegmentSyncs(delay func()) func(vfs.FS) vfs.FS {
 }
 
 func TestUploadTakesOneTripAndReachesThreeRegionsWithoutRepair(t *testing.T) {
-	runCluster(t, 1, func(t *testing.T, cluster *testCluster) {
+	t.Parallel()
+	runCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 		for region, nearestRoundTrip := range []time.Duration{30 * time.Millisecond, 30 * time.Millisecond, 70 * time.Millisecond} {
 			client := cluster.newClient(volume.Region(region))
 			var references []*metapb.ChunkReference
@@ -68,7 +69,8 @@ func TestUploadTakesOneTripAndReachesThreeRegionsWithoutRepair(t *testing.T) {
 }
 
 func TestRangeReadsAndSizeLimits(t *testing.T) {
-	runCluster(t, 1, func(t *testing.T, cluster *testCluster) {
+	t.Parallel()
+	runCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 		client := cluster.newClient(east)
 		reference := client.uploadChunks(1, volume.MaxChunkSize)[0]
 		content := getContent(reference)
@@ -87,7 +89,8 @@ func TestRangeReadsAndSizeLimits(t *testing.T) {
 }
 
 func TestUploadNeedsTheSessionsTokenAndMatchingData(t *testing.T) {
-	runCluster(t, 1, func(t *testing.T, cluster *testCluster) {
+	t.Parallel()
+	runCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 		client, other, node := cluster.newClient(east), cluster.newClient(east), cluster.nodes[east]
 		require.ErrorIs(t, client.sendOnce(node, other.makeReference(1)), chunk.ErrUnauthorized)
 		other.token.Secret = []byte("guess")
@@ -111,9 +114,10 @@ func TestUploadNeedsTheSessionsTokenAndMatchingData(t *testing.T) {
 }
 
 func TestSilentFailureDelaysOnlyTheFirstUpload(t *testing.T) {
+	t.Parallel()
 	for _, target := range []string{"west", "europe", "east-west", "east>west", "west>east", "east-node-0"} {
 		t.Run(target, func(t *testing.T) {
-			runCluster(t, 1, func(t *testing.T, cluster *testCluster) {
+			runCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 				client := cluster.newClient(east)
 				references := client.uploadChunks(4, 5000)
 				cluster.partition(target)
@@ -131,7 +135,8 @@ func TestSilentFailureDelaysOnlyTheFirstUpload(t *testing.T) {
 }
 
 func TestIsolatedRegionAcknowledgesNothingUntilItHeals(t *testing.T) {
-	runCluster(t, 1, func(t *testing.T, cluster *testCluster) {
+	t.Parallel()
+	runCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 		client := cluster.newClient(europe)
 		cluster.partition("europe")
 		upload := client.startUpload(1, 5000)
@@ -146,7 +151,8 @@ func TestIsolatedRegionAcknowledgesNothingUntilItHeals(t *testing.T) {
 }
 
 func TestSurvivorRestartsWithoutTheLostRegion(t *testing.T) {
-	runCluster(t, 1, func(t *testing.T, cluster *testCluster) {
+	t.Parallel()
+	runCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 		client := cluster.newClient(east)
 		cluster.nodes[europe].kill()
 		references := client.uploadChunks(8, 5000)
@@ -165,8 +171,9 @@ func TestSurvivorRestartsWithoutTheLostRegion(t *testing.T) {
 }
 
 func TestNewClusterAcceptsUploadsBeforeItsThirdRegionStarts(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		cluster := newTestCluster(t, 1)
+		cluster := newTestCluster(t, 3)
 		cluster.nodes[east].start()
 		cluster.nodes[west].start()
 		references := cluster.newClient(east).uploadChunks(4, 5000)
@@ -177,8 +184,9 @@ func TestNewClusterAcceptsUploadsBeforeItsThirdRegionStarts(t *testing.T) {
 }
 
 func TestSlowRegionIsLeftToRepairOnceItsBudgetIsSpent(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		cluster := newTestCluster(t, 1)
+		cluster := newTestCluster(t, 3)
 		diskResumed := make(chan struct{})
 		cluster.nodes[europe].wrapFS = delaySegmentSyncs(func() { <-diskResumed })
 		cluster.startAll()
@@ -201,8 +209,9 @@ func TestSlowRegionIsLeftToRepairOnceItsBudgetIsSpent(t *testing.T) {
 }
 
 func TestFullClusterReturnsNoSpaceAndRecoversAfterDeletion(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		cluster := newTestCluster(t, 1)
+		cluster := newTestCluster(t, 3)
 		// Only europe is small, and an upload from east must not outrun it.
 		cluster.nodes[east].start()
 		cluster.nodes[west].start()
@@ -228,7 +237,18 @@ func TestFullClusterReturnsNoSpaceAndRecoversAfterDeletion(t *testing.T) {
 		require.Less(t, capacity.FreeBytes, uint64(volume.MaxChunkSize))
 		require.Less(t, capacity.TotalBytes, uint64(chunkstore.MinCapacity))
 
+		// Garbage that is never collected delays only the first upload.
+		cluster.nodes[west].hasGarbage.Store(true)
+		time.Sleep(garbageMemory)
+		for _, expectedMinutes := range []int{1, 0} {
+			require.Equal(t, expectedMinutes, countRoundTrips(time.Minute, func() { err = client.startUpload(1, 4<<20).Wait(t.Context()) }))
+			require.ErrorIs(t, err, chunk.ErrNoSpace)
+		}
+
+		upload := cluster.newClient(east).startUpload(1, volume.MaxChunkSize)
+		time.Sleep(10 * time.Second)
 		require.NoError(t, cluster.nodes[west].DeleteChunks(t.Context(), references))
-		chunktest.WaitUntil(t, 10*time.Second, "a successful upload", func() bool { return client.startUpload(1, volume.MaxChunkSize).Wait(t.Context()) == nil })
+		cluster.nodes[west].hasGarbage.Store(false)
+		require.NoError(t, upload.Wait(t.Context()))
 	})
 }

@@ -108,7 +108,7 @@ type Usage struct {
 	DiskBytes int64
 	// LiveBytes is the size of the records that the index refers to.
 	LiveBytes int64
-	// FreeBytes is what uploads may still write, once compaction has caught up.
+	// FreeBytes is what uploads may still write, once compaction has caught up. It includes writes in progress.
 	FreeBytes int64
 	// CompactedBytes counts what compaction has copied since Open.
 	CompactedBytes int64
@@ -122,7 +122,7 @@ func (store *Store) GetUsage() Usage {
 	return Usage{
 		DiskBytes:      space.segmentBytes + space.indexBytes,
 		LiveBytes:      space.liveBytes,
-		FreeBytes:      max(space.getFreeBytes(PurposeUpload)+space.getReclaimableBytes(), 0),
+		FreeBytes:      max(space.getFreeBytes(PurposeUpload)+space.reservedBytes+space.getReclaimableBytes(), 0),
 		CompactedBytes: store.mu.compactedBytes,
 	}
 }

@@ -4,14 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/dustin/go-humanize"
 
 	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/chunkserver"
 	"github.com/kivane/kivo/internal/control"
+	"github.com/kivane/kivo/internal/namespace"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/pb/statuspb"
+	"github.com/kivane/kivo/internal/shard"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -21,18 +24,19 @@ type chunksArea struct {
 
 func (node *Node) startChunks() (err error) {
 	node.chunks, err = chunkserver.Open(chunkserver.Config{
-		Node:       node.ID,
-		Region:     node.Region,
-		FS:         node.FS,
-		Directory:  node.DataPath("chunks"),
-		Capacity:   int64(node.Config.Capacity),
-		RepairRate: int(node.Config.RepairRate),
-		ClusterMap: node.ClusterMap,
-		Pool:       node.Pool,
-		Links:      node.Mesh,
-		Authorize:  node.authorizeUpload,
-		Logger:     node.Logger,
-		Registerer: node.Metrics,
+		Node:              node.ID,
+		Region:            node.Region,
+		FS:                node.FS,
+		Directory:         node.DataPath("chunks"),
+		Capacity:          int64(node.Config.Capacity),
+		RepairRate:        int(node.Config.RepairRate),
+		ClusterMap:        node.ClusterMap,
+		Pool:              node.Pool,
+		Links:             node.Mesh,
+		Authorize:         node.authorizeUpload,
+		HasPendingGarbage: node.hasPendingGarbage,
+		Logger:            node.Logger,
+		Registerer:        node.Metrics,
 	})
 	if err != nil {
 		return err
@@ -50,6 +54,22 @@ func (node *Node) authorizeUpload(ctx context.Context, token *metapb.SessionToke
 		return fmt.Errorf("%w: %w", chunk.ErrUnauthorized, err)
 	}
 	return err
+}
+
+// hasPendingGarbage reports whether a local shard has unlinked files, overwritten ranges or garbage chunks that still occupy space.
+func (node *Node) hasPendingGarbage() bool {
+	return slices.ContainsFunc(node.shards.GetReplicas(), func(replica *shard.Replica) bool {
+		snapshot, err := replica.NewSnapshot()
+		if err != nil {
+			return false
+		}
+		defer snapshot.Close()
+		usage := namespace.GetUsage(snapshot)
+		lengths := usage.QueueLengths
+		return lengths[metapb.Queue_QUEUE_ORPHANS]+lengths[metapb.Queue_QUEUE_ERASED_RANGES] > 0 ||
+			lengths[metapb.Queue_QUEUE_GARBAGE] > 0 &&
+				len(namespace.ListQueue(snapshot, metapb.Queue_QUEUE_GARBAGE, usage.DeletedGarbageIndex, usage.Index+1, 1)) > 0
+	})
 }
 
 func (node *Node) getChunkSection(ctx context.Context) *statuspb.Section {

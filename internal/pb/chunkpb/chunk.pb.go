@@ -925,11 +925,13 @@ func (x *GroupCursor) GetCursor() *Cursor {
 type ChangesReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each requested group, in order.
-	Groups        []*GroupChanges `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
-	Refusals      []*Refusal      `protobuf:"bytes,2,rep,name=refusals,proto3" json:"refusals,omitempty"`
-	Usage         *Usage          `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Groups   []*GroupChanges `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	Refusals []*Refusal      `protobuf:"bytes,2,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	Usage    *Usage          `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`
+	// A shard on the node has deleted data that the chunk stores still hold.
+	HasPendingGarbage bool `protobuf:"varint,4,opt,name=has_pending_garbage,json=hasPendingGarbage,proto3" json:"has_pending_garbage,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ChangesReply) Reset() {
@@ -981,6 +983,13 @@ func (x *ChangesReply) GetUsage() *Usage {
 		return x.Usage
 	}
 	return nil
+}
+
+func (x *ChangesReply) GetHasPendingGarbage() bool {
+	if x != nil {
+		return x.HasPendingGarbage
+	}
+	return false
 }
 
 type Refusal struct {
@@ -1251,11 +1260,12 @@ const file_internal_pb_chunkpb_chunk_proto_rawDesc = "" +
 	"\vGroupCursor\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12+\n" +
 	"\x11placement_version\x18\x02 \x01(\x04R\x10placementVersion\x12*\n" +
-	"\x06cursor\x18\x03 \x01(\v2\x12.kivo.chunk.CursorR\x06cursor\"\x9a\x01\n" +
+	"\x06cursor\x18\x03 \x01(\v2\x12.kivo.chunk.CursorR\x06cursor\"\xca\x01\n" +
 	"\fChangesReply\x120\n" +
 	"\x06groups\x18\x01 \x03(\v2\x18.kivo.chunk.GroupChangesR\x06groups\x12/\n" +
 	"\brefusals\x18\x02 \x03(\v2\x13.kivo.chunk.RefusalR\brefusals\x12'\n" +
-	"\x05usage\x18\x03 \x01(\v2\x11.kivo.chunk.UsageR\x05usage\"S\n" +
+	"\x05usage\x18\x03 \x01(\v2\x11.kivo.chunk.UsageR\x05usage\x12.\n" +
+	"\x13has_pending_garbage\x18\x04 \x01(\bR\x11hasPendingGarbage\"S\n" +
 	"\aRefusal\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x18\n" +

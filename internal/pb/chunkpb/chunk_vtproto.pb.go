@@ -401,6 +401,7 @@ func (m *ChangesReply) CloneVT() *ChangesReply {
 	}
 	r := new(ChangesReply)
 	r.Usage = m.Usage.CloneVT()
+	r.HasPendingGarbage = m.HasPendingGarbage
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]*GroupChanges, len(rhs))
 		for k, v := range rhs {
@@ -1426,6 +1427,16 @@ func (m *ChangesReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasPendingGarbage {
+		i--
+		if m.HasPendingGarbage {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Usage != nil {
 		size, err := m.Usage.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2019,6 +2030,9 @@ func (m *ChangesReply) SizeVT() (n int) {
 	if m.Usage != nil {
 		l = m.Usage.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasPendingGarbage {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4114,6 +4128,26 @@ func (m *ChangesReply) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPendingGarbage", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPendingGarbage = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
