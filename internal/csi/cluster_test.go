@@ -1,0 +1,149 @@
+package csi_test
+
+import (
+	"bufio"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/container-storage-interface/spec/lib/go/csi"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	"github.com/kivane/kivo/internal/devcluster"
+	"github.com/kivane/kivo/internal/devcluster/devtest"
+	"github.com/kivane/kivo/internal/supervisor"
+)
+
+const nobodyID = 65534
+
+var sharedWriteAccess = &csi.VolumeCapability{
+	AccessType: &csi.VolumeCapability_Mount{Mount: &csi.VolumeCapability_MountVolume{}},
+	AccessMode: &csi.VolumeCapability_AccessMode{Mode: csi.VolumeCapability_AccessMode_MULTI_NODE_MULTI_WRITER},
+}
+
+// plugin is a kivo csi process in the west.
+type plugin struct {
+	csi.ControllerClient
+	csi.NodeClient
+	process *exec.Cmd
+}
+
+func startPlugin(t *testing.T, cluster *devtest.Cluster, directory string) *plugin {
+	endpoint := "unix://" + filepath.Join(directory, "csi.sock")
+	process := exec.Command(cluster.Executable, "csi", "--endpoint", endpoint, "--node-id", "test", "--region", "west", "--config", cluster.ClientConfigs["west"])
+	process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	require.NoError(t, process.Start())
+	connection, err := grpc.NewClient(endpoint, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithDefaultCallOptions(grpc.WaitForReady(true)))
+	require.NoError(t, err)
+	started := &plugin{csi.NewControllerClient(connection), csi.NewNodeClient(connection), process}
+	t.Cleanup(func() {
+		started.kill()
+		assert.NoError(t, connection.Close())
+	})
+	return started
+}
+
+func (plugin *plugin) kill() {
+	if plugin.process.ProcessState == nil {
+		_ = syscall.Kill(-plugin.process.Process.Pid, syscall.SIGKILL)
+		_ = plugin.process.Wait()
+	}
+}
+
+// startPod starts an unprivileged process in its own mount namespace that holds a lock on the file "log".
+// The returned function has it append and sync a line.
+func startPod(t *testing.T, directory string) (appendLine func(string), stop func()) {
+	pod := exec.Command("sh", "-ec", `exec 9>>log; flock 9; while read line; do echo "$line" >&9; sync log; echo saved; done`)
+	pod.Dir, pod.Stderr = directory, os.Stderr
+	pod.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS, Credential: &syscall.Credential{Uid: nobodyID, Gid: nobodyID}}
+	input, err := pod.StdinPipe()
+	require.NoError(t, err)
+	output, err := pod.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, pod.Start())
+	replies := bufio.NewScanner(output)
+	appendLine = func(line string) {
+		_, err := fmt.Fprintln(input, line)
+		require.NoError(t, err)
+		require.True(t, replies.Scan(), "the pod failed to save %q", line)
+	}
+	return appendLine, func() {
+		require.NoError(t, input.Close())
+		require.NoError(t, pod.Wait())
+	}
+}
+
+func TestPublishedVolumeOutlivesThePlugin(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("the node service needs root")
+	}
+	cluster := devtest.Start(t, "--shards", "4", "--rtt", "east-west=3ms,east-europe=7ms,west-europe=8ms")
+	ctx, directory := t.Context(), t.TempDir()
+	require.NoError(t, os.Chmod(filepath.Dir(directory), 0o755))
+	first := startPlugin(t, cluster, directory)
+	created, err := first.CreateVolume(ctx, &csi.CreateVolumeRequest{Name: "pvc-1", VolumeCapabilities: []*csi.VolumeCapability{sharedWriteAccess}})
+	require.NoError(t, err)
+	id, target := created.GetVolume().GetVolumeId(), filepath.Join(directory, "pod")
+	remoteDirectory := cluster.GetMountPath("europe-0") + id
+	t.Cleanup(func() { assert.NoError(t, supervisor.ForceUnmount(target)) })
+	publish := &csi.NodePublishVolumeRequest{VolumeId: id, TargetPath: target, VolumeCapability: sharedWriteAccess}
+	_, err = first.NodePublishVolume(ctx, publish)
+	require.NoError(t, err)
+
+	appendLine, stopPod := startPod(t, target)
+	appendLine("before")
+	first.kill()
+	appendLine("without plugin")
+	second := startPlugin(t, cluster, directory)
+	_, err = second.NodePublishVolume(ctx, publish)
+	require.NoError(t, err, "publishing is idempotent")
+	appendLine("after")
+	log, err := os.Open(remoteDirectory + "/log")
+	require.NoError(t, err)
+	require.ErrorIs(t, syscall.Flock(int(log.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EAGAIN)
+	stopPod()
+	require.NoError(t, syscall.Flock(int(log.Fd()), syscall.LOCK_EX))
+	require.NoError(t, log.Close())
+	content, err := os.ReadFile(log.Name())
+	require.NoError(t, err)
+	assert.Equal(t, "before\nwithout plugin\nafter\n", string(content))
+
+	publish.Readonly = true
+	_, err = second.NodePublishVolume(ctx, publish)
+	assert.Equal(t, codes.AlreadyExists, status.Code(err))
+	unpublish := &csi.NodeUnpublishVolumeRequest{VolumeId: id, TargetPath: target}
+	_, err = second.NodeUnpublishVolume(ctx, unpublish)
+	require.NoError(t, err)
+	_, err = second.NodePublishVolume(ctx, publish)
+	require.NoError(t, err)
+	require.ErrorIs(t, os.Remove(target+"/log"), syscall.EROFS)
+
+	countProblems := func() int {
+		health, err := second.NodeGetVolumeHealth(ctx, &csi.NodeGetVolumeHealthRequest{VolumeId: id, VolumePublishPath: target})
+		require.NoError(t, err)
+		return len(health.GetVolumeHealth().GetHealthStatuses())
+	}
+	assert.Zero(t, countProblems())
+	cluster.Fault(devcluster.Partition, "west")
+	// This change returns when the leases of the west have ended.
+	require.NoError(t, os.Chmod(remoteDirectory, 0o755))
+	assert.Equal(t, 1, countProblems())
+	_, err = second.NodeUnpublishVolume(ctx, unpublish)
+	require.NoError(t, err)
+	assert.NoDirExists(t, target)
+	cluster.Fault(devcluster.Heal, "west")
+
+	_, err = second.DeleteVolume(ctx, &csi.DeleteVolumeRequest{VolumeId: filepath.Dir(id)})
+	assert.Equal(t, codes.FailedPrecondition, status.Code(err), "only provisioned directories are deleted")
+	_, err = second.DeleteVolume(ctx, &csi.DeleteVolumeRequest{VolumeId: id})
+	require.NoError(t, err)
+	assert.NoDirExists(t, remoteDirectory)
+}
