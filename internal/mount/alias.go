@@ -1,107 +1,97 @@
 package mount
 
 import (
-	"maps"
+	"math/rand/v2"
 	"sync"
-	"time"
 
 	"github.com/kivane/kivo/client"
 )
 
-// aliasBit, which no inode number has, marks the second node ID of an inode.
-//
-// The kernel looks up the source of a rename, then the target, and returns
-// success without a request if both are one node. If another mount performs the
-// same rename between the two lookups, both callers would be told that they won.
-// So a name gets another node ID than the name under which its inode was just
-// served, and the rename reaches the volume. Nothing is cached under an alias.
+// aliasBit, which no inode number has, marks an additional node ID of an inode; see [handler.chooseIdentity].
+// The kernel gets no timeouts for an alias or the names in it, so no invalidation has to reach it.
 const aliasBit client.Inode = 1 << 63
 
-// getVolumeInode returns the inode behind an identity that the kernel knows.
-func getVolumeInode(identity client.Inode) client.Inode { return identity &^ aliasBit }
+func isAlias(identity client.Inode) bool { return identity&aliasBit != 0 }
 
-// servedName is a name that the kernel may have resolved to an inode.
-type servedName struct {
-	name     client.Name
-	identity client.Inode
-	// expiry is the last time at which the target lookup of a rename from this name can start.
-	expiry time.Time
+type alias struct {
+	inode       client.Inode
+	lookupCount uint64
+	// name is set if lookups of it keep returning this alias.
+	name client.Name
 }
 
-// nameHistory remembers the last two names of each inode that was looked up recently.
-type nameHistory struct {
-	mutex   sync.Mutex
-	byInode map[client.Inode][2]servedName // The latest is first.
+// aliasTable holds the aliases that the kernel has not forgotten.
+type aliasTable struct {
+	mutex sync.Mutex
+	// last starts at random, so that aliases differ from those of previous daemons.
+	last    client.Inode
+	aliases map[client.Inode]*alias
 	byName  map[client.Name]client.Inode
 }
 
-func newNameHistory() *nameHistory {
-	return &nameHistory{byInode: make(map[client.Inode][2]servedName), byName: make(map[client.Name]client.Inode)}
-}
-
-// addName records that a reply resolves name to identity, with an entry timeout.
-func (history *nameHistory) addName(name client.Name, identity client.Inode, timeout time.Duration) {
-	history.mutex.Lock()
-	defer history.mutex.Unlock()
-	inode := getVolumeInode(identity)
-	names := history.byInode[inode]
-	if names[0].name != name {
-		names[1] = names[0]
+func newAliasTable() *aliasTable {
+	return &aliasTable{
+		last:    aliasBit | client.Inode(rand.Uint64()>>2),
+		aliases: make(map[client.Inode]*alias),
+		byName:  make(map[client.Name]client.Inode),
 	}
-	names[0] = servedName{name, identity, time.Now().Add(timeout + retentionTime)}
-	history.byInode[inode], history.byName[name] = names, inode
 }
 
-// removeName is called when this mount has changed name. It held the directory lock, so no rename from name is in progress.
-func (history *nameHistory) removeName(name client.Name) {
-	history.mutex.Lock()
-	defer history.mutex.Unlock()
-	inode, isKnown := history.byName[name]
-	if !isKnown {
+// getInode returns the inode behind an identity, or 0 for an unknown alias.
+func (table *aliasTable) getInode(identity client.Inode) client.Inode {
+	if !isAlias(identity) {
+		return identity
+	}
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if alias := table.aliases[identity]; alias != nil {
+		return alias.inode
+	}
+	return 0
+}
+
+// addAlias returns a new identity with one kernel reference. If name is set, reuseAlias finds it.
+func (table *aliasTable) addAlias(inode client.Inode, name client.Name) client.Inode {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	table.last++
+	table.aliases[table.last] = &alias{inode: inode, lookupCount: 1, name: name}
+	if name != (client.Name{}) {
+		table.byName[name] = table.last
+	}
+	return table.last
+}
+
+// adoptAlias registers the alias of a file that a previous daemon opened.
+func (table *aliasTable) adoptAlias(identity, inode client.Inode) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	table.aliases[identity] = &alias{inode: inode, lookupCount: 1}
+}
+
+// reuseAlias adds a kernel reference to the alias of inode at name. It returns 0 if there is none.
+func (table *aliasTable) reuseAlias(inode client.Inode, name client.Name) client.Inode {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	identity := table.byName[name]
+	if alias := table.aliases[identity]; alias != nil && alias.inode == inode {
+		alias.lookupCount++
+		return identity
+	}
+	return 0
+}
+
+func (table *aliasTable) forgetAlias(identity client.Inode, lookupCount uint64) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	alias := table.aliases[identity]
+	if alias == nil {
 		return
 	}
-	delete(history.byName, name)
-	names := history.byInode[inode]
-	for index := range names {
-		if names[index].name == name {
-			names[index].expiry = time.Time{}
+	if alias.lookupCount -= min(lookupCount, alias.lookupCount); alias.lookupCount == 0 {
+		delete(table.aliases, identity)
+		if table.byName[alias.name] == identity {
+			delete(table.byName, alias.name)
 		}
 	}
-	history.byInode[inode] = names
-}
-
-// getDistinctIdentity returns the identity that keeps name apart from the last
-// other name of inode, for a lookup that started at startTime.
-func (history *nameHistory) getDistinctIdentity(name client.Name, inode client.Inode, startTime time.Time) client.Inode {
-	history.mutex.Lock()
-	defer history.mutex.Unlock()
-	for _, served := range history.byInode[inode] {
-		if served.name != name && served.expiry.After(startTime) {
-			return served.identity ^ aliasBit
-		}
-	}
-	return inode
-}
-
-// removeLapsedNames keeps what lookups that started at oldestStartTime or later need.
-func (history *nameHistory) removeLapsedNames(oldestStartTime time.Time) {
-	history.mutex.Lock()
-	defer history.mutex.Unlock()
-	maps.DeleteFunc(history.byInode, func(_ client.Inode, names [2]servedName) bool {
-		return names[0].expiry.Before(oldestStartTime) && names[1].expiry.Before(oldestStartTime)
-	})
-	maps.DeleteFunc(history.byName, func(name client.Name, inode client.Inode) bool {
-		names := history.byInode[inode]
-		return names[0].name != name && names[1].name != name
-	})
-}
-
-// chooseIdentity returns the identity for the reply to a lookup by a thread.
-func (handler *handler) chooseIdentity(name client.Name, entry *client.Entry, threadID uint32) client.Inode {
-	identity := handler.names.getDistinctIdentity(name, entry.Inode, handler.reply.startTime)
-	// An alias must not become a working directory, and hard links normally have several names at once.
-	if identity != entry.Inode && (entry.IsDirectory() || entry.LinkCount > 1) && !isRenaming(threadID) {
-		return entry.Inode
-	}
-	return identity
 }

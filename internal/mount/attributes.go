@@ -100,7 +100,7 @@ func (handler *handler) changeAttributes(inode client.Inode, input *fuse.SetAttr
 	if change == (client.AttributeChange{}) {
 		return handler.getAttributes(handler.ctx, inode)
 	}
-	return handler.inodes.SetAttributes(handler.ctx, getVolumeInode(inode), change)
+	return handler.inodes.SetAttributes(handler.ctx, handler.aliases.getInode(inode), change)
 }
 
 func decodeAttributeChange(input *fuse.SetAttrIn) client.AttributeChange {
@@ -149,7 +149,7 @@ func (handler *handler) clearPrivileges(inode client.Inode) error {
 	if change.Mode == nil {
 		return nil
 	}
-	attributes, err := handler.inodes.SetAttributes(handler.ctx, getVolumeInode(inode), change)
+	attributes, err := handler.inodes.SetAttributes(handler.ctx, handler.aliases.getInode(inode), change)
 	if err != nil {
 		return err
 	}

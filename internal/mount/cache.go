@@ -135,7 +135,7 @@ func newKernelCache(kernel kernelNotifier, table *supervisor.HandleTable, metric
 	return cache
 }
 
-// getIdentity returns the key of a node in the cache: its inode number, with aliasBit if the node ID has it.
+// getIdentity returns the key of a node in the cache: its inode number, or an alias.
 func (cache *kernelCache) getIdentity(nodeID uint64) client.Inode {
 	if nodeID == fuse.FUSE_ROOT_ID {
 		return client.Inode(cache.root.Load())
@@ -176,7 +176,7 @@ func (cache *kernelCache) beginReply(reply *reply, startTime time.Time) {
 
 // getTimeoutLocked returns the timeout that reply may give to key, and notes the time of its first grant.
 func (cache *kernelCache) getTimeoutLocked(reply *reply, key client.Name, validUntil, now time.Time) time.Duration {
-	if cache.isRevoked || !validUntil.After(now.Add(replySlack)) || *cache.getLastRecallLocked(key) > reply.startSequence {
+	if cache.isRevoked || isAlias(key.Directory) || !validUntil.After(now.Add(replySlack)) || *cache.getLastRecallLocked(key) > reply.startSequence {
 		return 0
 	}
 	if reply.firstGrantTime.IsZero() {

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -35,6 +36,7 @@ func TestNameCoherence(t *testing.T) {
 		cluster.runInDirectory(t, "listings", testListings)
 		cluster.runInDirectory(t, "crossed_unlinks", testCrossedUnlinks)
 		cluster.runInDirectory(t, "concurrent_rename", testConcurrentRename)
+		cluster.runInDirectory(t, "moved_directory", testMovedDirectory)
 		cluster.runInDirectory(t, "concurrent_create", testConcurrentCreate)
 	})
 }
@@ -192,6 +194,45 @@ func testConcurrentRename(t *testing.T, cluster *testCluster) {
 		group.Wait()
 		require.ElementsMatch(t, []error{nil, unix.ENOENT, unix.ENOENT}, results, "round %d", round)
 	}
+}
+
+// testMovedDirectory looks up a directory that another mount has moved, while local renames hold the kernel's rename lock.
+func testMovedDirectory(t *testing.T, cluster *testCluster) {
+	for _, directory := range []string{"/0/tree/inner", "/1", "/2", "/spool/0", "/spool/1"} {
+		require.NoError(t, os.MkdirAll(cluster.east+directory, 0o755))
+	}
+	writeFile(t, cluster.east+"/0/tree/inner/file", []byte("data"))
+	var isDone atomic.Bool
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer isDone.Store(true)
+	for job := range 2 {
+		getPath := func(step int) string { return fmt.Sprint(cluster.west, "/spool/", step%2, "/", job) }
+		writeFile(t, getPath(0), nil)
+		group.Go(func() {
+			for step := 0; !isDone.Load(); step++ {
+				assert.NoError(t, unix.Rename(getPath(step), getPath(step+1)))
+			}
+		})
+	}
+	getTree := func(step int) string { return fmt.Sprint("/", step%3, "/tree") }
+	for step := range 16 {
+		// From step 8 on the old positions stay in use. Every fourth move is local, and directly follows a remote one.
+		mover := cluster.east
+		if step%4 == 3 {
+			mover = cluster.west
+		} else if requireContent(t, cluster.west+getTree(step)+"/inner/file", []byte("data")); step >= 8 {
+			openFile(t, cluster.west+getTree(step)+"/inner", os.O_RDONLY)
+		}
+		require.NoError(t, unix.Rename(mover+getTree(step), mover+getTree(step+1)), "step %d", step)
+		require.False(t, isPresent(cluster.west+getTree(step)))
+	}
+
+	// The old parent becomes the child, and is looked up from inside.
+	inner := openFile(t, cluster.west+getTree(16)+"/inner", os.O_RDONLY)
+	require.NoError(t, unix.Rename(cluster.east+getTree(16)+"/inner", cluster.east+"/inner"))
+	require.NoError(t, unix.Rename(cluster.east+getTree(16), cluster.east+"/inner/tree"))
+	require.NoError(t, unix.Fstatat(int(inner.Fd()), "tree", &unix.Stat_t{}, 0))
 }
 
 // testConcurrentCreate covers creates that are bound to the file of another mount.

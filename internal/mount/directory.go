@@ -65,34 +65,37 @@ func (handler *handler) getOpenDirectory(input *fuse.ReadIn) *openDirectory {
 }
 
 func (handler *handler) ReadDir(_ <-chan struct{}, input *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	return handler.listDirectory(input, false, func(_ client.Inode, entry fuse.DirEntry) bool { return out.AddDirEntry(entry) })
+	return handler.listDirectory(input, false, out.AddDirEntry)
 }
 
 func (handler *handler) ReadDirPlus(_ <-chan struct{}, input *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	return handler.listDirectory(input, true, func(directory client.Inode, entry fuse.DirEntry) bool {
+	return handler.listDirectory(input, true, func(entry fuse.DirEntry) bool {
 		entryOut := out.AddDirLookupEntry(entry)
-		if entryOut != nil && entry.Off > dotEntryCount {
-			handler.fillListedEntry(client.Name{Directory: directory, Name: entry.Name}, client.Inode(entry.Ino), entryOut)
+		if entryOut != nil && entry.Off > dotEntryCount && !isAlias(client.Inode(input.NodeId)) {
+			handler.fillListedEntry(handler.getName(input.NodeId, entry.Name), client.Inode(entry.Ino), entryOut)
 		}
 		return entryOut != nil
 	})
 }
 
-// fillListedEntry saves the kernel a lookup if the name is leased. Otherwise the node ID stays 0.
+// fillListedEntry saves the kernel a lookup if the name is leased and needs no special handling. Otherwise the node ID stays 0.
 func (handler *handler) fillListedEntry(name client.Name, inode client.Inode, out *fuse.EntryOut) {
 	entry, isLeased := handler.inodes.LookupCached(name.Directory, name.Name)
 	if !isLeased || entry.Inode != inode || handler.cache.beginRefresh(&handler.reply, inode, &entry.Attributes) != nil {
 		return
 	}
+	if _, hasMoved := handler.tree.getOldPosition(inode, name); hasMoved {
+		return
+	}
 	if timeout := handler.cache.grantEntry(&handler.reply, name, &entry); timeout > 0 {
 		handler.fillEntry(inode, &entry, out)
 		out.SetEntryTimeout(timeout)
-		handler.names.addName(name, inode, timeout)
+		handler.recordName(name, inode, &entry, timeout)
 	}
 }
 
 // listDirectory passes the entries from input.Offset on to add, until that reports a full reply or a batch ends.
-func (handler *handler) listDirectory(input *fuse.ReadIn, withAttributes bool, add func(directory client.Inode, entry fuse.DirEntry) bool) fuse.Status {
+func (handler *handler) listDirectory(input *fuse.ReadIn, withAttributes bool, add func(entry fuse.DirEntry) bool) fuse.Status {
 	directory := handler.getOpenDirectory(input)
 	if directory == nil {
 		return fuse.EIO
@@ -106,20 +109,20 @@ func (handler *handler) listDirectory(input *fuse.ReadIn, withAttributes bool, a
 		return getStatus(err)
 	}
 	if input.Offset < dotEntryCount {
-		_, parent := handler.cache.getModeAndParent(directory.inode)
+		_, parent := handler.cache.getModeAndParent(handler.cache.getIdentity(input.NodeId))
 		dots := [dotEntryCount]fuse.DirEntry{
 			{Name: ".", Ino: uint64(directory.inode), Mode: syscall.S_IFDIR, Off: 1},
 			{Name: "..", Ino: uint64(cmp.Or(parent, directory.inode)), Mode: syscall.S_IFDIR, Off: 2},
 		}
 		for _, dot := range dots[input.Offset:] {
-			if !add(directory.inode, dot) {
+			if !add(dot) {
 				return fuse.OK
 			}
 		}
 	}
 	for _, entry := range entries {
 		offset++
-		if !add(directory.inode, fuse.DirEntry{Name: entry.Name, Ino: uint64(entry.Inode), Mode: entry.Type, Off: offset}) {
+		if !add(fuse.DirEntry{Name: entry.Name, Ino: uint64(entry.Inode), Mode: entry.Type, Off: offset}) {
 			break
 		}
 	}

@@ -60,7 +60,7 @@ func (handler *handler) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Op
 			}
 		}
 	}
-	handle, attributes, err := handler.inodes.Open(handler.ctx, getVolumeInode(inode), flags)
+	handle, attributes, err := handler.inodes.Open(handler.ctx, handler.aliases.getInode(inode), flags)
 	if err != nil {
 		return getStatus(err)
 	}
@@ -73,6 +73,7 @@ func (handler *handler) registerFile(handle *client.Handle, inode client.Inode, 
 		handle.Release()
 		return getStatus(err)
 	}
+	file.slot.Inode.Store(uint64(handle.Inode()))
 	file.slot.IsDirty.Store(isCreated && flags&syscall.O_EXCL == 0 || !isCreated && flags&syscall.O_TRUNC != 0)
 	out.Fh = file.number
 	out.OpenFlags = handler.cache.openFile(&handler.reply, file, attributes, isCreated)

@@ -20,6 +20,8 @@ type fileSystem struct {
 	table       *supervisor.HandleTable
 	cache       *kernelCache
 	names       *nameHistory
+	aliases     *aliasTable
+	tree        *directoryTree
 	files       *fileTable
 	directories *directoryTable
 	// lockWaiters has one element for each blocking lock request in progress.
@@ -40,6 +42,8 @@ func newFileSystem(kernel kernelNotifier, table *supervisor.HandleTable, options
 		table:       table,
 		cache:       newKernelCache(kernel, table, metrics),
 		names:       newNameHistory(),
+		aliases:     newAliasTable(),
+		tree:        newDirectoryTree(),
 		files:       newFileTable(table),
 		directories: newDirectoryTable(),
 		lockWaiters: make(chan struct{}, maxLockWaiterCount),
@@ -52,6 +56,9 @@ func (fileSystem *fileSystem) attach(inodes *client.InodeClient, root client.Ino
 	fileSystem.inodes = inodes
 	fileSystem.cache.root.Store(uint64(root))
 	for _, file := range fileSystem.files.getAll() {
+		if isAlias(file.inode) {
+			fileSystem.aliases.adoptAlias(file.inode, client.Inode(file.slot.Inode.Load()))
+		}
 		fileSystem.cache.adoptFile(file)
 	}
 	close(fileSystem.attached)
@@ -90,12 +97,12 @@ type request struct {
 
 // getInode returns the inode to pass to the client.
 func (handler *handler) getInode(nodeID uint64) client.Inode {
-	return getVolumeInode(handler.cache.getIdentity(nodeID))
+	return handler.aliases.getInode(handler.cache.getIdentity(nodeID))
 }
 
 // getAttributes accepts an alias.
 func (fileSystem *fileSystem) getAttributes(ctx context.Context, identity client.Inode) (client.Attributes, error) {
-	return fileSystem.inodes.GetAttributes(ctx, getVolumeInode(identity))
+	return fileSystem.inodes.GetAttributes(ctx, fileSystem.aliases.getInode(identity))
 }
 
 // getStatus converts an error of the client. It never yields ENOSYS, which would

@@ -59,7 +59,7 @@ func (file *openFile) getHandle(ctx context.Context, inodes *client.InodeClient)
 	if file.isLost {
 		return nil, errStateLost
 	}
-	handle, _, err := inodes.Open(ctx, getVolumeInode(file.inode), file.flags&^syscall.O_TRUNC)
+	handle, _, err := inodes.Open(ctx, client.Inode(file.slot.Inode.Load()), file.flags&^syscall.O_TRUNC)
 	if errors.Is(err, syscall.ESTALE) {
 		return nil, fmt.Errorf("inode %d was deleted while the mount daemon was restarted: %w", file.inode, syscall.EIO)
 	} else if err != nil {

@@ -10,8 +10,9 @@ import (
 	"github.com/kivane/kivo/client"
 )
 
+// getName returns the key of a name in the kernel, whose directory may be an alias.
 func (handler *handler) getName(directoryID uint64, name string) client.Name {
-	return client.Name{Directory: handler.getInode(directoryID), Name: name}
+	return client.Name{Directory: handler.cache.getIdentity(directoryID), Name: name}
 }
 
 // fillEntry encodes entry with a zero entry timeout, and counts the kernel's reference.
@@ -22,34 +23,38 @@ func (handler *handler) fillEntry(identity client.Inode, entry *client.Entry, ou
 }
 
 func (handler *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	key := handler.getName(header.NodeId, name)
-	entry, err := handler.inodes.LookupName(handler.ctx, key.Directory, name)
+	key, directory := handler.getName(header.NodeId, name), handler.getInode(header.NodeId)
+	entry, err := handler.inodes.LookupName(handler.ctx, directory, name)
 	if err == nil && entry.ValidUntil.IsZero() && handler.cache.hasCachedReaders(entry.Inode) {
 		// Unleased attributes may be outdated, and the reply sets the size that open files read with.
-		entry, err = handler.inodes.Lookup(handler.ctx, key.Directory, name)
+		entry, err = handler.inodes.Lookup(handler.ctx, directory, name)
 	}
 	if errors.Is(err, syscall.ENOENT) {
 		// Node ID 0 lets the kernel cache the absence.
 		out.SetEntryTimeout(handler.cache.grantEntry(&handler.reply, key, &entry))
 		return fuse.OK
 	}
+	if err == nil {
+		err = handler.refreshPages(entry.Inode, &entry.Attributes)
+	}
 	if err != nil {
 		return getStatus(err)
 	}
 	identity := handler.chooseIdentity(key, &entry, header.Pid)
-	if err := handler.refreshPages(identity, &entry.Attributes); err != nil {
-		return getStatus(err)
-	}
 	handler.fillEntry(identity, &entry, out)
-	if identity == entry.Inode {
+	if !isAlias(identity) {
 		out.SetEntryTimeout(handler.cache.grantEntry(&handler.reply, key, &entry))
 	}
-	handler.names.addName(key, identity, out.EntryTimeout())
+	handler.recordName(key, identity, &entry, out.EntryTimeout())
 	return fuse.OK
 }
 
 func (handler *handler) Forget(nodeID, lookupCount uint64) {
-	handler.cache.forgetNode(handler.cache.getIdentity(nodeID), lookupCount)
+	identity := handler.cache.getIdentity(nodeID)
+	handler.cache.forgetNode(identity, lookupCount)
+	if isAlias(identity) {
+		handler.aliases.forgetAlias(identity, lookupCount)
+	}
 }
 
 func (handler *handler) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {
@@ -64,7 +69,7 @@ func (handler *handler) changeEntry(header *fuse.InHeader, name string, change f
 	}
 	key := handler.getName(header.NodeId, name)
 	handler.cache.beginMutation(&handler.reply, key)
-	if err := change(key.Directory); err != nil {
+	if err := change(handler.getInode(header.NodeId)); err != nil {
 		return getStatus(err)
 	}
 	handler.cache.forgetEntry(key)
@@ -79,6 +84,9 @@ func (handler *handler) createEntry(header *fuse.InHeader, name string, out *fus
 		entry, err := create(directory)
 		if err == nil {
 			handler.fillEntry(entry.Inode, &entry, out)
+		}
+		if entry.IsDirectory() {
+			handler.tree.positions.Add(entry.Inode, handler.getName(header.NodeId, name))
 		}
 		return err
 	})
@@ -146,8 +154,16 @@ func (handler *handler) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName,
 	}
 	source, target := handler.getName(input.NodeId, oldName), handler.getName(input.Newdir, newName)
 	handler.cache.beginMutation(&handler.reply, source, target)
-	if err := handler.inodes.Rename(handler.ctx, source.Directory, oldName, target.Directory, newName, flags); err != nil {
+	if source.Directory != target.Directory {
+		defer handler.tree.beginMove()()
+	}
+	sourceInode, targetInode := handler.names.getInode(source), handler.names.getInode(target)
+	if err := handler.inodes.Rename(handler.ctx, handler.getInode(input.NodeId), oldName, handler.getInode(input.Newdir), newName, flags); err != nil {
 		return getStatus(err)
+	}
+	handler.tree.moveDirectory(sourceInode, target)
+	if flags == client.RenameExchange {
+		handler.tree.moveDirectory(targetInode, source)
 	}
 	handler.cache.moveEntries(source, target, flags == client.RenameExchange)
 	handler.names.removeName(source)

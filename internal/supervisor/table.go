@@ -48,6 +48,8 @@ type tableLayout struct {
 type Slot struct {
 	// NodeID is 0 in a free slot.
 	NodeID atomic.Uint64
+	// Inode is the file in the volume.
+	Inode atomic.Uint64
 	// OpenFlags holds the flags of open(2).
 	OpenFlags atomic.Uint32
 	// IsDirty is set while the file has changes that only the daemon's memory holds.
