@@ -34,6 +34,9 @@ const (
 // socket buffer limits a single connection on a long link.
 const BulkConnectionCount = 8
 
+// idleTimeout closes a connection without calls. It also ends the attempts to reconnect to a removed node.
+const idleTimeout = 5 * time.Minute
+
 // reconnectBackoff stays below 500 ms, jitter included.
 var reconnectBackoff = backoff.Config{BaseDelay: 25 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 400 * time.Millisecond}
 
@@ -123,7 +126,7 @@ func (pool *Pool) addConnection(key connectionKey) (*grpc.ClientConn, error) {
 		grpc.WithWriteBufferSize(ioBufferSize),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnectBackoff, MinConnectTimeout: handshakeTimeout}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: clientKeepaliveInterval, Timeout: keepaliveTimeout, PermitWithoutStream: true}),
-		grpc.WithIdleTimeout(0),
+		grpc.WithIdleTimeout(idleTimeout),
 		grpc.WithDisableRetry(),
 	)
 	if err != nil {

@@ -5,6 +5,8 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -144,5 +146,27 @@ func TestCallsEndDuringSilentPartitionAndResumeAfterIt(t *testing.T) {
 		time.Sleep(time.Second)
 		_, err = requestIdentity(t.Context(), pool)
 		require.NoError(t, err)
+	})
+}
+
+func TestPoolStopsDialingANodeThatIsNoLongerCalled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		settings, err := config.LoadClient(filepath.Join(createDirectory(t).Path, provision.AdminFileName))
+		require.NoError(t, err)
+		endpoint, err := LoadEndpoint(settings)
+		require.NoError(t, err)
+		var dialCount atomic.Int64
+		endpoint.Dial = func(context.Context, string) (net.Conn, error) {
+			dialCount.Add(1)
+			return nil, syscall.ECONNREFUSED
+		}
+		pool := NewPool(endpoint, nil)
+		defer pool.Close()
+		_, err = requestIdentity(t.Context(), pool)
+		require.ErrorContains(t, err, "connection refused")
+		time.Sleep(2 * idleTimeout)
+		require.Positive(t, dialCount.Swap(0))
+		time.Sleep(idleTimeout)
+		require.Zero(t, dialCount.Load())
 	})
 }
