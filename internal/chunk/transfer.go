@@ -43,6 +43,9 @@ type Transfer struct {
 	Method string
 	Header *chunkpb.UploadFrame
 	Data   mem.Buffer
+	// AwaitsAdmission sends only the first block of a bulk chunk until the receiver
+	// has memory for the rest, which it signals with its response headers. It costs one round trip.
+	AwaitsAdmission bool
 	// WaitForData returns how many bytes of Data are valid, once that exceeds
 	// sentSize. If it is nil, all of Data is valid.
 	WaitForData func(ctx context.Context, sentSize int) (int, error)
@@ -75,9 +78,16 @@ func (transfer Transfer) sendFrames(ctx context.Context, stream grpc.ClientStrea
 			}
 		}
 		end := min(validSize, sentSize+framePayloadSize)
+		isGated := transfer.AwaitsAdmission && sentSize == 0 && validSize > MaxSmallSize
+		if isGated {
+			end = BlockSize
+		}
 		frame.Payload = mem.BufferSlice{transfer.Data.Slice(sentSize, end)}
 		err = stream.SendMsg(&frame)
 		frame.Payload.Free()
+		if err == nil && isGated {
+			_, err = stream.Header()
+		}
 		if err != nil {
 			return err
 		}

@@ -95,9 +95,10 @@ func (client *Client) storeChunk(ctx context.Context, token *metapb.SessionToken
 		return fmt.Errorf("%w: data has %d bytes, expected 1 to %d", ErrInvalid, len(data), volume.MaxChunkSize)
 	}
 	transfer := chunk.Transfer{
-		Method: chunkpb.Chunks_Upload_FullMethodName,
-		Header: &chunkpb.UploadFrame{Reference: reference.ToMessage(), Token: token},
-		Data:   mem.SliceBuffer(data),
+		Method:          chunkpb.Chunks_Upload_FullMethodName,
+		Header:          &chunkpb.UploadFrame{Reference: reference.ToMessage(), Token: token},
+		Data:            mem.SliceBuffer(data),
+		AwaitsAdmission: true,
 	}
 	start := time.Now()
 	err := client.retry(ctx, chunk.UploadTimeout, func(ctx context.Context) error {

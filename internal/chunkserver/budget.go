@@ -2,6 +2,8 @@ package chunkserver
 
 import (
 	"context"
+	"fmt"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -13,16 +15,27 @@ const (
 	bulkBudgetSize  = 256 << 20
 	// minBudgetWeight stands for the goroutines and streams of a tiny transfer.
 	minBudgetWeight = 8 << 10
+	maxWaiterCount  = 4096
+	// admissionTimeout leaves an admitted transfer most of its deadline, so that overload wastes no work.
+	admissionTimeout = chunk.TransferTimeout / 3
 )
 
 // byteBudget bounds the memory of transfers. Small ones have their own share, so they never wait for bulk data.
-type byteBudget struct{ small, bulk *semaphore.Weighted }
+type byteBudget struct{ small, bulk *budgetShare }
 
-func newByteBudget() byteBudget {
-	return byteBudget{small: semaphore.NewWeighted(smallBudgetSize), bulk: semaphore.NewWeighted(bulkBudgetSize)}
+type budgetShare struct {
+	*semaphore.Weighted
+	waiterCount atomic.Int32
 }
 
-func (budget byteBudget) getShare(size int) *semaphore.Weighted {
+func newByteBudget() byteBudget {
+	return byteBudget{
+		small: &budgetShare{Weighted: semaphore.NewWeighted(smallBudgetSize)},
+		bulk:  &budgetShare{Weighted: semaphore.NewWeighted(bulkBudgetSize)},
+	}
+}
+
+func (budget byteBudget) getShare(size int) *budgetShare {
 	if size <= chunk.MaxSmallSize {
 		return budget.small
 	}
@@ -31,8 +44,22 @@ func (budget byteBudget) getShare(size int) *semaphore.Weighted {
 
 func getBudgetWeight(size int) int64 { return int64(max(size, minBudgetWeight)) }
 
+// acquire waits in order of arrival, and fails with ErrUnavailable under overload.
 func (budget byteBudget) acquire(ctx context.Context, size int) error {
-	return budget.getShare(size).Acquire(ctx, getBudgetWeight(size))
+	if budget.tryAcquire(size) {
+		return nil
+	}
+	share := budget.getShare(size)
+	defer share.waiterCount.Add(-1)
+	if share.waiterCount.Add(1) > maxWaiterCount {
+		return fmt.Errorf("%w: %d transfers are waiting for memory", chunk.ErrUnavailable, maxWaiterCount)
+	}
+	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
+	defer cancel()
+	if err := share.Acquire(ctx, getBudgetWeight(size)); err != nil {
+		return fmt.Errorf("%w: no memory for %d bytes within %v: %w", chunk.ErrUnavailable, size, admissionTimeout, err)
+	}
+	return nil
 }
 
 func (budget byteBudget) tryAcquire(size int) bool {

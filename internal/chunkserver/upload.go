@@ -7,11 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/chunkstore"
-	"github.com/kivane/kivo/internal/pb/chunkpb"
 	"github.com/kivane/kivo/internal/pki"
 	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
@@ -19,57 +16,6 @@ import (
 
 // acknowledgementCount is the number of regions that must sync a chunk.
 const acknowledgementCount = 2
-
-// incomingChunk is an upload stream whose first frame has been read.
-type incomingChunk struct {
-	stream    grpc.ServerStream
-	header    chunkpb.UploadFrame
-	reference chunk.Reference
-	frame     chunk.Frame // Its payload has not been consumed.
-}
-
-// serveIncoming reads the first frame of stream, calls serve, and acknowledges the chunk if that succeeds.
-func (server *Server) serveIncoming(stream grpc.ServerStream, serve func(*replica, *incomingChunk) error) error {
-	// Only the sender's deadline can interrupt a receive, which holds memory.
-	if deadline, hasDeadline := stream.Context().Deadline(); !hasDeadline || time.Until(deadline) > 2*chunk.TransferTimeout {
-		return fmt.Errorf("%w: an upload needs a deadline within %v", chunk.ErrInvalid, 2*chunk.TransferTimeout)
-	}
-	incoming := &incomingChunk{stream: stream}
-	incoming.frame.Message = &incoming.header
-	defer func() { incoming.frame.Payload.Free() }()
-	err := stream.RecvMsg(&incoming.frame)
-	if err != nil {
-		return err
-	}
-	if incoming.reference, err = chunk.ParseReference(incoming.header.Reference); err != nil {
-		return err
-	}
-	if _, err = useReplica(server, func(replica *replica) (any, error) { return nil, serve(replica, incoming) }); err != nil {
-		return err
-	}
-	return stream.SendMsg(&chunk.Frame{})
-}
-
-// receive fills record and calls onProgress after each frame. The last call follows verification.
-func (incoming *incomingChunk) receive(record *chunkstore.Record, onProgress func()) error {
-	for {
-		if incoming.frame.Payload.Len() == 0 {
-			return fmt.Errorf("%w: frame of %v has no payload", chunk.ErrInvalid, incoming.reference.ID)
-		}
-		if err := record.Append(incoming.frame.Payload); err != nil {
-			return err
-		}
-		onProgress()
-		if record.IsFull() {
-			return nil
-		}
-		incoming.frame.Payload.Free()
-		incoming.frame = chunk.Frame{}
-		if err := incoming.stream.RecvMsg(&incoming.frame); err != nil {
-			return fmt.Errorf("receive %v after %d bytes: %w", incoming.reference.ID, record.FilledSize(), err)
-		}
-	}
-}
 
 // admitChunk returns an empty record once budget has room for it, and the function that releases both.
 func (replica *replica) admitChunk(
@@ -131,6 +77,9 @@ func (replica *replica) serveUpload(incoming *incomingChunk) error {
 	record, release, err := replica.admitChunk(ctx, replica.uploadBudget, reference)
 	if err != nil {
 		return err
+	}
+	if !incoming.isSingleFrame() {
+		_ = incoming.stream.SendHeader(nil) // Admits the other frames. If it fails, so does their receipt.
 	}
 	results := make(chan copyResult, volume.RegionCount)
 	for _, forward := range forwards {

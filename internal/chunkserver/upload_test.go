@@ -252,3 +252,33 @@ func TestFullClusterReturnsNoSpaceAndRecoversAfterDeletion(t *testing.T) {
 		require.NoError(t, upload.Wait(t.Context()))
 	})
 }
+
+func TestStalledSenderReleasesItsMemoryToAWaitingUpload(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 3, func(t *testing.T, cluster *testCluster) {
+		const size = 1 << 20
+		stalled, node := cluster.newClient(east), cluster.nodes[east]
+		require.True(t, node.mu.replica.uploadBudget.bulk.TryAcquire(bulkBudgetSize-size))
+		reference := stalled.makeReference(1)
+		reference.Size = size
+		transfer := chunk.Transfer{
+			Method: chunkpb.Chunks_Upload_FullMethodName,
+			Header: &chunkpb.UploadFrame{Reference: reference, Token: stalled.token},
+			Data:   mem.SliceBuffer(getContent(reference)),
+			WaitForData: func(ctx context.Context, sentSize int) (int, error) {
+				if sentSize > 0 {
+					return 0, chunk.Sleep(ctx, time.Hour)
+				}
+				return size, nil
+			},
+		}
+		result := make(chan error)
+		go func() { result <- transfer.Send(t.Context(), stalled.pool.Get(node.member.ID, transport.ClassBulk)) }()
+		synctest.Wait()
+
+		client := cluster.newClient(east)
+		require.Equal(t, 1, countRoundTrips(30*time.Millisecond, func() { client.uploadChunks(1, 5000) }), "small chunks do not wait")
+		require.Equal(t, 1, countRoundTrips(frameTimeout, func() { client.uploadChunks(1, size) }))
+		require.ErrorIs(t, <-result, chunk.ErrUnavailable)
+	})
+}
