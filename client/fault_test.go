@@ -1,0 +1,110 @@
+package client_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kivane/kivo/internal/testcluster"
+)
+
+// versionedFile is rewritten by one client with contents that identify their version.
+type versionedFile struct {
+	name string
+	// savedVersion is the last version whose close succeeded.
+	savedVersion atomic.Uint64
+}
+
+// generateVersion cycles through inline and chunked sizes.
+func (file *versionedFile) generateVersion(version uint64) []byte {
+	size := []int{100, 5000, 40_000}[version%3]
+	return append(binary.BigEndian.AppendUint64(nil, version), generateData(fmt.Sprint(file.name, version), size)...)
+}
+
+// verifyRead checks that reader sees one whole version, and none older than the last save.
+func (file *versionedFile) verifyRead(t *testing.T, reader *testClient) error {
+	minimumVersion := file.savedVersion.Load()
+	content, err := reader.ReadFile(t.Context(), file.name)
+	if err == nil && assert.GreaterOrEqual(t, len(content), 8, file.name) {
+		version := binary.BigEndian.Uint64(content)
+		assert.GreaterOrEqual(t, version, minimumVersion, "stale read of %s", file.name)
+		assert.True(t, bytes.Equal(file.generateVersion(version), content), "torn version %d of %s", version, file.name)
+	}
+	return err
+}
+
+func TestSavesAndReadsUnderFaults(t *testing.T) {
+	regions := []string{"east", "west", "europe"}
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+				var clients []*testClient
+				var files []*versionedFile
+				for index, region := range regions {
+					clients, files = append(clients, connectClient(t, cluster, region)), append(files, &versionedFile{name: region})
+					clients[index].save(region, files[index].generateVersion(0))
+				}
+				var isStopped, mayFail atomic.Bool
+				var workers sync.WaitGroup
+				startWorker := func(stream uint64, step func(*rand.Rand) error) {
+					workers.Go(func() {
+						for random := rand.New(rand.NewPCG(seed, stream)); !isStopped.Load(); {
+							if err := step(random); err != nil {
+								assert.True(t, mayFail.Load(), "a call failed although every client could reach a quorum: %v", err)
+								assert.ErrorIs(t, err, syscall.EIO)
+							}
+							time.Sleep(time.Duration(1+random.IntN(400)) * time.Millisecond)
+						}
+					})
+				}
+				for index, worker := range clients {
+					file, version := files[index], uint64(0)
+					startWorker(uint64(index), func(*rand.Rand) error {
+						version++
+						err := worker.WriteFile(t.Context(), file.name, file.generateVersion(version), 0o644)
+						if err == nil {
+							file.savedVersion.Store(version)
+						}
+						return err
+					})
+					startWorker(uint64(index+len(clients)), func(random *rand.Rand) error {
+						return files[random.IntN(len(files))].verifyRead(t, worker)
+					})
+				}
+
+				random := rand.New(rand.NewPCG(seed, 100))
+				for _, index := range random.Perm(len(regions)) {
+					time.Sleep(time.Second + time.Duration(random.IntN(1000))*time.Millisecond)
+					cluster.LosePower(regions[index])
+					time.Sleep(5 * time.Second)
+					cluster.Start(regions[index])
+					cluster.WaitUntilHealthy()
+				}
+				mayFail.Store(true)
+				cluster.Partition(regions[seed])
+				time.Sleep(12 * time.Second)
+				cluster.Heal("all")
+				for _, file := range files {
+					version := file.savedVersion.Load()
+					waitUntil(t, file.name+" is saved again", func() bool { return file.savedVersion.Load() > version+2 })
+				}
+				isStopped.Store(true)
+				workers.Wait()
+				for _, reader := range clients {
+					for _, file := range files {
+						require.NoError(t, file.verifyRead(t, reader))
+					}
+				}
+			})
+		})
+	}
+}
