@@ -36,6 +36,8 @@ const (
 	secondEurope
 )
 
+const stateFlushInterval = 15 * time.Second
+
 func getTestRegion(node volume.NodeID) volume.Region { return volume.Region((node - 1) % 3) }
 
 var testRoundTrips = [3][3]time.Duration{
@@ -63,11 +65,17 @@ type testCluster struct {
 	links       map[[2]volume.NodeID]*testLink
 	disks       map[volume.NodeID]*vfs.MemFS
 	boots       [secondEurope + 1]atomic.Pointer[testBoot]
+	// syncDelays holds the time.Duration of each node's log writes.
+	syncDelays [secondEurope + 1]atomic.Int64
 }
 
 type testLink struct {
-	packets chan testPacket
-	isCut   atomic.Bool
+	urgent, normal chan testPacket
+	isCut          atomic.Bool
+	// congestion is a time.Duration that delays normal packets, so that urgent ones overtake them.
+	congestion atomic.Int64
+	// lossPercent is the share of packets that are dropped.
+	lossPercent, packetCount atomic.Int64
 }
 
 type testPacket struct {
@@ -113,9 +121,10 @@ func newTestCluster(t testing.TB, options clusterOptions) *testCluster {
 		nodes = append(nodes, &clusterpb.Node{Id: uint32(source), Name: fmt.Sprint("node-", source), Region: uint32(getTestRegion(source))})
 		cluster.disks[source] = vfs.NewCrashableMem()
 		for _, target := range cluster.getNodes() {
-			link := &testLink{packets: make(chan testPacket, 4096)}
+			link := &testLink{urgent: make(chan testPacket, 1024), normal: make(chan testPacket, 4096)}
 			cluster.links[[2]volume.NodeID{source, target}] = link
-			deliveries.Go(func() { cluster.deliverPackets(link, source, target) })
+			deliveries.Go(func() { cluster.deliverPackets(link.urgent, link, source, target) })
+			deliveries.Go(func() { cluster.deliverPackets(link.normal, link, source, target) })
 		}
 	}
 	var err error
@@ -126,7 +135,8 @@ func newTestCluster(t testing.TB, options clusterOptions) *testCluster {
 			cluster.stop(node)
 		}
 		for _, link := range cluster.links {
-			close(link.packets)
+			close(link.urgent)
+			close(link.normal)
 		}
 		deliveries.Wait()
 	})
@@ -140,8 +150,8 @@ func (cluster *testCluster) getNodes() (nodes []volume.NodeID) {
 	return nodes
 }
 
-func (cluster *testCluster) deliverPackets(link *testLink, source, target volume.NodeID) {
-	for packet := range link.packets {
+func (cluster *testCluster) deliverPackets(packets <-chan testPacket, link *testLink, source, target volume.NodeID) {
+	for packet := range packets {
 		time.Sleep(time.Until(packet.arrival))
 		if boot := cluster.boots[target].Load(); boot != nil && !link.isCut.Load() {
 			boot.host.Receive(source, packet.payload)
@@ -153,12 +163,17 @@ func (boot *testBoot) getLink(target volume.NodeID) *testLink {
 	return boot.cluster.links[[2]volume.NodeID{boot.node, target}]
 }
 
-func (boot *testBoot) Send(node volume.NodeID, payload []byte, _ bool) {
-	if boot.isDead.Load() {
+func (boot *testBoot) Send(node volume.NodeID, payload []byte, isUrgent bool) {
+	link := boot.getLink(node)
+	if boot.isDead.Load() || link.packetCount.Add(1)*37%100 < link.lossPercent.Load() {
 		return
 	}
+	packets, delay := link.urgent, testRoundTrips[getTestRegion(boot.node)][getTestRegion(node)]/2
+	if !isUrgent {
+		packets, delay = link.normal, delay+time.Duration(link.congestion.Load())
+	}
 	select {
-	case boot.getLink(node).packets <- testPacket{time.Now().Add(testRoundTrips[getTestRegion(boot.node)][getTestRegion(node)] / 2), payload}:
+	case packets <- testPacket{time.Now().Add(delay), payload}:
 	default:
 	}
 }
@@ -190,8 +205,9 @@ func (cluster *testCluster) newConfig(boot *testBoot) Config {
 	}
 	config := Config{
 		Node: boot.node, FileSystem: cluster.disks[boot.node], Directory: "/data/metadata", Network: boot, ClusterMap: boot.holder,
-		Limits: Limits{CacheSize: 1 << 20, MemTableSize: 1 << 20, MaxLogSize: 64 << 10},
+		Limits: Limits{CacheSize: 1 << 20, MemTableSize: 1 << 20, MaxLogSize: 64 << 10, FlushInterval: stateFlushInterval},
 		Logger: logger, Metrics: prometheus.NewRegistry(), OnStorageFailure: func(error) { boot.hasFailed.Store(true) },
+		beforeLogWrite: func() { time.Sleep(time.Duration(cluster.syncDelays[boot.node].Load())) },
 	}
 	if cluster.options.configure != nil {
 		cluster.options.configure(&config)
@@ -292,6 +308,11 @@ func (cluster *testCluster) isolate(node volume.NodeID) {
 func (cluster *testCluster) heal() {
 	for _, link := range cluster.links {
 		link.isCut.Store(false)
+		link.congestion.Store(0)
+		link.lossPercent.Store(0)
+	}
+	for node := range cluster.syncDelays {
+		cluster.syncDelays[node].Store(0)
 	}
 }
 

@@ -41,6 +41,8 @@ type Limits struct {
 	MemTableSize uint64
 	// MaxLogSize is the log that one group keeps for a replica that is behind, in bytes.
 	MaxLogSize uint64
+	// FlushInterval is the longest time between two flushes of the state database.
+	FlushInterval time.Duration
 	// ChecksumInterval is the longest time between two comparisons of a group's replicas under one leader.
 	ChecksumInterval time.Duration
 }
@@ -63,6 +65,8 @@ type Config struct {
 
 	// isEarlyCommitDisabled lets a benchmark measure what early commit gains.
 	isEarlyCommitDisabled bool
+	// beforeLogWrite, if set, lets a test slow the disk. A delay inside Pebble would freeze virtual time.
+	beforeLogWrite func()
 }
 
 // Host runs the replicas that the cluster map assigns to one node.
@@ -104,6 +108,7 @@ func Open(config Config) (*Host, error) {
 	limits.CacheSize = cmp.Or(limits.CacheSize, 1<<30)
 	limits.MemTableSize = cmp.Or(limits.MemTableSize, 64<<20)
 	limits.MaxLogSize = cmp.Or(limits.MaxLogSize, 128<<20)
+	limits.FlushInterval = cmp.Or(limits.FlushInterval, 5*time.Minute)
 	limits.ChecksumInterval = cmp.Or(limits.ChecksumInterval, time.Hour)
 	store, err := openStorage(&config)
 	if err != nil {
@@ -168,15 +173,10 @@ func (host *Host) Stop() {
 // Close stops the Host and closes its stores. No call of its service may be running.
 func (host *Host) Close() error {
 	host.Stop()
-	// The flush only shortens the next start, and would never end on a failed disk.
-	if flushed, err := host.store.state.AsyncFlush(); err == nil {
-		select {
-		case <-flushed:
-		case <-host.store.failed:
-		case <-time.After(closeFlushTimeout):
-		}
-	}
-	return host.store.close()
+	// The flush only shortens the next start.
+	ctx, cancel := context.WithTimeout(context.Background(), closeFlushTimeout)
+	defer cancel()
+	return errors.Join(runUntilFailure(func() { host.store.flushState(ctx) }), host.store.close())
 }
 
 const closeFlushTimeout = 5 * time.Second

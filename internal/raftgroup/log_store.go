@@ -122,6 +122,9 @@ func (host *Host) runLogWriter(ctx context.Context, syncCount uint64) {
 			continue
 		}
 		start := time.Now()
+		if host.config.beforeLogWrite != nil {
+			host.config.beforeLogWrite()
+		}
 		var callbacks []func()
 		host.store.writeLog(func(batch logBatch) {
 			isCounted := false

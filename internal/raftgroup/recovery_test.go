@@ -277,7 +277,7 @@ func TestOpenRefusesAForeignStore(t *testing.T) {
 func (cluster *testCluster) injectFault(random *rand.Rand) {
 	nodes := cluster.getNodes()
 	node, other := nodes[random.IntN(len(nodes))], nodes[random.IntN(len(nodes))]
-	switch random.IntN(12) {
+	switch random.IntN(16) {
 	case 0, 1:
 		cluster.losePower(random.IntN(101), node)
 	case 2:
@@ -313,6 +313,16 @@ func (cluster *testCluster) injectFault(random *rand.Rand) {
 		})
 	case 8, 9:
 		cluster.heal()
+	case 10, 11:
+		cluster.syncDelays[node].Store(random.Int64N(int64(400 * time.Millisecond)))
+		time.Sleep(time.Second)
+		cluster.losePower(0, other)
+	case 12:
+		cluster.links[[2]volume.NodeID{node, other}].congestion.Store(random.Int64N(int64(2 * time.Second)))
+	case 13:
+		for _, target := range nodes {
+			cluster.links[[2]volume.NodeID{node, target}].lossPercent.Store(random.Int64N(60))
+		}
 	default:
 		cluster.startAll()
 	}

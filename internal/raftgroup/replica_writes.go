@@ -1,13 +1,10 @@
 package raftgroup
 
 import (
-	"context"
 	"math"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/kivane/kivo/internal/pb/raftgrouppb"
 )
@@ -86,71 +83,4 @@ func encodeLogReset(group GroupID, record *raftgrouppb.ReplicaRecord) func(logBa
 		batch.deleteEntries(group, 0, math.MaxUint64)
 		batch.setRecord(getReplicaRecordKey(group), record)
 	}
-}
-
-const (
-	truncationInterval = time.Second
-	// stateFlushInterval bounds the entries that a restart applies again.
-	stateFlushInterval = 15 * time.Second
-	// catchUpLogFactor times Limits.MaxLogSize is kept for a follower that is catching up.
-	catchUpLogFactor = 4
-)
-
-// runTruncation tells the event loop how far each group's state is durable.
-// It reads the disk, so it has its own goroutine.
-func (host *Host) runTruncation(ctx context.Context) {
-	truncationTicker, flushTicker := time.NewTicker(truncationInterval), time.NewTicker(stateFlushInterval)
-	defer truncationTicker.Stop()
-	defer flushTicker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-flushTicker.C:
-			_, err := host.store.state.AsyncFlush()
-			host.store.check(err)
-			host.removeQuarantineIfRebuilt()
-		case <-truncationTicker.C:
-			for _, status := range host.GetStatus().Groups {
-				durable := host.store.readAppliedState(status.ID, true)
-				host.events.push(func() {
-					if replica := host.getReplica(uint32(status.ID), durable.Replica); replica != nil {
-						replica.truncateLog(durable.Index)
-					}
-				})
-			}
-		}
-	}
-}
-
-// truncateLog deletes entries up to durableIndex, which a restart no longer
-// needs. Entries that another replica lacks are kept within the size limit, so
-// that it catches up in time proportional to what it missed.
-func (replica *replica) truncateLog(durableIndex uint64) {
-	if replica.snapshot != nil {
-		return
-	}
-	index := min(durableIndex, replica.lastIndex)
-	switch limit := replica.host.config.Limits.MaxLogSize; {
-	case replica.size <= limit:
-		index = min(index, replica.replicatedIndex)
-	case replica.size <= catchUpLogFactor*limit && replica.leadership != nil:
-		replica.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			if replica.host.isConnected(getReplicaNode(id)) {
-				index = min(index, progress.Next-1)
-			}
-		})
-	}
-	// Each deletion is a range tombstone, which is worth it only for a large part of the log.
-	if index <= replica.truncatedIndex || index-replica.truncatedIndex < (replica.lastIndex-replica.truncatedIndex)/4 {
-		return
-	}
-	group, start := replica.group, replica.truncatedIndex+1
-	replica.record.TruncatedIndex, replica.record.TruncatedTerm = index, replica.getTerm(index)
-	replica.truncateThrough(index)
-	record := replica.record.CloneVT()
-	replica.submitWrite(func(batch logBatch) {
-		batch.deleteEntries(group, start, index+1)
-		batch.setRecord(getReplicaRecordKey(group), record)
-	}, func() {})
 }

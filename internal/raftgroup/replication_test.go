@@ -52,6 +52,27 @@ func TestEarlyCommittedEntrySurvivesLossOfLeader(t *testing.T) {
 	})
 }
 
+func TestEarlyCommitWaitsForBothSyncs(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
+		const syncDelay = 200 * time.Millisecond
+		cluster.isolate(west)
+		for _, slowNode := range []volume.NodeID{east, europe} {
+			cluster.syncDelays[slowNode].Store(int64(syncDelay))
+			require.GreaterOrEqual(t, cluster.measureCommit(europe), testRoundTrips[0][2]+syncDelay)
+			cluster.syncDelays[slowNode].Store(0)
+		}
+	})
+}
+
+func TestSlowDiskAtTheLeaderDoesNotDelayOtherRegions(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
+		cluster.syncDelays[east].Store(int64(time.Second))
+		for range 20 {
+			require.Equal(t, testRoundTrips[0][1]+testRoundTrips[0][2], cluster.measureCommit(west))
+		}
+	})
+}
+
 func TestProposalsCommitInOrderAndAreReportedToTheLeader(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
 		const proposalCount = 3000

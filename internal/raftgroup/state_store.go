@@ -1,6 +1,8 @@
 package raftgroup
 
 import (
+	"context"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/kivane/kivo/internal/kv"
@@ -97,4 +99,15 @@ func (batch *stateBatch) close() {
 func (store *storage) resetState(group GroupID, applied *raftgrouppb.AppliedState) {
 	store.deleteState(group)
 	store.check(store.state.Set(getAppliedStateKey(group), mustMarshal(applied), pebble.NoSync))
+}
+
+// flushState makes the state durable. It returns early if ctx ends or the disk fails.
+func (store *storage) flushState(ctx context.Context) {
+	flushed, err := store.state.AsyncFlush()
+	store.check(err)
+	select {
+	case <-flushed:
+	case <-store.failed:
+	case <-ctx.Done():
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -101,11 +102,11 @@ func (store *storage) newOptions() *pebble.Options {
 // newLogOptions suits keys that are written in order, rarely read and soon deleted.
 func (store *storage) newLogOptions() *pebble.Options {
 	options := store.newOptions()
-	options.CacheSize = 16 << 20
 	// The WAL keeps several files of the memtable's size, so a small one saves disk space.
 	options.MemTableSize /= 4
 	options.MemTableStopWritesThreshold *= 2
-	options.FlushDelayDeleteRange = 2 * stateFlushInterval
+	options.CacheSize = 3 * int64(options.MemTableSize)
+	options.FlushDelayDeleteRange = time.Minute
 	options.TargetFileSizes[0] = 16 << 20
 	options.Levels[0].BlockSize = 64 << 10
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
@@ -116,19 +117,22 @@ func (store *storage) newLogOptions() *pebble.Options {
 func (store *storage) newStateOptions() *pebble.Options {
 	options := store.newOptions()
 	options.DisableWAL = true
-	options.CacheSize = store.config.Limits.CacheSize
+	// Pebble charges memtables to the cache.
+	options.CacheSize = store.config.Limits.CacheSize + 2*int64(options.MemTableSize)
 	options.MaxOpenFiles = 8192
-	options.L0CompactionThreshold = 2
-	options.LBaseMaxBytes = 256 << 20
-	options.TargetFileSizes[0] = 4 << 20
+	options.LBaseMaxBytes = 128 << 20
 	options.CompactionConcurrencyRange = func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 4) }
 	// A flushable ingestion is made durable by the WAL, which this database lacks.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	for level := range options.Levels {
+		// A table's filter is one block, which must stay far smaller than a shard of the cache.
+		options.TargetFileSizes[level] = min(int64(4<<20)<<level, 32<<20)
 		options.Levels[level].BlockSize = 8 << 10
 		options.Levels[level].IndexBlockSize = 64 << 10
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
 	}
+	// Get never reads the filters of the last level.
+	options.Levels[len(options.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.EnsureDefaults()
 	return options
