@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
+	"github.com/kivane/kivo/internal/clustermap"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -46,10 +47,11 @@ type MapSource func() *clusterpb.ClusterMap
 // Pool holds the outgoing connections of a process. They are opened on first
 // use, and look up the node's address again whenever they reconnect.
 type Pool struct {
-	endpoint  Endpoint
-	getMap    MapSource
-	headers   callHeaders
-	bulkCount atomic.Uint32
+	endpoint Endpoint
+	getMap   MapSource
+	headers  callHeaders
+	// bulkCounts is indexed by node ID, so that alternating between nodes skips no connection.
+	bulkCounts [clustermap.MaxNodeCount]atomic.Uint32
 
 	mu          sync.RWMutex
 	connections map[connectionKey]*grpc.ClientConn // nil after Close.
@@ -77,7 +79,7 @@ func NewPool(endpoint Endpoint, getMap MapSource) *Pool {
 func (pool *Pool) Get(node volume.NodeID, class Class) grpc.ClientConnInterface {
 	key := connectionKey{node: node, class: class}
 	if class == ClassBulk {
-		key.index = pool.bulkCount.Add(1) % BulkConnectionCount
+		key.index = pool.bulkCounts[node%clustermap.MaxNodeCount].Add(1) % BulkConnectionCount
 	}
 	return pool.getConnection(key)
 }
