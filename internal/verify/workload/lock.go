@@ -20,6 +20,8 @@ type lockedRegister struct {
 	methods []string
 }
 
+const probeDirectory = "probe"
+
 var lockedRegisters = []lockedRegister{
 	{"data/flock", "data/flock", 2 << 10, []string{"flock"}},
 	{"data/flock-guarded", remoteDirectory + "/flock", 16 << 10, []string{"flock"}},
@@ -31,7 +33,7 @@ var lockedRegisters = []lockedRegister{
 // every register. One goroutine per register opens its files, because closing
 // any descriptor releases the POSIX locks of the whole process.
 var lockDefinition = definition{
-	directories: []string{"data", "locks", "unused", remoteDirectory},
+	directories: []string{"data", "locks", probeDirectory, remoteDirectory},
 	files:       listLockFiles(),
 	newSteps: func() (steps []func(*client)) {
 		for _, register := range lockedRegisters {
@@ -100,7 +102,11 @@ func (r lockedRegister) runSection(c *client) {
 	if !read.IsSuccessful() {
 		return
 	}
-	c.sleepUpTo(150 * time.Millisecond)
+	if c.drawChance(0.7) {
+		section.waitOutFault()
+	} else {
+		c.sleepUpTo(150 * time.Millisecond)
+	}
 	if operation.Kind == history.LockShared {
 		section.read()
 	} else {
@@ -130,6 +136,25 @@ func (s *criticalSection) read() *history.Operation {
 		*result = inspectContent(data)
 		return err
 	})
+}
+
+// waitOutFault commits an unrelated change. If that stalls or fails, it waits
+// until the mount works again, so that the next write of a holder that has lost
+// its lock meets a new session. A write under the old one would fail anyway.
+func (s *criticalSection) waitOutFault() {
+	const stallThreshold, waitLimit, settleTime = 5 * time.Second, 25 * time.Second, 2 * time.Second
+	probe := s.call(history.Operation{Kind: history.Stage, Key: probeDirectory}, func(*history.Result) error {
+		return setModificationTime(s.getPath(probeDirectory), s.generateValue())
+	})
+	if probe.IsCompleted() && probe.End.Sub(probe.Start) < stallThreshold {
+		return
+	}
+	for s.ctx.Err() == nil && s.Clock.Now().Sub(probe.Start) < waitLimit {
+		if s.findNames("data") != nil {
+			break
+		}
+	}
+	s.sleep(settleTime)
 }
 
 // write stores a new value and releases the lock. With the method "unlock" only

@@ -47,8 +47,7 @@ func moveDirectory(c *client) {
 	}
 	c.call(history.Operation{Kind: history.Move, Key: source, Method: "to " + destination}, func(result *history.Result) error {
 		err := renamePath(c.getPath(source), c.getPath(destination), 0)
-		// The kernel answers ELOOP or ESTALE when a path that it is resolving has been moved by another mount.
-		return expectErrno(result, err, unix.ENOENT, unix.EINVAL, unix.ELOOP, unix.ESTALE, unix.ENOTEMPTY)
+		return expectErrno(result, err, unix.ENOENT, unix.EINVAL)
 	})
 }
 
@@ -60,7 +59,7 @@ func (c *client) walkTree() map[history.Value]string {
 		for queue := []string{"."}; len(queue) > 0 && len(result.Values) <= 4*history.MovedDirectoryCount; queue = queue[1:] {
 			names, err := listNames(c.getPath(queue[0]))
 			if !c.IsAudit {
-				err = expectErrno(&history.Result{}, err, unix.ENOENT, unix.ELOOP, unix.ESTALE)
+				err = expectErrno(&history.Result{}, err, unix.ENOENT)
 			}
 			if err != nil {
 				return err
