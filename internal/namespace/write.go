@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"slices"
 	"syscall"
 	"time"
@@ -46,11 +47,15 @@ func (m *mutation) applyWrite(write *metapb.Write, result *metapb.NamespaceResul
 	} else {
 		m.announceChanges(claims...)
 	}
+	previousChangeTime := file.Attributes.ChangeTime
 	m.touchInode(file)
 	if changesContent(write) {
 		result.AppendOffset = m.writeContent(file, write)
 	}
 	changeAttributes(file.Attributes, write.Attributes)
+	if setsOnlyChangeTime(write) && isEarlier(file.Attributes.ChangeTime, previousChangeTime) {
+		file.Attributes.ChangeTime = previousChangeTime
+	}
 	if target.directory == nil {
 		m.saveInode(file)
 		return 0
@@ -66,6 +71,17 @@ func changesContent(write *metapb.Write) bool {
 
 func setsTimes(change *metapb.AttributeChange) bool {
 	return change.AccessTime != nil || change.ModifyTime != nil
+}
+
+// setsOnlyChangeTime identifies a Write that clients commit in the background, perhaps after later changes.
+func setsOnlyChangeTime(write *metapb.Write) bool {
+	change := write.Attributes
+	return write.Create == nil && !changesContent(write) && change.GetChangeTime() != nil &&
+		!setsTimes(change) && change.Mode == nil && change.Uid == nil && change.Gid == nil
+}
+
+func isEarlier(first, second *metapb.Timestamp) bool {
+	return cmp.Or(cmp.Compare(first.GetSeconds(), second.GetSeconds()), cmp.Compare(first.GetNanoseconds(), second.GetNanoseconds())) < 0
 }
 
 // checkWriteFormat checks what does not depend on the state.

@@ -218,3 +218,13 @@ func TestMergeOfChangedBytesIsIgnored(t *testing.T) {
 	require.EqualValues(t, 1, f.RequireConsistent().ChunkCount)
 	require.Equal(t, "abCdef", string(f.describe(10).Content))
 }
+
+func TestBackgroundChangeTimeNeverGoesBack(t *testing.T) {
+	f := newFixture(t)
+	f.requireErrno(0, f.write(writer, newCreate(10, "name", "x")))
+	for _, seconds := range []int64{1 << 40, 1 << 39} {
+		f.requireErrno(0, f.write(writer, &metapb.Write{Inode: 10, Attributes: &metapb.AttributeChange{ChangeTime: &metapb.Timestamp{Seconds: seconds}}}))
+		attributes, _ := namespace.GetAttributes(f.GetStore(0), 10)
+		require.EqualValues(t, 1<<40, attributes.ChangeTime.Seconds)
+	}
+}
