@@ -22,51 +22,43 @@ func (source *sourceEntry) checkACL() error {
 }
 
 // hasAttributes ignores the access time, which reading the source changes.
-func (source *sourceEntry) hasAttributes(attributes client.Attributes) bool {
-	return attributes.Mode == source.stat.Mode && attributes.UID == source.stat.Uid && attributes.GID == source.stat.Gid &&
-		attributes.ModifyTime.Equal(source.getModifyTime())
+func (source *sourceEntry) hasAttributes(current *client.Description) bool {
+	return current.Mode == source.stat.Mode && current.UID == source.stat.Uid && current.GID == source.stat.Gid &&
+		current.ModifyTime.Equal(source.getModifyTime()) && maps.EqualFunc(current.Xattrs, source.xattrs, bytes.Equal)
 }
 
-func (i *importer) readXattrs(ctx context.Context, inode client.Inode) (map[string][]byte, error) {
-	names, err := i.inodes.ListXattrs(ctx, inode)
-	if len(names) == 0 {
-		return nil, err
-	}
-	xattrs := make(map[string][]byte, len(names))
-	for _, name := range names {
-		if xattrs[name], err = i.inodes.GetXattr(ctx, inode, name); err != nil {
-			return nil, err
-		}
-	}
-	return xattrs, nil
-}
-
-// copyAttributes gives the inode of current the attributes of source, and reports whether
-// they differed. It sets the time last. isForced sets them even if they seem to match.
-func (i *importer) copyAttributes(ctx context.Context, source *sourceEntry, current client.Attributes, isForced bool) (isChanged bool, err error) {
-	xattrs, err := i.readXattrs(ctx, current.Inode)
-	if err != nil {
-		return false, err
-	}
-	for name := range xattrs {
+// copyAttributes gives the inode of current the attributes of source. It sets the time last.
+func (i *importer) copyAttributes(ctx context.Context, source *sourceEntry, current *client.Description) error {
+	for name := range current.Xattrs {
 		if _, isInSource := source.xattrs[name]; !isInSource {
 			if err := i.inodes.RemoveXattr(ctx, current.Inode, name); err != nil {
-				return false, fmt.Errorf("removing extended attribute %q: %w", name, err)
+				return fmt.Errorf("removing extended attribute %q: %w", name, err)
 			}
 		}
 	}
 	for name, value := range source.xattrs {
-		if currentValue, isPresent := xattrs[name]; !isPresent || !bytes.Equal(currentValue, value) {
+		if currentValue, isPresent := current.Xattrs[name]; !isPresent || !bytes.Equal(currentValue, value) {
 			if err := i.inodes.SetXattr(ctx, current.Inode, name, value, 0); err != nil {
-				return false, fmt.Errorf("setting extended attribute %q: %w", name, err)
+				return fmt.Errorf("setting extended attribute %q: %w", name, err)
 			}
 		}
 	}
-	if isForced || !source.hasAttributes(current) {
-		_, err = i.inodes.SetAttributes(ctx, current.Inode, client.AttributeChange{
-			Mode: new(source.stat.Mode & permissionBits), UID: &source.stat.Uid, GID: &source.stat.Gid,
-			AccessTime: new(source.getAccessTime()), ModifyTime: new(source.getModifyTime()),
-		})
+	_, err := i.inodes.SetAttributes(ctx, current.Inode, client.AttributeChange{
+		Mode: new(source.stat.Mode & permissionBits), UID: &source.stat.Uid, GID: &source.stat.Gid,
+		AccessTime: new(source.getAccessTime()), ModifyTime: new(source.getModifyTime()),
+	})
+	return err
+}
+
+// updateAttributes copies the attributes of an inode that needs nothing else, if they differ.
+func (i *importer) updateAttributes(ctx context.Context, source *sourceEntry, current *client.Description) error {
+	if source.hasAttributes(current) {
+		i.progress.Unchanged.Add(1)
+		return nil
 	}
-	return !source.hasAttributes(current) || !maps.EqualFunc(xattrs, source.xattrs, bytes.Equal), err
+	err := i.copyAttributes(ctx, source, current)
+	if err == nil {
+		i.progress.Updated.Add(1)
+	}
+	return err
 }

@@ -21,7 +21,7 @@ type item struct {
 	*sourceEntry
 	directory client.Inode
 	// existing is nil if the destination lacks the name.
-	existing *client.Attributes
+	existing *client.Description
 }
 
 func readNames(path string) ([]string, error) {
@@ -67,57 +67,57 @@ func (i *importer) importDirectory(ctx context.Context, source *sourceEntry, dir
 		} else if !i.DeletesExtras {
 			i.progress.Extra.Add(1)
 		} else {
-			i.spawn(&group, func() { i.report(ctx, &sourceEntry{path: source.path + "/" + entry.Name}, i.removeTree(ctx, directory, entry)) })
+			i.spawn(&group, func() {
+				i.report(ctx, &sourceEntry{path: source.path + "/" + entry.Name}, i.removeTree(ctx, directory, entry))
+			})
 		}
 	}
 	for page := range slices.Chunk(names, pageSize) {
 		if ctx.Err() == nil {
-			i.spawn(&group, func() { i.importPage(ctx, source.path, directory, page, isPresent) })
+			i.spawn(&group, func() { i.report(ctx, source, i.importPage(ctx, source.path, directory, page, isPresent)) })
 		}
 	}
 	group.Wait()
 
-	current, err := i.inodes.GetAttributes(ctx, directory)
+	current, err := i.inodes.Describe(ctx, directory)
 	if err != nil {
 		return err
 	}
-	// The cached time of a directory may lag behind its entries, so it proves nothing.
-	isChanged, err := i.copyAttributes(ctx, source, current, true)
-	if err == nil {
-		i.countOutcome(isNew, isChanged)
+	if !isNew {
+		return errors.Join(i.updateAttributes(ctx, source, current), source.checkACL())
+	}
+	if err = i.copyAttributes(ctx, source, current); err == nil {
+		i.progress.Copied.Add(1)
 	}
 	return errors.Join(err, source.checkACL())
 }
 
-func (i *importer) countOutcome(isCopied, isUpdated bool) {
-	switch {
-	case isCopied:
-		i.progress.Copied.Add(1)
-	case isUpdated:
-		i.progress.Updated.Add(1)
-	default:
-		i.progress.Unchanged.Add(1)
+// importPage imports names of one directory. New small files share a batch; all other work is spawned.
+func (i *importer) importPage(ctx context.Context, sourcePath string, directory client.Inode, names []string, isPresent map[string]bool) error {
+	presentNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !isPresent[name] })
+	descriptions, err := i.describeEntries(ctx, directory, presentNames)
+	if err != nil {
+		return fmt.Errorf("reading %d entries of the destination: %w", len(presentNames), err)
 	}
-}
-
-// importPage imports names of one directory. New small files share a batch; all else is spawned.
-func (i *importer) importPage(ctx context.Context, sourcePath string, directory client.Inode, names []string, isPresent map[string]bool) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	var batch []item
 	var batchSize int64
 	for _, name := range names {
 		if ctx.Err() != nil {
-			return
+			return nil
 		}
 		i.progress.Scanned.Add(1)
 		source, err := statSource(sourcePath+"/"+name, name)
 		current := item{sourceEntry: source, directory: directory}
+		if isPresent[name] {
+			current.existing, descriptions = descriptions[0], descriptions[1:]
+		}
 		switch {
 		case err != nil:
 			i.report(ctx, source, err)
-		case isPresent[name] || !isSmallFile(source) || source.isHardLinked():
-			i.spawn(&group, func() { i.report(ctx, source, i.importItem(ctx, current, isPresent[name])) })
+		case current.existing != nil || !isSmallFile(source) || source.isHardLinked():
+			i.spawn(&group, func() { i.report(ctx, source, i.importItem(ctx, current)) })
 		default:
 			if batch, batchSize = append(batch, current), batchSize+source.stat.Size; batchSize >= maxBatchDataSize {
 				full := batch
@@ -127,23 +127,19 @@ func (i *importer) importPage(ctx context.Context, sourcePath string, directory 
 		}
 	}
 	i.importBatch(ctx, batch)
+	return nil
 }
 
 func (i *importer) importBatch(ctx context.Context, batch []item) {
+	if len(batch) == 0 {
+		return
+	}
 	for position, created := range i.copySmallFiles(ctx, batch) {
 		i.report(ctx, batch[position].sourceEntry, errors.Join(created.Err, batch[position].checkACL()))
 	}
 }
 
-func (i *importer) importItem(ctx context.Context, current item, isPresent bool) error {
-	if isPresent {
-		entry, err := i.inodes.Lookup(ctx, current.directory, current.name)
-		if err == nil {
-			current.existing = &entry.Attributes
-		} else if !errors.Is(err, syscall.ENOENT) {
-			return err
-		}
-	}
+func (i *importer) importItem(ctx context.Context, current item) error {
 	switch {
 	case current.getType() == syscall.S_IFDIR:
 		return i.importSubdirectory(ctx, current)

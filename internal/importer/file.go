@@ -3,7 +3,7 @@ package importer
 import (
 	"context"
 	"errors"
-	"sync"
+	"slices"
 	"syscall"
 
 	"github.com/kivane/kivo/client"
@@ -29,11 +29,7 @@ func (i *importer) importFile(ctx context.Context, current item, mayReuse bool) 
 		return 0, err
 	}
 	if isReusable && mayReuse {
-		isChanged, err := i.copyAttributes(ctx, current.sourceEntry, *current.existing, false)
-		if err == nil {
-			i.countOutcome(false, isChanged)
-		}
-		return current.existing.Inode, err
+		return current.existing.Inode, i.updateAttributes(ctx, current.sourceEntry, current.existing)
 	}
 	if err := i.removeExisting(ctx, current); err != nil {
 		return 0, err
@@ -44,13 +40,13 @@ func (i *importer) importFile(ctx context.Context, current item, mayReuse bool) 
 	}
 	entry, err := i.createInode(ctx, current)
 	if err == nil {
-		_, err = i.copyAttributes(ctx, current.sourceEntry, entry.Attributes, true)
+		err = i.copyAttributes(ctx, current.sourceEntry, &client.Description{Attributes: entry.Attributes})
 	}
 	if err != nil {
 		return 0, err
 	}
 	i.progress.Copied.Add(1)
-	return entry.Inode, i.verify(ctx, current, entry.Inode)
+	return entry.Inode, i.verifyCopies(ctx, []item{current})[0]
 }
 
 // isReusable reports whether the destination's inode needs at most new attributes.
@@ -63,13 +59,13 @@ func (i *importer) isReusable(ctx context.Context, current item) (bool, error) {
 		// Some of its names may be separate files in the source by now.
 		return false, nil
 	case current.getType() != syscall.S_IFREG:
-		return i.hasSameContent(ctx, current.sourceEntry, *existing)
+		return i.hasSameContent(ctx, current.sourceEntry, existing)
 	case existing.Size != uint64(current.stat.Size) || !existing.ModifyTime.Equal(current.getModifyTime()):
 		return false, nil
 	case !i.ComparesContent:
 		return true, nil
 	}
-	isSame, err := i.hasSameContent(ctx, current.sourceEntry, *existing)
+	isSame, err := i.hasSameContent(ctx, current.sourceEntry, existing)
 	if isSame {
 		i.progress.Verified.Add(1)
 	}
@@ -78,31 +74,41 @@ func (i *importer) isReusable(ctx context.Context, current item) (bool, error) {
 
 // copySmallFiles creates and verifies files of one directory.
 func (i *importer) copySmallFiles(ctx context.Context, batch []item) []client.CreatedFile {
-	outcomes := i.createSmallFiles(ctx, batch)
-	var group sync.WaitGroup
+	outcomes := make([]client.CreatedFile, len(batch))
+	if err := i.createSmallFiles(ctx, batch, outcomes); err != nil {
+		return slices.Repeat([]client.CreatedFile{{Err: err}}, len(batch))
+	}
+	var copies []item
+	var positions []int
 	for position, current := range batch {
-		if outcome := &outcomes[position]; outcome.Err == nil {
+		if outcomes[position].Err == nil {
 			i.progress.Copied.Add(1)
 			i.progress.CopiedBytes.Add(uint64(current.stat.Size))
-			if !i.SkipsVerification {
-				i.spawn(&group, func() { outcome.Err = i.verify(ctx, current, outcome.Inode) })
-			}
+			copies, positions = append(copies, current), append(positions, position)
 		}
 	}
-	group.Wait()
+	for index, err := range i.verifyCopies(ctx, copies) {
+		outcomes[positions[index]].Err = err
+	}
 	return outcomes
 }
 
-func (i *importer) createSmallFiles(ctx context.Context, batch []item) []client.CreatedFile {
-	outcomes := make([]client.CreatedFile, len(batch))
+// createSmallFiles fills outcomes, or returns an error that applies to all.
+func (i *importer) createSmallFiles(ctx context.Context, batch []item, outcomes []client.CreatedFile) error {
+	release, err := i.admit(ctx, batch[0].directory, len(batch))
+	if err != nil {
+		return err
+	}
+	defer release()
 	var dataSize int64
 	for _, current := range batch {
 		dataSize += current.stat.Size
 	}
-	memoryErr := i.memory.Acquire(ctx, dataSize)
-	if memoryErr == nil {
-		defer i.memory.Release(dataSize)
+	if err := i.memory.Acquire(ctx, dataSize); err != nil {
+		return err
 	}
+	defer i.memory.Release(dataSize)
+
 	var files []client.NewFile
 	var positions []int
 	for position, current := range batch {
@@ -110,19 +116,14 @@ func (i *importer) createSmallFiles(ctx context.Context, batch []item) []client.
 			Name: current.name, Mode: current.stat.Mode & permissionBits, UID: current.stat.Uid, GID: current.stat.Gid,
 			AccessTime: current.getAccessTime(), ModifyTime: current.getModifyTime(), Xattrs: current.xattrs,
 		}
-		if outcomes[position].Err = memoryErr; memoryErr == nil {
-			file.Data, outcomes[position].Err = current.readAll()
-		}
-		if outcomes[position].Err == nil {
+		if file.Data, outcomes[position].Err = current.readAll(); outcomes[position].Err == nil {
 			files, positions = append(files, file), append(positions, position)
 		}
 	}
-	if len(files) > 0 {
-		for index, created := range i.inodes.CreateFiles(ctx, batch[0].directory, files) {
-			outcomes[positions[index]] = client.CreatedFile{Inode: created.Inode, Err: describeWriteError(created.Err)}
-		}
+	for index, created := range i.inodes.CreateFiles(ctx, batch[0].directory, files) {
+		outcomes[positions[index]] = client.CreatedFile{Inode: created.Inode, Err: describeWriteError(created.Err)}
 	}
-	return outcomes
+	return nil
 }
 
 // createInode creates a large file, a symbolic link or a special file.

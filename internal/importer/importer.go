@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 // Bounds of Options.Parallelism.
@@ -29,6 +30,8 @@ const (
 const (
 	// maxBufferedSize bounds the file data that is held in memory, in bytes.
 	maxBufferedSize = 256 << 20
+	// maxShardPageCount bounds the pages that one shard has to process, so that other clients' operations and lease renewals wait little.
+	maxShardPageCount = 8
 	// maxFailureCount is the number of failed paths after which an import stops.
 	maxFailureCount = 1000
 )
@@ -67,10 +70,11 @@ type importer struct {
 	progress *Progress
 	abort    context.CancelCauseFunc
 	// workers has one element for each goroutine in progress.
-	workers   chan struct{}
-	memory    *semaphore.Weighted
-	hardLinks hardLinkTable
-	failureMu sync.Mutex
+	workers    chan struct{}
+	memory     *semaphore.Weighted
+	shardLoads [volume.MaxShardCount]*semaphore.Weighted
+	hardLinks  hardLinkTable
+	failureMu  sync.Mutex
 }
 
 // Run makes one pass. It continues past paths that fail, and then returns an error that counts them.
@@ -97,6 +101,9 @@ func Run(ctx context.Context, connection *client.Client, options Options, progre
 		Options: options, inodes: connection.Inodes(), progress: progress, abort: abort,
 		workers: make(chan struct{}, options.Parallelism-1), memory: semaphore.NewWeighted(maxBufferedSize),
 	}
+	for shard := range i.shardLoads {
+		i.shardLoads[shard] = semaphore.NewWeighted(maxShardPageCount * pageSize)
+	}
 	progress.Scanned.Add(1)
 	i.report(ctx, source, i.importDirectory(ctx, source, destination.Inode, false))
 	if ctx.Err() != nil {
@@ -120,6 +127,24 @@ func (i *importer) spawn(group *sync.WaitGroup, work func()) {
 	default:
 		work()
 	}
+}
+
+// admit waits until the shard of directory may get a request about nameCount more names.
+func (i *importer) admit(ctx context.Context, directory client.Inode, nameCount int) (release func(), err error) {
+	load := i.shardLoads[volume.InodeID(directory).Shard()]
+	return func() { load.Release(int64(nameCount)) }, load.Acquire(ctx, int64(nameCount))
+}
+
+func (i *importer) describeEntries(ctx context.Context, directory client.Inode, names []string) ([]*client.Description, error) {
+	if len(names) == 0 {
+		return nil, nil
+	}
+	release, err := i.admit(ctx, directory, len(names))
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	return i.inodes.DescribeEntries(ctx, directory, names)
 }
 
 // errUnstable means that the source changed while it was read.

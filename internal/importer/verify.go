@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"syscall"
 
 	"github.com/kivane/kivo/client"
@@ -13,47 +12,59 @@ import (
 
 var errMismatch = errors.New("the copy differs from the source, and was removed")
 
-// verify reads a copy back. One that differs is removed, because the next pass would trust its size and time.
-func (i *importer) verify(ctx context.Context, current item, inode client.Inode) error {
-	if i.SkipsVerification {
-		return nil
+// verifyCopies reads back copies in one directory, and returns an error or nil for each.
+func (i *importer) verifyCopies(ctx context.Context, copies []item) []error {
+	failures := make([]error, len(copies))
+	if i.SkipsVerification || len(copies) == 0 {
+		return failures
 	}
-	attributes, err := i.inodes.GetAttributes(ctx, inode)
-	if err != nil {
-		return err
+	names := make([]string, len(copies))
+	for position, current := range copies {
+		names[position] = current.name
 	}
-	xattrs, err := i.readXattrs(ctx, inode)
-	if err != nil {
-		return err
+	descriptions, err := i.describeEntries(ctx, copies[0].directory, names)
+	for position, current := range copies {
+		if failures[position] = err; err == nil {
+			failures[position] = i.verifyCopy(ctx, current, descriptions[position])
+		}
 	}
-	isSame, err := i.hasSameContent(ctx, current.sourceEntry, attributes)
-	if err != nil {
-		return err
+	return failures
+}
+
+// verifyCopy removes a copy that differs, because the next pass would trust its size and time.
+func (i *importer) verifyCopy(ctx context.Context, current item, copied *client.Description) error {
+	if copied == nil {
+		return errors.New("another client removed the copy")
 	}
-	if isSame && current.hasAttributes(attributes) && maps.EqualFunc(xattrs, current.xattrs, bytes.Equal) {
-		i.progress.Verified.Add(1)
-		return nil
+	if current.hasAttributes(copied) {
+		isSame, err := i.hasSameContent(ctx, current.sourceEntry, copied)
+		if isSame {
+			i.progress.Verified.Add(1)
+		}
+		if isSame || err != nil {
+			return err
+		}
 	}
 	return cmp.Or(i.inodes.Unlink(ctx, current.directory, current.name), current.checkUnchanged(), errMismatch)
 }
 
 // hasSameContent compares the data, link target or device number of two inodes of one type.
-func (i *importer) hasSameContent(ctx context.Context, source *sourceEntry, attributes client.Attributes) (bool, error) {
+func (i *importer) hasSameContent(ctx context.Context, source *sourceEntry, copied *client.Description) (bool, error) {
 	switch source.getType() {
 	case syscall.S_IFLNK:
-		target, err := i.inodes.ReadLink(ctx, attributes.Inode)
-		return target == source.symlinkTarget, err
+		target, err := i.inodes.ReadLink(ctx, copied.Inode)
+		return err == nil && target == source.symlinkTarget, err
 	case syscall.S_IFREG:
-		if size := uint64(source.stat.Size); attributes.Size != size || size == 0 {
-			return attributes.Size == size, nil
+		if size := uint64(source.stat.Size); copied.Size != size || size == 0 {
+			return copied.Size == size, nil
 		}
-		return i.hasSameData(ctx, source, attributes.Inode)
+		return i.hasSameData(ctx, source, copied)
 	default:
-		return attributes.Device == source.stat.Rdev, nil
+		return copied.Device == source.stat.Rdev, nil
 	}
 }
 
-func (i *importer) hasSameData(ctx context.Context, source *sourceEntry, inode client.Inode) (bool, error) {
+func (i *importer) hasSameData(ctx context.Context, source *sourceEntry, copied *client.Description) (bool, error) {
 	bufferSize := min(blockSize, source.stat.Size)
 	if err := i.memory.Acquire(ctx, 2*bufferSize); err != nil {
 		return false, err
@@ -64,18 +75,13 @@ func (i *importer) hasSameData(ctx context.Context, source *sourceEntry, inode c
 		return false, err
 	}
 	defer file.Close()
-	handle, _, err := i.inodes.Open(ctx, inode, syscall.O_RDONLY)
-	if err != nil {
-		return false, err
-	}
-	defer handle.Release()
 	expected, actual := make([]byte, bufferSize), make([]byte, bufferSize)
 	for offset := int64(0); offset < source.stat.Size; offset += bufferSize {
 		size := min(bufferSize, source.stat.Size-offset)
 		if err := readRange(file, expected[:size], offset); err != nil {
 			return false, err
 		}
-		count, err := handle.ReadAt(ctx, actual[:size], offset)
+		count, err := i.inodes.ReadDescribed(ctx, copied, actual[:size], offset)
 		if err != nil || !bytes.Equal(expected[:size], actual[:count]) {
 			return false, err
 		}
