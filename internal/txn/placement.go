@@ -16,9 +16,9 @@ import (
 // like one bucket of many. Buckets are often created before they are filled,
 // when sizes say nothing yet, and an inode never changes shard.
 const (
-	// pinnedSiblingCount subdirectories always stay, which keeps tmp, new and cur together.
+	// pinnedSiblingCount subdirectories stay unless they are dates, which keeps tmp, new and cur together.
 	pinnedSiblingCount = 3
-	// A directory is a bucket if it has wideSiblingCount siblings, or its name matches bucketName.
+	// A directory is a bucket if it has wideSiblingCount siblings, or its name is a date or a hash.
 	wideSiblingCount = 16
 	// A shard is oversized above oversizeFactor times the mean inode count, plus oversizeMargin.
 	oversizeFactor = 1.25
@@ -28,8 +28,12 @@ const (
 	usageTimeout         = 5 * time.Second
 )
 
-// bucketName matches the levels of date trees and of hashed trees.
-var bucketName = regexp.MustCompile(`^([0-9]{1,4}|[0-9a-fA-F]{1,2})$`)
+var (
+	// dateName matches a year, month or day. These have too few siblings to spread if some had to stay.
+	dateName = regexp.MustCompile(`^[0-9]{2,4}$`)
+	// hashName matches a level of a hashed tree.
+	hashName = regexp.MustCompile(`^[0-9a-fA-F]{1,2}$`)
+)
 
 // placer chooses the shards of new directories.
 type placer struct {
@@ -74,7 +78,8 @@ func (p *placer) finishMkdir(parent volume.InodeID) {
 
 func (p *placer) chooseShard(name Name, siblingCount int) volume.ShardID {
 	parentShard := name.Directory.Shard()
-	if siblingCount < pinnedSiblingCount {
+	isDate := dateName.MatchString(name.Name)
+	if siblingCount < pinnedSiblingCount && !isDate {
 		return parentShard
 	}
 	p.mu.Lock()
@@ -84,7 +89,7 @@ func (p *placer) chooseShard(name Name, siblingCount int) volume.ShardID {
 	for _, count := range counts {
 		mean += float64(count) / float64(len(counts))
 	}
-	isBucket := siblingCount >= wideSiblingCount || bucketName.MatchString(name.Name)
+	isBucket := isDate || siblingCount >= wideSiblingCount || hashName.MatchString(name.Name)
 	if !isBucket && float64(counts[parentShard]) <= oversizeFactor*mean+oversizeMargin {
 		return parentShard
 	}

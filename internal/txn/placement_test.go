@@ -92,12 +92,14 @@ func TestHashedTreeSpreads(t *testing.T) {
 }
 
 func TestDateTreeSpreads(t *testing.T) {
-	runBuilder(t, func(b *builder) {
-		for month := range 8 * 12 {
-			b.fill(fmt.Sprintf("/uploads/%d/%02d", 2020+month/12, 1+month%12), 0, 1000)
-		}
-		b.requireBalanced()
-	})
+	for _, yearCount := range []int{1, 3, 8} {
+		runBuilder(t, func(b *builder) {
+			for month := range yearCount * 12 {
+				b.fill(fmt.Sprintf("/uploads/%d/%02d", 2020+month/12, 1+month%12), 0, 1000)
+			}
+			b.requireBalanced()
+		})
+	}
 }
 
 func TestConcurrentSiblingsSpread(t *testing.T) {
