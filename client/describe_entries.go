@@ -36,9 +36,14 @@ func (inodes *InodeClient) DescribeEntries(ctx context.Context, directory Inode,
 		for _, name := range page {
 			request.Names = append(request.Names, []byte(name))
 		}
-		response, _, err := inodes.metadata.Fetch(ctx, volume.InodeID(directory), &metapb.Request{Kind: &metapb.Request_DescribeEntries{DescribeEntries: request}})
+		response, err := inodes.router.Session().Call(ctx, &metapb.Request{
+			Shard: uint32(volume.InodeID(directory).Shard()), Kind: &metapb.Request_DescribeEntries{DescribeEntries: request},
+		}, nil)
 		if err != nil {
 			return nil, convertError(err)
+		}
+		if errno := response.GetErrno(); errno != 0 {
+			return nil, syscall.Errno(errno)
 		}
 		if count := len(response.GetDescriptions()); count != len(page) {
 			return nil, fmt.Errorf("%d of %d names were described: %w", count, len(page), syscall.EIO)
