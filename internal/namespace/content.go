@@ -182,7 +182,11 @@ func (editor *contentEditor) countUnmerged(extent *metapb.Extent) {
 	if file.UnmergedSize >= mergeThreshold {
 		file.UnmergedSize = 0
 		unmerged := &metapb.LayerRange{Start: file.UnmergedOffset, End: getExtentEnd(extent)}
-		editor.enqueue(&metapb.QueueItem{Queue: metapb.Queue_QUEUE_MERGES, Inode: uint64(file.id()), Range: unmerged})
+		item := &metapb.QueueItem{Queue: metapb.Queue_QUEUE_MERGES, Index: editor.Index, Inode: uint64(file.id()), Range: unmerged}
+		// A batch can truncate and extend a file twice.
+		if editor.loadQueueItem(item) == nil {
+			editor.enqueue(item)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package namespace_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,4 +46,18 @@ func TestCostIsIndependentOfFileSize(t *testing.T) {
 			require.EqualValues(t, expectedSizes[name], f.RequireConsistent().ByteCount)
 		})
 	}
+}
+
+// TestSaveAccessesFewRows guards the main job: a create with an unconfirmed chunk, while other uploads are pending.
+func TestSaveAccessesFewRows(t *testing.T) {
+	f := newFixture(t)
+	for inode := range uint64(2) {
+		save := f.newUpload(10+inode, inode, "data")
+		save.Create = newCreate(0, fmt.Sprint(inode), "").Create
+		f.requireErrno(0, f.write(writer, save))
+	}
+	saveRowCount := f.LastRowCount
+	f.requireErrno(0, f.apply(writer, nil, namespacetest.WrapConfirmation(11, f.sequence)))
+	t.Logf("a save reads or writes %d rows, and its confirmation %d", saveRowCount, f.LastRowCount)
+	require.LessOrEqual(t, saveRowCount+f.LastRowCount, 24)
 }

@@ -110,10 +110,14 @@ func (m *mutation) checkClaims(preparing *metapb.TransactionID, claims ...claim)
 	return errno
 }
 
-// lockKey adds a holder. transaction is nil for an upload.
 func (m *mutation) lockKey(transaction *metapb.TransactionID, claim claim) {
 	holder := &metapb.KeyHolder{Transaction: transaction, Index: m.Index, IsShared: claim.isShared, IsChanged: claim.isChanged}
 	kv.SetMessage(m.store, makeLockKey(claim.key), &metapb.KeyLock{Holders: append(loadHolders(m.store, claim.key), holder)})
+}
+
+// lockForUpload takes the key of an inode that has no holders.
+func (m *mutation) lockForUpload(inode volume.InodeID) {
+	kv.SetMessage(m.store, makeLockKey(volume.InodeKey(inode)), &metapb.KeyLock{Holders: []*metapb.KeyHolder{{Index: m.Index, IsChanged: true}}})
 }
 
 func (m *mutation) unlockKey(transaction *metapb.TransactionID, key volume.Key) {

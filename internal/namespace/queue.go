@@ -49,14 +49,11 @@ func makeQueueKey(item *metapb.QueueItem) []byte {
 	return key
 }
 
-// enqueue adds item under the current log index, or replaces the item with the same identity.
+// enqueue adds item under the current log index. No item with its identity may be present.
 func (m *mutation) enqueue(item *metapb.QueueItem) {
 	item.Index = m.Index
-	key := makeQueueKey(item)
-	if _, isPresent := m.store.Get(key); !isPresent {
-		m.editUsage().QueueLengths[item.Queue]++
-	}
-	kv.SetMessage(m.store, key, item)
+	kv.SetMessage(m.store, makeQueueKey(item), item)
+	m.editUsage().QueueLengths[item.Queue]++
 }
 
 // dequeue removes an item that is present.

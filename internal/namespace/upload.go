@@ -26,7 +26,7 @@ func newUploadItem(file *inodeRecord, pending *metapb.PendingWrite) *metapb.Queu
 func (m *mutation) addPendingWrite(file *inodeRecord, undo *metapb.UndoRecord, unconfirmedChunks []*metapb.ChunkReference) {
 	if len(file.PendingWrites) == 0 {
 		file.Uploader = uint64(m.Session)
-		m.lockKey(nil, newExclusiveClaim(volume.InodeKey(file.id())))
+		m.lockForUpload(file.id())
 	}
 	pending := &metapb.PendingWrite{Index: m.Index, Sequence: m.Sequence, HasUnconfirmedChunks: len(unconfirmedChunks) > 0}
 	file.PendingWrites = append(file.PendingWrites, pending)
@@ -72,17 +72,29 @@ func (m *mutation) confirmWrites(file *inodeRecord, sequence uint64) {
 	}
 }
 
+// isRolledBack reports whether recovery has undone the session's Write of file with this sequence. file may be nil.
+func (m *mutation) isRolledBack(file *inodeRecord, sequence uint64) bool {
+	isPending := file != nil && file.Uploader == uint64(m.Session) &&
+		slices.ContainsFunc(file.PendingWrites, func(pending *metapb.PendingWrite) bool { return pending.Sequence == sequence })
+	if isPending {
+		return false
+	}
+	_, isRecorded := m.store.Get(makeKey(tableRollbacks, uint64(m.Session), sequence))
+	return isRecorded
+}
+
 // applyConfirmUpload fails if recovery has rolled the Write back. That is possible
 // despite two acknowledgements if a chunk store lost its disk, and with it a refusal.
 func (m *mutation) applyConfirmUpload(confirm *metapb.ConfirmUpload, result *metapb.NamespaceResult) syscall.Errno {
-	if _, isRolledBack := m.store.Get(makeKey(tableRollbacks, uint64(m.Session), confirm.Sequence)); isRolledBack {
-		return syscall.EIO
-	}
 	result.Inode = confirm.Inode
 	if m.Predecessor.GetInode() != 0 {
 		result.Inode = m.Predecessor.Inode
 	}
-	if file := loadInode(m.store, volume.InodeID(result.Inode)); file != nil && file.Uploader == uint64(m.Session) {
+	file := loadInode(m.store, volume.InodeID(result.Inode))
+	if m.isRolledBack(file, confirm.Sequence) {
+		return syscall.EIO
+	}
+	if file != nil && file.Uploader == uint64(m.Session) {
 		m.confirmWrites(file, confirm.Sequence)
 	}
 	return 0

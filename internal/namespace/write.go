@@ -52,6 +52,9 @@ func (m *mutation) applyWrite(write *metapb.Write, result *metapb.NamespaceResul
 	if changesContent(write) {
 		result.AppendOffset = m.writeContent(file, write)
 	}
+	if count := len(file.PendingWrites); count > 0 {
+		result.PendingSequence = file.PendingWrites[count-1].Sequence
+	}
 	changeAttributes(file.Attributes, write.Attributes)
 	if setsOnlyChangeTime(write) && isEarlier(file.Attributes.ChangeTime, previousChangeTime) {
 		file.Attributes.ChangeTime = previousChangeTime
@@ -217,7 +220,15 @@ func MayBind(create *metapb.Create, file *metapb.Attributes) bool {
 
 // checkWriteLocks lets the uploader's chained Writes pass its own upload. No intent can hold the inode meanwhile.
 func (m *mutation) checkWriteLocks(file *inodeRecord, claims []claim) syscall.Errno {
+	// A Write builds on its predecessor, so it must not land on the content that a rollback restored.
+	if sequence := m.Predecessor.GetPendingSequence(); sequence != 0 && m.isRolledBack(file, sequence) {
+		return syscall.EIO
+	}
 	if len(file.PendingWrites) == 0 {
+		// The record shows that no upload holds the inode.
+		if m.usage.QueueLengths[metapb.Queue_QUEUE_INTENTS] == 0 {
+			return 0
+		}
 		return m.checkClaims(nil, claims...)
 	}
 	last := file.PendingWrites[len(file.PendingWrites)-1]

@@ -136,7 +136,7 @@ func TestFirstLoggedUploadOutcomeWins(t *testing.T) {
 	f := newFixture(t)
 	f.requireErrno(0, f.write(writer, newCreate(10, "name", "old")))
 	first := f.requireErrno(0, f.write(writer, f.newUpload(10, 1, "first")))
-	f.requireErrno(0, f.apply(writer, first, namespacetest.WrapWrite(f.newUpload(10, 2, "second"))))
+	second := f.requireErrno(0, f.apply(writer, first, namespacetest.WrapWrite(f.newUpload(10, 2, "second"))))
 	uploads := f.listQueue(metapb.Queue_QUEUE_UPLOADS)
 	decide := func(upload *metapb.QueueItem, isConfirmed bool) {
 		f.execute(&metapb.NamespaceCommand{UploadDecisions: []*metapb.UploadDecision{{Upload: upload, IsConfirmed: isConfirmed}}})
@@ -145,6 +145,7 @@ func TestFirstLoggedUploadOutcomeWins(t *testing.T) {
 	decide(uploads[1], true)
 	require.Len(t, f.listQueue(metapb.Queue_QUEUE_UPLOADS), 2, "the second chunk says nothing about the first")
 	decide(uploads[1], false)
+	f.requireErrno(syscall.EIO, f.apply(writer, second, namespacetest.WrapWrite(&metapb.Write{Inode: 10, Appends: newInlineExtent(0, "+")})))
 	f.requireErrno(syscall.EIO, f.apply(writer, nil, namespacetest.WrapConfirmation(10, uploads[1].Sequence)))
 	f.requireErrno(0, f.apply(writer, nil, namespacetest.WrapConfirmation(10, uploads[0].Sequence)))
 	decide(uploads[0], false)

@@ -1632,9 +1632,12 @@ type NamespaceResult struct {
 	// or unlinks, as they are once it commits. They are not leased.
 	Inodes []*Attributes `protobuf:"bytes,5,rep,name=inodes,proto3" json:"inodes,omitempty"`
 	// One for each operation of a Batch.
-	Results       []*NamespaceResult `protobuf:"bytes,6,rep,name=results,proto3" json:"results,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Results []*NamespaceResult `protobuf:"bytes,6,rep,name=results,proto3" json:"results,omitempty"`
+	// After a Write: the sequence of the inode's last Write that can still be rolled
+	// back, or 0. If that happens, a Write with this one as its predecessor fails with EIO.
+	PendingSequence uint64 `protobuf:"varint,7,opt,name=pending_sequence,json=pendingSequence,proto3" json:"pending_sequence,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NamespaceResult) Reset() {
@@ -1707,6 +1710,13 @@ func (x *NamespaceResult) GetResults() []*NamespaceResult {
 		return x.Results
 	}
 	return nil
+}
+
+func (x *NamespaceResult) GetPendingSequence() uint64 {
+	if x != nil {
+		return x.PendingSequence
+	}
+	return 0
 }
 
 // DescribeEntries reads many names of one directory with their inodes, and grants no leases.
@@ -3105,14 +3115,15 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"operations\"^\n" +
 	"\rObservedEntry\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12/\n" +
-	"\x05entry\x18\x02 \x01(\v2\x19.kivo.meta.DirectoryEntryR\x05entry\"\xfb\x01\n" +
+	"\x05entry\x18\x02 \x01(\v2\x19.kivo.meta.DirectoryEntryR\x05entry\"\xa6\x02\n" +
 	"\x0fNamespaceResult\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x06R\x05inode\x12#\n" +
 	"\rappend_offset\x18\x03 \x01(\x04R\fappendOffset\x122\n" +
 	"\aentries\x18\x04 \x03(\v2\x18.kivo.meta.ObservedEntryR\aentries\x12-\n" +
 	"\x06inodes\x18\x05 \x03(\v2\x15.kivo.meta.AttributesR\x06inodes\x124\n" +
-	"\aresults\x18\x06 \x03(\v2\x1a.kivo.meta.NamespaceResultR\aresults\"E\n" +
+	"\aresults\x18\x06 \x03(\v2\x1a.kivo.meta.NamespaceResultR\aresults\x12)\n" +
+	"\x10pending_sequence\x18\a \x01(\x04R\x0fpendingSequence\"E\n" +
 	"\x0fDescribeEntries\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\fR\x05names\"\xe5\x01\n" +

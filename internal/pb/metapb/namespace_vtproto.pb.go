@@ -550,6 +550,7 @@ func (m *NamespaceResult) CloneVT() *NamespaceResult {
 	r.Errno = m.Errno
 	r.Inode = m.Inode
 	r.AppendOffset = m.AppendOffset
+	r.PendingSequence = m.PendingSequence
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*ObservedEntry, len(rhs))
 		for k, v := range rhs {
@@ -2435,6 +2436,11 @@ func (m *NamespaceResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PendingSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingSequence))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.Results) > 0 {
 		for iNdEx := len(m.Results) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Results[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4293,6 +4299,9 @@ func (m *NamespaceResult) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.PendingSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PendingSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8192,6 +8201,25 @@ func (m *NamespaceResult) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingSequence", wireType)
+			}
+			m.PendingSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PendingSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
