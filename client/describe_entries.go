@@ -3,20 +3,24 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kivane/kivo/internal/namespace"
+	"github.com/kivane/kivo/internal/bulkread"
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// maxConcurrentDescriptions bounds the names that DescribeEntries reads one by one at a time.
-const maxConcurrentDescriptions = 32
+const (
+	// maxConcurrentDescriptions bounds the names that DescribeEntries reads one by one at a time.
+	maxConcurrentDescriptions = 32
+	// describeTimeout outlasts a failover.
+	describeTimeout = 10 * time.Second
+)
 
 // Description is an inode with its extended attributes.
 type Description struct {
@@ -27,30 +31,13 @@ type Description struct {
 	hasAllExtents bool
 }
 
-// DescribeEntries reads many names of directory with few requests, for bulk scans. It takes no leases and
-// may ignore this client's buffered changes. The result is in the order of names, with nil for an absent one.
+// DescribeEntries reads many names of directory with few requests, for bulk scans. It may ignore this client's
+// buffered changes, and show changes that are not yet acknowledged. The result is in the order of names, with nil for an absent one.
 func (inodes *InodeClient) DescribeEntries(ctx context.Context, directory Inode, names []string) ([]*Description, error) {
 	var described []*metapb.EntryDescription
-	for page := range slices.Chunk(names, namespace.MaxDescribedEntryCount) {
-		request := &metapb.DescribeEntries{Directory: uint64(directory)}
-		for _, name := range page {
-			request.Names = append(request.Names, []byte(name))
-		}
-		response, err := inodes.router.Session().Call(ctx, &metapb.Request{
-			Shard: uint32(volume.InodeID(directory).Shard()), Kind: &metapb.Request_DescribeEntries{DescribeEntries: request},
-		}, nil)
-		if err != nil {
-			return nil, convertError(err)
-		}
-		if errno := response.GetErrno(); errno != 0 {
-			return nil, syscall.Errno(errno)
-		}
-		if count := len(response.GetDescriptions()); count != len(page) {
-			return nil, fmt.Errorf("%d of %d names were described: %w", count, len(page), syscall.EIO)
-		}
-		described = append(described, response.GetDescriptions()...)
+	for page := range slices.Chunk(names, bulkread.MaxNameCount) {
+		described = append(described, inodes.describePage(ctx, volume.InodeID(directory), page)...)
 	}
-
 	descriptions := make([]*Description, len(names))
 	lookups, ctx := errgroup.WithContext(ctx)
 	lookups.SetLimit(maxConcurrentDescriptions)
@@ -74,6 +61,24 @@ func (inodes *InodeClient) DescribeEntries(ctx context.Context, directory Inode,
 		}
 	}
 	return descriptions, lookups.Wait()
+}
+
+// describePage asks the replica in the client's region. If that fails, it describes
+// nothing, and the reads of single names fail over to another replica or report the error.
+func (inodes *InodeClient) describePage(ctx context.Context, directory volume.InodeID, names []string) []*metapb.EntryDescription {
+	request := &metapb.DescribeRequest{Directory: uint64(directory)}
+	for _, name := range names {
+		request.Names = append(request.Names, []byte(name))
+	}
+	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+	defer cancel()
+	if node, isFound := inodes.router.GetLocalNode(directory.Shard()); isFound {
+		response, _ := metapb.NewBulkReadClient(inodes.pool.Get(node, transport.ClassSmallChunks)).DescribeEntries(ctx, request)
+		if len(response.GetDescriptions()) == len(names) {
+			return response.GetDescriptions()
+		}
+	}
+	return make([]*metapb.EntryDescription, len(names))
 }
 
 // Describe returns the attributes and extended attributes of inode.

@@ -40,11 +40,16 @@ func (server *Server) view(ctx context.Context, shard volume.ShardID, allowsStal
 	return nil
 }
 
+// ViewCurrent reads a snapshot of shard that includes all preceding changes. Its error is a gRPC status.
+func (server *Server) ViewCurrent(ctx context.Context, shard volume.ShardID, read func(kv.Reader)) error {
+	return server.view(ctx, shard, false, read)
+}
+
 // ScanShard implements fsckpb.InspectionServer.
 func (server *Server) ScanShard(request *fsckpb.ScanRequest, stream grpc.ServerStreamingServer[fsckpb.Findings]) error {
 	shard := volume.ShardID(request.Shard)
 	var sendErr error
-	if err := server.view(stream.Context(), shard, false, func(store kv.Reader) { sendErr = namespace.CheckShard(store, shard, stream.Send) }); err != nil {
+	if err := server.ViewCurrent(stream.Context(), shard, func(store kv.Reader) { sendErr = namespace.CheckShard(store, shard, stream.Send) }); err != nil {
 		return err
 	}
 	return sendErr

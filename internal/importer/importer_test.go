@@ -250,3 +250,15 @@ func TestContentComparisonFindsChangeWithSameSizeAndTime(t *testing.T) {
 		require.ErrorIs(t, err, syscall.ENOTDIR)
 	})
 }
+
+func TestImportSurvivesLossOfItsRegionsNodes(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		killed := make(chan struct{})
+		time.AfterFunc(300*time.Millisecond, func() {
+			f.cluster.Kill("west")
+			close(killed)
+		})
+		require.EqualValues(t, 605, f.requireImported(importer.Options{}).Verified.Load())
+		<-killed
+	})
+}

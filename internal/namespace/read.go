@@ -134,14 +134,19 @@ func GetUsage(store kv.Reader) *metapb.Usage {
 	return usage
 }
 
-// MaxDescribedEntryCount bounds the names of one DescribeEntries request.
-const MaxDescribedEntryCount = 256
-
-// DescribeInode returns the attributes and extended attributes of inode, and its extents if they are few.
-func DescribeInode(store kv.Reader, inode volume.InodeID) *metapb.EntryDescription {
+// DescribeEntry returns the inode of a name with its extended attributes and, if they are few, its
+// extents. The description is empty if the shard cannot give all of that now.
+func DescribeEntry(store kv.Reader, directory volume.InodeID, name string, hasBlockedKeys bool) *metapb.EntryDescription {
 	const maxExtentCount, maxInlineSize = 16, 2 * volume.MaxInlineSize
-	record := loadInode(store, inode)
-	if record == nil {
+	entry, errno := Lookup(store, directory, name)
+	if errno != 0 || (hasBlockedKeys && IsBlocked(store, volume.NameKey(directory, name))) {
+		return &metapb.EntryDescription{}
+	}
+	if entry.Inode == 0 {
+		return &metapb.EntryDescription{IsAbsent: true}
+	}
+	record := loadInode(store, volume.InodeID(entry.Inode))
+	if record == nil || (hasBlockedKeys && (IsBlocked(store, volume.InodeKey(record.id())) || IsBlocked(store, volume.ListingKey(record.id())))) {
 		return &metapb.EntryDescription{}
 	}
 	description := &metapb.EntryDescription{Attributes: record.Attributes, Xattrs: readXattrs(store, record)}

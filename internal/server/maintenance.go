@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"syscall"
 
+	"github.com/kivane/kivo/internal/bulkread"
 	"github.com/kivane/kivo/internal/clustermap"
 	"github.com/kivane/kivo/internal/fsck"
 	"github.com/kivane/kivo/internal/kv"
@@ -26,6 +27,7 @@ func (node *Node) startMaintenance() error {
 	shards := maintenanceShards{node.shards}
 	node.inspection = &fsck.Server{Replicas: shards}
 	fsckpb.RegisterInspectionServer(node.Services.Allow(pki.RoleAdmin, pki.RoleNode), node.inspection)
+	metapb.RegisterBulkReadServer(node.Services.Allow(pki.RoleClient, pki.RoleAdmin), &bulkread.Server{View: node.inspection.ViewCurrent})
 	node.chunks.StartSweep(node.sweepChunks)
 	node.Go(func(ctx context.Context) error {
 		maintenance.Run(ctx, maintenance.Config{

@@ -1719,30 +1719,28 @@ func (x *NamespaceResult) GetPendingSequence() uint64 {
 	return 0
 }
 
-// DescribeEntries reads many names of one directory with their inodes, and grants no leases.
-type DescribeEntries struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Directory uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
-	// At most 256.
-	Names         [][]byte `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+type DescribeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each name.
+	Descriptions  []*EntryDescription `protobuf:"bytes,1,rep,name=descriptions,proto3" json:"descriptions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *DescribeEntries) Reset() {
-	*x = DescribeEntries{}
+func (x *DescribeResponse) Reset() {
+	*x = DescribeResponse{}
 	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *DescribeEntries) String() string {
+func (x *DescribeResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*DescribeEntries) ProtoMessage() {}
+func (*DescribeResponse) ProtoMessage() {}
 
-func (x *DescribeEntries) ProtoReflect() protoreflect.Message {
+func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1754,19 +1752,65 @@ func (x *DescribeEntries) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use DescribeEntries.ProtoReflect.Descriptor instead.
-func (*DescribeEntries) Descriptor() ([]byte, []int) {
+// Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
+func (*DescribeResponse) Descriptor() ([]byte, []int) {
 	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{20}
 }
 
-func (x *DescribeEntries) GetDirectory() uint64 {
+func (x *DescribeResponse) GetDescriptions() []*EntryDescription {
+	if x != nil {
+		return x.Descriptions
+	}
+	return nil
+}
+
+type DescribeRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Directory uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	// At most 256.
+	Names         [][]byte `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeRequest) Reset() {
+	*x = DescribeRequest{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeRequest) ProtoMessage() {}
+
+func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
+func (*DescribeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *DescribeRequest) GetDirectory() uint64 {
 	if x != nil {
 		return x.Directory
 	}
 	return 0
 }
 
-func (x *DescribeEntries) GetNames() [][]byte {
+func (x *DescribeRequest) GetNames() [][]byte {
 	if x != nil {
 		return x.Names
 	}
@@ -1789,7 +1833,7 @@ type EntryDescription struct {
 
 func (x *EntryDescription) Reset() {
 	*x = EntryDescription{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +1845,7 @@ func (x *EntryDescription) String() string {
 func (*EntryDescription) ProtoMessage() {}
 
 func (x *EntryDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +1858,7 @@ func (x *EntryDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryDescription.ProtoReflect.Descriptor instead.
 func (*EntryDescription) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EntryDescription) GetIsAbsent() bool {
@@ -1873,7 +1917,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +1929,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +1942,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Usage) GetInodeCount() uint64 {
@@ -1960,7 +2004,7 @@ type QueueItem struct {
 
 func (x *QueueItem) Reset() {
 	*x = QueueItem{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2016,7 @@ func (x *QueueItem) String() string {
 func (*QueueItem) ProtoMessage() {}
 
 func (x *QueueItem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2029,7 @@ func (x *QueueItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueItem.ProtoReflect.Descriptor instead.
 func (*QueueItem) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *QueueItem) GetQueue() Queue {
@@ -2056,7 +2100,7 @@ type LayerRange struct {
 
 func (x *LayerRange) Reset() {
 	*x = LayerRange{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2112,7 @@ func (x *LayerRange) String() string {
 func (*LayerRange) ProtoMessage() {}
 
 func (x *LayerRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2125,7 @@ func (x *LayerRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayerRange.ProtoReflect.Descriptor instead.
 func (*LayerRange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LayerRange) GetLayer() uint64 {
@@ -2129,7 +2173,7 @@ type NamespaceCommand struct {
 
 func (x *NamespaceCommand) Reset() {
 	*x = NamespaceCommand{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2185,7 @@ func (x *NamespaceCommand) String() string {
 func (*NamespaceCommand) ProtoMessage() {}
 
 func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2198,7 @@ func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommand.ProtoReflect.Descriptor instead.
 func (*NamespaceCommand) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{25}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NamespaceCommand) GetQueries() []*TransactionID {
@@ -2225,7 +2269,7 @@ type UploadDecision struct {
 
 func (x *UploadDecision) Reset() {
 	*x = UploadDecision{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2237,7 +2281,7 @@ func (x *UploadDecision) String() string {
 func (*UploadDecision) ProtoMessage() {}
 
 func (x *UploadDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2250,7 +2294,7 @@ func (x *UploadDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadDecision.ProtoReflect.Descriptor instead.
 func (*UploadDecision) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{26}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *UploadDecision) GetUpload() *QueueItem {
@@ -2281,7 +2325,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2293,7 +2337,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2306,7 +2350,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{27}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Merge) GetInode() uint64 {
@@ -2350,7 +2394,7 @@ type NamespaceCommandResult struct {
 
 func (x *NamespaceCommandResult) Reset() {
 	*x = NamespaceCommandResult{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2362,7 +2406,7 @@ func (x *NamespaceCommandResult) String() string {
 func (*NamespaceCommandResult) ProtoMessage() {}
 
 func (x *NamespaceCommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2375,7 +2419,7 @@ func (x *NamespaceCommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommandResult.ProtoReflect.Descriptor instead.
 func (*NamespaceCommandResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{28}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *NamespaceCommandResult) GetStates() []TransactionState {
@@ -2424,7 +2468,7 @@ type InodeRecord struct {
 
 func (x *InodeRecord) Reset() {
 	*x = InodeRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2436,7 +2480,7 @@ func (x *InodeRecord) String() string {
 func (*InodeRecord) ProtoMessage() {}
 
 func (x *InodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2449,7 +2493,7 @@ func (x *InodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeRecord.ProtoReflect.Descriptor instead.
 func (*InodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{29}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *InodeRecord) GetAttributes() *Attributes {
@@ -2533,7 +2577,7 @@ type PendingWrite struct {
 
 func (x *PendingWrite) Reset() {
 	*x = PendingWrite{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2545,7 +2589,7 @@ func (x *PendingWrite) String() string {
 func (*PendingWrite) ProtoMessage() {}
 
 func (x *PendingWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2558,7 +2602,7 @@ func (x *PendingWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
 func (*PendingWrite) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{30}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PendingWrite) GetIndex() uint64 {
@@ -2598,7 +2642,7 @@ type UndoRecord struct {
 
 func (x *UndoRecord) Reset() {
 	*x = UndoRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2610,7 +2654,7 @@ func (x *UndoRecord) String() string {
 func (*UndoRecord) ProtoMessage() {}
 
 func (x *UndoRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2623,7 +2667,7 @@ func (x *UndoRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoRecord.ProtoReflect.Descriptor instead.
 func (*UndoRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{31}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *UndoRecord) GetSize() uint64 {
@@ -2673,7 +2717,7 @@ type ExtentChange struct {
 
 func (x *ExtentChange) Reset() {
 	*x = ExtentChange{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2685,7 +2729,7 @@ func (x *ExtentChange) String() string {
 func (*ExtentChange) ProtoMessage() {}
 
 func (x *ExtentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2698,7 +2742,7 @@ func (x *ExtentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentChange.ProtoReflect.Descriptor instead.
 func (*ExtentChange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{32}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ExtentChange) GetLayer() uint64 {
@@ -2737,7 +2781,7 @@ type TransactionRecord struct {
 
 func (x *TransactionRecord) Reset() {
 	*x = TransactionRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2749,7 +2793,7 @@ func (x *TransactionRecord) String() string {
 func (*TransactionRecord) ProtoMessage() {}
 
 func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2762,7 +2806,7 @@ func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRecord.ProtoReflect.Descriptor instead.
 func (*TransactionRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{33}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *TransactionRecord) GetState() TransactionState {
@@ -2813,7 +2857,7 @@ type KeyClaim struct {
 
 func (x *KeyClaim) Reset() {
 	*x = KeyClaim{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2825,7 +2869,7 @@ func (x *KeyClaim) String() string {
 func (*KeyClaim) ProtoMessage() {}
 
 func (x *KeyClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2838,7 +2882,7 @@ func (x *KeyClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyClaim.ProtoReflect.Descriptor instead.
 func (*KeyClaim) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{34}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *KeyClaim) GetInode() uint64 {
@@ -2879,7 +2923,7 @@ type KeyLock struct {
 
 func (x *KeyLock) Reset() {
 	*x = KeyLock{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2891,7 +2935,7 @@ func (x *KeyLock) String() string {
 func (*KeyLock) ProtoMessage() {}
 
 func (x *KeyLock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2904,7 +2948,7 @@ func (x *KeyLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyLock.ProtoReflect.Descriptor instead.
 func (*KeyLock) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{35}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *KeyLock) GetHolders() []*KeyHolder {
@@ -2927,7 +2971,7 @@ type KeyHolder struct {
 
 func (x *KeyHolder) Reset() {
 	*x = KeyHolder{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2939,7 +2983,7 @@ func (x *KeyHolder) String() string {
 func (*KeyHolder) ProtoMessage() {}
 
 func (x *KeyHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2952,7 +2996,7 @@ func (x *KeyHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHolder.ProtoReflect.Descriptor instead.
 func (*KeyHolder) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{36}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *KeyHolder) GetTransaction() *TransactionID {
@@ -3123,8 +3167,10 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\aentries\x18\x04 \x03(\v2\x18.kivo.meta.ObservedEntryR\aentries\x12-\n" +
 	"\x06inodes\x18\x05 \x03(\v2\x15.kivo.meta.AttributesR\x06inodes\x124\n" +
 	"\aresults\x18\x06 \x03(\v2\x1a.kivo.meta.NamespaceResultR\aresults\x12)\n" +
-	"\x10pending_sequence\x18\a \x01(\x04R\x0fpendingSequence\"E\n" +
-	"\x0fDescribeEntries\x12\x1c\n" +
+	"\x10pending_sequence\x18\a \x01(\x04R\x0fpendingSequence\"S\n" +
+	"\x10DescribeResponse\x12?\n" +
+	"\fdescriptions\x18\x01 \x03(\v2\x1b.kivo.meta.EntryDescriptionR\fdescriptions\"E\n" +
+	"\x0fDescribeRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\fR\x05names\"\xe5\x01\n" +
 	"\x10EntryDescription\x12\x1b\n" +
@@ -3243,7 +3289,9 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x10TransactionState\x12\x1d\n" +
 	"\x19TRANSACTION_STATE_ABORTED\x10\x00\x12\x1e\n" +
 	"\x1aTRANSACTION_STATE_PREPARED\x10\x01\x12\x1f\n" +
-	"\x1bTRANSACTION_STATE_COMMITTED\x10\x02B+Z)github.com/kivane/kivo/internal/pb/metapbb\x06proto3"
+	"\x1bTRANSACTION_STATE_COMMITTED\x10\x022V\n" +
+	"\bBulkRead\x12J\n" +
+	"\x0fDescribeEntries\x12\x1a.kivo.meta.DescribeRequest\x1a\x1b.kivo.meta.DescribeResponseB+Z)github.com/kivane/kivo/internal/pb/metapbb\x06proto3"
 
 var (
 	file_internal_pb_metapb_namespace_proto_rawDescOnce sync.Once
@@ -3258,7 +3306,7 @@ func file_internal_pb_metapb_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_metapb_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_pb_metapb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_internal_pb_metapb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_internal_pb_metapb_namespace_proto_goTypes = []any{
 	(Queue)(0),                     // 0: kivo.meta.Queue
 	(TransactionState)(0),          // 1: kivo.meta.TransactionState
@@ -3282,23 +3330,24 @@ var file_internal_pb_metapb_namespace_proto_goTypes = []any{
 	(*Batch)(nil),                  // 19: kivo.meta.Batch
 	(*ObservedEntry)(nil),          // 20: kivo.meta.ObservedEntry
 	(*NamespaceResult)(nil),        // 21: kivo.meta.NamespaceResult
-	(*DescribeEntries)(nil),        // 22: kivo.meta.DescribeEntries
-	(*EntryDescription)(nil),       // 23: kivo.meta.EntryDescription
-	(*Usage)(nil),                  // 24: kivo.meta.Usage
-	(*QueueItem)(nil),              // 25: kivo.meta.QueueItem
-	(*LayerRange)(nil),             // 26: kivo.meta.LayerRange
-	(*NamespaceCommand)(nil),       // 27: kivo.meta.NamespaceCommand
-	(*UploadDecision)(nil),         // 28: kivo.meta.UploadDecision
-	(*Merge)(nil),                  // 29: kivo.meta.Merge
-	(*NamespaceCommandResult)(nil), // 30: kivo.meta.NamespaceCommandResult
-	(*InodeRecord)(nil),            // 31: kivo.meta.InodeRecord
-	(*PendingWrite)(nil),           // 32: kivo.meta.PendingWrite
-	(*UndoRecord)(nil),             // 33: kivo.meta.UndoRecord
-	(*ExtentChange)(nil),           // 34: kivo.meta.ExtentChange
-	(*TransactionRecord)(nil),      // 35: kivo.meta.TransactionRecord
-	(*KeyClaim)(nil),               // 36: kivo.meta.KeyClaim
-	(*KeyLock)(nil),                // 37: kivo.meta.KeyLock
-	(*KeyHolder)(nil),              // 38: kivo.meta.KeyHolder
+	(*DescribeResponse)(nil),       // 22: kivo.meta.DescribeResponse
+	(*DescribeRequest)(nil),        // 23: kivo.meta.DescribeRequest
+	(*EntryDescription)(nil),       // 24: kivo.meta.EntryDescription
+	(*Usage)(nil),                  // 25: kivo.meta.Usage
+	(*QueueItem)(nil),              // 26: kivo.meta.QueueItem
+	(*LayerRange)(nil),             // 27: kivo.meta.LayerRange
+	(*NamespaceCommand)(nil),       // 28: kivo.meta.NamespaceCommand
+	(*UploadDecision)(nil),         // 29: kivo.meta.UploadDecision
+	(*Merge)(nil),                  // 30: kivo.meta.Merge
+	(*NamespaceCommandResult)(nil), // 31: kivo.meta.NamespaceCommandResult
+	(*InodeRecord)(nil),            // 32: kivo.meta.InodeRecord
+	(*PendingWrite)(nil),           // 33: kivo.meta.PendingWrite
+	(*UndoRecord)(nil),             // 34: kivo.meta.UndoRecord
+	(*ExtentChange)(nil),           // 35: kivo.meta.ExtentChange
+	(*TransactionRecord)(nil),      // 36: kivo.meta.TransactionRecord
+	(*KeyClaim)(nil),               // 37: kivo.meta.KeyClaim
+	(*KeyLock)(nil),                // 38: kivo.meta.KeyLock
+	(*KeyHolder)(nil),              // 39: kivo.meta.KeyHolder
 }
 var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	3,  // 0: kivo.meta.Attributes.access_time:type_name -> kivo.meta.Timestamp
@@ -3330,41 +3379,44 @@ var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	20, // 26: kivo.meta.NamespaceResult.entries:type_name -> kivo.meta.ObservedEntry
 	2,  // 27: kivo.meta.NamespaceResult.inodes:type_name -> kivo.meta.Attributes
 	21, // 28: kivo.meta.NamespaceResult.results:type_name -> kivo.meta.NamespaceResult
-	2,  // 29: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
-	7,  // 30: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
-	5,  // 31: kivo.meta.EntryDescription.extents:type_name -> kivo.meta.Extent
-	0,  // 32: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
-	15, // 33: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
-	4,  // 34: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
-	26, // 35: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
-	15, // 36: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
-	18, // 37: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
-	28, // 38: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
-	25, // 39: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
-	4,  // 40: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
-	29, // 41: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
-	25, // 42: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
-	4,  // 43: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
-	1,  // 44: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
-	2,  // 45: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
-	26, // 46: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
-	32, // 47: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
-	3,  // 48: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
-	26, // 49: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
-	34, // 50: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
-	26, // 51: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
-	5,  // 52: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
-	1,  // 53: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
-	14, // 54: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
-	3,  // 55: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
-	36, // 56: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
-	38, // 57: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
-	15, // 58: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	24, // 29: kivo.meta.DescribeResponse.descriptions:type_name -> kivo.meta.EntryDescription
+	2,  // 30: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
+	7,  // 31: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
+	5,  // 32: kivo.meta.EntryDescription.extents:type_name -> kivo.meta.Extent
+	0,  // 33: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
+	15, // 34: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
+	4,  // 35: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
+	27, // 36: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
+	15, // 37: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
+	18, // 38: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
+	29, // 39: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
+	26, // 40: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
+	4,  // 41: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
+	30, // 42: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
+	26, // 43: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
+	4,  // 44: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
+	1,  // 45: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
+	2,  // 46: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
+	27, // 47: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
+	33, // 48: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
+	3,  // 49: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
+	27, // 50: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
+	35, // 51: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
+	27, // 52: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
+	5,  // 53: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
+	1,  // 54: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
+	14, // 55: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
+	3,  // 56: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
+	37, // 57: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
+	39, // 58: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
+	15, // 59: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
+	23, // 60: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
+	22, // 61: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
+	61, // [61:62] is the sub-list for method output_type
+	60, // [60:61] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_namespace_proto_init() }
@@ -3388,9 +3440,9 @@ func file_internal_pb_metapb_namespace_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_metapb_namespace_proto_rawDesc), len(file_internal_pb_metapb_namespace_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
-			NumServices:   0,
+			NumServices:   1,
 		},
 		GoTypes:           file_internal_pb_metapb_namespace_proto_goTypes,
 		DependencyIndexes: file_internal_pb_metapb_namespace_proto_depIdxs,

@@ -583,11 +583,34 @@ func (m *NamespaceResult) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *DescribeEntries) CloneVT() *DescribeEntries {
+func (m *DescribeResponse) CloneVT() *DescribeResponse {
 	if m == nil {
-		return (*DescribeEntries)(nil)
+		return (*DescribeResponse)(nil)
 	}
-	r := new(DescribeEntries)
+	r := new(DescribeResponse)
+	if rhs := m.Descriptions; rhs != nil {
+		tmpContainer := make([]*EntryDescription, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Descriptions = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *DescribeResponse) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *DescribeRequest) CloneVT() *DescribeRequest {
+	if m == nil {
+		return (*DescribeRequest)(nil)
+	}
+	r := new(DescribeRequest)
 	r.Directory = m.Directory
 	if rhs := m.Names; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
@@ -605,7 +628,7 @@ func (m *DescribeEntries) CloneVT() *DescribeEntries {
 	return r
 }
 
-func (m *DescribeEntries) CloneMessageVT() proto.Message {
+func (m *DescribeRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -2496,7 +2519,7 @@ func (m *NamespaceResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *DescribeEntries) MarshalVT() (dAtA []byte, err error) {
+func (m *DescribeResponse) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2509,12 +2532,57 @@ func (m *DescribeEntries) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *DescribeEntries) MarshalToVT(dAtA []byte) (int, error) {
+func (m *DescribeResponse) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *DescribeEntries) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *DescribeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Descriptions) > 0 {
+		for iNdEx := len(m.Descriptions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Descriptions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xa
+		}
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *DescribeRequest) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *DescribeRequest) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *DescribeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -4307,7 +4375,23 @@ func (m *NamespaceResult) SizeVT() (n int) {
 	return n
 }
 
-func (m *DescribeEntries) SizeVT() (n int) {
+func (m *DescribeResponse) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.Descriptions) > 0 {
+		for _, e := range m.Descriptions {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *DescribeRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -8242,11 +8326,11 @@ func (m *NamespaceResult) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	}
 	return nil
 }
-func (m *DescribeEntries) UnmarshalVT(dAtA []byte) error {
+func (m *DescribeResponse) UnmarshalVT(dAtA []byte) error {
 	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
 }
 
-func (m *DescribeEntries) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+func (m *DescribeResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	dEpTh--
 	if dEpTh < 0 {
 		return protohelpers.ErrRecursionDepth
@@ -8273,10 +8357,103 @@ func (m *DescribeEntries) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: DescribeEntries: wiretype end group for non-group")
+			return fmt.Errorf("proto: DescribeResponse: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: DescribeEntries: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: DescribeResponse: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Descriptions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Descriptions = append(m.Descriptions, &EntryDescription{})
+			if err := m.Descriptions[len(m.Descriptions)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *DescribeRequest) UnmarshalVT(dAtA []byte) error {
+	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
+}
+
+func (m *DescribeRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+	dEpTh--
+	if dEpTh < 0 {
+		return protohelpers.ErrRecursionDepth
+	}
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: DescribeRequest: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: DescribeRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
