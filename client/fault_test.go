@@ -42,69 +42,87 @@ func (file *versionedFile) verifyRead(t *testing.T, reader *testClient) error {
 	return err
 }
 
-func TestSavesAndReadsUnderFaults(t *testing.T) {
+// workload has one writer and one reader in each region.
+type workload struct {
+	clients            []*testClient
+	files              []*versionedFile
+	workers            sync.WaitGroup
+	isStopped, mayFail atomic.Bool
+}
+
+func startWorkload(t *testing.T, cluster *testcluster.Cluster, regions []string, seed uint64) *workload {
+	load := &workload{}
+	for _, region := range regions {
+		worker, file := connectClient(t, cluster, region), &versionedFile{name: region}
+		worker.save(region, file.generateVersion(0))
+		load.clients, load.files = append(load.clients, worker), append(load.files, file)
+	}
+	for index, worker := range load.clients {
+		file, version := load.files[index], uint64(0)
+		load.startWorker(t, rand.NewPCG(seed, uint64(index)), func(*rand.Rand) error {
+			version++
+			err := worker.WriteFile(t.Context(), file.name, file.generateVersion(version), 0o644)
+			if err == nil {
+				file.savedVersion.Store(version)
+			}
+			return err
+		})
+		load.startWorker(t, rand.NewPCG(seed, uint64(index+len(regions))), func(random *rand.Rand) error {
+			return load.files[random.IntN(len(regions))].verifyRead(t, worker)
+		})
+	}
+	return load
+}
+
+func (load *workload) startWorker(t *testing.T, source rand.Source, step func(*rand.Rand) error) {
+	load.workers.Go(func() {
+		for random := rand.New(source); !load.isStopped.Load(); {
+			if err := step(random); err != nil {
+				assert.True(t, load.mayFail.Load(), "a call failed although every client could reach a quorum: %v", err)
+				assert.ErrorIs(t, err, syscall.EIO)
+			}
+			time.Sleep(time.Duration(1+random.IntN(400)) * time.Millisecond)
+		}
+	})
+}
+
+func (load *workload) stop() {
+	load.isStopped.Store(true)
+	load.workers.Wait()
+}
+
+func checkWorkloadUnderFaults(t *testing.T, cluster *testcluster.Cluster, seed uint64) {
 	regions := []string{"east", "west", "europe"}
+	load := startWorkload(t, cluster, regions, seed)
+	defer load.stop()
+	random := rand.New(rand.NewPCG(seed, 100))
+	for _, index := range random.Perm(len(regions)) {
+		time.Sleep(time.Second + time.Duration(random.IntN(1000))*time.Millisecond)
+		cluster.LosePower(regions[index])
+		time.Sleep(5 * time.Second)
+		cluster.Start(regions[index])
+		cluster.WaitUntilHealthy()
+	}
+	load.mayFail.Store(true)
+	cluster.Partition(regions[seed])
+	time.Sleep(12 * time.Second)
+	cluster.Heal("all")
+	for _, file := range load.files {
+		version := file.savedVersion.Load()
+		waitUntil(t, file.name+" is saved again", func() bool { return file.savedVersion.Load() > version+2 })
+	}
+	load.stop()
+	for _, reader := range load.clients {
+		for _, file := range load.files {
+			require.NoError(t, file.verifyRead(t, reader))
+		}
+	}
+}
+
+func TestSavesAndReadsUnderFaults(t *testing.T) {
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
-				var clients []*testClient
-				var files []*versionedFile
-				for index, region := range regions {
-					clients, files = append(clients, connectClient(t, cluster, region)), append(files, &versionedFile{name: region})
-					clients[index].save(region, files[index].generateVersion(0))
-				}
-				var isStopped, mayFail atomic.Bool
-				var workers sync.WaitGroup
-				startWorker := func(stream uint64, step func(*rand.Rand) error) {
-					workers.Go(func() {
-						for random := rand.New(rand.NewPCG(seed, stream)); !isStopped.Load(); {
-							if err := step(random); err != nil {
-								assert.True(t, mayFail.Load(), "a call failed although every client could reach a quorum: %v", err)
-								assert.ErrorIs(t, err, syscall.EIO)
-							}
-							time.Sleep(time.Duration(1+random.IntN(400)) * time.Millisecond)
-						}
-					})
-				}
-				for index, worker := range clients {
-					file, version := files[index], uint64(0)
-					startWorker(uint64(index), func(*rand.Rand) error {
-						version++
-						err := worker.WriteFile(t.Context(), file.name, file.generateVersion(version), 0o644)
-						if err == nil {
-							file.savedVersion.Store(version)
-						}
-						return err
-					})
-					startWorker(uint64(index+len(clients)), func(random *rand.Rand) error {
-						return files[random.IntN(len(files))].verifyRead(t, worker)
-					})
-				}
-
-				random := rand.New(rand.NewPCG(seed, 100))
-				for _, index := range random.Perm(len(regions)) {
-					time.Sleep(time.Second + time.Duration(random.IntN(1000))*time.Millisecond)
-					cluster.LosePower(regions[index])
-					time.Sleep(5 * time.Second)
-					cluster.Start(regions[index])
-					cluster.WaitUntilHealthy()
-				}
-				mayFail.Store(true)
-				cluster.Partition(regions[seed])
-				time.Sleep(12 * time.Second)
-				cluster.Heal("all")
-				for _, file := range files {
-					version := file.savedVersion.Load()
-					waitUntil(t, file.name+" is saved again", func() bool { return file.savedVersion.Load() > version+2 })
-				}
-				isStopped.Store(true)
-				workers.Wait()
-				for _, reader := range clients {
-					for _, file := range files {
-						require.NoError(t, file.verifyRead(t, reader))
-					}
-				}
-			})
+			runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) { checkWorkloadUnderFaults(t, cluster, seed) })
 		})
 	}
 }

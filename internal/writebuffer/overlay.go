@@ -57,8 +57,15 @@ func (summary *Summary) Apply(base *metapb.Attributes) *metapb.Attributes {
 	result.Gid = *cmp.Or(change.Gid, &result.Gid)
 	result.AccessTime = cmp.Or(change.AccessTime, result.AccessTime)
 	result.ModifyTime = cmp.Or(change.ModifyTime, result.ModifyTime)
-	result.ChangeTime = cmp.Or(change.ChangeTime, result.ChangeTime)
+	// The base may be newer than the change, and ctime must not go back.
+	if isAfter(change.ChangeTime, result.ChangeTime) {
+		result.ChangeTime = change.ChangeTime
+	}
 	return result
+}
+
+func isAfter(first, second *metapb.Timestamp) bool {
+	return cmp.Or(cmp.Compare(first.GetSeconds(), second.GetSeconds()), cmp.Compare(first.GetNanoseconds(), second.GetNanoseconds())) > 0
 }
 
 func mergeChange(target, later *metapb.AttributeChange) {
