@@ -31,7 +31,8 @@ const (
 	rootLogDirectory = "/var/log/kivo"
 	// daemonThreadCount is GOMAXPROCS of a daemon. Workers that wait on the device each hold
 	// a processor until the runtime takes it back, so small hosts need more than their core count.
-	daemonThreadCount = 8
+	daemonThreadCount     = 8
+	supervisorThreadCount = 2
 )
 
 func init() {
@@ -114,6 +115,7 @@ func (options *mountOptions) run(ctx context.Context, global *globalOptions, onR
 	if err := os.Chdir("/"); err != nil {
 		return err
 	}
+	runtime.GOMAXPROCS(supervisorThreadCount)
 	return supervisor.Run(ctx, supervisor.Options{
 		MountPoint:      options.mountPoint,
 		Source:          global.configPath,

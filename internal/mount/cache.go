@@ -64,6 +64,8 @@ type kernelCache struct {
 	entries map[client.Name]entryGrant
 	// mutations holds the names that a request in progress changes. The channel is closed after its reply.
 	mutations map[client.Name]chan struct{}
+	// renameSources holds the names whose rename the kernel is repeating, and when to give up on that.
+	renameSources map[client.Name]time.Time
 	// closedFiles holds the content version of the pages of files that have left nodes.
 	closedFiles *simplelru.LRU[client.Inode, uint64]
 }
@@ -122,14 +124,15 @@ type reply struct {
 func newKernelCache(kernel kernelNotifier, table *supervisor.HandleTable, metrics *metrics) *kernelCache {
 	closedFiles, _ := simplelru.NewLRU[client.Inode, uint64](maxClosedFileCount, nil) // Fails only for a size below 1.
 	cache := &kernelCache{
-		kernel:      kernel,
-		table:       table,
-		metrics:     metrics,
-		seed:        maphash.MakeSeed(),
-		nodes:       make(map[client.Inode]*node),
-		entries:     make(map[client.Name]entryGrant),
-		mutations:   make(map[client.Name]chan struct{}),
-		closedFiles: closedFiles,
+		kernel:        kernel,
+		table:         table,
+		metrics:       metrics,
+		seed:          maphash.MakeSeed(),
+		nodes:         make(map[client.Inode]*node),
+		entries:       make(map[client.Name]entryGrant),
+		mutations:     make(map[client.Name]chan struct{}),
+		renameSources: make(map[client.Name]time.Time),
+		closedFiles:   closedFiles,
 	}
 	cache.root.Store(uint64(client.RootInode))
 	return cache
@@ -190,8 +193,7 @@ func (cache *kernelCache) grantEntry(reply *reply, name client.Name, entry *clie
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	now := time.Now()
-	if node := cache.nodes[entry.Inode]; node != nil && now.Sub(node.saveTime) < quietTime {
-		// A new file is often renamed next, and its entry would take the timeout along; see moveEntries.
+	if cache.isAboutToMoveLocked(name, entry.Inode, now) {
 		return 0
 	}
 	timeout := cache.getTimeoutLocked(reply, name, entry.NameValidUntil, now)
@@ -266,6 +268,7 @@ func (cache *kernelCache) forgetEntry(name client.Name) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	delete(cache.entries, name)
+	delete(cache.renameSources, name)
 }
 
 func (cache *kernelCache) forgetNode(inode client.Inode, lookupCount uint64) {
@@ -293,6 +296,7 @@ func (cache *kernelCache) removeLapsedRecords() {
 	defer cache.mutex.Unlock()
 	now := time.Now()
 	maps.DeleteFunc(cache.entries, func(_ client.Name, entry entryGrant) bool { return !entry.isRetained(now) })
+	maps.DeleteFunc(cache.renameSources, func(_ client.Name, deadline time.Time) bool { return now.After(deadline) })
 	maps.DeleteFunc(cache.nodes, func(inode client.Inode, node *node) bool {
 		pages := &node.pages
 		if len(pages.files) > 0 || pages.dropped != nil || node.attributes.isRetained(now) || now.Sub(node.lastUse) < retentionTime {

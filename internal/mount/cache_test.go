@@ -221,16 +221,30 @@ func TestOwnRecallCompletesWithItsCall(t *testing.T) {
 	})
 }
 
-func TestRenameRevokesTheMovedEntry(t *testing.T) {
+func TestRenameMovesNoTimeout(t *testing.T) {
+	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+		names := []client.Name{testName}
+		fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1))
+		_, needsRetry := fixture.prepareRename(names)
+		require.True(t, needsRetry)
+
+		expiry, needsRetry := fixture.prepareRename(names)
+		assert.False(t, needsRetry)
+		assert.Equal(t, maxKernelTimeout+replySlack, time.Until(expiry), "the name was not looked up again")
+
+		assert.Zero(t, fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1))[0])
+		expiry, needsRetry = fixture.prepareRename(names)
+		assert.False(t, needsRetry)
+		assert.Zero(t, expiry)
+	})
+}
+
+func TestEntryNotificationThatOvertakesItsLookupIsRepeated(t *testing.T) {
 	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
 		fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1))
-		time.Sleep(2 * replySlack)
-		// The first notification finds the entry that the rename replaces.
 		fixture.kernel.entryErrors = []error{syscall.ENOENT}
-		fixture.moveEntries(testName, client.Name{Directory: 6, Name: "b"}, false)
-		time.Sleep(time.Millisecond)
-		assert.Equal(t, []string{"entry b expire_only=false", "entry b expire_only=false"}, fixture.kernel.takeNotifications())
-		assert.Empty(t, fixture.entries)
+		assert.Equal(t, firstRetryDelay, fixture.recall())
+		assert.Equal(t, []string{"entry a expire_only=false", "entry a expire_only=false", "attributes 7"}, fixture.kernel.takeNotifications())
 	})
 }
 

@@ -84,7 +84,7 @@ func (handler *handler) fillListedEntry(name client.Name, inode client.Inode, ou
 	if !isLeased || entry.Inode != inode || handler.cache.beginRefresh(&handler.reply, inode, &entry.Attributes) != nil {
 		return
 	}
-	if _, hasMoved := handler.tree.getOldPosition(inode, name); hasMoved {
+	if _, hasMoved := handler.tree.getOldPosition(inode, name); hasMoved || handler.cache.isRenameSource(name) {
 		return
 	}
 	if timeout := handler.cache.grantEntry(&handler.reply, name, &entry); timeout > 0 {

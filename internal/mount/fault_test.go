@@ -2,12 +2,12 @@ package mount_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"os/signal"
 	"regexp"
-	"sync"
 	"testing"
 	"unsafe"
 
@@ -75,33 +75,24 @@ func TestKilledDaemonIsRestarted(t *testing.T) {
 		writeFile(t, cluster.west+"/dirty", []byte("saved"))
 		dirty := openFile(t, cluster.west+"/dirty", os.O_RDWR)
 
-		stopping := make(chan struct{})
-		var group sync.WaitGroup
-		group.Go(func() {
-			// A request that the dying daemon had read fails, but the bare directory never shows.
-			for {
-				select {
-				case <-stopping:
-					return
-				default:
-					_, err := os.Stat(cluster.west + "/clean")
-					assert.NotErrorIs(t, err, unix.ENOENT)
-					assert.NotErrorIs(t, err, unix.ENOTCONN)
-				}
+		stopProbing := repeatInBackground(t, func(int) error {
+			// A request that the dying daemon had read is aborted, but the bare directory never shows.
+			if _, err := os.Stat(cluster.west + "/clean"); !errors.Is(err, unix.ECONNABORTED) {
+				return err
 			}
+			return nil
 		})
 		_, err := dirty.WriteString("never")
 		require.NoError(t, err)
 		cluster.Fault(devcluster.Kill, "west-0")
 		requireContent(t, cluster.west+"/clean", clean.data)
-		close(stopping)
-		group.Wait()
+		stopProbing()
 
 		_, err = dirty.WriteString("later")
 		require.ErrorIs(t, err, unix.EIO)
 		require.ErrorIs(t, dirty.Sync(), unix.EIO)
 		require.ErrorIs(t, dirty.Close(), unix.EIO)
-		assert.Equal(t, 1, cluster.sumMetric(t, "west-0", "kivo_mount_failed_closes_total"))
+		assert.Equal(t, 1, cluster.sumMetric(t, "kivo_mount_failed_closes_total"))
 		log, err := os.ReadFile(devcluster.GetLogPath(cluster.Directory, "west-0"))
 		require.NoError(t, err)
 		assert.Contains(t, string(log), "close failed")

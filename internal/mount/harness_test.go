@@ -13,8 +13,11 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,6 +25,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/kivane/kivo/internal/devcluster"
 	"github.com/kivane/kivo/internal/devcluster/devtest"
 	"github.com/kivane/kivo/internal/supervisor"
 )
@@ -88,34 +92,44 @@ func (cluster *testCluster) addMount(t *testing.T, flags ...string) (mountPoint,
 	return mountPoint, stateFile
 }
 
-// sumMetric returns the sum of a mount's samples whose name and labels match pattern.
-func (cluster *testCluster) sumMetric(t *testing.T, mountName, pattern string) (sum int) {
-	for _, mount := range cluster.Mounts {
-		if mount.Name != mountName {
-			continue
-		}
-		response, err := http.Get("http://" + mount.HTTPAddress + "/metrics")
+// sumMetric returns the sum of the western mount's samples whose name and labels match pattern.
+func (cluster *testCluster) sumMetric(t *testing.T, pattern string) (sum int) {
+	index := slices.IndexFunc(cluster.Mounts, func(mount devcluster.Member) bool { return mount.Name == "west-0" })
+	response, err := http.Get("http://" + cluster.Mounts[index].HTTPAddress + "/metrics")
+	require.NoError(t, err)
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, errors.Join(err, response.Body.Close()))
+	for _, match := range regexp.MustCompile(`(?m)^`+pattern+` (\S+)$`).FindAllSubmatch(body, -1) {
+		value, err := strconv.ParseFloat(string(match[len(match)-1]), 64)
 		require.NoError(t, err)
-		body, err := io.ReadAll(response.Body)
-		require.NoError(t, response.Body.Close())
-		require.NoError(t, err)
-		for _, match := range regexp.MustCompile(`(?m)^`+pattern+` (\S+)$`).FindAllSubmatch(body, -1) {
-			value, err := strconv.ParseFloat(string(match[len(match)-1]), 64)
-			require.NoError(t, err)
-			sum += int(value)
-		}
+		sum += int(value)
 	}
 	return sum
 }
 
-func (cluster *testCluster) countRequests(t *testing.T, mountName, operation string) int {
-	return cluster.sumMetric(t, mountName, fmt.Sprintf(`kivo_mount_request_duration_seconds_count\{operation="%s"\}`, operation))
+func (cluster *testCluster) countRequests(t *testing.T, operation string) int {
+	return cluster.sumMetric(t, fmt.Sprintf(`kivo_mount_request_duration_seconds_count\{operation="%s"\}`, operation))
 }
 
 func waitUntil(t *testing.T, description string, condition func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(pollInterval) {
 		require.True(t, time.Now().Before(deadline), "timed out waiting until %s", description)
+	}
+}
+
+// repeatInBackground calls step with increasing numbers until stop is called.
+func repeatInBackground(t *testing.T, step func(number int) error) (stop func()) {
+	var isStopping atomic.Bool
+	var group sync.WaitGroup
+	group.Go(func() {
+		for number := 0; !isStopping.Load() && assert.NoError(t, step(number)); {
+			number++
+		}
+	})
+	return func() {
+		isStopping.Store(true)
+		group.Wait()
 	}
 }
 

@@ -156,7 +156,7 @@ func (cache *kernelCache) revokeEntry(name client.Name, isOwn bool) {
 }
 
 // notifyEntry reports whether the kernel has dropped entry. Recent kernels search for the name before they
-// wait for the directory lock, so ENOENT proves nothing while a lookup or rename is about to add the name.
+// wait for the directory lock, so ENOENT proves nothing while a lookup is about to add the name.
 func (cache *kernelCache) notifyEntry(name client.Name, entry entryGrant, isExpireOnly bool) bool {
 	for delay := firstRetryDelay; ; delay *= 2 {
 		isInTransit := entry.isInTransit(time.Now())
@@ -190,33 +190,6 @@ func (cache *kernelCache) removeEntry(name client.Name, revoked entryGrant) {
 	defer cache.mutex.Unlock()
 	if cache.entries[name] == revoked {
 		delete(cache.entries, name)
-	}
-}
-
-// moveEntries follows a successful rename. The kernel moves a cached name with its
-// timeout, but the lease covered the old name, so the new one is revoked as soon
-// as the rename releases the directory.
-func (cache *kernelCache) moveEntries(oldName, newName client.Name, isExchange bool) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	source, hasSource := cache.entries[oldName]
-	target, hasTarget := cache.entries[newName]
-	delete(cache.entries, oldName)
-	delete(cache.entries, newName)
-	revokeAs := func(name client.Name, moved entryGrant) {
-		moved.grantTime = time.Now()
-		cache.entries[name] = moved
-		go func() {
-			if cache.notifyEntry(name, moved, moved.isDirectory) {
-				cache.removeEntry(name, moved)
-			}
-		}()
-	}
-	if hasSource {
-		revokeAs(newName, source)
-	}
-	if hasTarget && isExchange {
-		revokeAs(oldName, target)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
 )
@@ -136,37 +135,4 @@ func (handler *handler) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name str
 	return handler.changeEntry(header, name, func(directory client.Inode) error {
 		return handler.inodes.RemoveDirectory(handler.ctx, directory, name)
 	})
-}
-
-func (handler *handler) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName, newName string) fuse.Status {
-	var flags client.RenameFlags
-	switch input.Flags {
-	case 0:
-	case unix.RENAME_NOREPLACE:
-		flags = client.RenameNoReplace
-	case unix.RENAME_EXCHANGE:
-		flags = client.RenameExchange
-	default:
-		return fuse.EINVAL
-	}
-	if err := handler.checkWritable(); err != nil {
-		return getStatus(err)
-	}
-	source, target := handler.getName(input.NodeId, oldName), handler.getName(input.Newdir, newName)
-	handler.cache.beginMutation(&handler.reply, source, target)
-	if source.Directory != target.Directory {
-		defer handler.tree.beginMove()()
-	}
-	sourceInode, targetInode := handler.names.getInode(source), handler.names.getInode(target)
-	if err := handler.inodes.Rename(handler.ctx, handler.getInode(input.NodeId), oldName, handler.getInode(input.Newdir), newName, flags); err != nil {
-		return getStatus(err)
-	}
-	handler.tree.moveDirectory(sourceInode, target)
-	if flags == client.RenameExchange {
-		handler.tree.moveDirectory(targetInode, source)
-	}
-	handler.cache.moveEntries(source, target, flags == client.RenameExchange)
-	handler.names.removeName(source)
-	handler.names.removeName(target)
-	return fuse.OK
 }

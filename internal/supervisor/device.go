@@ -1,11 +1,13 @@
 package supervisor
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
+	"os/exec"
 	"strconv"
 	"time"
 
@@ -29,7 +31,19 @@ func CheckDevice() error {
 	if err != nil {
 		return err
 	}
+	if _, err := exec.LookPath(helperProgram); err != nil && !canMountDirectly() {
+		return errors.Join(fmt.Errorf("FUSE is not usable: mounting needs CAP_SYS_ADMIN or %s (package fuse3)", helperProgram), device.Close())
+	}
+	if os.Geteuid() == 0 && !canMountDirectly() {
+		return errors.Join(errors.New("FUSE is not usable: root lacks CAP_SYS_ADMIN; add the capability to the container"), device.Close())
+	}
 	return device.Close()
+}
+
+func canMountDirectly() bool {
+	var sets [2]unix.CapUserData
+	err := unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &sets[0])
+	return err == nil && sets[0].Effective&(1<<unix.CAP_SYS_ADMIN) != 0
 }
 
 // openDevice opens the device in blocking mode, outside the runtime's poller.
@@ -64,21 +78,16 @@ type kernelMount struct {
 }
 
 func mountDevice(options Options) (*kernelMount, error) {
-	device, err := openDevice(devicePath)
-	if err != nil {
+	if err := cmp.Or(CheckDevice(), prepareMountPoint(options.MountPoint)); err != nil {
 		return nil, err
 	}
-	if err = prepareMountPoint(options.MountPoint); err == nil {
-		err = mountDirectly(device, options)
+	mount := mountWithHelper
+	if canMountDirectly() {
+		mount = mountDirectly
 	}
+	device, err := mount(options)
 	if err != nil {
-		_ = device.Close()
-		if !errors.Is(err, unix.EPERM) {
-			return nil, err
-		}
-		if device, err = mountWithHelper(options); err != nil {
-			return nil, err
-		}
+		return nil, err
 	}
 	status, err := getCachedStatus(options.MountPoint)
 	if err != nil {
@@ -128,7 +137,11 @@ func getCachedStatus(path string) (unix.Statx_t, error) {
 	return status, nil
 }
 
-func mountDirectly(device *os.File, options Options) error {
+func mountDirectly(options Options) (*os.File, error) {
+	device, err := openDevice(devicePath)
+	if err != nil {
+		return nil, err
+	}
 	flags := uintptr(unix.MS_NOSUID | unix.MS_NODEV | unix.MS_NOATIME)
 	if options.IsReadOnly {
 		flags |= unix.MS_RDONLY
@@ -136,9 +149,9 @@ func mountDirectly(device *os.File, options Options) error {
 	data := fmt.Sprintf("fd=%d,rootmode=%o,user_id=%d,group_id=%d,max_read=%d,default_permissions,allow_other",
 		device.Fd(), unix.S_IFDIR, os.Geteuid(), os.Getegid(), MaxTransferSize)
 	if err := unix.Mount(options.Source, options.MountPoint, FileSystemType, flags, data); err != nil {
-		return &fs.PathError{Op: "mount", Path: options.MountPoint, Err: err}
+		return nil, errors.Join(&fs.PathError{Op: "mount", Path: options.MountPoint, Err: err}, device.Close())
 	}
-	return nil
+	return device, nil
 }
 
 // ForceUnmount detaches the mount at path, even if it is busy or its processes

@@ -142,5 +142,8 @@ func (supervisor *supervisor) announceReady(daemonPID int) error {
 		supervisor.options.OnReady()
 	}
 	supervisor.wasReady = true
+	if err := UnmapStartupPages(); err != nil {
+		supervisor.options.Logger.Debug("start-up pages stay mapped", "error", err)
+	}
 	return nil
 }

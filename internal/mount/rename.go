@@ -1,0 +1,101 @@
+package mount
+
+import (
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// renameRetryTimeout is how long the source of a refused rename gets no timeout.
+const renameRetryTimeout = volume.SessionTerm
+
+func (handler *handler) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName, newName string) fuse.Status {
+	source, target := handler.getName(input.NodeId, oldName), handler.getName(input.Newdir, newName)
+	var flags client.RenameFlags
+	movedNames := []client.Name{source}
+	switch input.Flags {
+	case 0:
+	case unix.RENAME_NOREPLACE:
+		flags = client.RenameNoReplace
+	case unix.RENAME_EXCHANGE:
+		flags, movedNames = client.RenameExchange, append(movedNames, target)
+	default:
+		return fuse.EINVAL
+	}
+	if err := handler.checkWritable(); err != nil {
+		return getStatus(err)
+	}
+	handler.cache.beginMutation(&handler.reply, source, target)
+	if source.Directory != target.Directory {
+		defer handler.tree.beginMove()()
+	}
+	expiry, needsRetry := handler.cache.prepareRename(movedNames)
+	if needsRetry {
+		return fuse.Status(syscall.ESTALE)
+	}
+	sourceInode, targetInode := handler.names.getInode(source), handler.names.getInode(target)
+	time.Sleep(time.Until(expiry))
+	if err := handler.inodes.Rename(handler.ctx, handler.getInode(input.NodeId), oldName, handler.getInode(input.Newdir), newName, flags); err != nil {
+		return getStatus(err)
+	}
+	handler.tree.moveDirectory(sourceInode, target)
+	if flags == client.RenameExchange {
+		handler.tree.moveDirectory(targetInode, source)
+	}
+	for _, name := range [...]client.Name{source, target} {
+		handler.cache.forgetEntry(name)
+		handler.names.removeName(name)
+	}
+	return fuse.OK
+}
+
+// prepareRename keeps the kernel from moving a timeout to a name that no lease covers.
+//
+// The kernel moves an entry with its timeout, and a notification cannot reliably follow,
+// because the next mutation in the directory blocks it. So a rename of names with a timeout
+// fails once with ESTALE. The kernel then looks them up again, gets no timeout, and repeats the
+// rename. If it has not done so, the rename must wait until expiry.
+func (cache *kernelCache) prepareRename(names []client.Name) (expiry time.Time, needsRetry bool) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	now := time.Now()
+	for _, name := range names {
+		if entryExpiry := cache.entries[name].expiry; entryExpiry.After(now) && entryExpiry.After(expiry) {
+			expiry = entryExpiry
+		}
+	}
+	_, wasRefused := cache.renameSources[names[0]]
+	if expiry.IsZero() || wasRefused {
+		return expiry, false
+	}
+	for _, name := range names {
+		cache.renameSources[name] = now.Add(renameRetryTimeout)
+	}
+	return time.Time{}, true
+}
+
+// isAboutToMoveLocked reports whether a name must get no timeout, and notes that the reply ends the one that it has.
+func (cache *kernelCache) isAboutToMoveLocked(name client.Name, inode client.Inode, now time.Time) bool {
+	if _, isSource := cache.renameSources[name]; isSource {
+		if entry, isGranted := cache.entries[name]; isGranted {
+			entry.grant = grant{grantTime: now, expiry: now}
+			cache.entries[name] = entry
+		}
+		return true
+	}
+	// A file that was just saved is often renamed next, which then needs no retry.
+	node := cache.nodes[inode]
+	return cache.mutations[name] != nil || node != nil && now.Sub(node.saveTime) < quietTime
+}
+
+func (cache *kernelCache) isRenameSource(name client.Name) bool {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	_, isSource := cache.renameSources[name]
+	return isSource
+}
