@@ -23,10 +23,10 @@ const (
 	quietPrefix = "quiet/"
 	idlePrefix  = "idle/"
 	// idlePeriod is the time from one second of writes to idle keys to the next.
-	idlePeriod           = 16 * time.Second
-	quietWriteChance     = 0.1
-	registerReadInterval = 40 * time.Millisecond
-	registerWriteDelay   = 800 * time.Millisecond
+	idlePeriod         = 16 * time.Second
+	quietWriteChance   = 0.1
+	registerReadDelay  = 250 * time.Millisecond
+	registerWriteDelay = 800 * time.Millisecond
 )
 
 // chooseWriteKey sleeps, then returns one of keys. It rarely returns a quiet or idle one.
@@ -46,9 +46,18 @@ func (c *client) mayWriteIdleKeys() bool {
 	return time.Duration(c.Clock.Now())%idlePeriod < time.Second
 }
 
-func (c *client) chooseReadKey(keys []string) string {
-	c.sleepUpTo(registerReadInterval)
-	return chooseOne(c, keys...)
+// listRegisterSteps returns one writer, and one reader per key. A reader that
+// chose among the keys would soon block on an uncached one during a fault, and
+// never find out what the mount still answers from its cache.
+func listRegisterSteps(keys []string, write func(*client), read func(c *client, key string)) []func(*client) {
+	steps := []func(*client){write}
+	for _, key := range keys {
+		steps = append(steps, func(c *client) {
+			c.sleepUpTo(registerReadDelay)
+			read(c, key)
+		})
+	}
+	return steps
 }
 
 // The replace workload renames complete files over a few names.
@@ -57,18 +66,20 @@ var (
 	replaceDefinition = definition{
 		directories: []string{"busy", "quiet", "idle", "staging", remoteDirectory},
 		files:       mapToSize(replaceKeys, blockSize),
-		newSteps: listSteps(replaceFile, func(c *client) {
-			if key := c.chooseReadKey(replaceKeys); c.drawChance(0.3) {
-				c.statStampedFile(key)
-			} else {
-				c.readFile(key, c.chooseReadMethod())
-			}
-		}),
-		audit: func(c *client) { c.auditEach(replaceKeys, auditFile) },
+		newSteps:    listSteps(listRegisterSteps(replaceKeys, replaceFile, readReplacedFile)...),
+		audit:       func(c *client) { c.auditEach(replaceKeys, auditFile) },
 	}
 )
 
 func auditFile(c *client, key string) { c.readFile(key, methodRead) }
+
+func readReplacedFile(c *client, key string) {
+	if c.drawChance(0.3) {
+		c.statStampedFile(key)
+	} else {
+		c.readFile(key, c.chooseReadMethod())
+	}
+}
 
 func replaceFile(c *client) {
 	operation := history.Operation{
@@ -101,15 +112,15 @@ var (
 	overwriteDefinition = definition{
 		directories: []string{"busy", "quiet", "idle"},
 		files:       overwriteFiles,
-		newSteps:    listSteps(overwriteFile, readOverwrittenFile),
+		newSteps:    listSteps(listRegisterSteps(overwriteKeys, overwriteFile, readOverwrittenFile)...),
 		audit:       func(c *client) { c.auditEach(overwriteKeys, auditFile) },
 	}
 )
 
 func isTruncated(key string) bool { return strings.HasSuffix(key, "truncated") }
 
-func readOverwrittenFile(c *client) {
-	switch key := c.chooseReadKey(overwriteKeys); {
+func readOverwrittenFile(c *client, key string) {
+	switch {
 	case !isTruncated(key):
 		c.readFile(key, c.chooseReadMethod())
 	case c.drawChance(0.3):
@@ -145,7 +156,7 @@ var (
 	attributesDefinition = definition{
 		directories: []string{"busy", "quiet", "idle"},
 		files:       mapToSize(attributeKeys, 0),
-		newSteps:    listSteps(writeAttribute, func(c *client) { readAttribute(c, c.chooseReadKey(attributeKeys)) }),
+		newSteps:    listSteps(listRegisterSteps(attributeKeys, writeAttribute, readAttribute)...),
 		audit:       func(c *client) { c.auditEach(attributeKeys, readAttribute) },
 	}
 )

@@ -17,8 +17,13 @@ import (
 var relocatedDefinition = definition{
 	directories: slices.Concat(treeParents, []string{"a/tree/busy", "a/tree/quiet", "a/tree/idle"}),
 	files:       listRelocatedFiles(),
-	newSteps:    listSteps(relocateTree, runInTree(overwriteFile), runInTree(readOverwrittenFile)),
-	audit:       runInTree(overwriteDefinition.audit),
+	newSteps: listSteps(relocateTree, runInTree(overwriteFile), runInTree(func(c *client) {
+		for _, index := range c.random.Perm(len(overwriteKeys)) {
+			c.sleepUpTo(registerReadDelay / 4)
+			readOverwrittenFile(c, overwriteKeys[index])
+		}
+	})),
+	audit: runInTree(overwriteDefinition.audit),
 }
 
 var treeParents = []string{"a", "b", "c", remoteDirectory}

@@ -12,12 +12,15 @@ import (
 	"github.com/kivane/kivo/internal/verify/history"
 )
 
+// staticKey never changes, so it stays in every cache until a lease ends.
+const staticKey = "static"
+
 var unlinkedKeys = []string{"a", "b", "c"}
 
 // In the unlinked workload workers keep files open while others unlink or replace them.
 var unlinkedDefinition = definition{
-	files:    mapToSize(unlinkedKeys, blockSize),
-	newSteps: listSteps(replaceOrUnlinkFile, holdFile),
+	files:    mapToSize(append([]string{staticKey}, unlinkedKeys...), 8<<10),
+	newSteps: listSteps(replaceOrUnlinkFile, holdFile, newRereadStep(methodRead), newRereadStep(methodMmap), newRereadStep(methodSendfile)),
 	audit:    func(*client) {},
 }
 
@@ -36,15 +39,45 @@ func replaceOrUnlinkFile(c *client) {
 	})
 }
 
-func holdFile(c *client) {
-	c.sleepUpTo(100 * time.Millisecond)
-	key, flags := chooseOne(c, unlinkedKeys...), chooseOne(c, os.O_RDONLY, os.O_RDWR)
-	var file *os.File
-	opened := c.call(history.Operation{Kind: history.Read, Key: key, Method: "open"}, func(result *history.Result) (err error) {
+// openFile returns nil if key is missing or the open fails.
+func (c *client) openFile(key string, flags int) (file *os.File) {
+	c.call(history.Operation{Kind: history.Read, Key: key, Method: "open"}, func(result *history.Result) (err error) {
 		file, err = os.OpenFile(c.getPath(key), flags, 0)
 		return expectErrno(result, err, unix.ENOENT)
 	})
-	if !opened.IsSuccessful() {
+	return file
+}
+
+// newRereadStep returns a step that reads one open descriptor again and again. That must stop working on a mount that is cut off.
+func newRereadStep(method string) func(*client) {
+	const readCount, maxDelay = 30, 800 * time.Millisecond
+	return func(c *client) {
+		file := c.openFile(staticKey, os.O_RDONLY)
+		if file == nil {
+			return
+		}
+		defer file.Close()
+		for range readCount {
+			c.sleepUpTo(maxDelay)
+			if c.ctx.Err() != nil || !c.call(history.Operation{Kind: history.Hold, Key: staticKey, Method: method}, func(result *history.Result) error {
+				if _, err := file.Seek(0, io.SeekStart); err != nil {
+					return err
+				}
+				data, err := readContent(file, method)
+				*result = inspectContent(data)
+				return err
+			}).IsCompleted() {
+				return
+			}
+		}
+	}
+}
+
+func holdFile(c *client) {
+	c.sleepUpTo(100 * time.Millisecond)
+	key, flags := chooseOne(c, unlinkedKeys...), chooseOne(c, os.O_RDONLY, os.O_RDWR)
+	file := c.openFile(key, flags)
+	if file == nil {
 		return
 	}
 	// Some descriptors outlast a session, and any grace period of the collector.
