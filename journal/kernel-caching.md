@@ -1,0 +1,46 @@
+# Kernel caches under leases
+
+## Problem
+
+A `stat` through the daemon costs tens of microseconds, and one from the kernel's cache 2 µs. But the kernel's notifications block
+on its own locks, and its caches assume that it sees every change.
+
+## Design
+
+Timeouts last at most 1 s and are recorded, so most recalls need no notification, and a blocked one ends when the timeout lapses.
+Pages are compared by content version. Measured with `BenchmarkWarmRead`, three runs on a 32-core host at a load of 120, p50:
+
+| | Kivo | In-memory go-fuse daemon |
+|---|---|---|
+| `stat` | 2.1 µs | 1.8–1.9 µs |
+| missing name | 1.7–1.9 µs | 1.4–1.5 µs |
+| open, read 8 KiB, close | 62–75 µs | 63–75 µs |
+
+A save takes six requests: `LOOKUP`, `CREATE`, `WRITE`, `FLUSH`, `RELEASE`, and a `GETATTR` of the parent. Opening write-only files
+for direct I/O avoids the `GETXATTR` of `security.capability`.
+
+## What went wrong
+
+The first two were found by the mount's tests, and the others by `kivo verify`, all without faults.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A read on an old descriptor saw the old size | Any notification makes the kernel discard an attribute reply in progress. Storing zero bytes at the new size, the first remedy, does nothing. | Store the last byte. Open changing files for direct I/O. |
+| A follower's read ended inside a record | The kernel adds an append's length to its own stale size. | With cached readers, commit the append and raise the size before the reply. |
+| Two mounts both won one rename (2 of 102) | The other rename committed between the kernel's two lookups, and the kernel skips a rename from a node to itself. | Give the target another node ID. `ESTALE` was rejected: a revalidation would consume it. |
+| `ESTALE` on a moved directory | The kernel moves a directory's entry only if it gets the rename lock without waiting. | Evict the old entry first, or use another node ID. |
+| A stale name after a local rename | The kernel moves an entry with its timeout, to a name with no lease. | See below. |
+
+The last one took three attempts. A notification right after the rename missed, apparently because the kernel searches for the name
+before it locks the directory. Repeating it failed too: the next rename took the lock first, and the name stayed stale for 120 ms.
+Now a source with a timeout fails once with `ESTALE`, and the kernel's retry gets none. That repeats the lookups, so files that were
+just saved get no entry timeout at all.
+
+## Not done (reasoned)
+
+- **`FOPEN_NOFLUSH`** on read-only descriptors would save one of the two waits in open, read, close. But `FLUSH` is the only notice
+  that a process has closed a descriptor and must lose its POSIX locks.
+- **Listings in the kernel** (`FOPEN_CACHE_DIR`). A warm listing of 100 names takes five requests and, measured at a load of 230,
+  360 µs against 32 µs on a local disk. The kernel's cache would save three of the requests. But a cached listing skips
+  `READDIRPLUS`, so a second later `ls -l` or `git status` would need one `LOOKUP` per name.
+- **The write-back cache** never accepts a size that another mount set.
