@@ -29,6 +29,10 @@ a better signal of a generated level than counts. B still kept 3 × 3 months tog
 A further fault showed while writing the importer: concurrent mkdirs all saw an empty parent and all stayed. The placer now
 counts those in progress, and 256 concurrent siblings reach 1.06.
 
+Another showed on the dev cluster. The rotation skipped shards above the mean, and the parent's. After one import had filled
+all other shards evenly, each was slightly above the mean, so a second tree of 200,000 files stayed whole in its parent's
+shard. Buckets now skip only oversized shards.
+
 Load is not an input. A new directory's traffic is unknown, and moving it away does not relieve a shard whose load comes
 from existing directories.
 

@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 const (
@@ -95,11 +96,11 @@ func (i *importer) copySmallFiles(ctx context.Context, batch []item) []client.Cr
 
 // createSmallFiles fills outcomes, or returns an error that applies to all.
 func (i *importer) createSmallFiles(ctx context.Context, batch []item, outcomes []client.CreatedFile) error {
-	release, err := i.admit(ctx, batch[0].directory, len(batch))
-	if err != nil {
+	load := i.shardLoads[volume.InodeID(batch[0].directory).Shard()]
+	if err := load.Acquire(ctx, int64(len(batch))); err != nil {
 		return err
 	}
-	defer release()
+	defer load.Release(int64(len(batch)))
 	var dataSize int64
 	for _, current := range batch {
 		dataSize += current.stat.Size

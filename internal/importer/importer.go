@@ -30,8 +30,10 @@ const (
 const (
 	// maxBufferedSize bounds the file data that is held in memory, in bytes.
 	maxBufferedSize = 256 << 20
-	// maxShardPageCount bounds the pages that one shard has to process, so that other clients' operations and lease renewals wait little.
+	// maxShardPageCount bounds the pages that one shard has yet to apply, so that other clients' operations and lease renewals wait little.
 	maxShardPageCount = 8
+	// maxReadPageCount bounds the pages that are being read, in all shards.
+	maxReadPageCount = 32
 	// maxFailureCount is the number of failed paths after which an import stops.
 	maxFailureCount = 1000
 )
@@ -70,8 +72,10 @@ type importer struct {
 	progress *Progress
 	abort    context.CancelCauseFunc
 	// workers has one element for each goroutine in progress.
-	workers    chan struct{}
-	memory     *semaphore.Weighted
+	workers chan struct{}
+	memory  *semaphore.Weighted
+	// readLoad and shardLoads count names.
+	readLoad   *semaphore.Weighted
 	shardLoads [volume.MaxShardCount]*semaphore.Weighted
 	hardLinks  hardLinkTable
 	failureMu  sync.Mutex
@@ -100,6 +104,7 @@ func Run(ctx context.Context, connection *client.Client, options Options, progre
 	i := &importer{
 		Options: options, inodes: connection.Inodes(), progress: progress, abort: abort,
 		workers: make(chan struct{}, options.Parallelism-1), memory: semaphore.NewWeighted(maxBufferedSize),
+		readLoad: semaphore.NewWeighted(maxReadPageCount * pageSize),
 	}
 	for shard := range i.shardLoads {
 		i.shardLoads[shard] = semaphore.NewWeighted(maxShardPageCount * pageSize)
@@ -129,21 +134,14 @@ func (i *importer) spawn(group *sync.WaitGroup, work func()) {
 	}
 }
 
-// admit waits until the shard of directory may get a request about nameCount more names.
-func (i *importer) admit(ctx context.Context, directory client.Inode, nameCount int) (release func(), err error) {
-	load := i.shardLoads[volume.InodeID(directory).Shard()]
-	return func() { load.Release(int64(nameCount)) }, load.Acquire(ctx, int64(nameCount))
-}
-
 func (i *importer) describeEntries(ctx context.Context, directory client.Inode, names []string) ([]*client.Description, error) {
 	if len(names) == 0 {
 		return nil, nil
 	}
-	release, err := i.admit(ctx, directory, len(names))
-	if err != nil {
+	if err := i.readLoad.Acquire(ctx, int64(len(names))); err != nil {
 		return nil, err
 	}
-	defer release()
+	defer i.readLoad.Release(int64(len(names)))
 	return i.inodes.DescribeEntries(ctx, directory, names)
 }
 

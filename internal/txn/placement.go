@@ -90,12 +90,18 @@ func (p *placer) chooseShard(name Name, siblingCount int) volume.ShardID {
 		mean += float64(count) / float64(len(counts))
 	}
 	isBucket := isDate || siblingCount >= wideSiblingCount || hashName.MatchString(name.Name)
-	if !isBucket && float64(counts[parentShard]) <= oversizeFactor*mean+oversizeMargin {
-		return parentShard
+	limit := oversizeFactor*mean + oversizeMargin
+	if !isBucket {
+		if float64(counts[parentShard]) <= limit {
+			return parentShard
+		}
+		limit = mean
 	}
 	for range counts {
 		p.mu.lastShard = (p.mu.lastShard + 1) % len(counts)
-		if shard := volume.ShardID(p.mu.lastShard); shard != parentShard && float64(counts[shard]) <= mean+oversizeMargin/4 {
+		shard, count := volume.ShardID(p.mu.lastShard), float64(counts[p.mu.lastShard])
+		// The parent's shard has the first siblings already, so it takes a turn only if it is well below the mean.
+		if count <= limit && (shard != parentShard || count*oversizeFactor < mean) {
 			return shard
 		}
 	}
