@@ -215,9 +215,9 @@ func (options *verifyOptions) runAllSteps(command *cobra.Command) (err error) {
 }
 
 func (options *verifyOptions) newInjector(layout *devcluster.Layout, recorder *verify.Recorder) (*fault.Injector, error) {
-	targets := fault.Topology{Regions: layout.Regions}
+	targets, dataDirectories := fault.Topology{Regions: layout.Regions}, make(map[string]string)
 	for _, node := range layout.Nodes {
-		targets.Nodes = append(targets.Nodes, node.Name)
+		targets.Nodes, dataDirectories[node.Name] = append(targets.Nodes, node.Name), node.Path
 	}
 	for _, mount := range layout.Mounts {
 		targets.Mounts = append(targets.Mounts, mount.Name)
@@ -225,12 +225,10 @@ func (options *verifyOptions) newInjector(layout *devcluster.Layout, recorder *v
 	for _, name := range workload.ListPaths(recorder.Template.Workloads) {
 		targets.Paths = append(targets.Paths, path.Join("/", recorder.Template.RunDirectory, name))
 	}
-	if len(options.faults) == 0 {
-		options.faults = fault.ListKinds()
-	}
 	schedule, err := fault.NewSchedule(targets, options.faults, options.seed, options.maxFaultDuration)
 	return &fault.Injector{
 		Schedule: schedule, Executable: recorder.WorkerCommand[0], Directory: layout.Directory, AdminConfigPath: layout.AdminConfig,
+		DataDirectories: dataDirectories,
 	}, err
 }
 

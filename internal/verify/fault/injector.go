@@ -26,6 +26,8 @@ type Injector struct {
 	Executable string
 	// Directory is the dev cluster's directory, and AdminConfigPath its admin.yaml.
 	Directory, AdminConfigPath string
+	// DataDirectories maps the name of each node to its data directory.
+	DataDirectories map[string]string
 
 	handoffs sync.WaitGroup
 }
@@ -91,6 +93,16 @@ func (i *Injector) runAction(ctx context.Context, action Action) error {
 			slog.Debug("tried a handoff", "path", action.Path, "region", action.Target, "error", err)
 		})
 		return nil
+	case Corrupt:
+		return corruptFiles(i.DataDirectories[action.Target], action.Path, action.Seed)
+	case Compare:
+		// The command fails if it finds the damage. WaitHealthy fails if that is not repaired.
+		slog.Debug("compared the replicas", "error", i.runCommand(ctx, commandTimeout, "node", "compare", "--config", i.AdminConfigPath))
+		return nil
+	case Drain:
+		return i.runCommand(ctx, commandTimeout, "node", "drain", "--config", i.AdminConfigPath, action.Target)
+	case Undrain:
+		return i.runCommand(ctx, commandTimeout, "node", "resume", "--config", i.AdminConfigPath, action.Target)
 	case WaitHealthy:
 		return i.runCommand(ctx, commandTimeout, "status", "--config", i.AdminConfigPath, "--wait-healthy", healthTimeout.String())
 	default:

@@ -34,10 +34,14 @@ const (
 	Sleep       Verb = "sleep"        // waits for Duration
 	Handoff     Verb = "handoff"      // moves the ownership of Path to the region Target
 	TryHandoff  Verb = "try-handoff"  // starts a Handoff that another fault may interrupt, and does not wait for it
+	Corrupt     Verb = "corrupt"      // flips bytes in the files of the node Target that have the extension Path
+	Compare     Verb = "compare"      // has the replicas compared, and rebuilt if they differ
+	Drain       Verb = "drain"        // moves all data off the node Target
+	Undrain     Verb = "undrain"      // lets the node Target receive data again
 	WaitHealthy Verb = "wait-healthy" // waits until everything has three current copies
 )
 
-var undoVerbs = map[Verb]Verb{Partition: Heal, Kill: Start, Stop: Start, Wipe: Start, Restore: Start, Pause: Resume}
+var undoVerbs = map[Verb]Verb{Partition: Heal, Kill: Start, Stop: Start, Wipe: Start, Restore: Start, Pause: Resume, Drain: Undrain}
 
 // Action is one step of a Plan.
 type Action struct {
@@ -45,6 +49,7 @@ type Action struct {
 	Target   string
 	Path     string
 	Duration time.Duration
+	Seed     uint64
 }
 
 // Plan is one fault. It is certainly in effect during Hold.
@@ -73,6 +78,9 @@ type Schedule struct {
 	upcoming    []string
 }
 
+// drainKind needs a second node in the region.
+const drainKind = "drain"
+
 // planners draw the plans. None takes more from the cluster than one region,
 // except kill-all, which leaves every disk intact.
 var planners = map[string]func(*Schedule) Plan{
@@ -93,6 +101,9 @@ var planners = map[string]func(*Schedule) Plan{
 	"kill-all":         (*Schedule).planTotalOutage,
 	"wipe":             (*Schedule).planWipe,
 	"old-disk":         (*Schedule).planOldDisk,
+	"corrupt-chunks":   (*Schedule).planChunkCorruption,
+	"corrupt-tables":   (*Schedule).planTableCorruption,
+	drainKind:          (*Schedule).planDrain,
 	"handoff":          (*Schedule).planHandoffs,
 	"handoff-crash":    (*Schedule).planHandoffCrash,
 	"crash-loop":       (*Schedule).planCrashLoop,
@@ -102,9 +113,17 @@ var planners = map[string]func(*Schedule) Plan{
 // ListKinds returns the names of all kinds of fault, sorted.
 func ListKinds() []string { return slices.Sorted(maps.Keys(planners)) }
 
-// NewSchedule returns the schedule of seed. No fault is held for longer than maxDuration.
+// NewSchedule returns the schedule of seed. If kinds is empty, it uses all that the topology allows.
+// No fault is held for longer than maxDuration.
 func NewSchedule(topology Topology, kinds []string, seed uint64, maxDuration time.Duration) (*Schedule, error) {
+	canDrain := len(topology.Nodes) >= 2*len(topology.Regions)
+	if len(kinds) == 0 {
+		kinds = slices.DeleteFunc(ListKinds(), func(kind string) bool { return kind == drainKind && !canDrain })
+	}
 	for _, kind := range kinds {
+		if kind == drainKind && !canDrain {
+			return nil, fmt.Errorf("fault %q needs two nodes in each region", kind)
+		}
 		if planners[kind] == nil {
 			return nil, fmt.Errorf("unknown fault %q: expected %s", kind, strings.Join(ListKinds(), ", "))
 		}
@@ -214,6 +233,27 @@ func (s *Schedule) planOldDisk() Plan {
 		},
 		Undo: []Action{{Verb: Start, Target: node}, {Verb: WaitHealthy}},
 	}
+}
+
+func (s *Schedule) planChunkCorruption() Plan {
+	node := chooseOne(s, s.topology.Nodes...)
+	return Plan{Target: node, Inject: []Action{{Verb: Corrupt, Target: node, Path: ".segment", Seed: s.random.Uint64()}}}
+}
+
+// planTableCorruption damages a stopped node, whose caches would otherwise hide the
+// damage. It starts the node twice, as a service manager would after the node has found it.
+func (s *Schedule) planTableCorruption() Plan {
+	plan := s.planOutage(Stop, s.topology.Nodes)
+	plan.Hold = []Action{{Verb: Corrupt, Target: plan.Target, Path: ".sst", Seed: s.random.Uint64()}}
+	start := plan.Undo[0]
+	plan.Undo = []Action{start, {Verb: Sleep, Duration: s.drawBetween(4*time.Second, 6*time.Second)}, {Verb: Compare}, start, {Verb: WaitHealthy}}
+	return plan
+}
+
+func (s *Schedule) planDrain() Plan {
+	plan := s.planOutage(Drain, s.topology.Nodes)
+	plan.Hold = nil // The next fault then meets the rebalancing.
+	return plan
 }
 
 func (s *Schedule) drawHandoffs(verb Verb, count int) (actions []Action) {
