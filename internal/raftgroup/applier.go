@@ -59,7 +59,12 @@ func newApplier(handle *groupHandle, applied *raftgrouppb.AppliedState) *applier
 func (applier *applier) run(factory Factory) {
 	defer close(applier.stopped)
 	applier.machine = factory(applier.handle)
-	defer applier.machine.Close()
+	// Close is not deferred: a machine that panics with its lock held must crash, not deadlock.
+	_ = runUntilFailure(applier.runTasks)
+	applier.machine.Close()
+}
+
+func (applier *applier) runTasks() {
 	if applier.applied.Index > 0 {
 		applier.restoreMachine()
 	}

@@ -125,7 +125,7 @@ func (host *Host) receiveCheckIn(sender *peer, envelope *raftgrouppb.Envelope) {
 	}
 	if answer.FoundingDigest != host.disk.FoundingDigest {
 		host.metrics.invalidEnvelopeLog.Do(func() {
-			host.config.Logger.Error("peer's cluster configuration has another shard count or list of founding nodes", "node", sender.id)
+			host.config.Logger.Error("peer's cluster configuration has another shard count or list of founding nodes", "peer_id", sender.id)
 		})
 		return
 	}

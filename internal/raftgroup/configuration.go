@@ -31,6 +31,12 @@ func (replica *replica) maintainConfiguration() {
 	if replica.lastChangeIndex > appliedIndex || replica.getTerm(appliedIndex) != leadership.term || len(configuration.OutgoingVoters) > 0 {
 		return
 	}
+	// A map that lacks a voter's node is behind the configuration, and cannot tell the voter's region.
+	if slices.ContainsFunc(configuration.Voters, func(voter uint64) bool {
+		return clustermap.GetNode(replica.host.clusterMap, getReplicaNode(voter)) == nil
+	}) {
+		return
+	}
 	placement := GetPlacement(replica.host.clusterMap, replica.group)
 	for _, learner := range configuration.Learners {
 		node := getReplicaNode(learner)

@@ -181,7 +181,7 @@ func (replica *replica) maintainLeaderPlacement() {
 		delay = linkTransferDelay
 	}
 	if target != 0 && leadership.transferDuration >= delay {
-		replica.logger.Info("transferring leadership", "node", getReplicaNode(target))
+		replica.logger.Info("transferring leadership", "peer_id", getReplicaNode(target))
 		leadership.transferDuration = -transferRetryDelay
 		replica.node.TransferLeader(target)
 		replica.isDirty = true

@@ -107,7 +107,7 @@ func (host *Host) Receive(sender volume.NodeID, payload []byte) {
 	envelope, err := decodeEnvelope(sender, payload)
 	if err != nil {
 		host.metrics.droppedEnvelopes.Inc()
-		host.metrics.invalidEnvelopeLog.Do(func() { host.config.Logger.Error("invalid Raft envelope", "node", sender, "error", err) })
+		host.metrics.invalidEnvelopeLog.Do(func() { host.config.Logger.Error("invalid Raft envelope", "peer_id", sender, "error", err) })
 		return
 	}
 	host.receivedSize.Add(size)
@@ -151,7 +151,7 @@ func (host *Host) handleEnvelope(sender *peer, envelope *raftgrouppb.Envelope) {
 
 func (host *Host) receiveClusterMap(sender *peer, clusterMap *clusterpb.ClusterMap) {
 	if err := clustermap.Validate(clusterMap); err != nil || len(clusterMap.Shards) != len(host.foundingMap.Shards) {
-		host.config.Logger.Error("invalid cluster map", "node", sender.id, "shard_count", len(clusterMap.Shards), "error", err)
+		host.config.Logger.Error("invalid cluster map", "peer_id", sender.id, "shard_count", len(clusterMap.Shards), "error", err)
 		return
 	}
 	host.config.ClusterMap.Update(clusterMap)

@@ -7,12 +7,15 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/internal/clustermap"
@@ -244,6 +247,34 @@ func TestCorruptFileIsNeverServedAndIsRebuilt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLogWriteErrorStopsTheHostAndLosesNothing(t *testing.T) {
+	var isFailing atomic.Bool
+	injectErrors := func(config *Config) {
+		if config.Node == east {
+			config.FileSystem = errorfs.Wrap(config.FileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if isFailing.Load() && operation.Kind == errorfs.OpFileSyncData && strings.HasSuffix(operation.Path, ".log") {
+					return syscall.EIO
+				}
+				return nil
+			}))
+		}
+	}
+	runCluster(t, clusterOptions{configure: injectErrors}, func(t *testing.T, cluster *testCluster) {
+		stopLoad := cluster.startLoad()
+		time.Sleep(time.Second)
+		isFailing.Store(true)
+		cluster.waitUntil("the failure is reported", cluster.boots[east].Load().hasFailed.Load)
+		cluster.write(west, 0, 5, 100)
+		require.Nil(t, cluster.getMachine(east, 0))
+		cluster.losePower(0, east)
+		isFailing.Store(false)
+		cluster.start(east)
+		stopLoad()
+		cluster.verifyReplicas()
+		require.Zero(t, cluster.getHost(east).GetStatus().DiskGeneration)
+	})
 }
 
 func TestOpenRefusesAForeignStore(t *testing.T) {

@@ -56,14 +56,14 @@ func (host *Host) startSnapshotSender(replica *replica, message *raftpb.Message)
 		outcome, start := raft.SnapshotFinish, time.Now()
 		if err := host.sendSnapshot(ctx, header); err != nil {
 			outcome = raft.SnapshotFailure
-			replica.logger.Warn("snapshot transfer failed", "node", getReplicaNode(header.To), "error", err)
+			replica.logger.Warn("snapshot transfer failed", "peer_id", getReplicaNode(header.To), "error", err)
 			select {
 			case <-ctx.Done():
 			case <-time.After(snapshotRetryDelay):
 			}
 		} else {
 			host.metrics.sentSnapshots.Inc()
-			replica.logger.Info("sent snapshot", "node", getReplicaNode(header.To), "index", header.Applied.Index, "duration", time.Since(start))
+			replica.logger.Info("sent snapshot", "peer_id", getReplicaNode(header.To), "index", header.Applied.Index, "duration", time.Since(start))
 		}
 		host.events.push(func() {
 			if replica.leadership == leadership {

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"github.com/kivane/kivo/internal/kv"
 )
@@ -34,7 +35,8 @@ type storage struct {
 	log, state   *pebble.DB
 	stateOptions *pebble.Options
 
-	failureOnce sync.Once
+	backgroundErrorLog rate.Sometimes
+	failureOnce        sync.Once
 	// failed is closed at the first storage error.
 	failed chan struct{}
 }
@@ -45,7 +47,7 @@ func openStorage(config *Config) (*storage, error) {
 	if err := makeSyncedDirectory(config.FileSystem, config.Directory); err != nil {
 		return nil, err
 	}
-	store := &storage{config: config, failed: make(chan struct{})}
+	store := &storage{config: config, failed: make(chan struct{}), backgroundErrorLog: rate.Sometimes{Interval: 10 * time.Second}}
 	if _, err := config.FileSystem.Stat(store.getPath(corruptMarkerName)); errors.Is(err, os.ErrNotExist) {
 		// A damaged manifest makes Pebble look for files that it has deleted.
 		if err = store.openDatabases(); !pebble.IsCorruptionError(err) && !errors.Is(err, os.ErrNotExist) {
@@ -92,6 +94,10 @@ func (store *storage) newOptions() *pebble.Options {
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       1000,
 		EventListener: &pebble.EventListener{
+			// Pebble retries a failed flush or compaction at once, which outlasts a full disk.
+			BackgroundError: func(err error) {
+				store.backgroundErrorLog.Do(func() { store.config.Logger.Error("metadata flush or compaction failed", "error", err) })
+			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				store.reportFailure(fmt.Errorf("%w: %s: %w", kv.ErrStorage, info.Path, errors.Join(errCorruption, info.Details)))
 			},
