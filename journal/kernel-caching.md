@@ -28,7 +28,7 @@ The first two were found by the mount's tests, and the others by `kivo verify`, 
 | A read on an old descriptor saw the old size | Any notification makes the kernel discard an attribute reply in progress. Storing zero bytes at the new size, the first remedy, does nothing. | Store the last byte. Open changing files for direct I/O. |
 | A follower's read ended inside a record | The kernel adds an append's length to its own stale size. | With cached readers, commit the append and raise the size before the reply. |
 | Two mounts both won one rename (2 of 102) | The other rename committed between the kernel's two lookups, and the kernel skips a rename from a node to itself. | Give the target another node ID. `ESTALE` was rejected: a revalidation would consume it. |
-| `ESTALE` on a moved directory | The kernel moves a directory's entry only if it gets the rename lock without waiting. | Evict the old entry first, or use another node ID. |
+| `ESTALE` on a moved directory | The kernel moves a directory's entry only if it gets the rename lock without waiting. | Evict the old entry first, or use another node ID. Letting the kernel try while no rename was in progress still failed about 1,000 times in two runs. |
 | A stale name after a local rename | The kernel moves an entry with its timeout, to a name with no lease. | See below. |
 
 The last one took three attempts. A notification right after the rename missed, apparently because the kernel searches for the name

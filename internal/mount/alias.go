@@ -78,7 +78,31 @@ func (table *aliasTable) reuseAlias(inode client.Inode, name client.Name) client
 		alias.lookupCount++
 		return identity
 	}
+	delete(table.byName, name)
 	return 0
+}
+
+// findAlias returns the alias that lookups of name return, or 0.
+func (table *aliasTable) findAlias(name client.Name) client.Inode {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	return table.byName[name]
+}
+
+// moveAlias follows a rename by this mount. It ignores an unknown identity.
+func (table *aliasTable) moveAlias(identity client.Inode, name client.Name) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if alias := table.aliases[identity]; alias != nil {
+		table.unlistAliasLocked(identity)
+		alias.name, table.byName[name] = name, identity
+	}
+}
+
+func (table *aliasTable) unlistAliasLocked(identity client.Inode) {
+	if name := table.aliases[identity].name; table.byName[name] == identity {
+		delete(table.byName, name)
+	}
 }
 
 func (table *aliasTable) forgetAlias(identity client.Inode, lookupCount uint64) {
@@ -89,9 +113,7 @@ func (table *aliasTable) forgetAlias(identity client.Inode, lookupCount uint64) 
 		return
 	}
 	if alias.lookupCount -= min(lookupCount, alias.lookupCount); alias.lookupCount == 0 {
+		table.unlistAliasLocked(identity)
 		delete(table.aliases, identity)
-		if table.byName[alias.name] == identity {
-			delete(table.byName, alias.name)
-		}
 	}
 }

@@ -84,14 +84,21 @@ func (handler *handler) fillListedEntry(name client.Name, inode client.Inode, ou
 	if !isLeased || entry.Inode != inode || handler.cache.beginRefresh(&handler.reply, inode, &entry.Attributes) != nil {
 		return
 	}
-	if _, hasMoved := handler.tree.getOldPosition(inode, name); hasMoved || handler.cache.isRenameSource(name) {
+	if handler.aliases.findAlias(name) != 0 || handler.cache.isRenameSource(name) {
 		return
 	}
-	if timeout := handler.cache.grantEntry(&handler.reply, name, &entry); timeout > 0 {
-		handler.fillEntry(inode, &entry, out)
-		out.SetEntryTimeout(timeout)
-		handler.recordName(name, inode, &entry, timeout)
+	timeout := handler.cache.grantEntry(&handler.reply, name, &entry)
+	if timeout == 0 {
+		return
 	}
+	if entry.IsDirectory() {
+		if _, isClaimed := handler.tree.claimPosition(inode, name); !isClaimed {
+			return
+		}
+	}
+	handler.fillEntry(inode, &entry, out)
+	out.SetEntryTimeout(timeout)
+	handler.recordName(name, inode, timeout)
 }
 
 // listDirectory passes the entries from input.Offset on to add, until that reports a full reply or a batch ends.

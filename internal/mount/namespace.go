@@ -44,7 +44,7 @@ func (handler *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name st
 	if !isAlias(identity) {
 		out.SetEntryTimeout(handler.cache.grantEntry(&handler.reply, key, &entry))
 	}
-	handler.recordName(key, identity, &entry, out.EntryTimeout())
+	handler.recordName(key, identity, out.EntryTimeout())
 	return fuse.OK
 }
 
@@ -53,6 +53,8 @@ func (handler *handler) Forget(nodeID, lookupCount uint64) {
 	handler.cache.forgetNode(identity, lookupCount)
 	if isAlias(identity) {
 		handler.aliases.forgetAlias(identity, lookupCount)
+	} else {
+		handler.tree.forgetDirectory(identity, lookupCount)
 	}
 }
 
@@ -81,13 +83,15 @@ func (handler *handler) changeEntry(header *fuse.InHeader, name string, change f
 func (handler *handler) createEntry(header *fuse.InHeader, name string, out *fuse.EntryOut, create func(directory client.Inode) (client.Entry, error)) fuse.Status {
 	return handler.changeEntry(header, name, func(directory client.Inode) error {
 		entry, err := create(directory)
-		if err == nil {
-			handler.fillEntry(entry.Inode, &entry, out)
+		if err != nil {
+			return err
 		}
+		identity := entry.Inode
 		if entry.IsDirectory() {
-			handler.tree.positions.Add(entry.Inode, handler.getName(header.NodeId, name))
+			identity = handler.chooseIdentity(handler.getName(header.NodeId, name), &entry, header.Pid)
 		}
-		return err
+		handler.fillEntry(identity, &entry, out)
+		return nil
 	})
 }
 

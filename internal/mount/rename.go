@@ -31,21 +31,18 @@ func (handler *handler) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName,
 		return getStatus(err)
 	}
 	handler.cache.beginMutation(&handler.reply, source, target)
-	if source.Directory != target.Directory {
-		defer handler.tree.beginMove()()
-	}
 	expiry, needsRetry := handler.cache.prepareRename(movedNames)
 	if needsRetry {
 		return fuse.Status(syscall.ESTALE)
 	}
-	sourceInode, targetInode := handler.names.getInode(source), handler.names.getInode(target)
+	moveSource, moveTarget := handler.getDirectoryMove(source), handler.getDirectoryMove(target)
 	time.Sleep(time.Until(expiry))
 	if err := handler.inodes.Rename(handler.ctx, handler.getInode(input.NodeId), oldName, handler.getInode(input.Newdir), newName, flags); err != nil {
 		return getStatus(err)
 	}
-	handler.tree.moveDirectory(sourceInode, target)
+	moveSource(target)
 	if flags == client.RenameExchange {
-		handler.tree.moveDirectory(targetInode, source)
+		moveTarget(source)
 	}
 	for _, name := range [...]client.Name{source, target} {
 		handler.cache.forgetEntry(name)
