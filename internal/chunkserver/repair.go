@@ -160,7 +160,8 @@ func (replica *replica) copyChunk(ctx context.Context, reference chunk.Reference
 
 // runDamageRepair replaces damaged chunks with a copy from another node.
 func (replica *replica) runDamageRepair() {
-	for waitForSignal(replica.ctx, replica.store.DamageSignal(), damageRetryInterval) {
+	for replica.ctx.Err() == nil {
+		damageFound := replica.store.WatchDamage()
 		fetches := newFetchGroup(replica.ctx)
 		err := replica.store.VisitDamaged(func(reference chunk.Reference) error {
 			return fetches.start(reference, func(ctx context.Context) error {
@@ -174,6 +175,7 @@ func (replica *replica) runDamageRepair() {
 			})
 		})
 		replica.logFailure("repair damaged chunks", errors.Join(fetches.wait(), err))
+		waitForSignal(replica.ctx, damageFound, damageRetryInterval)
 	}
 }
 
@@ -184,7 +186,7 @@ func (replica *replica) runScrub(savedPosition []byte) {
 		position = binary.BigEndian.Uint64(savedPosition)
 	}
 	limiter := rate.NewLimiter(scrubRate, volume.MaxChunkSize)
-	for passStart := time.Now(); replica.ctx.Err() == nil; {
+	for passStart, damageFound := time.Now(), replica.store.WatchDamage(); replica.ctx.Err() == nil; {
 		var err error
 		position, err = replica.store.Scrub(replica.ctx, position, limiter)
 		if replica.ctx.Err() != nil {
@@ -196,8 +198,9 @@ func (replica *replica) runScrub(savedPosition []byte) {
 			if err == nil {
 				replica.metrics.scrubPasses.Inc()
 			}
-			_ = chunk.Sleep(replica.ctx, min(max(scrubPauseFactor*time.Since(passStart), minScrubPause), maxScrubPause))
-			passStart = time.Now()
+			// Damage rarely comes alone, so any that was found since the pass began ends the pause.
+			waitForSignal(replica.ctx, damageFound, min(max(scrubPauseFactor*time.Since(passStart), minScrubPause), maxScrubPause))
+			passStart, damageFound = time.Now(), replica.store.WatchDamage()
 		}
 	}
 }

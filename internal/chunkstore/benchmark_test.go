@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,12 +21,13 @@ import (
 
 	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/chunk/chunktest"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 // layout is a way to store chunks. journal/chunk-layout.md compares them.
 type layout struct {
 	name string
-	open func(b *testing.B) (put func(chunk.Reference, []byte) error, close func() error)
+	open func(b *testing.B) (put func(chunk.Reference, []byte) error, closeLayout func() error)
 }
 
 var layouts = []layout{
@@ -123,4 +125,48 @@ func runPutBenchmark(b *testing.B, layout layout, sizes []int) {
 	b.ReportMetric(sorted[len(sorted)*99/100].Seconds()*1e3, "p99-ms")
 	b.ReportMetric(float64(cpuNanoseconds)/totalBytes, "cpu-s/GB")
 	b.ReportMetric(float64(after.Oublock-before.Oublock)*512/totalBytes, "write-amplification")
+}
+
+// BenchmarkIndex stores b.N tiny chunks from 1,000 sessions in 256 groups, and
+// reports the size of the index, the Go heap, and the time of a reopen and of a lookup.
+func BenchmarkIndex(b *testing.B) {
+	const sessionCount, groupCount, lookupCount = 1000, 256, 100_000
+	config := makeConfig(vfs.Default)
+	config.Directory, config.Capacity = b.TempDir(), 0
+	store, err := Open(config)
+	require.NoError(b, err)
+	makeID := func(index int) chunk.ID {
+		group := rand.NewPCG(uint64(index), 0).Uint64() % groupCount
+		return chunk.ID{Group: chunk.GroupID(group), Session: volume.SessionID(index % sessionCount), Counter: uint64(index / sessionCount)}
+	}
+	var writers sync.WaitGroup
+	for session := range sessionCount {
+		writers.Go(func() {
+			for index := session; index < b.N; index += sessionCount {
+				data := appendIntegers(nil, uint64(index))
+				reference := chunk.Reference{ID: makeID(index), Inode: volume.InodeID(index), Size: len(data), Checksum: chunk.ComputeChecksum(data)}
+				assert.NoError(b, putData(store, reference, data, PurposeUpload))
+			}
+		})
+	}
+	writers.Wait()
+	b.StopTimer()
+	require.NoError(b, store.Close())
+
+	start := time.Now()
+	store, err = Open(config)
+	require.NoError(b, err)
+	defer store.Close()
+	b.ReportMetric(time.Since(start).Seconds()*1e3, "open-ms")
+	start = time.Now()
+	for random, count := rand.New(rand.NewPCG(1, 1)), 0; count < lookupCount; count++ {
+		state, err := store.GetState(makeID(random.IntN(b.N)))
+		require.True(b, err == nil && state == StateStored)
+	}
+	b.ReportMetric(time.Since(start).Seconds()*1e6/lookupCount, "lookup-µs")
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	b.ReportMetric(float64(memory.HeapAlloc)/(1<<20), "heap-MiB")
+	b.ReportMetric(float64(store.index.Metrics().DiskSpaceUsage())/float64(b.N), "index-B/chunk")
 }

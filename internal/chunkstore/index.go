@@ -107,7 +107,7 @@ func (store *Store) openIndex() error {
 		MemTableStopWritesThreshold: 8,
 		L0StopWritesThreshold:       64,
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
-			_ = store.checkIndexError(fmt.Errorf("%w: %w", errIndexCorrupt, info.Details))
+			_ = store.checkIndexError(errors.Join(pebble.ErrCorruption, info.Details))
 		}},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)

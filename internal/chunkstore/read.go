@@ -53,8 +53,7 @@ func (store *Store) readContent(reference chunk.Reference, span chunk.Span, cont
 		}
 		if !hasMoved {
 			if found.state != StateDamaged {
-				store.config.Logger.Error("chunk is damaged", "chunk", reference.ID, "segment", found.location.segment, "error", readErr)
-				notify(store.damageSignal)
+				store.reportDamage(found, readErr)
 			}
 			return fmt.Errorf("%w: stored copy of %v is damaged", chunk.ErrCorrupt, reference.ID)
 		}
@@ -84,8 +83,20 @@ func (store *Store) readRecord(found entry, span chunk.Span, content []byte) err
 	return err
 }
 
-// DamageSignal receives after a chunk has been marked damaged.
-func (store *Store) DamageSignal() <-chan struct{} { return store.damageSignal }
+// WatchDamage returns a channel that is closed when the next chunk is marked damaged.
+func (store *Store) WatchDamage() <-chan struct{} {
+	store.mu.Lock()
+	defer store.mu.Unlock()
+	return store.mu.damageSignal
+}
+
+func (store *Store) reportDamage(damaged entry, cause error) {
+	store.config.Logger.Error("chunk is damaged", "chunk", damaged.reference.ID, "segment", damaged.location.segment, "error", cause)
+	store.mu.Lock()
+	defer store.mu.Unlock()
+	close(store.mu.damageSignal)
+	store.mu.damageSignal = make(chan struct{})
+}
 
 // VisitDamaged calls visit for each damaged chunk until it returns an error.
 func (store *Store) VisitDamaged(visit func(chunk.Reference) error) error {

@@ -31,7 +31,6 @@ func recoverStore(config Config) (*Store, error) {
 		bulkQueue:        make(chan *appendRequest),
 		backgroundQueue:  make(chan *appendRequest),
 		compactionSignal: make(chan struct{}, 1),
-		damageSignal:     make(chan struct{}, 1),
 	}
 	if config.Capacity != 0 {
 		store.maxSegmentSize = min(defaultSegmentSize, config.Capacity/minSegmentCountPerCapacity)
@@ -39,6 +38,7 @@ func recoverStore(config Config) (*Store, error) {
 	store.ctx, store.cancel = context.WithCancelCause(context.Background())
 	store.mu.segments = map[segmentID]*segment{}
 	store.mu.groups = map[chunk.GroupID]*GroupSummary{}
+	store.mu.damageSignal = make(chan struct{})
 	store.mu.refusals = map[chunk.ID]time.Time{}
 	if err := store.openIndex(); err != nil {
 		return nil, err

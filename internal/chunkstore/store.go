@@ -49,9 +49,8 @@ type Store struct {
 	smallQueue      chan *appendRequest
 	bulkQueue       chan *appendRequest
 	backgroundQueue chan *appendRequest
-	// compactionSignal and damageSignal hold at most one pending notification.
+	// compactionSignal holds at most one pending notification.
 	compactionSignal chan struct{}
-	damageSignal     chan struct{}
 
 	// ctx ends at Close, or with the error that made the index unusable.
 	ctx     context.Context
@@ -69,6 +68,7 @@ type Store struct {
 		syncedSequence uint64
 		space          spaceAccount
 		compactedBytes int64
+		damageSignal   chan struct{}
 	}
 }
 
@@ -119,7 +119,7 @@ func (store *Store) checkIndexError(err error) error {
 	if err == nil {
 		return nil
 	}
-	if pebble.IsCorruptionError(err) {
+	if pebble.IsCorruptionError(err) && !errors.Is(err, errIndexCorrupt) {
 		err = fmt.Errorf("%w: %w", errIndexCorrupt, err)
 	}
 	if store.ctx.Err() == nil {

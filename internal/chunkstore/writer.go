@@ -37,6 +37,10 @@ func (store *Store) Put(record *Record, purpose Purpose) error {
 	if err := record.verifyTable(); err != nil {
 		return err
 	}
+	// Loads the blocks that indexing will read, so that no disk read happens under store.mu.
+	if _, err := store.GetState(record.reference.ID); err != nil {
+		return err
+	}
 	switch {
 	case record.reference.Size > chunk.MaxSmallSize:
 		return store.appendRecord(store.bulkQueue, record.reference, padRecord(record.bytes), purpose)
