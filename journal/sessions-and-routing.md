@@ -33,3 +33,6 @@ Every replica stalls during an election. Moving on the first stalled heartbeat w
 which are no better, and void all caches. The router probes the other regions, and moves only if its own replica still
 reports a stall *after* another was seen healthy. Silence is counted in ticks instead of by the clock, so that a client
 that was paused does not find every node dead when it resumes.
+
+Measured in virtual time, with scripted nodes and no network delay, from the fault to the answer from another region:
+0 ms for a closed connection, 600 ms for an absent or refusing replica, 800 ms for a stalled one, and 1 s for a silent one.

@@ -263,24 +263,28 @@ func TestReconnectStormFailsNoCallAndLosesNoLock(t *testing.T) {
 		t.Run(region, func(t *testing.T) {
 			testcluster.Run(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
 				storm := startStorm(t, cluster, region)
-				var savers sync.WaitGroup
-				savers.Go(func() {
+				var workers sync.WaitGroup
+				isOverwritten := make(chan struct{})
+				// Half of the clients save through the failure. The others only read, so all their requests are revalidation.
+				workers.Go(func() {
 					storm.runOnClients(func(index int, c testClient) {
-						for save := range 10 {
+						requestCount := c.getMetric(t, "kivo_client_metadata_requests_total")
+						isSaver := index%2 == 0
+						for save := 0; isSaver && save < 10; save++ {
 							assert.NoError(t, c.WriteFile(t.Context(), fmt.Sprintf("save-%d-%d", index, save), make([]byte, 10000), 0o644))
+						}
+						<-isOverwritten
+						readCachedFiles(t, c, "new")
+						if !isSaver {
+							assert.LessOrEqual(t, c.getMetric(t, "kivo_client_metadata_requests_total")-requestCount, float64(maxRevalidationRequestCount))
 						}
 					})
 				})
 				time.Sleep(200 * time.Millisecond)
 				cluster.LosePower(region)
-				require.NoError(t, storm.observer.WriteFile(t.Context(), getCachedName(0), []byte("new"), 0o644))
-				savers.Wait()
-
-				storm.runOnClients(func(_ int, c testClient) {
-					requestCount := c.getMetric(t, "kivo_client_metadata_requests_total")
-					readCachedFiles(t, c, "new")
-					assert.LessOrEqual(t, c.getMetric(t, "kivo_client_metadata_requests_total")-requestCount, float64(maxRevalidationRequestCount))
-				})
+				assert.NoError(t, storm.observer.WriteFile(t.Context(), getCachedName(0), []byte("new"), 0o644))
+				close(isOverwritten)
+				workers.Wait()
 				time.Sleep(volume.SessionTerm)
 				storm.assertLocksAreHeld(t)
 
