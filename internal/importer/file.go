@@ -15,6 +15,9 @@ const (
 	maxSmallFileSize = 1 << 20
 	// maxBatchDataSize is the amount of data at which a batch is closed.
 	maxBatchDataSize = 8 << 20
+	// uploadCost is charged against maxBufferedSize for each chunk, which keeps fewer
+	// than 2048 uploads in progress. A chunk server refuses them at a few times that.
+	uploadCost = maxBufferedSize / 2048
 	// blockSize is the unit in which large files are copied and compared.
 	blockSize = 4 << 20
 )
@@ -103,7 +106,9 @@ func (i *importer) createSmallFiles(ctx context.Context, batch []item, outcomes 
 	defer load.Release(int64(len(batch)))
 	var dataSize int64
 	for _, current := range batch {
-		dataSize += current.stat.Size
+		if dataSize += current.stat.Size; current.stat.Size > volume.MaxInlineSize {
+			dataSize += uploadCost
+		}
 	}
 	if err := i.memory.Acquire(ctx, dataSize); err != nil {
 		return err
