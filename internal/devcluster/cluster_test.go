@@ -120,6 +120,12 @@ func TestFaultsChangeTheStateOfTheirTargets(t *testing.T) {
 	require.ErrorContains(t, devcluster.Fault(t.Context(), cluster.Directory, devcluster.Kill, "asia"), `unknown target "asia"`)
 	require.ErrorContains(t, devcluster.Fault(t.Context(), cluster.Directory, "reboot", "east"), `unknown action "reboot"`)
 
+	cluster.Fault(devcluster.Partition, "west")
+	cluster.Fault(devcluster.Kill, "east")
+	cluster.Fault(devcluster.Pause, "europe-0")
+	cluster.Run("dev", "up", "--detach", "--dir", cluster.Directory)
+	require.FileExists(t, path)
+
 	cluster.Fault(devcluster.Partition, "europe")
 	cluster.Fault(devcluster.Pause, "all")
 	require.NoError(t, devcluster.Down(t.Context(), cluster.Directory))

@@ -33,7 +33,7 @@ func GetLayout(ctx context.Context, directory string) (*Layout, error) {
 	return callForLayout(ctx, directory, http.MethodGet, "/layout")
 }
 
-// Revive starts the stopped nodes and mounts of the running cluster in directory, and waits until the mounts are writable.
+// Revive ends all faults of the running cluster in directory, and waits until the mounts are writable.
 func Revive(ctx context.Context, directory string) (*Layout, error) {
 	return callForLayout(ctx, directory, http.MethodPost, "/up")
 }

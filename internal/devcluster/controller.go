@@ -82,12 +82,12 @@ func Run(ctx context.Context, directory, executable string, onReady func(*Layout
 	return nil
 }
 
-// startAll starts whatever is stopped, and waits until the mounts are writable.
+// startAll ends all faults, starts whatever is stopped, and waits until the mounts are writable.
 func (cluster *controller) startAll(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	nodes, mounts := cluster.listMembers()
-	if err := applyToAll(ctx, nodes, (*member).start); err != nil {
+	if err := cmp.Or(cluster.healAndResume(ctx, slices.Concat(nodes, mounts)), applyToAll(ctx, nodes, (*member).start)); err != nil {
 		return err
 	}
 	for _, region := range topology.Regions() {
@@ -122,10 +122,11 @@ func waitForRegion(ctx context.Context, nodes []*member, region string) error {
 
 func (cluster *controller) stopAll(ctx context.Context) error {
 	nodes, mounts := cluster.listMembers()
-	return errors.Join(
-		cluster.network.Heal(topology.AllTargets), applyToAll(ctx, nodes, (*member).resume),
-		applyToAll(ctx, mounts, (*member).stop), applyToAll(ctx, nodes, (*member).stop),
-	)
+	return errors.Join(cluster.healAndResume(ctx, nodes), applyToAll(ctx, mounts, (*member).stop), applyToAll(ctx, nodes, (*member).stop))
+}
+
+func (cluster *controller) healAndResume(ctx context.Context, members []*member) error {
+	return errors.Join(cluster.network.Heal(topology.AllTargets), applyToAll(ctx, members, (*member).resume))
 }
 
 func (cluster *controller) listMembers() (nodes, mounts []*member) {
