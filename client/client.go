@@ -142,6 +142,7 @@ type InodeClient struct {
 	transactions *txn.Coordinator
 	locks        *lockclient.Manager
 	notifier     *notifier
+	recentLinks  recentLinks
 	// lockTick is the metacache.Tick of the last lock acquisition. Reads use no older fact without a lease.
 	lockTick atomic.Uint64
 }

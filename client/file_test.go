@@ -386,3 +386,22 @@ func TestSizeNeverEndsInsideAnotherClientsRecord(t *testing.T) {
 		require.Equal(t, "short;", string(content[:size]))
 	})
 }
+
+func TestOpenSucceedsIfFileIsReplacedAfterLookup(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		west, east, ctx := connectClient(t, cluster, "west"), connectClient(t, cluster, "east"), t.Context()
+		for _, directory := range []string{".", makeDirectoryInOtherShard(t, east)} {
+			for _, replacer := range []*testClient{west, east} {
+				east.save("file", []byte("old"))
+				east.save(directory+"/new", nil)
+				entry, err := west.Inodes().Lookup(ctx, client.RootInode, "file")
+				require.NoError(t, err)
+				require.NoError(t, replacer.Rename(ctx, directory+"/new", "file"))
+				handle, attributes, err := west.Inodes().Open(ctx, entry.Inode, os.O_RDONLY)
+				require.NoError(t, err)
+				require.EqualValues(t, 3, attributes.Size)
+				handle.Release()
+			}
+		}
+	})
+}

@@ -13,10 +13,6 @@ import (
 	"github.com/kivane/kivo/internal/writeback"
 )
 
-// maxUnlinkedAge bounds how long after its last known link an inode can still be opened. Collection
-// rounds ignore inodes unlinked less than a session term ago, so every round that matters sees the handle.
-const maxUnlinkedAge = 2 * time.Second
-
 // Handle is an open regular file. The file stays usable after it is unlinked.
 //
 // If buffered changes of the file are lost, Sync, Flush and writes fail from
@@ -92,7 +88,7 @@ func (inodes *InodeClient) createFile(ctx context.Context, directory Inode, name
 // Open opens a regular file with the access mode and O_TRUNC, O_SYNC and O_DSYNC in flags.
 // The handle sees at least the state that the last Lookup or GetAttributes of the inode
 // returned; call one first for close-to-open consistency. Open fails with ESTALE if the
-// inode lost its last link more than a moment ago and this client does not have it open.
+// inode has no link, unless this client has it open or looked it up in the last 2 seconds.
 func (inodes *InodeClient) Open(ctx context.Context, inode Inode, flags int) (*Handle, Attributes, error) {
 	id, isTruncating := volume.InodeID(inode), flags&syscall.O_TRUNC != 0
 	handle := &Handle{inodes: inodes, flags: flags}
@@ -126,10 +122,8 @@ func (inodes *InodeClient) validateOpen(ctx context.Context, inode volume.InodeI
 		return Attributes{}, syscall.EISDIR
 	case attributes.Mode&syscall.S_IFMT != syscall.S_IFREG:
 		return Attributes{}, syscall.ENXIO
-	case attributes.LinkCount == 0 && !isOpen:
-		if view, _ := inodes.cache.GetInode(inode); time.Since(view.LinkedTime) > maxUnlinkedAge {
-			return Attributes{}, syscall.ESTALE
-		}
+	case attributes.LinkCount == 0 && !isOpen && !inodes.recentLinks.contains(inode):
+		return Attributes{}, syscall.ESTALE
 	}
 	return attributes, nil
 }

@@ -59,7 +59,7 @@ func (inodes *InodeClient) LookupCached(directory Inode, name string) (Entry, bo
 // lookupKey returns a state that the name in key had after start, with this client's buffered creates.
 func (inodes *InodeClient) lookupKey(ctx context.Context, key volume.Key, start metacache.Tick) (metacache.NameView, error) {
 	if inode := inodes.writes.FindPendingName(key); inode != 0 {
-		return metacache.NameView{Inode: inode, Type: syscall.S_IFREG}, nil
+		return metacache.NameView{Validity: metacache.Validity{Stamp: inodes.cache.NewStamp()}, Inode: inode, Type: syscall.S_IFREG}, nil
 	}
 	return inodes.metadata.Lookup(ctx, key, start)
 }
@@ -79,7 +79,9 @@ func (inodes *InodeClient) lookupEntry(ctx context.Context, directory Inode, nam
 		if view.Inode == 0 {
 			return entry, syscall.ENOENT
 		}
-		inodes.cache.MarkLinked(view.Inode, view.GetTrueTime())
+		if view.Type == syscall.S_IFREG {
+			inodes.recentLinks.add(view.Inode, view.GetTrueTime())
+		}
 		entry.Attributes, err = inodes.getAttributes(ctx, metareader.Query{Inode: view.Inode, After: start, AcceptsOutdated: acceptsOutdated})
 		if isUnlinked := errors.Is(err, syscall.ESTALE) || err == nil && entry.LinkCount == 0; !isUnlinked {
 			return entry, convertError(err)

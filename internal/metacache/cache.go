@@ -61,9 +61,7 @@ type entry struct {
 	// recalledLease is the grant that recallCount unacknowledged invalidations cancel.
 	recalledLease Lease
 	recallCount   int
-	// linkedTime is the last time at which the inode was known to have a link.
-	linkedTime time.Time
-	busyUntil  time.Time
+	busyUntil     time.Time
 
 	listing *listing
 }
@@ -122,7 +120,6 @@ func (cache *Cache) BeginRecall(keys []volume.Key) {
 			if cached, isCached := cache.entries.Peek(key); isCached {
 				if cached.origin.Lease != nil {
 					cached.recalledLease = cached.origin.Lease
-					cached.markLinked(cached.origin.getValidity().GetTrueTime())
 				}
 				cached.recallCount++
 				cached.origin.Lease, cached.origin.Stamp = nil, Stamp{}

@@ -110,8 +110,6 @@ type InodeView struct {
 	Index uint64
 	// IsRecalled is set while the snapshot's successor waits for this client's acknowledgement.
 	IsRecalled bool
-	// LinkedTime is the last time at which the inode was known to have a link.
-	LinkedTime time.Time
 }
 
 // GetInode returns the cached snapshot of inode, however old.
@@ -126,7 +124,6 @@ func (cache *Cache) GetInode(inode volume.InodeID) (InodeView, bool) {
 		Inode:      cached.inode,
 		Validity:   cached.origin.getValidity(),
 		Index:      cached.origin.Index,
-		LinkedTime: cached.linkedTime,
 		IsRecalled: !getExpiry(cached.recalledLease).IsZero(),
 	}
 	if cached.inode.isDirectory() && view.IsLeased() && getExpiry(cached.listingLease).IsZero() {
@@ -160,9 +157,8 @@ func (cache *Cache) installInodeLocked(fact *metapb.InodeFact, origin Origin) {
 				installed.listingLease = cached.listingLease
 			}
 		}
-		installed.recallCount, installed.linkedTime = cached.recallCount, cached.linkedTime
+		installed.recallCount = cached.recallCount
 	}
-	installed.markLinked(origin.Stamp.Time)
 	if fact.GetIsBusy() {
 		installed.busyUntil = origin.Stamp.Time.Add(busyDuration)
 	}
@@ -177,20 +173,5 @@ func (cache *Cache) StoreXattrs(attributes *metapb.Attributes, xattrs []*metapb.
 	if cached, isCached := cache.entries.Peek(key); isCached && cached.inode.Attributes.GetVersion() == attributes.GetVersion() {
 		cached.inode = cached.inode.WithXattrs(xattrs)
 		cache.storeLocked(key, cached, cached.inode.getSize())
-	}
-}
-
-// MarkLinked records that a name referred to inode at instant.
-func (cache *Cache) MarkLinked(inode volume.InodeID, instant time.Time) {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	if cached, isCached := cache.entries.Peek(volume.InodeKey(inode)); isCached {
-		cached.markLinked(instant)
-	}
-}
-
-func (cached *entry) markLinked(instant time.Time) {
-	if cached.inode.Attributes.GetLinkCount() > 0 && instant.After(cached.linkedTime) {
-		cached.linkedTime = instant
 	}
 }

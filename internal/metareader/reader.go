@@ -204,7 +204,7 @@ func (reader *Reader) fetchInode(ctx context.Context, query Query) (metacache.In
 	if isCached && view.Index >= response.GetIndex() && query.hasPart(view.Inode) {
 		return view, nil
 	}
-	return metacache.InodeView{Inode: fetched, Validity: metacache.Validity{Stamp: stamp}, Index: response.GetIndex(), LinkedTime: view.LinkedTime}, nil
+	return metacache.InodeView{Inode: fetched, Validity: metacache.Validity{Stamp: stamp}, Index: response.GetIndex()}, nil
 }
 
 // load calls fetch unless peek finds a usable fact of key, at once or after a wait for another caller's request.
