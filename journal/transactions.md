@@ -58,3 +58,14 @@ meet its own intent. A prepare therefore waits for earlier transactions of its o
 `internal/txn` drops or delays every subset of the prepares, and of the resolutions, of six operations, and runs 3,600
 opposing moves with lost and late messages while fsck runs. Each of these rules was removed in turn, and a test failed each
 time: the shared lock on ancestors, the logged refusal, "one commit decides", and rmdir's lock on the listing.
+
+On the dev cluster (load average about 90 on 32 cores, one run each), two clients per region moved random directories of
+different shards into each other through the Go API. No directory was lost, and no region starved:
+
+| Directories | Moves done in east, west, europe | p50 | Slowest |
+|---|---|---|---|
+| 10, for 45 s | 754, 196, 79 | 37, 111, 224 ms | 1.9 s |
+| 200, for 30 s | 1,070, 348, 158 | 39, 109, 232 ms | 1.3 s |
+
+West and europe take about three commits here. The likely cause is that they read the ancestors one by one, with no lease on
+directories that keep moving.
