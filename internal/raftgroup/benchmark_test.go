@@ -135,6 +135,9 @@ func runReplicationBenchmark(b *testing.B, rate int, isEarlyCommit, hasOutage bo
 	envelopeCount := 0.0
 	for node, region := range map[volume.NodeID]string{east: "east", west: "west", europe: "europe"} {
 		envelopeCount += testutil.ToFloat64(cluster.getHost(node).metrics.sentEnvelopes)
+		if run.latencies[node].TotalCount() == 0 {
+			continue
+		}
 		b.ReportMetric(float64(run.latencies[node].ValueAtQuantile(50))/1000, region+"-p50-ms")
 		b.ReportMetric(float64(run.latencies[node].ValueAtQuantile(99))/1000, region+"-p99-ms")
 		b.ReportMetric(float64(run.latencies[node].Max())/1000, region+"-max-ms")

@@ -22,7 +22,9 @@ const (
 	maxApplyingSize         = 16 << 20
 	// catchUpRate, in bytes per second, and catchUpBurstSize are shared by all groups of a node.
 	catchUpRate      = 128 << 20
-	catchUpBurstSize = 2 * maxMessageSize
+	catchUpBurstSize = 4 * maxMessageSize
+	// catchUpEntryCost is charged on top of each entry's size, because small entries cost CPU time by their count.
+	catchUpEntryCost = 1 << 10
 )
 
 // replica is the Raft node of one group. It belongs to the event loop.
@@ -131,7 +133,7 @@ func (replica *replica) Entries(start, end, maxSize uint64) ([]*raftpb.Entry, er
 	entries, err := replica.raftLog.Entries(start, end, maxSize)
 	size := uint64(0)
 	for _, entry := range entries {
-		size += getEntrySize(entry)
+		size += getEntrySize(entry) + catchUpEntryCost
 	}
 	limiter.ReserveN(time.Now(), min(int(size), catchUpBurstSize))
 	return entries, err
