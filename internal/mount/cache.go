@@ -116,9 +116,11 @@ type reply struct {
 	startSequence uint64
 	// firstGrantTime is zero if the reply grants nothing.
 	firstGrantTime time.Time
-	granted        client.Invalidation
-	mutatedNames   []client.Name
-	answered       chan struct{}
+	// leaseEnd is the end of the shortest lease behind the grants.
+	leaseEnd     time.Time
+	granted      client.Invalidation
+	mutatedNames []client.Name
+	answered     chan struct{}
 }
 
 func newKernelCache(kernel kernelNotifier, table *supervisor.HandleTable, metrics *metrics) *kernelCache {
@@ -183,7 +185,9 @@ func (cache *kernelCache) getTimeoutLocked(reply *reply, key client.Name, validU
 		return 0
 	}
 	if reply.firstGrantTime.IsZero() {
-		reply.firstGrantTime = now
+		reply.firstGrantTime, reply.leaseEnd = now, validUntil
+	} else if validUntil.Before(reply.leaseEnd) {
+		reply.leaseEnd = validUntil
 	}
 	return min(validUntil.Sub(now)-replySlack, maxKernelTimeout)
 }
@@ -256,7 +260,7 @@ func (cache *kernelCache) finishReply(reply *reply) {
 		close(reply.answered)
 	}
 	if !reply.firstGrantTime.IsZero() && time.Since(reply.firstGrantTime) > replySlack/2 {
-		cache.revokeLateReply(reply)
+		cache.correctLateReply(reply)
 	}
 	reply.firstGrantTime, reply.answered = time.Time{}, nil
 	reply.granted.Names, reply.granted.Inodes = reply.granted.Names[:0], reply.granted.Inodes[:0]

@@ -260,16 +260,24 @@ func TestNotificationThatOvertakesItsReplyIsRepeated(t *testing.T) {
 	})
 }
 
-func TestLateReplyIsRevoked(t *testing.T) {
-	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
-		late, entry := fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1)
-		fixture.grantEntry(late, testName, entry)
-		fixture.grantAttributes(late, testInode, &entry.Attributes, 1)
-		time.Sleep(time.Minute)
-		fixture.removeLapsedRecords()
-		fixture.finishReply(late)
-		assert.ElementsMatch(t, []string{"entry a expire_only=false", "attributes 7"}, fixture.kernel.takeNotifications())
-	})
+func TestLateReplyIsRevokedUnlessItsLeaseCoversIt(t *testing.T) {
+	for delay, expected := range map[time.Duration][]string{
+		2 * replySlack: nil,
+		time.Minute:    {"attributes 7", "entry a expire_only=false"},
+	} {
+		runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+			late, entry := fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1)
+			fixture.grantEntry(late, testName, entry)
+			fixture.grantAttributes(late, testInode, &entry.Attributes, 1)
+			time.Sleep(delay)
+			fixture.removeLapsedRecords()
+			fixture.finishReply(late)
+			assert.Equal(t, expected, fixture.kernel.takeNotifications())
+			if expected == nil {
+				assert.Equal(t, maxKernelTimeout+replySlack, time.Until(fixture.entries[testName].expiry))
+			}
+		})
+	}
 }
 
 func TestPagesAreKeptOnlyForTheSameVersion(t *testing.T) {

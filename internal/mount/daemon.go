@@ -68,11 +68,9 @@ func Serve(ctx context.Context, link *supervisor.Link, options Options) error {
 	}
 	var background sync.WaitGroup
 	background.Go(func() { fileSystem.maintainCache(ctx, server.getOldestLookupTime) })
+	background.Go(func() { server.watchActivity(ctx) })
 	if err = link.ReportReady(); err == nil {
 		fileSystem.logger.Info("mount is ready", "subdirectory", options.Subdirectory, "is_restart", isRestart)
-		if err := supervisor.UnmapStartupPages(); err != nil {
-			fileSystem.logger.Debug("start-up pages stay mapped", "error", err)
-		}
 		<-ctx.Done()
 	}
 	cancel()

@@ -120,8 +120,14 @@ func TestKilledDaemonIsRestarted(t *testing.T) {
 func TestPausedDaemonServesNothingPastItsLease(t *testing.T) {
 	runOnCluster(t, func(cluster *testCluster) {
 		file := newCachedFile(t, cluster, "file")
-		require.Positive(t, file.countResidentPages(t))
+		// The read of a page in the middle stays locked while the daemon is paused, and the kernel drops pages in order.
+		pageSize := os.Getpagesize()
+		require.NoError(t, unix.Madvise(file.mapping, unix.MADV_DONTNEED))
+		descriptor := int(file.Fd())
+		require.NoError(t, unix.Fadvise(descriptor, int64(pageSize), int64(pageSize), unix.FADV_DONTNEED))
 		cluster.Fault(devcluster.Pause, "west-0")
+		require.NoError(t, unix.Fadvise(descriptor, int64(pageSize), int64(pageSize), unix.FADV_WILLNEED))
+		require.Equal(t, len(file.data)/pageSize-1, file.countResidentPages(t))
 		expected := generateData(2, len(file.data))
 		// This returns when the lease of the paused mount has ended.
 		overwriteFile(t, cluster.east+"/file", expected)

@@ -78,22 +78,28 @@ func (cache *kernelCache) revokeAll() {
 	cache.ExpireLeases(func(client.Inode) bool { return true })
 }
 
-// revokeLateReply revokes the grants of a reply that was written late, for example after
-// a pause of the daemon. The kernel has only now started their timeouts.
-func (cache *kernelCache) revokeLateReply(reply *reply) {
+// correctLateReply handles a reply that was written late, for example after a pause of the daemon.
+// The kernel has only now started its timeouts, so they are revoked unless their leases still cover them.
+func (cache *kernelCache) correctLateReply(reply *reply) {
 	cache.mutex.Lock()
 	now := time.Now()
+	isCovered := !cache.isRevoked && reply.leaseEnd.After(now.Add(maxKernelTimeout+replySlack))
 	for _, name := range reply.granted.Names {
 		entry := cache.entries[name]
 		entry.extend(now, maxKernelTimeout)
 		cache.entries[name] = entry
+		isCovered = isCovered && *cache.getLastRecallLocked(name) <= reply.startSequence
 	}
 	for _, inode := range reply.granted.Inodes {
 		node := cache.useNodeLocked(inode, now)
 		node.attributes.extend(now, maxKernelTimeout)
 		node.lookupCount = max(node.lookupCount, 1)
+		isCovered = isCovered && *cache.getLastRecallLocked(client.Name{Directory: inode}) <= reply.startSequence
 	}
 	cache.mutex.Unlock()
+	if isCovered {
+		return
+	}
 	for _, inode := range reply.granted.Inodes {
 		cache.revokeAttributes(inode)
 	}

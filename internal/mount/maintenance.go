@@ -2,10 +2,12 @@ package mount
 
 import (
 	"context"
+	"runtime/debug"
 	"sync"
 	"time"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/supervisor"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -15,6 +17,9 @@ const (
 	pageRenewalWindow = volume.LeaseTerm / 2
 	// maxParallelRenewals bounds the renewals that wait for the network.
 	maxParallelRenewals = 256
+	// idleTime is the time without requests after which the daemon returns unused memory, at most once per trimInterval.
+	idleTime     = 2 * time.Second
+	trimInterval = time.Minute
 )
 
 // maintainCache removes lapsed records and renews the pages of open files, until ctx ends.
@@ -55,5 +60,34 @@ func (fileSystem *fileSystem) renewPages(ctx context.Context, inode client.Inode
 	// After an error the deadline stays, and the supervisor drops the pages.
 	if attributes, err := fileSystem.getAttributes(ctx, inode); err == nil {
 		fileSystem.cache.beginRefresh(&renewal, inode, &attributes)
+	}
+}
+
+// watchActivity sends heartbeats to the supervisor and trims the memory of an idle daemon, until ctx ends.
+func (server *server) watchActivity(ctx context.Context) {
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	activeTime, trimTime := time.Now(), time.Time{}
+	for {
+		server.fileSystem.table.RecordHeartbeat()
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		if server.isActive.Swap(false) {
+			activeTime = time.Now()
+		}
+		if activeTime.After(trimTime) && time.Since(activeTime) > idleTime && time.Since(trimTime) > trimInterval {
+			trimTime = time.Now()
+			go server.trimMemory()
+		}
+	}
+}
+
+func (server *server) trimMemory() {
+	debug.FreeOSMemory()
+	if err := supervisor.UnmapStartupPages(); err != nil {
+		server.fileSystem.logger.Debug("start-up pages stay mapped", "error", err)
 	}
 }

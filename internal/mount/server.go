@@ -42,6 +42,8 @@ type server struct {
 	// disconnected is closed when the kernel has ended the connection.
 	disconnected chan struct{}
 	disconnect   func()
+	// isActive is set by every request.
+	isActive atomic.Bool
 
 	mutex       sync.Mutex
 	workers     map[*worker]struct{}
@@ -197,6 +199,9 @@ func (server *server) serveRequest(worker *worker, header *fuse.InHeader, size i
 	if header.Opcode == opcodeInterrupt {
 		server.serveInterrupt(worker, (*fuse.InterruptIn)(unsafe.Pointer(header)))
 		return
+	}
+	if !server.isActive.Load() {
+		server.isActive.Store(true)
 	}
 	operation := getOperation(header.Opcode)
 	call := newInterruptibleCall(header, operation.class)

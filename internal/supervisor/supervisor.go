@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime/debug"
 	"time"
 )
 
@@ -24,6 +25,8 @@ const (
 	stableRunTime = 5 * time.Second
 	// ShutdownTimeout is how long a daemon may take to commit its buffered writes after an unmount.
 	ShutdownTimeout = 5 * time.Second
+	// maxThreadCount exceeds the blocked notifications of the daemon and the watchdog together.
+	maxThreadCount = 1 << 14
 	// killTimeout is how long after an unmount the supervisor kills a daemon that has not exited.
 	killTimeout = ShutdownTimeout + 2*time.Second
 )
@@ -56,6 +59,7 @@ type supervisor struct {
 // Run mounts and supervises daemons until the mount is unmounted or ctx ends.
 // It fails, and leaves nothing mounted, if the first daemon does not become ready.
 func Run(ctx context.Context, options Options) (err error) {
+	debug.SetMaxThreads(maxThreadCount)
 	table, err := NewHandleTable()
 	if err != nil {
 		return err

@@ -41,6 +41,8 @@ type tableLayout struct {
 	capabilities atomic.Uint64
 	// rootInode is the inode of the mount's root, or 0 until the first daemon has resolved it.
 	rootInode atomic.Uint64
+	// heartbeat is when the daemon last showed that it is running.
+	heartbeat atomic.Int64
 	slots     [MaxHandleCount]Slot
 }
 
@@ -126,6 +128,11 @@ func (table *HandleTable) GetRootInode() uint64 { return table.layout.rootInode.
 
 // SetRootInode records the inode of the mount's root.
 func (table *HandleTable) SetRootInode(inode uint64) { table.layout.rootInode.Store(inode) }
+
+// RecordHeartbeat tells the supervisor that the daemon is running. The daemon calls it at least once a second.
+func (table *HandleTable) RecordHeartbeat() {
+	table.layout.heartbeat.Store(table.getReading(time.Now()))
+}
 
 // SetPageDeadline has the supervisor drop the pages of the slot's node from deadline on.
 func (table *HandleTable) SetPageDeadline(slot *Slot, deadline time.Time) {

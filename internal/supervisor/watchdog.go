@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,8 +14,10 @@ const (
 	scanInterval = 200 * time.Millisecond
 	// blockedDropTimeout is the time after which a drop is assumed to wait for a locked page.
 	blockedDropTimeout = 2 * time.Millisecond
-	// maxBlockedDrops bounds the watchdog's threads in the kernel.
+	// maxBlockedDrops is the number of the watchdog's threads in the kernel from which it splits no more ranges.
 	maxBlockedDrops = 4096
+	// heartbeatTimeout is the time without a heartbeat after which a daemon counts as paused.
+	heartbeatTimeout = 2 * time.Second
 	// splitFactor is the number of parts into which a blocked range is split.
 	splitFactor = 16
 	minDropSize = 4096
@@ -30,13 +33,16 @@ const (
 type watchdog struct {
 	table     *HandleTable
 	dropPages func(nodeID uint64, offset, length int64) error
-	// stuck delivers a value when a limit keeps expired pages from being dropped.
-	// Killing the daemon then fails the requests that block the drops.
+	// stuck delivers a value when maxBlockedDrops keeps expired pages from being dropped and the
+	// daemon is paused. Killing it fails the requests that block the drops. A running daemon
+	// is waiting out a failover, and ends those requests itself within a session term.
 	stuck     chan struct{}
 	wakeup    chan struct{}
 	stopping  chan struct{}
 	stopped   chan struct{}
 	dropCount atomic.Int32
+	// unsplitCount counts the blocked ranges that may hide cached pages.
+	unsplitCount atomic.Int32
 
 	mutex sync.Mutex
 	// blockedNodes holds the nodes with a drop that is still in the kernel.
@@ -98,6 +104,12 @@ func (watchdog *watchdog) scanTable() time.Duration {
 			watchdog.dropFile(nodeID)
 		}
 	}
+	if watchdog.unsplitCount.Load() > 0 && time.Duration(now-watchdog.table.layout.heartbeat.Load()) > heartbeatTimeout {
+		select {
+		case watchdog.stuck <- struct{}{}:
+		default:
+		}
+	}
 	return delay
 }
 
@@ -113,6 +125,7 @@ func (watchdog *watchdog) dropFile(nodeID uint64) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
+		watchdog.dropCount.Add(1)
 		watchdog.dropRange(nodeID, 0, volume.MaxFileSize)
 		watchdog.mutex.Lock()
 		delete(watchdog.blockedNodes, nodeID)
@@ -121,23 +134,23 @@ func (watchdog *watchdog) dropFile(nodeID uint64) {
 	waitForDrop(done)
 }
 
-// dropRange returns when the range has been dropped. Length is a power of two.
+// dropRange returns when the range has been dropped. Length is a power of two, and dropCount includes the drop.
 func (watchdog *watchdog) dropRange(nodeID uint64, offset, length int64) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		defer watchdog.dropCount.Add(-1)
-		if watchdog.dropCount.Add(1) > maxBlockedDrops {
-			select {
-			case watchdog.stuck <- struct{}{}:
-			default:
-			}
-			return
-		}
+		// The thread exits with the goroutine; otherwise the runtime would keep all that were blocked.
+		runtime.LockOSThread()
 		_ = watchdog.dropPages(nodeID, offset, length) // Fails only if the node or the mount is gone.
 	}()
-	if !waitForDrop(done) && length > minDropSize {
-		partLength := max(length/splitFactor, minDropSize)
+	partLength := max(length/splitFactor, minDropSize)
+	switch {
+	case waitForDrop(done) || length <= minDropSize:
+	case !watchdog.reserveDrops(int32(length / partLength)):
+		watchdog.unsplitCount.Add(1)
+		defer watchdog.unsplitCount.Add(-1)
+	default:
 		var parts sync.WaitGroup
 		for partOffset := offset; partOffset < offset+length; partOffset += partLength {
 			parts.Go(func() { watchdog.dropRange(nodeID, partOffset, partLength) })
@@ -145,6 +158,14 @@ func (watchdog *watchdog) dropRange(nodeID uint64, offset, length int64) {
 		parts.Wait()
 	}
 	<-done
+}
+
+func (watchdog *watchdog) reserveDrops(count int32) bool {
+	if watchdog.dropCount.Add(count) > maxBlockedDrops {
+		watchdog.dropCount.Add(-count)
+		return false
+	}
+	return true
 }
 
 // waitForDrop reports whether done was closed within blockedDropTimeout.

@@ -83,16 +83,25 @@ func TestWatchdogDropsPagesBehindLockedOnes(t *testing.T) {
 	})
 }
 
-func TestWatchdogReportsTooManyLockedPages(t *testing.T) {
+func TestWatchdogGivesUpOnlyOnPausedDaemon(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		isLocked := make(map[int64]bool)
 		for page := range int64(maxBlockedDrops / 8) {
 			isLocked[page<<29] = true
 		}
 		instance, _, _ := startTestWatchdog(t, isLocked, time.Now())
+		for range 20 {
+			instance.table.RecordHeartbeat()
+			select {
+			case <-instance.stuck:
+				t.Fatal("the watchdog gave up on a running daemon")
+			case <-time.After(heartbeatTimeout / 4):
+			}
+		}
+		assert.LessOrEqual(t, instance.dropCount.Load(), int32(maxBlockedDrops))
 		select {
 		case <-instance.stuck:
-		case <-time.After(time.Second):
+		case <-time.After(2 * heartbeatTimeout):
 			t.Error("the watchdog did not report that it is stuck")
 		}
 	})
