@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/supervisor"
 )
 
 // aliasBit, which no inode number has, marks an additional node ID of an inode; see [handler.chooseIdentity].
@@ -16,28 +17,43 @@ func isAlias(identity client.Inode) bool { return identity&aliasBit != 0 }
 type alias struct {
 	inode       client.Inode
 	lookupCount uint64
+	slotIndex   int
 	// name is set if lookups of it keep returning this alias.
 	name client.Name
 }
 
-// aliasTable holds the aliases that the kernel has not forgotten.
+// aliasTable holds the aliases that the kernel has not forgotten, and mirrors them in the supervisor's table.
 type aliasTable struct {
+	shared *supervisor.HandleTable
+
 	mutex sync.Mutex
 	// last starts at random, so that aliases differ from those of previous daemons.
-	last    client.Inode
-	aliases map[client.Inode]*alias
-	byName  map[client.Name]client.Inode
+	last        client.Inode
+	aliases     map[client.Inode]*alias
+	byName      map[client.Name]client.Inode
+	freeIndexes []int
 }
 
-func newAliasTable() *aliasTable {
-	return &aliasTable{
+// newAliasTable adopts the aliases of previous daemons. They are not handed out again, so their first FORGET is their last.
+func newAliasTable(shared *supervisor.HandleTable) *aliasTable {
+	table := &aliasTable{
+		shared:  shared,
 		last:    aliasBit | client.Inode(rand.Uint64()>>2),
 		aliases: make(map[client.Inode]*alias),
 		byName:  make(map[client.Name]client.Inode),
 	}
+	slots := shared.GetAliasSlots()
+	for index := range slots {
+		if identity := client.Inode(slots[index].NodeID.Load()); identity != 0 {
+			table.aliases[identity] = &alias{inode: client.Inode(slots[index].Inode.Load()), lookupCount: 1, slotIndex: index}
+		} else {
+			table.freeIndexes = append(table.freeIndexes, index)
+		}
+	}
+	return table
 }
 
-// getInode returns the inode behind an identity, or 0 for an unknown alias.
+// getInode returns the inode behind an identity that the kernel holds.
 func (table *aliasTable) getInode(identity client.Inode) client.Inode {
 	if !isAlias(identity) {
 		return identity
@@ -51,22 +67,23 @@ func (table *aliasTable) getInode(identity client.Inode) client.Inode {
 }
 
 // addAlias returns a new identity with one kernel reference. If name is set, reuseAlias finds it.
-func (table *aliasTable) addAlias(inode client.Inode, name client.Name) client.Inode {
+// It fails with ENFILE if the kernel holds supervisor.MaxAliasCount aliases.
+func (table *aliasTable) addAlias(inode client.Inode, name client.Name) (client.Inode, error) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
+	index, err := allocateIndex(&table.freeIndexes, table.shared.AddAliasSlot)
+	if err != nil {
+		return 0, err
+	}
 	table.last++
-	table.aliases[table.last] = &alias{inode: inode, lookupCount: 1, name: name}
+	table.aliases[table.last] = &alias{inode: inode, lookupCount: 1, slotIndex: index, name: name}
 	if name != (client.Name{}) {
 		table.byName[name] = table.last
 	}
-	return table.last
-}
-
-// adoptAlias registers the alias of a file that a previous daemon opened.
-func (table *aliasTable) adoptAlias(identity, inode client.Inode) {
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	table.aliases[identity] = &alias{inode: inode, lookupCount: 1}
+	slot := &table.shared.GetAliasSlots()[index]
+	slot.Inode.Store(uint64(inode))
+	slot.NodeID.Store(uint64(table.last))
+	return table.last, nil
 }
 
 // reuseAlias adds a kernel reference to the alias of inode at name. It returns 0 if there is none.
@@ -115,5 +132,7 @@ func (table *aliasTable) forgetAlias(identity client.Inode, lookupCount uint64) 
 	if alias.lookupCount -= min(lookupCount, alias.lookupCount); alias.lookupCount == 0 {
 		table.unlistAliasLocked(identity)
 		delete(table.aliases, identity)
+		table.shared.GetAliasSlots()[alias.slotIndex].NodeID.Store(0)
+		table.freeIndexes = append(table.freeIndexes, alias.slotIndex)
 	}
 }

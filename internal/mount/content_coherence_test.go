@@ -22,6 +22,7 @@ func TestContentCoherence(t *testing.T) {
 		cluster.runInDirectory(t, "warm_reads", testWarmReads)
 		cluster.runInDirectory(t, "same_size_overwrite", testSameSizeOverwrite)
 		cluster.runInDirectory(t, "size_change", testSizeChange)
+		cluster.runInDirectory(t, "overlapping_opens", testOverlappingOpens)
 		cluster.runInDirectory(t, "followers", testFollowers)
 		cluster.runInDirectory(t, "routine_signals", testRoutineSignals)
 	})
@@ -92,6 +93,22 @@ func testSizeChange(t *testing.T, cluster *testCluster) {
 			require.NoError(t, err)
 			requireEqualData(t, expected, actual, fmt.Sprintf("read %d in round %d", index, round))
 		}
+	}
+}
+
+// testOverlappingOpens makes the kernel discard replies with the new size, because other lookups overlap them.
+func testOverlappingOpens(t *testing.T, cluster *testCluster) {
+	writeFile(t, cluster.east+"/file", nil)
+	for range 2 {
+		defer repeatInBackground(t, func(int) error { return unix.Access(cluster.europe+"/file", unix.F_OK) })()
+	}
+	for round := range 60 {
+		expected := generateData(byte(round), 100+round*1500%20000)
+		writeFile(t, cluster.east+"/file", expected)
+		file := openFile(t, cluster.europe+"/file", os.O_RDONLY)
+		actual, err := readWithSendfile(file)
+		require.NoError(t, errors.Join(err, file.Close()))
+		requireEqualData(t, expected, actual, fmt.Sprint("round ", round))
 	}
 }
 

@@ -54,11 +54,10 @@ func Serve(ctx context.Context, link *supervisor.Link, options Options) error {
 		}
 		cancel()
 	}()
-	isRestart := link.Table.GetCapabilities() != 0
 	if err := server.start(); err != nil {
 		return err
 	}
-	connection, err := fileSystem.connect(ctx, isRestart)
+	connection, err := fileSystem.connect(ctx)
 	if err != nil {
 		return err
 	}
@@ -70,7 +69,7 @@ func Serve(ctx context.Context, link *supervisor.Link, options Options) error {
 	background.Go(func() { fileSystem.maintainCache(ctx, server.getOldestLookupTime) })
 	background.Go(func() { server.watchActivity(ctx) })
 	if err = link.ReportReady(); err == nil {
-		fileSystem.logger.Info("mount is ready", "subdirectory", options.Subdirectory, "is_restart", isRestart)
+		fileSystem.logger.Info("mount is ready", "subdirectory", options.Subdirectory, "is_restart", fileSystem.isRestart)
 		<-ctx.Done()
 	}
 	cancel()
@@ -88,10 +87,10 @@ func Serve(ctx context.Context, link *supervisor.Link, options Options) error {
 }
 
 // connect opens the session. A restarted daemon keeps trying, because the mount is in use.
-func (fileSystem *fileSystem) connect(ctx context.Context, isRestart bool) (*client.Client, error) {
+func (fileSystem *fileSystem) connect(ctx context.Context) (*client.Client, error) {
 	for {
 		connection, err := fileSystem.connectOnce(ctx)
-		if err == nil || !isRestart || ctx.Err() != nil {
+		if err == nil || !fileSystem.isRestart || ctx.Err() != nil {
 			return connection, err
 		}
 		fileSystem.logger.Warn("cannot open a session; retrying", "error", err)

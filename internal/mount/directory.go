@@ -84,7 +84,7 @@ func (handler *handler) fillListedEntry(name client.Name, inode client.Inode, ou
 	if !isLeased || entry.Inode != inode || handler.cache.beginRefresh(&handler.reply, inode, &entry.Attributes) != nil {
 		return
 	}
-	if handler.aliases.findAlias(name) != 0 || handler.cache.isRenameSource(name) {
+	if handler.aliases.findAlias(name) != 0 || handler.cache.isRenameSource(name) || entry.IsDirectory() && handler.tree.mayBeElsewhere(inode, name) {
 		return
 	}
 	timeout := handler.cache.grantEntry(&handler.reply, name, &entry)

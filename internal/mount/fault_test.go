@@ -108,12 +108,20 @@ func TestKilledDaemonIsRestarted(t *testing.T) {
 		require.NoError(t, err)
 		requireEqualData(t, expected, actual, "old descriptor")
 
+		// A directory that another mount moves while it is open gets an alias, which outlives the daemon.
+		require.NoError(t, os.MkdirAll(cluster.east+"/parent/moved", 0o755))
+		openFile(t, cluster.west+"/parent/moved", os.O_RDONLY)
+		require.NoError(t, os.Rename(cluster.east+"/parent/moved", cluster.east+"/moved"))
+		moved := openFile(t, cluster.west+"/moved", os.O_RDONLY)
+
 		// The holder of a lost lock must not write any file.
 		require.NoError(t, unix.Flock(int(clean.Fd()), unix.LOCK_EX))
 		cluster.Fault(devcluster.Kill, "west-0")
 		require.ErrorIs(t, os.WriteFile(cluster.west+"/guarded", nil, 0o644), unix.EIO)
 		require.ErrorIs(t, unix.Flock(int(clean.Fd()), unix.LOCK_UN), unix.EIO)
 		writeFile(t, cluster.west+"/guarded", nil)
+		require.NoError(t, unix.Mkdirat(int(moved.Fd()), "child", 0o755))
+		assert.DirExists(t, cluster.west+"/moved/child")
 	})
 }
 

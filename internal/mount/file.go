@@ -21,7 +21,7 @@ func (handler *handler) getOpenFile(number uint64) (*openFile, *client.Handle, e
 	if file == nil {
 		return nil, nil, syscall.EBADF
 	}
-	handle, err := file.getHandle(handler.ctx, handler.inodes)
+	handle, err := file.getHandle(handler.ctx, handler.fileSystem)
 	return file, handle, err
 }
 
@@ -73,10 +73,13 @@ func (handler *handler) registerFile(handle *client.Handle, inode client.Inode, 
 		handle.Release()
 		return getStatus(err)
 	}
-	file.slot.Inode.Store(uint64(handle.Inode()))
 	file.slot.IsDirty.Store(isCreated && flags&syscall.O_EXCL == 0 || !isCreated && flags&syscall.O_TRUNC != 0)
 	out.Fh = file.number
 	out.OpenFlags = handler.cache.openFile(&handler.reply, file, attributes, isCreated)
+	if file.isReadable() {
+		// The kernel may have discarded the reply with this size, and sendfile does not ask again.
+		handler.raiseKernelSize(inode, attributes)
+	}
 	return fuse.OK
 }
 
@@ -90,6 +93,10 @@ func (handler *handler) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byt
 	size, err := handle.ReadAt(handler.ctx, buffer, int64(input.Offset))
 	if err != nil {
 		return nil, getStatus(err)
+	}
+	if size < len(buffer) && isPageRead(input) {
+		// The kernel takes a short read for the end of the file.
+		handler.cache.lowerKnownSize(file, input.Offset+uint64(size))
 	}
 	return readResult(buffer[:size]), fuse.OK
 }

@@ -27,6 +27,8 @@ type fileSystem struct {
 	// lockWaiters has one element for each blocking lock request in progress.
 	lockWaiters chan struct{}
 	startTime   time.Time
+	// isRestart is set if a previous daemon has served the mount.
+	isRestart bool
 
 	// attached is closed once inodes is set.
 	attached chan struct{}
@@ -42,11 +44,12 @@ func newFileSystem(kernel kernelNotifier, table *supervisor.HandleTable, options
 		table:       table,
 		cache:       newKernelCache(kernel, table, metrics),
 		names:       newNameHistory(),
-		aliases:     newAliasTable(),
-		tree:        newDirectoryTree(),
+		aliases:     newAliasTable(table),
+		tree:        newDirectoryTree(table),
 		files:       newFileTable(table),
 		directories: newDirectoryTable(),
 		lockWaiters: make(chan struct{}, maxLockWaiterCount),
+		isRestart:   table.GetCapabilities() != 0,
 		startTime:   time.Now(),
 		attached:    make(chan struct{}),
 	}
@@ -56,9 +59,6 @@ func (fileSystem *fileSystem) attach(inodes *client.InodeClient, root client.Ino
 	fileSystem.inodes = inodes
 	fileSystem.cache.root.Store(uint64(root))
 	for _, file := range fileSystem.files.getAll() {
-		if isAlias(file.inode) {
-			fileSystem.aliases.adoptAlias(file.inode, client.Inode(file.slot.Inode.Load()))
-		}
 		fileSystem.cache.adoptFile(file)
 	}
 	close(fileSystem.attached)

@@ -52,14 +52,14 @@ func (file *openFile) isReadable() bool { return file.flags&syscall.O_ACCMODE !=
 func (file *openFile) isAppender() bool { return file.flags&syscall.O_APPEND != 0 }
 
 // getHandle opens the file again if a previous daemon opened it.
-func (file *openFile) getHandle(ctx context.Context, inodes *client.InodeClient) (*client.Handle, error) {
+func (file *openFile) getHandle(ctx context.Context, fileSystem *fileSystem) (*client.Handle, error) {
 	if handle := file.handle.Load(); handle != nil {
 		return handle, nil
 	}
 	if file.isLost {
 		return nil, errStateLost
 	}
-	handle, _, err := inodes.Open(ctx, client.Inode(file.slot.Inode.Load()), file.flags&^syscall.O_TRUNC)
+	handle, _, err := fileSystem.inodes.Open(ctx, fileSystem.aliases.getInode(file.inode), file.flags&^syscall.O_TRUNC)
 	if errors.Is(err, syscall.ESTALE) {
 		return nil, fmt.Errorf("inode %d was deleted while the mount daemon was restarted: %w", file.inode, syscall.EIO)
 	} else if err != nil {
@@ -151,13 +151,12 @@ func newFileTable(shared *supervisor.HandleTable) *fileTable {
 func (table *fileTable) addFile(inode client.Inode, flags int, handle *client.Handle) (*openFile, error) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	var index int
-	if count := len(table.freeIndexes); count > 0 {
-		index, table.freeIndexes = table.freeIndexes[count-1], table.freeIndexes[:count-1]
-	} else if added, isAdded := table.shared.AddSlot(); isAdded {
-		index, table.files = added, append(table.files, nil)
-	} else {
-		return nil, syscall.ENFILE
+	index, err := allocateIndex(&table.freeIndexes, table.shared.AddSlot)
+	if err != nil {
+		return nil, err
+	}
+	if index == len(table.files) {
+		table.files = append(table.files, nil)
 	}
 	file := &openFile{number: uint64(index) + 1, inode: inode, flags: flags, slot: &table.shared.GetSlots()[index]}
 	file.handle.Store(handle)
@@ -165,6 +164,19 @@ func (table *fileTable) addFile(inode client.Inode, flags int, handle *client.Ha
 	file.slot.NodeID.Store(uint64(inode))
 	table.files[index] = file
 	return file, nil
+}
+
+// allocateIndex takes a free index of a shared table, or adds one.
+func allocateIndex(freeIndexes *[]int, addIndex func() (int, bool)) (int, error) {
+	if count := len(*freeIndexes); count > 0 {
+		index := (*freeIndexes)[count-1]
+		*freeIndexes = (*freeIndexes)[:count-1]
+		return index, nil
+	}
+	if index, isAdded := addIndex(); isAdded {
+		return index, nil
+	}
+	return 0, syscall.ENFILE
 }
 
 // getFile returns nil if number is not an open file.

@@ -19,11 +19,11 @@ const evictionTimeout = 100 * time.Millisecond
 //     between the two lookups, both callers would be told that they won.
 //   - The kernel moves a directory that turns up under a new parent only if it gets the rename
 //     lock and the old parent's lock without waiting. Otherwise the lookup fails with ESTALE.
-func (handler *handler) chooseIdentity(name client.Name, entry *client.Entry, threadID uint32) client.Inode {
+func (handler *handler) chooseIdentity(name client.Name, entry *client.Entry, threadID uint32) (client.Inode, error) {
 	inode := entry.Inode
 	// A directory keeps its identity where it can, because a change invalidates working directories and mounts in it.
 	if identity := handler.aliases.reuseAlias(inode, name); identity != 0 {
-		return identity
+		return identity, nil
 	}
 	hasOtherName := handler.names.hasOtherName(name, inode, handler.reply.startTime)
 	if !entry.IsDirectory() {
@@ -31,32 +31,40 @@ func (handler *handler) chooseIdentity(name client.Name, entry *client.Entry, th
 		if hasOtherName && (entry.LinkCount <= 1 || isRenaming(threadID)) {
 			return handler.aliases.addAlias(inode, client.Name{})
 		}
-		return inode
+		return inode, nil
 	}
 	if hasOtherName && isRenaming(threadID) || !handler.placeDirectory(inode, name) {
 		return handler.aliases.addAlias(inode, name)
 	}
-	return inode
+	return inode, nil
 }
 
 // placeDirectory claims name as the position of directory. It evicts the node from
 // under another parent first, and reports false if that is blocked or the node is in use.
 func (handler *handler) placeDirectory(directory client.Inode, name client.Name) bool {
+	cache := handler.cache
+	if handler.tree.mayBeElsewhere(directory, name) && cache.isInKernel(directory) {
+		return false
+	}
 	old, isClaimed := handler.tree.claimPosition(directory, name)
 	if isClaimed {
 		return true
 	}
-	cache, deadline := handler.cache, time.Now().Add(evictionTimeout)
+	deadline := time.Now().Add(evictionTimeout)
 	evicted := make(chan struct{})
 	go func() {
 		defer close(evicted)
 		cache.notifyEntry(old.name, entryGrant{}, false)
 	}()
-	if waitUntil(evicted, deadline) && errors.Is(cache.kernel.InvalidateAttributes(cache.getNodeID(directory)), syscall.ENOENT) {
+	if waitUntil(evicted, deadline) && !cache.isInKernel(directory) {
 		waitUntil(old.forgotten, deadline)
 	}
 	_, isClaimed = handler.tree.claimPosition(directory, name)
 	return isClaimed
+}
+
+func (cache *kernelCache) isInKernel(identity client.Inode) bool {
+	return !errors.Is(cache.kernel.InvalidateAttributes(cache.getNodeID(identity)), syscall.ENOENT)
 }
 
 // recordName notes that a reply resolves name to identity.

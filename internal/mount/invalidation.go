@@ -216,6 +216,10 @@ func (cache *kernelCache) tryRevokeAttributes(inode client.Inode) bool {
 		return true
 	}
 	revoked := node.attributes
+	if revoked.isInTransit(time.Now()) {
+		// The notification makes the kernel discard that reply.
+		node.pages.knownSize = 0
+	}
 	cache.mutex.Unlock()
 
 	cache.metrics.countNotification("attributes")

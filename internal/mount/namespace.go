@@ -39,7 +39,10 @@ func (handler *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name st
 	if err != nil {
 		return getStatus(err)
 	}
-	identity := handler.chooseIdentity(key, &entry, header.Pid)
+	identity, err := handler.chooseIdentity(key, &entry, header.Pid)
+	if err != nil {
+		return getStatus(err)
+	}
 	handler.fillEntry(identity, &entry, out)
 	if !isAlias(identity) {
 		out.SetEntryTimeout(handler.cache.grantEntry(&handler.reply, key, &entry))
@@ -88,7 +91,9 @@ func (handler *handler) createEntry(header *fuse.InHeader, name string, out *fus
 		}
 		identity := entry.Inode
 		if entry.IsDirectory() {
-			identity = handler.chooseIdentity(handler.getName(header.NodeId, name), &entry, header.Pid)
+			if identity, err = handler.chooseIdentity(handler.getName(header.NodeId, name), &entry, header.Pid); err != nil {
+				return err
+			}
 		}
 		handler.fillEntry(identity, &entry, out)
 		return nil

@@ -30,8 +30,10 @@ type pageState struct {
 	// readerCount counts the files that can fill pages, cachedReaderCount those of them
 	// that are not opened for direct I/O, and appenderCount those opened with O_APPEND.
 	readerCount, cachedReaderCount, appenderCount int
-	// knownSize is a lower bound of the kernel's size, from stores and positional writes.
-	knownSize uint64
+	// knownSize is a lower bound of the kernel's size. The kernel discards a reply that overlaps
+	// another one, so only the first reply, stores and positional writes raise it.
+	knownSize    uint64
+	hasKnownSize bool
 	// transferCount counts the READ and WRITE requests in progress, which may hold page locks.
 	transferCount int
 	// isTracked is false while the kernel may hold pages that the other fields do not describe.
@@ -103,8 +105,9 @@ func (cache *kernelCache) beginRefresh(reply *reply, inode client.Inode, attribu
 	if node.pages.readerCount > 0 && node.pages.isStale() {
 		cache.startDropLocked(inode, node)
 	}
-	// The kernel drops the pages itself when the size shrinks, and a short read corrects its size.
-	node.pages.knownSize = min(node.pages.knownSize, attributes.Size)
+	if !node.pages.hasKnownSize || attributes.Size < node.pages.knownSize {
+		node.pages.knownSize, node.pages.hasKnownSize = attributes.Size, true
+	}
 	return node.pages.dropped
 }
 
@@ -221,6 +224,7 @@ func (cache *kernelCache) addFileLocked(node *node, file *openFile) {
 	file.node, file.nodeIndex = node, len(node.pages.files)
 	node.pages.files = append(node.pages.files, file)
 	node.pages.countFile(file, 1)
+	node.pages.hasKnownSize = true
 	cache.publishDeadlineLocked(node, file)
 }
 

@@ -38,7 +38,7 @@ func (handler *handler) dropStalePages(inode client.Inode, attributes *client.At
 func (handler *handler) raiseKernelSize(inode client.Inode, attributes *client.Attributes) {
 	for _, file := range handler.cache.getReadersBelow(inode, attributes.Size) {
 		var last [1]byte
-		if handle, err := file.getHandle(handler.ctx, handler.inodes); err == nil {
+		if handle, err := file.getHandle(handler.ctx, handler.fileSystem); err == nil {
 			if size, err := handle.ReadAt(handler.ctx, last[:], int64(attributes.Size-1)); err == nil && size == 1 {
 				handler.cache.storeLastByte(inode, attributes, last[0])
 				return
@@ -110,4 +110,10 @@ func (cache *kernelCache) storeLastByte(inode client.Inode, attributes *client.A
 		defer cache.mutex.Unlock()
 		node.pages.knownSize = max(node.pages.knownSize, attributes.Size)
 	}
+}
+
+func (cache *kernelCache) lowerKnownSize(file *openFile, size uint64) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	file.node.pages.knownSize = min(file.node.pages.knownSize, size)
 }

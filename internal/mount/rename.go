@@ -37,6 +37,10 @@ func (handler *handler) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName,
 	}
 	moveSource, moveTarget := handler.getDirectoryMove(source), handler.getDirectoryMove(target)
 	time.Sleep(time.Until(expiry))
+	if handler.isRestart {
+		// The timeouts that the previous daemon granted are unknown.
+		time.Sleep(time.Until(handler.startTime.Add(maxKernelTimeout + replySlack)))
+	}
 	if err := handler.inodes.Rename(handler.ctx, handler.getInode(input.NodeId), oldName, handler.getInode(input.Newdir), newName, flags); err != nil {
 		return getStatus(err)
 	}

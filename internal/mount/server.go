@@ -210,13 +210,9 @@ func (server *server) serveRequest(worker *worker, header *fuse.InHeader, size i
 	worker.cache.beginReply(&worker.reply, call.startTime)
 
 	var replySize int
-	switch {
-	case operation.needsSession() && !worker.waitUntilAttached(call.ctx):
+	if operation.needsSession() && !worker.waitUntilAttached(call.ctx) {
 		replySize = worker.encodeError(header.Unique, fuse.EIO)
-	case operation.needsSession() && worker.getInode(header.NodeId) == 0:
-		// The alias died with a previous daemon. ESTALE makes the kernel look its path up again.
-		replySize = worker.encodeError(header.Unique, fuse.Status(unix.ESTALE))
-	default:
+	} else {
 		replySize = worker.dispatchRequest(header, size)
 	}
 	if replySize > 0 {

@@ -74,7 +74,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		mount:    mount,
 		table:    table,
 		notifier: notifier,
-		watchdog: startWatchdog(table, notifier.DropPages),
+		watchdog: startWatchdog(table, maxBlockedDrops, notifier.DropPages),
 	}
 	defer func() {
 		instance.watchdog.stop()

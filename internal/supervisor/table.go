@@ -44,14 +44,13 @@ type tableLayout struct {
 	// heartbeat is when the daemon last showed that it is running.
 	heartbeat atomic.Int64
 	slots     [MaxHandleCount]Slot
+	nodes     nodeLayout
 }
 
 // Slot describes one open file.
 type Slot struct {
 	// NodeID is 0 in a free slot.
 	NodeID atomic.Uint64
-	// Inode is the file in the volume.
-	Inode atomic.Uint64
 	// OpenFlags holds the flags of open(2).
 	OpenFlags atomic.Uint32
 	// IsDirty is set while the file has changes that only the daemon's memory holds.
@@ -111,10 +110,14 @@ func (table *HandleTable) GetSlots() []Slot {
 // AddSlot returns the index of a slot that has never been used, or false if
 // the table is full. Calls must not be concurrent.
 func (table *HandleTable) AddSlot() (int, bool) {
-	if table.layout.slotCount.Load() == MaxHandleCount {
+	return addIndex(&table.layout.slotCount, MaxHandleCount)
+}
+
+func addIndex(count *atomic.Uint32, limit uint32) (int, bool) {
+	if count.Load() == limit {
 		return 0, false
 	}
-	return int(table.layout.slotCount.Add(1) - 1), true
+	return int(count.Add(1) - 1), true
 }
 
 // GetCapabilities returns the flags of the INIT reply, or 0 before it.

@@ -33,14 +33,15 @@ const (
 type watchdog struct {
 	table     *HandleTable
 	dropPages func(nodeID uint64, offset, length int64) error
-	// stuck delivers a value when maxBlockedDrops keeps expired pages from being dropped and the
+	// stuck delivers a value when maxDropCount keeps expired pages from being dropped and the
 	// daemon is paused. Killing it fails the requests that block the drops. A running daemon
 	// is waiting out a failover, and ends those requests itself within a session term.
-	stuck     chan struct{}
-	wakeup    chan struct{}
-	stopping  chan struct{}
-	stopped   chan struct{}
-	dropCount atomic.Int32
+	stuck        chan struct{}
+	wakeup       chan struct{}
+	stopping     chan struct{}
+	stopped      chan struct{}
+	dropCount    atomic.Int32
+	maxDropCount int32
 	// unsplitCount counts the blocked ranges that may hide cached pages.
 	unsplitCount atomic.Int32
 
@@ -49,8 +50,9 @@ type watchdog struct {
 	blockedNodes map[uint64]struct{}
 }
 
-func startWatchdog(table *HandleTable, dropPages func(nodeID uint64, offset, length int64) error) *watchdog {
+func startWatchdog(table *HandleTable, maxDropCount int32, dropPages func(nodeID uint64, offset, length int64) error) *watchdog {
 	instance := &watchdog{
+		maxDropCount: maxDropCount,
 		table:        table,
 		dropPages:    dropPages,
 		stuck:        make(chan struct{}),
@@ -161,7 +163,7 @@ func (watchdog *watchdog) dropRange(nodeID uint64, offset, length int64) {
 }
 
 func (watchdog *watchdog) reserveDrops(count int32) bool {
-	if watchdog.dropCount.Add(count) > maxBlockedDrops {
+	if watchdog.dropCount.Add(count) > watchdog.maxDropCount {
 		watchdog.dropCount.Add(-count)
 		return false
 	}

@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+const testDropLimit = 128
+
 // fakePageCache drops pages in order, and waits at a locked one, as the kernel does.
 type fakePageCache struct {
 	mutex sync.Mutex
@@ -51,7 +53,7 @@ func startTestWatchdog(t *testing.T, isLocked map[int64]bool, deadline time.Time
 	slot.NodeID.Store(2)
 	table.SetPageDeadline(slot, deadline)
 	cache := &fakePageCache{isLocked: isLocked, unlocked: make(chan struct{})}
-	instance := startWatchdog(table, cache.dropPages)
+	instance := startWatchdog(table, testDropLimit, cache.dropPages)
 	t.Cleanup(func() {
 		instance.stop()
 		close(cache.unlocked)
@@ -86,7 +88,7 @@ func TestWatchdogDropsPagesBehindLockedOnes(t *testing.T) {
 func TestWatchdogGivesUpOnlyOnPausedDaemon(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		isLocked := make(map[int64]bool)
-		for page := range int64(maxBlockedDrops / 8) {
+		for page := range int64(testDropLimit / 4) {
 			isLocked[page<<29] = true
 		}
 		instance, _, _ := startTestWatchdog(t, isLocked, time.Now())
@@ -98,7 +100,7 @@ func TestWatchdogGivesUpOnlyOnPausedDaemon(t *testing.T) {
 			case <-time.After(heartbeatTimeout / 4):
 			}
 		}
-		assert.LessOrEqual(t, instance.dropCount.Load(), int32(maxBlockedDrops))
+		assert.LessOrEqual(t, instance.dropCount.Load(), int32(testDropLimit))
 		select {
 		case <-instance.stuck:
 		case <-time.After(2 * heartbeatTimeout):

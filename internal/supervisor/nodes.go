@@ -1,0 +1,56 @@
+package supervisor
+
+import "sync/atomic"
+
+const (
+	// MaxAliasCount bounds the additional node IDs that the kernel holds at once.
+	MaxAliasCount = 1 << 20
+	// parentHintBits sizes the hash table of parents. A collision loses the older hint.
+	parentHintBits = 16
+)
+
+// nodeLayout is the part of the shared table that lets a new daemon interpret the nodes that the kernel already holds.
+type nodeLayout struct {
+	// aliasCount is the number of alias slots that have ever been used.
+	aliasCount atomic.Uint32
+	aliases    [MaxAliasCount]AliasSlot
+	parents    [1 << parentHintBits]struct{ directory, parent atomic.Uint64 }
+}
+
+// AliasSlot maps a node ID that is not an inode number to its inode.
+type AliasSlot struct {
+	// NodeID is 0 in a free slot.
+	NodeID atomic.Uint64
+	Inode  atomic.Uint64
+}
+
+// GetAliasSlots returns the alias slots that have ever been used.
+func (table *HandleTable) GetAliasSlots() []AliasSlot {
+	return table.layout.nodes.aliases[:table.layout.nodes.aliasCount.Load()]
+}
+
+// AddAliasSlot is AddSlot for aliases.
+func (table *HandleTable) AddAliasSlot() (int, bool) {
+	return addIndex(&table.layout.nodes.aliasCount, MaxAliasCount)
+}
+
+func getHintIndex(directory uint64) uint64 {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	return directory * goldenRatio >> (64 - parentHintBits)
+}
+
+// SetParentHint records under which node the kernel has a directory. Calls must not be concurrent with those of GetParentHint.
+func (table *HandleTable) SetParentHint(directory, parent uint64) {
+	hint := &table.layout.nodes.parents[getHintIndex(directory)]
+	hint.directory.Store(0)
+	hint.parent.Store(parent)
+	hint.directory.Store(directory)
+}
+
+// GetParentHint returns the last parent that was set for directory, or 0.
+func (table *HandleTable) GetParentHint(directory uint64) uint64 {
+	if hint := &table.layout.nodes.parents[getHintIndex(directory)]; hint.directory.Load() == directory {
+		return hint.parent.Load()
+	}
+	return 0
+}
