@@ -71,17 +71,6 @@ func GetBlockingIndex(store kv.Reader, key volume.Key) (index uint64, isBlocked 
 	return 0, false
 }
 
-// GetSessionBlockingIndex is GetBlockingIndex for the intents of one session. A
-// read that tolerates lag behind other sessions must still wait for these.
-func GetSessionBlockingIndex(store kv.Reader, key volume.Key, session volume.SessionID) (index uint64, isBlocked bool) {
-	for _, holder := range loadHolders(store, key) {
-		if holder.IsChanged && holder.Transaction.GetSession() == uint64(session) {
-			return holder.Index, true
-		}
-	}
-	return 0, false
-}
-
 // checkClaims returns 0 if no lock conflicts with claims, and otherwise
 // errBlocked or, for the prepare of transaction preparing, usually EAGAIN.
 //

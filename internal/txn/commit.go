@@ -46,12 +46,12 @@ func (c *Coordinator) execute(ctx context.Context, view *view, transaction *meta
 	if !isComplete {
 		c.background.Go(func() {
 			if allVotes, isComplete := collectVotes(c.ctx, replies, votes); isComplete {
-				c.resolve(transaction.Id, participants, allVotes)
+				c.resolve(transaction, participants, allVotes)
 			}
 		})
 		return outcome{}, ctx.Err()
 	}
-	c.resolve(transaction.Id, participants, votes)
+	c.resolve(transaction, participants, votes)
 	return combineVotes(votes)
 }
 
@@ -69,11 +69,11 @@ func collectVotes(ctx context.Context, replies <-chan vote, votes []vote) (_ []v
 }
 
 // resolve announces the outcome. If a vote is unknown, that is left to the shards' recovery.
-func (c *Coordinator) resolve(id *metapb.TransactionID, participants []volume.ShardID, votes []vote) {
+func (c *Coordinator) resolve(transaction *metapb.Transaction, participants []volume.ShardID, votes []vote) {
 	if len(participants) == 1 {
 		return
 	}
-	resolution := &metapb.Resolution{Id: id, IsCommitted: true}
+	resolution := &metapb.Resolution{Id: transaction.Id, IsCommitted: true}
 	for _, vote := range votes {
 		if vote.err != nil {
 			return
@@ -84,7 +84,14 @@ func (c *Coordinator) resolve(id *metapb.TransactionID, participants []volume.Sh
 	}
 	operation := &metapb.NamespaceOperation{Kind: &metapb.NamespaceOperation_Resolution{Resolution: resolution}}
 	for _, shard := range participants {
-		c.backend.Submit(shard, operation, func(*metapb.NamespaceResult, error) {})
+		var directories []volume.InodeID
+		for _, step := range transaction.Entries {
+			if directory := volume.InodeID(step.Directory); resolution.IsCommitted && directory.Shard() == shard {
+				directories = append(directories, directory)
+			}
+		}
+		finish := c.unresolved.add(directories)
+		c.backend.Submit(shard, operation, func(*metapb.NamespaceResult, error) { finish() })
 	}
 }
 

@@ -57,6 +57,7 @@ type Coordinator struct {
 	backend    Backend
 	placer     *placer
 	lastNumber atomic.Uint64
+	unresolved unresolvedTable
 	// ctx ends on Close, and with it the work in background.
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -66,7 +67,9 @@ type Coordinator struct {
 // New returns a coordinator for a volume with shardCount shards.
 func New(backend Backend, shardCount int) *Coordinator {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Coordinator{backend: backend, placer: newPlacer(backend, shardCount), ctx: ctx, cancel: cancel}
+	c := &Coordinator{backend: backend, placer: newPlacer(backend, shardCount), ctx: ctx, cancel: cancel}
+	c.unresolved.byDirectory = map[volume.InodeID]map[chan struct{}]struct{}{}
+	return c
 }
 
 // Close stops background work. The shards recover the transactions that it leaves unresolved.

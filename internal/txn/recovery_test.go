@@ -171,3 +171,19 @@ func TestCancelledOperationIsStillResolved(t *testing.T) {
 		require.Contains(t, tr.listPaths(), "/b/link")
 	})
 }
+
+func TestWaitForResolutionsShowsNewLinkCounts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tr := newTree(t)
+		client := tr.NewClient(0, 70*time.Millisecond)
+		require.NoError(t, getError(client.Coordinator.Rename(t.Context(), newName(tr.a, "child"), newName(tr.b, "child"), 0)))
+		require.True(t, client.Coordinator.HasUnresolved(tr.a))
+		for directory, expected := range map[volume.InodeID]uint32{tr.a: 2, tr.b: 4} {
+			require.NoError(t, client.Coordinator.WaitForResolutions(t.Context(), directory))
+			attributes, err := client.GetAttributes(t.Context(), directory)
+			require.NoError(t, err)
+			require.Equal(t, expected, attributes.LinkCount)
+			require.False(t, client.Coordinator.HasUnresolved(directory))
+		}
+	})
+}
