@@ -45,11 +45,14 @@ func (peer *meshPeer) startWarmups(ctx context.Context, goroutines *sync.WaitGro
 	start(connectionKey{peer.node, ClassMetadata, 0}, firstPaddingSize, make(chan struct{}, 1))
 	start(connectionKey{peer.node, ClassLog, 0}, minPaddingSize, make(chan struct{}, 1))
 	start(connectionKey{peer.node, ClassSmallChunks, 0}, max(minPaddingSize, min(maxPaddingSize, peerBudget/2)), make(chan struct{}, 1))
-	bulkPaddingSize := min(maxPaddingSize, peerBudget/BulkConnectionCount)
+	bulkPaddingSize := min(maxPaddingSize, peerBudget/(MediumConnectionCount+BulkConnectionCount))
 	if bulkPaddingSize < minPaddingSize {
 		return
 	}
 	bulkTurn := make(chan struct{}, 1)
+	for index := range uint32(MediumConnectionCount) {
+		start(connectionKey{peer.node, ClassMediumChunks, index}, bulkPaddingSize, bulkTurn)
+	}
 	for index := range uint32(BulkConnectionCount) {
 		start(connectionKey{peer.node, ClassBulk, index}, bulkPaddingSize, bulkTurn)
 	}

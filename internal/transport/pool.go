@@ -28,6 +28,7 @@ const (
 	ClassLog
 	ClassMetadata
 	ClassSmallChunks
+	ClassMediumChunks
 	ClassBulk
 )
 
@@ -37,6 +38,9 @@ const BulkConnectionCount = 8
 
 // idleTimeout closes a connection without calls. It also ends the attempts to reconnect to a removed node.
 const idleTimeout = 5 * time.Minute
+
+// MediumConnectionCount is the number of ClassMediumChunks connections to one node.
+const MediumConnectionCount = 4
 
 // reconnectBackoff stays below 500 ms, jitter included.
 var reconnectBackoff = backoff.Config{BaseDelay: 25 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 400 * time.Millisecond}
@@ -50,8 +54,8 @@ type Pool struct {
 	endpoint Endpoint
 	getMap   MapSource
 	headers  callHeaders
-	// bulkCounts is indexed by node ID, so that alternating between nodes skips no connection.
-	bulkCounts [clustermap.MaxNodeCount]atomic.Uint32
+	// The counts are indexed by node ID, so that alternating between nodes skips no connection.
+	bulkCounts, mediumCounts [clustermap.MaxNodeCount]atomic.Uint32
 
 	mu          sync.RWMutex
 	connections map[connectionKey]*grpc.ClientConn // nil after Close.
@@ -75,10 +79,13 @@ func NewPool(endpoint Endpoint, getMap MapSource) *Pool {
 
 // Get returns a connection to node without blocking. Calls on it fail with
 // Unavailable while node is unknown or refuses connections. Successive calls
-// of Get for ClassBulk rotate through BulkConnectionCount connections.
+// of Get for ClassMediumChunks and ClassBulk rotate through their connections.
 func (pool *Pool) Get(node volume.NodeID, class Class) grpc.ClientConnInterface {
 	key := connectionKey{node: node, class: class}
-	if class == ClassBulk {
+	switch class {
+	case ClassMediumChunks:
+		key.index = pool.mediumCounts[node%clustermap.MaxNodeCount].Add(1) % MediumConnectionCount
+	case ClassBulk:
 		key.index = pool.bulkCounts[node%clustermap.MaxNodeCount].Add(1) % BulkConnectionCount
 	}
 	return pool.getConnection(key)
