@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"syscall"
 	"time"
 
-	"github.com/kivane/kivo/internal/chunkclient"
 	"github.com/kivane/kivo/internal/metacache"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/router"
@@ -21,16 +21,29 @@ type commit struct {
 	batch   writebuffer.Batch
 	create  *metapb.Create
 	timer   *time.Timer
-	// reservedSize is the part of the budget that the commit holds, apart from its uploads.
-	reservedSize int64
+	// reservedSize is the part of the budget that the commit holds, and unsealedSize its share of Table.unsealedSize.
+	reservedSize, unsealedSize int64
 	// uploads are the packs that two regions have not acknowledged yet.
 	uploads []*upload
+	// packs are all that were uploaded. hasDroppedData is set if one is no longer in memory.
+	packs          []*writebuffer.Pack
+	hasDroppedData bool
 	// isBuffered is set if a call has reported one of the changes as accepted, so a failure is a loss.
 	isBuffered bool
 	// isAtomic is set if a change must not be visible before it commits, because its call is still waiting.
 	isAtomic bool
 
 	isSealed bool
+	// isAwaited is set if a caller waits for the commit, which may then be submitted before its chunks are stored.
+	isAwaited bool
+	// isRepeated is set after a rollback. The chunks are then stored first.
+	isRepeated   bool
+	confirmation confirmationState
+	submitTime   time.Time
+	// followsUnconfirmed is set if the commit was chained to one that could be rolled back, and isRejected if it failed for that reason.
+	followsUnconfirmed, isRejected bool
+	// isRefused is set if a chunk store has refused an unconfirmed chunk, because recovery asked for it.
+	isRefused bool
 	// sequence is 0 until the commit is submitted.
 	sequence uint64
 	// result is nil until the commit is answered.
@@ -39,12 +52,6 @@ type commit struct {
 	isFinished bool
 	done       chan struct{}
 	err        error
-}
-
-type upload struct {
-	pack     *writebuffer.Pack
-	transfer *chunkclient.Upload
-	cancel   context.CancelFunc
 }
 
 // waitForEnd waits until awaited, which may be nil, has finished or failed. It fails only if ctx ends.
@@ -73,65 +80,31 @@ func (awaited *commit) wait(ctx context.Context) error {
 	return awaited.err
 }
 
-// startUploadLocked stores pack as a chunk. The upload takes over the budget of the pack's data.
-func (file *File) startUploadLocked(owner *commit, pack *writebuffer.Pack) {
-	table, size := file.table, int64(len(pack.Data))
-	file.chargeLocked(owner, -size)
-	ctx, cancel := context.WithCancel(owner.session.Context())
-	transfer := table.config.Chunks.Upload(ctx, owner.session.Token(), file.id, pack.Data)
-	pack.Chunk = transfer.Reference()
-	started := &upload{pack: pack, transfer: transfer, cancel: cancel}
-	owner.uploads = append(owner.uploads, started)
-	table.goroutines.Go(func() {
-		defer cancel()
-		<-transfer.Done()
-		file.handleUploadEnd(owner, started, transfer.Err())
-		table.budget.Release(size)
-	})
-}
-
-func (file *File) handleUploadEnd(owner *commit, ended *upload, err error) {
-	file.mu.Lock()
-	defer file.mu.Unlock()
-	if owner.isFinished {
-		return
-	}
-	if err != nil {
-		file.failLocked(slices.Index(file.commits, owner), cmp.Or(owner.session.Err(), err))
-		return
-	}
-	owner.uploads = slices.DeleteFunc(owner.uploads, func(other *upload) bool { return other == ended })
-	// A full pack is part of a stream, which would only evict data that is being read.
-	if pack := ended.pack; len(pack.Data) < volume.MaxChunkSize {
-		file.table.config.Data.StoreChunk(pack.Chunk, pack.Data)
-	}
-	ended.pack.Data = nil
-	file.advanceLocked()
-}
-
 // advanceLocked finishes and submits every commit that is ready, in order.
 func (file *File) advanceLocked() {
 	if file.isRelocating {
 		return
 	}
-	for len(file.commits) > 0 && file.commits[0].result != nil {
+	for len(file.commits) > 0 && file.isDurableLocked(file.commits[0]) {
 		file.committedIndex = file.commits[0].result.GetIndex()
 		file.finishFirstLocked()
 	}
-	var predecessor uint64
+	if file.isRolledBack && !file.restartCommitsLocked() {
+		return
+	}
+	var earlier pipeline
 	for index, next := range file.commits {
 		if next.sequence == 0 {
-			if !next.isSealed || len(next.uploads) > 0 {
+			if !earlier.admits(next) {
 				return
 			}
-			if err := file.submitLocked(next, predecessor); err != nil {
+			next.followsUnconfirmed = earlier.unconfirmedCount > 0
+			if err := file.submitLocked(next, earlier.predecessor); err != nil {
 				file.failLocked(index, err)
 				return
 			}
 		}
-		if next.result == nil {
-			predecessor = next.sequence
-		}
+		earlier.add(next)
 	}
 }
 
@@ -146,9 +119,16 @@ func (file *File) getInode() volume.InodeID {
 func (file *File) submitLocked(submitted *commit, predecessor uint64) (err error) {
 	write := submitted.batch.Encode()
 	write.Inode, write.Create = uint64(file.getInode()), submitted.create
+	for _, upload := range submitted.uploads {
+		if submitted.batch.GetReferencedSize(upload.pack) > 0 {
+			write.UnconfirmedChunks = append(write.UnconfirmedChunks, upload.pack.Chunk)
+			submitted.confirmation = confirmationDue
+		}
+	}
 	operation := newWriteOperation(write)
 	operation.Predecessor = predecessor
 	stamp := file.table.config.Metadata.Cache().NewStamp()
+	submitted.submitTime = stamp.Time
 	file.table.metrics.commits.Inc()
 	submitted.sequence, err = submitted.session.Submit(file.id.Shard(), operation, func(reply router.Reply) {
 		file.handleReply(submitted, stamp, reply)
@@ -177,7 +157,9 @@ func (file *File) handleReply(answered *commit, stamp metacache.Stamp, reply rou
 		file.startRelocationLocked(target)
 		return
 	}
-	if err := cmp.Or(reply.Err, result.GetNamespace().GetError()); err != nil {
+	if answered.followsUnconfirmed && syscall.Errno(result.GetNamespace().GetErrno()) == syscall.EIO {
+		answered.isRejected, answered.confirmation = true, confirmationDue
+	} else if err := cmp.Or(reply.Err, result.GetNamespace().GetError()); err != nil {
 		file.failLocked(slices.Index(file.commits, answered), err)
 		return
 	}
@@ -222,19 +204,24 @@ func (file *File) finishFirstLocked() {
 func (file *File) finishLocked(finished *commit, err error) {
 	if !finished.isSealed {
 		finished.timer.Stop()
-		file.table.unsealedSize.Add(-finished.reservedSize)
+		file.addUnsealedSizeLocked(finished, -finished.unsealedSize)
 	}
 	for _, upload := range finished.uploads {
 		upload.cancel()
 	}
-	if finished.create != nil {
-		file.initial = nil
-		file.table.removePendingName(getNameKey(finished.create), file)
-	}
+	file.endCreateLocked(finished)
 	file.table.budget.Release(finished.reservedSize)
 	file.table.releaseFile(file)
 	finished.isFinished, finished.err = true, err
 	close(finished.done)
+}
+
+// endCreateLocked makes lookups and reads use the committed state, if owner holds the file's create.
+func (file *File) endCreateLocked(owner *commit) {
+	if owner.create != nil {
+		file.table.removePendingName(getNameKey(owner.create), file)
+		file.initial, owner.create = nil, nil
+	}
 }
 
 func getNameKey(create *metapb.Create) volume.Key {

@@ -202,7 +202,7 @@ func (descriptor *Descriptor) Flush(ctx context.Context) error {
 func (descriptor *Descriptor) Release() {
 	file := descriptor.file
 	if descriptor.isWriter {
-		file.startSync()
+		file.seal()
 	}
 	descriptor.addOpenCount(-1)
 	file.table.releaseFile(file)

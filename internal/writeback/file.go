@@ -37,6 +37,8 @@ type File struct {
 	initial *metapb.Attributes
 	// committedIndex is the log index of the last finished commit.
 	committedIndex uint64
+	// isRolledBack is set while submitted commits must be repeated, because recovery may have undone them.
+	isRolledBack bool
 	// isRelocating is set once the create has met a file of another shard.
 	isRelocating bool
 	// openCount counts descriptors whose inode was validated, and writerCount those that may write.
@@ -133,17 +135,21 @@ func (file *File) tryChange(requested change) (changed *commit, usedSize int64, 
 	}
 	file.chargeLocked(changed, usedSize)
 	if filled != nil {
+		file.addUnsealedSizeLocked(changed, -int64(len(filled.Data)))
 		file.startUploadLocked(changed, filled)
 	}
 	return changed, usedSize, nil
 }
 
-// chargeLocked adds size, which may be negative, to the budget that charged holds.
-func (file *File) chargeLocked(charged *commit, size int64) {
-	charged.reservedSize += size
-	if !charged.isSealed {
-		file.table.unsealedSize.Add(size)
-	}
+// chargeLocked adds size to the budget that the unsealed commit holds.
+func (file *File) chargeLocked(unsealed *commit, size int64) {
+	unsealed.reservedSize += size
+	file.addUnsealedSizeLocked(unsealed, size)
+}
+
+func (file *File) addUnsealedSizeLocked(unsealed *commit, size int64) {
+	unsealed.unsealedSize += size
+	file.table.unsealedSize.Add(size)
 }
 
 func (file *File) newCommit(session *router.Session) *commit {
@@ -192,7 +198,7 @@ func (file *File) sealLocked() {
 		return
 	}
 	sealed.timer.Stop()
-	file.table.unsealedSize.Add(-sealed.reservedSize)
+	file.addUnsealedSizeLocked(sealed, -sealed.unsealedSize)
 	sealed.isSealed = true
 	if pack := sealed.batch.Seal(); pack != nil {
 		file.startUploadLocked(sealed, pack)
@@ -200,15 +206,26 @@ func (file *File) sealLocked() {
 	file.advanceLocked()
 }
 
+// seal starts to commit the file's changes, for no waiting caller.
+func (file *File) seal() {
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	file.sealLocked()
+}
+
 // startSync seals the file and returns its last commit, or nil if it has none.
 func (file *File) startSync() *commit {
 	file.mu.Lock()
 	defer file.mu.Unlock()
-	if len(file.commits) == 0 {
-		return nil
+	return file.startSyncLocked()
+}
+
+func (file *File) startSyncLocked() (last *commit) {
+	for _, last = range file.commits {
+		last.isAwaited = true
 	}
-	last := file.commits[len(file.commits)-1]
 	file.sealLocked()
+	file.advanceLocked()
 	return last
 }
 
@@ -221,7 +238,7 @@ func (file *File) startCreate() *commit {
 	}
 	first := file.commits[0]
 	if !first.isSealed {
-		file.sealLocked()
+		file.startSyncLocked()
 	}
 	return first
 }

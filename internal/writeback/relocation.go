@@ -62,17 +62,17 @@ func (file *File) finishRelocation(relocated *commit, result *metapb.OperationRe
 
 func (file *File) relocate(relocated *commit, target volume.InodeID) (*metapb.OperationResult, error) {
 	file.mu.Lock()
-	write, uploads := relocated.batch.Encode(), slices.Clone(relocated.uploads)
+	create, write, uploads := relocated.create, relocated.batch.Encode(), slices.Clone(relocated.uploads)
 	file.mu.Unlock()
 	session, metadata := relocated.session, file.table.config.Metadata
 	ctx := session.Context()
 
-	if relocated.create != nil {
+	if create != nil {
 		view, err := metadata.GetInode(ctx, metareader.Query{Inode: target, After: metadata.Cache().NextTick()})
 		if err != nil {
 			return nil, err
 		}
-		if !namespace.MayBind(relocated.create, view.Attributes) {
+		if !namespace.MayBind(create, view.Attributes) {
 			return nil, syscall.EACCES
 		}
 	}

@@ -164,7 +164,7 @@ func (table *Table) SyncInode(ctx context.Context, inode volume.InodeID) error {
 	return nil
 }
 
-// SyncAll makes all buffered changes durable.
+// SyncAll makes all buffered changes durable, and waits until other clients can read them.
 func (table *Table) SyncAll(ctx context.Context) error {
 	var failures []error
 	for _, started := range startAll(table.listFiles(), (*File).startSync) {
@@ -172,6 +172,10 @@ func (table *Table) SyncAll(ctx context.Context) error {
 			return err
 		}
 		failures = append(failures, started.wait(ctx))
+	}
+	// Confirmations hold a part of the budget until they are answered.
+	if table.budget.Acquire(ctx, table.config.BufferSize) == nil {
+		table.budget.Release(table.config.BufferSize)
 	}
 	return errors.Join(failures...)
 }
@@ -202,7 +206,9 @@ func (table *Table) reserve(ctx context.Context, size int64) error {
 	}
 	table.metrics.stalls.Inc()
 	if table.unsealedSize.Load() > table.config.BufferSize/2 {
-		startAll(table.listFiles(), (*File).startSync)
+		for _, file := range table.listFiles() {
+			file.seal()
+		}
 	}
 	return table.budget.Acquire(ctx, size)
 }
