@@ -30,13 +30,38 @@ var (
 	ErrUnavailable = errors.New("chunk store is unavailable")
 )
 
+// MaxBatchCount is the largest number of references in one request.
+const MaxBatchCount = 4096
+
+// SizeClass groups transfers by size. Each class has its own connections,
+// memory and segment writers, so a save never queues behind much larger ones.
+type SizeClass uint8
+
+// The size classes. Bulk is mostly the full chunks of large files.
 const (
-	// MaxSmallSize is the largest transfer that uses the connections and
-	// segments reserved for small chunks.
-	MaxSmallSize = 256 << 10
-	// MaxBatchCount is the largest number of references in one request.
-	MaxBatchCount = 4096
+	Small SizeClass = iota
+	Medium
+	Bulk
+	SizeClassCount
 )
+
+// The largest sizes of the classes, in bytes.
+const (
+	MaxSmallSize  = 256 << 10
+	MaxMediumSize = 2 << 20
+)
+
+// GetSizeClass returns the class of a transfer of size bytes.
+func GetSizeClass(size int) SizeClass {
+	switch {
+	case size <= MaxSmallSize:
+		return Small
+	case size <= MaxMediumSize:
+		return Medium
+	default:
+		return Bulk
+	}
+}
 
 // GroupID identifies a placement group.
 type GroupID uint32

@@ -29,12 +29,9 @@ type Connections interface {
 	Get(node volume.NodeID, class transport.Class) grpc.ClientConnInterface
 }
 
-// GetClass returns the traffic class of a transfer of size bytes.
-func GetClass(size int) transport.Class {
-	if size <= MaxSmallSize {
-		return transport.ClassSmallChunks
-	}
-	return transport.ClassBulk
+// GetTrafficClass returns the connections for a transfer of size bytes.
+func GetTrafficClass(size int) transport.Class {
+	return [SizeClassCount]transport.Class{transport.ClassSmallChunks, transport.ClassMediumChunks, transport.ClassBulk}[GetSizeClass(size)]
 }
 
 // Transfer is one attempt to send a chunk.
@@ -78,7 +75,7 @@ func (transfer Transfer) sendFrames(ctx context.Context, stream grpc.ClientStrea
 			}
 		}
 		end := min(validSize, sentSize+framePayloadSize)
-		isGated := transfer.AwaitsAdmission && sentSize == 0 && validSize > MaxSmallSize
+		isGated := transfer.AwaitsAdmission && sentSize == 0 && GetSizeClass(validSize) == Bulk
 		if isGated {
 			end = BlockSize
 		}

@@ -56,7 +56,7 @@ func (client *Client) readFromAnyNode(ctx context.Context, reference chunk.Refer
 	var failures []error
 	for index, node := range client.orderNodes(placement) {
 		err := client.callNode(ctx, node, func(ctx context.Context) error {
-			content, err := chunk.ReadSpan(ctx, client.config.Pool.Get(node, chunk.GetClass(span.Size())), reference, span)
+			content, err := chunk.ReadSpan(ctx, client.config.Pool.Get(node, chunk.GetTrafficClass(span.Size())), reference, span)
 			if err == nil {
 				defer content.Free()
 				data, err = reference.Verify(span, content.Materialize())

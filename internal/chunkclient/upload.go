@@ -122,7 +122,7 @@ func (client *Client) sendToAnyNode(ctx context.Context, reference chunk.Referen
 	var failures []error
 	for _, node := range client.orderNodes(placement) {
 		err := client.callNode(ctx, node, func(ctx context.Context) error {
-			return transfer.Send(ctx, client.config.Pool.Get(node, chunk.GetClass(reference.Size)))
+			return transfer.Send(ctx, client.config.Pool.Get(node, chunk.GetTrafficClass(reference.Size)))
 		})
 		if !errors.Is(err, ErrUnavailable) || ctx.Err() != nil {
 			return err

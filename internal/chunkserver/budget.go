@@ -11,36 +11,34 @@ import (
 )
 
 const (
-	smallBudgetSize = 64 << 20
-	bulkBudgetSize  = 256 << 20
+	smallBudgetSize  = 64 << 20
+	mediumBudgetSize = 128 << 20
+	bulkBudgetSize   = 256 << 20
 	// minBudgetWeight stands for the goroutines and streams of a tiny transfer.
 	minBudgetWeight = 8 << 10
-	maxWaiterCount  = 4096
+	// The transfers that wait for a share may have this many times its size. Their data is in gRPC's buffers, unless they await admission.
+	queueFactor = 8
 	// admissionTimeout leaves an admitted transfer most of its deadline, so that overload wastes no work.
 	admissionTimeout = chunk.TransferTimeout / 3
 )
 
-// byteBudget bounds the memory of transfers. Small ones have their own share, so they never wait for bulk data.
-type byteBudget struct{ small, bulk *budgetShare }
+// byteBudget bounds the memory of transfers. It is indexed by size class.
+type byteBudget [chunk.SizeClassCount]*budgetShare
 
 type budgetShare struct {
 	*semaphore.Weighted
-	waiterCount atomic.Int32
+	size         int64
+	waitingBytes atomic.Int64
 }
 
-func newByteBudget() byteBudget {
-	return byteBudget{
-		small: &budgetShare{Weighted: semaphore.NewWeighted(smallBudgetSize)},
-		bulk:  &budgetShare{Weighted: semaphore.NewWeighted(bulkBudgetSize)},
+func newByteBudget() (budget byteBudget) {
+	for class, size := range [...]int64{smallBudgetSize, mediumBudgetSize, bulkBudgetSize} {
+		budget[class] = &budgetShare{Weighted: semaphore.NewWeighted(size), size: size}
 	}
+	return budget
 }
 
-func (budget byteBudget) getShare(size int) *budgetShare {
-	if size <= chunk.MaxSmallSize {
-		return budget.small
-	}
-	return budget.bulk
-}
+func (budget byteBudget) getShare(size int) *budgetShare { return budget[chunk.GetSizeClass(size)] }
 
 func getBudgetWeight(size int) int64 { return int64(max(size, minBudgetWeight)) }
 
@@ -50,9 +48,9 @@ func (budget byteBudget) acquire(ctx context.Context, size int) error {
 		return nil
 	}
 	share := budget.getShare(size)
-	defer share.waiterCount.Add(-1)
-	if share.waiterCount.Add(1) > maxWaiterCount {
-		return fmt.Errorf("%w: %d transfers are waiting for memory", chunk.ErrUnavailable, maxWaiterCount)
+	defer share.waitingBytes.Add(-getBudgetWeight(size))
+	if limit := queueFactor * share.size; share.waitingBytes.Add(getBudgetWeight(size)) > limit {
+		return fmt.Errorf("%w: transfers of more than %d bytes are waiting for memory", chunk.ErrUnavailable, limit)
 	}
 	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
 	defer cancel()

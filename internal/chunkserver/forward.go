@@ -83,7 +83,7 @@ func (replica *replica) startForward(forward *forward, record *chunkstore.Record
 	}
 	replica.users.Go(func() {
 		defer transfer.Data.Free()
-		err := transfer.Send(forward.ctx, replica.config.Pool.Get(forward.peer.id, chunk.GetClass(size)))
+		err := transfer.Send(forward.ctx, replica.config.Pool.Get(forward.peer.id, chunk.GetTrafficClass(size)))
 		forward.finish()
 		if err != nil {
 			err = fmt.Errorf("node %d: %w", forward.peer.id, err)

@@ -78,7 +78,7 @@ func (replica *replica) serveUpload(incoming *incomingChunk) error {
 	if err != nil {
 		return err
 	}
-	if !incoming.isSingleFrame() {
+	if chunk.GetSizeClass(reference.Size) == chunk.Bulk {
 		_ = incoming.stream.SendHeader(nil) // Admits the other frames. If it fails, so does their receipt.
 	}
 	results := make(chan copyResult, volume.RegionCount)

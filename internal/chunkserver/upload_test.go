@@ -192,7 +192,7 @@ func TestSlowRegionIsLeftToRepairOnceItsBudgetIsSpent(t *testing.T) {
 		cluster.startAll()
 		const size, lateCount = 20_000, 5
 		budget := cluster.nodes[east].mu.replica.state.peers[cluster.nodes[europe].member.ID].lateBudget
-		require.True(t, budget.small.TryAcquire(smallBudgetSize-lateCount*size))
+		require.True(t, budget[chunk.Small].TryAcquire(smallBudgetSize-lateCount*size))
 
 		client := cluster.newClient(east)
 		var references []*metapb.ChunkReference
@@ -204,7 +204,7 @@ func TestSlowRegionIsLeftToRepairOnceItsBudgetIsSpent(t *testing.T) {
 		cluster.waitUntilHealthy()
 		cluster.requireThreeCopies(references...)
 		require.Equal(t, 2*lateCount*size, cluster.nodes[europe].getRepairedBytes())
-		require.True(t, budget.small.TryAcquire(lateCount*size), "the budget is released")
+		require.True(t, budget[chunk.Small].TryAcquire(lateCount*size), "the budget is released")
 	})
 }
 
@@ -256,9 +256,9 @@ func TestFullClusterReturnsNoSpaceAndRecoversAfterDeletion(t *testing.T) {
 func TestStalledSenderReleasesItsMemoryToAWaitingUpload(t *testing.T) {
 	t.Parallel()
 	runCluster(t, 3, func(t *testing.T, cluster *testCluster) {
-		const size = 1 << 20
+		const size = chunk.MaxMediumSize + 1
 		stalled, node := cluster.newClient(east), cluster.nodes[east]
-		require.True(t, node.mu.replica.uploadBudget.bulk.TryAcquire(bulkBudgetSize-size))
+		require.True(t, node.mu.replica.uploadBudget[chunk.Bulk].TryAcquire(bulkBudgetSize-size))
 		reference := stalled.makeReference(1)
 		reference.Size = size
 		transfer := chunk.Transfer{
@@ -272,13 +272,16 @@ func TestStalledSenderReleasesItsMemoryToAWaitingUpload(t *testing.T) {
 				return size, nil
 			},
 		}
-		result := make(chan error)
+		result, stallTime := make(chan error, 1), time.Now()
 		go func() { result <- transfer.Send(t.Context(), stalled.pool.Get(node.member.ID, transport.ClassBulk)) }()
 		synctest.Wait()
 
 		client := cluster.newClient(east)
-		require.Equal(t, 1, countRoundTrips(30*time.Millisecond, func() { client.uploadChunks(1, 5000) }), "small chunks do not wait")
-		require.Equal(t, 1, countRoundTrips(frameTimeout, func() { client.uploadChunks(1, size) }))
+		for _, smallerSize := range []int{chunk.MaxSmallSize, chunk.MaxMediumSize} {
+			require.Zero(t, countRoundTrips(time.Second, func() { client.uploadChunks(1, smallerSize) }), "other classes do not wait")
+		}
+		client.uploadChunks(1, size)
+		require.Equal(t, frameTimeout, time.Since(stallTime).Truncate(time.Second))
 		require.ErrorIs(t, <-result, chunk.ErrUnavailable)
 	})
 }

@@ -5,7 +5,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Bulk records bypass the page cache, which saves its copy and keeps small
+// Medium and bulk records bypass the page cache, which saves its copy and keeps small
 // chunks cached. Direct I/O needs offsets, sizes and addresses that are
 // multiples of directAlignment. Go starts every allocation above 32 KiB on a page boundary.
 const directAlignment = 4 << 10

@@ -27,9 +27,6 @@ func recoverStore(config Config) (*Store, error) {
 		maxSegmentSize:   defaultSegmentSize,
 		epoch:            rand.Uint64() | 1,
 		epochEnds:        map[uint64]uint64{},
-		smallQueue:       make(chan *appendRequest),
-		bulkQueue:        make(chan *appendRequest),
-		backgroundQueue:  make(chan *appendRequest),
 		compactionSignal: make(chan struct{}, 1),
 	}
 	if config.Capacity != 0 {

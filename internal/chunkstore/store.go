@@ -40,14 +40,14 @@ type Config struct {
 
 // Store is safe for concurrent use, except that no call may overlap or follow Close.
 type Store struct {
-	config          Config
-	directoryLock   io.Closer
-	index           *pebble.DB
-	maxSegmentSize  int64
-	epoch           uint64
-	epochEnds       map[uint64]uint64 // Last sequence of each earlier epoch.
-	smallQueue      chan *appendRequest
-	bulkQueue       chan *appendRequest
+	config         Config
+	directoryLock  io.Closer
+	index          *pebble.DB
+	maxSegmentSize int64
+	epoch          uint64
+	epochEnds      map[uint64]uint64 // Last sequence of each earlier epoch.
+	queues         [chunk.SizeClassCount]chan *appendRequest
+	// backgroundQueue takes compaction and small repairs.
 	backgroundQueue chan *appendRequest
 	// compactionSignal holds at most one pending notification.
 	compactionSignal chan struct{}
@@ -93,9 +93,10 @@ func Open(config Config) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("open chunk store %s: %w", config.Directory, err), directoryLock.Close())
 	}
 	store.directoryLock = directoryLock
-	store.startWriters(store.smallQueue, smallWriterCount)
-	store.startWriters(store.bulkQueue, bulkWriterCount)
-	store.startWriters(store.backgroundQueue, 1)
+	for class, count := range [...]int{smallWriterCount, mediumWriterCount, bulkWriterCount} {
+		store.queues[class] = store.startWriters(count, chunk.SizeClass(class) != chunk.Small)
+	}
+	store.backgroundQueue = store.startWriters(1, false)
 	store.workers.Go(store.runCompaction)
 	return store, nil
 }

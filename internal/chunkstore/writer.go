@@ -15,8 +15,9 @@ import (
 // Each writer appends to its own segment. Several share a queue, so that a
 // request need not wait for a sync that is already running.
 const (
-	smallWriterCount = 2
-	bulkWriterCount  = 4
+	smallWriterCount  = 2
+	mediumWriterCount = 3
+	bulkWriterCount   = 4
 	// A group commit takes no further request once it has this many bytes.
 	groupCommitSize = 2 << 20
 	// maxWriteSize bounds the direct write that a small chunk can find ahead of it
@@ -41,11 +42,11 @@ func (store *Store) Put(record *Record, purpose Purpose) error {
 	if _, err := store.GetState(record.reference.ID); err != nil {
 		return err
 	}
-	switch {
-	case record.reference.Size > chunk.MaxSmallSize:
-		return store.appendRecord(store.bulkQueue, record.reference, padRecord(record.bytes), purpose)
+	switch class := chunk.GetSizeClass(record.reference.Size); {
+	case class != chunk.Small:
+		return store.appendRecord(store.queues[class], record.reference, padRecord(record.bytes), purpose)
 	case purpose == PurposeUpload:
-		return store.appendRecord(store.smallQueue, record.reference, record.bytes, purpose)
+		return store.appendRecord(store.queues[class], record.reference, record.bytes, purpose)
 	default:
 		return store.appendRecord(store.backgroundQueue, record.reference, record.bytes, purpose)
 	}
@@ -73,11 +74,14 @@ type segmentWriter struct {
 	end        location
 }
 
-func (store *Store) startWriters(queue <-chan *appendRequest, count int) {
+// startWriters returns the queue that the new writers share.
+func (store *Store) startWriters(count int, isDirect bool) chan *appendRequest {
+	queue := make(chan *appendRequest)
 	for range count {
-		writer := &segmentWriter{store: store, sealSignal: make(chan struct{}, 1), isDirect: queue == store.bulkQueue}
+		writer := &segmentWriter{store: store, sealSignal: make(chan struct{}, 1), isDirect: isDirect}
 		store.workers.Go(func() { writer.run(queue) })
 	}
+	return queue
 }
 
 func (writer *segmentWriter) run(queue <-chan *appendRequest) {

@@ -34,7 +34,7 @@ const (
 type ChunksClient interface {
 	// The first frame carries the header. The payloads add up to the chunk. The
 	// node forwards them to the group's replicas and answers when two have synced the chunk.
-	// If the first frame is not the whole chunk, the node sends its response headers when it is ready for the rest.
+	// For a bulk chunk, it sends its response headers when it is ready for the frames after the first.
 	Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[UploadFrame, UploadReply], error)
 	// One request; it is declared as a stream so that the handler can receive frames.
 	// The payload of the reply is the chunk's checksum table followed by the blocks that overlap the range.
@@ -106,7 +106,7 @@ func (c *chunksClient) GetHealth(ctx context.Context, in *HealthRequest, opts ..
 type ChunksServer interface {
 	// The first frame carries the header. The payloads add up to the chunk. The
 	// node forwards them to the group's replicas and answers when two have synced the chunk.
-	// If the first frame is not the whole chunk, the node sends its response headers when it is ready for the rest.
+	// For a bulk chunk, it sends its response headers when it is ready for the frames after the first.
 	Upload(grpc.ClientStreamingServer[UploadFrame, UploadReply]) error
 	// One request; it is declared as a stream so that the handler can receive frames.
 	// The payload of the reply is the chunk's checksum table followed by the blocks that overlap the range.
