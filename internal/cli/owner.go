@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -149,7 +150,13 @@ func resolveOwnerPath(ctx context.Context, global *globalOptions, path string, i
 	case mountErr == nil:
 		return configPath, location.Inode, nil
 	}
-	connection, err := client.Connect(ctx, client.Options{ConfigPath: configPath, Name: "kivo owner"})
+	clientConfig, err := config.LoadClient(configPath)
+	if err != nil {
+		return "", 0, err
+	}
+	// An administrator has no region. A client moves on by itself if the first one is down.
+	region := cmp.Or(clientConfig.Region, clientConfig.Cluster.Regions[0])
+	connection, err := client.Connect(ctx, client.Options{ConfigPath: configPath, Region: region, Name: "kivo owner"})
 	if err != nil {
 		return "", 0, err
 	}
@@ -157,7 +164,7 @@ func resolveOwnerPath(ctx context.Context, global *globalOptions, path string, i
 	return configPath, attributes.Inode, errors.Join(err, connection.Close(ctx))
 }
 
-// callOwnership runs call on one founding node after another, without waiting for a silent one, until one gives a definite answer.
+// callOwnership runs call on one configured node after another, without waiting for a silent one, until one gives a definite answer.
 func callOwnership(ctx context.Context, endpoint transport.Endpoint, call func(context.Context, metapb.OwnershipClient) (*metapb.Owner, error)) (*metapb.Owner, error) {
 	const hedgeDelay = 500 * time.Millisecond
 	pool := transport.NewPool(endpoint, func() *clusterpb.ClusterMap { return nil })
@@ -166,7 +173,7 @@ func callOwnership(ctx context.Context, endpoint transport.Endpoint, call func(c
 		owner *metapb.Owner
 		err   error
 	}
-	members := endpoint.Cluster.Nodes
+	members := endpoint.Cluster.ListMembers()
 	answers := make(chan answer, len(members))
 	var failures []error
 	for startedCount := 0; len(failures) < len(members); {

@@ -89,7 +89,9 @@ func collectTop(ctx context.Context, endpoint transport.Endpoint) (*topReport, e
 	for position, node := range nodes {
 		if node.IsReachable {
 			service := metapb.NewOwnershipClient(collector.Pool.Get(node.ID, transport.ClassMetadata))
-			group.Go(func() { activities[position], failures[position] = service.GetActivity(ctx, &metapb.GetActivityRequest{}) })
+			group.Go(func() {
+				activities[position], failures[position] = service.GetActivity(ctx, &metapb.GetActivityRequest{})
+			})
 		}
 	}
 	group.Wait()

@@ -2,14 +2,9 @@ package server
 
 import (
 	"context"
-	"fmt"
-	"sync"
-	"time"
 
-	"github.com/kivane/kivo/internal/pb/controlpb"
 	"github.com/kivane/kivo/internal/pb/statuspb"
 	"github.com/kivane/kivo/internal/shardserver"
-	"github.com/kivane/kivo/internal/volume"
 )
 
 type shardsArea struct {
@@ -26,34 +21,13 @@ func (node *Node) startShards() error {
 	node.OnDrain(node.shards.Resign)
 	node.AddReadinessCheck(node.shards.CheckReady)
 	node.AddStatus("leases", func(ctx context.Context) *statuspb.Section {
-		return node.shards.GetStatus(ctx, node.newSessionDescriber(ctx))
+		return node.shards.GetStatus(ctx, node.control.NewSessionNamer(ctx))
 	})
 	node.Go(func(ctx context.Context) error {
 		node.shards.RunOwnershipPolicy(ctx)
 		return nil
 	})
 	return nil
-}
-
-// newSessionDescriber returns a function that names the mount of a session. It asks the control log on first use.
-func (node *Node) newSessionDescriber(ctx context.Context) func(volume.SessionID) string {
-	const timeout = 500 * time.Millisecond
-	listSessions := sync.OnceValues(func() (*controlpb.ListSessionsResponse, error) {
-		listCtx, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		return node.control.ListSessions(listCtx)
-	})
-	return func(id volume.SessionID) string {
-		// Without the control log, or once the session has ended, only its number is known.
-		response, _ := listSessions()
-		for _, session := range response.GetSessions() {
-			if record := session.GetRecord(); record.GetId() == uint64(id) {
-				client := record.GetOpening().GetClient()
-				return fmt.Sprintf("mount %q on %q (session %d)", client.GetMountName(), client.GetHostName(), id)
-			}
-		}
-		return fmt.Sprintf("session %d", id)
-	}
 }
 
 // GetShards returns the node's shard replicas.

@@ -58,7 +58,7 @@ func (reply *answer) addDependencies(key volume.Key) {
 
 // offerLease subleases key with the response, if that is possible now, and reports whether it is.
 func (reply *answer) offerLease(key volume.Key, isLeased *bool) bool {
-	if _, isFenced := reply.replica.getFence(key); isFenced || reply.IsUncached || !reply.isHeld(key) {
+	if _, isFenced := reply.replica.getFence(key); isFenced || reply.IsUncached || !reply.replica.isServing() || !reply.isHeld(key) {
 		return false
 	}
 	scope := key.Inode

@@ -54,6 +54,10 @@ func (replica *Replica) hasLease(now time.Time) bool {
 // maintainRegionLease proposes the next step of this region's own lease.
 func (replica *Replica) maintainRegionLease(now time.Time) {
 	timers, own := &replica.regionLease, replica.state.Regions.Get(replica.Region)
+	if !replica.role.IsAssigned && replica.subleases.Count() > 0 {
+		// The replica is about to lose its log, so it cannot wait for its subleases to run out.
+		replica.subleases.RecallAll(lease.Cause{}, now)
+	}
 	if timers.isProposing {
 		return
 	}
