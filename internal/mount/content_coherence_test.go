@@ -99,14 +99,20 @@ func testSizeChange(t *testing.T, cluster *testCluster) {
 // testOverlappingOpens makes the kernel discard replies with the new size, because other lookups overlap them.
 func testOverlappingOpens(t *testing.T, cluster *testCluster) {
 	writeFile(t, cluster.east+"/file", nil)
-	for range 2 {
-		defer repeatInBackground(t, func(int) error { return unix.Access(cluster.europe+"/file", unix.F_OK) })()
-	}
 	for round := range 60 {
 		expected := generateData(byte(round), 100+round*1500%20000)
+		// A busy directory gets no entry timeouts.
+		writeFile(t, fmt.Sprint(cluster.east, "/", round), nil)
 		writeFile(t, cluster.east+"/file", expected)
+		// O_PATH causes a lookup, whose attributes may be outdated, and no permission check.
+		var group sync.WaitGroup
+		group.Go(func() {
+			time.Sleep(time.Duration(round%10) * time.Millisecond)
+			assert.NoError(t, openFile(t, cluster.europe+"/file", unix.O_PATH).Close())
+		})
 		file := openFile(t, cluster.europe+"/file", os.O_RDONLY)
 		actual, err := readWithSendfile(file)
+		group.Wait()
 		require.NoError(t, errors.Join(err, file.Close()))
 		requireEqualData(t, expected, actual, fmt.Sprint("round ", round))
 	}
