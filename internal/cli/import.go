@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -45,26 +44,18 @@ modification time match are skipped. The exit status is 1 if any path was not im
 			if options.Parallelism < 1 || options.Parallelism > importer.MaxParallelism {
 				return usageError{fmt.Errorf("--parallelism is %d: expected 1 to %d", options.Parallelism, importer.MaxParallelism)}
 			}
-			configPath, err := global.getConfigPath()
-			if err != nil {
-				return err
-			}
 			options.Source, options.Destination = arguments[0], arguments[1]
 			options.OnFailure = func(path string, err error) { command.PrintErrf("%q: %q\n", path, err.Error()) }
-			ctx, cancel := context.WithTimeout(command.Context(), importSessionTimeout)
-			defer cancel()
-			connection, err := client.Connect(ctx, client.Options{ConfigPath: configPath, Region: region, Name: "import"})
-			if err != nil {
-				return err
-			}
-			summary, err := runImport(command, connection, options)
-			closeCtx, cancelClose := context.WithTimeout(context.WithoutCancel(ctx), importSessionTimeout)
-			defer cancelClose()
-			if err = errors.Join(err, connection.Close(closeCtx)); isJSON {
-				return errors.Join(err, printJSON(command, summary))
-			}
-			_, printErr := fmt.Fprintln(command.OutOrStdout(), summary)
-			return errors.Join(err, printErr)
+			return runBulkLoad(command, global, region, func(connection *client.Client, start time.Time) error {
+				progress := &importer.Progress{}
+				describe := func() string { return summarizeImport(progress, start).String() }
+				err := runWithProgress(command, describe, func() error { return importer.Run(command.Context(), connection, options, progress) })
+				if isJSON {
+					return errors.Join(err, printJSON(command, summarizeImport(progress, start)))
+				}
+				_, printErr := fmt.Fprintln(command.OutOrStdout(), describe())
+				return errors.Join(err, printErr)
+			})
 		},
 	}
 	flags := command.Flags()
@@ -77,25 +68,36 @@ modification time match are skipped. The exit status is 1 if any path was not im
 	return command
 }
 
-// runImport prints the progress to standard error while the import runs.
-func runImport(command *cobra.Command, connection *client.Client, options importer.Options) (importSummary, error) {
-	start, progress := time.Now(), &importer.Progress{}
-	ctx, cancel := context.WithCancel(command.Context())
-	var printing sync.WaitGroup
-	defer printing.Wait()
+// runBulkLoad calls load within a client session.
+func runBulkLoad(command *cobra.Command, global *globalOptions, region string, load func(connection *client.Client, start time.Time) error) error {
+	configPath, err := global.getConfigPath()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(command.Context(), importSessionTimeout)
 	defer cancel()
-	printing.Go(func() {
-		for ticks := time.Tick(importProgressInterval); ; {
-			select {
-			case <-ticks:
-				command.PrintErrln(summarizeImport(progress, start))
-			case <-ctx.Done():
-				return
-			}
+	connection, err := client.Connect(ctx, client.Options{ConfigPath: configPath, Region: region, Name: command.Name()})
+	if err != nil {
+		return err
+	}
+	err = load(connection, time.Now())
+	closeCtx, cancelClose := context.WithTimeout(context.WithoutCancel(ctx), importSessionTimeout)
+	defer cancelClose()
+	return errors.Join(err, connection.Close(closeCtx))
+}
+
+// runWithProgress prints the result of describe to standard error at intervals, until run returns.
+func runWithProgress(command *cobra.Command, describe func() string, run func() error) error {
+	done := make(chan error)
+	go func() { done <- run() }()
+	for ticks := time.Tick(importProgressInterval); ; {
+		select {
+		case <-ticks:
+			command.PrintErrln(describe())
+		case err := <-done:
+			return err
 		}
-	})
-	err := importer.Run(ctx, connection, options, progress)
-	return summarizeImport(progress, start), err
+	}
 }
 
 type importSummary struct {
