@@ -14,6 +14,8 @@ const (
 	quietPeriod = 3 * time.Second
 	// busyPeriod is the time within which two changes of a directory's entries make it busy.
 	busyPeriod = 2 * time.Second
+	// prefetchPeriod is the least time between two prefetches of one directory's subdirectories.
+	prefetchPeriod = 10 * time.Second
 	// historySize bounds the recalled keys and the missing names that are remembered.
 	historySize = 16 << 10
 )
@@ -52,6 +54,7 @@ type entryChanges struct {
 type Advisor struct {
 	subtreeWriteTimes map[volume.InodeID]time.Time
 	entryChanges      map[volume.InodeID]entryChanges
+	prefetchTimes     map[volume.InodeID]time.Time
 	cooldowns         *simplelru.LRU[volume.Key, cooldown]
 	missingNames      *simplelru.LRU[volume.Key, struct{}]
 }
@@ -64,6 +67,7 @@ func NewAdvisor() *Advisor {
 	return &Advisor{
 		subtreeWriteTimes: map[volume.InodeID]time.Time{},
 		entryChanges:      map[volume.InodeID]entryChanges{},
+		prefetchTimes:     map[volume.InodeID]time.Time{},
 		cooldowns:         cooldowns,
 		missingNames:      missingNames,
 	}
@@ -116,6 +120,14 @@ func (advisor *Advisor) RecordMissingName(key volume.Key) (isRepeated bool) {
 	return isRepeated
 }
 
+// RecordPrefetch reports whether the subdirectories of directory are due for a prefetch, and if so notes one.
+func (advisor *Advisor) RecordPrefetch(directory volume.InodeID, now time.Time) (isDue bool) {
+	if isDue = now.Sub(advisor.prefetchTimes[directory]) >= prefetchPeriod; isDue {
+		advisor.prefetchTimes[directory] = now
+	}
+	return isDue
+}
+
 // FindQuietSubtree returns the widest subtree on chain that is worth leasing whole.
 func (advisor *Advisor) FindQuietSubtree(chain []volume.InodeID, now time.Time) (root volume.InodeID, isFound bool) {
 	for _, inode := range chain {
@@ -144,6 +156,7 @@ func (advisor *Advisor) IsChangedByOthers(directory volume.InodeID, session volu
 // Prune forgets the writes that no longer affect any answer.
 func (advisor *Advisor) Prune(now time.Time) {
 	maps.DeleteFunc(advisor.subtreeWriteTimes, func(_ volume.InodeID, last time.Time) bool { return now.Sub(last) >= quietPeriod })
+	maps.DeleteFunc(advisor.prefetchTimes, func(_ volume.InodeID, last time.Time) bool { return now.Sub(last) >= prefetchPeriod })
 	maps.DeleteFunc(advisor.entryChanges, func(_ volume.InodeID, changes entryChanges) bool {
 		return now.Sub(changes.lastTime) >= busyPeriod
 	})

@@ -46,18 +46,19 @@ func (condition *Condition) AddCumulative(index uint64) {
 }
 
 // Tracker remembers the changes that are not released yet.
-//
-// It keeps only the last change of a key for each region. That suffices because
-// a region does not confirm a change while an earlier recall of the key is outstanding.
 type Tracker struct {
+	// changes keeps only the last change of a key for each region. That suffices because
+	// a region does not confirm a change while an earlier recall of the key is outstanding.
 	changes map[volume.Key][volume.RegionCount]Requirement
+	// borrowed keeps every requirement that a key takes from changes of other keys, since none implies another.
+	borrowed map[volume.Key]Condition
 	// unknown stands for the changes before the restored index, whose keys this replica never saw.
 	unknown Condition
 }
 
 // NewTracker returns a tracker for a replica that restored its state at restoredIndex.
 func NewTracker(restoredIndex uint64) *Tracker {
-	tracker := &Tracker{changes: map[volume.Key][volume.RegionCount]Requirement{}}
+	tracker := &Tracker{changes: map[volume.Key][volume.RegionCount]Requirement{}, borrowed: map[volume.Key]Condition{}}
 	tracker.unknown.AddCumulative(restoredIndex)
 	return tracker
 }
@@ -74,13 +75,20 @@ func (tracker *Tracker) Record(key volume.Key, holders volume.RegionSet, index, 
 	tracker.changes[key] = requirements
 }
 
+// RecordIndirect is Record for a key that stands for others, and is not recalled itself.
+func (tracker *Tracker) RecordIndirect(key volume.Key, holders volume.RegionSet, index, fenceTerm uint64) {
+	for region := range holders.All() {
+		tracker.borrowed[key] = append(tracker.borrowed[key], Requirement{Region: region, Index: index, FenceTerm: fenceTerm})
+	}
+}
+
 // Inherit makes key depend on condition. An inode that moves needs this, because
 // it no longer depends on the subtrees that it left, whose holders may still cache it.
 func (tracker *Tracker) Inherit(key volume.Key, condition Condition) {
 	for _, requirement := range condition {
-		if requirements := tracker.changes[key]; !requirement.IsCumulative && requirement.Index > requirements[requirement.Region].Index {
-			requirements[requirement.Region] = requirement
-			tracker.changes[key] = requirements
+		if borrowed := tracker.borrowed[key]; !requirement.IsCumulative {
+			borrowed.Add(requirement)
+			tracker.borrowed[key] = borrowed
 		}
 	}
 }
@@ -90,6 +98,7 @@ func (tracker *Tracker) Collect(key volume.Key, condition *Condition) {
 	for _, requirement := range tracker.unknown {
 		condition.Add(requirement)
 	}
+	*condition = append(*condition, tracker.borrowed[key]...)
 	for _, requirement := range tracker.changes[key] {
 		if requirement.Index != 0 {
 			condition.Add(requirement)
@@ -100,6 +109,11 @@ func (tracker *Tracker) Collect(key volume.Key, condition *Condition) {
 // Prune forgets the requirements that are met.
 func (tracker *Tracker) Prune(isMet func(Requirement) bool) {
 	tracker.unknown = slices.DeleteFunc(tracker.unknown, isMet)
+	for key, condition := range tracker.borrowed {
+		if tracker.borrowed[key] = slices.DeleteFunc(condition, isMet); len(tracker.borrowed[key]) == 0 {
+			delete(tracker.borrowed, key)
+		}
+	}
 	isPending := func(requirement Requirement) bool { return requirement.Index != 0 && !isMet(requirement) }
 	for key, requirements := range tracker.changes {
 		if !slices.ContainsFunc(requirements[:], isPending) {

@@ -27,6 +27,10 @@ func (node *Node) startShards() error {
 		node.shards.RunOwnershipPolicy(ctx)
 		return nil
 	})
+	node.Go(func(ctx context.Context) error {
+		node.shards.RunPrefetches(ctx)
+		return nil
+	})
 	return nil
 }
 

@@ -114,6 +114,9 @@ func (reply *answer) send() {
 		offered := &reply.offers[position]
 		offered.grant = replica.subleases.Grant(holder, offered.key, offered.scope, reply.now)
 	}
+	if len(reply.condition) > 0 {
+		reply.hold(reply.response.SizeVT())
+	}
 	replica.awaitRelease(reply.condition, reply.attachment, func() {
 		for _, offered := range reply.offers {
 			// The invalidation of a recalled sublease is already on the stream, ahead of this response.

@@ -83,41 +83,53 @@ func (replica *Replica) processOutcome(entry *appliedEntry) {
 
 // recallChanges invalidates the subleases on changed keys, and on keys that this region no longer holds.
 func (replica *Replica) recallChanges(entry *appliedEntry) {
-	keys := make([]volume.Key, len(entry.Changes))
-	for position, change := range entry.Changes {
-		keys[position] = change.Key
+	keys, lost := make([]volume.Key, 0, len(entry.Changes)), map[volume.Key]bool{}
+	for _, change := range entry.Changes {
+		keys = append(keys, change.Key)
+		// A moved directory leaves the subtrees that covered it, including those that this entry revoked.
+		if change.Key.Kind == volume.KindSubtree {
+			lost[change.Key] = true
+		}
+	}
+	for _, loss := range entry.Losses {
+		if loss.Regions.Has(replica.Region) {
+			lost[loss.Key] = true
+		}
+	}
+	if len(lost) > 0 {
+		keys = append(keys, replica.findUncoveredKeys(lost)...)
+	}
+	replica.subleases.Recall(keys, newCause(entry.index, entry.GetOperation()), entry.now)
+}
+
+// findUncoveredKeys returns the keys under the lost listings and subtrees that this region no longer
+// holds and that a client may still cache. Later changes of them will not wait for this region.
+func (replica *Replica) findUncoveredKeys(lost map[volume.Key]bool) (keys []volume.Key) {
+	isAffected := func(inode volume.InodeID) bool {
+		chain, _ := replica.state.GetChain(replica.store, inode)
+		return lost[volume.SubtreeKey(ownership.DefaultInode)] || lost[volume.ListingKey(inode)] ||
+			slices.ContainsFunc(chain, func(ancestor volume.InodeID) bool { return lost[volume.SubtreeKey(ancestor)] })
 	}
 	isUnheld := func(key volume.Key) bool {
 		chain, isFound := replica.state.GetChain(replica.store, key.Inode)
 		return !isFound || !replica.state.GetHolders(key, chain).Has(replica.Region)
 	}
-	lostSubtrees, hasLoss := map[volume.InodeID]bool{}, false
-	for _, loss := range entry.Losses {
-		if !loss.Regions.Has(replica.Region) {
+	hasSubtree := false
+	for key := range lost {
+		if key.Kind == volume.KindListing {
+			keys = append(keys, replica.subleases.FindKeysInScope(key.Inode, isUnheld)...)
 			continue
 		}
-		hasLoss = true
-		if loss.Key.Kind == volume.KindListing {
-			keys = append(keys, replica.subleases.FindKeysInScope(loss.Key.Inode, isUnheld)...)
-			continue
-		}
-		lostSubtrees[loss.Key.Inode] = true
+		hasSubtree = true
 		// The root's own attributes are in the scope of its parent.
-		if root := volume.InodeKey(loss.Key.Inode); isUnheld(root) {
+		if root := volume.InodeKey(key.Inode); isUnheld(root) {
 			keys = append(keys, root)
 		}
 	}
-	if len(lostSubtrees) > 0 {
-		keys = append(keys, replica.subleases.FindKeys(func(scope volume.InodeID) bool {
-			chain, _ := replica.state.GetChain(replica.store, scope)
-			return lostSubtrees[ownership.DefaultInode] || slices.ContainsFunc(chain, func(inode volume.InodeID) bool { return lostSubtrees[inode] })
-		}, isUnheld)...)
+	if hasSubtree {
+		keys = append(keys, replica.subleases.FindKeys(isAffected, isUnheld)...)
 	}
-	if hasLoss {
-		// Later changes of these keys will not wait for this region, so this entry waits for their recalls.
-		keys = append(keys, replica.subleases.FindRecalledKeys(isUnheld)...)
-	}
-	replica.subleases.Recall(keys, newCause(entry.index, entry.GetOperation()), entry.now)
+	return append(keys, replica.subleases.FindRecalledKeys(func(key volume.Key) bool { return isAffected(key.Inode) && isUnheld(key) })...)
 }
 
 func newCause(index uint64, operation *metapb.Operation) lease.Cause {

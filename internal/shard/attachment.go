@@ -9,8 +9,11 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// maxRequestCount bounds the unanswered requests of one client in one shard.
-const maxRequestCount = 8192
+// These bound the unanswered requests of one client in one shard, and their bytes together with those of held responses.
+const (
+	maxRequestCount = 8192
+	maxHeldSize     = 64 << 20
+)
 
 // Connection is the ordered stream to one client.
 type Connection interface {
@@ -28,6 +31,7 @@ type Attachment struct {
 	// The replica's mutex guards the remaining fields.
 	holder       *lease.Holder
 	requestCount int
+	heldSize     int
 	isDetached   bool
 }
 
@@ -97,10 +101,11 @@ func (attachment *Attachment) Serve(request *metapb.Request) {
 	defer replica.mutex.Unlock()
 	attachment.requestCount++
 	current := &call{Request: request, attachment: attachment, startTime: time.Now()}
+	current.hold(request.SizeVT())
 	switch err := validateRequest(replica.id, request); {
 	case err != nil:
 		current.respond(&metapb.Response{Status: metapb.Status_STATUS_INVALID, Message: err.Error()})
-	case !replica.isServing() || attachment.requestCount > maxRequestCount:
+	case !replica.isServing() || attachment.requestCount > maxRequestCount || attachment.heldSize > maxHeldSize:
 		current.respond(&metapb.Response{Status: metapb.Status_STATUS_UNAVAILABLE})
 	case replica.state.IsFenced(attachment.connection.GetSession()):
 		current.respond(&metapb.Response{Status: metapb.Status_STATUS_FENCED})
@@ -126,10 +131,18 @@ type call struct {
 	*metapb.Request
 	attachment *Attachment
 	startTime  time.Time
+	heldSize   int
+}
+
+// hold charges size bytes to the client until the call is answered.
+func (current *call) hold(size int) {
+	current.heldSize += size
+	current.attachment.heldSize += size
 }
 
 func (current *call) respond(response *metapb.Response) {
 	current.attachment.requestCount--
+	current.attachment.heldSize -= current.heldSize
 	current.attachment.replica.observeResponse(current, response)
 	response.Id = current.Id
 	current.attachment.connection.Send(&metapb.ServerMessage{Kind: &metapb.ServerMessage_Response{Response: response}})

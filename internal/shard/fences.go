@@ -2,6 +2,7 @@ package shard
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -114,7 +115,8 @@ func (replica *Replica) getFencedKeys(operation *metapb.Operation) []volume.Key 
 	if change == nil || change.GetConfirmUpload() != nil || change.GetBatch() != nil {
 		return nil
 	}
-	return namespace.PredictKeys(replica.id, change)
+	// A fence on a subtree would not stop reads of the keys below it.
+	return slices.DeleteFunc(namespace.PredictKeys(replica.id, change), func(key volume.Key) bool { return key.Kind == volume.KindSubtree })
 }
 
 // getFence returns the last entry that has fenced key and may still apply.

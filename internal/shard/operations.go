@@ -16,6 +16,7 @@ const blockedRetryInterval = 200 * time.Millisecond
 // blockedOperation met an intent or an unconfirmed upload, or applied before its predecessor.
 type blockedOperation struct {
 	*call
+	// keys were blocked when the operation applied. It is proposed again when one of them is free.
 	keys      []volume.Key
 	retryTime time.Time
 }
@@ -43,8 +44,8 @@ func (replica *Replica) completeOperation(current *call, entry *appliedEntry) {
 	case shardstate.Refused:
 		current.respond(&metapb.Response{Status: metapb.Status_STATUS_INVALID, Message: "the operation or its predecessor is below the session's floor"})
 	case shardstate.Blocked:
-		replica.parked.operations = append(replica.parked.operations,
-			blockedOperation{current, replica.getFencedKeys(current.GetOperation()), entry.now.Add(blockedRetryInterval)})
+		keys := slices.DeleteFunc(replica.getFencedKeys(current.GetOperation()), replica.isDecided)
+		replica.parked.operations = append(replica.parked.operations, blockedOperation{current, keys, entry.now.Add(blockedRetryInterval)})
 	case shardstate.Replayed:
 		// This replica no longer knows which keys the first execution changed.
 		reply := replica.newAnswer(current, entry.now)
@@ -54,19 +55,28 @@ func (replica *Replica) completeOperation(current *call, entry *appliedEntry) {
 	case shardstate.Applied:
 		reply := replica.newAnswer(current, entry.now)
 		reply.response.Result, reply.condition = entry.Operation, replica.getEntryCondition(entry)
-		reply.addOperationFacts(entry)
+		if change := entry.GetOperation().GetNamespace(); change != nil && change.GetConfirmUpload() == nil {
+			reply.addOperationDependencies(change)
+			reply.addOperationFacts(entry)
+		}
 		reply.send()
 	}
 }
 
-// addOperationFacts adds the new state of what the operation changed, and the changes that its result reveals.
+// addOperationDependencies adds the earlier changes that the result reveals: those of every key that the operation read.
+func (reply *answer) addOperationDependencies(change *metapb.NamespaceOperation) {
+	for _, key := range namespace.PredictKeys(reply.replica.id, change) {
+		reply.addDependencies(key)
+	}
+	// Removing a directory, or failing to, tells whether it is empty.
+	for _, step := range change.GetTransaction().GetEntries() {
+		reply.replica.release.tracker.Collect(getAnyNameKey(volume.InodeID(step.GetExpectedInode())), &reply.condition)
+	}
+}
+
+// addOperationFacts adds the new state of what the operation changed.
 func (reply *answer) addOperationFacts(entry *appliedEntry) {
 	replica, operation := reply.replica, entry.GetOperation()
-	if len(entry.Changes) == 0 {
-		for _, key := range replica.getFencedKeys(operation) {
-			reply.addDependencies(key)
-		}
-	}
 	if operation.GetNamespace().GetBatch() != nil {
 		return
 	}
@@ -98,15 +108,16 @@ func (reply *answer) addOperationFacts(entry *appliedEntry) {
 	}
 }
 
+func (replica *Replica) isDecided(key volume.Key) bool {
+	return !namespace.IsBlocked(replica.store, key)
+}
+
 func (replica *Replica) retryBlockedOperations(now time.Time) {
-	isBlocked := func(key volume.Key) bool {
-		return key.Kind != volume.KindListing && namespace.IsBlocked(replica.store, key)
-	}
 	replica.parked.operations = slices.DeleteFunc(replica.parked.operations, func(blocked blockedOperation) bool {
 		if blocked.attachment.isAbandoned() {
 			return true
 		}
-		if now.Before(blocked.retryTime) && slices.ContainsFunc(blocked.keys, isBlocked) {
+		if now.Before(blocked.retryTime) && !slices.ContainsFunc(blocked.keys, replica.isDecided) {
 			return false
 		}
 		replica.proposeOperation(blocked.call, now)

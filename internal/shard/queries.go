@@ -60,6 +60,9 @@ func (attempt *readAttempt) lookup(request *metapb.Lookup) syscall.Errno {
 	if inode != 0 && inode.Shard() == replica.id {
 		return attempt.getInode(inode, 0, firstExtentCount, firstInlineSize)
 	}
+	if entry.Type == syscall.S_IFDIR {
+		attempt.prefetchSiblings(key.Inode)
+	}
 	return 0
 }
 

@@ -31,12 +31,9 @@ type waiter struct {
 	finish     func()
 }
 
-func (release *releaseState) restore(previousIndex, restoredIndex uint64) {
+func (release *releaseState) restore(confirmedIndex, restoredIndex uint64) {
 	release.tracker = lease.NewTracker(restoredIndex)
-	if previousIndex > release.restoredIndex {
-		release.heldIndex = previousIndex
-	}
-	release.restoredIndex = restoredIndex
+	release.heldIndex, release.restoredIndex = confirmedIndex, restoredIndex
 }
 
 // No name is empty or contains a slash, so these two keys stand for aspects of a directory that only the tracker needs.
@@ -60,7 +57,7 @@ func (replica *Replica) trackChanges(entry *appliedEntry) {
 	tracker := replica.release.tracker
 	var involved volume.RegionSet
 	for _, loss := range entry.Losses {
-		tracker.Record(getLossKey(loss), loss.Regions, entry.index, 0)
+		tracker.RecordIndirect(getLossKey(loss), loss.Regions, entry.index, 0)
 		involved |= loss.Regions
 	}
 	fencedKeys := replica.getFencedKeys(entry.GetOperation())
@@ -73,7 +70,7 @@ func (replica *Replica) trackChanges(entry *appliedEntry) {
 		involved |= change.Holders
 		switch change.Key.Kind {
 		case volume.KindName:
-			tracker.Record(getAnyNameKey(change.Key.Inode), change.Holders, entry.index, fenceTerm)
+			tracker.RecordIndirect(getAnyNameKey(change.Key.Inode), change.Holders, entry.index, fenceTerm)
 		case volume.KindInode, volume.KindSubtree:
 			var ancestors lease.Condition
 			replica.collectAncestors(change.Chain, &ancestors)

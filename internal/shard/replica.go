@@ -26,6 +26,8 @@ type Environment struct {
 	Metrics *Metrics
 	// SendProgress delivers progress to the shard's replicas in the other regions. It must not block, and may lose it.
 	SendProgress func(progress *metapb.Progress)
+	// SendPrefetch delivers request to this region's replica of another shard. It must not block, and may lose it.
+	SendPrefetch func(request *metapb.PrefetchRequest)
 	// Fail stops the node because of a state that this release cannot run on.
 	Fail func(err error)
 }
@@ -98,7 +100,7 @@ func (replica *Replica) Restore(store kv.Reader, appliedIndex uint64) {
 	replica.mutex.Lock()
 	defer replica.mutex.Unlock()
 	now := time.Now()
-	replica.release.restore(replica.appliedIndex, appliedIndex)
+	replica.release.restore(replica.getConfirmedIndex(), appliedIndex)
 	replica.state, replica.store, replica.appliedIndex = state, store, appliedIndex
 	replica.regionLease.restartTimers(now)
 	// The snapshot does not say which keys changed.

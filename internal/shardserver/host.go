@@ -41,12 +41,13 @@ type Options struct {
 type Host struct {
 	Options
 	replicaMetrics *shard.Metrics
+	prefetches     chan *metapb.PrefetchRequest
 	replicas       [volume.MaxShardCount]atomic.Pointer[shard.Replica]
 }
 
 // NewHost registers the metadata services. Replicas are added through NewStateMachine.
 func NewHost(options Options) *Host {
-	host := &Host{Options: options, replicaMetrics: shard.NewMetrics(options.Metrics)}
+	host := &Host{Options: options, replicaMetrics: shard.NewMetrics(options.Metrics), prefetches: make(chan *metapb.PrefetchRequest, prefetchQueueLength)}
 	metapb.RegisterMetadataServer(host.Services.Allow(pki.RoleClient, pki.RoleAdmin), &metadataService{host: host})
 	metapb.RegisterShardsServer(host.Services.Allow(pki.RoleNode), &shardsService{host: host})
 	metapb.RegisterOwnershipServer(host.Services.Allow(pki.RoleClient, pki.RoleAdmin), &ownershipService{host: host})
@@ -68,7 +69,8 @@ func (hosted hostedReplica) Close() {
 // NewStateMachine is the raftgroup.Factory of shards.
 func (host *Host) NewStateMachine(group raftgroup.Group) raftgroup.StateMachine {
 	replica := shard.NewReplica(group, shard.Environment{
-		Region: host.Region, Logger: host.Logger, Metrics: host.replicaMetrics, SendProgress: host.sendProgress, Fail: host.Fail,
+		Region: host.Region, Logger: host.Logger, Metrics: host.replicaMetrics,
+		SendProgress: host.sendProgress, SendPrefetch: host.queuePrefetch, Fail: host.Fail,
 	})
 	host.replicas[replica.GetID()].Store(replica)
 	return hostedReplica{replica, host}

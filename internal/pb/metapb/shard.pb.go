@@ -1360,6 +1360,95 @@ func (x *TrafficResponse) GetLastHandoffIndex() uint64 {
 	return 0
 }
 
+// PrefetchRequest asks a replica to lease the subtrees of sibling directories for its region.
+type PrefetchRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Directories   []uint64               `protobuf:"fixed64,2,rep,packed,name=directories,proto3" json:"directories,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrefetchRequest) Reset() {
+	*x = PrefetchRequest{}
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrefetchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrefetchRequest) ProtoMessage() {}
+
+func (x *PrefetchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrefetchRequest.ProtoReflect.Descriptor instead.
+func (*PrefetchRequest) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *PrefetchRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *PrefetchRequest) GetDirectories() []uint64 {
+	if x != nil {
+		return x.Directories
+	}
+	return nil
+}
+
+type PrefetchResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrefetchResponse) Reset() {
+	*x = PrefetchResponse{}
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrefetchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrefetchResponse) ProtoMessage() {}
+
+func (x *PrefetchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrefetchResponse.ProtoReflect.Descriptor instead.
+func (*PrefetchResponse) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{19}
+}
+
 type LocateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Inode uint64                 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
@@ -1373,7 +1462,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[18]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1474,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[18]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1487,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LocateRequest) GetInode() uint64 {
@@ -1441,7 +1530,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[19]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1453,7 +1542,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[19]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1466,7 +1555,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Location) GetErrno() uint32 {
@@ -1527,7 +1616,7 @@ type GetOwnerRequest struct {
 
 func (x *GetOwnerRequest) Reset() {
 	*x = GetOwnerRequest{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1628,7 @@ func (x *GetOwnerRequest) String() string {
 func (*GetOwnerRequest) ProtoMessage() {}
 
 func (x *GetOwnerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1641,7 @@ func (x *GetOwnerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOwnerRequest.ProtoReflect.Descriptor instead.
 func (*GetOwnerRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetOwnerRequest) GetInode() uint64 {
@@ -1574,7 +1663,7 @@ type SetOwnerRequest struct {
 
 func (x *SetOwnerRequest) Reset() {
 	*x = SetOwnerRequest{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1675,7 @@ func (x *SetOwnerRequest) String() string {
 func (*SetOwnerRequest) ProtoMessage() {}
 
 func (x *SetOwnerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1688,7 @@ func (x *SetOwnerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOwnerRequest.ProtoReflect.Descriptor instead.
 func (*SetOwnerRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetOwnerRequest) GetInode() uint64 {
@@ -1634,7 +1723,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1735,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1748,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Owner) GetLocation() *Location {
@@ -1684,7 +1773,7 @@ type GetActivityRequest struct {
 
 func (x *GetActivityRequest) Reset() {
 	*x = GetActivityRequest{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1785,7 @@ func (x *GetActivityRequest) String() string {
 func (*GetActivityRequest) ProtoMessage() {}
 
 func (x *GetActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1798,7 @@ func (x *GetActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetActivityRequest.ProtoReflect.Descriptor instead.
 func (*GetActivityRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 type Activity struct {
@@ -1722,7 +1811,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1823,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1836,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Activity) GetBusySubtrees() []*BusySubtree {
@@ -1774,7 +1863,7 @@ type BusySubtree struct {
 
 func (x *BusySubtree) Reset() {
 	*x = BusySubtree{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[25]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1875,7 @@ func (x *BusySubtree) String() string {
 func (*BusySubtree) ProtoMessage() {}
 
 func (x *BusySubtree) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[25]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1888,7 @@ func (x *BusySubtree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BusySubtree.ProtoReflect.Descriptor instead.
 func (*BusySubtree) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BusySubtree) GetPath() []byte {
@@ -1829,7 +1918,7 @@ type SlowRequest struct {
 
 func (x *SlowRequest) Reset() {
 	*x = SlowRequest{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[26]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1930,7 @@ func (x *SlowRequest) String() string {
 func (*SlowRequest) ProtoMessage() {}
 
 func (x *SlowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[26]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1943,7 @@ func (x *SlowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowRequest.ProtoReflect.Descriptor instead.
 func (*SlowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SlowRequest) GetSession() uint64 {
@@ -1990,7 +2079,11 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\fwrite_counts\x18\x03 \x03(\rR\vwriteCounts\"y\n" +
 	"\x0fTrafficResponse\x128\n" +
 	"\x0eparent_records\x18\x01 \x03(\v2\x11.kivo.meta.RecordR\rparentRecords\x12,\n" +
-	"\x12last_handoff_index\x18\x02 \x01(\x04R\x10lastHandoffIndex\"Z\n" +
+	"\x12last_handoff_index\x18\x02 \x01(\x04R\x10lastHandoffIndex\"I\n" +
+	"\x0fPrefetchRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12 \n" +
+	"\vdirectories\x18\x02 \x03(\x06R\vdirectories\"\x12\n" +
+	"\x10PrefetchResponse\"Z\n" +
 	"\rLocateRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x14\n" +
 	"\x05child\x18\x02 \x01(\x06R\x05child\x12\x1d\n" +
@@ -2036,11 +2129,12 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\x0eREASON_TRAFFIC\x10\x02\x12\x11\n" +
 	"\rREASON_SHARED\x10\x03\x12\x11\n" +
 	"\rREASON_PARENT\x10\x04\x12\x13\n" +
-	"\x0fREASON_OPERATOR\x10\x052\xcb\x01\n" +
+	"\x0fREASON_OPERATOR\x10\x052\x90\x02\n" +
 	"\x06Shards\x12>\n" +
 	"\aExecute\x12\x19.kivo.meta.ExecuteRequest\x1a\x18.kivo.meta.CommandResult\x12H\n" +
 	"\x0fExchangeTraffic\x12\x19.kivo.meta.TrafficRequest\x1a\x1a.kivo.meta.TrafficResponse\x127\n" +
-	"\x06Locate\x12\x18.kivo.meta.LocateRequest\x1a\x13.kivo.meta.Location2\xc2\x01\n" +
+	"\x06Locate\x12\x18.kivo.meta.LocateRequest\x1a\x13.kivo.meta.Location\x12C\n" +
+	"\bPrefetch\x12\x1a.kivo.meta.PrefetchRequest\x1a\x1b.kivo.meta.PrefetchResponse2\xc2\x01\n" +
 	"\tOwnership\x128\n" +
 	"\bGetOwner\x12\x1a.kivo.meta.GetOwnerRequest\x1a\x10.kivo.meta.Owner\x128\n" +
 	"\bSetOwner\x12\x1a.kivo.meta.SetOwnerRequest\x1a\x10.kivo.meta.Owner\x12A\n" +
@@ -2059,7 +2153,7 @@ func file_internal_pb_metapb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_metapb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_pb_metapb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_pb_metapb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_pb_metapb_shard_proto_goTypes = []any{
 	(Reason)(0),                    // 0: kivo.meta.Reason
 	(*LogEntry)(nil),               // 1: kivo.meta.LogEntry
@@ -2080,23 +2174,25 @@ var file_internal_pb_metapb_shard_proto_goTypes = []any{
 	(*TrafficRequest)(nil),         // 16: kivo.meta.TrafficRequest
 	(*ChildTraffic)(nil),           // 17: kivo.meta.ChildTraffic
 	(*TrafficResponse)(nil),        // 18: kivo.meta.TrafficResponse
-	(*LocateRequest)(nil),          // 19: kivo.meta.LocateRequest
-	(*Location)(nil),               // 20: kivo.meta.Location
-	(*GetOwnerRequest)(nil),        // 21: kivo.meta.GetOwnerRequest
-	(*SetOwnerRequest)(nil),        // 22: kivo.meta.SetOwnerRequest
-	(*Owner)(nil),                  // 23: kivo.meta.Owner
-	(*GetActivityRequest)(nil),     // 24: kivo.meta.GetActivityRequest
-	(*Activity)(nil),               // 25: kivo.meta.Activity
-	(*BusySubtree)(nil),            // 26: kivo.meta.BusySubtree
-	(*SlowRequest)(nil),            // 27: kivo.meta.SlowRequest
-	(*Operation)(nil),              // 28: kivo.meta.Operation
-	(*NamespaceCommand)(nil),       // 29: kivo.meta.NamespaceCommand
-	(*NamespaceCommandResult)(nil), // 30: kivo.meta.NamespaceCommandResult
-	(*Key)(nil),                    // 31: kivo.meta.Key
-	(*Lookup)(nil),                 // 32: kivo.meta.Lookup
+	(*PrefetchRequest)(nil),        // 19: kivo.meta.PrefetchRequest
+	(*PrefetchResponse)(nil),       // 20: kivo.meta.PrefetchResponse
+	(*LocateRequest)(nil),          // 21: kivo.meta.LocateRequest
+	(*Location)(nil),               // 22: kivo.meta.Location
+	(*GetOwnerRequest)(nil),        // 23: kivo.meta.GetOwnerRequest
+	(*SetOwnerRequest)(nil),        // 24: kivo.meta.SetOwnerRequest
+	(*Owner)(nil),                  // 25: kivo.meta.Owner
+	(*GetActivityRequest)(nil),     // 26: kivo.meta.GetActivityRequest
+	(*Activity)(nil),               // 27: kivo.meta.Activity
+	(*BusySubtree)(nil),            // 28: kivo.meta.BusySubtree
+	(*SlowRequest)(nil),            // 29: kivo.meta.SlowRequest
+	(*Operation)(nil),              // 30: kivo.meta.Operation
+	(*NamespaceCommand)(nil),       // 31: kivo.meta.NamespaceCommand
+	(*NamespaceCommandResult)(nil), // 32: kivo.meta.NamespaceCommandResult
+	(*Key)(nil),                    // 33: kivo.meta.Key
+	(*Lookup)(nil),                 // 34: kivo.meta.Lookup
 }
 var file_internal_pb_metapb_shard_proto_depIdxs = []int32{
-	28, // 0: kivo.meta.LogEntry.operation:type_name -> kivo.meta.Operation
+	30, // 0: kivo.meta.LogEntry.operation:type_name -> kivo.meta.Operation
 	2,  // 1: kivo.meta.LogEntry.command:type_name -> kivo.meta.Command
 	6,  // 2: kivo.meta.LogEntry.acquire:type_name -> kivo.meta.Acquire
 	7,  // 3: kivo.meta.LogEntry.relinquish:type_name -> kivo.meta.Relinquish
@@ -2104,39 +2200,41 @@ var file_internal_pb_metapb_shard_proto_depIdxs = []int32{
 	9,  // 5: kivo.meta.LogEntry.renew:type_name -> kivo.meta.Renew
 	10, // 6: kivo.meta.LogEntry.expire:type_name -> kivo.meta.Expire
 	11, // 7: kivo.meta.LogEntry.failback:type_name -> kivo.meta.Failback
-	29, // 8: kivo.meta.Command.namespace:type_name -> kivo.meta.NamespaceCommand
+	31, // 8: kivo.meta.Command.namespace:type_name -> kivo.meta.NamespaceCommand
 	3,  // 9: kivo.meta.Command.fence:type_name -> kivo.meta.SessionList
 	3,  // 10: kivo.meta.Command.purge:type_name -> kivo.meta.SessionList
 	15, // 11: kivo.meta.Command.set_record:type_name -> kivo.meta.SetRecord
-	30, // 12: kivo.meta.CommandResult.namespace:type_name -> kivo.meta.NamespaceCommandResult
+	32, // 12: kivo.meta.CommandResult.namespace:type_name -> kivo.meta.NamespaceCommandResult
 	2,  // 13: kivo.meta.ExecuteRequest.command:type_name -> kivo.meta.Command
-	31, // 14: kivo.meta.Acquire.keys:type_name -> kivo.meta.Key
-	32, // 15: kivo.meta.Acquire.if_present:type_name -> kivo.meta.Lookup
-	31, // 16: kivo.meta.Relinquish.keys:type_name -> kivo.meta.Key
+	33, // 14: kivo.meta.Acquire.keys:type_name -> kivo.meta.Key
+	34, // 15: kivo.meta.Acquire.if_present:type_name -> kivo.meta.Lookup
+	33, // 16: kivo.meta.Relinquish.keys:type_name -> kivo.meta.Key
 	13, // 17: kivo.meta.Renew.progress:type_name -> kivo.meta.Progress
 	0,  // 18: kivo.meta.Record.reason:type_name -> kivo.meta.Reason
 	14, // 19: kivo.meta.SetRecord.record:type_name -> kivo.meta.Record
 	17, // 20: kivo.meta.TrafficRequest.children:type_name -> kivo.meta.ChildTraffic
 	14, // 21: kivo.meta.TrafficResponse.parent_records:type_name -> kivo.meta.Record
 	14, // 22: kivo.meta.Location.record:type_name -> kivo.meta.Record
-	20, // 23: kivo.meta.Owner.location:type_name -> kivo.meta.Location
-	26, // 24: kivo.meta.Activity.busy_subtrees:type_name -> kivo.meta.BusySubtree
-	27, // 25: kivo.meta.Activity.slow_requests:type_name -> kivo.meta.SlowRequest
-	20, // 26: kivo.meta.BusySubtree.location:type_name -> kivo.meta.Location
+	22, // 23: kivo.meta.Owner.location:type_name -> kivo.meta.Location
+	28, // 24: kivo.meta.Activity.busy_subtrees:type_name -> kivo.meta.BusySubtree
+	29, // 25: kivo.meta.Activity.slow_requests:type_name -> kivo.meta.SlowRequest
+	22, // 26: kivo.meta.BusySubtree.location:type_name -> kivo.meta.Location
 	5,  // 27: kivo.meta.Shards.Execute:input_type -> kivo.meta.ExecuteRequest
 	16, // 28: kivo.meta.Shards.ExchangeTraffic:input_type -> kivo.meta.TrafficRequest
-	19, // 29: kivo.meta.Shards.Locate:input_type -> kivo.meta.LocateRequest
-	21, // 30: kivo.meta.Ownership.GetOwner:input_type -> kivo.meta.GetOwnerRequest
-	22, // 31: kivo.meta.Ownership.SetOwner:input_type -> kivo.meta.SetOwnerRequest
-	24, // 32: kivo.meta.Ownership.GetActivity:input_type -> kivo.meta.GetActivityRequest
-	4,  // 33: kivo.meta.Shards.Execute:output_type -> kivo.meta.CommandResult
-	18, // 34: kivo.meta.Shards.ExchangeTraffic:output_type -> kivo.meta.TrafficResponse
-	20, // 35: kivo.meta.Shards.Locate:output_type -> kivo.meta.Location
-	23, // 36: kivo.meta.Ownership.GetOwner:output_type -> kivo.meta.Owner
-	23, // 37: kivo.meta.Ownership.SetOwner:output_type -> kivo.meta.Owner
-	25, // 38: kivo.meta.Ownership.GetActivity:output_type -> kivo.meta.Activity
-	33, // [33:39] is the sub-list for method output_type
-	27, // [27:33] is the sub-list for method input_type
+	21, // 29: kivo.meta.Shards.Locate:input_type -> kivo.meta.LocateRequest
+	19, // 30: kivo.meta.Shards.Prefetch:input_type -> kivo.meta.PrefetchRequest
+	23, // 31: kivo.meta.Ownership.GetOwner:input_type -> kivo.meta.GetOwnerRequest
+	24, // 32: kivo.meta.Ownership.SetOwner:input_type -> kivo.meta.SetOwnerRequest
+	26, // 33: kivo.meta.Ownership.GetActivity:input_type -> kivo.meta.GetActivityRequest
+	4,  // 34: kivo.meta.Shards.Execute:output_type -> kivo.meta.CommandResult
+	18, // 35: kivo.meta.Shards.ExchangeTraffic:output_type -> kivo.meta.TrafficResponse
+	22, // 36: kivo.meta.Shards.Locate:output_type -> kivo.meta.Location
+	20, // 37: kivo.meta.Shards.Prefetch:output_type -> kivo.meta.PrefetchResponse
+	25, // 38: kivo.meta.Ownership.GetOwner:output_type -> kivo.meta.Owner
+	25, // 39: kivo.meta.Ownership.SetOwner:output_type -> kivo.meta.Owner
+	27, // 40: kivo.meta.Ownership.GetActivity:output_type -> kivo.meta.Activity
+	34, // [34:41] is the sub-list for method output_type
+	27, // [27:34] is the sub-list for method input_type
 	27, // [27:27] is the sub-list for extension type_name
 	27, // [27:27] is the sub-list for extension extendee
 	0,  // [0:27] is the sub-list for field type_name
@@ -2165,14 +2263,14 @@ func file_internal_pb_metapb_shard_proto_init() {
 		(*Command_Purge)(nil),
 		(*Command_SetRecord)(nil),
 	}
-	file_internal_pb_metapb_shard_proto_msgTypes[21].OneofWrappers = []any{}
+	file_internal_pb_metapb_shard_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_metapb_shard_proto_rawDesc), len(file_internal_pb_metapb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

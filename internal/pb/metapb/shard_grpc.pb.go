@@ -22,6 +22,7 @@ const (
 	Shards_Execute_FullMethodName         = "/kivo.meta.Shards/Execute"
 	Shards_ExchangeTraffic_FullMethodName = "/kivo.meta.Shards/ExchangeTraffic"
 	Shards_Locate_FullMethodName          = "/kivo.meta.Shards/Locate"
+	Shards_Prefetch_FullMethodName        = "/kivo.meta.Shards/Prefetch"
 )
 
 // ShardsClient is the client API for Shards service.
@@ -33,6 +34,7 @@ type ShardsClient interface {
 	Execute(ctx context.Context, in *ExecuteRequest, opts ...grpc.CallOption) (*CommandResult, error)
 	ExchangeTraffic(ctx context.Context, in *TrafficRequest, opts ...grpc.CallOption) (*TrafficResponse, error)
 	Locate(ctx context.Context, in *LocateRequest, opts ...grpc.CallOption) (*Location, error)
+	Prefetch(ctx context.Context, in *PrefetchRequest, opts ...grpc.CallOption) (*PrefetchResponse, error)
 }
 
 type shardsClient struct {
@@ -73,6 +75,16 @@ func (c *shardsClient) Locate(ctx context.Context, in *LocateRequest, opts ...gr
 	return out, nil
 }
 
+func (c *shardsClient) Prefetch(ctx context.Context, in *PrefetchRequest, opts ...grpc.CallOption) (*PrefetchResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PrefetchResponse)
+	err := c.cc.Invoke(ctx, Shards_Prefetch_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ShardsServer is the server API for Shards service.
 // All implementations must embed UnimplementedShardsServer
 // for forward compatibility.
@@ -82,6 +94,7 @@ type ShardsServer interface {
 	Execute(context.Context, *ExecuteRequest) (*CommandResult, error)
 	ExchangeTraffic(context.Context, *TrafficRequest) (*TrafficResponse, error)
 	Locate(context.Context, *LocateRequest) (*Location, error)
+	Prefetch(context.Context, *PrefetchRequest) (*PrefetchResponse, error)
 	mustEmbedUnimplementedShardsServer()
 }
 
@@ -100,6 +113,9 @@ func (UnimplementedShardsServer) ExchangeTraffic(context.Context, *TrafficReques
 }
 func (UnimplementedShardsServer) Locate(context.Context, *LocateRequest) (*Location, error) {
 	return nil, status.Error(codes.Unimplemented, "method Locate not implemented")
+}
+func (UnimplementedShardsServer) Prefetch(context.Context, *PrefetchRequest) (*PrefetchResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Prefetch not implemented")
 }
 func (UnimplementedShardsServer) mustEmbedUnimplementedShardsServer() {}
 func (UnimplementedShardsServer) testEmbeddedByValue()                {}
@@ -176,6 +192,24 @@ func _Shards_Locate_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Shards_Prefetch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PrefetchRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ShardsServer).Prefetch(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Shards_Prefetch_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ShardsServer).Prefetch(ctx, req.(*PrefetchRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Shards_ServiceDesc is the grpc.ServiceDesc for Shards service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -194,6 +228,10 @@ var Shards_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Locate",
 			Handler:    _Shards_Locate_Handler,
+		},
+		{
+			MethodName: "Prefetch",
+			Handler:    _Shards_Prefetch_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
