@@ -46,7 +46,7 @@ func (inodes *InodeClient) LookupCached(directory Inode, name string) (Entry, bo
 		return Entry{}, false
 	}
 	nameView, _ := inodes.cache.GetName(key)
-	if !nameView.IsLeased() || nameView.Inode == 0 || inodes.writes.HasChanges(nameView.Inode) {
+	if !nameView.IsLeased() || nameView.Inode == 0 || inodes.writes.HasChanges(nameView.Inode) || inodes.transactions.HasUnresolved(nameView.Inode) {
 		return Entry{}, false
 	}
 	inodeView, _ := inodes.cache.GetInode(nameView.Inode)
@@ -148,6 +148,9 @@ func (inodes *InodeClient) getBase(ctx context.Context, overlay *writeback.Overl
 
 // getAttributes returns the answer to query with this client's buffered changes.
 func (inodes *InodeClient) getAttributes(ctx context.Context, query metareader.Query) (Attributes, error) {
+	if err := inodes.transactions.WaitForResolutions(ctx, query.Inode); err != nil {
+		return Attributes{}, err
+	}
 	overlay, err := inodes.writes.GetOverlay(ctx, query.Inode, nil)
 	if err != nil {
 		return Attributes{}, err
