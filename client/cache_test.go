@@ -274,3 +274,26 @@ func TestRedundantChmodCommitsInBackground(t *testing.T) {
 		require.True(t, east.stat("file").ChangeTime.After(after))
 	})
 }
+
+func TestOpenSucceedsIfFileIsReplacedDuringStall(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		west, east, ctx := connectClient(t, cluster, "west"), connectClient(t, cluster, "east"), t.Context()
+		// This client never acknowledges the recall, so the file is unreadable for a lease term.
+		silent := connectClient(t, cluster, "east")
+		east.save("file", []byte("old"))
+		silent.waitUntilWarm(func() { silent.stat("file") })
+		inode := west.stat("file").Inode
+		cluster.Partition(silent.host.Name)
+		var remover sync.WaitGroup
+		remover.Go(func() { assert.NoError(t, east.Remove(ctx, "file")) })
+		waitUntil(t, "the file has no link", func() bool {
+			attributes, err := west.Inodes().GetAttributes(ctx, inode)
+			require.NoError(t, err)
+			return attributes.LinkCount == 0
+		})
+		remover.Wait()
+		handle, _, err := west.Inodes().Open(ctx, inode, os.O_RDONLY)
+		require.NoError(t, err)
+		handle.Release()
+	})
+}

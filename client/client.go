@@ -201,7 +201,7 @@ func connectInodeClient(ctx context.Context, endpoint transport.Endpoint, region
 		MountName:      options.Name,
 		Listener:       listener{inodes},
 		PrepareSession: inodes.locks.PrepareSession,
-		ListOpenInodes: inodes.writes.ListInodes,
+		ListOpenInodes: inodes.listOpenInodes,
 		Logger:         options.Logger,
 		Registerer:     options.Registerer,
 	})

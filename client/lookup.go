@@ -61,7 +61,12 @@ func (inodes *InodeClient) lookupKey(ctx context.Context, key volume.Key, start 
 	if inode := inodes.writes.FindPendingName(key); inode != 0 {
 		return metacache.NameView{Validity: metacache.Validity{Stamp: inodes.cache.NewStamp()}, Inode: inode, Type: syscall.S_IFREG}, nil
 	}
-	return inodes.metadata.Lookup(ctx, key, start)
+	view, err := inodes.metadata.Lookup(ctx, key, start)
+	if err == nil && view.Type == syscall.S_IFREG && time.Since(view.GetTrueTime()) > maxUnlinkedAge-stallTime {
+		// The answer is too old to let an open succeed if the file is replaced next; see recentLinks.
+		return inodes.metadata.Lookup(ctx, key, inodes.cache.NextTick())
+	}
+	return view, err
 }
 
 func (inodes *InodeClient) lookupEntry(ctx context.Context, directory Inode, name string, acceptsOutdated bool) (Entry, error) {
@@ -148,6 +153,9 @@ func (inodes *InodeClient) getBase(ctx context.Context, overlay *writeback.Overl
 
 // getAttributes returns the answer to query with this client's buffered changes.
 func (inodes *InodeClient) getAttributes(ctx context.Context, query metareader.Query) (Attributes, error) {
+	if inodes.recentLinks.beginCall(query.Inode) {
+		defer inodes.recentLinks.endCall(query.Inode, time.Now())
+	}
 	if err := inodes.transactions.WaitForResolutions(ctx, query.Inode); err != nil {
 		return Attributes{}, err
 	}

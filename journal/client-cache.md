@@ -33,7 +33,8 @@ lock acquisition. That leaves one trip (reasoned; an append to a shared file mea
 An open that pays no trip could miss a collection round. Revalidating after each round was the first design, but a reader
 racing with a rename over its file would still have seen `ESTALE`. Instead, rounds ignore inodes unlinked in the last 10 s,
 and a first open needs evidence under 2 s old that the inode had a link. That evidence was first kept in the cache entry, which
-the client's own rename across shards removes; it now has a table of its own.
+the client's own rename across shards removes; it now has a table of its own. A call that stalls between the lookup and the
+open keeps the evidence fresh, and lists the inode in collection rounds meanwhile.
 
 ## Revalidation
 
