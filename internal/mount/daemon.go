@@ -16,15 +16,18 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/supervisor"
 )
 
 const (
-	// connectTimeout bounds one attempt to open a session and resolve the root.
+	// connectTimeout bounds the first daemon's only attempt to open a session and resolve the root.
 	connectTimeout = 20 * time.Second
-	// reconnectDelay is the time between the attempts of a restarted daemon.
-	reconnectDelay = 500 * time.Millisecond
+	// reconnectTimeout bounds each attempt of a restarted daemon, and reconnectDelay is the time between them.
+	reconnectTimeout = 5 * time.Second
+	reconnectDelay   = 500 * time.Millisecond
 	// restartWaitTimeout is how long a restarted daemon holds requests before it fails them for lack of a session.
 	restartWaitTimeout = 10 * time.Second
 )
@@ -102,15 +105,24 @@ func (fileSystem *fileSystem) connect(ctx context.Context) (*client.Client, erro
 }
 
 func (fileSystem *fileSystem) connectOnce(ctx context.Context) (*client.Client, error) {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	timeout := connectTimeout
+	if fileSystem.isRestart {
+		timeout = reconnectTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	// A failed attempt leaves its metrics registered, so each has its own registry.
+	registry := prometheus.NewRegistry()
 	options := fileSystem.options.Client
-	options.Observer = fileSystem.cache
+	options.Observer, options.Registerer = fileSystem.cache, registry
 	connection, err := client.Connect(ctx, options)
 	if err != nil {
 		return nil, err
 	}
 	root, err := fileSystem.resolveRoot(ctx, connection)
+	if err == nil {
+		err = fileSystem.options.Client.Registerer.Register(registry)
+	}
 	if err != nil {
 		return nil, errors.Join(err, connection.Close(ctx))
 	}

@@ -93,7 +93,7 @@ func TestKilledDaemonIsRestarted(t *testing.T) {
 		require.ErrorIs(t, dirty.Sync(), unix.EIO)
 		require.ErrorIs(t, dirty.Close(), unix.EIO)
 		assert.Equal(t, 1, cluster.sumMetric(t, "kivo_mount_failed_closes_total"))
-		log, err := os.ReadFile(devcluster.GetLogPath(cluster.Directory, "west-0"))
+		log, err := os.ReadFile(cluster.getWestMount().Log)
 		require.NoError(t, err)
 		assert.Contains(t, string(log), "close failed")
 		// The kernel must not keep a write that the volume lost.
@@ -184,6 +184,8 @@ func TestCutOffMountIsInterruptedAndUnmounted(t *testing.T) {
 	runOnCluster(t, func(cluster *testCluster) {
 		mountPoint, stateFile := cluster.addMount(t)
 		cluster.Fault(devcluster.Partition, "west")
+		// The other mount of the west restarts its daemon meanwhile. The fault would wait until that is ready.
+		require.NoError(t, unix.Kill(cluster.getWestMount().PID, unix.SIGKILL))
 
 		// The session outlasts these steps, so without signals the calls would still be waiting.
 		command := exec.Command("mkdir", mountPoint+"/directory")
@@ -205,5 +207,12 @@ func TestCutOffMountIsInterruptedAndUnmounted(t *testing.T) {
 		require.NoError(t, err, "%s", output)
 		assert.False(t, supervisor.IsMountPoint(mountPoint))
 		waitUntil(t, "the supervisor has exited", func() bool { return !isPresent(stateFile) })
+
+		require.ErrorIs(t, os.Mkdir(cluster.west+"/new", 0o755), unix.EIO)
+		cluster.Fault(devcluster.Heal, "west")
+		waitUntil(t, "the restarted daemon has a session", func() bool { return os.Mkdir(cluster.west+"/new", 0o755) == nil })
+		messages, err := os.ReadFile(cluster.getWestMount().Log)
+		require.NoError(t, err)
+		assert.Equal(t, 1, bytes.Count(messages, []byte("daemon exited")))
 	})
 }

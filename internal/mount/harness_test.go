@@ -92,10 +92,13 @@ func (cluster *testCluster) addMount(t *testing.T, flags ...string) (mountPoint,
 	return mountPoint, stateFile
 }
 
+func (cluster *testCluster) getWestMount() devcluster.Member {
+	return cluster.Mounts[slices.IndexFunc(cluster.Mounts, func(mount devcluster.Member) bool { return mount.Name == "west-0" })]
+}
+
 // sumMetric returns the sum of the western mount's samples whose name and labels match pattern.
 func (cluster *testCluster) sumMetric(t *testing.T, pattern string) (sum int) {
-	index := slices.IndexFunc(cluster.Mounts, func(mount devcluster.Member) bool { return mount.Name == "west-0" })
-	response, err := http.Get("http://" + cluster.Mounts[index].HTTPAddress + "/metrics")
+	response, err := http.Get("http://" + cluster.getWestMount().HTTPAddress + "/metrics")
 	require.NoError(t, err)
 	body, err := io.ReadAll(response.Body)
 	require.NoError(t, errors.Join(err, response.Body.Close()))
