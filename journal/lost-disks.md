@@ -17,7 +17,7 @@ Three rules came from working through failures:
 - **Founding needs every founding peer.** Otherwise a wiped node and a node that never started could found a second history.
 - **A peer's messages count only once its boot is on the receiver's disk.** Otherwise it could help commit an entry, be wiped, and
   return as a stranger.
-- **Nothing is deleted on detection.** The first design wiped the replicas at once. A whole cluster restored from backups of different
+- **Nothing is deleted on detection.** The first plan, never built, was to wipe the replicas at once. A whole cluster restored from backups of different
   moments would then have erased itself. Stale state now stays until a snapshot replaces it, which proves a quorum without it.
 
 ## Corruption
