@@ -26,14 +26,14 @@ hub pauses all writes for one election. In the prototype, a hand-written WAL sav
 ## Early commit by itself
 
 Measured with `BenchmarkReplication`: 16 shards, three hosts in one process, a real disk, simulated delay, no sockets or TLS. The
-32-core machine had a load average of 110 to 180 from other work, which inflates every tail. Ranges cover three alternating runs.
+machine was an otherwise idle 32-core EPYC. Times are in ms, and ranges cover three alternating runs.
 
 | Rate | Early commit | p50 east | p50 west | p50 europe | p99 west | Envelopes per entry |
 |---|---|---|---|---|---|---|
-| 300/s | off | 32.1–32.2 | 63.0–63.3 | 103.1–103.3 | 67–70 | 8.9–9.2 |
-| 300/s | on | 32.3–32.6 | 32.6–32.7 | 72.6–72.9 | 39 | 6.1–6.2 |
-| 30,000/s | off | 35–40 | 68–75 | 108–115 | 96–173 | 0.3–0.5 |
-| 30,000/s | on | 34–40 | 34–41 | 74–82 | 55–123 | 0.3–0.7 |
+| 300/s | off | 31.6–31.7 | 62.6–62.7 | 102.7 | 64–65 | 9.4–9.5 |
+| 300/s | on | 31.7–31.8 | 31.8 | 71.9 | 33–35 | 6.4 |
+| 30,000/s | off | 31.8–32.1 | 62.3–62.9 | 102.3–102.8 | 69–73 | 0.9–1.1 |
+| 30,000/s | on | 31.7–31.9 | 31.9–32.1 | 71.9–72.1 | 38–41 | 1.0–1.1 |
 
 In virtual time the figures are exact, and tests assert them: 30/60/100 ms without, 30/30/70 ms with. Early commit also makes
 Raft's commit broadcast and its acknowledgement redundant, so they are not sent. The switch that turns it off is for this benchmark only.
@@ -45,8 +45,8 @@ one round trip where a read index takes two.
 ## CPU
 
 The prototype sent 8 to 9 messages per entry. Here one event loop steps all groups, so an iteration produces one envelope per peer and
-one log write, and batches grow with load without any timer. At 30,000 entries/s the three replicas together took 84–120 µs of CPU per
-entry, including one state write each. A busier machine makes larger batches, so the low end flatters it. The prototype's 276–290 µs
+one log write, and batches grow with load without any timer. At 30,000 entries/s the three replicas together took 117–135 µs of CPU per
+entry, including one state write each. An overloaded machine makes larger batches, and took as little as 84 µs. The prototype's 276–290 µs
 is from a different program at half the rate, not an alternating comparison.
 
 A profile of the hub of a dev cluster at 4,500 saves/s put the event loop at 7% of the node's CPU, and applying at 29%. A third of
@@ -69,9 +69,11 @@ europe off for 7.5 s at 30,000 entries/s, and times west meanwhile and during th
 | 128 MiB/s | 110–140 | 244, 288 | 374, 394 |
 | 128 MiB/s | 80–100 | 113, 85 | 163, 127 |
 | 128 MiB/s, plus 1 KiB per entry (kept) | 90–95 | 89, 54 | 117, 87 |
+| 128 MiB/s | idle | 88, 50, 42 | 230, 144, 80 |
+| 128 MiB/s, plus 1 KiB per entry | idle | 45, 41, 48 | 69, 81, 104 |
 
 Pacing by bytes was a wrong guess and gained nothing measurable: 128 MiB/s of 300-byte entries is about all that the loop can decode.
-With the charge per entry, no iteration took over 40 ms. One more run of each of the first two rows, at a load average of 170 to 180,
+With the charge per entry, no iteration took over 40 ms in the two runs that timed them. On the idle machine the gain is in the worst runs only. One more run of each of the first two rows, at a load average of 170 to 180,
 aborted on a refused proposal.
 
 ## State store

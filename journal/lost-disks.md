@@ -14,7 +14,7 @@ while with a peer that saw little would overtake the count that another peer rem
 
 Three rules came from working through failures:
 
-- **Founding needs every founding peer.** Otherwise a wiped node and a node that never started could found a second history.
+- **Founding needs an answer from every listed node.** Otherwise a wiped node and a node that never started could found a second history.
 - **A peer's messages count only once its boot is on the receiver's disk.** Otherwise it could help commit an entry, be wiped, and
   return as a stranger.
 - **Nothing is deleted on detection.** The first plan, never built, was to wipe the replicas at once. A whole cluster restored from backups of different
@@ -45,3 +45,7 @@ Both runs had two nodes per region, under `kivo verify`, on a heavily loaded mac
 - 18 injected faults: all three wiped and three restored disks were detected, and no other restart was taken for one. One wiped node was
   a voter again 1.4 s after it started. The safety checks passed. The availability check did not: one mount returned `ESTALE` for paths
   in relocated directories.
+- After all three founders had been replaced and wiped, `kivo dev up` started them again. They heard only each other, founded a second,
+  empty volume, and the mounts used it. Founding had needed only the peers that share a group. It now needs the added nodes too, a removed
+  node asks for the map and exits, and `kivo node remove` retires the node's configuration. Three wiped founders whose `cluster.yaml`
+  lists no added node can still do this; nothing distinguishes them from a new cluster.

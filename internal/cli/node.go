@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -38,7 +39,7 @@ Data moves only between the nodes of one region, and keeps three copies througho
 		newNodeCompareCommand(global),
 		newNodeDrainCommand(global, "drain", "Move all data off a node", "is drained and can be stopped", (*membership.Client).DrainNode),
 		newNodeDrainCommand(global, "remove", "Drain a node, live or dead, and remove it for good",
-			"is removed: stop it and delete its data directory", (*membership.Client).RemoveNode),
+			"is removed and exits: disable its service and delete its data directory", newNodeRemover(global)),
 	)
 	return command
 }
@@ -175,10 +176,27 @@ func getAddedMembers(cluster *config.Cluster, clusterMap *clusterpb.ClusterMap) 
 	return members
 }
 
-func newNodeDrainCommand(
-	global *globalOptions, verb, summary, outcome string,
-	drain func(*membership.Client, context.Context, *clusterpb.Node, func(*membershippb.DrainProgress)) error,
-) *cobra.Command {
+type drainFunc func(*membership.Client, context.Context, *clusterpb.Node, func(*membershippb.DrainProgress)) error
+
+// newNodeRemover also renames the node's configuration in the cluster directory, if that is here, so that nothing starts it again.
+func newNodeRemover(global *globalOptions) drainFunc {
+	return func(client *membership.Client, ctx context.Context, node *clusterpb.Node, onProgress func(*membershippb.DrainProgress)) error {
+		path, err := global.getConfigPath()
+		if err != nil {
+			return err
+		}
+		if err := client.RemoveNode(ctx, node, onProgress); err != nil {
+			return err
+		}
+		nodePath := provision.GetNodePath(filepath.Dir(path), node.Name)
+		if err := os.Rename(nodePath, nodePath+".removed"); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return fmt.Errorf("node %q is removed, but its configuration remains: %w", node.Name, err)
+		}
+		return nil
+	}
+}
+
+func newNodeDrainCommand(global *globalOptions, verb, summary, outcome string, drain drainFunc) *cobra.Command {
 	return &cobra.Command{
 		Use:   verb + " NAME",
 		Short: summary,

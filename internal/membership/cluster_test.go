@@ -134,7 +134,15 @@ func TestReplaceNodeUnderLoad(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 		defer cancel()
 		require.NoError(t, admin.RemoveNode(ctx, founder, ignoreProgress))
-		cluster.Wipe("east-node-0")
+		for _, fault := range []func(string){cluster.Start, cluster.Wipe} {
+			fault(founder.Name)
+			cluster.Start(founder.Name)
+			select {
+			case <-cluster.Node(founder.Name).Done():
+			case <-time.After(time.Minute):
+			}
+			require.ErrorContains(t, cluster.TakeFailure(founder.Name), "has been removed")
+		}
 		load.verifyAfterLossOf("west")
 	})
 }

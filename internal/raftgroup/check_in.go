@@ -144,13 +144,13 @@ func (host *Host) advanceCheckIn() {
 	}
 	isLost, hasRemoteWitness, hasAllAnswers := false, false, true
 	generation := host.disk.Generation
-	ownRegion := clustermap.GetNode(host.clusterMap, host.config.Node).GetRegion()
+	self := clustermap.GetNode(host.clusterMap, host.config.Node)
 	for _, peer := range host.getOtherNodes() {
 		hasAllAnswers = hasAllAnswers && peer.answer != nil
 		if peer.isVerified {
 			isLost = isLost || hasLostState(host.disk, peer.answer.Position)
 			generation = max(generation, peer.answer.Position.GetGeneration())
-			hasRemoteWitness = hasRemoteWitness || clustermap.GetNode(host.clusterMap, peer.id).Region != ownRegion
+			hasRemoteWitness = hasRemoteWitness || clustermap.GetNode(host.clusterMap, peer.id).Region != self.GetRegion()
 		}
 	}
 	isComplete := hasRemoteWitness && (hasAllAnswers || time.Now().After(host.checkInDeadline))
@@ -164,25 +164,12 @@ func (host *Host) advanceCheckIn() {
 		host.finishCheckIn()
 	case !host.disk.IsInitialized && !isFounder && isComplete:
 		host.startGeneration(0)
-	case !host.disk.IsInitialized && isFounder && host.haveFoundingPeersAnswered():
+	case !host.disk.IsInitialized && isFounder && hasAllAnswers && !clustermap.IsRemoved(self):
+		// An empty disk is new only if no listed node has seen this one before.
+		// Otherwise two empty disks could found a second history.
 		host.createFoundingReplicas()
 		host.finishCheckIn()
 	}
-}
-
-// haveFoundingPeersAnswered reports whether every node that shares a founding
-// group with this one has answered. An empty disk is new only if none of them
-// has seen the node before; otherwise two empty disks could found a second history.
-func (host *Host) haveFoundingPeersAnswered() bool {
-	for _, slot := range host.slots {
-		placement := GetPlacement(host.foundingMap, slot.group)
-		if clustermap.IsAssigned(placement, host.config.Node) && slices.ContainsFunc(placement.Nodes, func(node uint32) bool {
-			return volume.NodeID(node) != host.config.Node && host.getPeer(volume.NodeID(node)).answer == nil
-		}) {
-			return false
-		}
-	}
-	return true
 }
 
 // createFoundingReplicas starts each group at index 1, so that no log reaches

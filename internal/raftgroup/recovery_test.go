@@ -118,6 +118,20 @@ func TestEmptyNodesDoNotFoundAClusterWithoutTheThird(t *testing.T) {
 	})
 }
 
+// The first three nodes hold every replica of shard 0, and still need the others' answers.
+func TestEmptyNodesDoNotFoundAGroupWithoutTheOtherListedNodes(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 6}, func(t *testing.T, cluster *testCluster) {
+		for _, node := range cluster.getNodes() {
+			cluster.replaceDisk(node, vfs.NewCrashableMem())
+		}
+		for _, node := range []volume.NodeID{east, west, europe} {
+			cluster.start(node)
+		}
+		time.Sleep(time.Minute)
+		require.False(t, cluster.getHost(east).GetStatus().IsCheckedIn)
+	})
+}
+
 func (cluster *testCluster) moveGroup(group GroupID, target volume.NodeID) {
 	cluster.changePlacement(target, group, func(placement *clusterpb.Placement) { placement.IncomingNode = uint32(target) })
 	cluster.waitUntil("the incoming replica has caught up", func() bool { return cluster.getStatus(target, group).IsCaughtUp })

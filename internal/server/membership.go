@@ -25,6 +25,7 @@ func (node *Node) startMembership() {
 		service.Run(ctx)
 		return nil
 	})
+	node.Go(service.WatchForRemoval)
 }
 
 func (node *Node) getMembershipReport() *membershippb.NodeReport {

@@ -58,6 +58,42 @@ func (*NodeReportRequest) Descriptor() ([]byte, []int) {
 	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{0}
 }
 
+type ClusterMapRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterMapRequest) Reset() {
+	*x = ClusterMapRequest{}
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterMapRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterMapRequest) ProtoMessage() {}
+
+func (x *ClusterMapRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterMapRequest.ProtoReflect.Descriptor instead.
+func (*ClusterMapRequest) Descriptor() ([]byte, []int) {
+	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{1}
+}
+
 // NodeReport says what a node holds.
 type NodeReport struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -77,7 +113,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[1]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -89,7 +125,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[1]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -102,7 +138,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{1}
+	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *NodeReport) GetMapVersion() uint64 {
@@ -159,7 +195,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[2]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -171,7 +207,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[2]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -184,7 +220,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{2}
+	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReplicaReport) GetGroup() uint32 {
@@ -217,7 +253,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[3]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -229,7 +265,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[3]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -242,7 +278,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{3}
+	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CompareRequest) GetGroup() uint32 {
@@ -262,7 +298,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[4]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +310,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[4]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +323,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Comparison) GetIndex() uint64 {
@@ -313,7 +349,7 @@ type NodeRequest struct {
 
 func (x *NodeRequest) Reset() {
 	*x = NodeRequest{}
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[5]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -325,7 +361,7 @@ func (x *NodeRequest) String() string {
 func (*NodeRequest) ProtoMessage() {}
 
 func (x *NodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[5]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -338,7 +374,7 @@ func (x *NodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRequest.ProtoReflect.Descriptor instead.
 func (*NodeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeRequest) GetNode() uint32 {
@@ -359,7 +395,7 @@ type DrainProgress struct {
 
 func (x *DrainProgress) Reset() {
 	*x = DrainProgress{}
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[6]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +407,7 @@ func (x *DrainProgress) String() string {
 func (*DrainProgress) ProtoMessage() {}
 
 func (x *DrainProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[6]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +420,7 @@ func (x *DrainProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainProgress.ProtoReflect.Descriptor instead.
 func (*DrainProgress) Descriptor() ([]byte, []int) {
-	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DrainProgress) GetRaftGroupCount() uint32 {
@@ -410,7 +446,7 @@ type OutTimeoutRequest struct {
 
 func (x *OutTimeoutRequest) Reset() {
 	*x = OutTimeoutRequest{}
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[7]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +458,7 @@ func (x *OutTimeoutRequest) String() string {
 func (*OutTimeoutRequest) ProtoMessage() {}
 
 func (x *OutTimeoutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[7]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +471,7 @@ func (x *OutTimeoutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutTimeoutRequest.ProtoReflect.Descriptor instead.
 func (*OutTimeoutRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OutTimeoutRequest) GetNanoseconds() int64 {
@@ -450,7 +486,8 @@ var File_internal_pb_membershippb_membership_proto protoreflect.FileDescriptor
 const file_internal_pb_membershippb_membership_proto_rawDesc = "" +
 	"\n" +
 	")internal/pb/membershippb/membership.proto\x12\x0fkivo.membership\x1a'internal/pb/clusterpb/cluster_map.proto\"\x13\n" +
-	"\x11NodeReportRequest\"\xdb\x02\n" +
+	"\x11NodeReportRequest\"\x13\n" +
+	"\x11ClusterMapRequest\"\xdb\x02\n" +
 	"\n" +
 	"NodeReport\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
@@ -478,9 +515,10 @@ const file_internal_pb_membershippb_membership_proto_rawDesc = "" +
 	"\x10raft_group_count\x18\x01 \x01(\rR\x0eraftGroupCount\x122\n" +
 	"\x15placement_group_count\x18\x02 \x01(\rR\x13placementGroupCount\"5\n" +
 	"\x11OutTimeoutRequest\x12 \n" +
-	"\vnanoseconds\x18\x01 \x01(\x03R\vnanoseconds2b\n" +
+	"\vnanoseconds\x18\x01 \x01(\x03R\vnanoseconds2\xb1\x01\n" +
 	"\x0eMembershipPeer\x12P\n" +
-	"\rGetNodeReport\x12\".kivo.membership.NodeReportRequest\x1a\x1b.kivo.membership.NodeReport2\xc1\x03\n" +
+	"\rGetNodeReport\x12\".kivo.membership.NodeReportRequest\x1a\x1b.kivo.membership.NodeReport\x12M\n" +
+	"\rGetClusterMap\x12\".kivo.membership.ClusterMapRequest\x1a\x18.kivo.cluster.ClusterMap2\xc1\x03\n" +
 	"\x0fMembershipAdmin\x127\n" +
 	"\aAddNode\x12\x12.kivo.cluster.Node\x1a\x18.kivo.cluster.ClusterMap\x12I\n" +
 	"\tDrainNode\x12\x1c.kivo.membership.NodeRequest\x1a\x1e.kivo.membership.DrainProgress\x12D\n" +
@@ -503,40 +541,43 @@ func file_internal_pb_membershippb_membership_proto_rawDescGZIP() []byte {
 	return file_internal_pb_membershippb_membership_proto_rawDescData
 }
 
-var file_internal_pb_membershippb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_pb_membershippb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_pb_membershippb_membership_proto_goTypes = []any{
 	(*NodeReportRequest)(nil),    // 0: kivo.membership.NodeReportRequest
-	(*NodeReport)(nil),           // 1: kivo.membership.NodeReport
-	(*ReplicaReport)(nil),        // 2: kivo.membership.ReplicaReport
-	(*CompareRequest)(nil),       // 3: kivo.membership.CompareRequest
-	(*Comparison)(nil),           // 4: kivo.membership.Comparison
-	(*NodeRequest)(nil),          // 5: kivo.membership.NodeRequest
-	(*DrainProgress)(nil),        // 6: kivo.membership.DrainProgress
-	(*OutTimeoutRequest)(nil),    // 7: kivo.membership.OutTimeoutRequest
-	(*clusterpb.Node)(nil),       // 8: kivo.cluster.Node
-	(*clusterpb.ClusterMap)(nil), // 9: kivo.cluster.ClusterMap
+	(*ClusterMapRequest)(nil),    // 1: kivo.membership.ClusterMapRequest
+	(*NodeReport)(nil),           // 2: kivo.membership.NodeReport
+	(*ReplicaReport)(nil),        // 3: kivo.membership.ReplicaReport
+	(*CompareRequest)(nil),       // 4: kivo.membership.CompareRequest
+	(*Comparison)(nil),           // 5: kivo.membership.Comparison
+	(*NodeRequest)(nil),          // 6: kivo.membership.NodeRequest
+	(*DrainProgress)(nil),        // 7: kivo.membership.DrainProgress
+	(*OutTimeoutRequest)(nil),    // 8: kivo.membership.OutTimeoutRequest
+	(*clusterpb.Node)(nil),       // 9: kivo.cluster.Node
+	(*clusterpb.ClusterMap)(nil), // 10: kivo.cluster.ClusterMap
 }
 var file_internal_pb_membershippb_membership_proto_depIdxs = []int32{
-	2, // 0: kivo.membership.NodeReport.replicas:type_name -> kivo.membership.ReplicaReport
-	0, // 1: kivo.membership.MembershipPeer.GetNodeReport:input_type -> kivo.membership.NodeReportRequest
-	8, // 2: kivo.membership.MembershipAdmin.AddNode:input_type -> kivo.cluster.Node
-	5, // 3: kivo.membership.MembershipAdmin.DrainNode:input_type -> kivo.membership.NodeRequest
-	5, // 4: kivo.membership.MembershipAdmin.ResumeNode:input_type -> kivo.membership.NodeRequest
-	5, // 5: kivo.membership.MembershipAdmin.RemoveNode:input_type -> kivo.membership.NodeRequest
-	7, // 6: kivo.membership.MembershipAdmin.SetOutTimeout:input_type -> kivo.membership.OutTimeoutRequest
-	3, // 7: kivo.membership.MembershipAdmin.CompareReplicas:input_type -> kivo.membership.CompareRequest
-	1, // 8: kivo.membership.MembershipPeer.GetNodeReport:output_type -> kivo.membership.NodeReport
-	9, // 9: kivo.membership.MembershipAdmin.AddNode:output_type -> kivo.cluster.ClusterMap
-	6, // 10: kivo.membership.MembershipAdmin.DrainNode:output_type -> kivo.membership.DrainProgress
-	9, // 11: kivo.membership.MembershipAdmin.ResumeNode:output_type -> kivo.cluster.ClusterMap
-	9, // 12: kivo.membership.MembershipAdmin.RemoveNode:output_type -> kivo.cluster.ClusterMap
-	9, // 13: kivo.membership.MembershipAdmin.SetOutTimeout:output_type -> kivo.cluster.ClusterMap
-	4, // 14: kivo.membership.MembershipAdmin.CompareReplicas:output_type -> kivo.membership.Comparison
-	8, // [8:15] is the sub-list for method output_type
-	1, // [1:8] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3,  // 0: kivo.membership.NodeReport.replicas:type_name -> kivo.membership.ReplicaReport
+	0,  // 1: kivo.membership.MembershipPeer.GetNodeReport:input_type -> kivo.membership.NodeReportRequest
+	1,  // 2: kivo.membership.MembershipPeer.GetClusterMap:input_type -> kivo.membership.ClusterMapRequest
+	9,  // 3: kivo.membership.MembershipAdmin.AddNode:input_type -> kivo.cluster.Node
+	6,  // 4: kivo.membership.MembershipAdmin.DrainNode:input_type -> kivo.membership.NodeRequest
+	6,  // 5: kivo.membership.MembershipAdmin.ResumeNode:input_type -> kivo.membership.NodeRequest
+	6,  // 6: kivo.membership.MembershipAdmin.RemoveNode:input_type -> kivo.membership.NodeRequest
+	8,  // 7: kivo.membership.MembershipAdmin.SetOutTimeout:input_type -> kivo.membership.OutTimeoutRequest
+	4,  // 8: kivo.membership.MembershipAdmin.CompareReplicas:input_type -> kivo.membership.CompareRequest
+	2,  // 9: kivo.membership.MembershipPeer.GetNodeReport:output_type -> kivo.membership.NodeReport
+	10, // 10: kivo.membership.MembershipPeer.GetClusterMap:output_type -> kivo.cluster.ClusterMap
+	10, // 11: kivo.membership.MembershipAdmin.AddNode:output_type -> kivo.cluster.ClusterMap
+	7,  // 12: kivo.membership.MembershipAdmin.DrainNode:output_type -> kivo.membership.DrainProgress
+	10, // 13: kivo.membership.MembershipAdmin.ResumeNode:output_type -> kivo.cluster.ClusterMap
+	10, // 14: kivo.membership.MembershipAdmin.RemoveNode:output_type -> kivo.cluster.ClusterMap
+	10, // 15: kivo.membership.MembershipAdmin.SetOutTimeout:output_type -> kivo.cluster.ClusterMap
+	5,  // 16: kivo.membership.MembershipAdmin.CompareReplicas:output_type -> kivo.membership.Comparison
+	9,  // [9:17] is the sub-list for method output_type
+	1,  // [1:9] is the sub-list for method input_type
+	1,  // [1:1] is the sub-list for extension type_name
+	1,  // [1:1] is the sub-list for extension extendee
+	0,  // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_membershippb_membership_proto_init() }
@@ -550,7 +591,7 @@ func file_internal_pb_membershippb_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_membershippb_membership_proto_rawDesc), len(file_internal_pb_membershippb_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -21,15 +21,17 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	MembershipPeer_GetNodeReport_FullMethodName = "/kivo.membership.MembershipPeer/GetNodeReport"
+	MembershipPeer_GetClusterMap_FullMethodName = "/kivo.membership.MembershipPeer/GetClusterMap"
 )
 
 // MembershipPeerClient is the client API for MembershipPeer service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// MembershipPeer is called by the controller on every node.
+// MembershipPeer is called by other nodes.
 type MembershipPeerClient interface {
 	GetNodeReport(ctx context.Context, in *NodeReportRequest, opts ...grpc.CallOption) (*NodeReport, error)
+	GetClusterMap(ctx context.Context, in *ClusterMapRequest, opts ...grpc.CallOption) (*clusterpb.ClusterMap, error)
 }
 
 type membershipPeerClient struct {
@@ -50,13 +52,24 @@ func (c *membershipPeerClient) GetNodeReport(ctx context.Context, in *NodeReport
 	return out, nil
 }
 
+func (c *membershipPeerClient) GetClusterMap(ctx context.Context, in *ClusterMapRequest, opts ...grpc.CallOption) (*clusterpb.ClusterMap, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(clusterpb.ClusterMap)
+	err := c.cc.Invoke(ctx, MembershipPeer_GetClusterMap_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // MembershipPeerServer is the server API for MembershipPeer service.
 // All implementations must embed UnimplementedMembershipPeerServer
 // for forward compatibility.
 //
-// MembershipPeer is called by the controller on every node.
+// MembershipPeer is called by other nodes.
 type MembershipPeerServer interface {
 	GetNodeReport(context.Context, *NodeReportRequest) (*NodeReport, error)
+	GetClusterMap(context.Context, *ClusterMapRequest) (*clusterpb.ClusterMap, error)
 	mustEmbedUnimplementedMembershipPeerServer()
 }
 
@@ -69,6 +82,9 @@ type UnimplementedMembershipPeerServer struct{}
 
 func (UnimplementedMembershipPeerServer) GetNodeReport(context.Context, *NodeReportRequest) (*NodeReport, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetNodeReport not implemented")
+}
+func (UnimplementedMembershipPeerServer) GetClusterMap(context.Context, *ClusterMapRequest) (*clusterpb.ClusterMap, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetClusterMap not implemented")
 }
 func (UnimplementedMembershipPeerServer) mustEmbedUnimplementedMembershipPeerServer() {}
 func (UnimplementedMembershipPeerServer) testEmbeddedByValue()                        {}
@@ -109,6 +125,24 @@ func _MembershipPeer_GetNodeReport_Handler(srv interface{}, ctx context.Context,
 	return interceptor(ctx, in, info, handler)
 }
 
+func _MembershipPeer_GetClusterMap_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ClusterMapRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipPeerServer).GetClusterMap(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: MembershipPeer_GetClusterMap_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipPeerServer).GetClusterMap(ctx, req.(*ClusterMapRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // MembershipPeer_ServiceDesc is the grpc.ServiceDesc for MembershipPeer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -119,6 +153,10 @@ var MembershipPeer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetNodeReport",
 			Handler:    _MembershipPeer_GetNodeReport_Handler,
+		},
+		{
+			MethodName: "GetClusterMap",
+			Handler:    _MembershipPeer_GetClusterMap_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
