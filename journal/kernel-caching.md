@@ -16,8 +16,8 @@ Pages are compared by content version. Measured with `BenchmarkWarmRead`, three 
 | missing name | 1.7–1.9 µs | 1.4–1.5 µs |
 | open, read 8 KiB, close | 62–75 µs | 63–75 µs |
 
-A save takes six requests: `LOOKUP`, `CREATE`, `WRITE`, `FLUSH`, `RELEASE`, and a `GETATTR` of the parent. Opening write-only files
-for direct I/O avoids the `GETXATTR` of `security.capability`.
+A save takes six requests: `LOOKUP`, `CREATE`, `WRITE`, `FLUSH`, `RELEASE` and one `GETATTR`. From europe, refreshing the path once a
+second added 0.9. Opening write-only files for direct I/O avoids the `GETXATTR` of `security.capability`.
 
 ## What went wrong
 

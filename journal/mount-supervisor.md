@@ -31,6 +31,9 @@ that mark, writes stay refused until a remount. The window is a few microseconds
 The table holds a deadline per open file, which the daemon keeps extending. The kernel drops a range in order and waits at a page
 that a `READ` has locked, so the supervisor splits a blocked range 16 ways until only locked pages remain.
 
+The first version killed the daemon when 4,096 drops were blocked. Review showed that eight streaming readers reach that in an
+ordinary failover, so it now kills only a daemon whose heartbeat has stopped.
+
 ## Signals
 
 The kernel sends one `INTERRUPT` for the first signal and none for a later SIGKILL. Cancelling on it fails `close` in Go programs,
@@ -44,6 +47,7 @@ One idle mount, supervisor and daemon together, with a 49 MB binary:
 |---|---|---|
 | As first written | 57 MiB | 11 MiB |
 | Executable pages unmapped after start-up | 29 MiB | 11 MiB |
+| The daemon does so once it is idle | 25 MiB | 11 MiB |
 
 The change frees no private memory. It stops counting, and keeping active, the parts of the shared binary that only package
 initialization touched.
