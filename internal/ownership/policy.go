@@ -10,6 +10,9 @@ import (
 const (
 	// concentrationPercent is the part of a subtree's writes at which one child is judged in its stead.
 	concentrationPercent = 90
+	// mixedBucketCount is the time for which a mix must last before it is acted on. The work
+	// passing from one region to another looks mixed for a moment, at a few writes a second.
+	mixedBucketCount = 4
 	// calmBucketCount is the time without a contest that takes one move off a subtree's count.
 	calmBucketCount = 30
 )
@@ -63,7 +66,7 @@ func (traffic *Traffic) PlanMoves(records *Records, hub volume.Region) *Plan {
 		}
 		total := traffic.getRecent(root, historyLength)
 		if _, record := records.Find([]volume.InodeID{root.inode}); !record.IsPinned && total.GetTotal() >= minWriteCount {
-			plan.evaluate(root, record, 0)
+			plan.evaluate(root, record, root.moveBucket, 0)
 		}
 	}
 	if record := records.Get(DefaultInode); volume.Region(record.Home) != hub {
@@ -119,53 +122,110 @@ func (plan *Plan) judge(current *node, series *history, record *metapb.Record) v
 }
 
 // evaluate plans the moves in the subtree of current, which record governs, and reports whether there are any.
-func (plan *Plan) evaluate(current *node, record *metapb.Record, depth int) (isMoved bool) {
+// moveBucket is when the policy last set record.
+func (plan *Plan) evaluate(current *node, record *metapb.Record, moveBucket int64, depth int) (isMoved bool) {
 	if current.isForeign || depth == maxDepth {
 		return false
 	}
 	series := plan.getHistory(current)
 	result := plan.judge(current, series, record)
+	if depth > 0 && int64(result.window) > plan.traffic.bucket-moveBucket {
+		// A slow child's window still shows the writers that its parent has just moved away from.
+		result = verdict{}
+	}
 	isMovable := current.inode != volume.RootInode
-	if isMovable && result.isDominated && uint32(result.region) != record.Home && plan.isWholeSubtree(current, series, result, record) {
-		plan.move(current, record, result.region, metapb.Reason_REASON_TRAFFIC)
+	if isMovable && (plan.moveToDominant(current, series, result, record) || plan.followChildren(current, series, result, record)) {
 		return true
+	}
+	if isMovable && plan.isAboutToMove(current, series, record) {
+		return false
 	}
 	// A mix may be the sum of children that each have one region, so they go first.
 	for _, child := range plan.children[current.inode] {
-		isMoved = plan.evaluate(child, record, depth+1) || isMoved
+		isMoved = plan.evaluate(child, record, moveBucket, depth+1) || isMoved
 	}
+	if !result.isMixed || isMoved || !plan.isWholeSubtree(current, series, result, record) {
+		current.mixedCount = 0
+		return isMoved
+	}
+	current.mixedCount++
 	isShared := volume.Region(record.Home) == plan.hub && record.Reason == metapb.Reason_REASON_SHARED
-	if isMovable && !isMoved && result.isMixed && !isShared && plan.isWholeSubtree(current, series, result, record) {
+	if isMovable && !isShared && current.mixedCount >= mixedBucketCount {
 		plan.move(current, record, plan.hub, metapb.Reason_REASON_SHARED)
 		return true
 	}
-	return isMoved
+	return false
 }
 
-// isWholeSubtree reports whether result is about current itself: no single child
-// accounts for it, and no child that would move along contradicts it.
-func (plan *Plan) isWholeSubtree(current *node, series *history, result verdict, record *metapb.Record) bool {
-	getWeight := func(series *history) int64 {
-		counts := series.sum(0, result.window)
-		if result.isDominated {
-			return int64(counts[result.region])
-		}
-		return int64(counts.GetTotal())
+func (plan *Plan) moveToDominant(current *node, series *history, result verdict, record *metapb.Record) bool {
+	if !result.isDominated || uint32(result.region) == record.Home || !plan.isWholeSubtree(current, series, result, record) {
+		return false
 	}
-	weight := getWeight(series)
-	return !slices.ContainsFunc(plan.children[current.inode], func(child *node) bool {
-		childSeries := plan.getHistory(child)
-		if getWeight(childSeries)*100 >= weight*concentrationPercent {
-			return true
-		}
-		// A child whose writers left long ago has no say, so only the parent's own window counts.
-		own := judgeTraffic(childSeries, result.window, minWriteCount)
-		home := plan.hub
-		if result.isDominated {
-			home = result.region
-		}
-		return own.isDominated && own.window == result.window && uint32(own.region) == record.Home && own.region != home
+	plan.move(current, record, result.region, metapb.Reason_REASON_TRAFFIC)
+	return true
+}
+
+// isAboutToMove reports whether the newer half of the window already shows that all of current has
+// another region. Children that crossed the threshold a bucket sooner would each get a needless record.
+func (plan *Plan) isAboutToMove(current *node, series *history, record *metapb.Record) bool {
+	newer := series.sum(0, baseWindow/2)
+	trend := verdict{isDominated: true, region: newer.getTop(), window: baseWindow / 2}
+	return newer.GetTotal() >= minWriteCount && newer.hasShare(trend.region, dominantPercent) &&
+		uint32(trend.region) != record.Home && plan.isWholeSubtree(current, series, trend, record)
+}
+
+// followChildren moves a directory whose own writes say nothing, because several children
+// moved first. At a few writes a second it is chance whether they or the directory have enough evidence sooner.
+func (plan *Plan) followChildren(current *node, series *history, result verdict, record *metapb.Record) bool {
+	moved := slices.DeleteFunc(slices.Clone(plan.split[current.inode]), func(descendant *node) bool {
+		return descendant.parent != current.inode || descendant.moveBucket == 0 || plan.traffic.bucket-descendant.moveBucket > calmBucketCount
 	})
+	if len(moved) == 0 || result.isMixed || (result.isDominated && uint32(result.region) == record.Home) {
+		return false
+	}
+	combined := *series
+	for _, child := range moved {
+		plan.traffic.addHistory(&combined, child, 1)
+	}
+	result = judgeTraffic(&combined, getWindow(current.moveCount), minWriteCount)
+	isConcentrated := func(child *node) bool {
+		var childSeries history
+		plan.traffic.addHistory(&childSeries, child, 1)
+		return getWeight(&childSeries, result)*100 >= getWeight(&combined, result)*concentrationPercent
+	}
+	return !slices.ContainsFunc(moved, isConcentrated) && plan.moveToDominant(current, &combined, result, record)
+}
+
+// getWeight returns the writes of series that support result.
+func getWeight(series *history, result verdict) int64 {
+	counts := series.sum(0, result.window)
+	if result.isDominated {
+		return int64(counts[result.region])
+	}
+	return int64(counts.GetTotal())
+}
+
+// isWholeSubtree reports whether result is about current itself: no single child accounts for
+// it, no child that would move along contradicts it, and a mix is not just children with one region each.
+func (plan *Plan) isWholeSubtree(current *node, series *history, result verdict, record *metapb.Record) bool {
+	weight, remainder := getWeight(series, result), series.sum(0, result.window)
+	var localCount int32
+	for _, child := range plan.children[current.inode] {
+		childSeries := plan.getHistory(child)
+		if getWeight(childSeries, result)*100 >= weight*concentrationPercent {
+			return false
+		}
+		counts := childSeries.sum(0, result.window)
+		if counts.GetTotal() < minWriteCount {
+			continue
+		}
+		if result.isDominated && counts.hasShare(volume.Region(record.Home), mixedPercent) {
+			return false
+		}
+		remainder.add(counts, -1)
+		localCount += counts[counts.getTop()]
+	}
+	return result.isDominated || int64(localCount+remainder[remainder.getTop()])*100 < weight*mixedPercent
 }
 
 func (plan *Plan) move(current *node, record *metapb.Record, home volume.Region, reason metapb.Reason) {
@@ -173,6 +233,7 @@ func (plan *Plan) move(current *node, record *metapb.Record, home volume.Region,
 		current.moveCount++
 		current.lastContestBucket = plan.traffic.bucket
 	}
+	current.moveBucket = plan.traffic.bucket
 	plan.Moves = append(plan.Moves, &metapb.SetRecord{
 		Inode: uint64(current.inode), ExpectedVersion: record.Version, Record: &metapb.Record{Home: uint32(home), Reason: reason},
 	})

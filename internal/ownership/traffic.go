@@ -63,8 +63,10 @@ type node struct {
 	// samples count the writes in the whole subtree, oldest first.
 	samples []sample
 	// moveCount is the number of recent moves. It shrinks while no other region dominates.
-	moveCount         int
-	lastContestBucket int64
+	moveCount int
+	// mixedCount is the number of consecutive evaluations that found no dominant region.
+	mixedCount                    int
+	moveBucket, lastContestBucket int64
 }
 
 // Traffic counts the recent writes of each region per subtree, in sliding windows.

@@ -10,7 +10,7 @@ const (
 	// minSharedWriteCount replaces it below a shared parent, where many small directories would look dominated by chance.
 	minSharedWriteCount = 16
 	// minMixedWriteCount is the fewest writes that can show that no region dominates.
-	minMixedWriteCount = 24
+	minMixedWriteCount = 48
 
 	// A region dominates with dominantPercent of a window and majorityPercent of both its halves.
 	dominantPercent, majorityPercent = 80, 60
@@ -41,8 +41,8 @@ func judgeTraffic(series *history, minWindow int, minCount int32) verdict {
 		}
 	}
 	if newer, older, window, isSustained := splitWindow(series, minWindow, minMixedWriteCount); isSustained {
-		whole := series.sum(0, window)
-		if !whole.hasShare(whole.getTop(), mixedPercent) &&
+		whole, latest := series.sum(0, window), series.sum(0, minWindow)
+		if !whole.hasShare(whole.getTop(), mixedPercent) && !latest.hasShare(latest.getTop(), dominantPercent) &&
 			!newer.hasShare(newer.getTop(), mixedHalfPercent) && !older.hasShare(older.getTop(), mixedHalfPercent) {
 			return verdict{isMixed: true, window: window}
 		}
