@@ -49,14 +49,9 @@ func (replica *Replica) countWrite(entry *appliedEntry) {
 		return
 	}
 	position := slices.IndexFunc(entry.Changes, func(change shardstate.Change) bool { return change.Key.Kind == volume.KindListing })
-	// Experiment: hand the written inode to each writer, with no counting and no damping.
-	chain := entry.Changes[max(position, 0)].Chain
-	if _, record := replica.state.Records.Find(chain); record.Home != entry.Region && !record.IsPinned {
-		replica.proposeHandoff(&metapb.SetRecord{
-			Inode: uint64(chain[0]), ExpectedVersion: record.Version,
-			Record: &metapb.Record{Home: entry.Region, Reason: metapb.Reason_REASON_TRAFFIC},
-		}, entry.now)
-	}
+	var counts ownership.Counts
+	counts[entry.Region] = 1
+	replica.migration.traffic.Record(entry.Changes[max(position, 0)].Chain, counts)
 }
 
 // MigrateOwnership runs one round of the ownership policy, if the replica leads. The caller runs one round per ownership.BucketDuration.
