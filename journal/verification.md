@@ -1,0 +1,97 @@
+# Verification
+
+## The problem
+
+Kivo's promises are about what system calls return, on different mounts, during faults. Unit tests and models stop
+short of the kernel, so a check was needed that sees only system calls and knows nothing of the implementation.
+
+## Design
+
+Reasoned, not measured:
+
+- **One small check per promise, not one model of the file system.** Linearizability of a whole tree is exponential, and
+  it is also the wrong specification: a write in place is visible on its own mount before it is saved. So renames,
+  attributes and names go through porcupine, one key at a time. Overwrites are checked as regular registers, and
+  appends, listings and locks have direct rules that yield counter-examples of two or three operations.
+- **Self-describing content.** Every 64-byte block names its write, that write's size and its offset. A reader needs no
+  shared state to tell stale from torn from truncated.
+- **Names from the clock.** Workers agree on a new name by dividing the time by a period. Races then need no
+  coordinator, which would have to survive the same partitions.
+- **A stated clock uncertainty, not a sequencer.** A round trip to a sequencer would widen every operation by 30 to
+  80 ms, which is the size of the windows being looked for. On one host the uncertainty is zero.
+- **Errors are violations by default.** Only a fault of the caller's own mount excuses one. This found a bug that every
+  safety check passed.
+- **One region in full in the release model.** Staleness concerns one reader, so the other regions can be replaced by
+  the worst that the rules allow. Seven log entries then take 1.8 million states and 4 s (measured).
+
+## What the models found
+
+All before the system first ran. Each is now a broken variant that must fail.
+
+| Gap in the design | Counter-example | Rule |
+|---|---|---|
+| Giving up a lease needed no confirmation | A resent relinquish applies after a new lease; a write is released while the lagging region still serves | It is a change of its keys, as is a failback |
+| A snapshot skips entries | The replica confirms changes whose subleases it never recalled | A snapshot recalls everything |
+| The writer's own mount was exempt from the wait | Another region reads new data, then the writer's mount reads old data | Only the reply to the writer skips that wait |
+| A wiped store forgets its refusal | Two stores refuse and the upload is rolled back; one is wiped; it and the third acknowledge; `close` succeeds | A wiped store imports refusals, and recovery asks twice |
+| That fix was not enough | A store acknowledges, is wiped and refills before the second copy exists; `close` succeeds; it and the third refuse | A restart voids acknowledgements, and refilling starts after that |
+
+## What kivo verify found
+
+No run lost acknowledged data, granted a lock twice or accepted a write without a quorum. Six bugs were found, and five
+of them lay between the daemon and the kernel, where neither the models nor the clusters in virtual time look.
+
+| Symptom | Frequency | Cause |
+|---|---|---|
+| Two mounts saw two orders of mtime changes | First 20 s, no faults | An attribute change was visible on its own mount before it committed |
+| Two mounts both claimed one job by `rename` | 2 of 102 claims, no faults | The loser's kernel found the same inode under both names, and returned success without asking the daemon |
+| A follower saw end-of-file in the middle of a record | About 1 in 1,000 appends | After a local `O_APPEND` write, the kernel's size was the stale size plus that write |
+| An `open` returned a file that had been replaced | About once in 3 minutes | The kernel moves a cached name to the target of a `rename` with its timeout, which no lease covered |
+| The same, after the first fix | About once in 10 minutes | The notification that the fix sent was blocked behind the next `rename` in that directory |
+| Opening a directory that another mount had moved gave `ESTALE` | Hundreds per run, no faults | The kernel cannot move a directory's entry while any cross-directory `rename` is in progress. It took three fixes |
+| `sendfile` returned new data, cut at the old size | About once in 3 minutes | With two overlapping opens, the kernel kept its old size |
+
+Calls also hung for good after all processes were killed, on a build that did not yet recover transactions, and
+`kivo owner` refused paths in the volume.
+
+Two of the bugs were reported as fixed, each with a passing regression test, and came back within minutes. A fix counts
+when new seeds stay clean.
+
+The longest waits on a mount that no fault touched were not takeovers. A follower that reads a growing, unleased file to
+its end needs a trip per read, and took up to 15 s under 1% packet loss. Linux runs one cross-directory `rename` per
+mount at a time, so after a power loss in the hub the last of the queued ones took 9.7 s.
+
+## Checking the checker
+
+Each check has a unit test with a history that breaks its promise and a similar one that keeps it. A local directory
+must pass, and three unrelated directories must fail. That shows that the rules are right, but not that the workloads
+reach the bugs. So one rule at a time was removed from a scratch copy of the real system:
+
+| Rule removed | Run | Violations |
+|---|---|---|
+| Wait for other regions before releasing a change | 30 s, no faults | `overwrite` 2, `relocated` 1, `replace` 2, `attributes` 1, `names` 1 |
+| Wait for any holder | 40 s, mounts paused and cut off | `overwrite` 4, `relocated` 73, `replace` 2, `attributes` 4, `names` 3 |
+| `close` waits for the commit | 30 s, mounts killed | `saved-files` 14, `overwrite` 48, `relocated` 37, `append` 42, `locked-updates` 4 |
+| `O_EXCL` waits for the commit | 15 s, no faults | `exclusive-create` 6, `names` 2 |
+| A retried write runs once | 60 s, regions failing | `append` 15 |
+| Unlocking saves first | 20 s, no faults | `locked-updates` 24 |
+| Locks conflict | 15 s, no faults | `lock-exclusion` 345, `locked-updates` 169 |
+| Open files are not collected | 60 s, no faults | `availability` 17 |
+| Directory moves check ancestors | 25 s, no faults | `directory-moves` 3 |
+| Region leases expire | 120 s, regions cut off | `availability` 8 |
+| A mount that lost a lock refuses writes | 240 s, mounts paused | **None at first**; then `lock-exclusion` 52, `locked-updates` 4 |
+| Subleases end after 3 s (9 s instead) | 60 s, partitions | **No stale read at first**; then `minority` 1,458, `overwrite` 500 |
+
+The last two exposed weak workloads, after about two million operations had seemed to confirm both promises:
+
+- A paused lock holder issued its write the moment its mount resumed, so the write was buffered under the dead session
+  and failed for that reason. Holders now wait until their mount works again, and then write.
+- Readers chose a random key each time, so in a partition every one blocked on an uncached key within milliseconds and
+  never asked for a cached one. Each key now has its own reader.
+
+Other mistakes in the checker itself:
+
+- `ESTALE` from a directory move was excused as a limit of the kernel. It was a bug that the mount could fix.
+- No directory was left alone for long enough to be leased whole, and almost nothing crossed a shard boundary.
+- `EDEADLK` was counted as a failure. Linux itself returns it to a process whose threads wait for POSIX locks.
+- Go's timers fired up to 1 ms late, which `kivo bench` counted as latency. It now sleeps the last part in the kernel.
