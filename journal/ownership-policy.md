@@ -1,0 +1,53 @@
+# When ownership moves
+
+## Problem
+
+A subtree should reach the region that writes it within 10 s, at 3 writes a second as at thousands, with a tenth of its
+traffic from elsewhere. A spool that every region writes must not bounce. Siblings must stay where they are.
+
+## Counting
+
+Decaying counts were rejected by arithmetic. When 1,000 writes a second from one region give way to 3 from another, the
+old count needs about 12 half-lives to fall below a fifth of the total. A half-life short enough for that holds only two
+or three of the slow writes. A sliding window of 4 s forgets both at the same speed, and grows only when it has too few
+writes.
+
+A window is split in halves to tell three things apart: one region (both halves agree), a mix (neither half has a
+majority of 75%), and work in transit (one half is pure), on which nothing is done.
+
+## Failed attempts
+
+The first policy passed at 50 writes a second and failed at 3. A simulation of the policy alone then showed more: a
+subtree of 1 to 200 directories beside a sibling that east writes 5 times a second, with the writers moving
+east, west, europe, east every 20 s, and 10% noise.
+
+| Fault | Seen as | Fix |
+|---|---|---|
+| Work in transit plus noise looked mixed | a slow directory became shared, and then needed twice the evidence | a mix needs 48 writes rather than 24, must last 2 s, and must still hold in the last 4 s |
+| Two children with one region each looked mixed | their parent became shared | subtract what the children explain |
+| A slow child had enough evidence before its parent | the children moved and the parent never did | children that just moved still count toward it |
+| A slow child's window reached back before its parent's move | it moved back | ignore such a window |
+| At high rates children crossed 80% one bucket before the parent | 80 moves per change of region with 200 directories, and 261 moves of the sibling or its parent in 300 changes | wait while the newer half shows the parent about to move |
+
+Afterwards, over 120 changes of region for each rate and tree size:
+
+| Writes a second | Mean time to move | Later than 10 s | Moves per change | Sibling moves |
+|---|---|---|---|---|
+| 2 | 4.2–4.3 s | 1–2 of 120 | 1.02–1.15 | 0 |
+| 3 | 4.0–4.3 s | 1–2 of 120 | 1.00–1.34 | 0 |
+| 5 | 3.9 s | 0 | 1.00–1.36 | 0 |
+| 20 and 1,000 | 3.7–3.9 s | 0 | 1.00–1.01 | 0 |
+
+The late cases are chance: at 2 writes a second, 10% noise sometimes exceeds 20% of a window for several seconds.
+
+## Damping
+
+Doubling the window from the first move would make the third move of a subtree take over 10 s even when each is
+justified. The first two moves use 4 s, the third 8 s and the fourth 16 s. A window of 16 s never shows a dominant region
+in a rotation of 10 s, so such a subtree ends at the hub.
+
+## Trees that span shards
+
+A directory in another shard than its parent always has a record. Each leader reports the writes below such directories
+to the parent's shard, where they count as a child's, and copies the parent's record when that moves. A central planner
+was rejected because it would still need this sweep for directories that nobody has written.
