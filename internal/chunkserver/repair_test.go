@@ -136,6 +136,9 @@ func TestMovedGroupIsDroppedOnlyWhenThreeOthersHaveIt(t *testing.T) {
 		cluster.requireThreeCopies(references...)
 
 		cluster.moveGroups(east, previous)
+		status, err := previous.GetRecentStatus()
+		require.NoError(t, err)
+		require.Equal(t, 4, status.RefillingGroupCount)
 		cluster.waitUntilHealthy()
 		previous.requireSoleCopies(references...)
 	})
@@ -220,6 +223,9 @@ func (set *referenceSet) findGarbage(_ context.Context, _ volume.ShardID, refere
 }
 
 func TestSweepCollectsOldUncommittedChunksAndMissedDeletions(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs for 12 virtual minutes")
+	}
 	t.Parallel()
 	runCluster(t, 3, func(t *testing.T, cluster *testCluster) {
 		client, shards := cluster.newClient(east), &referenceSet{}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/chunkstore"
-	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -64,9 +63,8 @@ func startReplica(server *Server, store *chunkstore.Store) (*replica, error) {
 	replica.ctx, replica.cancel = context.WithCancel(context.Background())
 	replica.state.peers = map[volume.NodeID]*peer{}
 	replica.state.progressSignal = make(chan struct{})
-	clusterMap := server.config.ClusterMap.Get()
-	replica.state.groups = loadGroups(metadata, len(clusterMap.PlacementGroups))
-	replica.adoptTopology(clusterMap)
+	replica.state.groups = loadGroups(metadata, len(server.config.ClusterMap.Get().PlacementGroups))
+	replica.adoptTopology()
 	for _, run := range []func(){
 		replica.followTopology, replica.runHousekeeping, replica.runTrimming, replica.runSweep, replica.runDamageRepair,
 		func() { replica.runScrub(metadata[scrubPositionKey]) },
@@ -79,8 +77,8 @@ func startReplica(server *Server, store *chunkstore.Store) (*replica, error) {
 func (replica *replica) followTopology() {
 	for {
 		linksChanged := replica.config.Links.Watch()
-		clusterMap, mapChanged := replica.config.ClusterMap.Watch()
-		replica.adoptTopology(clusterMap)
+		_, mapChanged := replica.config.ClusterMap.Watch()
+		replica.adoptTopology()
 		select {
 		case <-linksChanged:
 		case <-mapChanged:
@@ -90,9 +88,11 @@ func (replica *replica) followTopology() {
 	}
 }
 
-func (replica *replica) adoptTopology(clusterMap *clusterpb.ClusterMap) {
+// adoptTopology applies the current cluster map and links.
+func (replica *replica) adoptTopology() {
 	replica.state.Lock()
 	defer replica.state.Unlock()
+	clusterMap := replica.config.ClusterMap.Get()
 	replica.adoptPeersLocked(clusterMap)
 	for index, group := range replica.state.groups {
 		replica.adoptPlacementLocked(group, chunk.ParsePlacement(clusterMap.PlacementGroups[index]))

@@ -37,6 +37,7 @@ type Status struct {
 // group and no damage, the store has every chunk of its groups that another region stored before the call.
 func (server *Server) GetStatus(ctx context.Context) (Status, error) {
 	return useReplica(server, func(replica *replica) (Status, error) {
+		replica.adoptTopology() // A group that has just been assigned must count as refilling.
 		start := time.Now()
 		ctx, cancel := context.WithTimeout(ctx, currencyTimeout)
 		defer cancel()
@@ -62,6 +63,7 @@ func (server *Server) GetStatus(ctx context.Context) (Status, error) {
 // GetRecentStatus does not wait. It counts a group as lagging if it has not been current for a few seconds.
 func (server *Server) GetRecentStatus() (Status, error) {
 	return useReplica(server, func(replica *replica) (Status, error) {
+		replica.adoptTopology()
 		replica.state.Lock()
 		defer replica.state.Unlock()
 		return replica.getStatusLocked(time.Now().Add(-5 * pullInterval)), nil

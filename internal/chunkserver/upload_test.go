@@ -209,6 +209,9 @@ func TestSlowRegionIsLeftToRepairOnceItsBudgetIsSpent(t *testing.T) {
 }
 
 func TestFullClusterReturnsNoSpaceAndRecoversAfterDeletion(t *testing.T) {
+	if testing.Short() {
+		t.Skip("writes hundreds of MiB")
+	}
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cluster := newTestCluster(t, 3)

@@ -64,6 +64,9 @@ func TestHealthyStatusMeansThatAnotherRegionMayFail(t *testing.T) {
 
 // The writer is much faster than collection, so it has to be slowed.
 func TestChurnBeyondTheCapacityNeverFailsAndSpaceReturns(t *testing.T) {
+	if testing.Short() {
+		t.Skip("writes hundreds of MiB")
+	}
 	t.Parallel()
 	const size, liveCount = 3 << 20, 3
 	const fileCount = 3 * chunkstore.MinCapacity / 2 / size
