@@ -51,3 +51,19 @@ in a rotation of 10 s, so such a subtree ends at the hub.
 A directory in another shard than its parent always has a record. Each leader reports the writes below such directories
 to the parent's shard, where they count as a child's, and copies the parent's record when that moves. A central planner
 was rejected because it would still need this sweep for directories that nobody has written.
+
+## On real mounts
+
+A dev cluster on a busy machine (load average over 100), writers moving west, europe, east, with 10% noise. The time is
+until `kivo owner` shows the new region for the subtree and for its first and last directory. No call failed, and an idle
+sibling never moved.
+
+| Tree | Writes a second | Owned after |
+|---|---|---|
+| 2 directories | 3 | 4.5–5.2 s |
+| 100 directories over all shards | 4 | 5.3–6.1 s |
+| 32 directories over all shards | 150 | 4.3–4.7 s |
+
+The slowest whole save in a period with a handoff took 147–395 ms, and 309–536 ms in the periods without one, so the
+machine's load hides the pause. In virtual time the slowest save across a forced handoff takes 60–270 ms, of which up to
+160 ms is the save itself.

@@ -89,6 +89,7 @@ Virtual time, three cuts of the hub and three of europe for each term.
 |---|---|---|
 | 1.5 s | 1.5–1.7 s | never |
 | 3 s | 3.0–3.2 s | never |
+| 6 s | 6.1–6.2 s | never |
 
-Both meet the goal of 5 s. 3 s stays. With 1.5 s, an election of 0.9 s leaves about 0.3 s of slack before every cache in
+The first two meet the goal of 5 s. 3 s stays. With 1.5 s, an election of 0.9 s leaves about 0.3 s of slack before every cache in
 the surviving regions lapses, and a real machine under load pauses for longer than that.

@@ -125,7 +125,13 @@ func (apply *application) grant(key volume.Key) {
 	if key.Inode.Shard() != apply.shard {
 		return
 	}
-	if chain, isFound := apply.GetChain(apply.store, key.Inode); isFound && !apply.GetHolders(key, chain).Has(apply.origin) {
+	chain, isFound := apply.GetChain(apply.store, key.Inode)
+	holders := apply.GetHolders(key, chain)
+	if key.Kind == volume.KindSubtree {
+		// Owning a subtree's root is not enough: ownership ends at the next record below, and a lease does not.
+		holders = apply.getSubtreeHolders(chain)
+	}
+	if isFound && !holders.Has(apply.origin) {
 		apply.Leases.Grant(apply.store, key, apply.origin)
 	}
 }

@@ -113,10 +113,15 @@ func (state *State) GetHolders(key volume.Key, chain Chain) volume.RegionSet {
 	if key.Kind == volume.KindName {
 		holders |= state.Leases.Get(volume.ListingKey(key.Inode))
 	}
+	return (holders | state.getSubtreeHolders(chain)) & state.Regions.GetActive()
+}
+
+// getSubtreeHolders returns the regions that lease a subtree on chain.
+func (state *State) getSubtreeHolders(chain Chain) (holders volume.RegionSet) {
 	for _, inode := range chain {
 		holders |= state.Leases.Get(volume.SubtreeKey(inode))
 	}
-	return holders & state.Regions.GetActive()
+	return holders
 }
 
 func (state *State) initialize(store kv.Writer) {
