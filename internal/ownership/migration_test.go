@@ -161,12 +161,12 @@ func TestSubtreeFollowsItsWriters(t *testing.T) {
 	for _, rate := range []int{3, 50} {
 		t.Run(fmt.Sprintf("%d writes per second", rate), func(t *testing.T) {
 			runWithFixture(t, func(f *fixture) {
-				f.createDirectories("site/work/a", "site/work/b", "site/idle", "site/busy")
+				f.createDirectories("site/media/a", "site/media/b", "site/idle", "site/busy")
 				f.startWriters(east, 5, "site/busy")
 				for _, region := range []volume.Region{east, west, europe, east} {
-					stop := f.startWriters(region, rate, "site/work/a", "site/work/b")
+					stop := f.startWriters(region, rate, "site/media/a", "site/media/b")
 					start := time.Now()
-					f.waitUntilOwned(region, followTimeout, "site/work", "site/work/a", "site/work/b")
+					f.waitUntilOwned(region, followTimeout, "site/media", "site/media/a", "site/media/b")
 					time.Sleep(2*followTimeout - time.Since(start))
 					stop()
 					for _, sibling := range []string{"site", "site/idle", "site/busy"} {
