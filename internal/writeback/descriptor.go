@@ -14,6 +14,9 @@ import (
 // Descriptor is one open of a regular file. It keeps the inode in Table.ListInodes.
 type Descriptor struct {
 	file *File
+	// opened holds the descriptor's reference. It is file, or an alias that is bound to file,
+	// which must stay in the table because the caller may keep using its number.
+	opened *File
 	// knownLoss is the file's last loss before the open. Any later one fails the descriptor for good.
 	knownLoss *loss
 	isWriter  bool
@@ -24,22 +27,18 @@ type Descriptor struct {
 // Open registers a descriptor of inode and then calls validate, so that no collection
 // round can miss it. isOpen tells validate that the file has other descriptors.
 func (table *Table) Open(ctx context.Context, inode volume.InodeID, isWriter bool, validate func(isOpen bool) error) (*Descriptor, error) {
-	file := table.acquireFile(inode)
-	if file.binding.Load() != nil {
-		// A descriptor of the target keeps working after the last one of the alias is released.
-		defer table.releaseFile(file)
-		target, err := file.resolve(ctx)
-		if err != nil {
-			return nil, err
-		}
-		file = table.acquireFile(target.id)
+	opened := table.acquireFile(inode)
+	file, err := opened.resolve(ctx)
+	if err != nil {
+		table.releaseFile(opened)
+		return nil, err
 	}
-	descriptor := &Descriptor{file: file, knownLoss: file.loss.Load(), isWriter: isWriter}
+	descriptor := &Descriptor{file: file, opened: opened, knownLoss: file.loss.Load(), isWriter: isWriter}
 	file.mu.Lock()
 	isOpen := file.openCount > 0
 	file.mu.Unlock()
 	if err := validate(isOpen); err != nil {
-		table.releaseFile(file)
+		table.releaseFile(opened)
 		return nil, err
 	}
 	descriptor.addOpenCount(1)
@@ -92,7 +91,7 @@ func (table *Table) bufferCreate(ctx context.Context, create *metapb.Create, gro
 		first.batch.Truncate(0)
 	}
 	file.chargeLocked(first, table.commitOverhead)
-	descriptor, initial := &Descriptor{file: file, isWriter: true}, file.initial
+	descriptor, initial := &Descriptor{file: file, opened: file, isWriter: true}, file.initial
 	if create.GetIsExclusive() {
 		descriptor.exclusiveCreate = first
 		file.sealLocked()
@@ -205,5 +204,5 @@ func (descriptor *Descriptor) Release() {
 		file.seal()
 	}
 	descriptor.addOpenCount(-1)
-	file.table.releaseFile(file)
+	file.table.releaseFile(descriptor.opened)
 }
