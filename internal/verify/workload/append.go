@@ -10,26 +10,42 @@ import (
 	"github.com/kivane/kivo/internal/verify/history"
 )
 
-// appendPeriod limits the size of one appended file.
-const appendPeriod = 15 * time.Second
+// Each period has a file of its own. Long periods give long files, and short ones many races to create them.
+const (
+	longAppendPeriod  = 15 * time.Second
+	shortAppendPeriod = time.Second
+)
 
 // In the append workload all workers append records to one file, which they
 // race to create, and follow it from where their last read ended.
 var appendDefinition = definition{
-	newSteps: func() []func(*client) { return []func(*client){appendRecord, newFollowStep()} },
+	newSteps: func() []func(*client) {
+		return []func(*client){
+			func(c *client) {
+				c.sleepUpTo(400 * time.Millisecond)
+				c.appendRecord(c.getSlot(longAppendPeriod))
+			},
+			func(c *client) {
+				slot := c.waitForNextSlot(shortAppendPeriod)
+				c.sleepUpTo(100 * time.Millisecond)
+				c.appendRecord(slot)
+			},
+			newFollowStep(longAppendPeriod), newFollowStep(shortAppendPeriod),
+		}
+	},
 	audit: func(c *client) {
 		c.auditEach(c.findNames("."), func(c *client, key string) { (&follower{key: key}).readRecords(c) })
 	},
 }
 
-func appendRecord(c *client) {
-	c.sleepUpTo(400 * time.Millisecond)
+func (c *client) appendRecord(slot int64) {
 	operation := history.Operation{
-		Kind: history.Write, Key: formatSlot(c.getSlot(appendPeriod)), Value: c.generateValue(), Size: c.generateSize(),
+		Kind: history.Write, Key: formatSlot(slot), Value: c.generateValue(), Size: c.generateSize(),
 		Method: chooseOne(c, "close", "fsync"),
 	}
 	c.call(operation, func(*history.Result) error {
 		return useFile(c.getPath(operation.Key), os.O_WRONLY|os.O_CREATE|os.O_APPEND, func(file *os.File) error {
+			c.sleepUpTo(10 * time.Millisecond) // Others open the file while its create is buffered.
 			return writeContent(file, generateContent(operation.Value, operation.Size), operation.Method == "fsync")
 		})
 	})
@@ -42,11 +58,15 @@ type follower struct {
 	recordCount int
 }
 
-func newFollowStep() func(*client) {
+func newFollowStep(period time.Duration) func(*client) {
 	var position follower
 	return func(c *client) {
-		c.sleepUpTo(200 * time.Millisecond)
-		if key := formatSlot(c.getSlot(appendPeriod)); key != position.key {
+		if position.offset == 0 {
+			c.sleepUpTo(20 * time.Millisecond)
+		} else {
+			c.sleepUpTo(200 * time.Millisecond)
+		}
+		if key := formatSlot(c.getSlot(period)); key != position.key {
 			position = follower{key: key}
 		}
 		position.readRecords(c)
@@ -56,6 +76,9 @@ func newFollowStep() func(*client) {
 func (f *follower) readRecords(c *client) {
 	read := c.call(history.Operation{Kind: history.Read, Key: f.key, Index: f.recordCount}, func(result *history.Result) error {
 		return expectErrno(result, useFile(c.getPath(f.key), os.O_RDONLY, func(file *os.File) error {
+			if f.offset == 0 && !c.IsAudit {
+				c.sleepUpTo(200 * time.Millisecond) // The descriptor outlives that of the file's creator.
+			}
 			info, err := file.Stat()
 			if err != nil {
 				return err
