@@ -56,17 +56,27 @@ func listLockFiles() map[string]int64 {
 	return files
 }
 
-// setLock takes or releases a whole-file lock. lockType is F_RDLCK, F_WRLCK or F_UNLCK.
-func setLock(file *os.File, method string, lockType int16) error {
+// drawRange returns the whole file, or a range around one byte, so that any two overlap.
+func (c *client) drawRange(lockType int16) unix.Flock_t {
+	const commonOffset = 3
+	if c.drawChance(0.3) {
+		return unix.Flock_t{Type: lockType}
+	}
+	start := c.random.Int64N(commonOffset + 1)
+	return unix.Flock_t{Type: lockType, Start: start, Len: commonOffset - start + 1 + c.random.Int64N(commonOffset)}
+}
+
+// setLock takes or releases a lock. The method "flock" ignores the range.
+func setLock(file *os.File, method string, lock unix.Flock_t) error {
 	return os.NewSyscallError(method, retryInterrupted(func() error {
 		switch method {
 		case "posix":
-			return unix.FcntlFlock(file.Fd(), unix.F_SETLKW, &unix.Flock_t{Type: lockType})
+			return unix.FcntlFlock(file.Fd(), unix.F_SETLKW, &lock)
 		case "ofd":
-			return unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLKW, &unix.Flock_t{Type: lockType})
+			return unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLKW, &lock)
 		default:
 			modes := map[int16]int{unix.F_RDLCK: unix.LOCK_SH, unix.F_WRLCK: unix.LOCK_EX, unix.F_UNLCK: unix.LOCK_UN}
-			return unix.Flock(int(file.Fd()), modes[lockType])
+			return unix.Flock(int(file.Fd()), modes[lock.Type])
 		}
 	}))
 }
@@ -127,7 +137,7 @@ func (s *criticalSection) acquire(method string, lockType int16) (err error) {
 	if _, err := s.data.ReadAt(make([]byte, blockSize), 0); err != nil {
 		return err
 	}
-	return setLock(s.lock, method, lockType)
+	return setLock(s.lock, method, s.drawRange(lockType))
 }
 
 func (s *criticalSection) read() *history.Operation {
@@ -177,7 +187,7 @@ func (s *criticalSection) write(previous history.Value) {
 			err = s.data.Sync()
 		}
 		if operation.Method != "close" {
-			err = errors.Join(err, setLock(s.lock, s.acquisition.Method, unix.F_UNLCK))
+			err = errors.Join(err, setLock(s.lock, s.acquisition.Method, unix.Flock_t{Type: unix.F_UNLCK}))
 			s.sleepUpTo(300 * time.Millisecond)
 		}
 		return errors.Join(err, s.data.Close())

@@ -60,9 +60,12 @@ func listRegisterSteps(keys []string, write func(*client), read func(c *client, 
 	return steps
 }
 
-// The replace workload renames complete files over a few names.
+// The replace workload renames complete files over a few names, or exchanges
+// them. A file called treeFile is replaced by exchanging its whole directory.
+const treeFile = "file"
+
 var (
-	replaceKeys       = []string{"busy/a", "busy/b", "quiet/a", "idle/a"}
+	replaceKeys       = []string{"busy/a", "busy/b", "quiet/a", "quiet/tree/" + treeFile, "idle/a", "idle/tree/" + treeFile}
 	replaceDefinition = definition{
 		directories: []string{"busy", "quiet", "idle", "staging", remoteDirectory},
 		files:       mapToSize(replaceKeys, blockSize),
@@ -85,11 +88,24 @@ func replaceFile(c *client) {
 	operation := history.Operation{
 		Kind: history.Write, Key: c.chooseWriteKey(replaceKeys), Value: c.generateValue(), Size: c.generateSize(),
 	}
-	temporaryName := path.Join(chooseOne(c, "staging", remoteDirectory, path.Dir(operation.Key)), operation.Value.String())
-	if c.stageFile(temporaryName, func(path string) error { return saveStampedFile(path, operation.Value, operation.Size) }) {
-		c.call(operation, func(*history.Result) error {
-			return renamePath(c.getPath(temporaryName), c.getPath(operation.Key), 0)
-		})
+	target, flags, isTree := operation.Key, uint(0), path.Base(operation.Key) == treeFile
+	if isTree {
+		target = path.Dir(target)
+	}
+	if isTree || c.drawChance(0.2) {
+		operation.Method, flags = "exchange", unix.RENAME_EXCHANGE
+	}
+	temporaryName := path.Join(chooseOne(c, "staging", remoteDirectory, path.Dir(target)), operation.Value.String())
+	if c.stageFile(temporaryName, func(staged string) error {
+		if isTree {
+			if err := os.Mkdir(staged, 0o755); err != nil {
+				return err
+			}
+			staged = path.Join(staged, treeFile)
+		}
+		return saveStampedFile(staged, operation.Value, operation.Size)
+	}) {
+		c.call(operation, func(*history.Result) error { return renamePath(c.getPath(temporaryName), c.getPath(target), flags) })
 	}
 }
 

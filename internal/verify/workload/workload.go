@@ -217,7 +217,8 @@ func (d definition) createFiles(root string) error {
 		}
 	}
 	for name, size := range d.files {
-		if err := saveStampedFile(filepath.Join(root, name), history.InitialValue, size); err != nil {
+		path := filepath.Join(root, name)
+		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), saveStampedFile(path, history.InitialValue, size)); err != nil {
 			return err
 		}
 	}
