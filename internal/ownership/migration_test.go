@@ -208,7 +208,10 @@ func TestSharedSpoolSettlesAtTheHub(t *testing.T) {
 	for period, maxMoveCount := range map[time.Duration]uint64{0: 1, 100 * time.Millisecond: 1, time.Second: 1, 10 * time.Second: 5} {
 		t.Run(fmt.Sprint("rotation every ", period), func(t *testing.T) {
 			runWithFixture(t, func(f *fixture) {
-				require.NoError(f.t, f.clients[europe].Mkdir(f.t.Context(), "spool", 0o755))
+				directories := []string{"spool/queue/tmp", "spool/queue/new", "spool/log"}
+				for _, directory := range directories {
+					require.NoError(f.t, f.clients[europe].MkdirAll(f.t.Context(), directory, 0o755))
+				}
 				require.Equal(f.t, europe, f.getOwner("spool"))
 				start := time.Now()
 				f.startLoad(20, func(random *rand.Rand) func() {
@@ -216,12 +219,15 @@ func TestSharedSpoolSettlesAtTheHub(t *testing.T) {
 					if period != 0 {
 						region = volume.Region(time.Since(start) / period % volume.RegionCount)
 					}
-					return func() { f.createFile(region, "spool") }
+					directory := directories[random.IntN(len(directories))]
+					return func() { f.createFile(region, directory) }
 				})
 				time.Sleep(2 * time.Minute)
-				location := f.locate("spool")
-				require.Equal(f.t, east, volume.Region(location.OwnerRegion))
-				require.LessOrEqual(f.t, location.Record.Epoch-1, maxMoveCount)
+				for _, directory := range directories {
+					location := f.locate(directory)
+					require.Equal(f.t, east, volume.Region(location.OwnerRegion), directory)
+					require.LessOrEqual(f.t, location.Record.Epoch-1, maxMoveCount, directory)
+				}
 			})
 		})
 	}

@@ -15,6 +15,8 @@ const (
 	mixedBucketCount = 4
 	// calmBucketCount is the time without a contest that takes one move off a subtree's count.
 	calmBucketCount = 30
+	// maxMoveCount is the number of recent moves after which a contested subtree waits at the hub.
+	maxMoveCount = 3
 )
 
 // Plan is one evaluation of a shard's traffic.
@@ -104,21 +106,27 @@ func (plan *Plan) getHistory(current *node) *history {
 	return series
 }
 
-func (plan *Plan) judge(current *node, series *history, record *metapb.Record) verdict {
+// judge returns the verdict on current, from as much evidence as its recent moves call for.
+// isOscillating means that it has moved too often to follow yet another region.
+func (plan *Plan) judge(current *node, series *history, record *metapb.Record) (result verdict, isOscillating bool) {
 	minCount := int32(minWriteCount)
 	if record.Reason == metapb.Reason_REASON_SHARED {
 		minCount = minSharedWriteCount
 	}
 	recent := judgeTraffic(series, baseWindow, minCount)
-	if recent.isDominated && uint32(recent.region) != record.Home {
+	isContested := recent.isDominated && uint32(recent.region) != record.Home
+	if isContested {
 		current.lastContestBucket = plan.traffic.bucket
 	} else if current.moveCount > 0 && plan.traffic.bucket-current.lastContestBucket >= calmBucketCount {
 		current.moveCount, current.lastContestBucket = current.moveCount-1, plan.traffic.bucket
 	}
-	if window := getWindow(current.moveCount); window > baseWindow {
-		return judgeTraffic(series, window, minCount)
+	if isContested && current.moveCount >= maxMoveCount && volume.Region(record.Home) != plan.hub {
+		return recent, true
 	}
-	return recent
+	if window := getWindow(current.moveCount); window > baseWindow {
+		return judgeTraffic(series, window, minCount), false
+	}
+	return recent, false
 }
 
 // evaluate plans the moves in the subtree of current, which record governs, and reports whether there are any.
@@ -128,12 +136,16 @@ func (plan *Plan) evaluate(current *node, record *metapb.Record, moveBucket int6
 		return false
 	}
 	series := plan.getHistory(current)
-	result := plan.judge(current, series, record)
+	result, isOscillating := plan.judge(current, series, record)
 	if depth > 0 && int64(result.window) > plan.traffic.bucket-moveBucket {
 		// A slow child's window still shows the writers that its parent has just moved away from.
 		result = verdict{}
 	}
 	isMovable := current.inode != volume.RootInode
+	if isMovable && isOscillating && result.isDominated && plan.isWholeSubtree(current, series, result, record) {
+		plan.move(current, record, plan.hub, metapb.Reason_REASON_SHARED)
+		return true
+	}
 	if isMovable && (plan.moveToDominant(current, series, result, record) || plan.followChildren(current, series, result, record)) {
 		return true
 	}
@@ -142,6 +154,10 @@ func (plan *Plan) evaluate(current *node, record *metapb.Record, moveBucket int6
 	}
 	// A mix may be the sum of children that each have one region, so they go first.
 	for _, child := range plan.children[current.inode] {
+		// Otherwise the children would make the moves that their parent is too damped to make.
+		if current.moveCount > child.moveCount {
+			child.moveCount, child.lastContestBucket = current.moveCount, current.lastContestBucket
+		}
 		isMoved = plan.evaluate(child, record, moveBucket, depth+1) || isMoved
 	}
 	if !result.isMixed || isMoved || !plan.isWholeSubtree(current, series, result, record) {
@@ -183,11 +199,12 @@ func (plan *Plan) followChildren(current *node, series *history, result verdict,
 	if len(moved) == 0 || result.isMixed || (result.isDominated && uint32(result.region) == record.Home) {
 		return false
 	}
-	combined := *series
+	combined, moveCount := *series, current.moveCount
 	for _, child := range moved {
 		plan.traffic.addHistory(&combined, child, 1)
+		moveCount = max(moveCount, child.moveCount-1)
 	}
-	result = judgeTraffic(&combined, getWindow(current.moveCount), minWriteCount)
+	result = judgeTraffic(&combined, getWindow(moveCount), minWriteCount)
 	isConcentrated := func(child *node) bool {
 		var childSeries history
 		plan.traffic.addHistory(&childSeries, child, 1)
