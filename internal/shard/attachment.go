@@ -166,9 +166,9 @@ func (replica *Replica) expireSubleases(now time.Time) {
 	}
 }
 
+// processFinishedRecalls leaves the progress and the waiters to the replica's
+// goroutine, so that the acknowledgements of many clients share one pass over them.
 func (replica *Replica) processFinishedRecalls() {
-	if replica.state != nil {
-		replica.sendProgress()
-		replica.finishReleased()
-	}
+	replica.release.isProgressAwaited = true
+	replica.inbox.wake()
 }

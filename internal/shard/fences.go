@@ -47,6 +47,10 @@ func (box *inbox) update(change func()) {
 	box.mutex.Lock()
 	change()
 	box.mutex.Unlock()
+	box.wake()
+}
+
+func (box *inbox) wake() {
 	select {
 	case box.signal <- struct{}{}:
 	default:

@@ -17,7 +17,9 @@ const (
 	firstExtentCount, firstInlineSize = 16, 2 * volume.MaxInlineSize
 	pageExtentCount, pageInlineSize   = 1024, 1 << 20
 	// settledAge is the time since its last change after which a file of a busy directory is leased by a listing.
-	settledAge = 10 * time.Second
+	settledAge = time.Minute
+	// maxUnsettledCount is the number of younger files after which a page leases no more: the directory is probably a spool.
+	maxUnsettledCount = 16
 )
 
 func (attempt *readAttempt) execute() syscall.Errno {
@@ -156,44 +158,56 @@ func (attempt *readAttempt) readDirectory(request *metapb.ReadDirectory) syscall
 		// Only a later page gets here without waiting for the intent.
 		fact.IsLeased = false
 	}
-	hasBlockedKeys := request.WithInodes && namespace.HasBlockedKeys(replica.store)
 	for _, entry := range entries {
-		fact := &metapb.NameFact{Directory: request.Directory, Entry: entry}
-		attempt.response.Names = append(attempt.response.Names, fact)
-		if request.WithInodes {
-			attempt.leaseListedEntry(fact, isBusy, hasBlockedKeys)
-		}
+		attempt.response.Names = append(attempt.response.Names, &metapb.NameFact{Directory: request.Directory, Entry: entry})
+	}
+	if request.WithInodes {
+		attempt.leaseListedEntries(isBusy)
 	}
 	return 0
 }
 
-// leaseListedEntry leases the name and the inode of an entry, so that the stat calls of `ls -l` need no request.
-func (attempt *readAttempt) leaseListedEntry(fact *metapb.NameFact, isBusy, hasBlockedKeys bool) {
-	replica, inode := attempt.replica, volume.InodeID(fact.Entry.Inode)
-	nameKey, inodeKey := volume.NameKey(volume.InodeID(fact.Directory), string(fact.Entry.Name)), volume.InodeKey(inode)
-	if hasBlockedKeys && (namespace.IsBlocked(replica.store, nameKey) || namespace.IsBlocked(replica.store, inodeKey)) {
-		return
-	}
-	attributes, isLocal := namespace.GetAttributes(replica.store, inode)
-	// The new files of a spool are about to be claimed from anywhere.
-	isSettled := !isBusy || (isLocal && attempt.now.Sub(time.Unix(attributes.ChangeTime.GetSeconds(), 0)) > settledAge)
-	if isSettled && isBusy {
-		attempt.acquireLease(nameKey)
-	}
-	if attempt.offerLease(nameKey, &fact.IsLeased) {
-		attempt.addDependencies(nameKey)
-	}
-	if !isLocal {
-		return
-	}
-	if isSettled {
-		attempt.acquireLease(inodeKey)
-	}
-	if _, isFenced := replica.getFence(inodeKey); !isFenced && attempt.isHeld(inodeKey) {
-		// Without its listing a directory's times could lag although it is quiet.
-		if !isDirectory(attributes) || attempt.isHeld(volume.ListingKey(inode)) {
-			attempt.addInode(attributes)
+// leaseListedEntries leases the names and inodes of a page, so that the stat calls of `ls -l` need no request.
+// The new files of a busy directory are left out. Each lease would make a claim wait for every mount that listed them.
+func (attempt *readAttempt) leaseListedEntries(isBusy bool) {
+	store := attempt.replica.store
+	hasBlockedKeys, unsettledCount := namespace.HasBlockedKeys(store), 0
+	for _, fact := range attempt.response.Names {
+		inode := volume.InodeID(fact.Entry.Inode)
+		nameKey := volume.NameKey(volume.InodeID(fact.Directory), string(fact.Entry.Name))
+		attributes, isLocal := namespace.GetAttributes(store, inode)
+		if isBusy && (!isLocal || attempt.now.Sub(time.Unix(attributes.ChangeTime.GetSeconds(), 0)) < settledAge) {
+			if unsettledCount++; unsettledCount == maxUnsettledCount {
+				return
+			}
+			continue
 		}
+		if hasBlockedKeys && (namespace.IsBlocked(store, nameKey) || namespace.IsBlocked(store, volume.InodeKey(inode))) {
+			continue
+		}
+		// In a quiet directory the listing's lease covers the names.
+		if isBusy {
+			attempt.acquireLease(nameKey)
+		}
+		if attempt.offerLease(nameKey, &fact.IsLeased) {
+			attempt.addDependencies(nameKey)
+		}
+		if isLocal {
+			attempt.leaseListedInode(attributes)
+		}
+	}
+}
+
+func (attempt *readAttempt) leaseListedInode(attributes *metapb.Attributes) {
+	inode := volume.InodeID(attributes.Inode)
+	key := volume.InodeKey(inode)
+	attempt.acquireLease(key)
+	if _, isFenced := attempt.replica.getFence(key); isFenced || !attempt.isHeld(key) {
+		return
+	}
+	// Without its listing a directory's times could lag although it is quiet.
+	if !isDirectory(attributes) || attempt.isHeld(volume.ListingKey(inode)) {
+		attempt.addInode(attributes)
 	}
 }
 

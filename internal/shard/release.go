@@ -140,11 +140,12 @@ func (replica *Replica) tryFinish(pending *waiter) bool {
 		return true
 	}
 	exempt := pending.attachment.getExemptSession()
-	pending.condition = slices.DeleteFunc(pending.condition, func(requirement lease.Requirement) bool {
-		return replica.isMet(requirement, exempt)
-	})
-	if len(pending.condition) > 0 {
-		return false
+	// The newest requirements come last and are met last, so a waiter usually costs one check per pass.
+	for count := len(pending.condition); count > 0; count-- {
+		if !replica.isMet(pending.condition[count-1], exempt) {
+			pending.condition = pending.condition[:count]
+			return false
+		}
 	}
 	pending.finish()
 	return true
