@@ -37,8 +37,15 @@ before it locks the directory. Repeating it failed too: the next rename took the
 Now a source with a timeout fails once with `ESTALE`, and the kernel's retry gets none. That repeats the lookups, so files that were
 just saved get no entry timeout at all.
 
+The fix for the double rename first relied on `/proc/PID/syscall` to tell a rename from other lookups of a directory or a hard link,
+and assumed "no rename" if that was unreadable. Now an unreadable caller counts as renaming. For hard links that alone would split
+one file into two page caches, so they get another node ID only if their earlier name no longer resolves to the file.
+
 ## Not done (reasoned)
 
+- **A late reply.** A pause between the last check of the lease and `write` lets the kernel start an outdated timeout. Another
+  check only moves the window, and the protocol has no absolute expiry. Replies in shared memory, which the supervisor would
+  rewrite, would not cover a frozen cgroup or machine. Only zero timeouts close it, at tens of microseconds per path component.
 - **`FOPEN_NOFLUSH`** on read-only descriptors would save one of the two waits in open, read, close. But `FLUSH` is the only notice
   that a process has closed a descriptor and must lose its POSIX locks.
 - **Listings in the kernel** (`FOPEN_CACHE_DIR`). A warm listing of 100 names takes five requests and, measured at a load of 230,

@@ -92,6 +92,17 @@ func (cluster *testCluster) addMount(t *testing.T, flags ...string) (mountPoint,
 	return mountPoint, stateFile
 }
 
+// addMountInPIDNamespace runs a mount whose daemon cannot see its callers in /proc.
+func (cluster *testCluster) addMountInPIDNamespace(t *testing.T, region string) (mountPoint string) {
+	mountPoint, stateFile := t.TempDir(), filepath.Join(t.TempDir(), "state")
+	command := exec.Command(cluster.Executable, "mount", mountPoint, "--config", cluster.ClientConfigs[region], "--state-file", stateFile)
+	command.SysProcAttr = &unix.SysProcAttr{Cloneflags: unix.CLONE_NEWPID}
+	require.NoError(t, command.Start())
+	t.Cleanup(func() { assert.NoError(t, errors.Join(command.Process.Signal(unix.SIGTERM), command.Wait())) })
+	waitUntil(t, "the mount is ready", func() bool { return isPresent(stateFile) })
+	return mountPoint
+}
+
 func (cluster *testCluster) getWestMount() devcluster.Member {
 	return cluster.Mounts[slices.IndexFunc(cluster.Mounts, func(mount devcluster.Member) bool { return mount.Name == "west-0" })]
 }

@@ -70,16 +70,16 @@ func (history *nameHistory) removeName(name client.Name) {
 	history.byInode[inode] = names
 }
 
-// hasOtherName reports whether a lookup of name that started at startTime can be part of a rename from another name of inode.
-func (history *nameHistory) hasOtherName(name client.Name, inode client.Inode, startTime time.Time) bool {
+// getOtherNames returns the names of inode that can be the source of a rename whose lookup of name started at startTime.
+func (history *nameHistory) getOtherNames(name client.Name, inode client.Inode, startTime time.Time) (others []client.Name) {
 	history.mutex.Lock()
 	defer history.mutex.Unlock()
 	for _, served := range history.byInode[inode] {
 		if served.name != name && served.expiry.After(startTime) {
-			return true
+			others = append(others, served.name)
 		}
 	}
-	return false
+	return others
 }
 
 // removeLapsedNames keeps what lookups that started at oldestStartTime or later need.

@@ -13,16 +13,16 @@ func TestNameHistory(t *testing.T) {
 	history, now := newNameHistory(), time.Now()
 	target := client.Name{Directory: 6, Name: "b"}
 	history.addName(testName, testInode, 0)
-	assert.False(t, history.hasOtherName(testName, testInode, now))
-	assert.False(t, history.hasOtherName(target, testInode, now.Add(time.Hour)))
+	assert.Empty(t, history.getOtherNames(testName, testInode, now))
+	assert.Empty(t, history.getOtherNames(target, testInode, now.Add(time.Hour)))
 	// Lookups of the target by other threads do not displace the source.
 	for range 3 {
 		history.removeLapsedNames(now)
-		assert.True(t, history.hasOtherName(target, testInode, now))
+		assert.Equal(t, []client.Name{testName}, history.getOtherNames(target, testInode, now))
 		history.addName(target, testInode, 0)
 	}
 	history.removeName(testName)
-	assert.False(t, history.hasOtherName(target, testInode, now))
+	assert.Empty(t, history.getOtherNames(target, testInode, now))
 
 	history.removeLapsedNames(now.Add(time.Hour))
 	assert.Empty(t, history.byInode)

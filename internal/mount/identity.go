@@ -25,18 +25,30 @@ func (handler *handler) chooseIdentity(name client.Name, entry *client.Entry, th
 	if identity := handler.aliases.reuseAlias(inode, name); identity != 0 {
 		return identity, nil
 	}
-	hasOtherName := handler.names.hasOtherName(name, inode, handler.reply.startTime)
+	otherNames := handler.names.getOtherNames(name, inode, handler.reply.startTime)
+	hasOtherName := len(otherNames) > 0
 	if !entry.IsDirectory() {
 		// Hard links normally have several names at once.
-		if hasOtherName && (entry.LinkCount <= 1 || isRenaming(threadID)) {
+		if hasOtherName && (entry.LinkCount <= 1 || mayBeRenaming(threadID) && !handler.areLinks(otherNames, inode)) {
 			return handler.aliases.addAlias(inode, client.Name{})
 		}
 		return inode, nil
 	}
-	if hasOtherName && isRenaming(threadID) || !handler.placeDirectory(inode, name) {
+	if hasOtherName && mayBeRenaming(threadID) || !handler.placeDirectory(inode, name) {
 		return handler.aliases.addAlias(inode, name)
 	}
 	return inode, nil
+}
+
+// areLinks reports whether all names still resolve to inode. A rename between two links rightly does nothing.
+func (handler *handler) areLinks(names []client.Name, inode client.Inode) bool {
+	for _, name := range names {
+		entry, err := handler.inodes.LookupName(handler.ctx, handler.aliases.getInode(name.Directory), name.Name)
+		if err != nil || entry.Inode != inode {
+			return false
+		}
+	}
+	return true
 }
 
 // placeDirectory claims name as the position of directory. It evicts the node from

@@ -22,6 +22,14 @@ func TestNameCoherence(t *testing.T) {
 		cluster.runInDirectory(t, "listings", testListings)
 		cluster.runInDirectory(t, "crossed_unlinks", testCrossedUnlinks)
 		cluster.runInDirectory(t, "concurrent_rename", testConcurrentRename)
+		t.Run("invisible_callers", func(t *testing.T) {
+			if os.Geteuid() != 0 {
+				t.Skip("a PID namespace needs root")
+			}
+			isolated := &testCluster{cluster.Cluster, cluster.east, cluster.addMountInPIDNamespace(t, "west"), cluster.addMountInPIDNamespace(t, "europe")}
+			isolated.runInDirectory(t, "invisible_rename", testConcurrentRename)
+			isolated.runInDirectory(t, "shared_link_pages", testSharedLinkPages)
+		})
 		cluster.runInDirectory(t, "moved_directory", testMovedDirectory)
 		cluster.runInDirectory(t, "concurrent_create", testConcurrentCreate)
 	})
@@ -103,6 +111,9 @@ func testConcurrentRename(t *testing.T, cluster *testCluster) {
 		} else {
 			writeFile(t, cluster.east+source, nil)
 		}
+		if round%6 == 2 {
+			require.NoError(t, os.Link(cluster.east+source, cluster.east+source+".link"))
+		}
 		if round%3 == 1 {
 			writeFile(t, cluster.east+source+".claimed", nil)
 			getStatus(t, cluster.europe+source+".claimed")
@@ -118,6 +129,21 @@ func testConcurrentRename(t *testing.T, cluster *testCluster) {
 		group.Wait()
 		require.ElementsMatch(t, []error{nil, unix.ENOENT, unix.ENOENT}, results, "round %d", round)
 	}
+}
+
+// testSharedLinkPages checks that hard links stay one node in the kernel.
+func testSharedLinkPages(t *testing.T, cluster *testCluster) {
+	writeFile(t, cluster.east+"/a", []byte("old"))
+	require.NoError(t, os.Link(cluster.east+"/a", cluster.east+"/b"))
+	first := mapFile(t, openFile(t, cluster.west+"/a", os.O_RDWR), 3, unix.PROT_READ|unix.PROT_WRITE)
+	second := mapFile(t, openFile(t, cluster.west+"/b", os.O_RDWR), 3, unix.PROT_READ)
+	_, err := unix.Getrandom(first, 0)
+	require.NoError(t, err)
+	actual, err := readMapping(second)
+	require.NoError(t, err)
+	expected, err := readMapping(first)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
 }
 
 // testMovedDirectory looks up a directory that another mount has moved, while local renames hold the kernel's rename lock.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -11,8 +12,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// amd64Rename is SYS_RENAME, which other architectures lack.
-const amd64Rename = 82
+// renameCalls holds, by architecture, the numbers of renames other than the native renameat and renameat2:
+// the native rename if there is one, and rename, renameat and renameat2 of 32-bit programs.
+var renameCalls = map[string][]int{"amd64": {82, 38, 302, 353}, "arm64": {38, 329, 382}}
 
 // threadStatus is the content of /proc/PID/status, for what FUSE requests do not say about their caller.
 type threadStatus string
@@ -54,16 +56,16 @@ func (status threadStatus) getGroups() []uint32 {
 	return groups
 }
 
-// isRenaming reports whether a thread that waits for a reply is in a rename system
-// call. It reports false if the daemon may not trace the thread.
-func isRenaming(threadID uint32) bool {
+// mayBeRenaming reports false only if a thread that waits for a reply is known to be in another
+// system call than a rename. That is unknown if the daemon cannot see or may not trace the thread.
+func mayBeRenaming(threadID uint32) bool {
 	for deadline := time.Now().Add(time.Second); time.Now().Before(deadline); time.Sleep(firstRetryDelay) {
 		content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", threadID))
 		// The thread may not have gone to sleep yet.
 		if text, _, _ := strings.Cut(string(content), " "); text != "running\n" {
 			number, err := strconv.Atoi(text)
-			return err == nil && (number == unix.SYS_RENAMEAT || number == unix.SYS_RENAMEAT2 || runtime.GOARCH == "amd64" && number == amd64Rename)
+			return err != nil || slices.Contains(renameCalls[runtime.GOARCH], number) || number == unix.SYS_RENAMEAT || number == unix.SYS_RENAMEAT2
 		}
 	}
-	return false
+	return true
 }
