@@ -6,8 +6,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/container-storage-interface/spec/lib/go/csi"
 	"github.com/stretchr/testify/assert"
@@ -34,24 +36,59 @@ type plugin struct {
 	csi.ControllerClient
 	csi.NodeClient
 	process *exec.Cmd
+	// cgroup stands for the plugin's container. It is empty if the test cannot create cgroups.
+	cgroup string
 }
 
-func startPlugin(t *testing.T, cluster *devtest.Cluster, directory string) *plugin {
+// createCgroup returns a new cgroup v2 below that of the test, or "" if the host does not allow one.
+func createCgroup(t *testing.T) string {
+	membership, err := os.ReadFile("/proc/self/cgroup")
+	require.NoError(t, err)
+	_, parent, _ := strings.Cut(strings.TrimSpace(string(membership)), "0::")
+	for _, root := range []string{"/sys/fs/cgroup", "/sys/fs/cgroup/unified"} {
+		if _, err := os.Stat(root + "/cgroup.controllers"); err != nil {
+			continue
+		}
+		if path, err := os.MkdirTemp(root+parent, "kivo-test-"); err == nil {
+			t.Cleanup(func() {
+				assert.Eventually(t, func() bool { return os.Remove(path) == nil }, 30*time.Second, 10*time.Millisecond)
+			})
+			return path
+		}
+	}
+	t.Log("no writable cgroup v2 hierarchy: --mount-cgroup is not tested")
+	return ""
+}
+
+func startPlugin(t *testing.T, cluster *devtest.Cluster, directory, mountCgroup string) *plugin {
 	endpoint := "unix://" + filepath.Join(directory, "csi.sock")
 	process := exec.Command(cluster.Executable, "csi", "--endpoint", endpoint, "--node-id", "test", "--region", "west", "--config", cluster.ClientConfigs["west"])
 	process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	var cgroup string
+	if mountCgroup != "" {
+		cgroup = createCgroup(t)
+		file, err := os.Open(cgroup)
+		require.NoError(t, err)
+		defer file.Close()
+		process.SysProcAttr.UseCgroupFD, process.SysProcAttr.CgroupFD = true, int(file.Fd())
+		process.Args = append(process.Args, "--mount-cgroup", mountCgroup)
+	}
 	require.NoError(t, process.Start())
 	connection, err := grpc.NewClient(endpoint, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithDefaultCallOptions(grpc.WaitForReady(true)))
 	require.NoError(t, err)
-	started := &plugin{csi.NewControllerClient(connection), csi.NewNodeClient(connection), process}
+	started := &plugin{csi.NewControllerClient(connection), csi.NewNodeClient(connection), process, cgroup}
 	t.Cleanup(func() {
-		started.kill()
+		started.kill(t)
 		assert.NoError(t, connection.Close())
 	})
 	return started
 }
 
-func (plugin *plugin) kill() {
+// kill ends every process in the plugin's cgroup, as a container runtime does.
+func (plugin *plugin) kill(t *testing.T) {
+	if plugin.cgroup != "" {
+		assert.NoError(t, os.WriteFile(plugin.cgroup+"/cgroup.kill", []byte("1"), 0))
+	}
 	if plugin.process.ProcessState == nil {
 		_ = syscall.Kill(-plugin.process.Process.Pid, syscall.SIGKILL)
 		_ = plugin.process.Wait()
@@ -88,7 +125,8 @@ func TestPublishedVolumeOutlivesThePlugin(t *testing.T) {
 	cluster := devtest.Start(t, "--shards", "4", "--rtt", "east-west=3ms,east-europe=7ms,west-europe=8ms")
 	ctx, directory := t.Context(), t.TempDir()
 	require.NoError(t, os.Chmod(filepath.Dir(directory), 0o755))
-	first := startPlugin(t, cluster, directory)
+	mountCgroup := createCgroup(t)
+	first := startPlugin(t, cluster, directory, mountCgroup)
 	created, err := first.CreateVolume(ctx, &csi.CreateVolumeRequest{Name: "pvc-1", VolumeCapabilities: []*csi.VolumeCapability{sharedWriteAccess}})
 	require.NoError(t, err)
 	id, target := created.GetVolume().GetVolumeId(), filepath.Join(directory, "pod")
@@ -100,9 +138,9 @@ func TestPublishedVolumeOutlivesThePlugin(t *testing.T) {
 
 	appendLine, stopPod := startPod(t, target)
 	appendLine("before")
-	first.kill()
+	first.kill(t)
 	appendLine("without plugin")
-	second := startPlugin(t, cluster, directory)
+	second := startPlugin(t, cluster, directory, mountCgroup)
 	_, err = second.NodePublishVolume(ctx, publish)
 	require.NoError(t, err, "publishing is idempotent")
 	appendLine("after")
