@@ -23,8 +23,9 @@ so the request would never end. The supervisor therefore writes every notificati
 
 Failing all of them is simple, but kills every process that executes from the volume. A table in shared memory marks the
 descriptors with unsaved writes or locks, and only those fail. It also carries a lost lock across the restart: otherwise its holder
-could write the files that the lock guarded through new descriptors. If the daemon dies between reading a `RELEASE` and clearing
-that mark, writes stay refused until a remount. The window is a few microseconds and has not been seen.
+could write the files that the lock guarded through new descriptors. At first, a daemon that died between reading a `RELEASE` and
+clearing that mark left writes refused until a remount (found by reasoning). Now `readv` puts the first 48 bytes of each request
+directly into the shared table, and the next daemon completes any `RELEASE` that it finds there.
 
 ## Pages of a paused daemon
 

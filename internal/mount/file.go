@@ -183,6 +183,7 @@ func (handler *handler) saveFile(file *openFile, save func(context.Context) erro
 func (handler *handler) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 	file := handler.files.getFile(input.Fh)
 	if file == nil {
+		handler.prefix.Clear()
 		return
 	}
 	handler.files.forgetLostLock(file)
@@ -195,6 +196,8 @@ func (handler *handler) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 		handle.Release()
 	}
 	handler.cache.closeFile(file)
+	// The next daemon must not apply this RELEASE to a file that reuses the number.
+	handler.prefix.Clear()
 	handler.files.removeFile(file)
 }
 

@@ -91,6 +91,8 @@ type handler struct {
 // request is the state of the request in progress.
 type request struct {
 	ctx context.Context
+	// prefix is the start of the request in shared memory.
+	prefix *supervisor.RequestPrefix
 	// reply tracks what the reply lets the kernel cache.
 	reply reply
 }

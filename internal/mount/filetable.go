@@ -122,6 +122,7 @@ func newFileTable(shared *supervisor.HandleTable) *fileTable {
 			isDirty[slots[index].NodeID.Load()] = true
 		}
 	}
+	freeReleasedSlots(shared)
 	for index := range slots {
 		slot := &slots[index]
 		nodeID := slot.NodeID.Load()
@@ -145,6 +146,17 @@ func newFileTable(shared *supervisor.HandleTable) *fileTable {
 		slots[index].IsDirty.Store(false)
 	}
 	return table
+}
+
+// freeReleasedSlots completes the RELEASE requests that the previous daemon had read when it died.
+func freeReleasedSlots(shared *supervisor.HandleTable) {
+	slots := shared.GetSlots()
+	for _, prefix := range shared.GetRequestPrefixes() {
+		if index := prefix.FileHandle - 1; prefix.Header.Opcode == opcodeRelease && index < uint64(len(slots)) {
+			slots[index].Free()
+		}
+	}
+	shared.ResetRequestPrefixes()
 }
 
 // addFile fails with ENFILE if the mount has supervisor.MaxHandleCount open files.

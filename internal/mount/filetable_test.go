@@ -1,10 +1,12 @@
 package mount
 
 import (
+	"encoding/binary"
 	"syscall"
 	"testing"
 	"testing/synctest"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -42,5 +44,30 @@ func TestRestartFailsOnlyFilesThatLostState(t *testing.T) {
 		table.forgetLostLock(table.getFile(locked.number))
 		require.NoError(t, table.checkWritable())
 		assert.False(t, newFileTable(shared).getFile(closed.number).isLost, "opened after the loss")
+	})
+}
+
+func TestRestartCompletesReleaseThatWasRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shared := newTestTable(t)
+		locked, err := newFileTable(shared).addFile(testInode, syscall.O_RDWR, nil)
+		require.NoError(t, err)
+		locked.slot.HoldsLock.Store(true)
+		restartAfterRequest := func(opcode uint32) *fileTable {
+			index, _ := shared.AddRequestPrefix()
+			request := fuse.ReleaseIn{InHeader: fuse.InHeader{Opcode: opcode}, Fh: locked.number}
+			encoded, err := binary.Append(nil, binary.NativeEndian, request)
+			require.NoError(t, err)
+			copy(shared.GetRequestPrefixes()[index].GetBytes(), encoded)
+			return newFileTable(shared)
+		}
+		require.ErrorIs(t, restartAfterRequest(opcodeRead).checkWritable(), errLockLost)
+		table := restartAfterRequest(opcodeRelease)
+		require.NoError(t, table.checkWritable())
+
+		reused, err := table.addFile(testInode, syscall.O_RDWR, nil)
+		require.NoError(t, err)
+		require.Equal(t, locked.number, reused.number)
+		assert.NotNil(t, newFileTable(shared).getFile(reused.number), "a RELEASE is applied once")
 	})
 }

@@ -7,10 +7,11 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/supervisor"
 )
 
 // maxLockWaiterCount bounds blocking lock requests, so that workers remain for the unlocks.
-const maxLockWaiterCount = maxWorkerCount / 2
+const maxLockWaiterCount = supervisor.MaxRequestCount / 2
 
 func decodeLock(input *fuse.LkIn) client.Lock {
 	lock := client.Lock{Kind: client.LockKindRecord, Owner: input.Owner, Start: input.Lk.Start, End: input.Lk.End, PID: input.Lk.Pid}

@@ -4,6 +4,7 @@ package mount
 const (
 	opcodeLookup    = 1
 	opcodeRead      = 15
+	opcodeRelease   = 18
 	opcodeInit      = 26
 	opcodeInterrupt = 36
 )
@@ -53,7 +54,7 @@ var operations = [...]operation{
 	opcodeRead:      {"read", classRepeatable},
 	16:              {"write", classMutation},
 	17:              {"statfs", classRepeatable},
-	18:              {"release", classRelease},
+	opcodeRelease:   {"release", classRelease},
 	20:              {"fsync", classRepeatable},
 	21:              {"setxattr", classMutation},
 	22:              {"getxattr", classRepeatable},

@@ -20,8 +20,6 @@ import (
 const (
 	// maxReaderCount bounds the workers that wait in read on the device.
 	maxReaderCount = 4
-	// maxWorkerCount bounds the requests in progress. Further ones queue in the kernel.
-	maxWorkerCount = 8192
 	// workerIdleTimeout is the time after which a parked worker frees its buffers.
 	workerIdleTimeout = 5 * time.Second
 	// maxBackgroundCount bounds read-ahead and RELEASE requests. A small limit would delay unlocks behind read-ahead.
@@ -49,6 +47,8 @@ type server struct {
 	workers     map[*worker]struct{}
 	parked      []*worker // The most recently parked is last, and is woken first.
 	readerCount int
+	// freePrefixIndexes holds the request prefixes of workers that have exited.
+	freePrefixIndexes []int
 }
 
 type worker struct {
@@ -56,6 +56,7 @@ type worker struct {
 	protocol *fuse.ProtocolServer
 	// memory holds input and output. It is mapped, so only the pages that requests touch are resident.
 	memory, input, output []byte
+	prefixIndex           int
 	wakeup                chan struct{}
 	// call is the request in progress, or nil.
 	call atomic.Pointer[interruptibleCall]
@@ -107,21 +108,29 @@ func (server *server) addReaderLocked() error {
 		server.readerCount++
 		return nil
 	}
-	if len(server.workers) == maxWorkerCount {
+	if len(server.workers) == supervisor.MaxRequestCount {
 		return nil
+	}
+	table := server.fileSystem.table
+	prefixIndex, err := allocateIndex(&server.freePrefixIndexes, table.AddRequestPrefix)
+	if err != nil {
+		return fmt.Errorf("allocate a request prefix: %w", err)
 	}
 	memory, err := unix.Mmap(-1, 0, 2*bufferSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
+		server.freePrefixIndexes = append(server.freePrefixIndexes, prefixIndex)
 		return fmt.Errorf("map request buffers: %w", err)
 	}
 	_ = unix.Madvise(memory, unix.MADV_NOHUGEPAGE) // Fails only on kernels without huge pages.
 	added := &worker{
-		handler: handler{RawFileSystem: fuse.NewDefaultRawFileSystem(), fileSystem: server.fileSystem},
-		memory:  memory,
-		input:   memory[:bufferSize],
-		output:  memory[bufferSize:],
-		wakeup:  make(chan struct{}, 1),
+		handler:     handler{RawFileSystem: fuse.NewDefaultRawFileSystem(), fileSystem: server.fileSystem},
+		memory:      memory,
+		input:       memory[:bufferSize],
+		output:      memory[bufferSize:],
+		prefixIndex: prefixIndex,
+		wakeup:      make(chan struct{}, 1),
 	}
+	added.prefix = &table.GetRequestPrefixes()[prefixIndex]
 	server.workers[added] = struct{}{}
 	server.readerCount++
 	go server.runWorker(added)
@@ -131,8 +140,10 @@ func (server *server) addReaderLocked() error {
 func (server *server) runWorker(worker *worker) {
 	worker.protocol = fuse.NewProtocolServer(&worker.handler, &server.options)
 	descriptor := int(server.device.Fd())
+	prefix := worker.prefix.GetBytes()
+	buffers := [][]byte{prefix, worker.input[len(prefix):]}
 	for {
-		size, err := unix.Read(descriptor, worker.input)
+		size, err := unix.Readv(descriptor, buffers)
 		switch {
 		case errors.Is(err, unix.EINTR), errors.Is(err, unix.ENOENT):
 			continue
@@ -143,6 +154,7 @@ func (server *server) runWorker(worker *worker) {
 			server.disconnect()
 			return
 		}
+		copy(worker.input, prefix)
 		header := (*fuse.InHeader)(unsafe.Pointer(&worker.input[0]))
 		if !getOperation(header.Opcode).canBlock() {
 			server.serveRequest(worker, header, size)
@@ -192,6 +204,7 @@ func (server *server) resumeReading(worker *worker) bool {
 	}
 	server.parked = slices.Delete(server.parked, index, index+1)
 	delete(server.workers, worker)
+	server.freePrefixIndexes = append(server.freePrefixIndexes, worker.prefixIndex)
 	return false
 }
 

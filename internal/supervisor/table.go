@@ -45,6 +45,7 @@ type tableLayout struct {
 	heartbeat atomic.Int64
 	slots     [MaxHandleCount]Slot
 	nodes     nodeLayout
+	requests  requestLayout
 }
 
 // Slot describes one open file.
