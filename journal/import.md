@@ -18,7 +18,10 @@ of 1 to 1,000 bytes.
 | Bulk read from a snapshot; 8 pages per shard in flight | 21,900/s | 5,300/s | 6,900/s |
 | The same, after a placement fix | 21,500/s | 17,200/s | 22,500/s |
 | The same, on a new volume | not run | 26,700/s | not run |
+| The same, later: three runs into one volume | not run | 16,500, 15,400 and 15,000/s | not run |
 
+- With verification, the goal was met in one run of five. A file costs about 0.26 ms of CPU over the importer and three nodes,
+  so the goal needs about 5 free cores. No run had a quiet machine.
 - Reading file by file cost a request, a lease and often a log entry for each. `DescribeEntries` reads 256 names at once.
 - Its first form was a request of the shard replica. A profile showed it holding the apply goroutine for as long as the
   import's own entries did, so it moved to a snapshot.

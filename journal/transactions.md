@@ -51,7 +51,7 @@ meet its own intent. A prepare therefore waits for earlier transactions of its o
 - Listings would starve under a stream of cross-shard renames, since some intent always holds the directory. Locks carry
   their log index, and an unleased listing waits only for older ones.
 - pjdfstest's `rename/24` failed: in a busy directory, whose link count may lag for other mounts, `stat` did not wait for
-  the caller's own unresolved intent.
+  the caller's own unresolved intent. The client now waits for its own resolutions on that directory.
 
 ## Evidence
 
@@ -69,3 +69,13 @@ different shards into each other through the Go API. No directory was lost, and 
 
 West and europe take about three commits here. The likely cause is that they read the ancestors one by one, with no lease on
 directories that keep moving.
+
+Outside programs ran on FUSE mounts of a build whose placement policy put every new directory in another shard than its
+parent's:
+
+| Program | Result |
+|---|---|
+| pjdfstest, 24 files at a time | All 8,798 tests pass, with no exception |
+| fsx, 3,000 to 5,000 operations; fsstress from three regions in one directory, without `sync` | No failure; `kivo fsck` is clean |
+| `git clone`, then `git fsck` and `git status` in another region | Clean |
+| `rsync -aHX`, `cp -a` and `tar -xp` of Go's `src/net`, with links and attributes added | A dry run of rsync from another region, with checksums and nanosecond times, shows no difference |
