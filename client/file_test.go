@@ -156,10 +156,10 @@ func TestPendingCreateIsVisibleToItsClient(t *testing.T) {
 	})
 }
 
-// createAfterLookup creates name as a caller does whose lookup preceded another client's create.
-func createAfterLookup(t *testing.T, creator *testClient, directory client.Inode, name string, uid uint32) *client.Handle {
+// createAfterLookup creates name in the root as a caller does whose lookup preceded another client's create.
+func createAfterLookup(t *testing.T, creator *testClient, name string, uid uint32) *client.Handle {
 	t.Helper()
-	handle, _, err := creator.Inodes().Create(t.Context(), directory, name, os.O_RDWR, client.NewInode{Mode: 0o600, UID: uid, GID: uid})
+	handle, _, err := creator.Inodes().Create(t.Context(), client.RootInode, name, os.O_RDWR, client.NewInode{Mode: 0o600, UID: uid, GID: uid})
 	require.NoError(t, err)
 	t.Cleanup(handle.Release)
 	return handle
@@ -187,11 +187,11 @@ func TestCreateIsBoundToExistingFile(t *testing.T) {
 			east.save(directory+"/temporary", []byte("existing"))
 			require.NoError(t, east.Rename(ctx, directory+"/temporary", name))
 
-			denied := createAfterLookup(t, west, client.RootInode, name, 12345)
+			denied := createAfterLookup(t, west, name, 12345)
 			require.NoError(t, denied.WriteAt(ctx, []byte("denied"), 0))
 			require.ErrorIs(t, denied.Flush(ctx), syscall.EACCES)
 
-			handle := createAfterLookup(t, west, client.RootInode, name, 0)
+			handle := createAfterLookup(t, west, name, 0)
 			alias := handle.Inode()
 			require.NoError(t, handle.WriteAt(ctx, data, 8))
 			require.NoError(t, handle.Sync(ctx))

@@ -18,7 +18,13 @@ import (
 )
 
 // uploadGate holds the connections of a client that carry chunks, and lets metadata pass.
-type uploadGate struct{ opened chan struct{} }
+type uploadGate struct {
+	opened chan struct{}
+	// isBypassed lets chunks pass while it is set.
+	isBypassed atomic.Bool
+}
+
+func newUploadGate() *uploadGate { return &uploadGate{opened: make(chan struct{})} }
 
 // gatedSize is more than any connection without chunks sends during a test, in bytes.
 const gatedSize = 64 << 10
@@ -30,7 +36,7 @@ type gatedConnection struct {
 }
 
 func (connection *gatedConnection) Write(data []byte) (int, error) {
-	if connection.writtenSize.Add(int64(len(data))) > gatedSize {
+	if connection.writtenSize.Add(int64(len(data))) > gatedSize && !connection.gate.isBypassed.Load() {
 		<-connection.gate.opened
 	}
 	return connection.Conn.Write(data)
@@ -49,7 +55,7 @@ func (gate *uploadGate) install(options *client.Options) {
 
 func TestCloseWaitsForChunksBesideItsCommit(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
-		gate := &uploadGate{make(chan struct{})}
+		gate := newUploadGate()
 		west, europe := connectClient(t, cluster, "west", gate.install), connectClient(t, cluster, "europe")
 		data := generateData("file", 200_000)
 		var isClosed atomic.Bool
@@ -75,7 +81,7 @@ func TestCloseWaitsForChunksBesideItsCommit(t *testing.T) {
 
 func TestRolledBackCommitsAreRepeated(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
-		gate := &uploadGate{make(chan struct{})}
+		gate := newUploadGate()
 		west, europe := connectClient(t, cluster, "west", gate.install), connectClient(t, cluster, "europe")
 		data := generateData("file", 200_000)
 		file := west.open("file", os.O_RDWR|os.O_CREATE|os.O_TRUNC)
@@ -108,7 +114,7 @@ func TestRolledBackCommitsAreRepeated(t *testing.T) {
 
 func TestWriteChainedToRolledBackCommitIsRepeated(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
-		gate := &uploadGate{make(chan struct{})}
+		gate := newUploadGate()
 		west, europe := connectClient(t, cluster, "west", gate.install), connectClient(t, cluster, "europe")
 		pieces := append([][]byte{generateData("file", 200_000)}, slices.Collect(slices.Chunk(generateData("tail", 300), 1))...)
 		file := west.open("file", os.O_RDWR|os.O_CREATE)

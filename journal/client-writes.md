@@ -34,7 +34,24 @@ by holding a client's chunk connections):
 - A refused upload does not imply a rollback, since recovery confirms if any store has a copy. Repeating the commit then
   would apply it twice, around another client's write. The client therefore waits for the decision with an empty `Write`,
   which the shard blocks until then, and reads it from the result of `ConfirmUpload`.
-- Files whose first 4 MiB chunk is stored before `close` free that memory, and so pay the second trip.
+- A file that has freed a stored chunk cannot be repeated, and so pays the second trip; see the next section.
+
+## Saves above 4 MiB
+
+At first each full chunk was freed once it was stored, so a 5 MiB upload from a slow source paid two trips at `close`.
+Now a commit retains its stored chunks while they fit a quarter of the write buffer, 32 MiB by default, and frees all of
+them when they do not. Up to 16 MiB, formerly 8, may still be uploading when the commit is submitted.
+
+Trips of `close` 500 ms after the last write, counted in virtual time by `TestCloseTakesOneTripAfterEarlierChunksAreStored`:
+
+| Size | 1.4 MiB | 5 MiB | 13 MiB | 37 MiB |
+|---|---|---|---|---|
+| Before | 1 | 2 | 2 | 2 |
+| After | 1 | 1 | 1 | 2 |
+
+Two other designs were rejected by reasoning. Referring to the stored chunks again fails, because a rollback makes them
+garbage for good. Sealing a stream every 32 MiB would give one trip at any size, but holds the buffer for two trips, which
+halves a stream's throughput on a long link.
 
 ## Inline limit
 
@@ -69,4 +86,5 @@ at first and were wrong:
 
 A buffered create that finds the name taken is bound to the existing file by the shard. If that file lives in another
 shard, the client copies the chunks and submits the commits there. If the name has become a symbolic link or a special
-file, `close` fails with `EEXIST`: the link would have to be resolved in the caller's mount namespace.
+file, `close` fails with `EEXIST`: the link would have to be resolved in the caller's mount namespace. That stays a
+limit. Nothing durable is lost and the error is reported, whereas replacing the link would undo an acknowledged `symlink`.

@@ -28,6 +28,8 @@ type commit struct {
 	// packs are all that were uploaded. hasDroppedData is set if one is no longer in memory.
 	packs          []*writebuffer.Pack
 	hasDroppedData bool
+	// retainedPacks are the full packs that were stored before the submission and are still in memory.
+	retainedPacks []*writebuffer.Pack
 	// isBuffered is set if a call has reported one of the changes as accepted, so a failure is a loss.
 	isBuffered bool
 	// isAtomic is set if a change must not be visible before it commits, because its call is still waiting.

@@ -20,7 +20,7 @@ import (
 
 const (
 	// maxUnconfirmedSize bounds the uploads of a file that are behind a submitted commit, in bytes. Its readers wait for them.
-	maxUnconfirmedSize = 2 * volume.MaxChunkSize
+	maxUnconfirmedSize = 4 * volume.MaxChunkSize
 	// maxUnconfirmedCount bounds the commits that follow an unconfirmed one, below the shard's limit.
 	maxUnconfirmedCount = namespace.MaxPendingWriteCount / 2
 	// rollbackFreeTime is how long after its submission no recovery can have rolled back a commit.
@@ -182,7 +182,7 @@ func (file *File) restartCommitsLocked() bool {
 			upload.cancel()
 		}
 		packs := repeated.packs
-		repeated.uploads, repeated.packs, repeated.result = nil, nil, nil
+		repeated.uploads, repeated.packs, repeated.retainedPacks, repeated.result = nil, nil, nil, nil
 		repeated.sequence, repeated.confirmation, repeated.isRepeated = 0, confirmationUnneeded, true
 		repeated.isRefused, repeated.isRejected = false, false
 		for _, pack := range packs {

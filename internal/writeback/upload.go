@@ -51,13 +51,39 @@ func (file *File) handleUploadEnd(owner *commit, ended *upload, err error) {
 	file.advanceLocked()
 }
 
-// handleStoredLocked frees a full pack of a stream. Other packs stay until their commit finishes, in case it is repeated.
+// handleStoredLocked decides whether pack stays in memory, which lets its commit go beside later chunks.
+// Partial packs stay until their commit finishes. Full packs of a stream are freed, so that it needs the buffer for one trip only.
 func (file *File) handleStoredLocked(owner *commit, pack *writebuffer.Pack) {
-	if len(pack.Data) < volume.MaxChunkSize {
+	switch {
+	case len(pack.Data) < volume.MaxChunkSize:
 		file.table.config.Data.StoreChunk(pack.Chunk, pack.Data)
-	} else if owner.sequence == 0 {
+	case owner.sequence != 0:
+	case !file.mayRetainLocked(owner):
+		file.dropStoredPacksLocked(owner, pack)
+	default:
+		owner.retainedPacks = append(owner.retainedPacks, pack)
+		if !owner.isSealed {
+			file.addUnsealedSizeLocked(owner, volume.MaxChunkSize)
+		}
+	}
+}
+
+// mayRetainLocked reports whether owner may keep one more stored pack. Retained packs use at most a quarter of the buffer.
+func (file *File) mayRetainLocked(owner *commit) bool {
+	limit := file.table.config.BufferSize / 4
+	return !owner.hasDroppedData && !owner.batch.HasAppends() && owner.reservedSize <= limit &&
+		(owner.isSealed || file.table.unsealedSize.Load()+volume.MaxChunkSize <= limit)
+}
+
+// dropStoredPacksLocked frees stored, and the retained packs of owner, which are useless without it.
+func (file *File) dropStoredPacksLocked(owner *commit, stored *writebuffer.Pack) {
+	if !owner.isSealed {
+		file.addUnsealedSizeLocked(owner, -int64(len(owner.retainedPacks))*volume.MaxChunkSize)
+	}
+	for _, pack := range append(owner.retainedPacks, stored) {
+		pack.Data = nil
 		owner.reservedSize -= volume.MaxChunkSize
 		file.table.budget.Release(volume.MaxChunkSize)
-		pack.Data, owner.hasDroppedData = nil, true
 	}
+	owner.retainedPacks, owner.hasDroppedData = nil, true
 }
