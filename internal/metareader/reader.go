@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/kivane/kivo/internal/metacache"
 	"github.com/kivane/kivo/internal/pb/metapb"
@@ -26,6 +27,7 @@ type Reader struct {
 	getSession    func() *router.Session
 	hits, misses  prometheus.Counter
 	revalidations prometheus.Counter
+	prefetches    *semaphore.Weighted
 
 	mu sync.Mutex
 	// flights holds a channel for each key that is being fetched, which is closed afterwards.
@@ -39,7 +41,8 @@ func New(cache *metacache.Cache, getSession func() *router.Session, registerer p
 	}, []string{"result"})
 	return &Reader{
 		cache: cache, getSession: getSession, flights: make(map[volume.Key]chan struct{}),
-		hits: reads.WithLabelValues("hit"), misses: reads.WithLabelValues("miss"),
+		prefetches: semaphore.NewWeighted(maxPrefetchCount),
+		hits:       reads.WithLabelValues("hit"), misses: reads.WithLabelValues("miss"),
 		revalidations: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
 			Name: "kivo_client_revalidations_total", Help: "Requests that renew cached facts after their lease became void.",
 		}),
@@ -239,25 +242,31 @@ func (reader *Reader) load(ctx context.Context, key volume.Key, peek func() (met
 // joinFlight waits for the flight of key if there is one, and then returns a nil end.
 // Otherwise it starts one, which lasts until end is called.
 func (reader *Reader) joinFlight(ctx context.Context, key volume.Key) (end func(), err error) {
+	flight, end := reader.startFlight(key)
+	if end != nil {
+		return end, nil
+	}
+	select {
+	case <-flight:
+		return nil, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// startFlight returns the flight of key. end is nil if another caller has started it.
+func (reader *Reader) startFlight(key volume.Key) (flight chan struct{}, end func()) {
 	reader.mu.Lock()
-	flight, isInFlight := reader.flights[key]
-	if !isInFlight {
-		flight = make(chan struct{})
-		reader.flights[key] = flight
+	defer reader.mu.Unlock()
+	if existing, isInFlight := reader.flights[key]; isInFlight {
+		return existing, nil
 	}
-	reader.mu.Unlock()
-	if isInFlight {
-		select {
-		case <-flight:
-			return nil, nil
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-	}
-	return func() {
+	started := make(chan struct{})
+	reader.flights[key] = started
+	return started, func() {
 		reader.mu.Lock()
 		defer reader.mu.Unlock()
 		delete(reader.flights, key)
-		close(flight)
-	}, nil
+		close(started)
+	}
 }
