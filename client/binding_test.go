@@ -15,7 +15,7 @@ func TestAliasLastsWhileAnyHandleWasOpenedWithIt(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		west, east, ctx := connectClient(t, cluster, "west"), connectClient(t, cluster, "east"), t.Context()
 		east.save("file", []byte("existing"))
-		creator := createAfterLookup(t, west, client.RootInode, "file", 0)
+		creator := createAfterLookup(t, west, "file", 0)
 		alias := creator.Inode()
 		require.NoError(t, creator.Sync(ctx))
 		opener, _, err := west.Inodes().Open(ctx, alias, os.O_RDWR)
@@ -45,7 +45,7 @@ func TestCreateThatLosesToOtherFileTypeFailsAndChangesNothing(t *testing.T) {
 		for name, expected := range map[string]syscall.Errno{"link": syscall.EEXIST, "fifo": syscall.EEXIST, "directory": syscall.EISDIR} {
 			winner, err := east.Inodes().Lookup(ctx, client.RootInode, name)
 			require.NoError(t, err)
-			handle := createAfterLookup(t, west, client.RootInode, name, 0)
+			handle := createAfterLookup(t, west, name, 0)
 			require.NoError(t, handle.WriteAt(ctx, []byte("lost"), 0))
 			require.ErrorIs(t, handle.Sync(ctx), expected, name)
 			require.ErrorIs(t, handle.WriteAt(ctx, []byte("lost"), 0), expected, name)

@@ -54,6 +54,8 @@ type entry struct {
 
 	// name has inode 0 if the name is absent.
 	name *metapb.DirectoryEntry
+	// nameTime is when the name was first requested with its current inode.
+	nameTime time.Time
 
 	inode *Inode
 	// listingLease covers a directory's listing key.

@@ -1,6 +1,7 @@
 package metacache
 
 import (
+	"syscall"
 	"time"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
@@ -17,7 +18,8 @@ type NameView struct {
 	Inode volume.InodeID
 	// Type holds the S_IFMT bits of the inode's mode.
 	Type uint32
-	// IsDirectoryBusy is set if other clients changed the directory recently.
+	// IsDirectoryBusy is set if other clients changed the directory recently, and may change this name next.
+	// That is not expected of a subdirectory that has kept its name for busyDuration, and every path below it depends on it.
 	IsDirectoryBusy bool
 }
 
@@ -31,7 +33,9 @@ func (cache *Cache) GetName(key volume.Key) (NameView, bool) {
 	}
 	view := NameView{Validity: cached.origin.getValidity(), Inode: volume.InodeID(cached.name.GetInode()), Type: cached.name.GetType()}
 	if directory, isCached := cache.entries.Peek(volume.InodeKey(key.Inode)); isCached {
-		view.IsDirectoryBusy = time.Now().Before(directory.busyUntil)
+		now := time.Now()
+		isSettled := view.Type == syscall.S_IFDIR && now.Sub(cached.nameTime) >= busyDuration
+		view.IsDirectoryBusy = now.Before(directory.busyUntil) && !isSettled
 	}
 	return view, true
 }
@@ -39,14 +43,15 @@ func (cache *Cache) GetName(key volume.Key) (NameView, bool) {
 func (cache *Cache) installNameLocked(fact *metapb.NameFact, origin Origin) {
 	key := volume.NameKey(volume.InodeID(fact.GetDirectory()), string(fact.GetEntry().GetName()))
 	origin = origin.withGrant(fact.GetIsLeased())
+	nameTime := origin.Stamp.Time
 	if cached, isCached := cache.entries.Peek(key); isCached {
 		if cached.name.GetInode() == fact.GetEntry().GetInode() {
-			origin = cached.origin.merge(origin)
+			origin, nameTime = cached.origin.merge(origin), cached.nameTime
 		} else if cached.origin.Index > origin.Index {
 			return
 		}
 	}
-	cache.storeLocked(key, &entry{origin: origin, name: fact.GetEntry()}, int64(len(key.Name)))
+	cache.storeLocked(key, &entry{origin: origin, name: fact.GetEntry(), nameTime: nameTime}, int64(len(key.Name)))
 }
 
 // ListingEntry is one name of a directory.
