@@ -24,7 +24,8 @@ const (
 	// maxClosedFileCount bounds the closed files whose pages the kernel may reuse.
 	maxClosedFileCount = 1 << 18
 	// recallBucketCount is the size of the hash table of recent invalidations. A collision costs one zero timeout.
-	recallBucketCount = 1 << 10
+	// Each page of a long listing overlaps the eviction of about 1,000 subleases.
+	recallBucketCount = 1 << 16
 )
 
 // kernelNotifier is implemented by [supervisor.Link].

@@ -68,8 +68,8 @@ func (handler *handler) placeDirectory(directory client.Inode, name client.Name)
 		defer close(evicted)
 		cache.notifyEntry(old.name, entryGrant{}, false)
 	}()
-	if waitUntil(evicted, deadline) && !cache.isInKernel(directory) {
-		waitUntil(old.forgotten, deadline)
+	if waitUntilClosed(evicted, deadline) && !cache.isInKernel(directory) {
+		waitUntilClosed(old.forgotten, deadline)
 	}
 	_, isClaimed = handler.tree.claimPosition(directory, name)
 	return isClaimed

@@ -139,7 +139,7 @@ func (cache *kernelCache) revokeEntry(name client.Name, isOwn bool) {
 	entry, answered, isGranted := cache.getEntry(name)
 	if isGranted && isOwn && answered != nil {
 		// The reply to the mutation usually expires the name.
-		waitUntil(answered, entry.expiry)
+		waitUntilClosed(answered, entry.expiry)
 		entry, _, isGranted = cache.getEntry(name)
 	}
 	now := time.Now()
@@ -156,7 +156,7 @@ func (cache *kernelCache) revokeEntry(name client.Name, isOwn bool) {
 			close(notified)
 		}
 	}()
-	if !waitUntil(notified, now.Add(max(entry.expiry.Sub(now), blockedNotificationTimeout))) {
+	if !waitUntilClosed(notified, now.Add(max(entry.expiry.Sub(now), blockedNotificationTimeout))) {
 		cache.metrics.lapsedRecalls.Inc()
 	}
 }
@@ -236,8 +236,8 @@ func (cache *kernelCache) tryRevokeAttributes(inode client.Inode) bool {
 	return true
 }
 
-// waitUntil reports whether done was closed before deadline.
-func waitUntil(done <-chan struct{}, deadline time.Time) bool {
+// waitUntilClosed reports whether done was closed before deadline.
+func waitUntilClosed(done <-chan struct{}, deadline time.Time) bool {
 	select {
 	case <-done:
 		return true

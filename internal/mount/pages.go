@@ -163,7 +163,7 @@ func (cache *kernelCache) recallPagesLocked(inodes []client.Inode) []pageDrop {
 // the next refresh waits for it.
 func (cache *kernelCache) waitForRecalledPages(drop pageDrop) {
 	deadline := time.Now().Add(maxKernelTimeout)
-	for !waitUntil(drop.dropped, time.Now().Add(blockedNotificationTimeout)) {
+	for !waitUntilClosed(drop.dropped, time.Now().Add(blockedNotificationTimeout)) {
 		cache.mutex.Lock()
 		isBlocked := drop.node.pages.transferCount > 0
 		cache.mutex.Unlock()

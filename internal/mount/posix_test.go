@@ -205,6 +205,8 @@ func testXattrs(t *testing.T, cluster *testCluster) {
 	writeFile(t, source, nil)
 	_, err := unix.Getxattr(target, "user.a", buffer)
 	require.ErrorIs(t, err, unix.ENODATA)
+	_, err = unix.Getxattr(target, "security.selinux", buffer)
+	require.ErrorIs(t, err, unix.ENOTSUP)
 	value := generateData(1, len(buffer))
 	require.NoError(t, unix.Setxattr(source, "user.a", value, unix.XATTR_CREATE))
 	require.ErrorIs(t, unix.Setxattr(target, "user.a", nil, unix.XATTR_CREATE), unix.EEXIST)
