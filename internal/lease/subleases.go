@@ -193,13 +193,18 @@ func (table *Subleases) FindKeysInScope(scope volume.InodeID, isMatch func(volum
 	return keys
 }
 
+// evict recalls the older half of a sample, so that a long listing keeps the subleases that it is about to use.
 func (table *Subleases) evict(holder *Holder, now time.Time) {
-	keys := make([]volume.Key, 0, evictionBatchSize)
-	for key := range holder.keys {
-		if keys = append(keys, key); len(keys) == evictionBatchSize {
+	keys := make([]volume.Key, 0, 2*evictionBatchSize)
+	grants := make([]GrantID, 0, cap(keys))
+	for key, grant := range holder.keys {
+		if keys, grants = append(keys, key), append(grants, grant); len(keys) == cap(keys) {
 			break
 		}
 	}
+	slices.Sort(grants)
+	lastEvicted := grants[min(len(grants), evictionBatchSize)-1]
+	keys = slices.DeleteFunc(keys, func(key volume.Key) bool { return holder.keys[key] > lastEvicted })
 	table.startRecall(holder, keys, Cause{}, now)
 }
 
