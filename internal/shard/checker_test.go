@@ -108,14 +108,38 @@ func extractFacts(request *metapb.Request, response *metapb.Response) (facts []f
 			}
 		}
 	}
-	result := response.Result.GetNamespace()
-	for _, observed := range result.GetEntries() {
-		key := volume.NameKey(volume.InodeID(observed.Directory), string(observed.Entry.Name))
-		facts = append(facts, fact{key: key, value: observed.Entry.Inode, index: response.Result.Index})
+	revalidate := request.GetRevalidate()
+	for position, isRevalidated := range response.IsRevalidated {
+		if isRevalidated && position < len(revalidate.Names) {
+			name := revalidate.Names[position]
+			key := volume.NameKey(volume.InodeID(name.Directory), string(name.Entry.GetName()))
+			addFact(key, name.Entry.GetInode(), key, true)
+		} else if isRevalidated {
+			inode := revalidate.Inodes[position-len(revalidate.Names)]
+			addFact(volume.InodeKey(volume.InodeID(inode.Inode)), inode.Version, volume.InodeKey(volume.InodeID(inode.Inode)), true)
+		}
 	}
-	if create := request.GetOperation().GetNamespace().GetWrite().GetCreate(); create != nil && result != nil && result.Errno == 0 {
-		key := volume.NameKey(volume.InodeID(create.Directory), string(create.Name))
-		facts = append(facts, fact{key: key, value: result.Inode, index: response.Result.Index})
+	return append(facts, extractResultFacts(request.GetOperation().GetNamespace(), response.Result)...)
+}
+
+// extractResultFacts returns the names whose state follows from the outcome of change.
+func extractResultFacts(change *metapb.NamespaceOperation, outcome *metapb.OperationResult) (facts []fact) {
+	addName := func(directory uint64, name []byte, inode uint64) {
+		facts = append(facts, fact{key: volume.NameKey(volume.InodeID(directory), string(name)), value: inode, index: outcome.Index})
+	}
+	result := outcome.GetNamespace()
+	for _, observed := range result.GetEntries() {
+		addName(observed.Directory, observed.Entry.Name, observed.Entry.Inode)
+	}
+	if result == nil || result.Errno != 0 {
+		return facts
+	}
+	if create := change.GetWrite().GetCreate(); create != nil {
+		addName(create.Directory, create.Name, result.Inode)
+	}
+	// A prepared transaction counts as committed, because its client may return before it resolves it.
+	for _, step := range change.GetTransaction().GetEntries() {
+		addName(step.Directory, step.Name, step.Inode)
 	}
 	return facts
 }

@@ -56,6 +56,8 @@ type call struct {
 	startPosition int
 	startTime     time.Time
 	duration      time.Duration
+	// onResponse, if set, runs in the step after the response.
+	onResponse func()
 }
 
 func (sim *simulation) connectClient(region volume.Region) *modelClient {
@@ -179,6 +181,9 @@ func (client *modelClient) receiveResponseLocked(response *metapb.Response) {
 	}
 	delete(client.calls, response.Id)
 	current.response, current.duration = response, time.Since(current.startTime)
+	if current.onResponse != nil {
+		client.simulation.scheduleLocked(0, current.onResponse)
+	}
 	facts := extractFacts(current.request, response)
 	client.simulation.checker.checkResponse(client, current, facts)
 	for _, received := range facts {

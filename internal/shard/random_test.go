@@ -48,7 +48,9 @@ func newRandomHistory(sim *simulation, seed uint64) *randomHistory {
 func (history *randomHistory) newRead(directory uint64) *metapb.Request {
 	name := pickRandom(history.random, fileNames)
 	entry, _ := namespace.Lookup(history.getNewestNode().store, volume.InodeID(directory), name)
-	switch choice := history.random.IntN(6); {
+	switch choice := history.random.IntN(7); {
+	case choice == 6:
+		return history.newRevalidation(directory)
 	case choice < 2:
 		return newListing(directory, choice == 0)
 	case choice == 2 && entry.Inode != 0:
@@ -77,6 +79,50 @@ func (history *randomHistory) newChange(directory uint64) *metapb.Request {
 		return newUnlink(directory, name, entry.Inode)
 	default:
 		return newAppend(entry.Inode)
+	}
+}
+
+// newRevalidation names facts that any client has seen, current or not.
+func (history *randomHistory) newRevalidation(directory uint64) *metapb.Request {
+	revalidate := &metapb.Revalidate{}
+	for _, name := range fileNames {
+		for _, seen := range history.getLastObservations(volume.NameKey(volume.InodeID(directory), name)) {
+			revalidate.Names = append(revalidate.Names, &metapb.NameFact{Directory: directory, Entry: &metapb.DirectoryEntry{Name: []byte(name), Inode: seen.value}})
+			for _, inode := range history.getLastObservations(volume.InodeKey(volume.InodeID(seen.value))) {
+				revalidate.Inodes = append(revalidate.Inodes, &metapb.InodeVersion{Inode: seen.value, Version: inode.value})
+			}
+		}
+	}
+	return &metapb.Request{Kind: &metapb.Request_Revalidate{Revalidate: revalidate}}
+}
+
+func (history *randomHistory) getLastObservations(key volume.Key) []observation {
+	observations := history.checker.observations[key]
+	return observations[max(0, len(observations)-2):]
+}
+
+// startChange sends request. Some transactions become intents and some writes uploads, which a second operation completes.
+func (history *randomHistory) startChange(client *modelClient, request *metapb.Request) {
+	change, completion := request.GetOperation().GetNamespace(), &metapb.NamespaceOperation{}
+	switch transaction, write := change.GetTransaction(), change.GetWrite(); {
+	case history.random.IntN(3) > 0:
+	case transaction != nil:
+		transaction.Id = &metapb.TransactionID{Session: uint64(client.session), Number: client.lastSequence + 1}
+		transaction.ParentChecks = []*metapb.ParentCheck{{Directory: uint64(volume.NewInodeID(1, 0, 1))}}
+		completion.Kind = &metapb.NamespaceOperation_Resolution{Resolution: &metapb.Resolution{Id: transaction.Id, IsCommitted: true}}
+	case write != nil:
+		write.UnconfirmedChunks = []*metapb.ChunkReference{{Inode: write.Inode, Size: 1}}
+		completion.Kind = &metapb.NamespaceOperation_ConfirmUpload{ConfirmUpload: &metapb.ConfirmUpload{Sequence: client.lastSequence + 1}}
+	}
+	started := client.startRequest(request)
+	history.calls = append(history.calls, started)
+	started.onResponse = func() {
+		if result := started.response.Result.GetNamespace(); completion.Kind != nil && result.GetErrno() == 0 {
+			if confirm := completion.GetConfirmUpload(); confirm != nil {
+				confirm.Inode = result.GetInode()
+			}
+			client.startRequest(newOperation(completion))
+		}
 	}
 }
 
@@ -127,7 +173,7 @@ func (history *randomHistory) runRound() {
 		case choice == 0:
 			history.injectFault()
 		case choice < 8:
-			history.calls = append(history.calls, client.startRequest(history.newChange(directory)))
+			history.startChange(client, history.newChange(directory))
 		default:
 			history.calls = append(history.calls, client.startRequest(history.newRead(directory)))
 		}
@@ -155,6 +201,20 @@ func (history *randomHistory) requireAppendsAppliedOnce() {
 	for inode, count := range appendCounts {
 		attributes, _ := namespace.GetAttributes(history.getNewestNode().store, volume.InodeID(inode))
 		require.Equal(history.t, count, attributes.GetSize(), "size of inode %d", inode)
+	}
+}
+
+// requireQuietKeysBecomeCached checks that no combination of owners, leases and cool-downs keeps a region from caching.
+func (history *randomHistory) requireQuietKeysBecomeCached() {
+	for _, client := range history.clients {
+		client.acknowledgementDelay = 0
+	}
+	history.advanceTime(2 * volume.LeaseTerm)
+	for _, client := range history.clients {
+		for _, directory := range history.directories {
+			client.cacheName(directory, "a")
+			client.cacheInode(directory)
+		}
 	}
 }
 
@@ -186,6 +246,7 @@ func TestRandomHistoriesAreLinearizable(t *testing.T) {
 					require.Equal(t, dumpStore(sim.nodes[east].store), dumpStore(member.store), "state of region %d", member.region)
 				}
 				history.requireAppendsAppliedOnce()
+				history.requireQuietKeysBecomeCached()
 				require.Greater(t, sim.checker.leasedFactCount, 100)
 				require.Greater(t, sim.checker.changeCount, 30)
 			})
