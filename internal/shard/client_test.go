@@ -320,3 +320,17 @@ func newBatch(requests ...*metapb.Request) *metapb.Request {
 	}
 	return newOperation(&metapb.NamespaceOperation{Kind: &metapb.NamespaceOperation_Batch{Batch: batch}})
 }
+
+// convertToIntent adds a second participant to transaction, and returns the operation that commits it.
+func convertToIntent(transaction *metapb.Transaction, session, number uint64) *metapb.NamespaceOperation {
+	transaction.Id = &metapb.TransactionID{Session: session, Number: number}
+	transaction.ParentChecks = []*metapb.ParentCheck{{Directory: uint64(volume.NewInodeID(1, 0, 1))}}
+	return &metapb.NamespaceOperation{Kind: &metapb.NamespaceOperation_Resolution{Resolution: &metapb.Resolution{Id: transaction.Id, IsCommitted: true}}}
+}
+
+// convertToUpload adds an unconfirmed chunk to the write with this sequence, and returns the operation that confirms it.
+func convertToUpload(write *metapb.Write, sequence uint64) *metapb.NamespaceOperation {
+	write.UnconfirmedChunks = []*metapb.ChunkReference{{Inode: write.Inode, Size: 1}}
+	confirm := &metapb.ConfirmUpload{Inode: write.Inode, Sequence: sequence}
+	return &metapb.NamespaceOperation{Kind: &metapb.NamespaceOperation_ConfirmUpload{ConfirmUpload: confirm}}
+}

@@ -28,12 +28,46 @@ func TestResentOperationAppliesOnceAndWaitsForRelease(t *testing.T) {
 		reader.cacheInode(file)
 		entryCount := sim.countEntries(isOperation)
 		write := writer.startRequest(newAppend(file))
+		sim.advanceTime(3 * oneWayDelay)
 		writer.attachTo(east)
 		require.EqualValues(t, 1, sim.awaitResponse(write).Result.Namespace.AppendOffset)
 		require.GreaterOrEqual(t, write.duration, slowAcknowledgement)
 		require.Equal(t, entryCount+2, sim.countEntries(isOperation))
 		require.EqualValues(t, 2, reader.execute(newGetInode(file)).response.Inodes[0].Attributes.Size)
 	})
+}
+
+func TestUndecidedKeysAreNeitherReadNorChanged(t *testing.T) {
+	// Each case returns an operation that leaves the file undecided, and the one that decides it.
+	cases := map[string]func(session, sequence, file uint64) (*metapb.Request, *metapb.NamespaceOperation){
+		"intent": func(session, sequence, file uint64) (*metapb.Request, *metapb.NamespaceOperation) {
+			request := newUnlink(root, "a", file)
+			return request, convertToIntent(request.GetOperation().GetNamespace().GetTransaction(), session, sequence)
+		},
+		"upload": func(_, sequence, file uint64) (*metapb.Request, *metapb.NamespaceOperation) {
+			request := newAppend(file)
+			return request, convertToUpload(request.GetOperation().GetNamespace().GetWrite(), sequence)
+		},
+	}
+	for name, newOperations := range cases {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, func(t *testing.T, sim *simulation) {
+				writer, owner, remote := sim.connectClient(west), sim.connectClient(east), sim.connectClient(europe)
+				file := writer.createFile(root, "a")
+				request, completion := newOperations(uint64(writer.session), writer.lastSequence+1, file)
+				writer.execute(request)
+				blocked := []*call{owner.startRequest(newLookup(root, "a")), remote.startRequest(newGetInode(file)), remote.startRequest(newAppend(file))}
+				sim.advanceTime(time.Second)
+				for _, pending := range blocked {
+					require.Nil(t, pending.response, pending.request)
+				}
+				writer.execute(newOperation(completion))
+				for _, pending := range blocked {
+					require.Equal(t, metapb.Status_STATUS_OK, sim.awaitResponse(pending).Status)
+				}
+			})
+		})
+	}
 }
 
 func TestOperationCannotNameAnotherSession(t *testing.T) {

@@ -107,12 +107,9 @@ func (history *randomHistory) startChange(client *modelClient, request *metapb.R
 	switch transaction, write := change.GetTransaction(), change.GetWrite(); {
 	case history.random.IntN(3) > 0:
 	case transaction != nil:
-		transaction.Id = &metapb.TransactionID{Session: uint64(client.session), Number: client.lastSequence + 1}
-		transaction.ParentChecks = []*metapb.ParentCheck{{Directory: uint64(volume.NewInodeID(1, 0, 1))}}
-		completion.Kind = &metapb.NamespaceOperation_Resolution{Resolution: &metapb.Resolution{Id: transaction.Id, IsCommitted: true}}
+		completion = convertToIntent(transaction, uint64(client.session), client.lastSequence+1)
 	case write != nil:
-		write.UnconfirmedChunks = []*metapb.ChunkReference{{Inode: write.Inode, Size: 1}}
-		completion.Kind = &metapb.NamespaceOperation_ConfirmUpload{ConfirmUpload: &metapb.ConfirmUpload{Sequence: client.lastSequence + 1}}
+		completion = convertToUpload(write, client.lastSequence+1)
 	}
 	started := client.startRequest(request)
 	history.calls = append(history.calls, started)

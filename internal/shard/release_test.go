@@ -195,6 +195,22 @@ func TestHandoffWaitsForClientsOfPreviousOwner(t *testing.T) {
 	})
 }
 
+func TestHandoffWaitsForRecallThatNoChangeCaused(t *testing.T) {
+	runSimulation(t, func(t *testing.T, sim *simulation) {
+		creator, reader, writer := sim.connectClient(east), sim.connectSlowClient(east), sim.connectClient(west)
+		directory := creator.makeDirectory(root, "directory")
+		file := creator.createFile(directory, "a")
+		reader.cacheInode(file)
+		// The leader recalls the file when it appends the operation, which then fails.
+		malformed := newAppend(file)
+		malformed.GetOperation().GetNamespace().GetWrite().Appends[0].Length = 0
+		require.EqualValues(t, syscall.EINVAL, sim.awaitResponse(writer.startRequest(malformed)).Result.Namespace.Errno)
+		sim.startHandoff(directory, west)
+		sim.advanceTime(5 * oneWayDelay)
+		require.Greater(t, writer.execute(newAppend(file)).duration, maxUndelayedDuration)
+	})
+}
+
 func TestSnapshotsConfirmNothingUntilTheirRecallsFinish(t *testing.T) {
 	for name, snapshotCount := range map[string]int{"one snapshot": 1, "two snapshots": 2} {
 		t.Run(name, func(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shard"
 	"github.com/kivane/kivo/internal/testcluster"
 	"github.com/kivane/kivo/internal/topology"
 	"github.com/kivane/kivo/internal/transport"
@@ -33,9 +34,16 @@ type fixture struct {
 	t *testing.T
 }
 
+// runWithCluster calls test once east, the hub, leads every shard.
 func runWithCluster(t *testing.T, test func(t *testing.T, cluster *fixture)) {
 	t.Parallel()
-	testcluster.Run(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) { test(t, &fixture{cluster, t}) })
+	testcluster.Run(t, testcluster.Options{}, func(t *testing.T, started *testcluster.Cluster) {
+		cluster := &fixture{started, t}
+		cluster.waitUntil("east leads every shard", func() bool {
+			return !slices.ContainsFunc(cluster.Node("east").GetShards().GetReplicas(), func(replica *shard.Replica) bool { return !replica.IsLeader() })
+		})
+		test(t, cluster)
+	})
 }
 
 // dialHub returns a connection to the node in east, with the certificate of host.
