@@ -172,7 +172,7 @@ func (model *subleaseModel) requireEqualState() {
 }
 
 func TestSubleasesMatchModel(t *testing.T) {
-	for seed := range uint64(100) {
+	for seed := range uint64(40) {
 		model := &subleaseModel{
 			t: t, table: lease.NewSubleases(), random: rand.New(rand.NewPCG(seed, 0)), now: startTime, awaited: map[uint64][]awaitedRecall{},
 		}

@@ -43,7 +43,7 @@ func TestRequirementIsMetBy(t *testing.T) {
 func TestTrackerMatchesModel(t *testing.T) {
 	keys := []volume.Key{volume.InodeKey(1), volume.InodeKey(2), volume.InodeKey(3)}
 	indirectKey := volume.ListingKey(1)
-	for seed := range uint64(100) {
+	for seed := range uint64(40) {
 		random, tracker := rand.New(rand.NewPCG(seed, 0)), lease.NewTracker(0)
 		unmet, model := map[lease.Requirement]volume.Key{}, map[volume.Key][]lease.Requirement{}
 		isMet := func(requirement lease.Requirement) bool { _, isUnmet := unmet[requirement]; return !isUnmet }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"syscall"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -75,6 +76,7 @@ func (client *modelClient) String() string {
 func (client *modelClient) attachTo(region volume.Region) {
 	if client.attachment != nil {
 		client.attachment.Detach(false)
+		synctest.Wait()
 	}
 	client.simulation.update(func() {
 		client.stream = &clientStream{client}

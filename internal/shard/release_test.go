@@ -3,6 +3,7 @@ package shard_test
 import (
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -264,6 +265,7 @@ func TestAbandonedStreamKeepsItsLeasesUnlessReturned(t *testing.T) {
 				if isReturned {
 					reader.cache = nil
 					reader.attachment.Detach(true)
+					synctest.Wait()
 					reader.attachment = nil
 				}
 				reader.attachTo(west)

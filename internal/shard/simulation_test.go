@@ -178,6 +178,8 @@ func (sim *simulation) appendEntry(data []byte) {
 }
 
 func (sim *simulation) runStep() {
+	// A timer orders nothing, so the mutex orders the test's unguarded reads before the replicas' next ticks.
+	sim.update(func() {})
 	time.Sleep(stepInterval)
 	synctest.Wait()
 	var due []event
@@ -192,9 +194,11 @@ func (sim *simulation) runStep() {
 	})
 	for _, pending := range due {
 		pending.run()
+		synctest.Wait()
 	}
 	for _, member := range sim.nodes {
 		member.applyCommitted()
+		synctest.Wait()
 	}
 	for _, client := range sim.clients {
 		client.renewLease()
@@ -234,6 +238,7 @@ func (sim *simulation) electLeader(region volume.Region) {
 			member.replica.OnRoleChange(member.GetRole())
 		}
 	}
+	synctest.Wait()
 }
 
 func (sim *simulation) getNewestNode() *node {
