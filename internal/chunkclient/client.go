@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
@@ -53,7 +54,8 @@ type Client struct {
 	metrics     metrics
 	lastCounter atomic.Uint64
 	// waitingSince is when uploads began to meet chunk.ErrAwaitingCollection, or nil.
-	waitingSince atomic.Pointer[time.Time]
+	waitingSince  atomic.Pointer[time.Time]
+	spaceWarnings rate.Sometimes
 
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
@@ -70,6 +72,7 @@ type metrics struct {
 	smallUploadSeconds           prometheus.Histogram
 	uploadedBytes, readBytes     prometheus.Counter
 	uploadRetries, readFallbacks prometheus.Counter
+	spaceWaits                   prometheus.Counter
 }
 
 // New returns a client. It opens no connection until it is used.
@@ -85,9 +88,11 @@ func New(config Config) *Client {
 		uploadedBytes: newCounter("kivo_chunk_client_uploaded_bytes_total", "Bytes of acknowledged uploads."),
 		readBytes:     newCounter("kivo_chunk_client_read_bytes_total", "Bytes of verified reads."),
 		uploadRetries: newCounter("kivo_chunk_client_upload_retries_total", "Upload attempts that failed and were retried."),
+		spaceWaits:    newCounter("kivo_chunk_client_space_waits_total", "Upload attempts that met a full store while collection was pending."),
 		readFallbacks: newCounter("kivo_chunk_client_read_fallbacks_total", "Reads that another region answered."),
 	}}
 	client.ctx, client.cancel = context.WithCancelCause(context.Background())
+	client.spaceWarnings.Interval = collectionTimeout
 	client.mu.links = map[volume.NodeID]*link{}
 	return client
 }

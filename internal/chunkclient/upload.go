@@ -146,7 +146,10 @@ func (client *Client) filterNoSpace(err error, start time.Time) error {
 	if !errors.Is(err, chunk.ErrAwaitingCollection) {
 		return err
 	}
-	client.waitingSince.CompareAndSwap(nil, new(time.Now()))
+	client.metrics.spaceWaits.Inc()
+	if client.waitingSince.CompareAndSwap(nil, new(time.Now())) {
+		client.spaceWarnings.Do(func() { client.config.Logger.Warn("uploads are waiting for space", "error", err) })
+	}
 	waitingSince := client.waitingSince.Load()
 	if waitingSince != nil && time.Since(*waitingSince) >= collectionTimeout || time.Since(start) >= 2*collectionTimeout {
 		return err

@@ -51,7 +51,8 @@ func (replica *replica) getPastSequence(age time.Duration) uint64 {
 }
 
 func (replica *replica) runHousekeeping() {
-	for chunk.Sleep(replica.ctx, housekeepingInterval) == nil {
+	for wasFull := false; chunk.Sleep(replica.ctx, housekeepingInterval) == nil; {
+		wasFull = replica.logFullness(wasFull)
 		replica.state.Lock()
 		replica.evaluateGroupsLocked() // Time alone can end the wait for a peer.
 		state := &replica.state

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 // garbageMemory covers the time from a deletion until every node has heard of the space that it freed.
@@ -28,6 +29,21 @@ func (replica *replica) hasLocalGarbage(maxAge time.Duration) bool {
 		state.lastGarbageTime = time.Now()
 	}
 	return hasGarbage
+}
+
+// logFullness logs when the store becomes full and when it has room again, and reports whether it counts as full.
+func (replica *replica) logFullness(wasFull bool) bool {
+	usage := replica.store.GetUsage()
+	switch {
+	case !wasFull && usage.FreeBytes < volume.MaxChunkSize:
+		replica.config.Logger.Warn("chunk store has reached its capacity or the file system's reserve; uploads wait or fail",
+			"disk_bytes", usage.DiskBytes, "live_bytes", usage.LiveBytes, "capacity", replica.config.Capacity)
+		return true
+	case wasFull && usage.FreeBytes >= 4*volume.MaxChunkSize:
+		replica.config.Logger.Info("chunk store has space again", "free_bytes", usage.FreeBytes)
+		return false
+	}
+	return wasFull
 }
 
 // qualifyNoSpace turns chunk.ErrNoSpace into chunk.ErrAwaitingCollection if any shard is about to free space.

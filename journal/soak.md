@@ -1,0 +1,33 @@
+# A 30-minute soak with client churn
+
+Commit b9892bd on the dev cluster, on a shared 32-core VM with a load average of 80 and more.
+
+```
+kivo bench publisher --api --clients 4 --processes 4 --churn 1m --rate 20 --delete 0.8 --duration 30m
+kivo verify --faults none --workers 1
+```
+
+359 client processes were replaced, 45 of them by SIGKILL. The benchmark had no error and no wrong answer, and `kivo fsck`
+found no problem. `verify` ran for 18 minutes until it was stopped for disk space (no violation, but no final audit), and
+then for 10 more without its append workload. Ranges below are over the three processes; the heap was sampled after a collection.
+
+| | Minute 5 | 10 | 20 | 30 |
+|---|---|---|---|---|
+| Node goroutines | 647–717 | 645–730 | 639–763 | 643–675 |
+| Node descriptors | 144–156 | 144–157 | 144–166 | 146–159 |
+| Node heap, MiB | 37–49 | 46–83 | 49–72 | 80–85 |
+| Node RSS, MiB | 211–232 | 280–336 | 296–342 | 380–389 |
+| Mount goroutines | 75–84 | 80–86 | 76–79 | 64–67 |
+| Mount descriptors | 21 | 21 | 21 | 21 |
+| Mount heap, MiB | 153–154 | 163–165 | 181–193 | 201–216 |
+
+Goroutines and descriptors are flat. Memory is not shown to be. Heap profiles attribute the mounts' 2 MiB a minute to the
+metadata cache, and the nodes' growth to lease tables, with pooled chunk buffers as noise. Both have limits that this run did not reach.
+
+Two findings:
+
+- Writes of chunks stalled once, in all regions, for 52 s, which the second `verify` reported as 19 availability violations.
+  Their uploads were never stored, never counted as retries, and were rolled back and then repeated. That is the signature of
+  the wait for space, and other work was filling and emptying the same disk. Nothing logged it, so the cause is inferred.
+  Nodes and clients now log it.
+- Collecting unlinked inodes timed out 69 times. A round waits up to 40 s after a client is killed, and several kills in a row exceed its minute.
