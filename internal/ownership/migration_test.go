@@ -190,6 +190,20 @@ func TestTreeOfRarelyWrittenDirectoriesMovesAcrossShards(t *testing.T) {
 	})
 }
 
+func TestRenameCountsTowardBothDirectories(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.createDirectories("spool/tmp", "spool/new")
+		f.startLoad(10, func(random *rand.Rand) func() {
+			name := fmt.Sprint("job-", random.Uint64())
+			return func() {
+				assert.NoError(f.t, f.clients[west].WriteFile(f.t.Context(), "spool/tmp/"+name, nil, 0o644))
+				assert.NoError(f.t, f.clients[west].Rename(f.t.Context(), "spool/tmp/"+name, "spool/new/"+name))
+			}
+		})
+		f.waitUntilOwned(west, followTimeout, "spool/tmp", "spool/new")
+	})
+}
+
 func TestHotFileMovesAlone(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		f.createDirectories("work")

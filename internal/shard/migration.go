@@ -8,7 +8,6 @@ import (
 
 	"github.com/kivane/kivo/internal/ownership"
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/shardstate"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -43,15 +42,24 @@ type migrationState struct {
 // TrafficExchanger sends request to a replica of request.Shard.
 type TrafficExchanger func(ctx context.Context, request *metapb.TrafficRequest) (*metapb.TrafficResponse, error)
 
-// countWrite adds a client's operation to the traffic: once, at the directory or else the inode that it changed.
+// countWrite adds a client's operation to the traffic of each directory that it changed, or else of its inode.
+// A rename waits for the owners of both its directories, so it counts toward both.
 func (replica *Replica) countWrite(entry *appliedEntry) {
 	if replica.migration.traffic == nil || entry.GetOperation() == nil || entry.GetOperation().GetNamespace().GetResolution() != nil {
 		return
 	}
-	position := slices.IndexFunc(entry.Changes, func(change shardstate.Change) bool { return change.Key.Kind == volume.KindListing })
 	var counts ownership.Counts
 	counts[entry.Region] = 1
-	replica.migration.traffic.Record(entry.Changes[max(position, 0)].Chain, counts)
+	isCounted := false
+	for _, change := range entry.Changes {
+		if change.Key.Kind == volume.KindListing {
+			replica.migration.traffic.Record(change.Chain, counts)
+			isCounted = true
+		}
+	}
+	if !isCounted {
+		replica.migration.traffic.Record(entry.Changes[0].Chain, counts)
+	}
 }
 
 // MigrateOwnership runs one round of the ownership policy, if the replica leads. The caller runs one round per ownership.BucketDuration.
