@@ -60,3 +60,33 @@ from another region in 225 ms.
 With 200,000 entries, from europe: `ls -f | head` took 36 to 119 ms and `ls -f` 0.8 to 1.3 s. `ls -l` took 56 to 74 s at a load
 average above 100. In one such run 11 s went to waiting for pages, and most of the rest to 365,000 FUSE requests, 200,000 of
 them the `getxattr` that `ls` makes for each file. The next page is now requested ahead; the noise of the machine hid its gain.
+
+With a million entries, `ls -lU` from europe listed about 3,400 entries per second. Three causes, found from request counts
+(one run of each build, load average 110 to 125; the first two were changed together, and each has a counter of its own):
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| A replica evicted subleases at random, including those of the page being listed | Evict the older half of a sample | 14 metadata requests per 100 entries | 0.3 |
+| `ls` asks each file for `security.selinux` until one says `ENOTSUP` | Answer that for an absent label | one `GETXATTR` per entry | 2 in all |
+| The evictions filled the mount's 1,024 recall buckets, so `READDIRPLUS` gave zero timeouts | 65,536 buckets | 30 `LOOKUP`s per 100 entries | 0.8 |
+
+Together they give about 13,000 entries per second. What remains is spread over the kernel, the notifications of evicted
+names, and the replica's maps of subleases.
+
+## Cold walks across shards
+
+A page carries the inodes of its own shard only. `READDIRPLUS` also leases the names, so no lookup reached the replica, and
+its prefetch of sibling directories never ran. The client now requests the other inodes of a page at once.
+
+`find` from europe on 404 directories that east had imported seconds earlier, while east kept writing in the root,
+alternating, load average 100: 7.5, 7.2, 7.5 s before and 0.9, 1.0, 1.3 s after. On a volume with no recent writes the gain
+is small: 1.1, 1.3, 1.3 s against 1.0, 1.0, 1.1 s.
+
+## Subdirectories of a busy directory
+
+The kernel caches no name in a directory that other clients are changing, so every path below it paid a `LOOKUP`. A
+subdirectory that has kept its name for 1 s is now exempt. With east creating a file in the root every 200 ms, a `stat` at
+depth 4 from europe took 100 and 101 µs before, and 2.7 and 3.6 µs after (alternating; the writer had stopped in a third round).
+
+It did not measurably help a `stat` of files whose own directory was just written. That stays uncached for up to 3 s, on
+purpose: a notification for such a name can wait for the directory's lock until its timeout lapses.
