@@ -67,6 +67,8 @@ type kernelCache struct {
 	mutations map[client.Name]chan struct{}
 	// renameSources holds the names whose rename the kernel is repeating, and when to give up on that.
 	renameSources map[client.Name]time.Time
+	// inheritedRetryDeadline is when to give up on the renames that previous daemons refused.
+	inheritedRetryDeadline time.Time
 	// closedFiles holds the content version of the pages of files that have left nodes.
 	closedFiles *simplelru.LRU[client.Inode, uint64]
 }

@@ -339,3 +339,23 @@ func TestRecallWaitsForPagesUnlessTransferBlocksThem(t *testing.T) {
 		assert.Equal(t, blockedNotificationTimeout, fixture.recall())
 	})
 }
+
+func TestRestartedDaemonDoesNotRefuseRetriedRename(t *testing.T) {
+	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+		isRefused := func() bool {
+			fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1))
+			_, needsRetry := fixture.prepareRename([]client.Name{testName})
+			return needsRetry
+		}
+		fixture.expectInheritedRetries()
+		time.Sleep(renameRetryTimeout - time.Second)
+		assert.False(t, isRefused())
+		time.Sleep(time.Second)
+		assert.True(t, isRefused())
+
+		// The retry of this one waits for the kernel's rename lock.
+		time.Sleep(3 * volume.SessionTerm)
+		fixture.removeLapsedRecords()
+		assert.False(t, isRefused())
+	})
+}

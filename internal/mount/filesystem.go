@@ -61,6 +61,9 @@ func (fileSystem *fileSystem) attach(inodes *client.InodeClient, root client.Ino
 	for _, file := range fileSystem.files.getAll() {
 		fileSystem.cache.adoptFile(file)
 	}
+	if fileSystem.isRestart {
+		fileSystem.cache.expectInheritedRetries()
+	}
 	close(fileSystem.attached)
 }
 

@@ -8,11 +8,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/volume"
 )
 
-// renameRetryTimeout is how long the source of a refused rename gets no timeout.
-const renameRetryTimeout = volume.SessionTerm
+// renameRetryTimeout is how long the source of a refused rename gets no timeout. The retry
+// queues behind every other rename between directories, and each of those can wait out a failover.
+const renameRetryTimeout = time.Minute
 
 func (handler *handler) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName, newName string) fuse.Status {
 	source, target := handler.getName(input.NodeId, oldName), handler.getName(input.Newdir, newName)
@@ -80,6 +80,14 @@ func (cache *kernelCache) prepareRename(names []client.Name) (expiry time.Time, 
 	return time.Time{}, true
 }
 
+// expectInheritedRetries keeps a restarted daemon from refusing a rename that its predecessor has refused.
+// The kernel retries only once, and the names are unknown, so no present name gets a timeout meanwhile.
+func (cache *kernelCache) expectInheritedRetries() {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	cache.inheritedRetryDeadline = time.Now().Add(renameRetryTimeout)
+}
+
 // isAboutToMoveLocked reports whether a name must get no timeout, and notes that the reply ends the one that it has.
 func (cache *kernelCache) isAboutToMoveLocked(name client.Name, inode client.Inode, now time.Time) bool {
 	if _, isSource := cache.renameSources[name]; isSource {
@@ -87,6 +95,9 @@ func (cache *kernelCache) isAboutToMoveLocked(name client.Name, inode client.Ino
 			entry.grant = grant{grantTime: now, expiry: now}
 			cache.entries[name] = entry
 		}
+		return true
+	}
+	if inode != 0 && now.Before(cache.inheritedRetryDeadline) {
 		return true
 	}
 	// A file that was just saved is often renamed next, which then needs no retry.
