@@ -38,7 +38,7 @@ All before the system first ran. Each is now a broken variant that must fail.
 
 ## What kivo verify found
 
-No run lost acknowledged data, granted a lock twice or accepted a write without a quorum. Six bugs were found, and five
+No run lost acknowledged data, granted a lock twice or accepted a write without a quorum. Seven bugs were found, and six
 of them lay between the daemon and the kernel, where neither the models nor the clusters in virtual time look.
 
 | Symptom | Frequency | Cause |
@@ -50,6 +50,7 @@ of them lay between the daemon and the kernel, where neither the models nor the 
 | The same, after the first fix | About once in 10 minutes | The notification that the fix sent was blocked behind the next `rename` in that directory |
 | Opening a directory that another mount had moved gave `ESTALE` | Hundreds per run, no faults | The kernel cannot move a directory's entry while any cross-directory `rename` is in progress. It took three fixes |
 | `sendfile` returned new data, cut at the old size | About once in 3 minutes | With two overlapping opens, the kernel kept its old size |
+| `fstat` on an open descriptor gave `ESTALE` | Once, on separate machines | A create lost its race and was bound to the existing file; its first inode number, which the kernel still used, was forgotten too early. A workload that races every second did not reproduce it, so a unit test guards the fix |
 
 Calls also hung for good after all processes were killed, on a build that did not yet recover transactions, and
 `kivo owner` refused paths in the volume.
