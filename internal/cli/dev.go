@@ -7,7 +7,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -201,7 +200,7 @@ func (dev *devOptions) printLayout(command *cobra.Command, layout *devcluster.La
 	if dev.isJSON {
 		return printJSON(command, layout)
 	}
-	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+	table := newTable(command.OutOrStdout())
 	fmt.Fprintln(table, "NAME\tSTATE\tPID\tMETRICS\tPATH")
 	for _, member := range slices.Concat(layout.Nodes, layout.Mounts) {
 		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\n", member.Name, member.State, member.PID, member.HTTPAddress, member.Path)

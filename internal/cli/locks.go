@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -57,7 +56,7 @@ that "ls -i" and "find -inum" use on a mount.`,
 			if isJSON {
 				return printJSON(command, rows)
 			}
-			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+			table := newTable(command.OutOrStdout())
 			fmt.Fprintln(table, "INODE\tKIND\tSTATE\tMODE\tRANGE\tSESSION\tREGION\tHOST\tMOUNT")
 			for _, row := range rows {
 				end := "EOF"

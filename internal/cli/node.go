@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -101,7 +100,7 @@ func newNodeListCommand(global *globalOptions) *cobra.Command {
 			if isJSON {
 				return printJSON(command, listNodes(client))
 			}
-			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+			table := newTable(command.OutOrStdout())
 			fmt.Fprintln(table, "NODE\tREGION\tADDRESS\tSTATE\tREACHABLE\tRAFT GROUPS\tPLACEMENT GROUPS")
 			for _, node := range listNodes(client) {
 				fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%t\t%d\t%d\n",

@@ -6,22 +6,22 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
+	"google.golang.org/grpc"
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/config"
 	"github.com/kivane/kivo/internal/mount"
-	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/transport"
 )
 
-const ownerTimeout = 30 * time.Second
+const (
+	ownerTimeout    = 30 * time.Second
+	ownerHedgeDelay = 500 * time.Millisecond
+)
 
 func init() { register(groupInspect, newOwnerCommand) }
 
@@ -51,7 +51,7 @@ func newOwnerReport(location *metapb.Location, recordPath []byte, regions []stri
 	record := location.GetRecord()
 	report := ownerReport{
 		Home: regions[record.GetHome()], OwnerRegion: regions[location.GetOwnerRegion()], Epoch: record.GetEpoch(), IsPinned: record.GetIsPinned(),
-		RecordPath: escapeClientName(recordPath), Reason: ownerReasons[record.GetReason()], WritesPerSecond: map[string]float64{},
+		RecordPath: escapeText(recordPath), Reason: ownerReasons[record.GetReason()], WritesPerSecond: map[string]float64{},
 	}
 	if changed := record.GetChangedUnixNanoseconds(); changed != 0 {
 		report.ChangedAt = time.Unix(0, changed).UTC().Truncate(time.Millisecond)
@@ -123,11 +123,16 @@ func runOwner(ctx context.Context, global *globalOptions, arguments []string, ch
 	if err != nil {
 		return ownerReport{}, nil, err
 	}
-	owner, err := callOwnership(ctx, endpoint, func(ctx context.Context, service metapb.OwnershipClient) (*metapb.Owner, error) {
+	if change != nil {
+		change.Inode = uint64(inode)
+	}
+	nodes := newConfiguredNodes(endpoint)
+	defer nodes.Close()
+	owner, err := callAnyNode(nodes, ownerHedgeDelay, func(connection grpc.ClientConnInterface) (*metapb.Owner, error) {
+		service := metapb.NewOwnershipClient(connection)
 		if change == nil {
 			return service.GetOwner(ctx, &metapb.GetOwnerRequest{Inode: uint64(inode)})
 		}
-		change.Inode = uint64(inode)
 		return service.SetOwner(ctx, change)
 	})
 	if err != nil {
@@ -164,46 +169,8 @@ func resolveOwnerPath(ctx context.Context, global *globalOptions, path string, i
 	return configPath, attributes.Inode, errors.Join(err, connection.Close(ctx))
 }
 
-// callOwnership runs call on one configured node after another, without waiting for a silent one, until one gives a definite answer.
-func callOwnership(ctx context.Context, endpoint transport.Endpoint, call func(context.Context, metapb.OwnershipClient) (*metapb.Owner, error)) (*metapb.Owner, error) {
-	const hedgeDelay = 500 * time.Millisecond
-	pool := transport.NewPool(endpoint, func() *clusterpb.ClusterMap { return nil })
-	defer pool.Close()
-	type answer struct {
-		owner *metapb.Owner
-		err   error
-	}
-	members := endpoint.Cluster.ListMembers()
-	answers := make(chan answer, len(members))
-	var failures []error
-	for startedCount := 0; len(failures) < len(members); {
-		if startedCount < len(members) {
-			service := metapb.NewOwnershipClient(pool.Get(members[startedCount].ID, transport.ClassMetadata))
-			startedCount++
-			go func() {
-				owner, err := call(ctx, service)
-				answers <- answer{owner, err}
-			}()
-		}
-		select {
-		case <-time.After(hedgeDelay):
-		case first := <-answers:
-			failure := errors.New(status.Convert(first.err).Message())
-			switch status.Code(first.err) {
-			case codes.OK:
-				return first.owner, nil
-			case codes.NotFound, codes.PermissionDenied, codes.FailedPrecondition:
-				return nil, failure
-			default:
-				failures = append(failures, failure)
-			}
-		}
-	}
-	return nil, fmt.Errorf("no node answered: %w", errors.Join(failures...))
-}
-
 func printOwner(command *cobra.Command, report ownerReport, regions []string) error {
-	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+	table := newTable(command.OutOrStdout())
 	fmt.Fprintf(table, "Owner:\t%s\nHome:\t%s\nEpoch:\t%d\nPinned:\t%t\n", report.OwnerRegion, report.Home, report.Epoch, report.IsPinned)
 	if report.RecordPath != "" {
 		fmt.Fprintf(table, "Record:\t%s, set at %s\n", report.RecordPath, report.ChangedAt.Format(time.RFC3339))
@@ -214,8 +181,8 @@ func printOwner(command *cobra.Command, report ownerReport, regions []string) er
 
 func formatWriteRates(report ownerReport, regions []string) string {
 	rates := make([]string, len(regions))
-	for position, region := range regions {
-		rates[position] = fmt.Sprintf("%s %.1f", region, report.WritesPerSecond[region])
+	for index, region := range regions {
+		rates[index] = fmt.Sprintf("%s %.1f", region, report.WritesPerSecond[region])
 	}
 	return strings.Join(rates, ", ")
 }

@@ -3,9 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
-	"strconv"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -54,7 +52,7 @@ func newSessionsCommand(global *globalOptions) *cobra.Command {
 			if isJSON {
 				return printJSON(command, rows)
 			}
-			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+			table := newTable(command.OutOrStdout())
 			fmt.Fprintln(table, "SESSION\tSTATE\tREGION\tHOST\tMOUNT\tOPENED\tIDLE")
 			for _, row := range rows {
 				fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\t%.1fs\n",
@@ -84,7 +82,7 @@ func (admin sessionAdmin) listSessionRows(ctx context.Context) ([]sessionRow, er
 		rows = append(rows, sessionRow{
 			sessionClient: sessionClient{
 				Session: record.GetId(), Region: admin.regions[client.GetRegion()],
-				Host: escapeClientName(client.GetHostName()), Mount: escapeClientName(client.GetMountName()),
+				Host: escapeText(client.GetHostName()), Mount: escapeText(client.GetMountName()),
 			},
 			State:         strings.ToLower(strings.TrimPrefix(record.GetState().String(), "SESSION_STATE_")),
 			OpenedAt:      time.Unix(record.GetOpening().GetUnixTime(), 0).UTC(),
@@ -93,10 +91,4 @@ func (admin sessionAdmin) listSessionRows(ctx context.Context) ([]sessionRow, er
 		})
 	}
 	return rows, nil
-}
-
-// escapeClientName writes control characters and invalid UTF-8 as Go escapes.
-func escapeClientName(name []byte) string {
-	quoted := strconv.Quote(string(name))
-	return quoted[1 : len(quoted)-1]
 }

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -78,7 +77,7 @@ func collectStatus(ctx context.Context, collector *health.Collector, timeout tim
 }
 
 func printStatus(output io.Writer, status *health.Status) error {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	table := newTable(output)
 	if status.IsHealthy {
 		fmt.Fprintf(table, "Cluster %s is HEALTHY: everything has three current copies.\n", status.ClusterID)
 	} else {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -86,22 +85,22 @@ func collectTop(ctx context.Context, endpoint transport.Endpoint) (*topReport, e
 	defer cancel()
 	activities, failures := make([]*metapb.Activity, len(nodes)), make([]error, len(nodes))
 	var group sync.WaitGroup
-	for position, node := range nodes {
+	for index, node := range nodes {
 		if node.IsReachable {
 			service := metapb.NewOwnershipClient(collector.Pool.Get(node.ID, transport.ClassMetadata))
 			group.Go(func() {
-				activities[position], failures[position] = service.GetActivity(ctx, &metapb.GetActivityRequest{})
+				activities[index], failures[index] = service.GetActivity(ctx, &metapb.GetActivityRequest{})
 			})
 		}
 	}
 	group.Wait()
 
 	report := &topReport{Subtrees: []topSubtree{}, Requests: []topRequest{}, SilentNodes: []string{}}
-	for position, activity := range activities {
+	for index, activity := range activities {
 		if activity == nil {
-			report.SilentNodes = append(report.SilentNodes, nodes[position].Name)
+			report.SilentNodes = append(report.SilentNodes, nodes[index].Name)
 		}
-		report.add(nodes[position].Name, activity, endpoint.Cluster.Regions)
+		report.add(nodes[index].Name, activity, endpoint.Cluster.Regions)
 	}
 	if len(report.SilentNodes) == len(nodes) {
 		return nil, errors.Join(errors.New("no node answered; `kivo status` says why"), errors.Join(failures...))
@@ -113,7 +112,7 @@ func collectTop(ctx context.Context, endpoint transport.Endpoint) (*topReport, e
 
 func (report *topReport) add(node string, activity *metapb.Activity, regions []string) {
 	for _, subtree := range activity.GetBusySubtrees() {
-		row := topSubtree{Path: escapeClientName(subtree.Path), ownerReport: newOwnerReport(subtree.Location, nil, regions)}
+		row := topSubtree{Path: escapeText(subtree.Path), ownerReport: newOwnerReport(subtree.Location, nil, regions)}
 		for _, rate := range row.WritesPerSecond {
 			row.totalRate += rate
 		}
@@ -122,14 +121,14 @@ func (report *topReport) add(node string, activity *metapb.Activity, regions []s
 	for _, request := range activity.GetSlowRequests() {
 		report.Requests = append(report.Requests, topRequest{
 			Milliseconds: time.Duration(request.DurationNanoseconds).Round(100*time.Microsecond).Seconds() * 1000,
-			Kind:         request.Kind, Path: escapeClientName(request.Path), Session: request.Session, Node: node,
+			Kind:         request.Kind, Path: escapeText(request.Path), Session: request.Session, Node: node,
 			AgeSeconds: time.Duration(request.AgeNanoseconds).Round(time.Second).Seconds(),
 		})
 	}
 }
 
 func printTop(command *cobra.Command, report *topReport, regions []string) error {
-	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+	table := newTable(command.OutOrStdout())
 	fmt.Fprintln(table, "WRITES/S\tOWNER\tBY REGION\tSUBTREE")
 	for _, row := range report.Subtrees {
 		fmt.Fprintf(table, "%.1f\t%s\t%s\t%s\n", row.totalRate, row.OwnerRegion, formatWriteRates(row.ownerReport, regions), row.Path)
