@@ -106,15 +106,3 @@ func ReadSpan(ctx context.Context, connection grpc.ClientConnInterface, referenc
 	}
 	return reply.Payload, nil
 }
-
-// Sleep waits for duration, and returns the cause if ctx ends first.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}

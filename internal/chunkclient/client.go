@@ -20,6 +20,7 @@ import (
 	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 // BlockSize is the unit of verification. A read transfers whole blocks.
@@ -130,7 +131,7 @@ func (client *Client) retry(ctx context.Context, timeout time.Duration, attempt 
 			return err
 		case client.ctx.Err() != nil:
 			return errClosed
-		case chunk.Sleep(timeoutCtx, delay/2+rand.N(delay/2)) == nil:
+		case wait.Sleep(timeoutCtx, delay/2+rand.N(delay/2)) == nil:
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
 		default:

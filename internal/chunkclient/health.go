@@ -15,6 +15,7 @@ import (
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 // healthLifetime is the age at which a use of the health view refreshes it.
@@ -82,7 +83,7 @@ func (client *Client) refreshStaleHealthLocked(lifetime time.Duration) {
 	}
 	view.isRefreshing = client.startWorkerLocked(func() {
 		if client.refreshHealth(client.ctx) != nil {
-			_ = chunk.Sleep(client.ctx, probeInterval) // Bounds the rate of failing refreshes.
+			_ = wait.Sleep(client.ctx, probeInterval) // Bounds the rate of failing refreshes.
 		}
 		client.mu.Lock()
 		defer client.mu.Unlock()

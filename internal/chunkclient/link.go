@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/clustermap"
 	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 const (
@@ -81,10 +81,7 @@ func (client *Client) endCall(link *link, err error) {
 		link.lastReply = time.Now()
 	} else if !link.isSuspect {
 		link.isSuspect = true
-		select {
-		case link.wakeSignal <- struct{}{}:
-		default:
-		}
+		wait.Notify(link.wakeSignal)
 	}
 }
 
@@ -113,7 +110,7 @@ func (client *Client) monitorLink(node volume.NodeID, link *link) {
 		if isInDoubt || isSilent {
 			client.recordProbe(node, link, client.fetchHealth(client.ctx, node))
 			// Bounds the probe rate when calls keep failing on a node that is up.
-			_ = chunk.Sleep(client.ctx, minRetryDelay)
+			_ = wait.Sleep(client.ctx, minRetryDelay)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 const (
@@ -115,7 +116,7 @@ func (server *Server) StartSweep(findGarbage SweepFunc) { server.sweepFunc.Store
 func (replica *replica) runSweep() {
 	limiter := rate.NewLimiter(sweepRate, sweepBatchCount)
 	sweptSequence, fullSweepTime := uint64(0), time.Now()
-	for chunk.Sleep(replica.ctx, sweepInterval) == nil {
+	for wait.Sleep(replica.ctx, sweepInterval) == nil {
 		findGarbage := replica.sweepFunc.Load()
 		if findGarbage == nil {
 			continue
@@ -193,7 +194,7 @@ func (sweep *sweep) flushBatch(shard volume.ShardID) error {
 			return replica.deleteLocally(garbage)
 		}
 		replica.logFailure("sweep", err)
-		if err := chunk.Sleep(replica.ctx, sweepInterval); err != nil {
+		if err := wait.Sleep(replica.ctx, sweepInterval); err != nil {
 			return err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/chunkstore"
 	"github.com/kivane/kivo/internal/pb/chunkpb"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 // forward sends one chunk to one peer. Its context does not depend on the
@@ -119,7 +120,7 @@ func (forward *forward) finish() {
 func (forwards forwardSet) publish(validSize int) {
 	for _, forward := range forwards {
 		forward.validSize.Store(int64(validSize))
-		notify(forward.progressSignal)
+		wait.Notify(forward.progressSignal)
 	}
 }
 

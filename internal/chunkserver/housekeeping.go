@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 const (
@@ -51,7 +52,7 @@ func (replica *replica) getPastSequence(age time.Duration) uint64 {
 }
 
 func (replica *replica) runHousekeeping() {
-	for wasFull := false; chunk.Sleep(replica.ctx, housekeepingInterval) == nil; {
+	for wasFull := false; wait.Sleep(replica.ctx, housekeepingInterval) == nil; {
 		wasFull = replica.logFullness(wasFull)
 		replica.state.Lock()
 		replica.evaluateGroupsLocked() // Time alone can end the wait for a peer.
@@ -69,7 +70,7 @@ func (replica *replica) runHousekeeping() {
 func (replica *replica) runTrimming() {
 	for {
 		replica.logFailure("trim", errors.Join(replica.sampleSequence(), replica.store.ExpireRefusals(refusalRetention), replica.trimGroups()))
-		if chunk.Sleep(replica.ctx, sampleInterval) != nil {
+		if wait.Sleep(replica.ctx, sampleInterval) != nil {
 			return
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/kivane/kivo/internal/pb/chunkpb"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 // peer is another node. replica.state guards the fields after the signals.
@@ -49,8 +50,8 @@ func (peer *peer) adoptEpoch(epoch uint64) {
 }
 
 func (peer *peer) wake() {
-	notify(peer.checkInSignal)
-	notify(peer.pullSignal)
+	wait.Notify(peer.checkInSignal)
+	wait.Notify(peer.pullSignal)
 }
 
 func (replica *replica) adoptPeersLocked(clusterMap *clusterpb.ClusterMap) {

@@ -11,6 +11,7 @@ import (
 	"github.com/kivane/kivo/internal/pb/chunkpb"
 	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 // Repair follows change logs. For each of its groups a node keeps a cursor in
@@ -169,7 +170,7 @@ func (replica *replica) checkIn(peer *peer) error {
 	replica.state.Lock()
 	defer replica.state.Unlock()
 	for _, peer := range replica.state.peers {
-		notify(peer.pullSignal) // Only later listings finish a refill.
+		wait.Notify(peer.pullSignal) // Only later listings finish a refill.
 	}
 	return err
 }

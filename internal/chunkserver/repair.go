@@ -16,6 +16,7 @@ import (
 	"github.com/kivane/kivo/internal/pb/chunkpb"
 	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 const (
@@ -57,7 +58,7 @@ func (replica *replica) applyChanges(peer *peer, changes []*chunkpb.Change, isRe
 		return err
 	}
 	if isRecent {
-		if err := chunk.Sleep(peer.ctx, forwardGrace); err != nil {
+		if err := wait.Sleep(peer.ctx, forwardGrace); err != nil {
 			return err
 		}
 	}

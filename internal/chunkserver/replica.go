@@ -125,13 +125,6 @@ func (replica *replica) logFailure(task string, err error) {
 	}
 }
 
-func notify(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}
-
 // waitForSignal waits for signal or timeout, and reports false if ctx ends first.
 func waitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Duration) bool {
 	timer := time.NewTimer(timeout)

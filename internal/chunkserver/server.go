@@ -25,6 +25,7 @@ import (
 	"github.com/kivane/kivo/internal/pki"
 	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 // Links is implemented by transport.Mesh.
@@ -110,7 +111,7 @@ func (server *Server) Run(ctx context.Context) error {
 		if err := server.closeReplica(); err != nil {
 			server.config.Logger.Error("closing the failed chunk store", "error", err)
 		}
-		if chunk.Sleep(ctx, reopenDelay) != nil {
+		if wait.Sleep(ctx, reopenDelay) != nil {
 			return nil //nolint:nilerr // The end of ctx is a normal stop.
 		}
 		if err := server.openReplica(); err != nil {

@@ -19,6 +19,7 @@ import (
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 // sendOnce makes one attempt to upload reference through node.
@@ -270,7 +271,7 @@ func TestStalledSenderReleasesItsMemoryToAWaitingUpload(t *testing.T) {
 			Data:   mem.SliceBuffer(getContent(reference)),
 			WaitForData: func(ctx context.Context, sentSize int) (int, error) {
 				if sentSize > 0 {
-					return 0, chunk.Sleep(ctx, time.Hour)
+					return 0, wait.Sleep(ctx, time.Hour)
 				}
 				return size, nil
 			},

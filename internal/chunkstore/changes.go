@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 // Cursor is a position in a store's change log. The log has one entry for each
@@ -86,7 +87,7 @@ func (store *Store) Delete(references []chunk.Reference) error {
 	for index, reference := range references {
 		ids[index] = reference.ID
 	}
-	defer notify(store.compactionSignal)
+	defer wait.Notify(store.compactionSignal)
 	return store.updateEntries(ids, func(index int, current entry) entry {
 		if current.state == StateDeleted {
 			return current
@@ -112,7 +113,7 @@ func (store *Store) TrimTombstones(group chunk.GroupID, through uint64) error {
 func (store *Store) DropGroup(group chunk.GroupID, through uint64) error {
 	start := binary.BigEndian.AppendUint32([]byte{prefixChunk}, uint32(group))
 	end := binary.BigEndian.AppendUint32([]byte{prefixChunk}, uint32(group)+1)
-	defer notify(store.compactionSignal)
+	defer wait.Notify(store.compactionSignal)
 	return store.visitIDs(start, end, func(key, _ []byte) chunk.ID { return decodeID(key) }, func(ids []chunk.ID) error {
 		return store.updateEntries(ids, func(_ int, current entry) entry {
 			if current.sequence <= through {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 const (
@@ -47,7 +48,7 @@ func (store *Store) compactOnce(limiter *rate.Limiter) error {
 	if err := store.removeSegments(plan.deadSegments); err != nil || plan.victim == 0 {
 		return err
 	}
-	defer notify(store.compactionSignal)
+	defer wait.Notify(store.compactionSignal)
 	if !plan.isThrottled {
 		limiter = rate.NewLimiter(rate.Inf, 0)
 	}
@@ -88,10 +89,10 @@ func (store *Store) planCompaction() compactionPlan {
 	}
 	plan.isThrottled = !isShort && bestFraction < 0.5
 	if victim := store.mu.segments[plan.victim]; victim != nil && victim.sealSignal != nil {
-		notify(victim.sealSignal)
+		wait.Notify(victim.sealSignal)
 		victim.retryTime = now.Add(compactionInterval / 10)
 		plan.victim = 0
-		notify(store.compactionSignal)
+		wait.Notify(store.compactionSignal)
 	}
 	return plan
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 // Purpose is why a record is written. Later purposes may use more of the reserve.
@@ -70,7 +71,7 @@ func (store *Store) reserveSpace(size int64, purpose Purpose) error {
 		space.reservedBytes += size
 		return nil
 	case size <= freeBytes+space.getReclaimableBytes():
-		notify(store.compactionSignal)
+		wait.Notify(store.compactionSignal)
 		return fmt.Errorf("%w: %d bytes fit only after compaction", chunk.ErrUnavailable, size)
 	default:
 		return fmt.Errorf("%w: %d bytes requested, %d free", chunk.ErrNoSpace, size, max(freeBytes, 0))

@@ -129,10 +129,3 @@ func (store *Store) checkIndexError(err error) error {
 	store.cancel(err)
 	return fmt.Errorf("chunk index: %w", err)
 }
-
-func notify(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kivane/kivo/internal/pb/controlpb"
 	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 const (
@@ -122,7 +123,7 @@ func (leader *leader) listSessions(ctx context.Context) (*controlpb.ListSessions
 }
 
 func (leader *leader) expireSessions() {
-	for sleep(leader.ctx, maintenanceInterval) {
+	for wait.Sleep(leader.ctx, maintenanceInterval) == nil {
 		overdue := leader.markOverdueSessions()
 		if len(overdue) == 0 {
 			continue
@@ -176,7 +177,7 @@ func (leader *leader) removeEndingSessions() {
 			removal.Sessions = append(removal.Sessions, uint64(id))
 		}
 		if _, err := leader.replica.commitCommand(leader.ctx, &controlpb.Command{Kind: &controlpb.Command_Remove{Remove: removal}}); err != nil {
-			sleep(leader.ctx, retryInterval)
+			_ = wait.Sleep(leader.ctx, retryInterval)
 		}
 	}
 }
@@ -219,7 +220,7 @@ func (leader *leader) runInEveryShard(
 				if attempt == shardWarningAttempt {
 					config.Logger.Warn("the end of sessions waits for a shard", "step", stepName, "shard", shard, "error", err)
 				}
-				sleep(leader.ctx, retryInterval)
+				_ = wait.Sleep(leader.ctx, retryInterval)
 			}
 		})
 	}

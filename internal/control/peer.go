@@ -16,6 +16,7 @@ import (
 	"github.com/kivane/kivo/internal/pb/controlpb"
 	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 // replicaSelector stays with one region's replica of a group until a call fails there.
@@ -44,7 +45,7 @@ func callReplica[Request, Response any](
 		if ctx.Err() == nil {
 			selector.failureCount.CompareAndSwap(failureCount, failureCount+1)
 			if attempt%volume.RegionCount == 0 {
-				sleep(ctx, retryInterval)
+				_ = wait.Sleep(ctx, retryInterval)
 			}
 		}
 		if ctx.Err() != nil {

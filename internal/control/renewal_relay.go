@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/pb/controlpb"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 const (
@@ -57,7 +58,7 @@ func (service *Service) relayRenewals(ctx context.Context) {
 			waiting, size = append(waiting, next), size+next.renewal.SizeVT()
 		}
 		service.relayBatch(ctx, waiting)
-		sleep(ctx, renewalBatchInterval)
+		_ = wait.Sleep(ctx, renewalBatchInterval)
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/controlpb"
 	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 const (
@@ -161,22 +162,10 @@ func (service *Service) fetchTokenKey(ctx context.Context) {
 	key := make([]byte, tokenKeySize)
 	_, _ = rand.Read(key) // crypto/rand.Read never fails.
 	command := &controlpb.Command{Kind: &controlpb.Command_InitializeTokenKey{InitializeTokenKey: key}}
-	for isRunning := true; isRunning; isRunning = sleep(ctx, retryInterval) {
+	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, retryInterval) == nil {
 		if result, err := service.executeCommand(ctx, command); err == nil {
 			service.tokens.setKey(result.GetTokenKey())
 			return
 		}
-	}
-}
-
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/topology"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 // pipe is one direction of a connection, with one reader at a time. Writes
@@ -46,10 +47,7 @@ func (pipe *pipe) update(change func()) {
 }
 
 func (pipe *pipe) wakeReader() {
-	select {
-	case pipe.wakeup <- struct{}{}:
-	default:
-	}
+	wait.Notify(pipe.wakeup)
 }
 
 func (pipe *pipe) write(data []byte) error {

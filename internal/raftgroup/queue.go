@@ -1,6 +1,10 @@
 package raftgroup
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/kivane/kivo/internal/wait"
+)
 
 // queue passes items from any goroutine to one consumer, in batches. Pushing
 // never blocks, so each producer bounds what it has outstanding.
@@ -23,10 +27,7 @@ func (queue *queue[Item]) push(items ...Item) {
 
 // wake makes the consumer run, even if the queue is empty.
 func (queue *queue[Item]) wake() {
-	select {
-	case queue.ready <- struct{}{}:
-	default:
-	}
+	wait.Notify(queue.ready)
 }
 
 // takeAll returns the queued items, and reuses previous, the result of the last call.

@@ -14,6 +14,7 @@ import (
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/controlpb"
 	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 const (
@@ -92,7 +93,7 @@ func callControl[Request, Response any](
 		if ctx.Err() == nil {
 			client.cursor.CompareAndSwap(cursor, cursor+1)
 			if attempt%volume.RegionCount == 0 {
-				sleep(ctx, controlRetryInterval/2+rand.N(controlRetryInterval))
+				_ = wait.Sleep(ctx, controlRetryInterval/2+rand.N(controlRetryInterval))
 			}
 		}
 		if ctx.Err() != nil {

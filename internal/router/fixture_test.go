@@ -23,6 +23,7 @@ import (
 	"github.com/kivane/kivo/internal/pb/controlpb"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 type fault int
@@ -162,7 +163,7 @@ func (node *fakeNode) waitUntilResponsive(ctx context.Context) error {
 	for {
 		var current fault
 		node.fixture.locked(func() { current = node.fault })
-		if current == faultDead || (current == faultSilent && !sleep(ctx, 10*time.Millisecond)) {
+		if current == faultDead || (current == faultSilent && wait.Sleep(ctx, 10*time.Millisecond) != nil) {
 			return status.Error(codes.Unavailable, "the node is down")
 		}
 		if current != faultSilent {

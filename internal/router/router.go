@@ -22,6 +22,7 @@ import (
 	"github.com/kivane/kivo/internal/pb/controlpb"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 var (
@@ -168,7 +169,7 @@ func (router *Router) reopenSession(ctx context.Context, previous *metapb.Sessio
 			return nil
 		}
 		router.config.Logger.Error("the cluster refused a new session", "error", err)
-		if !sleep(ctx, volume.SessionTerm) {
+		if wait.Sleep(ctx, volume.SessionTerm) != nil {
 			return nil
 		}
 	}
@@ -204,17 +205,5 @@ func truncateName(name string) []byte { return []byte(name[:min(len(name), contr
 func (router *Router) installClusterMap(clusterMap *clusterpb.ClusterMap) {
 	if clusterMap != nil && clusterMap.GetVersion() >= router.ClusterMap().GetVersion() {
 		router.clusterMap.Store(clusterMap)
-	}
-}
-
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/kivane/kivo/internal/pb/controlpb"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 const renewalInterval = volume.SessionTerm / 5
@@ -159,7 +160,7 @@ func (session *Session) unlockAndNotify() {
 func (session *Session) renewPeriodically() {
 	router := session.router
 	var report *controlpb.OpenInodeReport
-	for report != nil || sleep(session.ctx, renewalInterval) {
+	for report != nil || wait.Sleep(session.ctx, renewalInterval) == nil {
 		request := &controlpb.RenewSessionRequest{Token: session.token, ClusterMapVersion: router.ClusterMap().GetVersion(), Report: report}
 		response, sendTime, err := callControl(session.ctx, router.control, controlpb.ControlClient.RenewSession, request)
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 // A frame is closed once it reaches either limit.
@@ -120,10 +121,7 @@ func (stream *stream) closeLocked() {
 }
 
 func (stream *stream) wakeSender() {
-	select {
-	case stream.wakeup <- struct{}{}:
-	default:
-	}
+	wait.Notify(stream.wakeup)
 }
 
 func (stream *stream) enqueueRequestLocked(request *metapb.Request) {

@@ -10,6 +10,7 @@ import (
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/raftgroup"
 	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 // fence is an entry that this replica appended as leader and confirmed before it applied.
@@ -51,10 +52,7 @@ func (box *inbox) update(change func()) {
 }
 
 func (box *inbox) wake() {
-	select {
-	case box.signal <- struct{}{}:
-	default:
-	}
+	wait.Notify(box.signal)
 }
 
 // OnAppend implements raftgroup.AppendObserver.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 const (
@@ -67,10 +68,7 @@ func startWatchdog(table *HandleTable, maxDropCount int32, dropPages func(nodeID
 
 // wake starts a scan now.
 func (watchdog *watchdog) wake() {
-	select {
-	case watchdog.wakeup <- struct{}{}:
-	default:
-	}
+	wait.Notify(watchdog.wakeup)
 }
 
 // stop returns when the watchdog no longer uses the table. Blocked drops end with the connection.
@@ -107,10 +105,7 @@ func (watchdog *watchdog) scanTable() time.Duration {
 		}
 	}
 	if watchdog.unsplitCount.Load() > 0 && time.Duration(now-watchdog.table.layout.heartbeat.Load()) > heartbeatTimeout {
-		select {
-		case watchdog.stuck <- struct{}{}:
-		default:
-		}
+		wait.Notify(watchdog.stuck)
 	}
 	return delay
 }

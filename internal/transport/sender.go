@@ -5,6 +5,8 @@ import (
 	"errors"
 	"runtime"
 	"sync"
+
+	"github.com/kivane/kivo/internal/wait"
 )
 
 var (
@@ -128,10 +130,7 @@ func (sender *Sender[T]) enqueue(item T) (<-chan struct{}, error) {
 }
 
 func (sender *Sender[T]) wakeFlusher() {
-	select {
-	case sender.wakeup <- struct{}{}:
-	default:
-	}
+	wait.Notify(sender.wakeup)
 }
 
 func (sender *Sender[T]) releaseWaitersLocked() {

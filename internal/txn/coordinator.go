@@ -18,6 +18,7 @@ import (
 
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 // Name is one name in a directory.
@@ -123,20 +124,9 @@ func (c *Coordinator) run(ctx context.Context, makePlan func(*view) (plan, error
 			}
 			defer unlock()
 		}
-		if err := sleep(ctx, rand.N(backoff)); err != nil {
-			return nil, err
+		if wait.Sleep(ctx, rand.N(backoff)) != nil {
+			return nil, ctx.Err()
 		}
 		backoff = min(2*backoff, maxBackoff)
-	}
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/verify/history"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 const (
@@ -43,7 +44,7 @@ func (i *Injector) Run(ctx context.Context, clock history.Clock, outputDirectory
 	defer i.handoffs.Wait()
 	for {
 		plan := i.Schedule.DrawPlan()
-		if sleep(ctx, plan.Gap); ctx.Err() != nil {
+		if wait.Sleep(ctx, plan.Gap) != nil || ctx.Err() != nil {
 			return nil
 		}
 		fault, err := i.runPlan(ctx, clock, plan)
@@ -83,7 +84,7 @@ func (i *Injector) runActions(ctx context.Context, actions []Action) error {
 func (i *Injector) runAction(ctx context.Context, action Action) error {
 	switch action.Verb {
 	case Sleep:
-		sleep(ctx, action.Duration)
+		_ = wait.Sleep(ctx, action.Duration)
 		return nil
 	case Handoff:
 		return i.runCommand(ctx, commandTimeout, "owner", "move", "--config", i.AdminConfigPath, action.Path, action.Target)
@@ -119,11 +120,4 @@ func (i *Injector) runCommand(ctx context.Context, timeout time.Duration, argume
 		return fmt.Errorf("kivo %q: %w: %s", arguments, err, bytes.TrimSpace(output))
 	}
 	return nil
-}
-
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
 }
