@@ -127,7 +127,7 @@ func (attempt *readAttempt) fillGap(ctx context.Context, view metacache.InodeVie
 
 // copyExtent copies the part of extent in [start, end), and returns where that ends.
 func (attempt *readAttempt) copyExtent(extent *metapb.Extent, start, end uint64) uint64 {
-	start, end = max(start, extent.GetOffset()), min(end, getExtentEnd(extent))
+	start, end = max(start, extent.GetOffset()), min(end, extent.GetEnd())
 	if start >= end {
 		return end
 	}
@@ -159,10 +159,6 @@ func (attempt *readAttempt) waitForChunks(ctx context.Context) error {
 // findExtents returns the extents of window that overlap [start, end).
 func findExtents(window metacache.Window, start, end uint64) []*metapb.Extent {
 	extents := window.Extents
-	extents = extents[sort.Search(len(extents), func(index int) bool { return getExtentEnd(extents[index]) > start }):]
+	extents = extents[sort.Search(len(extents), func(index int) bool { return extents[index].GetEnd() > start }):]
 	return extents[:sort.Search(len(extents), func(index int) bool { return extents[index].GetOffset() >= end })]
-}
-
-func getExtentEnd(extent *metapb.Extent) uint64 {
-	return extent.GetOffset() + uint64(extent.GetLength())
 }

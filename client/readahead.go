@@ -39,7 +39,7 @@ func (handle *Handle) prefetch(inode *metacache.Inode, start, end uint64) {
 		}
 		for _, extent := range findExtents(window, start, end) {
 			if chunk := extent.GetChunk(); chunk != nil {
-				first, last := max(start, extent.GetOffset()), min(end, getExtentEnd(extent))
+				first, last := max(start, extent.GetOffset()), min(end, extent.GetEnd())
 				handle.inodes.data.Prefetch(chunk, extent.GetChunkOffset()+uint32(first-extent.GetOffset()), uint32(last-first))
 			}
 		}

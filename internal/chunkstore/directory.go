@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kivane/kivo/internal/disk"
 )
 
 const (
@@ -64,14 +66,14 @@ func createLayout(fileSystem vfs.FS, directory string) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(formatFile.Close(), syncDirectory(fileSystem, directory)); err != nil {
+	if err := errors.Join(formatFile.Close(), disk.SyncDirectory(fileSystem, directory)); err != nil {
 		return err
 	}
 	return errors.Join(
 		fileSystem.RemoveAll(fileSystem.PathJoin(directory, obsoleteIndexName)),
 		fileSystem.MkdirAll(fileSystem.PathJoin(directory, segmentsName), 0o700),
-		syncDirectory(fileSystem, directory),
-		syncDirectory(fileSystem, fileSystem.PathDir(directory)),
+		disk.SyncDirectory(fileSystem, directory),
+		disk.SyncDirectory(fileSystem, fileSystem.PathDir(directory)),
 	)
 }
 
@@ -81,18 +83,10 @@ func removeIndex(fileSystem vfs.FS, directory string) error {
 	if err := fileSystem.Rename(fileSystem.PathJoin(directory, indexName), obsoletePath); err != nil {
 		return err
 	}
-	if err := syncDirectory(fileSystem, directory); err != nil {
+	if err := disk.SyncDirectory(fileSystem, directory); err != nil {
 		return err
 	}
 	return fileSystem.RemoveAll(obsoletePath)
-}
-
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 func (store *Store) getSegmentsPath() string {
@@ -129,5 +123,5 @@ func (store *Store) removeSegmentFile(id segmentID) error {
 	if err := store.config.FS.Remove(store.getSegmentPath(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return syncDirectory(store.config.FS, store.getSegmentsPath())
+	return disk.SyncDirectory(store.config.FS, store.getSegmentsPath())
 }

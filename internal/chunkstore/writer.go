@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/disk"
 )
 
 // Each writer appends to its own segment. Several share a queue, so that a
@@ -184,7 +185,7 @@ func (writer *segmentWriter) ensureSegment() error {
 		if writer.isDirect {
 			enableDirectIO(file)
 		}
-		err = syncDirectory(store.config.FS, store.getSegmentsPath())
+		err = disk.SyncDirectory(store.config.FS, store.getSegmentsPath())
 	}
 	if err != nil {
 		writer.sealSegment()

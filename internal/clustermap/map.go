@@ -92,11 +92,6 @@ func GetControlNode(clusterMap *clusterpb.ClusterMap, region volume.Region) volu
 	return volume.NodeID(clusterMap.Control.Nodes[region])
 }
 
-// GetPlacementGroupNode returns the node that stores placementGroup in region.
-func GetPlacementGroupNode(clusterMap *clusterpb.ClusterMap, placementGroup uint32, region volume.Region) volume.NodeID {
-	return volume.NodeID(clusterMap.PlacementGroups[placementGroup].Nodes[region])
-}
-
 // IsAssigned reports whether node is one of the three serving nodes of placement.
 func IsAssigned(placement *clusterpb.Placement, node volume.NodeID) bool {
 	return slices.Contains(placement.GetNodes(), uint32(node))

@@ -79,7 +79,7 @@ func (c *checker) newFileTally(inode volume.InodeID, erasedRanges []*metapb.Laye
 }
 
 func (c *checker) checkExtent(tally *fileTally, layer uint64, extent *metapb.Extent) {
-	start, end := extent.Offset, getExtentEnd(extent)
+	start, end := extent.Offset, extent.GetEnd()
 	if layer == tally.layer && start < tally.end {
 		c.report(tally.inode, "two extents overlap at offset %d", start)
 	}

@@ -131,7 +131,7 @@ func (m *mutation) reclaimRange(item *metapb.QueueItem, reclaimBudget int) (dele
 	m.dequeue(item)
 	if len(extents) == reclaimBudget {
 		// Starting after the deleted extents keeps the next scan off their tombstones.
-		if item.Range.Start = getExtentEnd(extents[len(extents)-1]); item.Range.Start < item.Range.End {
+		if item.Range.Start = extents[len(extents)-1].GetEnd(); item.Range.Start < item.Range.End {
 			m.enqueue(item)
 		}
 	}
@@ -150,7 +150,7 @@ func (m *mutation) applyMerge(merge *metapb.Merge) {
 	}
 	editor := m.newContentEditor(file)
 	merged := &metapb.Extent{Offset: merge.Offset, Length: chunk.Size, Chunk: chunk}
-	start, end := merged.Offset, getExtentEnd(merged)
+	start, end := merged.Offset, merged.GetEnd()
 	extents := editor.findExtents(splitByLayer(file.Layers, start, end), MaxMergeExtentCount)
 	digest, offset := sha256.New(), start
 	for _, found := range extents {
@@ -159,7 +159,7 @@ func (m *mutation) applyMerge(merge *metapb.Merge) {
 		}
 		clipped := clipExtent(found.Extent, start, end)
 		digest.Write(clipped.InlineData)
-		offset = getExtentEnd(clipped)
+		offset = clipped.GetEnd()
 	}
 	if offset != end || !bytes.Equal(digest.Sum(nil), merge.Digest) {
 		return

@@ -15,8 +15,6 @@ const (
 	mergeThreshold = 256 << 10
 )
 
-func getExtentEnd(extent *metapb.Extent) uint64 { return extent.Offset + uint64(extent.Length) }
-
 // Extents are keyed by their end, so one forward scan finds all that overlap a range.
 func makeExtentKey(inode volume.InodeID, layer, end uint64) []byte {
 	return makeKey(tableExtents, uint64(inode), layer, end)
@@ -35,7 +33,7 @@ func scanExtents(store kv.Reader, inode volume.InodeID, layerRange *metapb.Layer
 
 // clipExtent returns the part of extent within [start, end), which must overlap it.
 func clipExtent(extent *metapb.Extent, start, end uint64) *metapb.Extent {
-	start, end = max(start, extent.Offset), min(end, getExtentEnd(extent))
+	start, end = max(start, extent.Offset), min(end, extent.GetEnd())
 	clipped := &metapb.Extent{Offset: start, Length: uint32(end - start), Chunk: extent.Chunk}
 	if extent.Chunk != nil {
 		clipped.ChunkOffset = extent.ChunkOffset + uint32(start-extent.Offset)
@@ -59,14 +57,14 @@ func (m *mutation) newContentEditor(file *inodeRecord) *contentEditor {
 }
 
 func (m *mutation) saveExtent(file *inodeRecord, layer uint64, extent *metapb.Extent) {
-	kv.SetMessage(m.store, makeExtentKey(file.id(), layer, getExtentEnd(extent)), extent)
+	kv.SetMessage(m.store, makeExtentKey(file.id(), layer, extent.GetEnd()), extent)
 	file.StoredSize += uint64(extent.Length)
 	m.editUsage().ByteCount += uint64(extent.Length)
 }
 
 // deleteExtent keeps the extent's reference to its chunk. file is nil if the inode is removed.
 func (m *mutation) deleteExtent(inode volume.InodeID, file *inodeRecord, layer uint64, extent *metapb.Extent) {
-	m.store.Delete(makeExtentKey(inode, layer, getExtentEnd(extent)))
+	m.store.Delete(makeExtentKey(inode, layer, extent.GetEnd()))
 	m.editUsage().ByteCount -= uint64(extent.Length)
 	if file != nil {
 		file.StoredSize -= uint64(extent.Length)
@@ -107,7 +105,7 @@ func (editor *contentEditor) cutExtents(extents []*metapb.ExtentChange, start, e
 		if found.Extent.Offset < start {
 			editor.addExtent(found.Layer, clipExtent(found.Extent, 0, start))
 		}
-		if getExtentEnd(found.Extent) > end {
+		if found.Extent.GetEnd() > end {
 			editor.addExtent(found.Layer, clipExtent(found.Extent, end, volume.MaxFileSize))
 		}
 	}
@@ -139,7 +137,7 @@ func (editor *contentEditor) truncate(size uint64) {
 // write places the bytes of extent at offset.
 func (editor *contentEditor) write(extent *metapb.Extent, offset uint64) {
 	extent = &metapb.Extent{Offset: offset, Length: extent.Length, Chunk: extent.Chunk, ChunkOffset: extent.ChunkOffset, InlineData: extent.InlineData}
-	end := getExtentEnd(extent)
+	end := extent.GetEnd()
 	if extent.Chunk == nil && offset >= editor.file.Attributes.Size {
 		editor.countUnmerged(extent)
 		extent = editor.coalesce(extent)
@@ -150,10 +148,10 @@ func (editor *contentEditor) write(extent *metapb.Extent, offset uint64) {
 
 // insert places extent in a hole.
 func (editor *contentEditor) insert(extent *metapb.Extent) {
-	for _, layerRange := range splitByLayer(editor.file.Layers, extent.Offset, getExtentEnd(extent)) {
+	for _, layerRange := range splitByLayer(editor.file.Layers, extent.Offset, extent.GetEnd()) {
 		editor.addExtent(layerRange.Layer, clipExtent(extent, layerRange.Start, layerRange.End))
 	}
-	editor.file.Attributes.Size = max(editor.file.Attributes.Size, getExtentEnd(extent))
+	editor.file.Attributes.Size = max(editor.file.Attributes.Size, extent.GetEnd())
 }
 
 // coalesce removes the inline extent that ends where extent starts, if both fit
@@ -181,7 +179,7 @@ func (editor *contentEditor) countUnmerged(extent *metapb.Extent) {
 	file.UnmergedSize += extent.Length
 	if file.UnmergedSize >= mergeThreshold {
 		file.UnmergedSize = 0
-		unmerged := &metapb.LayerRange{Start: file.UnmergedOffset, End: getExtentEnd(extent)}
+		unmerged := &metapb.LayerRange{Start: file.UnmergedOffset, End: extent.GetEnd()}
 		item := &metapb.QueueItem{Queue: metapb.Queue_QUEUE_MERGES, Index: editor.Index, Inode: uint64(file.id()), Range: unmerged}
 		// A batch can truncate and extend a file twice.
 		if editor.loadQueueItem(item) == nil {

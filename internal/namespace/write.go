@@ -253,7 +253,7 @@ func (m *mutation) checkContentChange(file *inodeRecord, write *metapb.Write) sy
 		size = *write.TruncateSize
 	}
 	for _, extent := range write.Extents {
-		size = max(size, extent.Offset, getExtentEnd(extent))
+		size = max(size, extent.Offset, extent.GetEnd())
 	}
 	if size > volume.MaxFileSize {
 		return syscall.EFBIG

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
+	"github.com/kivane/kivo/internal/disk"
 	"github.com/kivane/kivo/internal/kv"
 )
 
@@ -196,7 +197,7 @@ func (store *storage) writeCorruptMarker() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(marker.Sync(), marker.Close(), syncDirectory(store.config.FileSystem, store.config.Directory))
+	return errors.Join(marker.Sync(), marker.Close(), disk.SyncDirectory(store.config.FileSystem, store.config.Directory))
 }
 
 // quarantineDatabases can be repeated after a crash, because it removes the marker last.
@@ -215,10 +216,10 @@ func (store *storage) quarantineDatabases() error {
 			return err
 		}
 	}
-	if err := syncDirectory(fileSystem, store.config.Directory); err != nil {
+	if err := disk.SyncDirectory(fileSystem, store.config.Directory); err != nil {
 		return err
 	}
-	return errors.Join(fileSystem.Remove(store.getPath(corruptMarkerName)), syncDirectory(fileSystem, store.config.Directory))
+	return errors.Join(fileSystem.Remove(store.getPath(corruptMarkerName)), disk.SyncDirectory(fileSystem, store.config.Directory))
 }
 
 // makeSyncedDirectory creates path and makes every entry on the way to it durable.
@@ -233,15 +234,7 @@ func makeSyncedDirectory(fileSystem vfs.FS, path string) error {
 	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
-	return syncDirectory(fileSystem, parent)
-}
-
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return disk.SyncDirectory(fileSystem, parent)
 }
 
 // pebbleLogger sends Pebble's messages to slog.

@@ -164,12 +164,6 @@ func (cluster *Cluster) NewClient(region string) *Client {
 // Admin returns the administrator's host, which is in east.
 func (cluster *Cluster) Admin() *Client { return cluster.admin }
 
-// NewAdmin adds an administrator's host to region.
-func (cluster *Cluster) NewAdmin(region string) *Client {
-	cluster.t.Helper()
-	return cluster.newClient("admin-"+region, region, cluster.admin.ConfigPath)
-}
-
 func (cluster *Cluster) newClient(name, region, configPath string) *Client {
 	cluster.t.Helper()
 	settings, err := config.LoadClient(configPath)
