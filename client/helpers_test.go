@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"bytes"
-	"context"
 	"crypto/sha256"
 	"math/rand/v2"
 	"syscall"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/testcluster"
+	"github.com/kivane/kivo/internal/testcluster/testclient"
 )
 
 // testClient is a client whose helpers fail the test on errors.
@@ -32,14 +32,12 @@ func runWithCluster(t *testing.T, test func(*testing.T, *testcluster.Cluster)) {
 func connectClient(t *testing.T, cluster *testcluster.Cluster, region string, adjustments ...func(*client.Options)) *testClient {
 	t.Helper()
 	connected := &testClient{t: t, host: cluster.NewClient(region), metrics: prometheus.NewRegistry()}
-	options := client.Options{ConfigPath: connected.host.ConfigPath, Dial: connected.host.Dial, Logger: cluster.Logger, Registerer: connected.metrics}
+	options := testclient.GetOptions(cluster, connected.host)
+	options.Registerer = connected.metrics
 	for _, adjust := range adjustments {
 		adjust(&options)
 	}
-	var err error
-	connected.Client, err = client.Connect(t.Context(), options)
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, connected.Close(context.Background())) })
+	connected.Client = testclient.ConnectWithOptions(t, options)
 	return connected
 }
 

@@ -2,14 +2,12 @@ package chunkserver_test
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	dto "github.com/prometheus/client_model/go"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/client"
@@ -17,16 +15,8 @@ import (
 	"github.com/kivane/kivo/internal/chunkstore"
 	"github.com/kivane/kivo/internal/config"
 	"github.com/kivane/kivo/internal/testcluster"
+	"github.com/kivane/kivo/internal/testcluster/testclient"
 )
-
-func connectClient(t *testing.T, cluster *testcluster.Cluster, region string) *client.Client {
-	t.Helper()
-	host := cluster.NewClient(region)
-	volume, err := client.Connect(t.Context(), client.Options{ConfigPath: host.ConfigPath, Dial: host.Dial, Logger: cluster.Logger})
-	require.NoError(t, err)
-	t.Cleanup(func() { assert.NoError(t, volume.Close(context.Background())) })
-	return volume
-}
 
 func saveFile(t *testing.T, volume *client.Client, seed uint64, size int) {
 	t.Helper()
@@ -45,7 +35,7 @@ func TestHealthyStatusMeansThatAnotherRegionMayFail(t *testing.T) {
 	t.Parallel()
 	testcluster.Run(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
 		const fileCount, size = 10, 300_000
-		writer := connectClient(t, cluster, "west")
+		writer := testclient.Connect(t, cluster, "west")
 		cluster.Kill("europe")
 		for seed := range uint64(fileCount) {
 			saveFile(t, writer, seed, size)
@@ -55,7 +45,7 @@ func TestHealthyStatusMeansThatAnotherRegionMayFail(t *testing.T) {
 		cluster.Start("all")
 		cluster.WaitUntilHealthy()
 		cluster.Kill("west")
-		reader := connectClient(t, cluster, "east")
+		reader := testclient.Connect(t, cluster, "east")
 		for seed := range uint64(fileCount) {
 			requireFile(t, reader, seed, size)
 		}
@@ -72,7 +62,7 @@ func TestChurnBeyondTheCapacityNeverFailsAndSpaceReturns(t *testing.T) {
 	const fileCount = 3 * chunkstore.MinCapacity / 2 / size
 	options := testcluster.Options{Node: config.Node{Capacity: chunkstore.MinCapacity}}
 	testcluster.Run(t, options, func(t *testing.T, cluster *testcluster.Cluster) {
-		writer := connectClient(t, cluster, "east")
+		writer := testclient.Connect(t, cluster, "east")
 		for seed := range uint64(fileCount) {
 			saveFile(t, writer, seed, size)
 			if seed >= liveCount {
@@ -83,7 +73,7 @@ func TestChurnBeyondTheCapacityNeverFailsAndSpaceReturns(t *testing.T) {
 			time.Sleep(5 * time.Second)
 			return sumDiskBytes(t, cluster) <= 3*liveCount*size*1.1
 		})
-		reader := connectClient(t, cluster, "europe")
+		reader := testclient.Connect(t, cluster, "europe")
 		for seed := uint64(fileCount - liveCount); seed < fileCount; seed++ {
 			requireFile(t, reader, seed, size)
 		}

@@ -1,7 +1,6 @@
 package fsmodel_test
 
 import (
-	"context"
 	"fmt"
 	"syscall"
 	"testing"
@@ -12,13 +11,11 @@ import (
 	"github.com/kivane/kivo/internal/fsck"
 	"github.com/kivane/kivo/internal/fsmodel"
 	"github.com/kivane/kivo/internal/testcluster"
+	"github.com/kivane/kivo/internal/testcluster/testclient"
 )
 
 func connectClient(t *testing.T, cluster *testcluster.Cluster, region string) fsmodel.FileSystem {
-	host := cluster.NewClient(region)
-	connected, err := client.Connect(t.Context(), client.Options{ConfigPath: host.ConfigPath, Dial: host.Dial, Logger: cluster.Logger})
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, connected.Close(context.Background())) })
+	connected := testclient.Connect(t, cluster, region)
 	return &clientFileSystem{ctx: t.Context(), inodes: connected.Inodes()}
 }
 

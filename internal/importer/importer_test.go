@@ -21,6 +21,7 @@ import (
 	"github.com/kivane/kivo/internal/fsck"
 	"github.com/kivane/kivo/internal/importer"
 	"github.com/kivane/kivo/internal/testcluster"
+	"github.com/kivane/kivo/internal/testcluster/testclient"
 )
 
 const destination = "/imported/site"
@@ -49,11 +50,7 @@ func runFixture(t *testing.T, test func(*testing.T, *fixture)) {
 }
 
 func (f *fixture) connect(region string) *client.Client {
-	host := f.cluster.NewClient(region)
-	connection, err := client.Connect(f.t.Context(), client.Options{ConfigPath: host.ConfigPath, Dial: host.Dial, Logger: f.cluster.Logger})
-	require.NoError(f.t, err)
-	f.t.Cleanup(func() { require.NoError(f.t, connection.Close(context.Background())) })
-	return connection
+	return testclient.Connect(f.t, f.cluster, region)
 }
 
 func (f *fixture) getPath(name string) string { return filepath.Join(f.source, name) }

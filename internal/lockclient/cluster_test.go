@@ -17,6 +17,7 @@ import (
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/lockclient"
 	"github.com/kivane/kivo/internal/testcluster"
+	"github.com/kivane/kivo/internal/testcluster/testclient"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -34,11 +35,9 @@ type testClient struct {
 
 func connect(t *testing.T, cluster *testcluster.Cluster, region string) testClient {
 	host, metrics := cluster.NewClient(region), prometheus.NewRegistry()
-	connected, err := client.Connect(t.Context(), client.Options{ConfigPath: host.ConfigPath, Dial: host.Dial, Logger: cluster.Logger, Registerer: metrics})
-	require.NoError(t, err)
-	// Close reports the writes that a test has lost on purpose.
-	t.Cleanup(func() { _ = connected.Close(context.Background()) })
-	return testClient{connected, host, metrics}
+	options := testclient.GetOptions(cluster, host)
+	options.Registerer = metrics
+	return testClient{testclient.ConnectForFaults(t, options), host, metrics}
 }
 
 func (c testClient) open(t *testing.T, name string) *client.File {

@@ -2,7 +2,6 @@ package maintenance_test
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"io"
 	"os"
@@ -14,18 +13,12 @@ import (
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/fsck"
 	"github.com/kivane/kivo/internal/testcluster"
+	"github.com/kivane/kivo/internal/testcluster/testclient"
 )
 
 func connectClient(t *testing.T, cluster *testcluster.Cluster, region string) (*client.Client, *testcluster.Client) {
 	host := cluster.NewClient(region)
-	connection, err := client.Connect(t.Context(), client.Options{ConfigPath: host.ConfigPath, Dial: host.Dial, Logger: cluster.Logger})
-	require.NoError(t, err)
-	t.Cleanup(func() {
-		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
-		defer cancel()
-		_ = connection.Close(ctx) // Some tests have disconnected the client.
-	})
-	return connection, host
+	return testclient.ConnectForFaults(t, testclient.GetOptions(cluster, host)), host
 }
 
 // waitForReport runs fsck until isExpected holds of its report and of the number of chunks that west stores.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/clustermap"
 	"github.com/kivane/kivo/internal/config"
 	"github.com/kivane/kivo/internal/membership"
@@ -19,20 +18,9 @@ import (
 	"github.com/kivane/kivo/internal/pb/membershippb"
 	"github.com/kivane/kivo/internal/raftgroup"
 	"github.com/kivane/kivo/internal/testcluster"
+	"github.com/kivane/kivo/internal/testcluster/testclient"
 	"github.com/kivane/kivo/internal/volume"
 )
-
-func connectClient(t *testing.T, cluster *testcluster.Cluster, region string) *client.Client {
-	host := cluster.NewClient(region)
-	connected, err := client.Connect(t.Context(), client.Options{ConfigPath: host.ConfigPath, Dial: host.Dial, Logger: cluster.Logger})
-	require.NoError(t, err)
-	t.Cleanup(func() {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(t.Context()), time.Minute)
-		defer cancel()
-		require.NoError(t, connected.Close(ctx))
-	})
-	return connected
-}
 
 func connectAdmin(t *testing.T, cluster *testcluster.Cluster) *membership.Client {
 	admin, err := membership.Connect(t.Context(), cluster.Admin().Endpoint)
@@ -57,7 +45,7 @@ func startWorkload(t *testing.T, cluster *testcluster.Cluster) *workload {
 	ctx, cancel := context.WithCancel(t.Context())
 	load := &workload{t: t, cluster: cluster, files: make(map[string][]byte), stop: func() { cancel(); writers.Wait() }}
 	for index, region := range []string{"east", "west", "europe"} {
-		writer, random := connectClient(t, cluster, region), rand.NewChaCha8([32]byte{byte(index)})
+		writer, random := testclient.Connect(t, cluster, region), rand.NewChaCha8([32]byte{byte(index)})
 		require.NoError(t, writer.Mkdir(ctx, region, 0o755))
 		writers.Go(func() {
 			for count := 0; ctx.Err() == nil; count++ {
@@ -93,7 +81,7 @@ func (load *workload) verifyAfterLossOf(region string) {
 		require.EqualValues(load.t, 1, comparison.DistinctCount, "the replicas of %s differ", group)
 	}
 	load.cluster.Kill(region)
-	reader := connectClient(load.t, load.cluster, "east")
+	reader := testclient.Connect(load.t, load.cluster, "east")
 	require.Greater(load.t, len(load.files), 20)
 	var readers sync.WaitGroup
 	for name, expected := range load.files {

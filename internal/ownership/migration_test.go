@@ -1,7 +1,6 @@
 package ownership_test
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -17,6 +16,7 @@ import (
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/testcluster"
+	"github.com/kivane/kivo/internal/testcluster/testclient"
 	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -45,11 +45,7 @@ func runWithFixture(t *testing.T, test func(f *fixture)) {
 	testcluster.Run(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
 		f := &fixture{t: t, cluster: cluster}
 		for region, name := range []string{"east", "west", "europe"} {
-			host := cluster.NewClient(name)
-			connected, err := client.Connect(t.Context(), client.Options{ConfigPath: host.ConfigPath, Dial: host.Dial, Logger: cluster.Logger})
-			require.NoError(t, err)
-			t.Cleanup(func() { require.NoError(t, connected.Close(context.Background())) })
-			f.clients[region] = connected
+			f.clients[region] = testclient.Connect(t, cluster, name)
 		}
 		endpoint := cluster.Admin().Endpoint
 		pool := transport.NewPool(endpoint, func() *clusterpb.ClusterMap { return nil })

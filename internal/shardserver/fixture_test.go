@@ -1,7 +1,6 @@
 package shardserver_test
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -17,6 +16,7 @@ import (
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/shard"
 	"github.com/kivane/kivo/internal/testcluster"
+	"github.com/kivane/kivo/internal/testcluster/testclient"
 	"github.com/kivane/kivo/internal/topology"
 	"github.com/kivane/kivo/internal/transport"
 )
@@ -94,12 +94,9 @@ type testClient struct {
 func (cluster *fixture) connectClient(region string) *testClient {
 	cluster.t.Helper()
 	host, connected := cluster.NewClient(region), &testClient{t: cluster.t, metrics: prometheus.NewRegistry()}
-	var err error
-	connected.Client, err = client.Connect(cluster.t.Context(), client.Options{
-		ConfigPath: host.ConfigPath, Name: "mount-" + host.Name, Dial: host.Dial, Logger: cluster.Logger, Registerer: connected.metrics, Observer: connected,
-	})
-	require.NoError(cluster.t, err)
-	cluster.t.Cleanup(func() { require.NoError(cluster.t, connected.Close(context.Background())) })
+	options := testclient.GetOptions(cluster.Cluster, host)
+	options.Name, options.Registerer, options.Observer = "mount-"+host.Name, connected.metrics, connected
+	connected.Client = testclient.ConnectWithOptions(cluster.t, options)
 	return connected
 }
 
