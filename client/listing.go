@@ -139,7 +139,7 @@ func (listing *Listing) fetchPage(ctx context.Context, withAttributes bool) erro
 		entry := fact.GetEntry()
 		entries[index] = metacache.ListingEntry{Name: string(entry.GetName()), Inode: volume.InodeID(entry.GetInode()), Type: entry.GetType()}
 		scan.collectedSize += entries[index].Size()
-		// A page has only the inodes of its own shard. Each other one would cost a walk a trip of its own.
+		// A page has only the inodes of its own shard. Each other one would cost a walk a round trip of its own.
 		if inode := entries[index].Inode; withAttributes && fact.GetIsLeased() && inode.Shard() != listing.directory.Shard() {
 			listing.inodes.metadata.PrefetchInode(inode)
 		}

@@ -87,7 +87,7 @@ func (handle *Handle) lockRange(ctx context.Context, lock Lock, bytes lockrange.
 		return syscall.EBADF
 	}
 	// The create may bind to another inode, and the lock must be on that one. Usually
-	// it does not, and a lock that was requested beside the create saves a trip.
+	// it does not, and a lock that was requested beside the create saves a round trip.
 	if overlay, err := handle.inodes.writes.GetBaseOverlay(ctx, handle.descriptor.ID()); err == nil && overlay.Initial != nil {
 		handle.getLockManager().Prefetch(handle.getLockSession(), handle.getLockTarget(lock.Kind), handle.getLockOwner(lock), bytes)
 	}

@@ -34,7 +34,7 @@ func (inodes *InodeClient) Lookup(ctx context.Context, directory Inode, name str
 }
 
 // LookupName is Lookup, but attributes whose ValidUntil is zero may be outdated.
-// It saves a trip for a caller that calls GetAttributes next in that case.
+// It saves a round trip for a caller that calls GetAttributes next in that case.
 func (inodes *InodeClient) LookupName(ctx context.Context, directory Inode, name string) (Entry, error) {
 	return inodes.lookupEntry(ctx, directory, name, true)
 }

@@ -23,7 +23,7 @@ func newEvictCommand(global *globalOptions) *cobra.Command {
 		Short: "End a client's session and give its locks away",
 		Long: `End a session, and return when its locks are free: within about 2 s if the client
 is running, and 11 s if it is not. The client loses its unsaved writes. It opens
-a new session unaided, and refuses writes until its processes release the locks
+a new session automatically, and refuses writes until its processes release the locks
 that they lost.`,
 		Example: "  kivo locks\n  kivo evict 42",
 		Args:    cobra.ExactArgs(1),

@@ -60,7 +60,7 @@ func callLeader[Request, Response any](
 	return callReplica(ctx, service, &service.leaderReplica, attemptTimeout, method, request)
 }
 
-// executeCommand prefers the replica of this region, where a commit takes one trip.
+// executeCommand prefers the replica of this region, where a commit takes one round trip.
 func (service *Service) executeCommand(ctx context.Context, command *controlpb.Command) (*controlpb.CommandResult, error) {
 	if replica := service.replica.Load(); replica != nil && replica.group.GetRole().Leader != 0 {
 		return replica.executeCommand(ctx, command)

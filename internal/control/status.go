@@ -51,7 +51,7 @@ func (service *Service) NewSessionNamer(ctx context.Context) func(volume.Session
 	}
 }
 
-// GetStatus describes the sessions without a trip. Only the control leader knows which are late.
+// GetStatus describes the sessions without a round trip. Only the control leader knows which are late.
 func (service *Service) GetStatus() *statuspb.Section {
 	section := &statuspb.Section{}
 	if err := service.CheckReady(); err != nil {

@@ -50,7 +50,7 @@ func (authority *tokenAuthority) issueToken(ctx context.Context, session uint64)
 }
 
 // Authenticate returns the session that token was issued to, which may have
-// ended since. It makes no trip, and waits only until the node has first reached the control log.
+// ended since. It makes no round trip, and waits only until the node has first reached the control log.
 func (service *Service) Authenticate(ctx context.Context, token *metapb.SessionToken) (volume.SessionID, error) {
 	expected, err := service.tokens.issueToken(ctx, token.GetSession())
 	if err != nil {

@@ -160,7 +160,7 @@ func (f *fixture) summarizeDestination() map[string]inodeSummary {
 			attributes.Mode, attributes.UID, attributes.GID, crc32.ChecksumIEEE(content), attributes.ModifyTime.UnixNano(), string(xattr), firstPaths[attributes.Inode],
 		}
 	}
-	// Directory times may lag by a second, and a quiet tree is read without trips.
+	// Directory times may lag by a second, and a quiet tree is read without round trips.
 	time.Sleep(4 * time.Second)
 	walk("")
 	return summaries

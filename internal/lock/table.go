@@ -181,7 +181,7 @@ func (table *table) grantWaiters() {
 		case table.countRanges() >= MaxRangeCount:
 			table.refuseWaiter(waiter, nil)
 		case table.id.kind == metapb.LockKind_LOCK_KIND_RECORD && len(table.holders) == 1:
-			// No other session uses the file, so the grantee's next ranges need no trip.
+			// No other session uses the file, so the grantee's next ranges need no round trip.
 			table.grantRange(grantee, lockrange.WholeFile(target.Mode))
 		default:
 			table.grantRange(grantee, target)

@@ -146,7 +146,7 @@ func (manager *Manager) FindConflict(ctx context.Context, session Session, targe
 	return Conflict{}, false, err
 }
 
-// Prefetch asks the log for the range without waiting, so that a following Acquire may need no trip.
+// Prefetch asks the log for the range without waiting, so that a following Acquire may need no round trip.
 func (manager *Manager) Prefetch(session Session, target Target, owner Owner, bytes lockrange.Range) {
 	// Acquire reports the same failure.
 	_, _ = manager.addRequest(session, target, &request{owner: owner, target: bytes, isTest: true})
@@ -207,7 +207,7 @@ func (manager *Manager) addRequest(session Session, target Target, request *requ
 	return locks, nil
 }
 
-// Release takes the bytes from start to end, inclusive, from an owner. It makes no trip.
+// Release takes the bytes from start to end, inclusive, from an owner. It makes no round trip.
 func (manager *Manager) Release(target Target, ownerID, start, end uint64) error {
 	manager.mu.Lock()
 	defer manager.mu.Unlock()

@@ -9,7 +9,7 @@ import (
 )
 
 // A chunk's record counts the extents that refer to it, including those that a
-// rollback could restore. At zero the chunk is garbage for good. The record
+// rollback could restore. At zero the chunk is permanently garbage. The record
 // remains as a tombstone until the session's sweep floor has passed the chunk.
 
 // mergeSessionBit distinguishes the chunks that merges write from those of client sessions.

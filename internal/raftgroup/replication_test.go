@@ -12,7 +12,7 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// measureCommit returns the virtual time of one commit, which counts network trips and nothing else.
+// measureCommit returns the virtual time of one commit, which counts round trips and nothing else.
 func (cluster *testCluster) measureCommit(node volume.NodeID) time.Duration {
 	start := time.Now()
 	cluster.write(node, 0, 1, 100)

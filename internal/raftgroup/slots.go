@@ -118,7 +118,7 @@ func (host *Host) stopReplica(slot *groupSlot) {
 	})
 }
 
-// retireReplica stops replica for good. If the map still names this node, a new replica joins.
+// retireReplica stops replica permanently. If the map still names this node, a new replica joins.
 func (host *Host) retireReplica(replica *replica, reason string) {
 	replica.logger.Warn("retiring replica", "reason", reason)
 	slot := host.slotsByID[replica.group]

@@ -11,8 +11,8 @@ import (
 )
 
 // prefetchSiblings runs when a lookup in a quiet directory leads to a subdirectory in another shard.
-// A subtree lease ends at the shard's border, so a cold walk of a wide tree would pay one trip per
-// subdirectory. Leasing the siblings now, beside the first one, makes it one trip per parent.
+// A subtree lease ends at the shard's border, so a cold walk of a wide tree would pay one round trip per
+// subdirectory. Leasing the siblings now, beside the first one, makes it one round trip per parent.
 func (attempt *readAttempt) prefetchSiblings(directory volume.InodeID) {
 	replica := attempt.replica
 	chain, _ := attempt.getChain(directory)

@@ -98,7 +98,7 @@ func (replica *Replica) isUndecided(current *read, key volume.Key) bool {
 }
 
 // require makes the answer depend on the current value of key. If isLeaseUseful,
-// a trip through the log also leases the key.
+// a round trip through the log also leases the key.
 func (attempt *readAttempt) require(key volume.Key, isLeaseUseful bool) {
 	replica, current := attempt.replica, attempt.read
 	if !current.isOrdered {

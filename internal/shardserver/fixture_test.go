@@ -21,7 +21,7 @@ import (
 	"github.com/kivane/kivo/internal/transport"
 )
 
-// All durations in these tests are virtual, so they count network trips and timeouts.
+// All durations in these tests are virtual, so they count round trips and timeouts.
 const (
 	// minRoundTrip is the shortest round trip between two regions.
 	minRoundTrip = 30 * time.Millisecond

@@ -17,7 +17,7 @@ type Descriptor struct {
 	// opened holds the descriptor's reference. It is file, or an alias that is bound to file,
 	// which must stay in the table because the caller may keep using its number.
 	opened *File
-	// knownLoss is the file's last loss before the open. Any later one fails the descriptor for good.
+	// knownLoss is the file's last loss before the open. Any later one fails the descriptor permanently.
 	knownLoss *loss
 	isWriter  bool
 	// exclusiveCreate is the commit that created the file with O_EXCL, or nil.

@@ -18,7 +18,7 @@ const (
 	// maxSegmentCount is the segment count at which a batch accepts no more data.
 	maxSegmentCount = 1000
 	// maxInlineAppendSize bounds the appended bytes that travel in the log entry, as
-	// several extents. A chunk of appends must be stored first, which costs a second trip.
+	// several extents. A chunk of appends must be stored first, which costs a second round trip.
 	maxInlineAppendSize = 64 << 10
 )
 
