@@ -49,7 +49,7 @@ func createCgroup(t *testing.T) string {
 		if _, err := os.Stat(root + "/cgroup.controllers"); err != nil {
 			continue
 		}
-		if path, err := os.MkdirTemp(root+parent, "kivo-test-"); err == nil {
+		if path, err := os.MkdirTemp(root+parent, "kivo-test-"); err == nil { //nolint:usetesting // Only a directory in this hierarchy is a cgroup.
 			t.Cleanup(func() {
 				assert.Eventually(t, func() bool { return os.Remove(path) == nil }, 30*time.Second, 10*time.Millisecond)
 			})
