@@ -93,3 +93,10 @@ Virtual time, three cuts of the hub and three of europe for each term.
 
 The first two meet the goal of 5 s. 3 s stays. With 1.5 s, an election of 0.9 s leaves about 0.3 s of slack before every cache in
 the surviving regions lapses, and a real machine under load pauses for longer than that.
+
+## Absent names
+
+At first an absent name was leased only on its second lookup, on the guess that a first one precedes a create and its
+lease would be wasted. The guess was half right: the create usually comes from the same region, which recalls nothing,
+and many programs check for a name before they create it. A WordPress upload of 6 files paid about 13 trips for lookups.
+The first lookup now takes the lease, which saves the second trip by construction; the upload was not timed again.

@@ -16,7 +16,7 @@ const (
 	busyPeriod = 2 * time.Second
 	// prefetchPeriod is the least time between two prefetches of one directory's subdirectories.
 	prefetchPeriod = 10 * time.Second
-	// historySize bounds the recalled keys and the missing names that are remembered.
+	// historySize bounds the recalled keys that are remembered.
 	historySize = 16 << 10
 )
 
@@ -56,20 +56,17 @@ type Advisor struct {
 	entryChanges      map[volume.InodeID]entryChanges
 	prefetchTimes     map[volume.InodeID]time.Time
 	cooldowns         *simplelru.LRU[volume.Key, cooldown]
-	missingNames      *simplelru.LRU[volume.Key, struct{}]
 }
 
 // NewAdvisor returns an advisor that has seen no writes.
 func NewAdvisor() *Advisor {
 	// NewLRU fails only for a size below 1.
 	cooldowns, _ := simplelru.NewLRU[volume.Key, cooldown](historySize, nil)
-	missingNames, _ := simplelru.NewLRU[volume.Key, struct{}](historySize, nil)
 	return &Advisor{
 		subtreeWriteTimes: map[volume.InodeID]time.Time{},
 		entryChanges:      map[volume.InodeID]entryChanges{},
 		prefetchTimes:     map[volume.InodeID]time.Time{},
 		cooldowns:         cooldowns,
-		missingNames:      missingNames,
 	}
 }
 
@@ -110,14 +107,6 @@ func (advisor *Advisor) IsCoolingDown(key volume.Key, now time.Time) bool {
 func (advisor *Advisor) IsRecalledRepeatedly(key volume.Key) bool {
 	previous, _ := advisor.cooldowns.Peek(key)
 	return previous.duration > cooldownRules[key.Kind].first
-}
-
-// RecordMissingName notes a lookup of the absent name key, and reports whether it is
-// a repeated one. A first lookup usually precedes a create, so a lease would be wasted.
-func (advisor *Advisor) RecordMissingName(key volume.Key) (isRepeated bool) {
-	isRepeated = advisor.missingNames.Contains(key)
-	advisor.missingNames.Add(key, struct{}{})
-	return isRepeated
 }
 
 // RecordPrefetch reports whether the subdirectories of directory are due for a prefetch, and if so notes one.

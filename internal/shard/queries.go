@@ -51,9 +51,10 @@ func (attempt *readAttempt) lookup(request *metapb.Lookup) syscall.Errno {
 		attempt.addDependencies(volume.InodeKey(key.Inode))
 	}
 	inode := volume.InodeID(entry.GetInode())
-	attempt.require(key, inode != 0)
-	if inode == 0 && attempt.acquire != nil {
-		attempt.acquireMissingName(key, request)
+	attempt.require(key, true)
+	if inode == 0 && attempt.acquire != nil && !replica.advisor.IsCoolingDown(key, attempt.now) {
+		// The name may have been created elsewhere a moment ago.
+		attempt.acquire.IfPresent = request
 	}
 	if errno != 0 {
 		return errno
@@ -66,18 +67,6 @@ func (attempt *readAttempt) lookup(request *metapb.Lookup) syscall.Errno {
 		attempt.prefetchSiblings(key.Inode)
 	}
 	return 0
-}
-
-// acquireMissingName chooses the leases for a name that is absent here, and may have been created elsewhere a moment ago.
-func (attempt *readAttempt) acquireMissingName(key volume.Key, request *metapb.Lookup) {
-	advisor := attempt.replica.advisor
-	if attempt.isHeld(key) || attempt.acquireSubtree(key) || advisor.IsCoolingDown(key, attempt.now) {
-		return
-	}
-	attempt.acquire.IfPresent = request
-	if advisor.RecordMissingName(key) {
-		attempt.addAcquiredKey(key)
-	}
 }
 
 func (attempt *readAttempt) getInode(inode volume.InodeID, offset uint64, extentCount, inlineSize int) syscall.Errno {
