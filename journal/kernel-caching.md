@@ -30,6 +30,7 @@ The first two were found by the mount's tests, and the others by `kivo verify`, 
 | Two mounts both won one rename (2 of 102) | The other rename committed between the kernel's two lookups, and the kernel skips a rename from a node to itself. | Give the target another node ID. `ESTALE` was rejected: a revalidation would consume it. |
 | `ESTALE` on a moved directory | The kernel moves a directory's entry only if it gets the rename lock without waiting. | Evict the old entry first, or use another node ID. Letting the kernel try while no rename was in progress still failed about 1,000 times in two runs. |
 | `sendfile` after `open` stopped at the old size | Of two overlapping attribute replies the kernel keeps the first, which may be the older. | Keep a lower bound of the kernel's size, and store the last byte during `open` if the file is larger. |
+| A stale `stat` inside a mount that had just been unmounted by force | The kernel's caches outlive an aborted connection, and the daemon returned its leases at once. | A refused notification waits for the timeout. The supervisor drops pages before it unmounts. |
 | A stale name after a local rename | The kernel moves an entry with its timeout, to a name with no lease. | See below. |
 
 The last one took three attempts. A notification right after the rename missed, apparently because the kernel searches for the name

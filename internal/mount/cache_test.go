@@ -359,3 +359,21 @@ func TestRestartedDaemonDoesNotRefuseRetriedRename(t *testing.T) {
 		assert.False(t, isRefused())
 	})
 }
+
+func TestRevocationAfterAbortWaitsForTimeouts(t *testing.T) {
+	for _, err := range []error{syscall.ENODEV, syscall.EINVAL} {
+		for _, isEntry := range []bool{false, true} {
+			runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+				if entry := newLeasedEntry(syscall.S_IFREG, 1); isEntry {
+					fixture.grantEntry(fixture.newReply(), testName, entry)
+				} else {
+					fixture.grantAttributes(fixture.newReply(), testInode, &entry.Attributes, 1)
+				}
+				fixture.kernel.attributesError, fixture.kernel.entryErrors = err, []error{err}
+				startTime := time.Now()
+				fixture.revokeAll()
+				assert.Equal(t, maxKernelTimeout+replySlack, time.Since(startTime))
+			})
+		}
+	}
+}

@@ -77,10 +77,8 @@ func Serve(ctx context.Context, link *supervisor.Link, options Options) error {
 	}
 	cancel()
 	background.Wait()
-	if !server.isDisconnected() {
-		// Closing the client tells writers not to wait for this mount's leases.
-		fileSystem.cache.revokeAll()
-	}
+	// Closing the client tells writers not to wait for this mount's leases.
+	fileSystem.cache.revokeAll()
 	closeContext, cancelClose := context.WithTimeout(context.WithoutCancel(ctx), supervisor.ShutdownTimeout)
 	defer cancelClose()
 	if closeErr := connection.Close(closeContext); closeErr != nil {

@@ -216,3 +216,15 @@ func TestCutOffMountIsInterruptedAndUnmounted(t *testing.T) {
 		assert.Equal(t, 1, bytes.Count(messages, []byte("daemon exited")))
 	})
 }
+
+func TestUnmountedMountServesNoStaleAttributes(t *testing.T) {
+	runOnCluster(t, func(cluster *testCluster) {
+		file := newCachedFile(t, cluster, "file")
+		getStatus(t, file.Name())
+		require.NoError(t, unix.Kill(cluster.getWestMount().SupervisorPID, unix.SIGTERM))
+		waitUntil(t, "the mount is detached", func() bool { return !supervisor.IsMountPoint(cluster.west) })
+		require.NoError(t, os.Chmod(cluster.east+"/file", 0o600))
+		require.ErrorIs(t, unix.Fstat(int(file.Fd()), &unix.Stat_t{}), unix.ENOTCONN)
+		assert.Zero(t, file.countResidentPages(t))
+	})
+}

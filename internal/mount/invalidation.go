@@ -151,10 +151,11 @@ func (cache *kernelCache) revokeEntry(name client.Name, isOwn bool) {
 	isExpireOnly := entry.isDirectory && (isOwn || !entry.isInTransit(now))
 	notified := make(chan struct{})
 	go func() {
-		if cache.notifyEntry(name, entry, isExpireOnly) {
-			cache.removeEntry(name, entry)
-			close(notified)
+		if !cache.notifyEntry(name, entry, isExpireOnly) {
+			time.Sleep(time.Until(entry.expiry))
 		}
+		cache.removeEntry(name, entry)
+		close(notified)
 	}()
 	if !waitUntilClosed(notified, now.Add(max(entry.expiry.Sub(now), blockedNotificationTimeout))) {
 		cache.metrics.lapsedRecalls.Inc()
@@ -179,8 +180,9 @@ func (cache *kernelCache) notifyEntry(name client.Name, entry entryGrant, isExpi
 }
 
 // isNotified reports whether the kernel no longer holds the subject of a notification that returned err.
+// An aborted connection refuses notifications, but processes inside the mount keep using its caches.
 func isNotified(err error) bool {
-	return err == nil || errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ENODEV)
+	return err == nil || errors.Is(err, syscall.ENOENT)
 }
 
 func (cache *kernelCache) getEntry(name client.Name) (entry entryGrant, answered <-chan struct{}, isGranted bool) {
@@ -224,6 +226,9 @@ func (cache *kernelCache) tryRevokeAttributes(inode client.Inode) bool {
 
 	cache.metrics.countNotification("attributes")
 	err := cache.kernel.InvalidateAttributes(cache.getNodeID(inode))
+	if !isNotified(err) {
+		time.Sleep(time.Until(revoked.expiry))
+	}
 
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()

@@ -92,14 +92,6 @@ func (server *server) start() error {
 	return server.addReaderLocked()
 }
 
-func (server *server) isDisconnected() bool {
-	select {
-	case <-server.disconnected:
-		return true
-	default:
-		return false
-	}
-}
 
 func (server *server) addReaderLocked() error {
 	if count := len(server.parked); count > 0 {

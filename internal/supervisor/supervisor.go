@@ -128,7 +128,8 @@ func (supervisor *supervisor) runDaemon(ctx context.Context, unmounted <-chan st
 			return daemon.stop()
 		case <-ctx.Done():
 			supervisor.table.expireDeadlines()
-			supervisor.watchdog.wake()
+			// Pages cannot be dropped once the unmount has aborted the connection.
+			supervisor.watchdog.scanTable()
 			return errors.Join(supervisor.mount.unmount(), daemon.stop())
 		}
 	}
