@@ -44,18 +44,27 @@ func (host *Host) CompareReplicas(ctx context.Context, group GroupID) (Compariso
 			return
 		}
 		slot := host.slotsByID[group]
-		slot.onCompared = func(outcome Comparison) {
-			slot.onCompared = nil
-			outcomes <- outcome
-		}
+		slot.endComparison(Comparison{})
+		slot.onCompared = func(outcome Comparison) { outcomes <- outcome }
 	})
 	select {
 	case outcome := <-outcomes:
+		if outcome.Index == 0 {
+			return outcome, fmt.Errorf("a replica of %s was replaced, or another comparison began, before all had reported", group)
+		}
 		return outcome, nil
 	case err := <-refusals:
 		return Comparison{}, err
 	case <-ctx.Done():
 		return Comparison{}, ctx.Err()
+	}
+}
+
+// endComparison answers a waiting CompareReplicas. A zero outcome means that none will come.
+func (slot *groupSlot) endComparison(outcome Comparison) {
+	if slot.onCompared != nil {
+		slot.onCompared(outcome)
+		slot.onCompared = nil
 	}
 }
 
@@ -129,9 +138,7 @@ func (replica *replica) compareChecksum(checksum *raftgrouppb.StateChecksum) {
 	ownSum := replica.checksums[replica.id].GetSum()
 	clear(replica.checksums)
 	replica.comparison = Comparison{Index: checksum.Index, DistinctCount: len(voterCounts)}
-	if onCompared := replica.host.slotsByID[replica.group].onCompared; onCompared != nil {
-		onCompared(replica.comparison)
-	}
+	replica.host.slotsByID[replica.group].endComparison(replica.comparison)
 	if len(voterCounts) == 1 {
 		return
 	}

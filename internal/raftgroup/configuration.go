@@ -80,6 +80,7 @@ func (replica *replica) applyConfigurationChange(entry *raftpb.Entry) *raftgroup
 	change := &raftpb.ConfChangeV2{}
 	replica.store.checkDecoding(proto.Unmarshal(entry.Data, change))
 	replica.configuration, replica.configurationIndex = toConfiguration(replica.node.ApplyConfChange(change)), entry.GetIndex()
+	replica.host.slotsByID[replica.group].endComparison(Comparison{})
 	if replica.leadership != nil {
 		replica.leadership.isProbeDue = true
 		replica.logger.Info("configuration changed", "change", raftpb.ConfChangesToString(change.Changes))

@@ -209,6 +209,17 @@ func TestDivergentReplicaIsRebuilt(t *testing.T) {
 	})
 }
 
+func TestComparisonEndsWhenAVoterIsRebuilt(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
+		cluster.replaceDisk(europe, vfs.NewCrashableMem())
+		cluster.start(europe)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := cluster.getHost(east).CompareReplicas(ctx, 0)
+		require.ErrorContains(t, err, "was replaced")
+	})
+}
+
 // flipBytes damages the middle of the largest file in directory whose name contains pattern.
 func flipBytes(t *testing.T, disk vfs.FS, directory, pattern string) {
 	names, err := disk.List(directory)

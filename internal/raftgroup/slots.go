@@ -104,6 +104,7 @@ func (host *Host) stopReplica(slot *groupSlot) {
 	replica := slot.replica
 	slot.replica, replica.isStopped = nil, true
 	slot.busyCount++
+	slot.endComparison(Comparison{})
 	replica.endLeadership()
 	replica.handle.publishRole(Role{Term: replica.record.Term})
 	close(replica.handle.closed)
