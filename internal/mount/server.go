@@ -92,7 +92,6 @@ func (server *server) start() error {
 	return server.addReaderLocked()
 }
 
-
 func (server *server) addReaderLocked() error {
 	if count := len(server.parked); count > 0 {
 		server.parked[count-1].wakeup <- struct{}{}
