@@ -14,6 +14,9 @@ const (
 	quietPeriod = 3 * time.Second
 	// busyPeriod is the time within which two changes of a directory's entries make it busy.
 	busyPeriod = 2 * time.Second
+	// A directory is a queue after queueRemovalCount removals of names, until none follows for queuePeriod.
+	queueRemovalCount = 32
+	queuePeriod       = 5 * time.Second
 	// prefetchPeriod is the least time between two prefetches of one directory's subdirectories.
 	prefetchPeriod = 10 * time.Second
 	// historySize bounds the recalled keys that are remembered.
@@ -49,11 +52,18 @@ type entryChanges struct {
 	otherSessionTime time.Time
 }
 
+// removals is the current run of removals from one directory.
+type removals struct {
+	count    int
+	lastTime time.Time
+}
+
 // Advisor decides which leases are worth taking, from the writes that one
 // replica has seen. Its answers affect speed only.
 type Advisor struct {
 	subtreeWriteTimes map[volume.InodeID]time.Time
 	entryChanges      map[volume.InodeID]entryChanges
+	removals          map[volume.InodeID]removals
 	prefetchTimes     map[volume.InodeID]time.Time
 	cooldowns         *simplelru.LRU[volume.Key, cooldown]
 }
@@ -65,6 +75,7 @@ func NewAdvisor() *Advisor {
 	return &Advisor{
 		subtreeWriteTimes: map[volume.InodeID]time.Time{},
 		entryChanges:      map[volume.InodeID]entryChanges{},
+		removals:          map[volume.InodeID]removals{},
 		prefetchTimes:     map[volume.InodeID]time.Time{},
 		cooldowns:         cooldowns,
 	}
@@ -85,6 +96,16 @@ func (advisor *Advisor) RecordEntryChange(directory volume.InodeID, session volu
 	}
 	changes.lastTime, changes.previousTime = now, changes.lastTime
 	advisor.entryChanges[directory] = changes
+}
+
+// RecordRemoval notes that a name of directory was unlinked or renamed away.
+func (advisor *Advisor) RecordRemoval(directory volume.InodeID, now time.Time) {
+	advisor.removals[directory] = removals{advisor.removals[directory].count + 1, now}
+}
+
+// IsQueue reports whether the entries of directory are being consumed, as in a spool.
+func (advisor *Advisor) IsQueue(directory volume.InodeID) bool {
+	return advisor.removals[directory].count >= queueRemovalCount
 }
 
 // RecordRecall notes that another region's write ended this region's lease of key.
@@ -145,6 +166,7 @@ func (advisor *Advisor) IsChangedByOthers(directory volume.InodeID, session volu
 // Prune forgets the writes that no longer affect any answer.
 func (advisor *Advisor) Prune(now time.Time) {
 	maps.DeleteFunc(advisor.subtreeWriteTimes, func(_ volume.InodeID, last time.Time) bool { return now.Sub(last) >= quietPeriod })
+	maps.DeleteFunc(advisor.removals, func(_ volume.InodeID, run removals) bool { return now.Sub(run.lastTime) >= queuePeriod })
 	maps.DeleteFunc(advisor.prefetchTimes, func(_ volume.InodeID, last time.Time) bool { return now.Sub(last) >= prefetchPeriod })
 	maps.DeleteFunc(advisor.entryChanges, func(_ volume.InodeID, changes entryChanges) bool {
 		return now.Sub(changes.lastTime) >= busyPeriod

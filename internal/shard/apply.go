@@ -160,6 +160,11 @@ func (replica *Replica) observeWrites(entry *appliedEntry) {
 			replica.advisor.RecordRecall(loss.Key, entry.now)
 		}
 	}
+	for _, step := range entry.GetOperation().GetNamespace().GetTransaction().GetEntries() {
+		if step.GetInode() == 0 {
+			replica.advisor.RecordRemoval(volume.InodeID(step.GetDirectory()), entry.now)
+		}
+	}
 	for _, attributes := range entry.Created {
 		if isDirectory(attributes) {
 			replica.advisor.RecordWrite([]volume.InodeID{volume.InodeID(attributes.Inode)}, entry.now)

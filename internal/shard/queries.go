@@ -150,7 +150,8 @@ func (attempt *readAttempt) readDirectory(request *metapb.ReadDirectory) syscall
 	for _, entry := range entries {
 		attempt.response.Names = append(attempt.response.Names, &metapb.NameFact{Directory: request.Directory, Entry: entry})
 	}
-	if request.WithInodes {
+	// A queue with a backlog has old entries too, and each is about to be claimed.
+	if request.WithInodes && !replica.advisor.IsQueue(directory) {
 		attempt.leaseListedEntries(isBusy)
 	}
 	return 0

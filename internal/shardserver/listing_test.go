@@ -1,0 +1,37 @@
+package shardserver_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestListingLeasesOldEntriesUnlessTheyAreBeingConsumed(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fixture) {
+		const jobCount, claimCount = 50, 40
+		worker := cluster.connectClient("east")
+		directory := worker.makeDirectory("queue")
+		for index := range jobCount {
+			worker.saveFile(fmt.Sprint("queue/job-", index), "job")
+		}
+		time.Sleep(2 * time.Minute)
+		isLeasedByListing := func() bool {
+			inodes := cluster.connectClient("east").Inodes()
+			_, err := inodes.OpenDirectory(directory).Read(t.Context(), 0, true)
+			require.NoError(t, err)
+			_, isCached := inodes.LookupCached(directory, fmt.Sprint("job-", jobCount-1))
+			return isCached
+		}
+		for index := range claimCount {
+			if index == 2 {
+				require.True(t, isLeasedByListing(), "after two removals")
+			}
+			require.NoError(t, worker.Remove(t.Context(), fmt.Sprint("queue/job-", index)))
+		}
+		require.False(t, isLeasedByListing(), "while the queue is consumed")
+		time.Sleep(time.Minute)
+		require.True(t, isLeasedByListing(), "once it is quiet again")
+	})
+}
