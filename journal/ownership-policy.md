@@ -67,3 +67,27 @@ sibling never moved.
 The slowest whole save in a period with a handoff took 147–395 ms, and 309–536 ms in the periods without one, so the
 machine's load hides the pause. In virtual time the slowest save across a forced handoff takes 60–270 ms, of which up to
 160 ms is the save itself.
+
+## A spool, against pinning and against moving on every write
+
+`kivo bench spool --api --clients 100 --rate 20`, on a dev cluster at a load average of 100 to 170. The policy that moves on
+every write is commit 4427db4. Cells are the p50 of a delivery, in ms, from east / west / europe. Rows of one load ran at
+the same time or in the same quarter of an hour, so only large differences mean anything.
+
+| Load | Policy | Moves of `tmp` | Delivery | Claim |
+|---|---|---|---|---|
+| even | windows | 0 in 5 minutes | 41 / 42 / 83 | 39 / 76 / 157 |
+| even | every write | 1,100 in 1 minute | 78 / 102 / 102 | 49 / 74 / 94 |
+| rotating every 10 s | pinned to the hub | 0 | 42 / 47 / 87 | 40 / 80 / 160 |
+| rotating every 10 s | every write | 43 | 38 / 39 / 78 | 39 / 38 / 97 |
+| rotating every 10 s | windows, damped per directory | 11 | 60 / 98 / 83 | 58 / 81 / 89 |
+| rotating every 10 s | windows, damped per subtree | 5 | 39 / 40 / 81 | 74 / 132 / 152 |
+| rotating every 10 s | and renames count twice (the policy) | 5 | 42 / 48 / 87 | 42 / 79 / 157 |
+
+Moving on every write wins the slow rotation outright, because a handoff is one entry and copies nothing. It doubles the
+cost of a delivery under even load, which is the common case for a shared directory, and it doubles the log's entries. A
+shorter window for subtrees whose bursts have proved long would get some of that gain; it was not tried.
+
+Two mistakes showed only here, with several directories. Damping was kept per directory, so when the parent was damped its
+children made its moves. And a rename counted only toward its source, so `cur` looked idle and stayed in europe, where
+every claim had to wait for it.
