@@ -161,3 +161,27 @@ func FuzzApply(fuzzer *testing.F) {
 		f.requireShardConsistent(operation)
 	})
 }
+
+func TestOpposingMovesWithoutParentChecksFormNoCycle(t *testing.T) {
+	f := newFixture(t)
+	names := map[uint64][]byte{10: []byte("a"), 11: []byte("b")}
+	for inode, name := range names {
+		f.requireErrno(0, f.apply(writer, nil, wrapTransaction(&metapb.Transaction{
+			Entries:  []*metapb.EntryStep{{Directory: root, Name: name, Inode: inode, Type: syscall.S_IFDIR}},
+			NewInode: &metapb.Attributes{Inode: inode, Mode: syscall.S_IFDIR},
+		})))
+	}
+	prepareMove := func(session volume.SessionID, inode, parent uint64) *metapb.NamespaceResult {
+		return f.apply(session, nil, wrapTransaction(&metapb.Transaction{
+			Id: &metapb.TransactionID{Session: uint64(session), Number: 1},
+			Entries: []*metapb.EntryStep{
+				{Directory: root, Name: names[inode], ExpectedInode: inode},
+				{Directory: parent, Name: names[inode], Inode: inode, Type: syscall.S_IFDIR},
+			},
+			// A participant in another shard keeps the move undecided.
+			ParentChecks: []*metapb.ParentCheck{{Directory: uint64(volume.NewInodeID(1, 0, 1))}},
+		}))
+	}
+	f.requireErrno(0, prepareMove(writer, 10, 11))
+	f.requireErrno(syscall.EAGAIN, prepareMove(other, 11, 10))
+}

@@ -52,8 +52,11 @@ func (s *stage) build(result *metapb.NamespaceResult) syscall.Errno {
 		return errno
 	}
 	for _, change := range changes {
-		if !s.isResolving && isDirectory(change.fileType) && s.isOwnAncestor(change.inode) {
-			return syscall.EINVAL
+		if s.isResolving || !isDirectory(change.fileType) {
+			continue
+		}
+		if errno := s.checkAncestors(change); errno != 0 {
+			return errno
 		}
 	}
 	for _, record := range s.linked {
@@ -240,19 +243,29 @@ func (s *stage) changeDirectories() syscall.Errno {
 	return 0
 }
 
-// isOwnAncestor finds a cycle within the shard, which a transaction that lacks
-// parent checks could create. Walks up the parent chain rely on there being none.
-func (s *stage) isOwnAncestor(directory volume.InodeID) bool {
-	record := s.getRecord(directory)
+// checkAncestors refuses a cycle within the shard, which transactions that lack parent checks
+// could create. Walks up the parent chain rely on there being none. A move also claims the
+// ancestors, as its parent checks should have, so that two undecided moves cannot form one.
+func (s *stage) checkAncestors(change linkChange) syscall.Errno {
+	record, needsClaims := s.getRecord(change.inode), change.isMove()
 	for range MaxDirectoryDepth {
 		if record == nil || !s.isLocal(volume.InodeID(record.Attributes.Parent)) {
-			return false
+			return 0
 		}
-		if record = s.getRecord(volume.InodeID(record.Attributes.Parent)); record != nil && record.id() == directory {
-			return true
+		parent := volume.InodeID(record.Attributes.Parent)
+		if record = s.getRecord(parent); record != nil && parent == change.inode {
+			return syscall.EINVAL
+		}
+		// Like parent checks, the claims end below the old parent or the root.
+		needsClaims = needsClaims && parent != change.from && parent != volume.RootInode
+		key := volume.SubtreeKey(parent)
+		if needsClaims && !slices.ContainsFunc(s.claims, func(held claim) bool { return held.key == key }) {
+			if errno := s.addClaims(claim{key: key, isShared: true}); errno != 0 {
+				return errno
+			}
 		}
 	}
-	return false
+	return 0
 }
 
 // flush writes the changes.
