@@ -38,7 +38,7 @@ All before the system first ran. Each is now a broken variant that must fail.
 
 ## What kivo verify found
 
-No run lost acknowledged data, granted a lock twice or accepted a write without a quorum. Seven bugs were found, and six
+No run lost acknowledged data, granted a lock twice or accepted a write without a quorum. Eight bugs were found, and seven
 of them lay between the daemon and the kernel, where neither the models nor the clusters in virtual time look.
 
 | Symptom | Frequency | Cause |
@@ -51,6 +51,7 @@ of them lay between the daemon and the kernel, where neither the models nor the 
 | Opening a directory that another mount had moved gave `ESTALE` | Hundreds per run, no faults | The kernel cannot move a directory's entry while any cross-directory `rename` is in progress. It took three fixes |
 | `sendfile` returned new data, cut at the old size | About once in 3 minutes | With two overlapping opens, the kernel kept its old size |
 | `fstat` on an open descriptor gave `ESTALE` | Once, on separate machines | A create lost its race and was bound to the existing file; its first inode number, which the kernel still used, was forgotten too early. A workload that races every second did not reproduce it, so a unit test guards the fix |
+| `stat` returned an old mtime while its mount was being unmounted | 3 in 19 unmounts; none in 45 after the fix | The mount returned its leases, but the kernel's caches outlive an aborted connection |
 
 Calls also hung for good after all processes were killed, on a build that did not yet recover transactions, and
 `kivo owner` refused paths in the volume.
@@ -94,5 +95,7 @@ Other mistakes in the checker itself:
 
 - `ESTALE` from a directory move was excused as a limit of the kernel. It was a bug that the mount could fix.
 - No directory was left alone for long enough to be leased whole, and almost nothing crossed a shard boundary.
+- With 18 workers on one register and a mount stopping every 3 s, porcupine did not finish in 60 s. Such a run is
+  inconclusive. A register with unique values can be checked in polynomial time; that is not built.
 - `EDEADLK` was counted as a failure. Linux itself returns it to a process whose threads wait for POSIX locks.
 - Go's timers fired up to 1 ms late, which `kivo bench` counted as latency. It now sleeps the last part in the kernel.
