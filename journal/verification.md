@@ -99,3 +99,5 @@ Other mistakes in the checker itself:
   inconclusive. A register with unique values can be checked in polynomial time; that is not built.
 - `EDEADLK` was counted as a failure. Linux itself returns it to a process whose threads wait for POSIX locks.
 - Go's timers fired up to 1 ms late, which `kivo bench` counted as latency. It now sleeps the last part in the kernel.
+- A node exited once when it started on damaged tables, and the fault was relaxed to allow that. A review showed that the
+  test had been right: the chunk store checked only part of its index when it opened. The store was fixed and the fault restored.

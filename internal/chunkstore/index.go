@@ -113,7 +113,12 @@ func (store *Store) openIndex() error {
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	var err error
 	store.index, err = pebble.Open(store.config.FS.PathJoin(store.config.Directory, indexName), options)
-	// Pebble marks only some parse failures as corruption, and a rebuild is always safe.
+	return classifyIndexError(err)
+}
+
+// classifyIndexError wraps errIndexCorrupt around a failure to read the index, unless the system caused it.
+// Pebble marks only some parse failures as corruption, and a rebuild is always safe.
+func classifyIndexError(err error) error {
 	if errno, isSystemError := errors.AsType[syscall.Errno](err); err != nil && (!isSystemError || errno == syscall.ENOENT) {
 		return fmt.Errorf("%w: %w", errIndexCorrupt, err)
 	}

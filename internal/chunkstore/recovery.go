@@ -40,13 +40,22 @@ func recoverStore(config Config) (*Store, error) {
 	if err := store.openIndex(); err != nil {
 		return nil, err
 	}
-	for _, step := range []func() error{store.loadIndex, store.recoverSegments, store.Sync} {
+	for _, step := range []func() error{store.checkIndex, store.recoverSegments, store.Sync} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, store.index.Close())
 		}
 	}
 	store.measureSpace()
 	return store, nil
+}
+
+// checkIndex loads the index, and reads the metadata too: the caller cannot start if that is damaged.
+func (store *Store) checkIndex() error {
+	_, err := store.ListMetadata()
+	if err == nil {
+		err = store.loadIndex()
+	}
+	return classifyIndexError(err)
 }
 
 // loadIndex reads the counters and ends the previous epoch.

@@ -94,9 +94,6 @@ func (i *Injector) runAction(ctx context.Context, action Action) error {
 			slog.Debug("tried a handoff", "path", action.Path, "region", action.Target, "error", err)
 		})
 		return nil
-	case TryStart:
-		slog.Debug("tried to start a node", "node", action.Target, "error", i.runAction(ctx, Action{Verb: Start, Target: action.Target}))
-		return nil
 	case Corrupt:
 		return corruptFiles(i.DataDirectories[action.Target], action.Path, action.Seed)
 	case Compare:

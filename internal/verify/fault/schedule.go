@@ -34,7 +34,6 @@ const (
 	Sleep       Verb = "sleep"        // waits for Duration
 	Handoff     Verb = "handoff"      // moves the ownership of Path to the region Target
 	TryHandoff  Verb = "try-handoff"  // starts a Handoff that another fault may interrupt, and does not wait for it
-	TryStart    Verb = "try-start"    // starts the node Target, which may find damage and exit
 	Corrupt     Verb = "corrupt"      // flips bytes in the files of the node Target that have the extension Path
 	Compare     Verb = "compare"      // has the replicas compared, and rebuilt if they differ
 	Drain       Verb = "drain"        // moves all data off the node Target
@@ -246,10 +245,8 @@ func (s *Schedule) planChunkCorruption() Plan {
 func (s *Schedule) planTableCorruption() Plan {
 	plan := s.planOutage(Stop, s.topology.Nodes)
 	plan.Hold = []Action{{Verb: Corrupt, Target: plan.Target, Path: ".sst", Seed: s.random.Uint64()}}
-	plan.Undo = []Action{
-		{Verb: TryStart, Target: plan.Target}, {Verb: Sleep, Duration: s.drawBetween(4*time.Second, 6*time.Second)}, {Verb: Compare},
-		plan.Undo[0], {Verb: WaitHealthy},
-	}
+	start := plan.Undo[0]
+	plan.Undo = []Action{start, {Verb: Sleep, Duration: s.drawBetween(4*time.Second, 6*time.Second)}, {Verb: Compare}, start, {Verb: WaitHealthy}}
 	return plan
 }
 
