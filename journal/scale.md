@@ -44,6 +44,8 @@ The 48,000/s run inherited the backlog of the one before. Killing the hub at 16,
 
 A spool by itself, at 300 jobs/s from all mounts, delivered in 45/70, 80/139 and 166/320.
 
+A later commit leases no entries of a directory from which names are being removed. It has a test, and was not run at this scale.
+
 ## Losing the hub (e8518a4)
 
 East's nodes were killed for 17 s during 45 s of 5,000 saves/s ([plot](../docs/region-failure.svg)). No call failed, and all 244,599

@@ -31,3 +31,19 @@ Two findings:
   the wait for space, and other work was filling and emptying the same disk. Nothing logged it, so the cause is inferred.
   Nodes and clients now log it.
 - Collecting unlinked inodes timed out 69 times. A round waits up to 40 s after a client is killed, and several kills in a row exceed its minute.
+
+## A second run, with small caches
+
+Commit c7eddfa, with `cache_size: 32MiB` on the nodes and `--cache-size 16MiB` on three mounts, so that the caches would
+fill. `kivo bench publisher` ran on those mounts, and through the Go API with churn (278 processes replaced, 32 by SIGKILL).
+`kivo verify` passed beside them, with 563,724 operations.
+
+| | Minute 10 | 20 | 25 | 30, during the final audits |
+|---|---|---|---|---|
+| Mount heap, MiB | 17–20 | 20–21 | 20–21 | 21–22 |
+| Node heap, MiB | 32–51 | 50–65 | 44–48 | 57–94 |
+| Node RSS, MiB | 206–215 | 297–324 | 276–285 | 321–426 |
+| Node goroutines | 653–717 | 657–738 | 644–739 | 638–741 |
+
+A mount's memory is flat once its cache is full. A node's still is not shown to be: RSS rose by about 70 MiB from minute 10
+to 25 while the heap did not. Pebble's memtables and caches are outside the Go heap and are the likely cause; that was not checked.
