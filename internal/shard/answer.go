@@ -117,7 +117,7 @@ func (reply *answer) send() {
 	if len(reply.condition) > 0 {
 		reply.hold(reply.response.SizeVT())
 	}
-	replica.awaitRelease(reply.condition, reply.attachment, func() {
+	replica.awaitRelease(reply.condition, reply.call, func() {
 		for _, offered := range reply.offers {
 			// The invalidation of a recalled sublease is already on the stream, ahead of this response.
 			if offered.grant == 0 || holder.GetGrant(offered.key) != offered.grant {

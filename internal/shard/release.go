@@ -26,9 +26,9 @@ type releaseState struct {
 // waiter is an answer that is computed and not yet released.
 type waiter struct {
 	condition lease.Condition
-	// attachment is nil if a node asked.
-	attachment *Attachment
-	finish     func()
+	// call is nil if a node asked.
+	call   *call
+	finish func()
 }
 
 func (release *releaseState) restore(confirmedIndex, restoredIndex uint64) {
@@ -125,8 +125,8 @@ func (replica *Replica) isMet(requirement lease.Requirement, exempt volume.Sessi
 }
 
 // awaitRelease calls finish, under the mutex, once condition is met.
-func (replica *Replica) awaitRelease(condition lease.Condition, attachment *Attachment, finish func()) {
-	if pending := (&waiter{condition, attachment, finish}); !replica.tryFinish(pending) {
+func (replica *Replica) awaitRelease(condition lease.Condition, current *call, finish func()) {
+	if pending := (&waiter{condition, current, finish}); !replica.tryFinish(pending) {
 		replica.release.waiters = append(replica.release.waiters, pending)
 	}
 }
@@ -136,10 +136,10 @@ func (replica *Replica) finishReleased() {
 }
 
 func (replica *Replica) tryFinish(pending *waiter) bool {
-	if pending.attachment.isAbandoned() {
+	if pending.call != nil && pending.call.attachment.isAbandoned() {
 		return true
 	}
-	exempt := pending.attachment.getExemptSession()
+	exempt := pending.call.getExemptSession()
 	// The newest requirements come last and are met last, so a waiter usually costs one check per pass.
 	for count := len(pending.condition); count > 0; count-- {
 		if !replica.isMet(pending.condition[count-1], exempt) {

@@ -35,3 +35,26 @@ func TestListingLeasesOldEntriesUnlessTheyAreBeingConsumed(t *testing.T) {
 		require.True(t, isLeasedByListing(), "once it is quiet again")
 	})
 }
+
+// Until a mount has acknowledged the recall of a name, its kernel may still find that name.
+func TestListingWaitsForItsOwnMountsRecall(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fixture) {
+		const acknowledgementDelay, recallDelay = time.Second, 200 * time.Millisecond
+		remover, lister := cluster.connectClient("east"), cluster.connectClient("east")
+		remover.makeDirectory("directory")
+		remover.saveFile("directory/file", "1")
+		lister.cacheFile("directory/file", "1")
+		lister.acknowledgementDelay.Store(int64(acknowledgementDelay))
+
+		removed := make(chan error, 1)
+		go func() { removed <- remover.Remove(t.Context(), "directory/file") }()
+		time.Sleep(recallDelay)
+		duration := measureDuration(func() {
+			entries, err := lister.ReadDir(t.Context(), "directory")
+			require.NoError(t, err)
+			require.Empty(t, entries)
+		})
+		require.NoError(t, <-removed)
+		require.GreaterOrEqual(t, duration, acknowledgementDelay-recallDelay)
+	})
+}
