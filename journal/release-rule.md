@@ -73,6 +73,11 @@ Found by an independent reading, after the models and a million checked operatio
 
 All five need a slow client or a narrow window, which random faults rarely produce.
 
+Found by `kivo verify`, once in about 13 million operations: a listing omitted a name whose unlink was still in flight, and a
+`stat` on the same mount found it 5 ms later. The cause is inferred from the timing. A request was exempt from its own
+mount's recalls, and the kernel cannot drop a name while a listing holds the directory's lock. Listings are no longer
+exempt, so in that case one waits for the name's kernel timeout, at most 1 s. A unit test guards the rule.
+
 ## Quiet subtrees across shards
 
 A subtree lease ends at the shard's border, and wide trees are spread over shards. Leasing every quiet subtree to every
