@@ -11,10 +11,12 @@ import (
 	"github.com/kivane/kivo/internal/verify/check"
 )
 
+// A worker blocks after about five calls on an isolated mount, which is the least evidence
+// that the minority check accepts. So each mount has two.
 func TestDevClusterKeepsEveryPromiseUnderFaults(t *testing.T) {
 	cluster := devtest.Start(t, "--shards", "4")
 	command := exec.CommandContext(t.Context(), cluster.Executable, "verify", "--json", "--dir", cluster.Directory, "--output", t.TempDir(),
-		"--seed", "1", "--duration", "45s", "--workers", "1", "--max-fault-duration", "6s",
+		"--seed", "1", "--duration", "45s", "--workers", "2", "--max-fault-duration", "6s",
 		"--faults", "partition-region,kill-region,pause-mount,handoff")
 	command.Stderr = t.Output()
 	output, err := command.Output()
