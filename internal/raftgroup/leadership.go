@@ -1,7 +1,6 @@
 package raftgroup
 
 import (
-	"context"
 	"math"
 	"slices"
 	"time"
@@ -33,8 +32,8 @@ type leadership struct {
 	recentCommitIndexes [2]uint64
 	// joinRequests holds each node's latest replica that asked to be added.
 	joinRequests map[volume.NodeID]uint64
-	// snapshotCancels ends the latest snapshot transfer to each follower.
-	snapshotCancels map[uint64]context.CancelFunc
+	// snapshotTransfers holds the latest transfer to each follower.
+	snapshotTransfers map[uint64]*snapshotTransfer
 	// isProbeDue is set when Raft may answer a follower with an empty append that detects lost entries.
 	isProbeDue bool
 
@@ -54,7 +53,7 @@ func newLeadership(replica *replica) *leadership {
 	return &leadership{
 		term: replica.record.Term, followers: make(map[uint64]*followerState), joinRequests: make(map[volume.NodeID]uint64),
 		recentCommitIndexes: [2]uint64{replica.record.CommitIndex, replica.record.CommitIndex},
-		snapshotCancels:     make(map[uint64]context.CancelFunc), isProbeDue: true, nextChecksumTime: replica.host.getNextChecksumTime(),
+		snapshotTransfers:   make(map[uint64]*snapshotTransfer), isProbeDue: true, nextChecksumTime: replica.host.getNextChecksumTime(),
 	}
 }
 
@@ -75,16 +74,16 @@ func (replica *replica) observeResponse(message *raftgrouppb.RaftMessage) {
 }
 
 func (leadership *leadership) cancelSnapshot(follower uint64) {
-	if cancel := leadership.snapshotCancels[follower]; cancel != nil {
-		cancel()
-		delete(leadership.snapshotCancels, follower)
+	if transfer := leadership.snapshotTransfers[follower]; transfer != nil {
+		transfer.cancel()
+		delete(leadership.snapshotTransfers, follower)
 	}
 }
 
 func (replica *replica) endLeadership() {
 	if replica.leadership != nil {
-		for _, cancel := range replica.leadership.snapshotCancels {
-			cancel()
+		for _, transfer := range replica.leadership.snapshotTransfers {
+			transfer.cancel()
 		}
 		replica.leadership = nil
 	}
@@ -119,7 +118,7 @@ func (replica *replica) updateFollowers() {
 		followers[id] = follower
 	})
 	leadership.followers = followers
-	for id := range leadership.snapshotCancels {
+	for id := range leadership.snapshotTransfers {
 		if followers[id] == nil {
 			leadership.cancelSnapshot(id)
 		}

@@ -102,8 +102,8 @@ type testMachine struct {
 	// appended maps the index of each entry that OnAppend reported to its term.
 	appended sync.Map
 	role     atomic.Pointer[Role]
-	// onRestore, if set, runs at the start of Restore.
-	onRestore atomic.Pointer[func()]
+	// onRestore and onApply, if set, run at the start of Restore and Apply.
+	onRestore, onApply atomic.Pointer[func()]
 }
 
 func newTestMachine(boot *testBoot, group Group) *testMachine {
@@ -138,6 +138,9 @@ func (machine *testMachine) Suspend() {
 }
 
 func (machine *testMachine) Apply(entries []Entry, batch Batch) {
+	if hook := machine.onApply.Load(); hook != nil {
+		(*hook)()
+	}
 	for offset, entry := range entries {
 		if !machine.isRestored || entry.Index != machine.appliedIndex+1 {
 			machine.boot.cluster.t.Errorf("Apply got index %d after %d; isRestored is %t", entry.Index, machine.appliedIndex, machine.isRestored)

@@ -160,7 +160,7 @@ func (replica *replica) receiveMessage(wire *raftgrouppb.RaftMessage) {
 		return
 	}
 	messageType := raftpb.MessageType(wire.Type)
-	if messageType == raftpb.MsgProp && replica.leadership == nil {
+	if messageType == raftpb.MsgProp && replica.node.BasicStatus().RaftState != raft.StateLeader {
 		// Forwarding it again could reorder it behind its proposer's later proposals.
 		return
 	}
@@ -239,11 +239,17 @@ func (replica *replica) handleReady(ready raft.Ready) {
 	if replica.leadership != nil {
 		replica.reportAppend(ready.Entries)
 	}
+	var voteRequests []*raftpb.Message
 	for _, message := range ready.Messages {
-		switch message.GetTo() {
-		case raft.LocalAppendThread:
+		switch {
+		case message.GetType() == raftpb.MsgVote:
+			voteRequests = append(voteRequests, message)
+		case message.GetTo() == raft.LocalAppendThread:
+			// Raft would let the other two votes elect a candidate whose term is not durable.
+			// After a crash it could win that term again, and reuse its indexes for other entries.
+			message.Responses = append(message.Responses, voteRequests...)
 			replica.submitAppend(message, isRecordChanged)
-		case raft.LocalApplyThread:
+		case message.GetTo() == raft.LocalApplyThread:
 			replica.dispatchEntries(message)
 		default:
 			replica.sendMessage(message)

@@ -37,6 +37,9 @@ func (hasher *pairHasher) addPair(key, value []byte) {
 
 func (hasher *pairHasher) getSum() uint64 { return hasher.hasher.Sum64() }
 
+// snapshotTransfer identifies one attempt to send a snapshot.
+type snapshotTransfer struct{ cancel context.CancelFunc }
+
 // startSnapshotSender streams the state to the replica that message addresses, and tells Raft the outcome.
 func (host *Host) startSnapshotSender(replica *replica, message *raftpb.Message) {
 	header := &raftgrouppb.SnapshotHeader{
@@ -50,7 +53,8 @@ func (host *Host) startSnapshotSender(replica *replica, message *raftpb.Message)
 		return
 	}
 	leadership.cancelSnapshot(header.To)
-	leadership.snapshotCancels[header.To] = cancel
+	transfer := &snapshotTransfer{cancel}
+	leadership.snapshotTransfers[header.To] = transfer
 	host.startGoroutine(func() {
 		defer cancel()
 		outcome, start := raft.SnapshotFinish, time.Now()
@@ -66,7 +70,8 @@ func (host *Host) startSnapshotSender(replica *replica, message *raftpb.Message)
 			replica.logger.Info("sent snapshot", "peer_id", getReplicaNode(header.To), "index", header.Applied.Index, "duration", time.Since(start))
 		}
 		host.events.push(func() {
-			if replica.leadership == leadership {
+			// Raft would take the outcome of a superseded transfer for that of the latest.
+			if replica.leadership == leadership && leadership.snapshotTransfers[header.To] == transfer {
 				replica.node.ReportSnapshot(header.To, outcome)
 			}
 		})

@@ -55,7 +55,9 @@ func (replica *replica) truncateLog(durableIndex uint64) {
 	if replica.snapshot != nil {
 		return
 	}
-	index := min(durableIndex, replica.lastIndex)
+	// Before it campaigns, Raft reads the log from the applied index that it knows, which lags the state's.
+	replica.acknowledgeApplied()
+	index := min(durableIndex, replica.node.BasicStatus().Applied)
 	switch limit := replica.host.config.Limits.MaxLogSize; {
 	case replica.size <= limit:
 		index = min(index, replica.replicatedIndex)

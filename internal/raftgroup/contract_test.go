@@ -1,0 +1,108 @@
+package raftgroup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kivane/kivo/internal/pb/raftgrouppb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// runOnReplica runs function on the event loop of node, and waits for it.
+func (cluster *testCluster) runOnReplica(node volume.NodeID, group GroupID, function func(*replica)) {
+	host, done := cluster.getHost(node), make(chan struct{})
+	host.events.push(func() {
+		defer close(done)
+		function(host.getRunningReplica(uint32(group)))
+	})
+	<-done
+}
+
+// A leader that restarts without its term could win that term again, and log other entries under the same index and term.
+func TestCandidateDoesNotLeadBeforeItsTermIsDurable(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
+		const syncDelay = 500 * time.Millisecond
+		cluster.syncDelays[west].Store(int64(syncDelay))
+		cluster.runOnReplica(east, 0, func(leader *replica) {
+			leader.node.TransferLeader(getFoundingReplicaID(west))
+			leader.isDirty = true
+		})
+		cluster.waitUntil("west leads", func() bool { return cluster.getMachine(west, 0).group.GetRole().IsLeader })
+		ledTerm := cluster.getMachine(west, 0).group.GetRole().Term
+		cluster.losePower(0, east, west, europe)
+		cluster.heal()
+		cluster.startAll()
+		cluster.waitUntil("west runs", func() bool { return cluster.getMachine(west, 0) != nil })
+		require.GreaterOrEqual(t, cluster.getMachine(west, 0).group.GetRole().Term, ledTerm)
+	})
+}
+
+// Before it campaigns, Raft scans the log from the applied index that it was told, and panics if that part is truncated.
+func TestReplicaCampaignsWhileItAppliesABacklog(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
+		release, batchCount := make(chan struct{}), 0
+		cluster.getMachine(west, 0).onApply.Store(new(func() {
+			if batchCount++; batchCount == 2 {
+				<-release
+			}
+		}))
+		cluster.runOnReplica(east, 0, func(leader *replica) {
+			for range 2 * maxApplyBatchCount {
+				assert.NoError(t, leader.handle.Propose([]byte("x")))
+			}
+		})
+		time.Sleep(2 * stateFlushInterval)
+		cluster.losePower(0, east)
+		cluster.write(europe, 0, 1, 100)
+		close(release)
+		cluster.start(east)
+		cluster.verifyReplicas()
+	})
+}
+
+// Raft forwards a proposal that a follower steps, under the original sender, which makes the receiver drop the whole envelope.
+func TestFormerLeaderDoesNotForwardProposals(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
+		cluster.runOnReplica(east, 0, func(leader *replica) {
+			leader.receiveMessage(&raftgrouppb.RaftMessage{
+				Type: int32(raftpb.MsgHeartbeat), From: getFoundingReplicaID(west), To: leader.id, Term: leader.record.Term + 1,
+			})
+			leader.receiveMessage(&raftgrouppb.RaftMessage{
+				Type: int32(raftpb.MsgProp), From: getFoundingReplicaID(europe), To: leader.id, Entries: []*raftgrouppb.RaftEntry{{}},
+			})
+		})
+		time.Sleep(time.Second)
+		require.Zero(t, testutil.ToFloat64(cluster.getHost(west).metrics.droppedEnvelopes))
+	})
+}
+
+// Raft would start a third transfer, whose start would cancel the second, and so on.
+func TestSupersededSnapshotTransferIsNotReportedAsFailed(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
+		cluster.fallBehind()
+		host := cluster.getHost(east)
+		for range maxSnapshotSenderCount {
+			host.snapshotSenders <- struct{}{}
+		}
+		cluster.heal()
+		time.Sleep(time.Second)
+		var first, second, last *snapshotTransfer
+		follower := getFoundingReplicaID(europe)
+		cluster.runOnReplica(east, 0, func(leader *replica) {
+			first = leader.leadership.snapshotTransfers[follower]
+			host.startSnapshotSender(leader, &raftpb.Message{To: &follower, Term: new(leader.record.Term)})
+			second = leader.leadership.snapshotTransfers[follower]
+		})
+		time.Sleep(5 * time.Second)
+		cluster.runOnReplica(east, 0, func(leader *replica) { last = leader.leadership.snapshotTransfers[follower] })
+		require.NotNil(t, first)
+		require.Same(t, second, last)
+		<-host.snapshotSenders
+		cluster.verifyReplicas()
+	})
+}

@@ -1,0 +1,57 @@
+# Reading the code against its dependencies
+
+Each part was read by a model that had not written the code, beside the source of the dependency. A mismatch counts as a fault.
+"Test" names a test that failed before the fix. Everything under "held" is reasoned from the source.
+
+## etcd raft 3.7.0 (`raftgroup`)
+
+| Fault | Consequence | Fix | Test |
+|---|---|---|---|
+| With asynchronous storage, Raft sends vote requests before the candidate's term is durable. It delays only the candidate's own vote, and the other two votes are a quorum without it. | A leader that crashes during a slow sync forgets its term. It can win that term again and log other entries under the same index and term, so **replicas diverge**. The test shows the forgotten term; the divergence is reasoned. | Vote requests wait for the sync. An election takes one more sync. | `TestCandidateDoesNotLeadBeforeItsTermIsDurable` |
+| Before a campaign, Raft scans the log from the applied index that it was told. That index moves once per apply message, but the log was truncated to the flushed state, which can be further. | A replica that applies a backlog **panics** when its leader dies, which is when it is needed. | Truncation stops at Raft's applied index. | `TestReplicaCampaignsWhileItAppliesABacklog` |
+| `ReportSnapshot` names a follower, not a transfer. A cancelled transfer reported its failure after its successor had begun. | Each transfer would cancel the one before, and none would finish. | Only the latest transfer reports. | `TestSupersededSnapshotTransferIsNotReportedAsFailed` |
+| A leader that had stepped down, with its `Ready` still pending, passed a proposal to Raft, which forwards it under the original sender. | The receiver dropped the whole envelope, with the messages of other groups. | The check reads Raft's state. | `TestFormerLeaderDoesNotForwardProposals` |
+
+What held:
+
+- **Storage contract.** Responses are delivered after their write and all earlier ones of the group. `Storage` shows only durable
+  entries, and is read only below the unstable offset, so an overwrite in flight is never seen. Returned slices are clipped and never
+  overwritten. Only reads for an append come back empty, which `maybeSendAppend` tolerates; the apply and scan paths would panic.
+- **Commit index.** It is not synced by itself, but it is with each configuration change. A leader proposes a change only after
+  applying the one before, so no replica can campaign with a configuration that is two changes old.
+- **Early commit.** Both copies are durable and of the current term, and each replica had its copy before it could vote in a later term.
+  A later configuration is committed behind the entry, so its leaders have the entry too. The synthetic heartbeat never exceeds the
+  durable log, and its response never reaches the leader.
+- **Snapshots.** The streamed view is at or after the index that Raft asked for, and after the change that added the receiver. Raft
+  accepts an acknowledgement of a later index. A crash between the ingestion and the log reset is repaired at the next start.
+- **Reads.** Raft's read index is not used, because a follower can be ahead of the leader's commit index. The role is published before
+  the entries of the same `Ready`, which the control log's leader check relies on.
+- **Elections.** Followers do not tick, so Raft's vote lease would never end; `ForgetLeader` ends it, and is allowed because reads use no lease.
+
+## Pebble 2.1.7 (`raftgroup`, `kv`)
+
+| Fault | Consequence | Fix |
+|---|---|---|
+| An ingestion that overlaps a memtable waits for its flush while it holds a sequence number, and commits are published in order. | Installing one group's snapshot stopped every group of the node for a whole flush (reasoned). | The state is flushed before the ingestion. |
+
+What held:
+
+- Without a WAL, a batch lies in one memtable and memtables flush in order, so a crash leaves a prefix of whole batches.
+  `OnlyReadGuaranteedDurable` reads only tables, which become visible after the manifest is synced. Truncation relies on both.
+- An ingestion syncs its links and the manifest, and its excise flushes an older range deletion first. Flushable ingestion, which needs the WAL, is off.
+- Values are copied before their closer or iterator is released. An iterator's error surfaces in `Close`, which every scan checks before
+  it returns. An iterator over a batch does not see later writes. A clone shares its root's version and sequence number.
+- A view pins its memtables and tables until it is closed. That costs space during a long scan, and nothing else.
+
+## gRPC 1.86.0 (`transport`, and the streams of `shardserver`, `router` and `chunk`)
+
+No fault was found. What held:
+
+- Each stream has one sender and one receiver, and `CloseSend` runs on the sender.
+- `SendMsg` encodes before it returns. No statistics handler or retry is configured, so a message may be reused afterwards.
+  Decoding copies out of pooled buffers; the chunk codec takes its own references.
+- The client's keepalive interval (10 s) is above the server's minimum (5 s), and static windows turn off the other source of pings.
+- A custom dialer turns off the proxy variables of the environment. `TCP_USER_TIMEOUT` is set by gRPC on plain connections and by Kivo on wrapped ones.
+- A connection's window is returned on receipt, so a stream that is not read cannot block the others. It can hold 32 MiB.
+- A keepalive ping waits behind its connection's socket buffer. A connection whose backlog takes over 5 s to drain, and on which
+  the peer sends nothing meanwhile, is closed; its calls are retried.
