@@ -10,15 +10,14 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kivane/kivo/internal/pb/raftgrouppb"
-	"github.com/kivane/kivo/internal/volume"
 )
 
-// runOnReplica runs function on the event loop of node, and waits for it.
-func (cluster *testCluster) runOnReplica(node volume.NodeID, group GroupID, function func(*replica)) {
-	host, done := cluster.getHost(node), make(chan struct{})
+// runOnLeader passes the replica of shard 0 in east to function, on its event loop, and waits for it.
+func (cluster *testCluster) runOnLeader(function func(*replica)) {
+	host, done := cluster.getHost(east), make(chan struct{})
 	host.events.push(func() {
 		defer close(done)
-		function(host.getRunningReplica(uint32(group)))
+		function(host.getRunningReplica(0))
 	})
 	<-done
 }
@@ -28,7 +27,7 @@ func TestCandidateDoesNotLeadBeforeItsTermIsDurable(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
 		const syncDelay = 500 * time.Millisecond
 		cluster.syncDelays[west].Store(int64(syncDelay))
-		cluster.runOnReplica(east, 0, func(leader *replica) {
+		cluster.runOnLeader(func(leader *replica) {
 			leader.node.TransferLeader(getFoundingReplicaID(west))
 			leader.isDirty = true
 		})
@@ -51,7 +50,7 @@ func TestReplicaCampaignsWhileItAppliesABacklog(t *testing.T) {
 				<-release
 			}
 		}))
-		cluster.runOnReplica(east, 0, func(leader *replica) {
+		cluster.runOnLeader(func(leader *replica) {
 			for range 2 * maxApplyBatchCount {
 				assert.NoError(t, leader.handle.Propose([]byte("x")))
 			}
@@ -68,7 +67,7 @@ func TestReplicaCampaignsWhileItAppliesABacklog(t *testing.T) {
 // Raft forwards a proposal that a follower steps, under the original sender, which makes the receiver drop the whole envelope.
 func TestFormerLeaderDoesNotForwardProposals(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
-		cluster.runOnReplica(east, 0, func(leader *replica) {
+		cluster.runOnLeader(func(leader *replica) {
 			leader.receiveMessage(&raftgrouppb.RaftMessage{
 				Type: int32(raftpb.MsgHeartbeat), From: getFoundingReplicaID(west), To: leader.id, Term: leader.record.Term + 1,
 			})
@@ -93,13 +92,13 @@ func TestSupersededSnapshotTransferIsNotReportedAsFailed(t *testing.T) {
 		time.Sleep(time.Second)
 		var first, second, last *snapshotTransfer
 		follower := getFoundingReplicaID(europe)
-		cluster.runOnReplica(east, 0, func(leader *replica) {
+		cluster.runOnLeader(func(leader *replica) {
 			first = leader.leadership.snapshotTransfers[follower]
 			host.startSnapshotSender(leader, &raftpb.Message{To: &follower, Term: new(leader.record.Term)})
 			second = leader.leadership.snapshotTransfers[follower]
 		})
 		time.Sleep(5 * time.Second)
-		cluster.runOnReplica(east, 0, func(leader *replica) { last = leader.leadership.snapshotTransfers[follower] })
+		cluster.runOnLeader(func(leader *replica) { last = leader.leadership.snapshotTransfers[follower] })
 		require.NotNil(t, first)
 		require.Same(t, second, last)
 		<-host.snapshotSenders
