@@ -39,7 +39,7 @@ type kernelNotifier interface {
 // kernelCache tracks what the kernel may serve without a request, and revokes
 // it when the client's leases are recalled. Its invariants are:
 //
-//   - A timeout ends before the lease that it rests on.
+//   - A timeout ends before the lease that it rests on; see [replyWriter].
 //   - A reply whose request overlaps an invalidation of the same key has a zero
 //     timeout, because the notification could overtake the reply.
 //   - Every nonzero timeout is recorded before its reply is written. A key with
@@ -262,12 +262,16 @@ func (cache *kernelCache) finishReply(reply *reply) {
 		cache.mutex.Unlock()
 		close(reply.answered)
 	}
-	if !reply.firstGrantTime.IsZero() && time.Since(reply.firstGrantTime) > replySlack/2 {
+	if !reply.firstGrantTime.IsZero() && time.Since(reply.firstGrantTime) > maxWriteDelay {
 		cache.correctLateReply(reply)
 	}
-	reply.firstGrantTime, reply.answered = time.Time{}, nil
+	reply.clearGrants()
+	reply.mutatedNames, reply.answered = reply.mutatedNames[:0], nil
+}
+
+func (reply *reply) clearGrants() {
+	reply.firstGrantTime = time.Time{}
 	reply.granted.Names, reply.granted.Inodes = reply.granted.Names[:0], reply.granted.Inodes[:0]
-	reply.mutatedNames = reply.mutatedNames[:0]
 }
 
 // forgetEntry records that the reply to a successful mutation expires the name in the kernel.

@@ -48,8 +48,13 @@ type Options struct {
 func Serve(ctx context.Context, link *supervisor.Link, options Options) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	// The timer stays open, because workers answer requests until the process exits.
+	timer, err := newExpiryTimer(expiryPeriod)
+	if err != nil {
+		return fmt.Errorf("create the timer of FUSE replies: %w", err)
+	}
 	fileSystem := newFileSystem(link, link.Table, options)
-	server := newServer(link.Device, fileSystem)
+	server := newServer(link.Device, timer, fileSystem)
 	go func() {
 		select {
 		case <-link.Done():

@@ -78,8 +78,8 @@ func (cache *kernelCache) revokeAll() {
 	cache.ExpireLeases(func(client.Inode) bool { return true })
 }
 
-// correctLateReply handles a reply that was written late, for example after a pause of the daemon.
-// The kernel has only now started its timeouts, so they are revoked unless their leases still cover them.
+// correctLateReply handles a write that returned late. If the whole machine stalled after the kernel had accepted
+// the reply, its timeouts have only now started, so they are revoked unless their leases still cover them.
 func (cache *kernelCache) correctLateReply(reply *reply) {
 	cache.mutex.Lock()
 	now := time.Now()

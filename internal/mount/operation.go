@@ -2,11 +2,14 @@ package mount
 
 // Opcodes of linux/fuse.h that are handled outside go-fuse.
 const (
-	opcodeLookup    = 1
-	opcodeRead      = 15
-	opcodeRelease   = 18
-	opcodeInit      = 26
-	opcodeInterrupt = 36
+	opcodeLookup      = 1
+	opcodeGetAttr     = 3
+	opcodeSetAttr     = 4
+	opcodeRead        = 15
+	opcodeRelease     = 18
+	opcodeInit        = 26
+	opcodeInterrupt   = 36
+	opcodeReadDirPlus = 44
 )
 
 // operationClass decides how a request reacts to signals; see [interruptibleCall].
@@ -38,42 +41,42 @@ func (operation operation) needsSession() bool {
 
 // operations is indexed by opcode. The gaps are operations that the mount does not support.
 var operations = [...]operation{
-	opcodeLookup:    {"lookup", classRepeatable},
-	2:               {"forget", classLocal},
-	3:               {"getattr", classRepeatable},
-	4:               {"setattr", classMutation},
-	5:               {"readlink", classRepeatable},
-	6:               {"symlink", classMutation},
-	8:               {"mknod", classMutation},
-	9:               {"mkdir", classMutation},
-	10:              {"unlink", classMutation},
-	11:              {"rmdir", classMutation},
-	12:              {"rename", classMutation},
-	13:              {"link", classMutation},
-	14:              {"open", classRepeatable},
-	opcodeRead:      {"read", classRepeatable},
-	16:              {"write", classMutation},
-	17:              {"statfs", classRepeatable},
-	opcodeRelease:   {"release", classRelease},
-	20:              {"fsync", classRepeatable},
-	21:              {"setxattr", classMutation},
-	22:              {"getxattr", classRepeatable},
-	23:              {"listxattr", classRepeatable},
-	24:              {"removexattr", classMutation},
-	25:              {"flush", classMutation},
-	opcodeInit:      {"init", classLocal},
-	27:              {"opendir", classRepeatable},
-	28:              {"readdir", classRepeatable},
-	29:              {"releasedir", classLocal},
-	30:              {"fsyncdir", classRepeatable},
-	31:              {"getlk", classRepeatable},
-	32:              {"setlk", classMutation},
-	33:              {"setlkw", classLockWait},
-	35:              {"create", classMutation},
-	opcodeInterrupt: {"interrupt", classLocal},
-	42:              {"batch_forget", classLocal},
-	44:              {"readdirplus", classRepeatable},
-	45:              {"rename2", classMutation},
+	opcodeLookup:      {"lookup", classRepeatable},
+	2:                 {"forget", classLocal},
+	opcodeGetAttr:     {"getattr", classRepeatable},
+	opcodeSetAttr:     {"setattr", classMutation},
+	5:                 {"readlink", classRepeatable},
+	6:                 {"symlink", classMutation},
+	8:                 {"mknod", classMutation},
+	9:                 {"mkdir", classMutation},
+	10:                {"unlink", classMutation},
+	11:                {"rmdir", classMutation},
+	12:                {"rename", classMutation},
+	13:                {"link", classMutation},
+	14:                {"open", classRepeatable},
+	opcodeRead:        {"read", classRepeatable},
+	16:                {"write", classMutation},
+	17:                {"statfs", classRepeatable},
+	opcodeRelease:     {"release", classRelease},
+	20:                {"fsync", classRepeatable},
+	21:                {"setxattr", classMutation},
+	22:                {"getxattr", classRepeatable},
+	23:                {"listxattr", classRepeatable},
+	24:                {"removexattr", classMutation},
+	25:                {"flush", classMutation},
+	opcodeInit:        {"init", classLocal},
+	27:                {"opendir", classRepeatable},
+	28:                {"readdir", classRepeatable},
+	29:                {"releasedir", classLocal},
+	30:                {"fsyncdir", classRepeatable},
+	31:                {"getlk", classRepeatable},
+	32:                {"setlk", classMutation},
+	33:                {"setlkw", classLockWait},
+	35:                {"create", classMutation},
+	opcodeInterrupt:   {"interrupt", classLocal},
+	42:                {"batch_forget", classLocal},
+	opcodeReadDirPlus: {"readdirplus", classRepeatable},
+	45:                {"rename2", classMutation},
 }
 
 func getOperation(opcode uint32) operation {

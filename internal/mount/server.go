@@ -34,7 +34,7 @@ const (
 // does not say when a reply has been written. Each worker reads a request,
 // makes sure that another worker is reading, and answers on its own goroutine.
 type server struct {
-	device     *os.File
+	replyWriter
 	fileSystem *fileSystem
 	options    fuse.MountOptions
 	// disconnected is closed when the kernel has ended the connection.
@@ -62,11 +62,11 @@ type worker struct {
 	call atomic.Pointer[interruptibleCall]
 }
 
-func newServer(device *os.File, fileSystem *fileSystem) *server {
+func newServer(device *os.File, timer *expiryTimer, fileSystem *fileSystem) *server {
 	disconnected := make(chan struct{})
 	return &server{
-		device:     device,
-		fileSystem: fileSystem,
+		replyWriter: replyWriter{descriptor: int(device.Fd()), timer: timer, logger: fileSystem.logger},
+		fileSystem:  fileSystem,
 		options: fuse.MountOptions{
 			Name:                 "kivo",
 			Logger:               slog.NewLogLogger(fileSystem.logger.Handler(), slog.LevelDebug),
@@ -130,11 +130,10 @@ func (server *server) addReaderLocked() error {
 
 func (server *server) runWorker(worker *worker) {
 	worker.protocol = fuse.NewProtocolServer(&worker.handler, &server.options)
-	descriptor := int(server.device.Fd())
 	prefix := worker.prefix.GetBytes()
 	buffers := [][]byte{prefix, worker.input[len(prefix):]}
 	for {
-		size, err := unix.Readv(descriptor, buffers)
+		size, err := unix.Readv(server.descriptor, buffers)
 		switch {
 		case errors.Is(err, unix.EINTR), errors.Is(err, unix.ENOENT):
 			continue
@@ -222,7 +221,7 @@ func (server *server) serveRequest(worker *worker, header *fuse.InHeader, size i
 	if replySize > 0 {
 		reply := (*fuse.OutHeader)(unsafe.Pointer(&worker.output[0]))
 		reply.Status = -int32(call.getFinalStatus(fuse.Status(-reply.Status)))
-		server.writeReply(worker.output[:replySize])
+		server.sendReply(worker, header.Opcode, replySize)
 		server.fileSystem.metrics.observeRequest(header.Opcode, fuse.Status(-reply.Status), time.Since(call.startTime))
 	}
 	worker.cache.finishReply(&worker.reply)
@@ -237,7 +236,7 @@ func (worker *worker) dispatchRequest(header *fuse.InHeader, size int) int {
 		return worker.encodeError(header.Unique, status)
 	}
 	if header.Opcode == opcodeInit {
-		reply := (*fuse.InitOut)(unsafe.Pointer(&worker.output[unsafe.Sizeof(fuse.OutHeader{})]))
+		reply := (*fuse.InitOut)(unsafe.Pointer(&worker.output[outHeaderSize]))
 		worker.table.SetCapabilities(reply.Flags64())
 	}
 	return replySize
@@ -249,12 +248,17 @@ func (worker *worker) encodeError(unique uint64, status fuse.Status) int {
 	return int(reply.Length)
 }
 
-func (server *server) writeReply(reply []byte) {
-	err := supervisor.WriteDevice(server.device, reply)
-	// ENOENT and ENODEV mean that the request or the connection has ended.
-	if err != nil && !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.ENODEV) {
-		server.fileSystem.logger.Error("cannot write to the FUSE device", "error", err)
+// sendReply writes the reply in worker.output, without its timeouts if it is too late for them.
+func (server *server) sendReply(worker *worker, opcode uint32, size int) {
+	message := worker.output[:size]
+	if grantTime := worker.reply.firstGrantTime; !grantTime.IsZero() && size > outHeaderSize {
+		if server.writeBefore(message, grantTime.Add(maxWriteDelay)) {
+			return
+		}
+		clearTimeouts(opcode, message[outHeaderSize:])
+		worker.reply.clearGrants()
 	}
+	server.writeReply(message)
 }
 
 func (server *server) serveInterrupt(worker *worker, interrupt *fuse.InterruptIn) {
