@@ -14,8 +14,8 @@ import (
 const permissionBits = 0o7777
 
 // SetAttributes applies change, and returns the new attributes. The change is durable on
-// return, with two exceptions. If this client has buffered writes to the open file, the change
-// commits with them. If it alters nothing but the change time, it commits in the background.
+// return, unless it is buffered (see AttributeChange.IsBufferable) or alters nothing but the
+// change time, which commits in the background.
 func (inodes *InodeClient) SetAttributes(ctx context.Context, inode Inode, change AttributeChange) (attributes Attributes, err error) {
 	if change.Size != nil && *change.Size > volume.MaxFileSize {
 		return Attributes{}, syscall.EFBIG
@@ -58,7 +58,7 @@ func (inodes *InodeClient) applyAttributeChange(ctx context.Context, inode volum
 	if change.ModifyTime != nil {
 		encoded.ModifyTime = writebuffer.EncodeTime(*change.ModifyTime)
 	}
-	return inodes.writes.SetAttributes(ctx, inode, change.Size, encoded)
+	return inodes.writes.SetAttributes(ctx, inode, change.Size, encoded, change.IsBufferable)
 }
 
 // isRedundant reports whether a lease proves that inode durably has all values of change.

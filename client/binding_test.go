@@ -33,27 +33,80 @@ func TestAliasLastsWhileAnyHandleWasOpenedWithIt(t *testing.T) {
 	})
 }
 
-func TestCreateThatLosesToOtherFileTypeFailsAndChangesNothing(t *testing.T) {
+// requireLostCreate checks that err is EIO, which close and fsync may return, with the errno that open would have returned.
+func requireLostCreate(t *testing.T, err error, cause syscall.Errno) {
+	t.Helper()
+	require.Equal(t, syscall.EIO, client.GetErrno(err), err)
+	require.ErrorIs(t, err, cause)
+}
+
+func TestCreateThatLosesToSymlinkWritesItsTarget(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		west, east, ctx := connectClient(t, cluster, "west"), connectClient(t, cluster, "east"), t.Context()
+		east.save("existing", nil)
+		require.NoError(t, east.Symlink(ctx, "chained-target", "intermediate"))
+		for link, target := range map[string]string{"existing": "existing", "dangling": "dangling", "intermediate": "chained-target"} {
+			name, data := "link-to-"+link, generateData(link, 100_000)
+			require.NoError(t, east.Symlink(ctx, link, name))
+			handle := createAfterLookup(t, west, name, 0)
+			require.NoError(t, handle.WriteAt(ctx, data, 0))
+			require.NoError(t, handle.Sync(ctx))
+			require.NoError(t, handle.Append(ctx, []byte("end")))
+			require.NoError(t, handle.Flush(ctx))
+			east.requireContent(target, append(data, "end"...))
+			actual, err := west.Readlink(ctx, name)
+			require.NoError(t, err)
+			require.Equal(t, link, actual)
+		}
+	})
+}
+
+func TestCreateThatCannotBeBoundFailsAndChangesNothing(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		const owner, stranger = 1000, 1001
+		west, east, ctx := connectClient(t, cluster, "west"), connectClient(t, cluster, "east"), t.Context()
 		east.save("target", []byte("unchanged"))
-		require.NoError(t, east.Symlink(ctx, "target", "link"))
+		east.save("private", nil)
+		require.NoError(t, east.Chmod(ctx, "target", 0o666))
+		require.NoError(t, east.Chown(ctx, "private", owner, owner))
 		require.NoError(t, east.Mkdir(ctx, "directory", 0o755))
 		_, err := east.Inodes().MakeNode(ctx, client.RootInode, "fifo", client.NewInode{Mode: syscall.S_IFIFO | 0o666})
 		require.NoError(t, err)
 
-		for name, expected := range map[string]syscall.Errno{"link": syscall.EEXIST, "fifo": syscall.EEXIST, "directory": syscall.EISDIR} {
-			winner, err := east.Inodes().Lookup(ctx, client.RootInode, name)
+		for _, test := range []struct {
+			name, linkTarget string
+			flags            int
+			directoryMode    os.FileMode
+			expected         syscall.Errno
+		}{
+			{name: "fifo", directoryMode: 0o777, expected: syscall.ENXIO},
+			{name: "directory", directoryMode: 0o777, expected: syscall.EISDIR},
+			{name: "absolute", linkTarget: "/target", directoryMode: 0o777, expected: syscall.EXDEV},
+			{name: "loop", linkTarget: "loop", directoryMode: 0o777, expected: syscall.ELOOP},
+			{name: "no-follow", linkTarget: "target", flags: syscall.O_NOFOLLOW, directoryMode: 0o777, expected: syscall.ELOOP},
+			{name: "unwritable", linkTarget: "private", directoryMode: 0o777, expected: syscall.EACCES},
+			{name: "sticky", linkTarget: "target", directoryMode: os.ModeSticky | 0o777, expected: syscall.EACCES},
+		} {
+			require.NoError(t, east.Chmod(ctx, "/", test.directoryMode))
+			if test.linkTarget != "" {
+				_, err := east.Inodes().Symlink(ctx, client.RootInode, test.name, test.linkTarget, client.NewInode{UID: owner})
+				require.NoError(t, err)
+			}
+			winner, err := east.Inodes().Lookup(ctx, client.RootInode, test.name)
 			require.NoError(t, err)
-			handle := createAfterLookup(t, west, name, 0)
+			creator := connectClient(t, cluster, "west")
+			handle, _, err := creator.Inodes().Create(ctx, client.RootInode, test.name, os.O_RDWR|test.flags, client.NewInode{UID: stranger, GID: stranger})
+			require.NoError(t, err)
 			require.NoError(t, handle.WriteAt(ctx, []byte("lost"), 0))
-			require.ErrorIs(t, handle.Sync(ctx), expected, name)
-			require.ErrorIs(t, handle.WriteAt(ctx, []byte("lost"), 0), expected, name)
-			require.ErrorIs(t, handle.Flush(ctx), expected, name)
-			found, err := west.Inodes().Lookup(ctx, client.RootInode, name)
+			requireLostCreate(t, handle.Sync(ctx), test.expected)
+			requireLostCreate(t, handle.WriteAt(ctx, []byte("lost"), 0), test.expected)
+			requireLostCreate(t, handle.Flush(ctx), test.expected)
+			handle.Release()
+			found, err := creator.Inodes().Lookup(ctx, client.RootInode, test.name)
 			require.NoError(t, err)
-			require.Equal(t, winner.Inode, found.Inode, name)
+			require.Equal(t, winner.Inode, found.Inode, test.name)
 		}
-		east.requireContent("target", []byte("unchanged"))
+		west.requireContent("target", []byte("unchanged"))
+		west.requireContent("private", nil)
 	})
 }

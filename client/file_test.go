@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"io"
-	"io/fs"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -189,7 +188,7 @@ func TestCreateIsBoundToExistingFile(t *testing.T) {
 
 			denied := createAfterLookup(t, west, name, 12345)
 			require.NoError(t, denied.WriteAt(ctx, []byte("denied"), 0))
-			require.ErrorIs(t, denied.Flush(ctx), syscall.EACCES)
+			requireLostCreate(t, denied.Flush(ctx), syscall.EACCES)
 
 			handle := createAfterLookup(t, west, name, 0)
 			alias := handle.Inode()
@@ -277,9 +276,13 @@ func TestAttributesSetWhileWritingSurviveClose(t *testing.T) {
 		modifyTime := time.Unix(1_000_000_000, 123_456_789)
 		file := west.open("file", os.O_WRONLY|os.O_CREATE)
 		writeAll(t, file, generateData("file", 50_000))
-		require.NoError(t, west.Chtimes(ctx, "file", modifyTime, modifyTime))
-		require.NoError(t, west.Chown(ctx, "file", 7, 8))
-		require.NoError(t, west.Chmod(ctx, "file", fs.ModeSetuid|0o750))
+		for _, change := range []client.AttributeChange{
+			{AccessTime: &modifyTime, ModifyTime: &modifyTime}, {UID: new(uint32(7)), GID: new(uint32(8))}, {Mode: new(uint32(0o4750))},
+		} {
+			change.IsBufferable = true
+			_, err := west.Inodes().SetAttributes(ctx, file.Handle().Inode(), change)
+			require.NoError(t, err)
+		}
 		require.NoError(t, file.Close())
 		require.EqualValues(t, 1, west.getMetric("kivo_client_commits_total"))
 		attributes := europe.stat("file")

@@ -63,10 +63,14 @@ func (inodes *InodeClient) createFile(ctx context.Context, directory Inode, name
 	if err := ctx.Err(); err != nil {
 		return nil, Entry{}, err
 	}
-	descriptor, attributes, err := inodes.writes.Create(ctx, &metapb.Create{
+	create := &metapb.Create{
 		Directory: uint64(directory), Name: []byte(name), IsExclusive: isExclusive,
 		Mode: initial.Mode & permissionBits, Uid: initial.UID, Gid: initial.GID, Groups: slices.Clone(initial.Groups),
-	}, group, flags&syscall.O_TRUNC != 0)
+	}
+	descriptor, attributes, err := inodes.writes.Create(ctx, create, writeback.CreateOptions{
+		Group: group, IsTruncating: flags&syscall.O_TRUNC != 0,
+		ResolveTarget: lostCreate{inodes: inodes, create: create, followsSymlinks: flags&syscall.O_NOFOLLOW == 0}.resolveTarget,
+	})
 	if err != nil {
 		return nil, Entry{}, err
 	}

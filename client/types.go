@@ -80,6 +80,9 @@ type AttributeChange struct {
 	Size       *uint64
 	AccessTime *time.Time
 	ModifyTime *time.Time
+	// IsBufferable is set for a change through a descriptor, as by fchmod. If the file
+	// has buffered writes, the change then commits with them instead of before the call returns.
+	IsBufferable bool
 }
 
 // RenameFlags holds the flags of renameat2.

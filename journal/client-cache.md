@@ -24,6 +24,17 @@ the kernel never cached names in a tree that had just been written, and a warm `
 Absent names are not derived from a cached listing. A listing's invalidation does not name them, so the kernel could not
 have cached the answer.
 
+## A mount's own recalls
+
+A request is exempt from its own mount's recalls, because the kernel holds directory locks that their notifications need.
+The response can then contradict a name that the kernel still caches. `kivo verify` found that for listings. Reading for the
+same kind found renames: with the old name cached, `stat` found the new name and then the old one again.
+
+Dropping the exemption would stall the loser of every race for one name, and every lookup under a lost subtree lease, until
+the kernel's timeout of 1 s lapses (reasoned). So a lookup or a change of names waits only for the *other* name of another
+mount's rename. Reads of inodes stay exempt, since a page drop waits for them; `fstat` can show a link count of 0 a moment
+before the name disappears on that mount.
+
 ## Open without a trip
 
 The kernel sends LOOKUP, GETATTR and OPEN for one `open`. Without a lease, each would be a trip. LOOKUP may now return

@@ -85,6 +85,23 @@ at first and were wrong:
 ## Creates that lose a race
 
 A buffered create that finds the name taken is bound to the existing file by the shard. If that file lives in another
-shard, the client copies the chunks and submits the commits there. If the name has become a symbolic link or a special
-file, `close` fails with `EEXIST`: the link would have to be resolved in the caller's mount namespace. That stays a
-limit. Nothing durable is lost and the error is reported, whereas replacing the link would undo an acknowledged `symlink`.
+shard, the client copies the chunks and submits the commits there.
+
+If the name has become a symbolic link, `close` at first failed with `EEXIST`, which POSIX does not allow. The options (reasoned):
+
+| Option | Verdict |
+|---|---|
+| Replace the link, or keep the file without a name | Undoes an acknowledged `symlink`, or loses data behind a successful `close` |
+| Keep the file under a conflict name | `close` succeeds and the next `open` does not see the data; a spool would deliver the extra name |
+| Make `symlink`, `mknod` and `mkdir` first flush every mount's buffered create of the name | Exact, but two commits for each, and one more for every create whose absent name was not leased |
+| Follow any link | The target depends on the caller's root, mounts and `openat2` flags, which FUSE does not pass on: a symlink race with the kernel's defences off |
+| Follow a link to a name in the same directory (chosen) | Exactly the order `symlink`, then `open`. Whoever can plant such a link can replace its target too; sticky directories and `O_NOFOLLOW` are checked |
+
+In every other case (another link, a directory, a special file, no write permission, a removed parent) the serial order
+makes `open` fail or leaves the volume. The descriptor then fails with `EIO`, as for any unsynced write that is lost, and the log has the cause.
+
+## Failure: `chmod` by path joined buffered writes
+
+To give `tar` and `cp -p` one commit per file, every attribute change of a file with buffered writes committed with those
+writes. A review found that this included calls by path from unrelated processes, which must be durable and visible on return;
+a test even asserted it. Only changes through a descriptor are buffered now.

@@ -18,6 +18,24 @@ type Cause struct {
 	// Session and Sequence identify the entry's operation, if it has one.
 	Session  volume.SessionID
 	Sequence uint64
+	// RenamedKeys are the names that the operation changes together, if there are several.
+	RenamedKeys []volume.Key
+}
+
+// Exemption selects the recalls that a request does not wait for. The zero Exemption selects none.
+//
+// A request is exempt from its own mount's recalls. The mount has dropped the keys before it sees the
+// response, and its kernel may be unable to drop them until the request is answered. But a response
+// about one name of another mount's rename must not arrive while the kernel still serves the other.
+type Exemption struct {
+	Session volume.SessionID
+	// Names are the names whose state the response reveals.
+	Names []volume.Key
+}
+
+func (exemption Exemption) covers(recall *Recall) bool {
+	isOtherName := func(key volume.Key) bool { return !slices.Contains(exemption.Names, key) }
+	return recall.GetSession() == exemption.Session && (len(exemption.Names) == 0 || !slices.ContainsFunc(recall.renamedKeys, isOtherName))
 }
 
 // Recall is an invalidation that one client has not acknowledged yet.
@@ -30,6 +48,8 @@ type Recall struct {
 
 	holder         *Holder
 	blockedIndexes []uint64
+	// renamedKeys are those of Keys that another session's rename has changed.
+	renamedKeys []volume.Key
 }
 
 // GetSession returns the session that owes the acknowledgement.
@@ -41,7 +61,7 @@ func (table *Subleases) Recall(keys []volume.Key, cause Cause, now time.Time) {
 	var keysByHolder map[*Holder][]volume.Key
 	for _, key := range keys {
 		for _, recall := range table.recallsByKey[key] {
-			table.block(cause.Index, recall)
+			table.block(cause, recall)
 		}
 		for holder := range table.byKey[key].holders {
 			if keysByHolder == nil {
@@ -92,18 +112,14 @@ func (table *Subleases) GetBlockedIndexes() []uint64 {
 	return slices.Sorted(maps.Keys(table.recallsByIndex))
 }
 
-// IsBlocking reports whether requirement waits for a recall at a session other than exempt.
-//
-// A request is exempt from its own mount's recalls. The mount has dropped the
-// keys before it sees the response, and its kernel may be unable to drop them
-// until the request is answered.
-func (table *Subleases) IsBlocking(requirement Requirement, exempt volume.SessionID) bool {
-	isForeign := func(recall *Recall) bool { return recall.GetSession() != exempt }
+// IsBlocking reports whether requirement waits for a recall that exemption does not cover.
+func (table *Subleases) IsBlocking(requirement Requirement, exemption Exemption) bool {
+	isAwaited := func(recall *Recall) bool { return !exemption.covers(recall) }
 	if !requirement.IsCumulative {
-		return slices.ContainsFunc(table.recallsByIndex[requirement.Index], isForeign)
+		return slices.ContainsFunc(table.recallsByIndex[requirement.Index], isAwaited)
 	}
 	for index, recalls := range table.recallsByIndex {
-		if index <= requirement.Index && slices.ContainsFunc(recalls, isForeign) {
+		if index <= requirement.Index && slices.ContainsFunc(recalls, isAwaited) {
 			return true
 		}
 	}
@@ -140,14 +156,20 @@ func (table *Subleases) startRecall(holder *Holder, keys []volume.Key, cause Cau
 		}
 	}
 	holder.recalls[recall.ID] = recall
-	table.block(cause.Index, recall)
+	table.block(cause, recall)
 	holder.client.Invalidate(recall)
 }
 
-func (table *Subleases) block(index uint64, recall *Recall) {
-	if index != 0 && !slices.Contains(table.recallsByIndex[index], recall) {
-		recall.blockedIndexes = append(recall.blockedIndexes, index)
-		table.recallsByIndex[index] = append(table.recallsByIndex[index], recall)
+func (table *Subleases) block(cause Cause, recall *Recall) {
+	if cause.Index == 0 || slices.Contains(table.recallsByIndex[cause.Index], recall) {
+		return
+	}
+	recall.blockedIndexes = append(recall.blockedIndexes, cause.Index)
+	table.recallsByIndex[cause.Index] = append(table.recallsByIndex[cause.Index], recall)
+	for _, key := range cause.RenamedKeys {
+		if cause.Session != recall.GetSession() && slices.Contains(recall.Keys, key) {
+			recall.renamedKeys = append(recall.renamedKeys, key)
+		}
 	}
 }
 

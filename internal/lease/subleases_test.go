@@ -160,7 +160,7 @@ func (model *subleaseModel) requireEqualState() {
 	for _, index := range slices.Sorted(maps.Keys(model.awaited)) {
 		outstanding := slices.DeleteFunc(model.awaited[index], func(recall awaitedRecall) bool { return recall.client.recalls[recall.id] == nil })
 		isBlocking := slices.ContainsFunc(outstanding, func(recall awaitedRecall) bool { return recall.client != exempt })
-		require.Equal(model.t, isBlocking, model.table.IsBlocking(lease.Requirement{Index: index}, exempt.session), "index %d", index)
+		require.Equal(model.t, isBlocking, model.table.IsBlocking(lease.Requirement{Index: index}, lease.Exemption{Session: exempt.session}), "index %d", index)
 		if model.awaited[index] = outstanding; len(outstanding) == 0 {
 			delete(model.awaited, index)
 		} else {
@@ -168,7 +168,7 @@ func (model *subleaseModel) requireEqualState() {
 		}
 	}
 	require.Equal(model.t, blockedIndexes, model.table.GetBlockedIndexes())
-	require.Equal(model.t, len(blockedIndexes) > 0, model.table.IsBlocking(lease.Requirement{Index: model.index, IsCumulative: true}, 0))
+	require.Equal(model.t, len(blockedIndexes) > 0, model.table.IsBlocking(lease.Requirement{Index: model.index, IsCumulative: true}, lease.Exemption{}))
 }
 
 func TestSubleasesMatchModel(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/kv"
-	"github.com/kivane/kivo/internal/lease"
 	"github.com/kivane/kivo/internal/ownership"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/raftgroup"
@@ -130,10 +129,6 @@ func (replica *Replica) findUncoveredKeys(lost map[volume.Key]bool) (keys []volu
 		keys = append(keys, replica.subleases.FindKeys(isAffected, isUnheld)...)
 	}
 	return append(keys, replica.subleases.FindRecalledKeys(func(key volume.Key) bool { return isAffected(key.Inode) && isUnheld(key) })...)
-}
-
-func newCause(index uint64, operation *metapb.Operation) lease.Cause {
-	return lease.Cause{Index: index, Session: volume.SessionID(operation.GetSession()), Sequence: operation.GetSequence()}
 }
 
 // observeWrites feeds the heuristics that choose leases and owners.

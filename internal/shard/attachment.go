@@ -118,15 +118,6 @@ func (attachment *Attachment) Serve(request *metapb.Request) {
 
 func (attachment *Attachment) isAbandoned() bool { return attachment.isDetached }
 
-// getExemptSession returns the session whose recalls the call does not wait for. A listing waits for
-// all: it bypasses the kernel's cached names, so it would omit a name that the next stat still finds.
-func (current *call) getExemptSession() volume.SessionID {
-	if current == nil || current.GetReadDirectory() != nil {
-		return 0
-	}
-	return current.attachment.connection.GetSession()
-}
-
 // call is one request that has not been answered.
 type call struct {
 	*metapb.Request

@@ -26,6 +26,7 @@ type releaseState struct {
 // waiter is an answer that is computed and not yet released.
 type waiter struct {
 	condition lease.Condition
+	exemption lease.Exemption
 	// call is nil if a node asked.
 	call   *call
 	finish func()
@@ -110,14 +111,14 @@ func (replica *Replica) getEntryCondition(entry *appliedEntry) lease.Condition {
 	return condition
 }
 
-// isMet reports whether requirement is confirmed, for a request of session exempt.
-func (replica *Replica) isMet(requirement lease.Requirement, exempt volume.SessionID) bool {
+// isMet reports whether requirement is confirmed, for a request with exemption.
+func (replica *Replica) isMet(requirement lease.Requirement, exemption lease.Exemption) bool {
 	regionLease := replica.state.Regions.Get(requirement.Region)
 	switch {
 	case !regionLease.IsActive:
 		return true
 	case requirement.Region == replica.Region:
-		return replica.holdsGeneration() && replica.getConfirmedIndex() >= requirement.Index && !replica.subleases.IsBlocking(requirement, exempt)
+		return replica.holdsGeneration() && replica.getConfirmedIndex() >= requirement.Index && !replica.subleases.IsBlocking(requirement, exemption)
 	default:
 		progress := replica.release.peers[requirement.Region]
 		return progress.GetGeneration() == regionLease.Generation && requirement.IsMetBy(progress)
@@ -126,7 +127,7 @@ func (replica *Replica) isMet(requirement lease.Requirement, exempt volume.Sessi
 
 // awaitRelease calls finish, under the mutex, once condition is met.
 func (replica *Replica) awaitRelease(condition lease.Condition, current *call, finish func()) {
-	if pending := (&waiter{condition, current, finish}); !replica.tryFinish(pending) {
+	if pending := (&waiter{condition, current.getExemption(), current, finish}); !replica.tryFinish(pending) {
 		replica.release.waiters = append(replica.release.waiters, pending)
 	}
 }
@@ -139,10 +140,9 @@ func (replica *Replica) tryFinish(pending *waiter) bool {
 	if pending.call != nil && pending.call.attachment.isAbandoned() {
 		return true
 	}
-	exempt := pending.call.getExemptSession()
 	// The newest requirements come last and are met last, so a waiter usually costs one check per pass.
 	for count := len(pending.condition); count > 0; count-- {
-		if !replica.isMet(pending.condition[count-1], exempt) {
+		if !replica.isMet(pending.condition[count-1], pending.exemption) {
 			pending.condition = pending.condition[:count]
 			return false
 		}
@@ -153,7 +153,7 @@ func (replica *Replica) tryFinish(pending *waiter) bool {
 
 // getConfirmedIndex returns the index up to which every entry has started its recalls.
 func (replica *Replica) getConfirmedIndex() uint64 {
-	if replica.subleases.IsBlocking(lease.Requirement{Index: replica.release.restoredIndex}, 0) {
+	if replica.subleases.IsBlocking(lease.Requirement{Index: replica.release.restoredIndex}, lease.Exemption{}) {
 		return replica.release.heldIndex
 	}
 	return replica.appliedIndex

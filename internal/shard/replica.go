@@ -171,7 +171,7 @@ func (replica *Replica) tick(tickCount int) {
 	if replica.release.isProgressChanged {
 		replica.sendProgress()
 	}
-	replica.release.tracker.Prune(func(requirement lease.Requirement) bool { return replica.isMet(requirement, 0) })
+	replica.release.tracker.Prune(func(requirement lease.Requirement) bool { return replica.isMet(requirement, lease.Exemption{}) })
 	replica.fences.prune(replica.appliedIndex, replica.appliedTerm)
 	if tickCount%ticksPerPrune == 0 {
 		replica.advisor.Prune(now)

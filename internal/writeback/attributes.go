@@ -29,13 +29,13 @@ func newAttributeChange(size *uint64, attributes *metapb.AttributeChange, isBuff
 }
 
 // SetAttributes changes the size, if not nil, and the attributes of inode, after its buffered
-// changes. It waits for the commit, unless a descriptor is still writing the file.
-func (table *Table) SetAttributes(ctx context.Context, inode volume.InodeID, size *uint64, attributes *metapb.AttributeChange) error {
+// changes. It waits for the commit, unless isBufferable is set and a descriptor is still writing the file.
+func (table *Table) SetAttributes(ctx context.Context, inode volume.InodeID, size *uint64, attributes *metapb.AttributeChange, isBufferable bool) error {
 	file := table.acquireFile(inode)
 	defer table.releaseFile(file)
 	file.mu.Lock()
 	unsealed := file.getUnsealedLocked()
-	isBuffered := file.writerCount > 0 && unsealed != nil && unsealed.isBuffered
+	isBuffered := isBufferable && file.writerCount > 0 && unsealed != nil && unsealed.isBuffered
 	file.mu.Unlock()
 
 	changed, err := table.applyChange(ctx, inode, newAttributeChange(size, attributes, isBuffered))

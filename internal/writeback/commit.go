@@ -155,14 +155,14 @@ func (file *File) handleReply(answered *commit, stamp metacache.Stamp, reply rou
 	if answered.isFinished || file.isRelocating {
 		return
 	}
-	if target := findForeignFile(answered.create, result.GetNamespace()); target != 0 {
-		file.startRelocationLocked(target)
+	if winner := findWinner(answered.create, result.GetNamespace()); winner != nil {
+		file.startRelocationLocked(answered, winner)
 		return
 	}
 	if answered.followsUnconfirmed && syscall.Errno(result.GetNamespace().GetErrno()) == syscall.EIO {
 		answered.isRejected, answered.confirmation = true, confirmationDue
 	} else if err := cmp.Or(reply.Err, result.GetNamespace().GetError()); err != nil {
-		file.failLocked(slices.Index(file.commits, answered), err)
+		file.failLocked(slices.Index(file.commits, answered), wrapCreateError(answered.create, err))
 		return
 	}
 	answered.result = result

@@ -45,21 +45,28 @@ func (table *Table) Open(ctx context.Context, inode volume.InodeID, isWriter boo
 	return descriptor, nil
 }
 
-// Create buffers create and returns a descriptor and the attributes of the new file. group
-// is the file's group after inheritance. An exclusive create is submitted at once and is not
-// visible before its commit; see WaitForCreate.
-func (table *Table) Create(ctx context.Context, create *metapb.Create, group uint32, isTruncating bool) (*Descriptor, *metapb.Attributes, error) {
+// CreateOptions holds what the client adds to a Create message.
+type CreateOptions struct {
+	// Group is the file's group after inheritance.
+	Group         uint32
+	IsTruncating  bool
+	ResolveTarget TargetResolver
+}
+
+// Create buffers create and returns a descriptor and the attributes of the new file. An exclusive
+// create is submitted at once and is not visible before its commit; see WaitForCreate.
+func (table *Table) Create(ctx context.Context, create *metapb.Create, options CreateOptions) (*Descriptor, *metapb.Attributes, error) {
 	if err := table.reserve(ctx, table.commitOverhead); err != nil {
 		return nil, nil, err
 	}
-	descriptor, attributes, err := table.bufferCreate(ctx, create, group, isTruncating)
+	descriptor, attributes, err := table.bufferCreate(ctx, create, options)
 	if err != nil {
 		table.budget.Release(table.commitOverhead)
 	}
 	return descriptor, attributes, err
 }
 
-func (table *Table) bufferCreate(ctx context.Context, create *metapb.Create, group uint32, isTruncating bool) (*Descriptor, *metapb.Attributes, error) {
+func (table *Table) bufferCreate(ctx context.Context, create *metapb.Create, options CreateOptions) (*Descriptor, *metapb.Attributes, error) {
 	session, err := table.config.GetSession()
 	if err != nil {
 		return nil, nil, err
@@ -78,15 +85,15 @@ func (table *Table) bufferCreate(ctx context.Context, create *metapb.Create, gro
 			return nil, nil, err
 		}
 	}
-	file.openCount, file.writerCount = 1, 1
+	file.openCount, file.writerCount, file.resolveTarget = 1, 1, options.ResolveTarget
 	file.initial = &metapb.Attributes{
-		Inode: uint64(inode), Mode: syscall.S_IFREG | create.GetMode(), Uid: create.GetUid(), Gid: group, LinkCount: 1,
+		Inode: uint64(inode), Mode: syscall.S_IFREG | create.GetMode(), Uid: create.GetUid(), Gid: options.Group, LinkCount: 1,
 		AccessTime: now, ModifyTime: now, ChangeTime: now, Parent: create.GetDirectory(),
 	}
 	first := file.addCommitLocked(session, createDelay)
 	first.create, first.isBuffered = create, !create.GetIsExclusive()
 	first.batch.SetAttributes(getInitialTimes(file.initial))
-	if isTruncating {
+	if options.IsTruncating {
 		// The truncate matters if the create is bound to an existing file.
 		first.batch.Truncate(0)
 	}

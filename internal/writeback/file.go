@@ -25,6 +25,8 @@ type File struct {
 	id    volume.InodeID
 	// referenceCount counts descriptors, commits, calls in progress and bindings. Table.mu guards it.
 	referenceCount int
+	// resolveTarget is set if the file was created through this File.
+	resolveTarget TargetResolver
 	// binding is set once, if the create met an existing file. The File then accepts no changes.
 	binding atomic.Pointer[binding]
 	// loss is replaced each time that buffered changes are discarded.
@@ -39,7 +41,7 @@ type File struct {
 	committedIndex uint64
 	// isRolledBack is set while submitted commits must be repeated, because recovery may have undone them.
 	isRolledBack bool
-	// isRelocating is set once the create has met a file of another shard.
+	// isRelocating is set once the create has met an entry that its shard cannot bind it to.
 	isRelocating bool
 	// openCount counts descriptors whose inode was validated, and writerCount those that may write.
 	openCount, writerCount int

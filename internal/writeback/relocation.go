@@ -2,46 +2,69 @@ package writeback
 
 import (
 	"cmp"
+	"context"
+	"fmt"
 	"slices"
 	"syscall"
 
-	"github.com/kivane/kivo/internal/metareader"
-	"github.com/kivane/kivo/internal/namespace"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/router"
 	"github.com/kivane/kivo/internal/volume"
 )
 
 // A shard cannot bind a create to a file of another shard, which another client has just renamed
-// or linked to that name. It fails the create and the commits chained to it. The client then
-// relocates these commits: it copies their chunks and submits them to the file's shard, one by one.
+// or linked to that name, or to the target of a symbolic link. It fails the create and the commits
+// chained to it. The client then relocates these commits: it finds the file that open would have
+// returned, copies their chunks and submits them to that file's shard, one by one.
 
-// findForeignFile returns the regular file that made a non-exclusive create fail, or 0.
-func findForeignFile(create *metapb.Create, result *metapb.NamespaceResult) volume.InodeID {
-	if create == nil || create.GetIsExclusive() || syscall.Errno(result.GetErrno()) != syscall.EEXIST {
-		return 0
+// TargetResolver returns the regular file that open would have returned, had it run
+// after winner took the name. It fails if there is none, or the creator may not write it.
+type TargetResolver func(ctx context.Context, winner *metapb.DirectoryEntry) (volume.InodeID, error)
+
+// findWinner returns the entry that made a non-exclusive create fail with EEXIST, or nil.
+func findWinner(create *metapb.Create, result *metapb.NamespaceResult) *metapb.DirectoryEntry {
+	if create == nil || create.GetIsExclusive() || syscall.Errno(result.GetErrno()) != syscall.EEXIST || len(result.GetEntries()) == 0 {
+		return nil
 	}
-	for _, observed := range result.GetEntries() {
-		if observed.GetEntry().GetType() == syscall.S_IFREG {
-			return volume.InodeID(observed.GetEntry().GetInode())
-		}
+	return result.GetEntries()[0].GetEntry()
+}
+
+// wrapCreateError hides the errno of a buffered create. Only open may return it, and open has succeeded.
+func wrapCreateError(create *metapb.Create, err error) error {
+	if create == nil || create.GetIsExclusive() {
+		return err
 	}
-	return 0
+	return fmt.Errorf("the buffered create of %q in directory %d failed: %w", create.GetName(), create.GetDirectory(), err)
 }
 
 // startRelocationLocked takes over all commits of the file. Nothing else submits them or handles their replies afterwards.
-func (file *File) startRelocationLocked(target volume.InodeID) {
+func (file *File) startRelocationLocked(first *commit, winner *metapb.DirectoryEntry) {
 	file.isRelocating = true
-	file.bindLocked(target)
-	commits := slices.Clone(file.commits)
 	file.table.goroutines.Go(func() {
-		for _, relocated := range commits {
+		target, err := file.resolveTarget(first.session.Context(), winner)
+		for _, relocated := range file.bindRelocated(first, target, err) {
 			result, err := file.relocate(relocated, target)
 			if !file.finishRelocation(relocated, result, err) {
 				return
 			}
 		}
 	})
+}
+
+// bindRelocated binds the file to target unless err is set, and returns the commits to relocate.
+func (file *File) bindRelocated(first *commit, target volume.InodeID, err error) []*commit {
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	if err != nil && !first.isFinished {
+		file.failLocked(0, wrapCreateError(first.create, err))
+	}
+	if first.isFinished {
+		file.isRelocating = false
+		file.advanceLocked()
+		return nil
+	}
+	file.bindLocked(target)
+	return slices.Clone(file.commits)
 }
 
 // finishRelocation reports whether the next commit may follow.
@@ -62,20 +85,11 @@ func (file *File) finishRelocation(relocated *commit, result *metapb.OperationRe
 
 func (file *File) relocate(relocated *commit, target volume.InodeID) (*metapb.OperationResult, error) {
 	file.mu.Lock()
-	create, write, uploads := relocated.create, relocated.batch.Encode(), slices.Clone(relocated.uploads)
+	write, uploads := relocated.batch.Encode(), slices.Clone(relocated.uploads)
 	file.mu.Unlock()
 	session, metadata := relocated.session, file.table.config.Metadata
 	ctx := session.Context()
 
-	if create != nil {
-		view, err := metadata.GetInode(ctx, metareader.Query{Inode: target, After: metadata.Cache().NextTick()})
-		if err != nil {
-			return nil, err
-		}
-		if !namespace.MayBind(create, view.Attributes) {
-			return nil, syscall.EACCES
-		}
-	}
 	for _, upload := range uploads {
 		if err := upload.transfer.Wait(ctx); err != nil {
 			return nil, err
