@@ -68,7 +68,7 @@ func Start(options Options) (*Node, error) {
 	for _, start := range []func() error{
 		node.checkCertificate, node.openDataDirectory, node.startTransport,
 		node.startRaft, node.startControl, node.startChunks, node.startShards, node.startMaintenance, node.startStatus,
-		node.runRaft,
+		node.startStoreMetrics, node.runRaft,
 	} {
 		if err := start(); err != nil {
 			return nil, errors.Join(err, node.Stop())
