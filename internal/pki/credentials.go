@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/tls"
 	"crypto/x509"
@@ -20,7 +21,7 @@ const reloadInterval = time.Second
 
 // Credentials are a process's certificate, key and trusted authorities. Each
 // new connection uses the current content of their files, so replacing the
-// files rotates them. Established connections are not affected.
+// files rotates them. WatchPeer applies them to established connections.
 type Credentials struct {
 	identity Identity
 	read     readFunc
@@ -28,11 +29,17 @@ type Credentials struct {
 	mu       sync.Mutex
 	current  *material // The last valid content.
 	loadTime time.Time
+	// loggedFailure is the failure of the last reload, or empty.
+	loggedFailure string
 }
 
 type readFunc func() (authorities []byte, pair KeyPair, err error)
 
 type material struct {
+	// The PEM files that the other fields were parsed from.
+	authorityFile []byte
+	pair          KeyPair
+
 	authorities *x509.CertPool
 	certificate tls.Certificate
 	identity    Identity
@@ -53,19 +60,24 @@ func LoadCredentials(clusterID string, files config.TLS) (*Credentials, error) {
 }
 
 func newCredentials(clusterID string, read readFunc) (*Credentials, error) {
-	current, err := loadMaterial(clusterID, read)
+	current, err := loadMaterial(clusterID, read, nil)
 	if err != nil {
 		return nil, err
 	}
 	return &Credentials{identity: current.identity, read: read, current: current, loadTime: time.Now()}, nil
 }
 
-func loadMaterial(clusterID string, read readFunc) (*material, error) {
+// loadMaterial returns previous if the files are unchanged.
+func loadMaterial(clusterID string, read readFunc, previous *material) (*material, error) {
 	authorities, pair, err := read()
 	if err != nil {
 		return nil, err
 	}
-	loaded := &material{authorities: x509.NewCertPool()}
+	if previous != nil && bytes.Equal(authorities, previous.authorityFile) &&
+		bytes.Equal(pair.Certificate, previous.pair.Certificate) && bytes.Equal(pair.Key, previous.pair.Key) {
+		return previous, nil
+	}
+	loaded := &material{authorityFile: authorities, pair: pair, authorities: x509.NewCertPool()}
 	if !loaded.authorities.AppendCertsFromPEM(authorities) {
 		return nil, errors.New("tls.ca contains no PEM certificate")
 	}
@@ -102,14 +114,15 @@ func (credentials *Credentials) reload() *material {
 		return credentials.current
 	}
 	credentials.loadTime = time.Now()
-	loaded, err := loadMaterial(credentials.identity.ClusterID, credentials.read)
+	loaded, err := loadMaterial(credentials.identity.ClusterID, credentials.read, credentials.current)
 	if err == nil && (loaded.identity.Role != credentials.identity.Role || loaded.identity.Node != credentials.identity.Node) {
 		err = fmt.Errorf("new certificate is for %s, not for %s", loaded.identity, credentials.identity)
 	}
-	if err != nil {
+	if err == nil {
+		credentials.current, credentials.loggedFailure = loaded, ""
+	} else if err.Error() != credentials.loggedFailure {
 		slog.Warn("credential files are invalid; using the previous certificate", "error", err)
-	} else {
-		credentials.current = loaded
+		credentials.loggedFailure = err.Error()
 	}
 	return credentials.current
 }

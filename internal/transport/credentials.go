@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/x509"
 	"fmt"
 	"net"
 	"slices"
@@ -29,17 +30,44 @@ type peerInfo struct {
 
 func (rotating rotatingTLS) ClientHandshake(ctx context.Context, _ string, connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	tlsConfig := rotating.credentials.NewClientConfig(rotating.target)
-	return batchRecords(connection, func(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return rotating.secure(connection, func(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
 		return credentials.NewTLS(tlsConfig).ClientHandshake(ctx, tlsConfig.ServerName, connection)
 	})
 }
 
-func (rotating rotatingTLS) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	secured, info, err := batchRecords(connection, credentials.NewTLS(rotating.credentials.NewServerConfig()).ServerHandshake)
+// secure runs handshake, and closes the connection if the peer's certificate is later retired or expires.
+func (rotating rotatingTLS) secure(
+	connection net.Conn, handshake func(net.Conn) (net.Conn, credentials.AuthInfo, error),
+) (net.Conn, credentials.AuthInfo, error) {
+	secured, info, err := batchRecords(connection, handshake)
 	if err != nil {
 		return nil, nil, err
 	}
-	identity, err := pki.ParseIdentity(info.(credentials.TLSInfo).State.PeerCertificates[0])
+	// Closing below TLS cannot block on a peer that does not read.
+	watch := rotating.credentials.WatchPeer(getPeerCertificate(info), func() { connection.Close() })
+	return watchedConnection{secured, watch}, info, nil
+}
+
+func getPeerCertificate(info credentials.AuthInfo) *x509.Certificate {
+	return info.(credentials.TLSInfo).State.PeerCertificates[0]
+}
+
+type watchedConnection struct {
+	net.Conn
+	watch *pki.PeerWatch
+}
+
+func (connection watchedConnection) Close() error {
+	connection.watch.Stop()
+	return connection.Conn.Close()
+}
+
+func (rotating rotatingTLS) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	secured, info, err := rotating.secure(connection, credentials.NewTLS(rotating.credentials.NewServerConfig()).ServerHandshake)
+	if err != nil {
+		return nil, nil, err
+	}
+	identity, err := pki.ParseIdentity(getPeerCertificate(info))
 	if clusterID := rotating.credentials.Identity().ClusterID; err == nil && identity.ClusterID != clusterID {
 		err = fmt.Errorf("%s belongs to cluster %s, not to cluster %s", identity, identity.ClusterID, clusterID)
 	}

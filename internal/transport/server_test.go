@@ -81,7 +81,7 @@ func TestMismatchedCallersGetTheCause(t *testing.T) {
 	})
 }
 
-func TestAuthorityRotationKeepsLinksAndRevokesOldCertificates(t *testing.T) {
+func TestAuthorityRotationRevokesOldCertificatesAndTheirConnections(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, nodes *fixture) {
 		directory := nodes.directory
 		// This client's files are not rotated after the first step.
@@ -92,7 +92,7 @@ func TestAuthorityRotationKeepsLinksAndRevokesOldCertificates(t *testing.T) {
 		linkChanged := nodes.meshes[east].Watch()
 		rotate := func(step func() error) {
 			require.NoError(t, step())
-			time.Sleep(2 * time.Second)
+			time.Sleep(pki.PeerCheckInterval + 2*time.Second)
 			_, err := requestIdentity(t.Context(), nodes.newPool(admin))
 			require.NoError(t, err)
 		}
@@ -103,17 +103,38 @@ func TestAuthorityRotationKeepsLinksAndRevokesOldCertificates(t *testing.T) {
 		require.NoError(t, os.Rename(filepath.Dir(departedPath), movedPath))
 		departed := nodes.loadEndpoint(filepath.Join(movedPath, filepath.Base(departedPath)))
 		rotate(directory.RenewCertificates)
-		_, err := requestIdentity(t.Context(), nodes.newPool(departed))
+		establishedPool := nodes.newPool(departed)
+		_, err := requestIdentity(t.Context(), establishedPool)
 		require.NoError(t, err)
-		rotate(directory.RetireAuthorities)
-		_, err = requestIdentity(t.Context(), nodes.newPool(departed))
-		require.ErrorContains(t, err, "unknown certificate authority")
-
 		select {
 		case <-linkChanged:
-			t.Fatal("a link went down during the rotation")
+			t.Fatal("a link went down while its certificates were valid")
 		default:
 		}
+
+		rotate(directory.RetireAuthorities)
+		for _, pool := range []*Pool{establishedPool, nodes.newPool(departed)} {
+			_, err = requestIdentity(t.Context(), pool)
+			require.ErrorContains(t, err, "unknown certificate authority")
+		}
+		for node, mesh := range nodes.meshes {
+			for peer := range nodes.meshes {
+				require.True(t, peer == node || mesh.IsReachable(peer), "node %d cannot reach node %d", node, peer)
+			}
+		}
+	})
+}
+
+func TestConnectionEndsWithItsCertificate(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, nodes *fixture) {
+		nodes.directory.Validity = time.Minute
+		require.NoError(t, nodes.directory.WriteClient("temporary", pki.RoleAdmin, config.Client{}))
+		pool := nodes.newPool(nodes.loadEndpoint(provision.GetClientPath(nodes.directory.Path, "temporary")))
+		_, err := requestIdentity(t.Context(), pool)
+		require.NoError(t, err)
+		time.Sleep(time.Minute + pki.PeerCheckInterval + time.Second)
+		_, err = requestIdentity(t.Context(), pool)
+		require.ErrorContains(t, err, "expired certificate")
 	})
 }
 
