@@ -47,5 +47,20 @@ Both runs had two nodes per region, under `kivo verify`, on a heavily loaded mac
   in relocated directories.
 - After all three founders had been replaced and wiped, `kivo dev up` started them again. They heard only each other, founded a second,
   empty volume, and the mounts used it. Founding had needed only the peers that share a group. It now needs the added nodes too, a removed
-  node asks for the map and exits, and `kivo node remove` retires the node's configuration. Three wiped founders whose `cluster.yaml`
-  lists no added node can still do this; nothing distinguishes them from a new cluster.
+  node asks for the map and exits, and `kivo node remove` retires the node's configuration. That left the case below.
+
+## Who may create the volume
+
+Three wiped founders whose `cluster.yaml` lists no added node are in exactly the state of a new cluster, so no protocol
+among them can help. The fact that a volume exists has to be kept off their disks. All verdicts are reasoned.
+
+| Option | Verdict |
+|---|---|
+| A flag or setting for the first start | Stays in the service file for ever. |
+| A token beside `node.yaml` that the node deletes | That directory is often read-only, and configuration management puts the token back. |
+| Founding only for a day after `kivo init` | Depends on wall clocks, and is wrong in both directions. |
+| Clients remember a random volume ID | A new client has nothing to compare with. |
+| An administrator's command, recorded in the cluster directory | Chosen: `kivo bootstrap`. It costs one step in a deployment. |
+
+The record is written before any node is asked, and the permission lives only in the nodes' memory. One node with the
+permission is enough: the others found their replicas when an initialized peer has never seen them.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -47,11 +46,7 @@ func (cert *certOptions) openDirectory() (*provision.Directory, error) {
 	if cert.validity <= 0 || cert.validity > pki.AuthorityValidity {
 		return nil, usageError{fmt.Errorf("--validity is %s: expected a positive duration of at most %s", cert.validity, pki.AuthorityValidity)}
 	}
-	path, err := cert.global.getConfigPath()
-	if err != nil {
-		return nil, err
-	}
-	directory, err := provision.Open(filepath.Dir(path))
+	directory, err := cert.global.openClusterDirectory()
 	if err == nil {
 		directory.Validity = cert.validity
 	}

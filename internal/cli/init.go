@@ -45,7 +45,7 @@ Keep ca.key private: it issues all certificates.`,
 			for _, member := range cluster.Nodes {
 				fmt.Fprintf(output, "  kivo server --config %s   # %s\n", provision.GetNodePath(path, member.Name), member.Address)
 			}
-			fmt.Fprintf(output, "\nThen:\n  kivo status --config %s --wait-healthy 1m\n  kivo mount --config %s MOUNTPOINT\n",
+			fmt.Fprintf(output, "\nThen:\n  kivo bootstrap --config %s\n  kivo mount --config %s MOUNTPOINT\n",
 				filepath.Join(path, provision.AdminFileName), provision.GetClientPath(path, cluster.Regions[0]))
 			return nil
 		},

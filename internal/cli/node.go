@@ -124,11 +124,7 @@ share of the region's data.`,
 		Example: "  kivo node add east 10.1.0.2 --config kivo-cluster/admin.yaml",
 		Args:    cobra.ExactArgs(2),
 		RunE: withMembershipClient(global, func(command *cobra.Command, client *membership.Client, arguments []string) error {
-			path, err := global.getConfigPath()
-			if err != nil {
-				return err
-			}
-			directory, err := provision.Open(filepath.Dir(path))
+			directory, err := global.openClusterDirectory()
 			if err != nil {
 				return err
 			}

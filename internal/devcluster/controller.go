@@ -12,9 +12,11 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/config"
+	"github.com/kivane/kivo/internal/membership"
 	"github.com/kivane/kivo/internal/pki"
 	"github.com/kivane/kivo/internal/provision"
 	"github.com/kivane/kivo/internal/topology"
+	"github.com/kivane/kivo/internal/transport"
 )
 
 // startTimeout bounds the start of the cluster, and each fault.
@@ -90,6 +92,9 @@ func (cluster *controller) startAll(ctx context.Context) error {
 	if err := cmp.Or(cluster.healAndResume(ctx, slices.Concat(nodes, mounts)), applyToAll(ctx, nodes, (*member).start)); err != nil {
 		return err
 	}
+	if err := cluster.bootstrapOnce(ctx); err != nil {
+		return err
+	}
 	for _, region := range topology.Regions() {
 		if err := waitForRegion(ctx, nodes, region); err != nil {
 			return err
@@ -99,6 +104,22 @@ func (cluster *controller) startAll(ctx context.Context) error {
 		return err
 	}
 	return applyToAll(ctx, mounts, (*member).waitUntilWritable)
+}
+
+// bootstrapOnce does not wait for the founding nodes of an existing volume, which may have been removed.
+func (cluster *controller) bootstrapOnce(ctx context.Context) error {
+	if isBootstrapped, err := cluster.directory.IsBootstrapped(); isBootstrapped || err != nil {
+		return err
+	}
+	admin, err := config.LoadClient(filepath.Join(cluster.directory.Path, provision.AdminFileName))
+	if err != nil {
+		return err
+	}
+	endpoint, err := transport.LoadEndpoint(admin)
+	if err != nil {
+		return err
+	}
+	return membership.Bootstrap(ctx, endpoint, cluster.directory)
 }
 
 // waitForRegion waits until one node of region is ready. Others may have been removed from the cluster.

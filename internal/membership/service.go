@@ -42,6 +42,7 @@ type Config struct {
 	GetReport func() *membershippb.NodeReport
 	// CompareReplicas is raftgroup.Host.CompareReplicas.
 	CompareReplicas func(context.Context, raftgroup.GroupID) (raftgroup.Comparison, error)
+	Founder         Founder
 	Logger          *slog.Logger
 	Registerer      prometheus.Registerer
 }

@@ -4,7 +4,7 @@
 // configuration. Each subdirectory of nodes/ and clients/ is self-contained, so
 // it can be copied to its host:
 //
-//	cluster.yaml ca.crt ca.key admin.yaml tls.crt tls.key
+//	cluster.yaml ca.crt ca.key admin.yaml tls.crt tls.key bootstrapped
 //	nodes/NAME/{node.yaml,cluster.yaml,ca.crt,tls.crt,tls.key}
 //	clients/NAME/{client.yaml,cluster.yaml,ca.crt,tls.crt,tls.key}
 package provision

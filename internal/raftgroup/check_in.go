@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -35,6 +36,8 @@ type checkIn struct {
 	// isWritingDisk is set while a new generation is not yet durable.
 	isWritingDisk   bool
 	checkInDeadline time.Time
+	// mayFound is set by AllowFounding. It is never stored.
+	mayFound bool
 }
 
 type peerCheckIn struct {
@@ -142,12 +145,13 @@ func (host *Host) advanceCheckIn() {
 	if host.isWritingDisk {
 		return
 	}
-	isLost, hasRemoteWitness, hasAllAnswers := false, false, true
+	isLost, hasRemoteWitness, hasAllAnswers, mayFound := false, false, true, host.mayFound
 	generation := host.disk.Generation
 	self := clustermap.GetNode(host.clusterMap, host.config.Node)
 	for _, peer := range host.getOtherNodes() {
 		hasAllAnswers = hasAllAnswers && peer.answer != nil
 		if peer.isVerified {
+			mayFound = true // The peer's disk descends from the one founding that was allowed.
 			isLost = isLost || hasLostState(host.disk, peer.answer.Position)
 			generation = max(generation, peer.answer.Position.GetGeneration())
 			hasRemoteWitness = hasRemoteWitness || clustermap.GetNode(host.clusterMap, peer.id).Region != self.GetRegion()
@@ -164,11 +168,33 @@ func (host *Host) advanceCheckIn() {
 		host.finishCheckIn()
 	case !host.disk.IsInitialized && !isFounder && isComplete:
 		host.startGeneration(0)
-	case !host.disk.IsInitialized && isFounder && hasAllAnswers && !clustermap.IsRemoved(self):
+	case !host.disk.IsInitialized && isFounder && mayFound && hasAllAnswers && !clustermap.IsRemoved(self):
 		// An empty disk is new only if no listed node has seen this one before.
 		// Otherwise two empty disks could found a second history.
 		host.createFoundingReplicas()
 		host.finishCheckIn()
+	}
+}
+
+// AllowFounding lets this run create the groups on an empty disk, once every
+// other node has answered. Empty disks cannot tell a new cluster from one that
+// has lost or replaced them all, so the caller must allow this once per cluster.
+func (host *Host) AllowFounding() {
+	host.events.push(func() {
+		host.mayFound = true
+		host.advanceCheckIn()
+	})
+}
+
+// IsInitialized reports whether the disk belongs to a cluster that has been founded.
+func (host *Host) IsInitialized(ctx context.Context) (bool, error) {
+	result := make(chan bool, 1)
+	host.events.push(func() { result <- host.disk.IsInitialized })
+	select {
+	case isInitialized := <-result:
+		return isInitialized, nil
+	case <-ctx.Done():
+		return false, ctx.Err()
 	}
 }
 

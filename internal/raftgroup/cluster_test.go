@@ -177,6 +177,7 @@ func (cluster *testCluster) start(node volume.NodeID) {
 	require.NoError(cluster.t, err)
 	cluster.boots[node].Store(boot)
 	boot.host.Start()
+	boot.host.AllowFounding() // At every start, so that check-in alone must protect a wiped disk.
 }
 
 func (cluster *testCluster) startAll() {

@@ -17,7 +17,7 @@ func (node *Node) startMembership() {
 		Node: node.ID, ClusterMap: node.ClusterMap, ControlLog: node.control,
 		Connect:     func(id volume.NodeID) grpc.ClientConnInterface { return node.Pool.Get(id, transport.ClassMetadata) },
 		IsReachable: node.Mesh.IsReachable, GetReport: node.getMembershipReport, CompareReplicas: node.raftHost.CompareReplicas,
-		Logger: node.Logger, Registerer: node.Metrics,
+		Founder: node.raftHost, Logger: node.Logger, Registerer: node.Metrics,
 	})
 	membershippb.RegisterMembershipPeerServer(node.Services.Allow(pki.RoleNode), service)
 	membershippb.RegisterMembershipAdminServer(node.Services.Allow(pki.RoleAdmin), service)

@@ -69,6 +69,9 @@ func (node *Node) handleStorageFailure(err error) {
 	node.Fail(err)
 }
 
+// AllowFounding has the effect of `kivo bootstrap` on this node.
+func (node *Node) AllowFounding() { node.raftHost.AllowFounding() }
+
 // GetRaftStatus describes the node's replicas.
 func (node *Node) GetRaftStatus() *raftgroup.Status { return node.raftHost.GetStatus() }
 

@@ -13,7 +13,7 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-const checkInProblem = "waiting to check in: a new cluster needs all founding nodes, an existing one a node of another region"
+const checkInProblem = "waiting to check in: a new cluster needs all founding nodes and `kivo bootstrap`, an existing one a node of another region"
 
 // groupFindings lists the groups to which each message applies.
 type groupFindings map[string][]string

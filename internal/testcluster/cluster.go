@@ -113,6 +113,9 @@ func Start(t testing.TB, options Options) *Cluster {
 		cluster.addMachine(member)
 	}
 	cluster.Start(topology.AllTargets)
+	for _, member := range settings.Nodes {
+		cluster.Node(member.Name).AllowFounding()
+	}
 	return cluster
 }
 

@@ -244,6 +244,94 @@ func (x *ReplicaReport) GetIsSettledVoter() bool {
 	return false
 }
 
+type BootstrapRequest struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	MayCreateVolume bool                   `protobuf:"varint,1,opt,name=may_create_volume,json=mayCreateVolume,proto3" json:"may_create_volume,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *BootstrapRequest) Reset() {
+	*x = BootstrapRequest{}
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BootstrapRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BootstrapRequest) ProtoMessage() {}
+
+func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BootstrapRequest.ProtoReflect.Descriptor instead.
+func (*BootstrapRequest) Descriptor() ([]byte, []int) {
+	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *BootstrapRequest) GetMayCreateVolume() bool {
+	if x != nil {
+		return x.MayCreateVolume
+	}
+	return false
+}
+
+type BootstrapState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsInitialized bool                   `protobuf:"varint,1,opt,name=is_initialized,json=isInitialized,proto3" json:"is_initialized,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BootstrapState) Reset() {
+	*x = BootstrapState{}
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BootstrapState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BootstrapState) ProtoMessage() {}
+
+func (x *BootstrapState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BootstrapState.ProtoReflect.Descriptor instead.
+func (*BootstrapState) Descriptor() ([]byte, []int) {
+	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *BootstrapState) GetIsInitialized() bool {
+	if x != nil {
+		return x.IsInitialized
+	}
+	return false
+}
+
 type CompareRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -253,7 +341,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[4]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -265,7 +353,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[4]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -278,7 +366,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CompareRequest) GetGroup() uint32 {
@@ -298,7 +386,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[5]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +398,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[5]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +411,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Comparison) GetIndex() uint64 {
@@ -349,7 +437,7 @@ type NodeRequest struct {
 
 func (x *NodeRequest) Reset() {
 	*x = NodeRequest{}
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[6]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +449,7 @@ func (x *NodeRequest) String() string {
 func (*NodeRequest) ProtoMessage() {}
 
 func (x *NodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[6]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +462,7 @@ func (x *NodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRequest.ProtoReflect.Descriptor instead.
 func (*NodeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeRequest) GetNode() uint32 {
@@ -395,7 +483,7 @@ type DrainProgress struct {
 
 func (x *DrainProgress) Reset() {
 	*x = DrainProgress{}
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[7]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +495,7 @@ func (x *DrainProgress) String() string {
 func (*DrainProgress) ProtoMessage() {}
 
 func (x *DrainProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[7]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +508,7 @@ func (x *DrainProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainProgress.ProtoReflect.Descriptor instead.
 func (*DrainProgress) Descriptor() ([]byte, []int) {
-	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DrainProgress) GetRaftGroupCount() uint32 {
@@ -446,7 +534,7 @@ type OutTimeoutRequest struct {
 
 func (x *OutTimeoutRequest) Reset() {
 	*x = OutTimeoutRequest{}
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[8]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +546,7 @@ func (x *OutTimeoutRequest) String() string {
 func (*OutTimeoutRequest) ProtoMessage() {}
 
 func (x *OutTimeoutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[8]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +559,7 @@ func (x *OutTimeoutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutTimeoutRequest.ProtoReflect.Descriptor instead.
 func (*OutTimeoutRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OutTimeoutRequest) GetNanoseconds() int64 {
@@ -502,7 +590,11 @@ const file_internal_pb_membershippb_membership_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\fis_caught_up\x18\x02 \x01(\bR\n" +
 	"isCaughtUp\x12(\n" +
-	"\x10is_settled_voter\x18\x03 \x01(\bR\x0eisSettledVoter\"&\n" +
+	"\x10is_settled_voter\x18\x03 \x01(\bR\x0eisSettledVoter\">\n" +
+	"\x10BootstrapRequest\x12*\n" +
+	"\x11may_create_volume\x18\x01 \x01(\bR\x0fmayCreateVolume\"7\n" +
+	"\x0eBootstrapState\x12%\n" +
+	"\x0eis_initialized\x18\x01 \x01(\bR\risInitialized\"&\n" +
 	"\x0eCompareRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\"I\n" +
 	"\n" +
@@ -518,8 +610,9 @@ const file_internal_pb_membershippb_membership_proto_rawDesc = "" +
 	"\vnanoseconds\x18\x01 \x01(\x03R\vnanoseconds2\xb1\x01\n" +
 	"\x0eMembershipPeer\x12P\n" +
 	"\rGetNodeReport\x12\".kivo.membership.NodeReportRequest\x1a\x1b.kivo.membership.NodeReport\x12M\n" +
-	"\rGetClusterMap\x12\".kivo.membership.ClusterMapRequest\x1a\x18.kivo.cluster.ClusterMap2\xc1\x03\n" +
-	"\x0fMembershipAdmin\x127\n" +
+	"\rGetClusterMap\x12\".kivo.membership.ClusterMapRequest\x1a\x18.kivo.cluster.ClusterMap2\x92\x04\n" +
+	"\x0fMembershipAdmin\x12O\n" +
+	"\tBootstrap\x12!.kivo.membership.BootstrapRequest\x1a\x1f.kivo.membership.BootstrapState\x127\n" +
 	"\aAddNode\x12\x12.kivo.cluster.Node\x1a\x18.kivo.cluster.ClusterMap\x12I\n" +
 	"\tDrainNode\x12\x1c.kivo.membership.NodeRequest\x1a\x1e.kivo.membership.DrainProgress\x12D\n" +
 	"\n" +
@@ -541,40 +634,44 @@ func file_internal_pb_membershippb_membership_proto_rawDescGZIP() []byte {
 	return file_internal_pb_membershippb_membership_proto_rawDescData
 }
 
-var file_internal_pb_membershippb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_pb_membershippb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_pb_membershippb_membership_proto_goTypes = []any{
 	(*NodeReportRequest)(nil),    // 0: kivo.membership.NodeReportRequest
 	(*ClusterMapRequest)(nil),    // 1: kivo.membership.ClusterMapRequest
 	(*NodeReport)(nil),           // 2: kivo.membership.NodeReport
 	(*ReplicaReport)(nil),        // 3: kivo.membership.ReplicaReport
-	(*CompareRequest)(nil),       // 4: kivo.membership.CompareRequest
-	(*Comparison)(nil),           // 5: kivo.membership.Comparison
-	(*NodeRequest)(nil),          // 6: kivo.membership.NodeRequest
-	(*DrainProgress)(nil),        // 7: kivo.membership.DrainProgress
-	(*OutTimeoutRequest)(nil),    // 8: kivo.membership.OutTimeoutRequest
-	(*clusterpb.Node)(nil),       // 9: kivo.cluster.Node
-	(*clusterpb.ClusterMap)(nil), // 10: kivo.cluster.ClusterMap
+	(*BootstrapRequest)(nil),     // 4: kivo.membership.BootstrapRequest
+	(*BootstrapState)(nil),       // 5: kivo.membership.BootstrapState
+	(*CompareRequest)(nil),       // 6: kivo.membership.CompareRequest
+	(*Comparison)(nil),           // 7: kivo.membership.Comparison
+	(*NodeRequest)(nil),          // 8: kivo.membership.NodeRequest
+	(*DrainProgress)(nil),        // 9: kivo.membership.DrainProgress
+	(*OutTimeoutRequest)(nil),    // 10: kivo.membership.OutTimeoutRequest
+	(*clusterpb.Node)(nil),       // 11: kivo.cluster.Node
+	(*clusterpb.ClusterMap)(nil), // 12: kivo.cluster.ClusterMap
 }
 var file_internal_pb_membershippb_membership_proto_depIdxs = []int32{
 	3,  // 0: kivo.membership.NodeReport.replicas:type_name -> kivo.membership.ReplicaReport
 	0,  // 1: kivo.membership.MembershipPeer.GetNodeReport:input_type -> kivo.membership.NodeReportRequest
 	1,  // 2: kivo.membership.MembershipPeer.GetClusterMap:input_type -> kivo.membership.ClusterMapRequest
-	9,  // 3: kivo.membership.MembershipAdmin.AddNode:input_type -> kivo.cluster.Node
-	6,  // 4: kivo.membership.MembershipAdmin.DrainNode:input_type -> kivo.membership.NodeRequest
-	6,  // 5: kivo.membership.MembershipAdmin.ResumeNode:input_type -> kivo.membership.NodeRequest
-	6,  // 6: kivo.membership.MembershipAdmin.RemoveNode:input_type -> kivo.membership.NodeRequest
-	8,  // 7: kivo.membership.MembershipAdmin.SetOutTimeout:input_type -> kivo.membership.OutTimeoutRequest
-	4,  // 8: kivo.membership.MembershipAdmin.CompareReplicas:input_type -> kivo.membership.CompareRequest
-	2,  // 9: kivo.membership.MembershipPeer.GetNodeReport:output_type -> kivo.membership.NodeReport
-	10, // 10: kivo.membership.MembershipPeer.GetClusterMap:output_type -> kivo.cluster.ClusterMap
-	10, // 11: kivo.membership.MembershipAdmin.AddNode:output_type -> kivo.cluster.ClusterMap
-	7,  // 12: kivo.membership.MembershipAdmin.DrainNode:output_type -> kivo.membership.DrainProgress
-	10, // 13: kivo.membership.MembershipAdmin.ResumeNode:output_type -> kivo.cluster.ClusterMap
-	10, // 14: kivo.membership.MembershipAdmin.RemoveNode:output_type -> kivo.cluster.ClusterMap
-	10, // 15: kivo.membership.MembershipAdmin.SetOutTimeout:output_type -> kivo.cluster.ClusterMap
-	5,  // 16: kivo.membership.MembershipAdmin.CompareReplicas:output_type -> kivo.membership.Comparison
-	9,  // [9:17] is the sub-list for method output_type
-	1,  // [1:9] is the sub-list for method input_type
+	4,  // 3: kivo.membership.MembershipAdmin.Bootstrap:input_type -> kivo.membership.BootstrapRequest
+	11, // 4: kivo.membership.MembershipAdmin.AddNode:input_type -> kivo.cluster.Node
+	8,  // 5: kivo.membership.MembershipAdmin.DrainNode:input_type -> kivo.membership.NodeRequest
+	8,  // 6: kivo.membership.MembershipAdmin.ResumeNode:input_type -> kivo.membership.NodeRequest
+	8,  // 7: kivo.membership.MembershipAdmin.RemoveNode:input_type -> kivo.membership.NodeRequest
+	10, // 8: kivo.membership.MembershipAdmin.SetOutTimeout:input_type -> kivo.membership.OutTimeoutRequest
+	6,  // 9: kivo.membership.MembershipAdmin.CompareReplicas:input_type -> kivo.membership.CompareRequest
+	2,  // 10: kivo.membership.MembershipPeer.GetNodeReport:output_type -> kivo.membership.NodeReport
+	12, // 11: kivo.membership.MembershipPeer.GetClusterMap:output_type -> kivo.cluster.ClusterMap
+	5,  // 12: kivo.membership.MembershipAdmin.Bootstrap:output_type -> kivo.membership.BootstrapState
+	12, // 13: kivo.membership.MembershipAdmin.AddNode:output_type -> kivo.cluster.ClusterMap
+	9,  // 14: kivo.membership.MembershipAdmin.DrainNode:output_type -> kivo.membership.DrainProgress
+	12, // 15: kivo.membership.MembershipAdmin.ResumeNode:output_type -> kivo.cluster.ClusterMap
+	12, // 16: kivo.membership.MembershipAdmin.RemoveNode:output_type -> kivo.cluster.ClusterMap
+	12, // 17: kivo.membership.MembershipAdmin.SetOutTimeout:output_type -> kivo.cluster.ClusterMap
+	7,  // 18: kivo.membership.MembershipAdmin.CompareReplicas:output_type -> kivo.membership.Comparison
+	10, // [10:19] is the sub-list for method output_type
+	1,  // [1:10] is the sub-list for method input_type
 	1,  // [1:1] is the sub-list for extension type_name
 	1,  // [1:1] is the sub-list for extension extendee
 	0,  // [0:1] is the sub-list for field type_name
@@ -591,7 +688,7 @@ func file_internal_pb_membershippb_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_membershippb_membership_proto_rawDesc), len(file_internal_pb_membershippb_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

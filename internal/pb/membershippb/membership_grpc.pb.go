@@ -164,6 +164,7 @@ var MembershipPeer_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
+	MembershipAdmin_Bootstrap_FullMethodName       = "/kivo.membership.MembershipAdmin/Bootstrap"
 	MembershipAdmin_AddNode_FullMethodName         = "/kivo.membership.MembershipAdmin/AddNode"
 	MembershipAdmin_DrainNode_FullMethodName       = "/kivo.membership.MembershipAdmin/DrainNode"
 	MembershipAdmin_ResumeNode_FullMethodName      = "/kivo.membership.MembershipAdmin/ResumeNode"
@@ -178,6 +179,8 @@ const (
 //
 // MembershipAdmin is served by every node. Each call may be repeated.
 type MembershipAdminClient interface {
+	// Bootstrap reports whether this node has joined the volume, and may let it create one.
+	Bootstrap(ctx context.Context, in *BootstrapRequest, opts ...grpc.CallOption) (*BootstrapState, error)
 	// AddNode adds an active node. Its ID must be higher than all others.
 	AddNode(ctx context.Context, in *clusterpb.Node, opts ...grpc.CallOption) (*clusterpb.ClusterMap, error)
 	// DrainNode moves everything off a node.
@@ -197,6 +200,16 @@ type membershipAdminClient struct {
 
 func NewMembershipAdminClient(cc grpc.ClientConnInterface) MembershipAdminClient {
 	return &membershipAdminClient{cc}
+}
+
+func (c *membershipAdminClient) Bootstrap(ctx context.Context, in *BootstrapRequest, opts ...grpc.CallOption) (*BootstrapState, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BootstrapState)
+	err := c.cc.Invoke(ctx, MembershipAdmin_Bootstrap_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
 }
 
 func (c *membershipAdminClient) AddNode(ctx context.Context, in *clusterpb.Node, opts ...grpc.CallOption) (*clusterpb.ClusterMap, error) {
@@ -265,6 +278,8 @@ func (c *membershipAdminClient) CompareReplicas(ctx context.Context, in *Compare
 //
 // MembershipAdmin is served by every node. Each call may be repeated.
 type MembershipAdminServer interface {
+	// Bootstrap reports whether this node has joined the volume, and may let it create one.
+	Bootstrap(context.Context, *BootstrapRequest) (*BootstrapState, error)
 	// AddNode adds an active node. Its ID must be higher than all others.
 	AddNode(context.Context, *clusterpb.Node) (*clusterpb.ClusterMap, error)
 	// DrainNode moves everything off a node.
@@ -286,6 +301,9 @@ type MembershipAdminServer interface {
 // pointer dereference when methods are called.
 type UnimplementedMembershipAdminServer struct{}
 
+func (UnimplementedMembershipAdminServer) Bootstrap(context.Context, *BootstrapRequest) (*BootstrapState, error) {
+	return nil, status.Error(codes.Unimplemented, "method Bootstrap not implemented")
+}
 func (UnimplementedMembershipAdminServer) AddNode(context.Context, *clusterpb.Node) (*clusterpb.ClusterMap, error) {
 	return nil, status.Error(codes.Unimplemented, "method AddNode not implemented")
 }
@@ -323,6 +341,24 @@ func RegisterMembershipAdminServer(s grpc.ServiceRegistrar, srv MembershipAdminS
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&MembershipAdmin_ServiceDesc, srv)
+}
+
+func _MembershipAdmin_Bootstrap_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BootstrapRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipAdminServer).Bootstrap(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: MembershipAdmin_Bootstrap_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipAdminServer).Bootstrap(ctx, req.(*BootstrapRequest))
+	}
+	return interceptor(ctx, in, info, handler)
 }
 
 func _MembershipAdmin_AddNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
@@ -440,6 +476,10 @@ var MembershipAdmin_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "kivo.membership.MembershipAdmin",
 	HandlerType: (*MembershipAdminServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Bootstrap",
+			Handler:    _MembershipAdmin_Bootstrap_Handler,
+		},
 		{
 			MethodName: "AddNode",
 			Handler:    _MembershipAdmin_AddNode_Handler,
