@@ -112,3 +112,7 @@ func FuzzFrameDecoding(f *testing.F) {
 		}
 	})
 }
+
+func TestTransportRefusalIsNotAnAnswer(t *testing.T) {
+	require.ErrorIs(t, FromStatus(status.Error(codes.FailedPrecondition, "caller uses another protocol version")), ErrUnavailable)
+}

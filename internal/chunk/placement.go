@@ -37,6 +37,9 @@ func ParsePlacement(message *clusterpb.Placement) Placement {
 // Version increases whenever Nodes changes.
 func (placement Placement) Version() uint64 { return slices.Max(placement.SinceVersions[:]) }
 
+// IsInitial reports whether the group has never moved.
+func (placement Placement) IsInitial() bool { return placement.Version() == 1 }
+
 // IsAssigned reports whether node is in Nodes.
 func (placement Placement) IsAssigned(node volume.NodeID) bool {
 	return slices.Contains(placement.Nodes[:], node)

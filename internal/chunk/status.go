@@ -8,13 +8,14 @@ import (
 )
 
 // gRPC itself generates none of these codes, so a transport failure is never mistaken for an answer.
+// FailedPrecondition is taken: transport.Server returns it for another protocol version or cluster file.
 var statusCodes = []struct {
 	kind error
 	code codes.Code
 }{
 	{ErrNotFound, codes.NotFound},
 	{ErrCorrupt, codes.DataLoss},
-	{ErrAwaitingCollection, codes.FailedPrecondition},
+	{ErrAwaitingCollection, codes.AlreadyExists},
 	{ErrNoSpace, codes.OutOfRange},
 	{ErrRefused, codes.Aborted},
 	{ErrUnauthorized, codes.PermissionDenied},

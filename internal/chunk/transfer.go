@@ -94,10 +94,14 @@ func (transfer Transfer) sendFrames(ctx context.Context, stream grpc.ClientStrea
 }
 
 // ReadSpan returns a node's unverified table and bytes of span, which the caller frees.
-func ReadSpan(ctx context.Context, connection grpc.ClientConnInterface, reference Reference, span Span) (mem.BufferSlice, error) {
+func ReadSpan(
+	ctx context.Context, connection grpc.ClientConnInterface, reference Reference, span Span, placementVersion uint64,
+) (mem.BufferSlice, error) {
 	ctx, cancel := context.WithTimeout(ctx, TransferTimeout)
 	defer cancel()
-	request := &chunkpb.ReadRequest{Reference: reference.ToMessage(), Offset: uint32(span.Start), Length: uint32(span.Size())}
+	request := &chunkpb.ReadRequest{
+		Reference: reference.ToMessage(), Offset: uint32(span.Start), Length: uint32(span.Size()), PlacementVersion: placementVersion,
+	}
 	var reply Frame
 	err := connection.Invoke(ctx, chunkpb.Chunks_Read_FullMethodName, &Frame{Message: request}, &reply, grpc.CallContentSubtype(codecName))
 	if err != nil {

@@ -76,7 +76,7 @@ type metrics struct {
 	spaceWaits                   prometheus.Counter
 }
 
-// New returns a client. It opens no connection until it is used.
+// New returns a client. It does not wait for the network.
 func New(config Config) *Client {
 	newCounter := func(name, help string) prometheus.Counter {
 		return promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{Name: name, Help: help})
@@ -95,6 +95,7 @@ func New(config Config) *Client {
 	client.ctx, client.cancel = context.WithCancelCause(context.Background())
 	client.spaceWarnings.Interval = collectionTimeout
 	client.mu.links = map[volume.NodeID]*link{}
+	client.workers.Go(client.runHealthRefreshes)
 	return client
 }
 

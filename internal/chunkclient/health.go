@@ -18,8 +18,12 @@ import (
 	"github.com/kivane/kivo/internal/wait"
 )
 
-// healthLifetime is the age at which a use of the health view refreshes it.
-const healthLifetime = time.Second
+const (
+	// healthLifetime is the age at which a use of the health view refreshes it.
+	healthLifetime = time.Second
+	// idleHealthLifetime bounds the age of an unused view, because an upload cannot leave the group that it has chosen.
+	idleHealthLifetime = 10 * time.Second
+)
 
 // healthView is what a nearby node last reported about all nodes.
 type healthView struct {
@@ -91,6 +95,14 @@ func (client *Client) refreshStaleHealthLocked(lifetime time.Duration) {
 	})
 }
 
+func (client *Client) runHealthRefreshes() {
+	for isOpen := true; isOpen; isOpen = wait.Sleep(client.ctx, idleHealthLifetime/2) == nil {
+		client.mu.Lock()
+		client.refreshStaleHealthLocked(idleHealthLifetime / 2)
+		client.mu.Unlock()
+	}
+}
+
 // orderNodes returns the node of the client's region, then the others by round-trip time.
 func (client *Client) orderNodes(placement chunk.Placement) []volume.NodeID {
 	nodes := placement.Nodes[:]
@@ -130,7 +142,7 @@ func (client *Client) chooseGroup() chunk.GroupID {
 		view.bestGroupsMap = clusterMap
 		leastPenalty := math.MaxInt
 		for group, placement := range clusterMap.PlacementGroups {
-			penalty := client.computePenaltyLocked(clusterMap, chunk.ParsePlacement(placement))
+			penalty := client.computePenaltyLocked(clusterMap, chunk.GroupID(group), chunk.ParsePlacement(placement))
 			if penalty < leastPenalty {
 				leastPenalty, view.bestGroups = penalty, nil
 			}
@@ -142,12 +154,18 @@ func (client *Client) chooseGroup() chunk.GroupID {
 	return view.bestGroups[rand.N(len(view.bestGroups))]
 }
 
-func (client *Client) computePenaltyLocked(clusterMap *clusterpb.ClusterMap, placement chunk.Placement) (penalty int) {
+// canAcknowledge reports whether a node is known to acknowledge uploads to group, which it has had since sinceVersion.
+func canAcknowledge(health *chunkpb.NodeHealth, group chunk.GroupID, sinceVersion uint64) bool {
+	readiness := health.GetReadiness()
+	return health.GetIsReachable() && sinceVersion <= readiness.GetMapVersion() && !slices.Contains(readiness.GetUnreadyGroups(), uint32(group))
+}
+
+func (client *Client) computePenaltyLocked(clusterMap *clusterpb.ClusterMap, group chunk.GroupID, placement chunk.Placement) (penalty int) {
 	downCount := 0
-	for _, id := range placement.Nodes {
+	for region, id := range placement.Nodes {
 		node, health := clustermap.GetNode(clusterMap, id), client.mu.health.nodes[id]
 		switch {
-		case client.isDownLocked(id) || health != nil && !health.IsReachable:
+		case client.isDownLocked(id) || !canAcknowledge(health, group, placement.SinceVersions[region]):
 			downCount++
 			if client.isLocal(node) {
 				penalty += penaltyLocalDown

@@ -16,12 +16,8 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-const (
-	// readTimeout bounds all attempts of a read.
-	readTimeout = time.Minute
-	// roundTripLifetime is the age of the health view at which a read refreshes it. Reads use only its round-trip times.
-	roundTripLifetime = time.Minute
-)
+// readTimeout bounds all attempts of a read.
+const readTimeout = time.Minute
 
 // Read returns length verified bytes of a chunk, starting at offset.
 func (client *Client) Read(ctx context.Context, message *metapb.ChunkReference, offset, length uint32) ([]byte, error) {
@@ -33,9 +29,6 @@ func (client *Client) Read(ctx context.Context, message *metapb.ChunkReference, 
 	if err != nil {
 		return nil, err
 	}
-	client.mu.Lock()
-	client.refreshStaleHealthLocked(roundTripLifetime)
-	client.mu.Unlock()
 	var data []byte
 	err = client.retry(ctx, readTimeout, func(ctx context.Context) error {
 		data, err = client.readFromAnyNode(ctx, reference, span)
@@ -56,7 +49,7 @@ func (client *Client) readFromAnyNode(ctx context.Context, reference chunk.Refer
 	var failures []error
 	for index, node := range client.orderNodes(placement) {
 		err := client.callNode(ctx, node, func(ctx context.Context) error {
-			content, err := chunk.ReadSpan(ctx, client.config.Pool.Get(node, chunk.GetTrafficClass(span.Size())), reference, span)
+			content, err := chunk.ReadSpan(ctx, client.config.Pool.Get(node, chunk.GetTrafficClass(span.Size())), reference, span, placement.Version())
 			if err == nil {
 				defer content.Free()
 				data, err = reference.Verify(span, content.Materialize())

@@ -77,7 +77,7 @@ func (replica *replica) describeGroups(request *chunkpb.ChangesRequest, sequence
 	if peer := replica.state.peers[follower]; peer != nil {
 		peer.adoptEpoch(request.Epoch)
 	}
-	reply := &chunkpb.ChangesReply{Usage: replica.getUsageLocked(replica.config.Node)}
+	reply := &chunkpb.ChangesReply{Usage: replica.getUsageLocked(replica.config.Node), Readiness: replica.getReadinessLocked()}
 	for index, requested := range request.Groups {
 		group, err := replica.getGroupLocked(chunk.GroupID(requested.Group))
 		if err != nil {

@@ -195,9 +195,13 @@ func (cluster *testCluster) heal() {
 
 // moveGroups assigns all groups of a region to target. The nodes in uninformed keep their old map.
 func (cluster *testCluster) moveGroups(region volume.Region, target *testNode, uninformed ...*testNode) {
+	cluster.moveFirstGroups(len(cluster.clusterMap.Get().PlacementGroups), region, target, uninformed...)
+}
+
+func (cluster *testCluster) moveFirstGroups(count int, region volume.Region, target *testNode, uninformed ...*testNode) {
 	next := cluster.clusterMap.Get().CloneVT()
 	next.Version++
-	for _, placement := range next.PlacementGroups {
+	for _, placement := range next.PlacementGroups[:count] {
 		placement.Nodes[region], placement.SinceVersions[region] = uint32(target.member.ID), next.Version
 	}
 	cluster.clusterMap.Update(next)

@@ -119,8 +119,10 @@ func (group *groupState) evaluate(region volume.Region, expectedPeers []volume.N
 	if group.isRefilled(region) {
 		requiredCount = 1
 	}
-	// Two new stores are a cluster whose third region has not started yet. Neither can have refused anything.
-	group.canAcknowledge = group.canAcknowledge || checkedInCount >= requiredCount || isPartnerNew
+	// Two new stores of a group that has never moved are a cluster whose third region
+	// has not started yet. Neither can have refused anything, and they have no predecessors.
+	isFounding := isPartnerNew && group.placement.IsInitial()
+	group.canAcknowledge = group.canAcknowledge || checkedInCount >= requiredCount || isFounding
 	if areAllDrained && drainedCount >= requiredCount {
 		group.canDeny = true
 		group.refilledVersion = group.placement.SinceVersions[region]

@@ -31,6 +31,7 @@ type peer struct {
 	// failingSince is when the exchanges with the peer began to fail, or zero.
 	failingSince time.Time
 	usage        *chunkpb.Usage
+	readiness    *chunkpb.Readiness // nil until the store of epoch has reported it.
 }
 
 func (peer *peer) isDirect() bool { return peer.linkCtx.Err() == nil }
@@ -42,11 +43,14 @@ func (peer *peer) isServing() bool {
 
 // adoptEpoch voids the acknowledgements of the peer's earlier store, which may be lost, in uploads that are still running.
 func (peer *peer) adoptEpoch(epoch uint64) {
-	if epoch != peer.epoch && peer.isDirect() {
+	if epoch == peer.epoch {
+		return
+	}
+	if peer.isDirect() {
 		peer.cancelLink()
 		peer.linkCtx, peer.cancelLink = context.WithCancel(peer.ctx)
 	}
-	peer.epoch = epoch
+	peer.epoch, peer.readiness = epoch, nil
 }
 
 func (peer *peer) wake() {

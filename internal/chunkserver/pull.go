@@ -121,7 +121,7 @@ func (replica *replica) sendExchange(exchange *exchange) error {
 		replica.state.lastGarbageTime = time.Now()
 	}
 	if err == nil {
-		peer.usage, peer.failingSince = exchange.reply.Usage, time.Time{}
+		peer.usage, peer.readiness, peer.failingSince = exchange.reply.Usage, exchange.reply.Readiness, time.Time{}
 	} else if peer.failingSince.IsZero() {
 		peer.failingSince = time.Now()
 	}

@@ -136,7 +136,12 @@ func (replica *replica) fetchChunk(ctx context.Context, reference chunk.Referenc
 }
 
 func (replica *replica) copyChunk(ctx context.Context, reference chunk.Reference, source volume.NodeID) error {
-	content, err := chunk.ReadSpan(ctx, replica.config.Pool.Get(source, transport.ClassBulk), reference, reference.FullSpan())
+	current, err := replica.getStanding(reference.Group)
+	if err != nil {
+		return err
+	}
+	connection := replica.config.Pool.Get(source, transport.ClassBulk)
+	content, err := chunk.ReadSpan(ctx, connection, reference, reference.FullSpan(), current.placement.Version())
 	if err != nil {
 		return err
 	}
@@ -159,13 +164,16 @@ func (replica *replica) copyChunk(ctx context.Context, reference chunk.Reference
 	return nil
 }
 
-// runDamageRepair replaces damaged chunks with a copy from another node.
+// runDamageRepair replaces damaged chunks with a copy from another node, unless their own can be read again.
 func (replica *replica) runDamageRepair() {
 	for replica.ctx.Err() == nil {
 		damageFound := replica.store.WatchDamage()
 		fetches := newFetchGroup(replica.ctx)
 		err := replica.store.VisitDamaged(func(reference chunk.Reference) error {
 			return fetches.start(reference, func(ctx context.Context) error {
+				if replica.store.Rewrite(reference) == nil {
+					return nil // The read error was transient.
+				}
 				current, err := replica.getStanding(reference.Group)
 				for _, node := range current.placement.Nodes {
 					if err == nil && node != replica.config.Node && replica.fetchChunk(ctx, reference, node) == nil {

@@ -4,11 +4,16 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/internal/chunk"
@@ -309,4 +314,30 @@ func TestRandomFaultsLoseNoAcknowledgedChunk(t *testing.T) {
 			clients[0].requireContent(live...)
 		})
 	}
+}
+
+func TestTransientReadErrorDoesNotCondemnTheOnlyCopy(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 3)
+		node := cluster.nodes[east]
+		var isFailing atomic.Bool
+		node.wrapFS = func(disk vfs.FS) vfs.FS {
+			return errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if isFailing.Load() && operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".segment") {
+					return syscall.EIO
+				}
+				return nil
+			}))
+		}
+		cluster.startAll()
+		reference := cluster.newClient(east).makeReference(1)
+		isFailing.Store(true)
+		node.storeDirectly(reference)
+		chunktest.WaitUntil(t, time.Minute, "a damaged chunk", func() bool { return node.getState(reference) == chunkstore.StateDamaged })
+		isFailing.Store(false)
+		cluster.waitUntilHealthy()
+		cluster.waitUntilHealthy() // The peers may have reported before the chunk was listed again.
+		cluster.requireThreeCopies(reference)
+	})
 }

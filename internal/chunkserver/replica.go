@@ -34,6 +34,8 @@ type replica struct {
 		groups  []*groupState // Indexed by group ID.
 		peers   map[volume.NodeID]*peer
 		history sequenceHistory
+		// mapVersion is the version of the cluster map that groups reflect.
+		mapVersion uint64
 		// repairRate is a moving average, in bytes per second.
 		repairRate    float64
 		repairedBytes int64 // Since repairRate was updated.
@@ -93,6 +95,7 @@ func (replica *replica) adoptTopology() {
 	replica.state.Lock()
 	defer replica.state.Unlock()
 	clusterMap := replica.config.ClusterMap.Get()
+	replica.state.mapVersion = clusterMap.Version
 	replica.adoptPeersLocked(clusterMap)
 	for index, group := range replica.state.groups {
 		replica.adoptPlacementLocked(group, chunk.ParsePlacement(clusterMap.PlacementGroups[index]))

@@ -15,6 +15,7 @@ import (
 	"github.com/kivane/kivo/internal/chunk/chunktest"
 	"github.com/kivane/kivo/internal/chunkstore"
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/transport"
 )
 
 // linkDetectionTime exceeds the time in which nodes notice a partition, and peerGrace.
@@ -199,5 +200,45 @@ func TestUploadRacingWithResolveIsNeverBothAcknowledgedAndRefused(t *testing.T) 
 		for index := range isAcknowledged {
 			assert.False(t, isAcknowledged[index] && isRefused[index], "chunk %d", index)
 		}
+	})
+}
+
+// East and west refuse. East's successor must not take europe's for a founder, although both are new.
+func TestNewStoresOfAMovedGroupAreNotFounders(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 6, func(t *testing.T, cluster *testCluster) {
+		client := cluster.newClient(east)
+		reference := client.makeReference(100)
+		cluster.nodes[europe].kill()
+		time.Sleep(linkDetectionTime)
+		cluster.nodes[west].requireDecision(reference, false)
+
+		cluster.partition("west")
+		cluster.nodes[east].kill()
+		cluster.moveGroups(east, cluster.nodes[3])
+		cluster.moveGroups(europe, cluster.nodes[5])
+		time.Sleep(linkDetectionTime)
+		require.ErrorIs(t, client.sendOnce(cluster.nodes[3], reference), chunk.ErrUnavailable)
+	})
+}
+
+// A denial by a replaced node and one by a lagging node would otherwise make a reader take a live chunk for collected.
+func TestDenialsUnderDifferentPlacementsDoNotProveAbsence(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 4, func(t *testing.T, cluster *testCluster) {
+		oldMap := cluster.clusterMap.Get()
+		cluster.moveGroups(east, cluster.nodes[3], cluster.nodes[east])
+		cluster.nodes[east].kill()
+		cluster.waitUntilHealthy()
+		client := cluster.newClient(east)
+		reference, err := chunk.ParseReference(client.makeReference(1))
+		require.NoError(t, err)
+		read := func(placementVersion uint64) error {
+			connection := client.pool.Get(cluster.nodes[europe].member.ID, transport.ClassSmallChunks)
+			_, err := chunk.ReadSpan(t.Context(), connection, reference, reference.FullSpan(), placementVersion)
+			return err
+		}
+		require.ErrorIs(t, read(oldMap.Version), chunk.ErrUnavailable)
+		require.ErrorIs(t, read(cluster.clusterMap.Get().Version), chunk.ErrNotFound)
 	})
 }

@@ -65,7 +65,8 @@ func (replica *replica) serveRead(stream grpc.ServerStream, request *chunkpb.Rea
 	}
 	defer replica.readBudget.release(span.Size())
 	content, err := replica.store.Read(reference, span)
-	if errors.Is(err, chunk.ErrNotFound) && !current.canDeny {
+	// Denials count only under one placement: a replaced node lacks what its successor acknowledged.
+	if errors.Is(err, chunk.ErrNotFound) && (!current.canDeny || current.placement.Version() != request.PlacementVersion) {
 		if state, _ := replica.store.GetState(reference.ID); state != chunkstore.StateDeleted {
 			return replica.makeUnknownError(reference.ID)
 		}
@@ -104,11 +105,13 @@ func (replica *replica) getHealth() *chunkpb.Health {
 	replica.state.Lock()
 	defer replica.state.Unlock()
 	self := replica.config.Node
-	health := &chunkpb.Health{Nodes: []*chunkpb.NodeHealth{{Node: uint32(self), IsReachable: true, Usage: replica.getUsageLocked(self)}}}
+	health := &chunkpb.Health{Nodes: []*chunkpb.NodeHealth{{
+		Node: uint32(self), IsReachable: true, Usage: replica.getUsageLocked(self), Readiness: replica.getReadinessLocked(),
+	}}}
 	for node, peer := range replica.state.peers {
 		roundTrip, _ := replica.config.Links.RoundTrip(node)
 		health.Nodes = append(health.Nodes, &chunkpb.NodeHealth{
-			Node: uint32(node), IsReachable: peer.isServing(), RoundTripNanoseconds: int64(roundTrip), Usage: peer.usage,
+			Node: uint32(node), IsReachable: peer.isServing(), RoundTripNanoseconds: int64(roundTrip), Usage: peer.usage, Readiness: peer.readiness,
 		})
 	}
 	return health

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/pb/chunkpb"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -62,6 +63,16 @@ func (replica *replica) evaluateGroupsLocked() {
 	}
 }
 
+func (replica *replica) getReadinessLocked() *chunkpb.Readiness {
+	readiness := &chunkpb.Readiness{MapVersion: replica.state.mapVersion}
+	for _, group := range replica.state.groups {
+		if !group.canAcknowledge && group.placement.IsAssigned(replica.config.Node) {
+			readiness.UnreadyGroups = append(readiness.UnreadyGroups, uint32(group.id))
+		}
+	}
+	return readiness
+}
+
 // recordLostState makes every group need a refill, durably. Whatever was lost
 // was lost before the store was opened, so once is enough.
 func (replica *replica) recordLostState(witness volume.NodeID) {
@@ -107,5 +118,5 @@ func (replica *replica) checkAcknowledgement(id chunk.ID, placementVersion uint6
 }
 
 func (replica *replica) makeUnknownError(id chunk.ID) error {
-	return fmt.Errorf("%w: node %d lacks %v and has not caught up with its group", chunk.ErrUnavailable, replica.config.Node, id)
+	return fmt.Errorf("%w: node %d lacks %v and has not caught up with its group, or has another placement of it", chunk.ErrUnavailable, replica.config.Node, id)
 }

@@ -289,3 +289,27 @@ func TestStalledSenderReleasesItsMemoryToAWaitingUpload(t *testing.T) {
 		require.ErrorIs(t, <-result, chunk.ErrUnavailable)
 	})
 }
+
+func TestWritersAvoidGroupsThatCannotAcknowledge(t *testing.T) {
+	t.Parallel()
+	for _, isWiped := range []bool{false, true} {
+		runCluster(t, 4, func(t *testing.T, cluster *testCluster) {
+			clients := []*testClient{cluster.newClient(east), cluster.newClient(europe)}
+			if isWiped {
+				cluster.moveFirstGroups(2, east, cluster.nodes[3])
+				cluster.waitUntilHealthy()
+			}
+			cluster.nodes[west].kill()
+			time.Sleep(15 * time.Second)
+			if isWiped {
+				cluster.nodes[3].restartOn(vfs.NewCrashableMem())
+				time.Sleep(15 * time.Second)
+			} else {
+				cluster.moveFirstGroups(2, east, cluster.nodes[3])
+			}
+			for _, client := range clients {
+				require.Equal(t, 1, countRoundTrips(70*time.Millisecond, func() { client.uploadChunks(30, 5000) }))
+			}
+		})
+	}
+}

@@ -111,14 +111,15 @@ func (store *Store) copyLiveRecords(id segmentID, limiter *rate.Limiter) error {
 		}
 		copies.Go(func() error {
 			defer window.Release(weight)
-			return ignoreLostRecord(store.copyRecord(found.reference))
+			return ignoreLostRecord(store.Rewrite(found.reference))
 		})
 		return nil
 	})
 	return errors.Join(copies.Wait(), err)
 }
 
-func (store *Store) copyRecord(reference chunk.Reference) error {
+// Rewrite verifies the stored copy of a chunk and appends it anew, which also clears a damaged mark.
+func (store *Store) Rewrite(reference chunk.Reference) error {
 	bytes, buffer := chunk.AllocateBuffer(int(getRecordSize(reference)))
 	defer buffer.Free()
 	if err := store.readContent(reference, reference.FullSpan(), bytes[recordHeaderSize:]); err != nil {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/internal/chunk"
 )
@@ -123,9 +124,7 @@ func (store *Store) replaySegment(start location, fileSize int64) error {
 		return err
 	}
 	tail := make([]byte, fileSize-start.offset)
-	_, err = file.ReadAt(tail, start.offset)
-	// After a process crash the tail may be readable and yet not synced.
-	if err := errors.Join(err, file.SyncData(), file.Close()); err != nil {
+	if err := errors.Join(readDurably(file, tail, start.offset), file.Close()); err != nil {
 		return err
 	}
 	return store.updateIndex(func(update *indexUpdate) error {
@@ -135,6 +134,21 @@ func (store *Store) replaySegment(start location, fileSize int64) error {
 			return err
 		})
 	})
+}
+
+// readDurably fills data with what the disk holds at offset. After a process crash the page cache may hold
+// more: dirty pages, and pages that Linux marked clean after a failed writeback, which no later sync reports.
+func readDurably(file vfs.File, data []byte, offset int64) error {
+	if err := file.SyncData(); err != nil {
+		return err
+	}
+	if file.Fd() != vfs.InvalidFd {
+		if err := unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED); err != nil {
+			return err
+		}
+	}
+	_, err := file.ReadAt(data, offset)
+	return err
 }
 
 // scanRecords visits the intact records in data, which begins at start. It skips torn and damaged ones.

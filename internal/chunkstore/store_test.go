@@ -279,6 +279,24 @@ func TestFailedWriteIsNotAcknowledged(t *testing.T) {
 	}
 }
 
+// A process crash keeps the page cache, and with it the record whose sync failed.
+func TestRecordOfAFailedSyncIsNotReplayed(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	store := openStore(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSyncData && strings.HasSuffix(operation.Path, segmentSuffix) {
+			return syscall.EIO
+		}
+		return nil
+	})))
+	reference, data := makeChunk(1, 1000)
+	require.ErrorIs(t, putData(store, reference, data, PurposeUpload), syscall.EIO)
+	crashedDisk := chunktest.CloneDisk(disk, 100, 0)
+	require.NoError(t, store.Close())
+	store = openStore(t, crashedDisk)
+	defer store.Close()
+	requireState(t, store, reference, StateAbsent)
+}
+
 func TestScrubMarksDamageAndPutRepairsIt(t *testing.T) {
 	disk := vfs.NewMem()
 	store := openStore(t, disk)

@@ -149,6 +149,8 @@ func (writer *segmentWriter) appendRequests(requests []*appendRequest, rejection
 		// After a failed sync the state of the file's pages is unknown, so nothing more may depend on it.
 		writer.store.config.Logger.Error("chunk write failed", "segment", at.segment, "error", writeErr)
 		writer.sealSegment()
+		// Its pages may stay readable without being on disk, so recovery must not replay them.
+		indexErr = errors.Join(indexErr, writer.store.Sync())
 	}
 	return errors.Join(writeErr, indexErr)
 }

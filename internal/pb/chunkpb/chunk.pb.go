@@ -121,12 +121,14 @@ func (*UploadReply) Descriptor() ([]byte, []int) {
 }
 
 type ReadRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reference     *metapb.ChunkReference `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
-	Offset        uint32                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	Length        uint32                 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Reference *metapb.ChunkReference `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
+	Offset    uint32                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length    uint32                 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	// The version of the group's placement that the caller uses. A node with another one never answers "absent".
+	PlacementVersion uint64 `protobuf:"varint,4,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -176,6 +178,13 @@ func (x *ReadRequest) GetOffset() uint32 {
 func (x *ReadRequest) GetLength() uint32 {
 	if x != nil {
 		return x.Length
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetPlacementVersion() uint64 {
+	if x != nil {
+		return x.PlacementVersion
 	}
 	return 0
 }
@@ -392,8 +401,10 @@ type NodeHealth struct {
 	IsReachable          bool                   `protobuf:"varint,2,opt,name=is_reachable,json=isReachable,proto3" json:"is_reachable,omitempty"`
 	RoundTripNanoseconds int64                  `protobuf:"varint,3,opt,name=round_trip_nanoseconds,json=roundTripNanoseconds,proto3" json:"round_trip_nanoseconds,omitempty"`
 	Usage                *Usage                 `protobuf:"bytes,4,opt,name=usage,proto3" json:"usage,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Absent until the node's current store has reported it.
+	Readiness     *Readiness `protobuf:"bytes,5,opt,name=readiness,proto3" json:"readiness,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeHealth) Reset() {
@@ -454,6 +465,67 @@ func (x *NodeHealth) GetUsage() *Usage {
 	return nil
 }
 
+func (x *NodeHealth) GetReadiness() *Readiness {
+	if x != nil {
+		return x.Readiness
+	}
+	return nil
+}
+
+// Readiness says in which of its groups a node can acknowledge uploads.
+type Readiness struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Later assignments are not covered.
+	MapVersion    uint64   `protobuf:"varint,1,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	UnreadyGroups []uint32 `protobuf:"varint,2,rep,packed,name=unready_groups,json=unreadyGroups,proto3" json:"unready_groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Readiness) Reset() {
+	*x = Readiness{}
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Readiness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Readiness) ProtoMessage() {}
+
+func (x *Readiness) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Readiness.ProtoReflect.Descriptor instead.
+func (*Readiness) Descriptor() ([]byte, []int) {
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Readiness) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
+func (x *Readiness) GetUnreadyGroups() []uint32 {
+	if x != nil {
+		return x.UnreadyGroups
+	}
+	return nil
+}
+
 // Usage is in bytes. Both sizes exclude the reserve that uploads cannot use.
 type Usage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -465,7 +537,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[9]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +549,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[9]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +562,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Usage) GetCapacity() uint64 {
@@ -517,7 +589,7 @@ type RefuseRequest struct {
 
 func (x *RefuseRequest) Reset() {
 	*x = RefuseRequest{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[10]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +601,7 @@ func (x *RefuseRequest) String() string {
 func (*RefuseRequest) ProtoMessage() {}
 
 func (x *RefuseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[10]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +614,7 @@ func (x *RefuseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseRequest.ProtoReflect.Descriptor instead.
 func (*RefuseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RefuseRequest) GetReference() *metapb.ChunkReference {
@@ -571,7 +643,7 @@ type RefuseReply struct {
 
 func (x *RefuseReply) Reset() {
 	*x = RefuseReply{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[11]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +655,7 @@ func (x *RefuseReply) String() string {
 func (*RefuseReply) ProtoMessage() {}
 
 func (x *RefuseReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[11]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +668,7 @@ func (x *RefuseReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseReply.ProtoReflect.Descriptor instead.
 func (*RefuseReply) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RefuseReply) GetIsPresent() bool {
@@ -624,7 +696,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[12]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +708,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[12]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +721,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RestoreRequest) GetReference() *metapb.ChunkReference {
@@ -674,7 +746,7 @@ type RestoreReply struct {
 
 func (x *RestoreReply) Reset() {
 	*x = RestoreReply{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[13]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +758,7 @@ func (x *RestoreReply) String() string {
 func (*RestoreReply) ProtoMessage() {}
 
 func (x *RestoreReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[13]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +771,7 @@ func (x *RestoreReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreReply.ProtoReflect.Descriptor instead.
 func (*RestoreReply) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{14}
 }
 
 type DeleteReply struct {
@@ -710,7 +782,7 @@ type DeleteReply struct {
 
 func (x *DeleteReply) Reset() {
 	*x = DeleteReply{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[14]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +794,7 @@ func (x *DeleteReply) String() string {
 func (*DeleteReply) ProtoMessage() {}
 
 func (x *DeleteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[14]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +807,7 @@ func (x *DeleteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteReply.ProtoReflect.Descriptor instead.
 func (*DeleteReply) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{15}
 }
 
 // Cursor is a position in one store's change log.
@@ -749,7 +821,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[15]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +833,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[15]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +846,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Cursor) GetEpoch() uint64 {
@@ -805,7 +877,7 @@ type ChangesRequest struct {
 
 func (x *ChangesRequest) Reset() {
 	*x = ChangesRequest{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[16]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +889,7 @@ func (x *ChangesRequest) String() string {
 func (*ChangesRequest) ProtoMessage() {}
 
 func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[16]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +902,7 @@ func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesRequest.ProtoReflect.Descriptor instead.
 func (*ChangesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChangesRequest) GetNode() uint32 {
@@ -873,7 +945,7 @@ type GroupCursor struct {
 
 func (x *GroupCursor) Reset() {
 	*x = GroupCursor{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[17]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +957,7 @@ func (x *GroupCursor) String() string {
 func (*GroupCursor) ProtoMessage() {}
 
 func (x *GroupCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[17]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +970,7 @@ func (x *GroupCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupCursor.ProtoReflect.Descriptor instead.
 func (*GroupCursor) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GroupCursor) GetGroup() uint32 {
@@ -929,14 +1001,15 @@ type ChangesReply struct {
 	Refusals []*Refusal      `protobuf:"bytes,2,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	Usage    *Usage          `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`
 	// A shard on the node has deleted data that the chunk stores still hold.
-	HasPendingGarbage bool `protobuf:"varint,4,opt,name=has_pending_garbage,json=hasPendingGarbage,proto3" json:"has_pending_garbage,omitempty"`
+	HasPendingGarbage bool       `protobuf:"varint,4,opt,name=has_pending_garbage,json=hasPendingGarbage,proto3" json:"has_pending_garbage,omitempty"`
+	Readiness         *Readiness `protobuf:"bytes,5,opt,name=readiness,proto3" json:"readiness,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ChangesReply) Reset() {
 	*x = ChangesReply{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[18]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1021,7 @@ func (x *ChangesReply) String() string {
 func (*ChangesReply) ProtoMessage() {}
 
 func (x *ChangesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[18]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1034,7 @@ func (x *ChangesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesReply.ProtoReflect.Descriptor instead.
 func (*ChangesReply) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChangesReply) GetGroups() []*GroupChanges {
@@ -992,6 +1065,13 @@ func (x *ChangesReply) GetHasPendingGarbage() bool {
 	return false
 }
 
+func (x *ChangesReply) GetReadiness() *Readiness {
+	if x != nil {
+		return x.Readiness
+	}
+	return nil
+}
+
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -1003,7 +1083,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[19]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1095,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[19]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1108,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Refusal) GetGroup() uint32 {
@@ -1072,7 +1152,7 @@ type GroupChanges struct {
 
 func (x *GroupChanges) Reset() {
 	*x = GroupChanges{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[20]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1164,7 @@ func (x *GroupChanges) String() string {
 func (*GroupChanges) ProtoMessage() {}
 
 func (x *GroupChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[20]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1177,7 @@ func (x *GroupChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChanges.ProtoReflect.Descriptor instead.
 func (*GroupChanges) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GroupChanges) GetIsPlacementDifferent() bool {
@@ -1159,7 +1239,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[21]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1251,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[21]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1264,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Change) GetReference() *metapb.ChunkReference {
@@ -1211,11 +1291,12 @@ const file_internal_pb_chunkpb_chunk_proto_rawDesc = "" +
 	"\treference\x18\x01 \x01(\v2\x19.kivo.meta.ChunkReferenceR\treference\x12-\n" +
 	"\x05token\x18\x02 \x01(\v2\x17.kivo.meta.SessionTokenR\x05token\x12+\n" +
 	"\x11placement_version\x18\x03 \x01(\x04R\x10placementVersion\"\r\n" +
-	"\vUploadReply\"v\n" +
+	"\vUploadReply\"\xa3\x01\n" +
 	"\vReadRequest\x127\n" +
 	"\treference\x18\x01 \x01(\v2\x19.kivo.meta.ChunkReferenceR\treference\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\rR\x06length\"\v\n" +
+	"\x06length\x18\x03 \x01(\rR\x06length\x12+\n" +
+	"\x11placement_version\x18\x04 \x01(\x04R\x10placementVersion\"\v\n" +
 	"\tReadReply\"J\n" +
 	"\rReferenceList\x129\n" +
 	"\n" +
@@ -1226,13 +1307,18 @@ const file_internal_pb_chunkpb_chunk_proto_rawDesc = "" +
 	"is_present\x18\x01 \x03(\bR\tisPresent\"\x0f\n" +
 	"\rHealthRequest\"6\n" +
 	"\x06Health\x12,\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x16.kivo.chunk.NodeHealthR\x05nodes\"\xa2\x01\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x16.kivo.chunk.NodeHealthR\x05nodes\"\xd7\x01\n" +
 	"\n" +
 	"NodeHealth\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12!\n" +
 	"\fis_reachable\x18\x02 \x01(\bR\visReachable\x124\n" +
 	"\x16round_trip_nanoseconds\x18\x03 \x01(\x03R\x14roundTripNanoseconds\x12'\n" +
-	"\x05usage\x18\x04 \x01(\v2\x11.kivo.chunk.UsageR\x05usage\"7\n" +
+	"\x05usage\x18\x04 \x01(\v2\x11.kivo.chunk.UsageR\x05usage\x123\n" +
+	"\treadiness\x18\x05 \x01(\v2\x15.kivo.chunk.ReadinessR\treadiness\"S\n" +
+	"\tReadiness\x12\x1f\n" +
+	"\vmap_version\x18\x01 \x01(\x04R\n" +
+	"mapVersion\x12%\n" +
+	"\x0eunready_groups\x18\x02 \x03(\rR\runreadyGroups\"7\n" +
 	"\x05Usage\x12\x1a\n" +
 	"\bcapacity\x18\x01 \x01(\x04R\bcapacity\x12\x12\n" +
 	"\x04free\x18\x02 \x01(\x04R\x04free\"u\n" +
@@ -1260,12 +1346,13 @@ const file_internal_pb_chunkpb_chunk_proto_rawDesc = "" +
 	"\vGroupCursor\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12+\n" +
 	"\x11placement_version\x18\x02 \x01(\x04R\x10placementVersion\x12*\n" +
-	"\x06cursor\x18\x03 \x01(\v2\x12.kivo.chunk.CursorR\x06cursor\"\xca\x01\n" +
+	"\x06cursor\x18\x03 \x01(\v2\x12.kivo.chunk.CursorR\x06cursor\"\xff\x01\n" +
 	"\fChangesReply\x120\n" +
 	"\x06groups\x18\x01 \x03(\v2\x18.kivo.chunk.GroupChangesR\x06groups\x12/\n" +
 	"\brefusals\x18\x02 \x03(\v2\x13.kivo.chunk.RefusalR\brefusals\x12'\n" +
 	"\x05usage\x18\x03 \x01(\v2\x11.kivo.chunk.UsageR\x05usage\x12.\n" +
-	"\x13has_pending_garbage\x18\x04 \x01(\bR\x11hasPendingGarbage\"S\n" +
+	"\x13has_pending_garbage\x18\x04 \x01(\bR\x11hasPendingGarbage\x123\n" +
+	"\treadiness\x18\x05 \x01(\v2\x15.kivo.chunk.ReadinessR\treadiness\"S\n" +
 	"\aRefusal\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x18\n" +
@@ -1307,7 +1394,7 @@ func file_internal_pb_chunkpb_chunk_proto_rawDescGZIP() []byte {
 	return file_internal_pb_chunkpb_chunk_proto_rawDescData
 }
 
-var file_internal_pb_chunkpb_chunk_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_pb_chunkpb_chunk_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_pb_chunkpb_chunk_proto_goTypes = []any{
 	(*UploadFrame)(nil),           // 0: kivo.chunk.UploadFrame
 	(*UploadReply)(nil),           // 1: kivo.chunk.UploadReply
@@ -1318,63 +1405,66 @@ var file_internal_pb_chunkpb_chunk_proto_goTypes = []any{
 	(*HealthRequest)(nil),         // 6: kivo.chunk.HealthRequest
 	(*Health)(nil),                // 7: kivo.chunk.Health
 	(*NodeHealth)(nil),            // 8: kivo.chunk.NodeHealth
-	(*Usage)(nil),                 // 9: kivo.chunk.Usage
-	(*RefuseRequest)(nil),         // 10: kivo.chunk.RefuseRequest
-	(*RefuseReply)(nil),           // 11: kivo.chunk.RefuseReply
-	(*RestoreRequest)(nil),        // 12: kivo.chunk.RestoreRequest
-	(*RestoreReply)(nil),          // 13: kivo.chunk.RestoreReply
-	(*DeleteReply)(nil),           // 14: kivo.chunk.DeleteReply
-	(*Cursor)(nil),                // 15: kivo.chunk.Cursor
-	(*ChangesRequest)(nil),        // 16: kivo.chunk.ChangesRequest
-	(*GroupCursor)(nil),           // 17: kivo.chunk.GroupCursor
-	(*ChangesReply)(nil),          // 18: kivo.chunk.ChangesReply
-	(*Refusal)(nil),               // 19: kivo.chunk.Refusal
-	(*GroupChanges)(nil),          // 20: kivo.chunk.GroupChanges
-	(*Change)(nil),                // 21: kivo.chunk.Change
-	(*metapb.ChunkReference)(nil), // 22: kivo.meta.ChunkReference
-	(*metapb.SessionToken)(nil),   // 23: kivo.meta.SessionToken
+	(*Readiness)(nil),             // 9: kivo.chunk.Readiness
+	(*Usage)(nil),                 // 10: kivo.chunk.Usage
+	(*RefuseRequest)(nil),         // 11: kivo.chunk.RefuseRequest
+	(*RefuseReply)(nil),           // 12: kivo.chunk.RefuseReply
+	(*RestoreRequest)(nil),        // 13: kivo.chunk.RestoreRequest
+	(*RestoreReply)(nil),          // 14: kivo.chunk.RestoreReply
+	(*DeleteReply)(nil),           // 15: kivo.chunk.DeleteReply
+	(*Cursor)(nil),                // 16: kivo.chunk.Cursor
+	(*ChangesRequest)(nil),        // 17: kivo.chunk.ChangesRequest
+	(*GroupCursor)(nil),           // 18: kivo.chunk.GroupCursor
+	(*ChangesReply)(nil),          // 19: kivo.chunk.ChangesReply
+	(*Refusal)(nil),               // 20: kivo.chunk.Refusal
+	(*GroupChanges)(nil),          // 21: kivo.chunk.GroupChanges
+	(*Change)(nil),                // 22: kivo.chunk.Change
+	(*metapb.ChunkReference)(nil), // 23: kivo.meta.ChunkReference
+	(*metapb.SessionToken)(nil),   // 24: kivo.meta.SessionToken
 }
 var file_internal_pb_chunkpb_chunk_proto_depIdxs = []int32{
-	22, // 0: kivo.chunk.UploadFrame.reference:type_name -> kivo.meta.ChunkReference
-	23, // 1: kivo.chunk.UploadFrame.token:type_name -> kivo.meta.SessionToken
-	22, // 2: kivo.chunk.ReadRequest.reference:type_name -> kivo.meta.ChunkReference
-	22, // 3: kivo.chunk.ReferenceList.references:type_name -> kivo.meta.ChunkReference
+	23, // 0: kivo.chunk.UploadFrame.reference:type_name -> kivo.meta.ChunkReference
+	24, // 1: kivo.chunk.UploadFrame.token:type_name -> kivo.meta.SessionToken
+	23, // 2: kivo.chunk.ReadRequest.reference:type_name -> kivo.meta.ChunkReference
+	23, // 3: kivo.chunk.ReferenceList.references:type_name -> kivo.meta.ChunkReference
 	8,  // 4: kivo.chunk.Health.nodes:type_name -> kivo.chunk.NodeHealth
-	9,  // 5: kivo.chunk.NodeHealth.usage:type_name -> kivo.chunk.Usage
-	22, // 6: kivo.chunk.RefuseRequest.reference:type_name -> kivo.meta.ChunkReference
-	22, // 7: kivo.chunk.RestoreRequest.reference:type_name -> kivo.meta.ChunkReference
-	17, // 8: kivo.chunk.ChangesRequest.groups:type_name -> kivo.chunk.GroupCursor
-	15, // 9: kivo.chunk.GroupCursor.cursor:type_name -> kivo.chunk.Cursor
-	20, // 10: kivo.chunk.ChangesReply.groups:type_name -> kivo.chunk.GroupChanges
-	19, // 11: kivo.chunk.ChangesReply.refusals:type_name -> kivo.chunk.Refusal
-	9,  // 12: kivo.chunk.ChangesReply.usage:type_name -> kivo.chunk.Usage
-	15, // 13: kivo.chunk.GroupChanges.requester_cursor:type_name -> kivo.chunk.Cursor
-	21, // 14: kivo.chunk.GroupChanges.changes:type_name -> kivo.chunk.Change
-	15, // 15: kivo.chunk.GroupChanges.next_cursor:type_name -> kivo.chunk.Cursor
-	22, // 16: kivo.chunk.Change.reference:type_name -> kivo.meta.ChunkReference
-	0,  // 17: kivo.chunk.Chunks.Upload:input_type -> kivo.chunk.UploadFrame
-	2,  // 18: kivo.chunk.Chunks.Read:input_type -> kivo.chunk.ReadRequest
-	4,  // 19: kivo.chunk.Chunks.Locate:input_type -> kivo.chunk.ReferenceList
-	6,  // 20: kivo.chunk.Chunks.GetHealth:input_type -> kivo.chunk.HealthRequest
-	0,  // 21: kivo.chunk.Replication.Put:input_type -> kivo.chunk.UploadFrame
-	10, // 22: kivo.chunk.Replication.Refuse:input_type -> kivo.chunk.RefuseRequest
-	12, // 23: kivo.chunk.Replication.Restore:input_type -> kivo.chunk.RestoreRequest
-	4,  // 24: kivo.chunk.Replication.Delete:input_type -> kivo.chunk.ReferenceList
-	16, // 25: kivo.chunk.Replication.ListChanges:input_type -> kivo.chunk.ChangesRequest
-	1,  // 26: kivo.chunk.Chunks.Upload:output_type -> kivo.chunk.UploadReply
-	3,  // 27: kivo.chunk.Chunks.Read:output_type -> kivo.chunk.ReadReply
-	5,  // 28: kivo.chunk.Chunks.Locate:output_type -> kivo.chunk.LocateReply
-	7,  // 29: kivo.chunk.Chunks.GetHealth:output_type -> kivo.chunk.Health
-	1,  // 30: kivo.chunk.Replication.Put:output_type -> kivo.chunk.UploadReply
-	11, // 31: kivo.chunk.Replication.Refuse:output_type -> kivo.chunk.RefuseReply
-	13, // 32: kivo.chunk.Replication.Restore:output_type -> kivo.chunk.RestoreReply
-	14, // 33: kivo.chunk.Replication.Delete:output_type -> kivo.chunk.DeleteReply
-	18, // 34: kivo.chunk.Replication.ListChanges:output_type -> kivo.chunk.ChangesReply
-	26, // [26:35] is the sub-list for method output_type
-	17, // [17:26] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	10, // 5: kivo.chunk.NodeHealth.usage:type_name -> kivo.chunk.Usage
+	9,  // 6: kivo.chunk.NodeHealth.readiness:type_name -> kivo.chunk.Readiness
+	23, // 7: kivo.chunk.RefuseRequest.reference:type_name -> kivo.meta.ChunkReference
+	23, // 8: kivo.chunk.RestoreRequest.reference:type_name -> kivo.meta.ChunkReference
+	18, // 9: kivo.chunk.ChangesRequest.groups:type_name -> kivo.chunk.GroupCursor
+	16, // 10: kivo.chunk.GroupCursor.cursor:type_name -> kivo.chunk.Cursor
+	21, // 11: kivo.chunk.ChangesReply.groups:type_name -> kivo.chunk.GroupChanges
+	20, // 12: kivo.chunk.ChangesReply.refusals:type_name -> kivo.chunk.Refusal
+	10, // 13: kivo.chunk.ChangesReply.usage:type_name -> kivo.chunk.Usage
+	9,  // 14: kivo.chunk.ChangesReply.readiness:type_name -> kivo.chunk.Readiness
+	16, // 15: kivo.chunk.GroupChanges.requester_cursor:type_name -> kivo.chunk.Cursor
+	22, // 16: kivo.chunk.GroupChanges.changes:type_name -> kivo.chunk.Change
+	16, // 17: kivo.chunk.GroupChanges.next_cursor:type_name -> kivo.chunk.Cursor
+	23, // 18: kivo.chunk.Change.reference:type_name -> kivo.meta.ChunkReference
+	0,  // 19: kivo.chunk.Chunks.Upload:input_type -> kivo.chunk.UploadFrame
+	2,  // 20: kivo.chunk.Chunks.Read:input_type -> kivo.chunk.ReadRequest
+	4,  // 21: kivo.chunk.Chunks.Locate:input_type -> kivo.chunk.ReferenceList
+	6,  // 22: kivo.chunk.Chunks.GetHealth:input_type -> kivo.chunk.HealthRequest
+	0,  // 23: kivo.chunk.Replication.Put:input_type -> kivo.chunk.UploadFrame
+	11, // 24: kivo.chunk.Replication.Refuse:input_type -> kivo.chunk.RefuseRequest
+	13, // 25: kivo.chunk.Replication.Restore:input_type -> kivo.chunk.RestoreRequest
+	4,  // 26: kivo.chunk.Replication.Delete:input_type -> kivo.chunk.ReferenceList
+	17, // 27: kivo.chunk.Replication.ListChanges:input_type -> kivo.chunk.ChangesRequest
+	1,  // 28: kivo.chunk.Chunks.Upload:output_type -> kivo.chunk.UploadReply
+	3,  // 29: kivo.chunk.Chunks.Read:output_type -> kivo.chunk.ReadReply
+	5,  // 30: kivo.chunk.Chunks.Locate:output_type -> kivo.chunk.LocateReply
+	7,  // 31: kivo.chunk.Chunks.GetHealth:output_type -> kivo.chunk.Health
+	1,  // 32: kivo.chunk.Replication.Put:output_type -> kivo.chunk.UploadReply
+	12, // 33: kivo.chunk.Replication.Refuse:output_type -> kivo.chunk.RefuseReply
+	14, // 34: kivo.chunk.Replication.Restore:output_type -> kivo.chunk.RestoreReply
+	15, // 35: kivo.chunk.Replication.Delete:output_type -> kivo.chunk.DeleteReply
+	19, // 36: kivo.chunk.Replication.ListChanges:output_type -> kivo.chunk.ChangesReply
+	28, // [28:37] is the sub-list for method output_type
+	19, // [19:28] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_chunkpb_chunk_proto_init() }
@@ -1388,7 +1478,7 @@ func file_internal_pb_chunkpb_chunk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_chunkpb_chunk_proto_rawDesc), len(file_internal_pb_chunkpb_chunk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
