@@ -180,5 +180,6 @@ func TestRollingRestartFailsNoCall(t *testing.T) {
 			cluster.WaitUntilHealthy()
 		}
 		load.verifyAfterLossOf("west")
+		require.Less(t, load.slowestSave, volume.LeaseTerm, "a save waited for the lease of a stopped node to expire")
 	})
 }

@@ -66,18 +66,24 @@ func (replica *Replica) Barrier(ctx context.Context) error {
 	return err
 }
 
+// maxResignationElectionTime is how long Resign waits for a leader. It outlasts a transfer or an election, but not a lost quorum.
+const maxResignationElectionTime = 1500 * time.Millisecond
+
 // Resign stops serving clients, and ends the region lease as soon as their subleases have run out.
 // It returns when that is done or ctx ends. Without it, the other regions wait a lease term for a stopped node.
 func (replica *Replica) Resign(ctx context.Context) {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
-	for {
+	for leaderSeenTime := time.Now(); ; {
 		var isHolding bool
 		if err := replica.withState(func() {
 			replica.isStopping = true
 			replica.maintainRegionLease(time.Now())
-			isHolding = replica.holdsGeneration() && replica.role.Leader != 0
-		}); err != nil || !isHolding {
+			isHolding = replica.holdsGeneration() || replica.regionLease.isProposing // A join may still apply.
+			if replica.role.Leader != 0 {
+				leaderSeenTime = time.Now()
+			}
+		}); err != nil || !isHolding || time.Since(leaderSeenTime) > maxResignationElectionTime {
 			return
 		}
 		select {
