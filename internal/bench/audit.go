@@ -16,8 +16,8 @@ import (
 
 const (
 	auditConcurrency = 256
-	// auditOperation labels failures of the audit.
-	auditOperation operation = "audit"
+	// auditLabel stands for the region in the failures of the audit.
+	auditLabel = "audit"
 )
 
 type receiptKind uint8
@@ -41,6 +41,7 @@ type receipt struct {
 // auditor checks receipts through new sessions, or through the mounts. It takes
 // the targets in turn, so most changes are read from a region that did not make them.
 type auditor struct {
+	ctx     context.Context
 	root    string
 	volumes []fileSystem
 	group   errgroup.Group
@@ -51,17 +52,9 @@ type auditor struct {
 	result *Result
 }
 
-func auditReceipts(ctx context.Context, config *Config, receipts []receipt, result *Result) (err error) {
-	a := &auditor{root: config.getRoot(), result: result}
+func auditReceipts(ctx context.Context, config *Config, volumes []fileSystem, receipts []receipt, result *Result) {
+	a := &auditor{ctx: ctx, root: config.getRoot(), volumes: volumes, result: result}
 	a.group.SetLimit(auditConcurrency)
-	for _, targets := range config.groupTargets() {
-		volume, connectErr := connect(ctx, targets[len(targets)-1], config.Host)
-		if connectErr != nil {
-			return connectErr
-		}
-		defer func() { err = errors.Join(err, volume.Close()) }()
-		a.volumes = append(a.volumes, volume)
-	}
 	byKind := make(map[receiptKind][]receipt)
 	for _, acknowledged := range receipts {
 		byKind[acknowledged.Kind] = append(byKind[acknowledged.Kind], acknowledged)
@@ -77,18 +70,25 @@ func auditReceipts(ctx context.Context, config *Config, receipts []receipt, resu
 		})
 	}
 	a.startCheck(func(volume fileSystem) error { return a.checkSpool(volume, byKind[deliveredJob], byKind[claimedJob]) })
-	result.AuditedCount = len(receipts)
-	return errors.Join(a.group.Wait(), ctx.Err())
+	_ = a.group.Wait() // Checks report to result.
+	if ctx.Err() != nil {
+		result.addFailure(auditLabel, newFailure(fmt.Errorf("the run was interrupted before all %d changes were read back", len(receipts))))
+	} else {
+		result.AuditedCount = len(receipts)
+	}
 }
 
 func (a *auditor) startCheck(check func(fileSystem) error) {
+	if a.ctx.Err() != nil {
+		return
+	}
 	volume := a.volumes[a.checkCount%len(a.volumes)]
 	a.checkCount++
 	a.group.Go(func() error {
-		if err := check(volume); err != nil {
+		if err := check(volume); err != nil && a.ctx.Err() == nil {
 			a.mutex.Lock()
 			defer a.mutex.Unlock()
-			a.result.addFailure(newFailure(auditOperation, fmt.Errorf("audit: %w", err)))
+			a.result.addFailure(auditLabel, newFailure(fmt.Errorf("audit: %w", err)))
 		}
 		return nil
 	})

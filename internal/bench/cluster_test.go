@@ -21,7 +21,7 @@ func runBenchmark(t *testing.T, cluster *devtest.Cluster, arguments ...string) {
 	var result bench.Result
 	require.NoError(t, json.Unmarshal([]byte(cluster.Run(append(common, arguments...)...)), &result))
 	require.Positive(t, result.AuditedCount, arguments)
-	require.Positive(t, result.ServerRates["write"], arguments)
+	require.Positive(t, result.GetServerRates()["write"], arguments)
 }
 
 func TestManyClientsShareASpoolAndSync(t *testing.T) {

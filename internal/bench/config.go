@@ -16,10 +16,12 @@ import (
 
 // Limits of a Config.
 const (
-	MaxClientCount = 10_000
-	MaxConcurrency = 10_000
-	MaxFileSize    = 1 << 40
-	MaxRate        = 10_000_000
+	MaxClientCount     = 10_000
+	MaxConcurrency     = 10_000
+	MaxFileSize        = 1 << 40
+	MaxRate            = 10_000_000
+	MaxCachedFileCount = 1_000_000
+	MaxHeldLockCount   = 1000
 )
 
 // Target is one way to reach the volume: a mount, or else a client configuration for the Go API.
@@ -56,7 +58,13 @@ type Config struct {
 	Rotation time.Duration
 	// Lifetime, if not 0, is the mean time after which a client process is replaced.
 	Lifetime time.Duration
-	Network  Network
+	// MountDirectory, if set, gives each client process a mount of its own below it, from the ConfigPath of its target.
+	MountDirectory string
+	// MountCommand is "kivo mount", without the flags that differ between mounts.
+	MountCommand []string
+	// Each client reads CachedFileCount shared files before its first request, and holds HeldLockCount locks until it leaves.
+	CachedFileCount, HeldLockCount int
+	Network                        Network
 	// MetricsURLs are the nodes' Prometheus endpoints, from which server requests are counted.
 	MetricsURLs []string
 	Seed        uint64
@@ -84,10 +92,13 @@ func (c *Config) Validate() error {
 	require(min(c.Warmup, c.Rotation, c.Lifetime) >= 0, "warm-up, rotation and lifetime must not be negative")
 	require(c.FileSize >= 0 && c.FileSize <= MaxFileSize, "file size is %d: expected at most %d", c.FileSize, MaxFileSize)
 	require(c.DeleteShare >= 0 && c.DeleteShare <= 1, "delete share is %v: expected 0 to 1", c.DeleteShare)
+	require(c.CachedFileCount >= 0 && c.CachedFileCount <= MaxCachedFileCount, "%d cached files: expected 0 to %d", c.CachedFileCount, MaxCachedFileCount)
+	require(c.HeldLockCount >= 0 && c.HeldLockCount <= MaxHeldLockCount, "%d held locks: expected 0 to %d", c.HeldLockCount, MaxHeldLockCount)
 	for _, name := range []string{c.RunID, c.Host} {
 		require(name != "" && !strings.ContainsAny(name, "/+") && name[0] != '.', "run ID or host is %q: expected a file name without '+' or a leading '.'", name)
 	}
 	for _, target := range c.Targets {
+		require(c.MountDirectory == "" || target.ConfigPath != "", "a mount directory needs a client configuration, not the mount %s", target.MountPath)
 		require(slices.Contains(c.Network.listRegions(), target.Region), "region %q has no round-trip time; known regions are %v", target.Region, c.Network.listRegions())
 	}
 	return errors.Join(errs...)

@@ -2,17 +2,13 @@ package bench
 
 import (
 	"context"
-	"encoding/gob"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"math/rand/v2"
-	"os"
-	"os/exec"
 	"path"
+	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -22,14 +18,19 @@ import (
 const (
 	// killShare of the departures of client processes are by SIGKILL.
 	killShare = 0.1
-	// exitTimeout is the time after the end of the run at which a client process counts as hung.
-	exitTimeout = drainTimeout + time.Minute
+	// joinRetryDelay follows a failed start of a process that replaces another.
+	joinRetryDelay = time.Second
+	// metricsLabel stands for the region in failures to read the metrics of a node.
+	metricsLabel = "metrics"
+	// imageReaderCount other processes of the region are told of each new image.
+	imageReaderCount = 3
 )
 
 type coordinator struct {
 	config *Config
 	// command starts a process that calls RunClientProcess.
 	command []string
+	mounter mounter
 
 	connected sync.WaitGroup
 	started   chan struct{}
@@ -40,64 +41,92 @@ type coordinator struct {
 	receipts []receipt
 }
 
+// processSlot is filled by one client process after another.
+type processSlot struct {
+	assignment
+	// peers holds the slots of the same region, this one included.
+	peers []*processSlot
+	// observer belongs to none of the clients.
+	observer fileSystem
+	// unannouncedImages is guarded by coordinator.mutex.
+	unannouncedImages []string
+}
+
+func (s *processSlot) getRegion() string { return s.Targets[0].Region }
+
 // Run performs this host's part of a run. command starts a process that calls RunClientProcess.
+// Once the load has started it returns a result, also under overload and when ctx ends; the result counts what failed.
 func Run(ctx context.Context, config *Config, command []string) (*Result, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
-	if err := prepareVolume(ctx, config); err != nil {
-		return nil, fmt.Errorf("creating the directories of the run: %w", err)
-	}
-	c := &coordinator{config: config, command: command, started: make(chan struct{}), result: newResult(config)}
-	group, running := errgroup.WithContext(ctx)
+	c := &coordinator{config: config, command: command, mounter: mounter{config: config}, started: make(chan struct{}), result: newResult(config)}
+	var slots []*processSlot
+	var observers []fileSystem
 	for _, targets := range config.groupTargets() {
-		for processIndex := range config.ProcessCount {
-			assigned := assignment{Config: config, Name: fmt.Sprintf("%s-%s-%d", config.Host, targets[0].Region, processIndex)}
-			for clientIndex := processIndex; clientIndex < config.ClientCount; clientIndex += config.ProcessCount {
-				assigned.Targets = append(assigned.Targets, targets[clientIndex%len(targets)])
-			}
-			c.connected.Add(1)
-			group.Go(func() error { return c.runSuccessiveProcesses(running, assigned) })
+		observer, err := connect(ctx, targets[len(targets)-1], config.Host)
+		if err != nil {
+			return nil, err
 		}
+		defer observer.Close()
+		if err := prepareRegion(observer, config, targets[0].Region); err != nil {
+			return nil, fmt.Errorf("creating the directories of the run: %w", err)
+		}
+		slots, observers = append(slots, createSlots(config, targets, observer)...), append(observers, observer)
 	}
-	c.connected.Wait()
-	startErr := c.openWindow()
-	var serverRates map[string]float64
-	group.Go(func() (err error) {
-		if startErr == nil {
-			serverRates, err = measureServerRates(running, config.MetricsURLs, c.window.RunStart.Add(config.Warmup), c.window.End)
-		}
-		return errors.Join(startErr, err)
-	})
-	if err := errors.Join(group.Wait(), ctx.Err()); err != nil {
+	if err := c.runLoad(ctx, slots); err != nil {
 		return nil, err
 	}
-	c.result.ServerRates = serverRates
 	slog.Info("reading back what was saved", "receipt_count", len(c.receipts))
-	if err := auditReceipts(ctx, config, c.receipts, c.result); err != nil {
-		return nil, err
-	}
+	auditReceipts(ctx, config, observers, c.receipts, c.result)
 	return c.result, c.result.summarize()
 }
 
-func prepareVolume(ctx context.Context, config *Config) error {
-	for _, targets := range config.groupTargets() {
-		region := targets[0].Region
-		volume, err := connect(ctx, targets[0], config.Host)
-		if err != nil {
-			return err
-		}
-		err = createDirectories(volume, config.getRoot(), []string{
-			path.Join(region, "clients"), uploadDirectory, spoolTemporary, spoolQueue, spoolClaimed, path.Dir(sharedAppendFile),
-		})
-		if prepare := workloads[config.Workload].prepare; err == nil && prepare != nil {
-			err = prepare(volume, config.getRoot(), region)
-		}
-		if err := errors.Join(err, volume.Close()); err != nil {
-			return err
-		}
+func prepareRegion(volume fileSystem, config *Config, region string) error {
+	err := createDirectories(volume, config.getRoot(), []string{
+		path.Join(region, "clients"), uploadDirectory, spoolTemporary, spoolQueue, spoolClaimed, path.Dir(sharedAppendFile),
+	})
+	if prepare := workloads[config.Workload].prepare; err == nil && prepare != nil {
+		err = prepare(volume, config.getRoot(), region)
 	}
-	return nil
+	if err != nil {
+		return err
+	}
+	return prepareLibrary(volume, config)
+}
+
+func createSlots(config *Config, targets []Target, observer fileSystem) []*processSlot {
+	slots := make([]*processSlot, config.ProcessCount)
+	for index := range slots {
+		slot := &processSlot{peers: slots, observer: observer}
+		slot.assignment = assignment{Config: config, Name: fmt.Sprintf("%s-%s-%d", config.Host, targets[0].Region, index)}
+		for clientIndex := index; clientIndex < config.ClientCount; clientIndex += config.ProcessCount {
+			slot.Targets = append(slot.Targets, targets[clientIndex%len(targets)])
+		}
+		slots[index] = slot
+	}
+	return slots
+}
+
+// runLoad returns when all processes have exited. It fails only if the load could not start.
+func (c *coordinator) runLoad(ctx context.Context, slots []*processSlot) error {
+	group, running := errgroup.WithContext(ctx)
+	c.connected.Add(len(slots))
+	for _, slot := range slots {
+		group.Go(func() error { return c.runSuccessiveProcesses(running, slot) })
+	}
+	c.connected.Wait()
+	startErr := errors.Join(running.Err(), c.openWindow())
+	group.Go(func() error { return startErr })
+	for _, url := range c.config.MetricsURLs {
+		group.Go(func() error {
+			growth, err := measureNodeCounters(running, url, c.window.RunStart.Add(c.config.Warmup), c.window.End)
+			c.updateResult(func(result *Result) { result.NodeCounters.add(growth) })
+			c.addFailure(metricsLabel, err)
+			return nil
+		})
+	}
+	return group.Wait()
 }
 
 func (c *coordinator) openWindow() error {
@@ -115,111 +144,107 @@ func (c *coordinator) openWindow() error {
 	return nil
 }
 
-// runSuccessiveProcesses keeps one process running for the clients of assigned.
-func (c *coordinator) runSuccessiveProcesses(ctx context.Context, assigned assignment) error {
-	random := rand.New(rand.NewPCG(c.config.Seed, xxh3.HashString(assigned.Name)))
-	reportConnected := sync.OnceFunc(c.connected.Done)
-	defer reportConnected()
-	var readers errgroup.Group
-	for generation, name := 0, assigned.Name; ; generation++ {
-		assigned.Name = fmt.Sprintf("%s-%d", name, generation)
-		process, err := startClientProcess(c.command, assigned)
-		if err != nil {
-			return errors.Join(err, readers.Wait())
+// runSuccessiveProcesses keeps one process running in slot. It fails only if the first one does not start.
+func (c *coordinator) runSuccessiveProcesses(ctx context.Context, slot *processSlot) error {
+	random := rand.New(rand.NewPCG(c.config.Seed, xxh3.HashString(slot.Name)))
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	for generation := 0; generation == 0 || (ctx.Err() == nil && time.Now().Before(c.window.End)); generation++ {
+		assigned := slot.assignment
+		assigned.Name = fmt.Sprintf("%s-%d", slot.Name, generation)
+		process, mount, err := c.startProcess(ctx, assigned)
+		if generation == 0 {
+			if c.connected.Done(); err != nil {
+				return err
+			}
+			<-c.started
+		} else if err != nil {
+			c.addFailure(slot.getRegion(), err)
+			sleepUntil(ctx, time.Now().Add(joinRetryDelay))
+			continue
 		}
-		reportConnected()
-		<-c.started
-		readers.Go(func() error {
-			return process.readBatches(c.window, func(received batch) { c.addBatch(assigned.Targets[0].Region, received) })
+		readers.Go(func() {
+			c.addFailure(slot.getRegion(), process.readBatches(c.window, func(received batch) announcement { return c.addBatch(slot, received) }))
+			c.addFailure(slot.getRegion(), c.removeMount(ctx, mount))
 		})
 
 		departure := time.Now().Add(time.Duration(random.ExpFloat64() * float64(c.config.Lifetime)))
-		if c.config.Lifetime == 0 || departure.After(c.window.End) {
-			defer context.AfterFunc(ctx, process.stop)()
-			return readers.Wait()
+		isLast := c.config.Lifetime == 0 || departure.After(c.window.End)
+		if isLast {
+			departure = c.window.End
 		}
-		isOnTime := sleepUntil(ctx, departure)
-		isKilled := isOnTime && random.Float64() < killShare
-		if isKilled {
-			process.kill(nil)
+		if sleepUntil(ctx, departure) {
+			c.addFailure(slot.getRegion(), checkHeldLocks(slot.observer, assigned))
 		}
-		process.stop()
-		if !isOnTime {
-			return readers.Wait()
+		if !isLast && ctx.Err() == nil {
+			isKilled := random.Float64() < killShare
+			if isKilled {
+				process.kill(nil)
+			}
+			c.updateResult(func(result *Result) { result.addDeparture(isKilled) })
 		}
-		c.countDeparture(isKilled)
+		if process.stop(); isLast {
+			break
+		}
+	}
+	return nil
+}
+
+// startProcess returns a nil mount unless the process has its own.
+func (c *coordinator) startProcess(ctx context.Context, assigned assignment) (process *clientProcess, mount *mountProcess, err error) {
+	if c.config.MountDirectory != "" {
+		if mount, err = c.mounter.startMount(ctx, assigned.Targets[0], assigned.Name); err != nil {
+			return nil, nil, err
+		}
+		assigned.Targets = slices.Repeat([]Target{{Region: assigned.Targets[0].Region, MountPath: mount.path}}, len(assigned.Targets))
+	}
+	if process, err = startClientProcess(ctx, c.command, assigned); err != nil {
+		return nil, nil, errors.Join(err, c.removeMount(ctx, mount))
+	}
+	return process, mount, nil
+}
+
+// removeMount adds the counters of mount to the result, and unmounts it.
+func (c *coordinator) removeMount(ctx context.Context, mount *mountProcess) error {
+	if mount == nil {
+		return nil
+	}
+	counters, err := mount.scrapeCounters(context.WithoutCancel(ctx))
+	c.updateResult(func(result *Result) {
+		result.MountCounters.add(counters)
+		result.MaxMountCounters.keepMaximum(counters)
+	})
+	return errors.Join(err, mount.unmount())
+}
+
+func (c *coordinator) updateResult(change func(*Result)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	change(c.result)
+}
+
+// addFailure counts err, unless it is nil.
+func (c *coordinator) addFailure(region string, err error) {
+	if err != nil {
+		c.updateResult(func(result *Result) { result.addFailure(region, newFailure(err)) })
 	}
 }
 
-func (c *coordinator) addBatch(region string, received batch) {
+// addBatch returns the images that other processes have saved for this one to read.
+func (c *coordinator) addBatch(slot *processSlot, received batch) (reply announcement) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.receipts = append(c.receipts, received.Receipts...)
-	c.result.addBatch(c.config, region, received)
-}
-
-func (c *coordinator) countDeparture(isKilled bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.result.DepartureCount++
-	if isKilled {
-		c.result.KillCount++
-	}
-}
-
-type clientProcess struct {
-	name    string
-	command *exec.Cmd
-	input   io.Closer
-	encoder *gob.Encoder
-	decoder *gob.Decoder
-	// killed ends when kill is called. Its cause is context.Canceled unless the kill was a failure.
-	killed context.Context
-	kill   context.CancelCauseFunc
-}
-
-// startClientProcess returns when the process has connected its clients.
-func startClientProcess(command []string, assigned assignment) (*clientProcess, error) {
-	process := &clientProcess{name: assigned.Name}
-	process.killed, process.kill = context.WithCancelCause(context.Background())
-	process.command = exec.CommandContext(process.killed, command[0], command[1:]...)
-	process.command.Stderr, process.command.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Setpgid: true}
-	input, inputErr := process.command.StdinPipe()
-	output, outputErr := process.command.StdoutPipe()
-	if err := errors.Join(inputErr, outputErr); err != nil {
-		return nil, err
-	}
-	if err := process.command.Start(); err != nil {
-		return nil, err
-	}
-	process.input, process.encoder, process.decoder = input, gob.NewEncoder(input), gob.NewDecoder(output)
-	if err := errors.Join(process.encoder.Encode(assigned), process.decoder.Decode(&batch{})); err != nil {
-		process.stop()
-		return nil, fmt.Errorf("client process %s did not connect: %w", assigned.Name, errors.Join(process.command.Wait(), err))
-	}
-	return process, nil
-}
-
-// stop makes the process finish its requests and exit.
-func (p *clientProcess) stop() { _ = p.input.Close() }
-
-// readBatches starts the load and returns when the process has exited.
-func (p *clientProcess) readBatches(period window, handle func(batch)) error {
-	watchdog := time.AfterFunc(time.Until(period.End)+exitTimeout, func() {
-		p.kill(fmt.Errorf("client process %s had requests in progress %v after the end of the run", p.name, exitTimeout))
-	})
-	defer watchdog.Stop()
-	for err := p.encoder.Encode(period); err == nil; {
-		var received batch
-		if err = p.decoder.Decode(&received); err == nil {
-			handle(received)
+	c.result.addBatch(c.config, slot.getRegion(), received)
+	for _, image := range received.Images {
+		first := xxh3.HashString(image)
+		for offset := range uint64(min(imageReaderCount, len(slot.peers))) {
+			reader := slot.peers[(first+offset)%uint64(len(slot.peers))]
+			if reader != slot && len(reader.unannouncedImages) < recentImageCount {
+				reader.unannouncedImages = append(reader.unannouncedImages, image)
+			}
 		}
 	}
-	err := p.command.Wait()
-	if cause := context.Cause(p.killed); errors.Is(cause, context.Canceled) {
-		return nil
-	} else if cause != nil || err == nil {
-		return cause
-	}
-	return fmt.Errorf("client process %s: %w", p.name, err)
+	reply.Images, slot.unannouncedImages = slot.unannouncedImages, nil
+	return reply
 }

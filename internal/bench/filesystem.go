@@ -23,8 +23,8 @@ type file interface {
 	io.WriteCloser
 	io.WriterAt
 	Sync() error
-	// Lock waits for an exclusive lock on the whole file. Close releases it.
-	Lock() error
+	// Lock takes an exclusive lock on the whole file. Unless isBlocking, a conflict is EAGAIN. Close releases the lock.
+	Lock(isBlocking bool) error
 }
 
 // fileSystem is the part of a volume's interface that the workloads use. Names are relative to its root.
@@ -83,9 +83,13 @@ func (mountFileSystem) Close() error                 { return nil }
 
 type mountFile struct{ *os.File }
 
-func (f mountFile) Lock() error {
+func (f mountFile) Lock(isBlocking bool) error {
+	mode := unix.LOCK_EX
+	if !isBlocking {
+		mode |= unix.LOCK_NB
+	}
 	for {
-		if err := unix.Flock(int(f.Fd()), unix.LOCK_EX); !errors.Is(err, unix.EINTR) {
+		if err := unix.Flock(int(f.Fd()), mode); !errors.Is(err, unix.EINTR) {
 			return os.NewSyscallError("flock", err)
 		}
 	}
@@ -123,8 +127,8 @@ type apiFile struct {
 	ctx context.Context
 }
 
-func (f apiFile) Lock() error {
-	return f.Handle().SetLock(f.ctx, client.Lock{Kind: client.LockKindFlock, Owner: rand.Uint64(), Mode: client.LockModeExclusive}, true)
+func (f apiFile) Lock(isBlocking bool) error {
+	return f.Handle().SetLock(f.ctx, client.Lock{Kind: client.LockKindFlock, Owner: rand.Uint64(), Mode: client.LockModeExclusive}, isBlocking)
 }
 
 // useFile opens name, calls use and closes the file.

@@ -59,7 +59,7 @@ func (f floor) compute(config *Config, region string) time.Duration {
 	if f.isCreate && config.IsExclusive {
 		f.commitCount++
 	}
-	if config.Targets[0].MountPath == "" {
+	if config.Targets[0].MountPath == "" && config.MountDirectory == "" {
 		f.sharedLookupCount = 0 // Only the kernel must look a name up first.
 	}
 	links := config.Network[region]

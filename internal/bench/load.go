@@ -37,6 +37,7 @@ type loadClient struct {
 	ownDirectory string
 	idleFiles    chan *openFile
 	queuedJobs   chan string
+	lockedFiles  []file
 
 	window   window
 	slots    chan struct{}
@@ -50,23 +51,30 @@ func newLoadClient(ctx context.Context, config *Config, name string, target Targ
 	}
 	client := &loadClient{
 		config: config, name: name, target: target, volume: volume, reporter: reporter, images: images,
-		ownDirectory: path.Join(target.Region, "clients", name),
+		ownDirectory: getOwnDirectory(target.Region, name),
 		idleFiles:    make(chan *openFile, config.Concurrency),
 		queuedJobs:   make(chan string, maxQueuedJobs),
 		slots:        make(chan struct{}, config.Concurrency),
 	}
-	if err := volume.MkdirAll(client.getPath(client.ownDirectory)); err != nil {
+	if err = volume.MkdirAll(client.getPath(client.ownDirectory)); err == nil {
+		err = errors.Join(client.fillCache(), client.acquireHeldLocks())
+	}
+	if err != nil {
 		return nil, errors.Join(err, volume.Close())
 	}
 	return client, nil
+}
+
+func getOwnDirectory(region, clientName string) string {
+	return path.Join(region, "clients", clientName)
 }
 
 func (c *Config) getRoot() string { return path.Join("bench", c.RunID) }
 
 func (c *loadClient) getPath(name string) string { return "bench/" + c.config.RunID + "/" + name }
 
-// run issues requests with Poisson arrivals until the window ends or ctx does.
-func (c *loadClient) run(ctx context.Context, window window) error {
+// run issues requests with Poisson arrivals until the window ends or ctx does. It keeps its locks until stopped is closed.
+func (c *loadClient) run(ctx context.Context, window window, stopped <-chan struct{}) error {
 	c.window = window
 	random := rand.New(rand.NewPCG(c.config.Seed, xxh3.HashString(c.name)))
 	rate := c.config.Rate / float64(c.config.ClientCount)
@@ -91,6 +99,8 @@ func (c *loadClient) run(ctx context.Context, window window) error {
 		next.start(workloads[c.config.Workload].chooseRequest(random))
 	}
 	c.requests.Wait()
+	<-stopped
+	c.releaseHeldLocks()
 	var err error
 	for len(c.idleFiles) > 0 {
 		err = errors.Join(err, (<-c.idleFiles).Close())
@@ -156,7 +166,7 @@ func (r *request) measure(kind operation, byteCount int64, run func() error) boo
 	err := run()
 	end := time.Now()
 	if err != nil {
-		r.reporter.addFailure(kind, fmt.Errorf("%s by %s: %w", kind, r.name, err))
+		r.reporter.addFailure(fmt.Errorf("%s by %s: %w", kind, r.name, err))
 	} else {
 		r.reporter.addSample(sample{Operation: kind, Due: r.due.Sub(r.window.RunStart), Latency: end.Sub(r.due), ByteCount: byteCount})
 	}

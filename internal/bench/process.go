@@ -15,14 +15,19 @@ import (
 // reportInterval bounds the samples that are lost when a process is killed.
 const reportInterval = 250 * time.Millisecond
 
-// A client process reads an assignment, connects, and writes an empty batch. It
-// then reads a window and writes batches until that ends or its input does.
+// A client process reads an assignment, connects, and writes an empty batch. It then reads a window, and
+// writes batches and reads announcements until its input has ended and its requests have.
 type assignment struct {
 	Config *Config
 	Name   string
 	// Targets holds one target per client, all in one region.
 	Targets []Target
 }
+
+func (a assignment) getClientName(index int) string { return fmt.Sprintf("%s-%d", a.Name, index) }
+
+// announcement names images that other processes have saved.
+type announcement struct{ Images []string }
 
 type sample struct {
 	Operation operation
@@ -32,19 +37,19 @@ type sample struct {
 }
 
 type failure struct {
-	Operation     operation
 	Message       string
 	IsWrongAnswer bool
 }
 
-func newFailure(kind operation, err error) failure {
-	return failure{Operation: kind, Message: err.Error(), IsWrongAnswer: errors.Is(err, errWrongAnswer)}
+func newFailure(err error) failure {
+	return failure{Message: err.Error(), IsWrongAnswer: errors.Is(err, errWrongAnswer)}
 }
 
 type batch struct {
 	Samples     []sample
 	Receipts    []receipt
 	Failures    []failure
+	Images      []string
 	MissedCount int
 }
 
@@ -64,10 +69,13 @@ func (r *reporter) addSample(s sample) { r.update(func(b *batch) { b.Samples = a
 func (r *reporter) addReceipt(s receipt) {
 	r.update(func(b *batch) { b.Receipts = append(b.Receipts, s) })
 }
+func (r *reporter) addImage(name string) {
+	r.update(func(b *batch) { b.Images = append(b.Images, name) })
+}
 func (r *reporter) addMissedRequest() { r.update(func(b *batch) { b.MissedCount++ }) }
 
-func (r *reporter) addFailure(kind operation, err error) {
-	r.update(func(b *batch) { b.Failures = append(b.Failures, newFailure(kind, err)) })
+func (r *reporter) addFailure(err error) {
+	r.update(func(b *batch) { b.Failures = append(b.Failures, newFailure(err)) })
 }
 
 func (r *reporter) takeBatch() (taken batch) {
@@ -87,8 +95,7 @@ func RunClientProcess(ctx context.Context, input io.Reader, output io.Writer) er
 	var group errgroup.Group
 	for index, target := range assigned.Targets {
 		group.Go(func() (err error) {
-			name := fmt.Sprintf("%s-%d", assigned.Name, index)
-			clients[index], err = newLoadClient(ctx, assigned.Config, name, target, collector, images)
+			clients[index], err = newLoadClient(ctx, assigned.Config, assigned.getClientName(index), target, collector, images)
 			return err
 		})
 	}
@@ -105,12 +112,21 @@ func RunClientProcess(ctx context.Context, input io.Reader, output io.Writer) er
 
 	issuing, stopIssuing := context.WithCancel(ctx)
 	defer stopIssuing()
+	stopped := make(chan struct{})
 	go func() {
-		_, _ = io.Copy(io.Discard, input)
-		stopIssuing()
+		defer close(stopped)
+		for received := (announcement{}); decoder.Decode(&received) == nil; received = (announcement{}) {
+			for _, name := range received.Images {
+				images.addImage(name)
+			}
+		}
+		// After the end of the window, a client that is behind still owes the requests that were due.
+		if time.Now().Before(period.End.Add(-reportInterval)) {
+			stopIssuing()
+		}
 	}()
 	for _, client := range clients {
-		group.Go(func() error { return client.run(issuing, period) })
+		group.Go(func() error { return client.run(issuing, period, stopped) })
 	}
 	finished := make(chan error, 1)
 	go func() { finished <- group.Wait() }()

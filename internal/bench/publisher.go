@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 
@@ -23,7 +24,7 @@ const (
 	sessionsPerClient = 100
 	sessionSize       = 512
 	recentImageCount  = 5000
-	prepareWorkers    = 32
+	prepareWorkers    = 64
 )
 
 // publisherWorkload is the traffic of a web publisher. Code, rendered images,
@@ -54,20 +55,34 @@ func getRenderDirectory(region string, index int) string {
 
 func preparePublisher(volume fileSystem, root, region string) error {
 	directories := []string{path.Join(region, "sessions")}
-	for index := range codeDirectoryCount {
-		directories = append(directories, path.Dir(getCodeName(index)))
-	}
 	for index := range renderDirectoryCount {
 		directories = append(directories, getRenderDirectory(region, index))
 	}
 	if err := createDirectories(volume, root, directories); err != nil {
 		return err
 	}
+	names := make([]string, codeFileCount)
+	for index := range names {
+		names[index] = getCodeName(index)
+	}
+	return createSharedFiles(volume, root, names)
+}
+
+// createSharedFiles saves the files that no other host has saved yet, with their directories.
+func createSharedFiles(volume fileSystem, root string, names []string) error {
+	var directories []string
+	for _, name := range names {
+		directories = append(directories, path.Dir(name))
+	}
+	slices.Sort(directories)
+	if err := createDirectories(volume, root, slices.Compact(directories)); err != nil {
+		return err
+	}
 	var group errgroup.Group
 	group.SetLimit(prepareWorkers)
-	for index := range codeFileCount {
+	for _, index := range rand.Perm(len(names)) { // In different orders, hosts rarely save the same file.
 		group.Go(func() error {
-			name := path.Join(root, getCodeName(index))
+			name := path.Join(root, names[index])
 			if info, err := volume.Stat(name); err == nil && info.Size() == getFileSize(name) {
 				return nil
 			}
@@ -87,8 +102,16 @@ func createDirectories(volume fileSystem, root string, directories []string) err
 	return group.Wait()
 }
 
+// drawCodeName draws half of the names from the library, if there is one.
+func (r *request) drawCodeName() string {
+	if count := r.config.CachedFileCount; count > 0 && r.random.IntN(2) == 0 {
+		return getLibraryName(r.random.IntN(count))
+	}
+	return getCodeName(drawRank(r.random, codeFileCount))
+}
+
 func statCode(r *request) {
-	name := getCodeName(drawRank(r.random, codeFileCount))
+	name := r.drawCodeName()
 	r.measure(statCodeOperation, 0, func() error {
 		info, err := r.volume.Stat(r.getPath(name))
 		if err == nil && info.Size() != getFileSize(name) {
@@ -98,14 +121,14 @@ func statCode(r *request) {
 	})
 }
 
-func readCode(r *request) { r.read(readCodeOperation, getCodeName(drawRank(r.random, codeFileCount))) }
+func readCode(r *request) { r.read(readCodeOperation, r.drawCodeName()) }
 
 func (r *request) read(kind operation, name string) bool {
 	return r.measure(kind, getFileSize(name), func() error { return verifyFile(r.volume, r.getPath(name)) })
 }
 
 func statMissing(r *request) {
-	name := getCodeName(drawRank(r.random, codeFileCount)) + ".override"
+	name := r.drawCodeName() + ".override"
 	r.measure(statMissingOperation, 0, func() error {
 		_, err := r.volume.Stat(r.getPath(name))
 		if err == nil {
@@ -149,17 +172,23 @@ func readImage(r *request) {
 	}
 }
 
+// publishImage makes name a recent image for this process and for some others, which have not cached it.
+func (r *request) publishImage(name string) {
+	r.images.addImage(name)
+	r.reporter.addImage(name)
+}
+
 func renderImage(r *request) {
 	directory := getRenderDirectory(r.target.Region, r.random.IntN(renderDirectoryCount))
 	if name := path.Join(directory, r.generateName(drawFileSize(r.random))); r.saveAndKeep(saveOperation, name) {
-		r.images.addImage(name)
+		r.publishImage(name)
 	}
 }
 
 // publishUpload saves an upload and announces it with a job that is named after it.
 func publishUpload(r *request) {
 	if name, isKept := saveUpload(r); isKept {
-		r.images.addImage(name)
+		r.publishImage(name)
 		deliverJob(r, fmt.Sprintf("%s+.%d", path.Base(name), jobSize))
 	}
 }
@@ -182,7 +211,7 @@ func updateSession(r *request) {
 	updated := receipt{Kind: incrementedCounter, Name: fmt.Sprintf("%s/sessions/%s-%d", r.target.Region, r.config.Host, index)}
 	if r.measure(sessionOperation, sessionSize, func() error {
 		return useFile(r.volume, r.getPath(updated.Name), os.O_RDWR|os.O_CREATE, func(opened file) error {
-			if err := opened.Lock(); err != nil {
+			if err := opened.Lock(true); err != nil {
 				return err
 			}
 			counter, err := readCounter(opened)

@@ -8,8 +8,6 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -61,29 +59,44 @@ type Result struct {
 	CompletedCount   int64 `json:"completed_count"`
 	MutationCount    int64 `json:"durable_mutation_count"`
 	WrittenByteCount int64 `json:"written_bytes"`
-	// ServerRates holds the requests per second that reached the nodes, by kind. The rest were cache hits.
-	ServerRates    map[string]float64 `json:"server_requests_per_second,omitempty"`
-	DepartureCount int                `json:"departure_count"`
-	KillCount      int                `json:"kill_count"`
-	AuditedCount   int                `json:"audited_count"`
+	// NodeCounters holds the growth of the nodes' metrics during the measurement.
+	NodeCounters Counters `json:"node_counters,omitempty"`
+	// MountCounters and MaxMountCounters cover the whole life of the mounts that the run started.
+	MountCounters    Counters `json:"mount_counters,omitempty"`
+	MaxMountCounters Counters `json:"max_mount_counters,omitempty"`
+	DepartureCount   int      `json:"departure_count"`
+	KillCount        int      `json:"kill_count"`
+	AuditedCount     int      `json:"audited_count"`
 	// MissedCount requests were due but never started, because the clients were overloaded.
-	MissedCount      int       `json:"missed_count"`
-	ErrorCount       int       `json:"error_count"`
-	WrongAnswerCount int       `json:"wrong_answer_count"`
-	Failures         []string  `json:"first_failures,omitempty"`
-	Totals           []*Series `json:"operations"`
+	MissedCount       int       `json:"missed_count"`
+	ErrorCount        int       `json:"error_count"`
+	RegionErrorCounts Counters  `json:"error_count_by_region,omitempty"`
+	WrongAnswerCount  int       `json:"wrong_answer_count"`
+	Failures          []string  `json:"first_failures,omitempty"`
+	Totals            []*Series `json:"operations"`
 	// Timeline holds the workload's main operation per second.
 	Timeline []*Series `json:"timeline"`
 
 	series map[seriesKey]*Series
 }
 
-func newResult(config *Config) *Result {
-	regionCount := len(config.groupTargets())
+func newEmptyResult() *Result {
 	return &Result{
-		Version: resultVersion, Workload: config.Workload, RunID: config.RunID, DurationSeconds: config.Duration.Seconds(),
-		OfferedRate: config.Rate * float64(regionCount), ClientCount: config.ClientCount * regionCount,
-		series: make(map[seriesKey]*Series),
+		Version: resultVersion, series: make(map[seriesKey]*Series),
+		NodeCounters: Counters{}, MountCounters: Counters{}, MaxMountCounters: Counters{}, RegionErrorCounts: Counters{},
+	}
+}
+
+func newResult(config *Config) *Result {
+	result, regionCount := newEmptyResult(), len(config.groupTargets())
+	result.Workload, result.RunID, result.DurationSeconds = config.Workload, config.RunID, config.Duration.Seconds()
+	result.OfferedRate, result.ClientCount = config.Rate*float64(regionCount), config.ClientCount*regionCount
+	return result
+}
+
+func (r *Result) addDeparture(isKilled bool) {
+	if r.DepartureCount++; isKilled {
+		r.KillCount++
 	}
 }
 
@@ -106,7 +119,7 @@ func (r *Result) getSeries(key seriesKey) *Series {
 func (r *Result) addBatch(config *Config, region string, received batch) {
 	r.MissedCount += received.MissedCount
 	for _, failed := range received.Failures {
-		r.addFailure(failed)
+		r.addFailure(region, failed)
 	}
 	for _, measured := range received.Samples {
 		minimum, isMutation := floors[measured.Operation]
@@ -140,12 +153,13 @@ func (r *Result) addBatch(config *Config, region string, received batch) {
 	}
 }
 
-func (r *Result) addFailure(failed failure) {
+func (r *Result) addFailure(region string, failed failure) {
 	if failed.IsWrongAnswer {
 		r.WrongAnswerCount++
 		r.Failures = slices.Insert(r.Failures, 0, failed.Message)
 	} else {
 		r.ErrorCount++
+		r.RegionErrorCounts[region]++
 		r.Failures = append(r.Failures, failed.Message)
 	}
 	r.Failures = r.Failures[:min(len(r.Failures), maxFailureSample)]
@@ -177,7 +191,7 @@ func (r *Result) summarize() error {
 
 // MergeFiles merges the JSON results of the hosts of one run.
 func MergeFiles(paths []string) (*Result, error) {
-	merged := &Result{Version: resultVersion, ServerRates: make(map[string]float64), series: make(map[seriesKey]*Series)}
+	merged := newEmptyResult()
 	for index, path := range paths {
 		content, err := os.ReadFile(path)
 		if err != nil {
@@ -217,9 +231,10 @@ func (r *Result) merge(part *Result) error {
 	r.ErrorCount += part.ErrorCount
 	r.WrongAnswerCount += part.WrongAnswerCount
 	r.Failures = append(r.Failures, part.Failures...)[:min(len(r.Failures)+len(part.Failures), maxFailureSample)]
-	for kind, rate := range part.ServerRates {
-		r.ServerRates[kind] += rate
-	}
+	r.RegionErrorCounts.add(part.RegionErrorCounts)
+	r.NodeCounters.add(part.NodeCounters)
+	r.MountCounters.add(part.MountCounters)
+	r.MaxMountCounters.keepMaximum(part.MaxMountCounters)
 	for _, addition := range slices.Concat(part.Totals, part.Timeline) {
 		if addition == nil {
 			return errors.New("a series is null")
@@ -248,35 +263,4 @@ func (r *Result) Err() error {
 		return errors.New("no operation was due during the measurement")
 	}
 	return nil
-}
-
-// String formats a table of the totals and a summary.
-func (r *Result) String() string {
-	var text strings.Builder
-	rows := []string{"OPERATION\tREGION\tCOUNT\tFLOOR ms\tP50 ms\tP99 ms\tP99.9 ms\tMAX ms\tP50/FLOOR\tP99/FLOOR"}
-	for _, series := range r.Totals {
-		floorText, ratios := "-", "-\t-"
-		if floor := series.FloorMilliseconds; floor > 0 {
-			floorText, ratios = fmt.Sprint(floor), fmt.Sprintf("%.2f\t%.2f", series.P50Milliseconds/floor, series.P99Milliseconds/floor)
-		}
-		rows = append(rows, fmt.Sprintf("%s\t%s\t%d\t%s\t%.2f\t%.2f\t%.2f\t%.2f\t%s", series.Operation, series.Region, series.Count,
-			floorText, series.P50Milliseconds, series.P99Milliseconds, series.P999Milliseconds, series.MaxMilliseconds, ratios))
-	}
-	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	_, _ = fmt.Fprintln(table, strings.Join(rows, "\n")) // A strings.Builder returns no errors.
-	_ = table.Flush()
-	fmt.Fprintf(&text, "\n%s: %d clients offered %.0f requests/s for %v s\n", r.Workload, r.ClientCount, r.OfferedRate, r.DurationSeconds)
-	fmt.Fprintf(&text, "completed: %.0f operations/s, %.0f durable mutations/s, %.1f MB/s written\n", float64(r.CompletedCount)/r.DurationSeconds,
-		float64(r.MutationCount)/r.DurationSeconds, float64(r.WrittenByteCount)/1e6/r.DurationSeconds)
-	for _, kind := range slices.Sorted(maps.Keys(r.ServerRates)) {
-		fmt.Fprintf(&text, "reached the servers: %.0f %s/s\n", r.ServerRates[kind], kind)
-	}
-	if r.DepartureCount > 0 {
-		fmt.Fprintf(&text, "client processes replaced: %d, %d of them by SIGKILL\n", r.DepartureCount, r.KillCount)
-	}
-	fmt.Fprintf(&text, "read back: %d changes; wrong answers: %d; errors: %d; never started: %d\n", r.AuditedCount, r.WrongAnswerCount, r.ErrorCount, r.MissedCount)
-	for _, message := range r.Failures {
-		fmt.Fprintf(&text, "  %s\n", message)
-	}
-	return text.String()
 }

@@ -47,7 +47,8 @@ It runs on the dev cluster in --dir, unless --mount or --region is given. Files 
   publisher    a mix of cached code, image reads, uploads, a spool, locked sessions and fsyncs`,
 		Example: `  kivo bench save --rate 200
   kivo bench spool --api --clients 100 --rotate 1s
-  kivo bench publisher --mount east=/mnt/kivo --run-id peak --start-at 2027-01-08T12:00:00Z --json > east-1.json
+  kivo bench publisher --config client.yaml --region east --mount-each /mnt --clients 40 --processes 40 --churn 3m \
+      --run-id peak --start-at 2027-01-08T12:00:00Z --json > east-1.json
   kivo bench merge *.json`,
 		Args:      cobra.MaximumNArgs(1),
 		ValidArgs: bench.ListWorkloads(),
@@ -61,6 +62,7 @@ It runs on the dev cluster in --dir, unless --mount or --region is given. Files 
 	flags.BoolVar(&options.usesAPI, "api", false, "use the Go API instead of the dev cluster's mounts")
 	flags.StringArrayVar(&options.mounts, "mount", nil, "run on the mount `REGION=PATH`; repeatable")
 	flags.StringSliceVar(&options.regions, "region", nil, "run in these `regions` through the Go API, with --config")
+	flags.StringVar(&options.MountDirectory, "mount-each", "", "give each client process its own mount below `directory`, for as long as it runs")
 	flags.StringVar(&options.roundTrips, "rtt", topology.DefaultRoundTrips().String(), "round-trip times for the floors, with --mount or --region")
 	flags.StringSliceVar(&options.MetricsURLs, "metrics", nil, "`URLs` of the nodes' metrics, to count server requests; name each node on one host only")
 	flags.Float64Var(&options.Rate, "rate", 0, "requests per second from each region on this host (default 100; bulk 0.5)")
@@ -74,6 +76,8 @@ It runs on the dev cluster in --dir, unless --mount or --region is given. Files 
 	flags.Float64Var(&options.DeleteShare, "delete", 0, "share of the saved files to delete 10 s later")
 	flags.DurationVar(&options.Rotation, "rotate", 0, "give the whole load to one region at a time, for this long each")
 	flags.DurationVar(&options.Lifetime, "churn", 0, "mean lifetime of a client process; a tenth end by SIGKILL")
+	flags.IntVar(&options.CachedFileCount, "cached-files", 0, "shared files that each client reads before its first request")
+	flags.IntVar(&options.HeldLockCount, "held-locks", 0, "locks that each client holds while it runs; a lost one is an error")
 	flags.StringVar(&options.RunID, "run-id", "", "name of the run, the same on all hosts (default: new)")
 	flags.StringVar(&options.Host, "host", "", "unique name of this host (default: the host name)")
 	flags.StringVar(&options.startTime, "start-at", "", "start of the warm-up on all hosts, in RFC 3339")
@@ -117,6 +121,7 @@ func (options *benchOptions) runBenchmark(command *cobra.Command) error {
 	}
 	options.Host, options.RunID = cmp.Or(options.Host, host), cmp.Or(options.RunID, generateRunID())
 	options.Seed, options.FileSize = cmp.Or(options.Seed, rand.Uint64()), int64(options.fileSize)
+	options.MountCommand = []string{executable, "mount"}
 	if options.startTime != "" {
 		options.StartTime, err = time.Parse(time.RFC3339, options.startTime)
 	}
@@ -159,7 +164,7 @@ func (options *benchOptions) findDevTargets(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	if options.usesAPI || len(layout.Mounts) == 0 {
+	if options.usesAPI || options.MountDirectory != "" || len(layout.Mounts) == 0 {
 		for _, region := range layout.Regions {
 			options.Targets = append(options.Targets, bench.Target{Region: region, ConfigPath: layout.ClientConfigs[region]})
 		}

@@ -1,0 +1,105 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	mountPollInterval = 20 * time.Millisecond
+	// unmountTimeout is the time between SIGTERM and SIGKILL.
+	unmountTimeout = 20 * time.Second
+	// metricsHost is not the source address of outgoing connections, so they never take a port that was found free.
+	metricsHost = "127.0.0.2"
+)
+
+// mounter starts one mount for each client process.
+type mounter struct {
+	config *Config
+	// metricsAddresses is the set of the addresses that running mounts use.
+	metricsAddresses sync.Map
+}
+
+// mountProcess is a running "kivo mount".
+type mountProcess struct {
+	path, metricsAddress string
+	terminate            func()
+	// exited is closed when the process has exited with exitErr.
+	exited  chan struct{}
+	exitErr error
+}
+
+// startMount returns when the mount is ready.
+func (m *mounter) startMount(ctx context.Context, target Target, name string) (*mountProcess, error) {
+	mount := &mountProcess{path: filepath.Join(m.config.MountDirectory, m.config.RunID+"-"+name), exited: make(chan struct{})}
+	err := os.MkdirAll(mount.path, 0o755)
+	if err == nil {
+		mount.metricsAddress, err = m.reserveMetricsAddress()
+	}
+	if err != nil {
+		return nil, err
+	}
+	stateFile := mount.path + ".json"
+	running, terminate := context.WithCancel(context.WithoutCancel(ctx))
+	command := exec.CommandContext(running, m.config.MountCommand[0], slices.Concat(m.config.MountCommand[1:], []string{
+		"--config", target.ConfigPath, "--region", target.Region, "--name", "bench-" + name, "--log-level", "warn",
+		"--state-file", stateFile, "--metrics-address", mount.metricsAddress, mount.path,
+	})...)
+	command.Stderr, command.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Setpgid: true}
+	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(syscall.SIGTERM) }, unmountTimeout
+	mount.terminate = terminate
+	go func() {
+		defer close(mount.exited)
+		defer m.metricsAddresses.Delete(mount.metricsAddress)
+		if err := command.Run(); !errors.Is(err, context.Canceled) {
+			mount.exitErr = err
+		}
+	}()
+	for {
+		if _, err := os.Stat(stateFile); err == nil {
+			return mount, nil
+		}
+		select {
+		case <-time.After(mountPollInterval):
+			continue
+		case <-mount.exited:
+		case <-ctx.Done():
+		}
+		return nil, errors.Join(fmt.Errorf("mount %s did not become ready", mount.path), ctx.Err(), mount.unmount())
+	}
+}
+
+func (m *mounter) reserveMetricsAddress() (string, error) {
+	for {
+		listener, err := net.Listen("tcp", metricsHost+":0")
+		if err != nil {
+			return "", err
+		}
+		address := listener.Addr().String()
+		if err := listener.Close(); err != nil {
+			return "", err
+		}
+		if _, isReserved := m.metricsAddresses.LoadOrStore(address, nil); !isReserved {
+			return address, nil
+		}
+	}
+}
+
+func (p *mountProcess) scrapeCounters(ctx context.Context) (Counters, error) {
+	return scrapeCounters(ctx, "http://"+p.metricsAddress+"/metrics")
+}
+
+func (p *mountProcess) unmount() error {
+	p.terminate()
+	<-p.exited
+	return errors.Join(p.exitErr, os.Remove(p.path))
+}
