@@ -5,7 +5,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kivane/kivo/internal/namespace"
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/txn"
 	"github.com/kivane/kivo/internal/volume"
 	"github.com/kivane/kivo/internal/writebuffer"
 )
@@ -42,7 +44,11 @@ func (inodes *InodeClient) applyAttributeChange(ctx context.Context, inode volum
 	if inodes.isRedundant(inode, change) {
 		return inodes.writes.SetChangeTime(ctx, inode, now)
 	}
-	encoded := &metapb.AttributeChange{ChangeTime: now}
+	encoded := &metapb.AttributeChange{ChangeTime: now, ClearsPrivileges: change.ClearsPrivileges}
+	needsOwnership := change.Mode != nil || change.UID != nil || change.GID != nil
+	if caller := txn.GetCaller(ctx); needsOwnership && !namespace.IsExempt(caller, uint64(inode)) {
+		encoded.RequiredOwner = new(caller.GetUid())
+	}
 	if change.Mode != nil {
 		encoded.Mode = new(*change.Mode & permissionBits)
 	}
@@ -72,7 +78,8 @@ func (inodes *InodeClient) isRedundant(inode volume.InodeID, change AttributeCha
 	}
 	current := decodeAttributes(view.Attributes, view.ValidUntil)
 	// The modification time of a directory may lag behind other clients' changes.
-	return (change.Mode == nil || (*change.Mode^current.Mode)&permissionBits == 0) &&
+	return (!change.ClearsPrivileges || namespace.ClearPrivileges(current.Mode) == current.Mode) &&
+		(change.Mode == nil || (*change.Mode^current.Mode)&permissionBits == 0) &&
 		(change.UID == nil || *change.UID == current.UID) &&
 		(change.GID == nil || *change.GID == current.GID) &&
 		(change.AccessTime == nil || change.AccessTime.Equal(current.AccessTime)) &&

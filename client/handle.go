@@ -2,12 +2,14 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/kivane/kivo/internal/metareader"
+	"github.com/kivane/kivo/internal/namespace"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
 	"github.com/kivane/kivo/internal/writeback"
@@ -30,8 +32,26 @@ type Handle struct {
 // bound to that file. Create fails with EEXIST if flags has O_EXCL and the name exists, or if
 // this client already knows that the name exists; the caller then looks it up again.
 func (inodes *InodeClient) Create(ctx context.Context, directory Inode, name string, flags int, initial NewInode) (*Handle, Entry, error) {
+	if view, _ := inodes.cache.GetName(volume.NameKey(volume.InodeID(directory), name)); view.IsLeased() && view.Inode != 0 && flags&syscall.O_EXCL == 0 {
+		return nil, Entry{}, syscall.EEXIST
+	}
 	handle, entry, err := inodes.createFile(ctx, directory, name, flags, initial)
 	return handle, entry, convertError(err)
+}
+
+// CreateOrBind is Create for a caller that cannot look the name up again. Without O_EXCL
+// it never fails with EEXIST: the handle is bound to a file that has taken the name.
+func (inodes *InodeClient) CreateOrBind(ctx context.Context, directory Inode, name string, flags int, initial NewInode) (*Handle, Entry, error) {
+	for {
+		handle, entry, err := inodes.createFile(ctx, directory, name, flags, initial)
+		if !errors.Is(err, syscall.EEXIST) || flags&syscall.O_EXCL != 0 {
+			return handle, entry, convertError(err)
+		}
+		// The name has a buffered create of this client.
+		if _, err := inodes.commitName(ctx, directory, name); err != nil {
+			return nil, Entry{}, err
+		}
+	}
 }
 
 func (inodes *InodeClient) createFile(ctx context.Context, directory Inode, name string, flags int, initial NewInode) (*Handle, Entry, error) {
@@ -44,9 +64,9 @@ func (inodes *InodeClient) createFile(ctx context.Context, directory Inode, name
 		if err := inodes.writes.CommitName(ctx, key); err != nil {
 			return nil, Entry{}, err
 		}
-	}
-	if view, _ := inodes.cache.GetName(key); view.IsLeased() && view.Inode != 0 {
-		return nil, Entry{}, syscall.EEXIST
+		if view, _ := inodes.cache.GetName(key); view.IsLeased() && view.Inode != 0 {
+			return nil, Entry{}, syscall.EEXIST
+		}
 	}
 	// The shard decides the group again at apply.
 	parent, err := inodes.metadata.GetInode(ctx, metareader.Query{Inode: key.Inode, AcceptsOutdated: true})
@@ -64,7 +84,7 @@ func (inodes *InodeClient) createFile(ctx context.Context, directory Inode, name
 		return nil, Entry{}, err
 	}
 	create := &metapb.Create{
-		Directory: uint64(directory), Name: []byte(name), IsExclusive: isExclusive,
+		Directory: uint64(directory), Name: []byte(name), IsExclusive: isExclusive, Access: getAccess(flags),
 		Mode: initial.Mode & permissionBits, Uid: initial.UID, Gid: initial.GID, Groups: slices.Clone(initial.Groups),
 	}
 	descriptor, attributes, err := inodes.writes.Create(ctx, create, writeback.CreateOptions{
@@ -87,6 +107,17 @@ func (inodes *InodeClient) createFile(ctx context.Context, directory Inode, name
 		entry = leased
 	}
 	return handle, entry, nil
+}
+
+// getAccess returns the permission bits that an open of an existing file with flags needs.
+func getAccess(flags int) (access uint32) {
+	if flags&syscall.O_ACCMODE != syscall.O_WRONLY {
+		access |= namespace.AccessRead
+	}
+	if flags&(syscall.O_ACCMODE|syscall.O_TRUNC) != syscall.O_RDONLY {
+		access |= namespace.AccessWrite
+	}
+	return access
 }
 
 // Open opens a regular file with the access mode and O_TRUNC, O_SYNC and O_DSYNC in flags.

@@ -74,7 +74,7 @@ func (inodes *InodeClient) lookupEntry(ctx context.Context, directory Inode, nam
 	if err != nil {
 		return Entry{}, err
 	}
-	for range maxAttemptCount {
+	for attempt := range maxAttemptCount {
 		start := inodes.cache.NextTick()
 		view, err := inodes.lookupKey(ctx, key, start)
 		if err != nil {
@@ -93,6 +93,10 @@ func (inodes *InodeClient) lookupEntry(ctx context.Context, directory Inode, nam
 		}
 		// The name changed between the two reads. Its invalidation may still be on the way from another shard.
 		inodes.cache.Remove(key)
+		if err == nil && attempt > 0 {
+			// The name had this inode during the call. A reader may never catch up with a name that is replaced again and again.
+			return Entry{Attributes: entry.Attributes}, nil
+		}
 	}
 	return Entry{}, syscall.ESTALE
 }

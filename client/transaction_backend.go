@@ -22,6 +22,13 @@ func (backend transactionBackend) PeekEntry(name txn.Name) (*metapb.DirectoryEnt
 	return encodeEntry(name, view), isCached
 }
 
+func (backend transactionBackend) PeekAttributes(inode volume.InodeID) *metapb.Attributes {
+	if view, isCached := backend.inodes.cache.GetInode(inode); isCached {
+		return view.Attributes
+	}
+	return nil
+}
+
 func (backend transactionBackend) Lookup(ctx context.Context, name txn.Name) (*metapb.DirectoryEntry, error) {
 	view, err := backend.inodes.metadata.Lookup(ctx, getKey(name), backend.inodes.cache.NextTick())
 	return encodeEntry(name, view), err

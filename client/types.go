@@ -65,7 +65,7 @@ type NewInode struct {
 	UID  uint32
 	GID  uint32
 	// Groups are the creator's supplementary groups. Create needs them only if another
-	// client takes the name first, to check the permission to write that file.
+	// client takes the name first, to check the permission to open that file.
 	Groups []uint32
 	// Device is the device number of a character or block special file.
 	Device uint64
@@ -83,6 +83,8 @@ type AttributeChange struct {
 	// IsBufferable is set for a change through a descriptor, as by fchmod. If the file
 	// has buffered writes, the change then commits with them instead of before the call returns.
 	IsBufferable bool
+	// ClearsPrivileges clears the set-ID bits as a write does, in the mode that the inode has at the commit. Mode overrides it.
+	ClearsPrivileges bool
 }
 
 // RenameFlags holds the flags of renameat2.

@@ -9,6 +9,7 @@ import (
 	"github.com/kivane/kivo/internal/metareader"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/router"
+	"github.com/kivane/kivo/internal/txn"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -82,7 +83,7 @@ func (inodes *InodeClient) changeXattr(ctx context.Context, inode Inode, change 
 	if err != nil {
 		return convertError(err)
 	}
-	change.Inode = uint64(id)
+	change.Inode, change.Caller = uint64(id), txn.GetCaller(ctx)
 	return runMutation(ctx, func(ctx context.Context) error {
 		session, err := inodes.getWritableSession()
 		if err != nil {

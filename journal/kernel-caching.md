@@ -38,8 +38,8 @@ before it locks the directory. Repeating it failed too: the next rename took the
 Now a source with a timeout fails once with `ESTALE`, and the kernel's retry gets none. That repeats the lookups, so files that were
 just saved get no entry timeout at all. The kernel retries only once, and a log of the refusals showed two renames in 20,184
 operations that were refused again by a restarted daemon, up to 7 s later. A restarted daemon now gives present names no timeout for
-a minute, and a refusal is remembered for that long instead of 10 s. A report of 50 `ESTALE` in 6,000 results under opposing
-directory moves was not reproduced (about 1,800 moves, without faults); retries that queued for over 10 s would explain it.
+a minute, and a refusal is remembered for that long instead of 10 s. [Races between a check and its commit](path-races.md)
+has a third way to be refused twice.
 
 The fix for the double rename first relied on `/proc/PID/syscall` to tell a rename from other lookups of a directory or a hard link,
 and assumed "no rename" if that was unreadable. Now an unreadable caller counts as renaming. For hard links that alone would split

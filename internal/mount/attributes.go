@@ -1,11 +1,10 @@
 package mount
 
 import (
-	"syscall"
-
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/namespace"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -79,13 +78,9 @@ func (handler *handler) changeAttributes(inode client.Inode, input *fuse.SetAttr
 		return client.Attributes{}, err
 	}
 	change := decodeAttributeChange(input)
-	if input.Valid&fuse.FATTR_KILL_SUIDGID != 0 && change.Mode == nil {
+	if input.Valid&fuse.FATTR_KILL_SUIDGID != 0 {
 		// A truncation follows a permission check, but chown does not.
-		mode, err := handler.getMode(inode, change.Size != nil)
-		if err != nil {
-			return client.Attributes{}, err
-		}
-		change.Mode = getUnprivilegedMode(mode)
+		change.ClearsPrivileges = change.Size == nil || handler.mayHavePrivileges(inode)
 	}
 	if number, hasFile := input.GetFh(); hasFile && change.Size != nil {
 		file, handle, err := handler.getOpenFile(number)
@@ -100,7 +95,7 @@ func (handler *handler) changeAttributes(inode client.Inode, input *fuse.SetAttr
 	if change == (client.AttributeChange{}) {
 		return handler.getAttributes(handler.ctx, inode)
 	}
-	return handler.inodes.SetAttributes(handler.ctx, handler.aliases.getInode(inode), change)
+	return handler.inodes.SetAttributes(handler.withCaller(&input.InHeader), handler.aliases.getInode(inode), change)
 }
 
 func decodeAttributeChange(input *fuse.SetAttrIn) client.AttributeChange {
@@ -121,35 +116,18 @@ func getOptional[Value any](value Value, isSet bool) *Value {
 	return &value
 }
 
-// getMode returns the current mode, or with acceptsLastSeen the one that the kernel used for its permission check.
-func (handler *handler) getMode(inode client.Inode, acceptsLastSeen bool) (uint32, error) {
-	if mode, _ := handler.cache.getModeAndParent(inode); mode != 0 && acceptsLastSeen {
-		return mode, nil
-	}
-	attributes, err := handler.getAttributes(handler.ctx, inode)
-	return attributes.Mode, err
-}
-
-// getUnprivilegedMode returns the permission bits of mode after a write or a change of owner, or nil if they stay.
-func getUnprivilegedMode(mode uint32) *uint32 {
-	cleared := mode &^ syscall.S_ISUID
-	if mode&syscall.S_IXGRP != 0 {
-		cleared &^= syscall.S_ISGID
-	}
-	return getOptional(cleared&permissionBits, cleared != mode)
+// mayHavePrivileges reports whether the mode that the kernel used for its permission check is unknown or has bits that a write clears.
+func (handler *handler) mayHavePrivileges(inode client.Inode) bool {
+	mode, _ := handler.cache.getModeAndParent(inode)
+	return mode == 0 || namespace.ClearPrivileges(mode) != mode
 }
 
 // clearPrivileges clears the set-user-ID and set-group-ID bits before an unprivileged write.
 func (handler *handler) clearPrivileges(inode client.Inode) error {
-	mode, err := handler.getMode(inode, true)
-	if err != nil {
-		return err
-	}
-	change := client.AttributeChange{Mode: getUnprivilegedMode(mode)}
-	if change.Mode == nil {
+	if !handler.mayHavePrivileges(inode) {
 		return nil
 	}
-	attributes, err := handler.inodes.SetAttributes(handler.ctx, handler.aliases.getInode(inode), change)
+	attributes, err := handler.inodes.SetAttributes(handler.ctx, handler.aliases.getInode(inode), client.AttributeChange{ClearsPrivileges: true})
 	if err != nil {
 		return err
 	}

@@ -67,6 +67,8 @@ type kernelCache struct {
 	mutations map[client.Name]chan struct{}
 	// renameSources holds the names whose rename the kernel is repeating, and when to give up on that.
 	renameSources map[client.Name]time.Time
+	// refusedRenames holds the same deadlines by caller.
+	refusedRenames map[renameCall]time.Time
 	// inheritedRetryDeadline is when to give up on the renames that previous daemons refused.
 	inheritedRetryDeadline time.Time
 	// closedFiles holds the content version of the pages of files that have left nodes.
@@ -138,6 +140,8 @@ func newKernelCache(kernel kernelNotifier, table *supervisor.HandleTable, metric
 		mutations:     make(map[client.Name]chan struct{}),
 		renameSources: make(map[client.Name]time.Time),
 		closedFiles:   closedFiles,
+
+		refusedRenames: make(map[renameCall]time.Time),
 	}
 	cache.root.Store(uint64(client.RootInode))
 	return cache
@@ -279,7 +283,6 @@ func (cache *kernelCache) forgetEntry(name client.Name) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	delete(cache.entries, name)
-	delete(cache.renameSources, name)
 }
 
 func (cache *kernelCache) forgetNode(inode client.Inode, lookupCount uint64) {
@@ -308,6 +311,7 @@ func (cache *kernelCache) removeLapsedRecords() {
 	now := time.Now()
 	maps.DeleteFunc(cache.entries, func(_ client.Name, entry entryGrant) bool { return !entry.isRetained(now) })
 	maps.DeleteFunc(cache.renameSources, func(_ client.Name, deadline time.Time) bool { return now.After(deadline) })
+	maps.DeleteFunc(cache.refusedRenames, func(_ renameCall, deadline time.Time) bool { return now.After(deadline) })
 	maps.DeleteFunc(cache.nodes, func(inode client.Inode, node *node) bool {
 		pages := &node.pages
 		if len(pages.files) > 0 || pages.dropped != nil || node.attributes.isRetained(now) || now.Sub(node.lastUse) < retentionTime {

@@ -225,18 +225,36 @@ func TestRenameMovesNoTimeout(t *testing.T) {
 	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
 		names := []client.Name{testName}
 		fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1))
-		_, needsRetry := fixture.prepareRename(names)
+		_, needsRetry := fixture.prepareRename(1, names)
 		require.True(t, needsRetry)
 
-		expiry, needsRetry := fixture.prepareRename(names)
+		expiry, needsRetry := fixture.prepareRename(1, names)
 		assert.False(t, needsRetry)
 		assert.Equal(t, maxKernelTimeout+replySlack, time.Until(expiry), "the name was not looked up again")
 
 		assert.Zero(t, fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1))[0])
-		expiry, needsRetry = fixture.prepareRename(names)
+		expiry, needsRetry = fixture.prepareRename(1, names)
 		assert.False(t, needsRetry)
 		assert.Zero(t, expiry)
 	})
+}
+
+func TestRenameIsNotRefusedTwice(t *testing.T) {
+	for _, threadID := range []uint32{0, 1} {
+		runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+			isRefused := func(threadID uint32) bool {
+				fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1))
+				_, needsRetry := fixture.prepareRename(threadID, []client.Name{testName})
+				return needsRetry
+			}
+			require.True(t, isRefused(threadID))
+			// Another thread renames the source, and it is created again.
+			require.False(t, isRefused(2))
+			fixture.forgetEntry(testName)
+			fixture.endRefusal(2, []client.Name{testName})
+			assert.False(t, isRefused(threadID))
+		})
+	}
 }
 
 func TestEntryNotificationThatOvertakesItsLookupIsRepeated(t *testing.T) {
@@ -344,7 +362,7 @@ func TestRestartedDaemonDoesNotRefuseRetriedRename(t *testing.T) {
 	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
 		isRefused := func() bool {
 			fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1))
-			_, needsRetry := fixture.prepareRename([]client.Name{testName})
+			_, needsRetry := fixture.prepareRename(1, []client.Name{testName})
 			return needsRetry
 		}
 		fixture.expectInheritedRetries()

@@ -34,13 +34,10 @@ func (handler *handler) Create(_ <-chan struct{}, input *fuse.CreateIn, name str
 	var handle *client.Handle
 	var entry client.Entry
 	status := handler.createEntry(&input.InHeader, name, &out.EntryOut, func(directory client.Inode) (_ client.Entry, err error) {
-		handle, entry, err = handler.inodes.Create(handler.ctx, directory, name, flags, initial)
+		handle, entry, err = handler.inodes.CreateOrBind(handler.ctx, directory, name, flags, initial)
 		return entry, err
 	})
-	if status == fuse.Status(syscall.EEXIST) && flags&syscall.O_EXCL == 0 {
-		// The kernel checks no permission on a file that CREATE returns. ESTALE makes it look the name up again.
-		return fuse.Status(syscall.ESTALE)
-	} else if !status.Ok() {
+	if !status.Ok() {
 		return status
 	}
 	return handler.registerFile(handle, entry.Inode, &entry.Attributes, flags, true, &out.OpenOut)

@@ -91,7 +91,9 @@ func (handler *handler) recordName(name client.Name, identity client.Inode, time
 // getDirectoryMove returns a function that records the move of the directory at name, if it is one.
 // The kernel has just looked the name up; see prepareRename.
 func (handler *handler) getDirectoryMove(name client.Name) (moveTo func(client.Name)) {
-	if inode := handler.names.getInode(name); inode != 0 {
+	inode := handler.names.getInode(name)
+	handler.tree.doubtPositions(name, inode)
+	if inode != 0 {
 		return func(target client.Name) { handler.tree.moveDirectory(inode, target) }
 	}
 	identity := handler.aliases.findAlias(name)

@@ -107,26 +107,26 @@ func getNewInode(header *fuse.InHeader, mode uint32) client.NewInode {
 
 func (handler *handler) Mkdir(_ <-chan struct{}, input *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
 	return handler.createEntry(&input.InHeader, name, out, func(directory client.Inode) (client.Entry, error) {
-		return handler.inodes.MakeDirectory(handler.ctx, directory, name, getNewInode(&input.InHeader, input.Mode))
+		return handler.inodes.MakeDirectory(handler.withCaller(&input.InHeader), directory, name, getNewInode(&input.InHeader, input.Mode))
 	})
 }
 
 func (handler *handler) Mknod(_ <-chan struct{}, input *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
 	initial := client.NewInode{Mode: input.Mode, UID: input.Uid, GID: input.Gid, Device: uint64(input.Rdev)}
 	return handler.createEntry(&input.InHeader, name, out, func(directory client.Inode) (client.Entry, error) {
-		return handler.inodes.MakeNode(handler.ctx, directory, name, initial)
+		return handler.inodes.MakeNode(handler.withCaller(&input.InHeader), directory, name, initial)
 	})
 }
 
 func (handler *handler) Symlink(_ <-chan struct{}, header *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
 	return handler.createEntry(header, name, out, func(directory client.Inode) (client.Entry, error) {
-		return handler.inodes.Symlink(handler.ctx, directory, name, target, getNewInode(header, 0o777))
+		return handler.inodes.Symlink(handler.withCaller(header), directory, name, target, getNewInode(header, 0o777))
 	})
 }
 
 func (handler *handler) Link(_ <-chan struct{}, input *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
 	return handler.createEntry(&input.InHeader, name, out, func(directory client.Inode) (client.Entry, error) {
-		entry, err := handler.inodes.Link(handler.ctx, handler.getInode(input.Oldnodeid), directory, name)
+		entry, err := handler.inodes.Link(handler.withCaller(&input.InHeader), handler.getInode(input.Oldnodeid), directory, name)
 		if err == nil {
 			err = handler.refreshPages(entry.Inode, &entry.Attributes)
 		}
@@ -136,12 +136,12 @@ func (handler *handler) Link(_ <-chan struct{}, input *fuse.LinkIn, name string,
 
 func (handler *handler) Unlink(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	return handler.changeEntry(header, name, func(directory client.Inode) error {
-		return handler.inodes.Unlink(handler.ctx, directory, name)
+		return handler.inodes.Unlink(handler.withCaller(header, handler.getName(header.NodeId, name)), directory, name)
 	})
 }
 
 func (handler *handler) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	return handler.changeEntry(header, name, func(directory client.Inode) error {
-		return handler.inodes.RemoveDirectory(handler.ctx, directory, name)
+		return handler.inodes.RemoveDirectory(handler.withCaller(header, handler.getName(header.NodeId, name)), directory, name)
 	})
 }

@@ -14,6 +14,13 @@ import (
 // queues behind every other rename between directories, and each of those can wait out a failover.
 const renameRetryTimeout = time.Minute
 
+// renameCall identifies a rename across the kernel's retry, whose path may lead to another directory.
+type renameCall struct {
+	// threadID is 0 for all threads outside the daemon's PID namespace.
+	threadID   uint32
+	sourceName string
+}
+
 func (handler *handler) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName, newName string) fuse.Status {
 	source, target := handler.getName(input.NodeId, oldName), handler.getName(input.Newdir, newName)
 	var flags client.RenameFlags
@@ -31,17 +38,19 @@ func (handler *handler) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName,
 		return getStatus(err)
 	}
 	handler.cache.beginMutation(&handler.reply, source, target)
-	expiry, needsRetry := handler.cache.prepareRename(movedNames)
+	expiry, needsRetry := handler.cache.prepareRename(input.Pid, movedNames)
 	if needsRetry {
 		return fuse.Status(syscall.ESTALE)
 	}
+	defer handler.cache.endRefusal(input.Pid, movedNames)
 	moveSource, moveTarget := handler.getDirectoryMove(source), handler.getDirectoryMove(target)
+	ctx := handler.withCaller(&input.InHeader, source, target)
 	time.Sleep(time.Until(expiry))
 	if handler.isRestart {
 		// The timeouts that the previous daemon granted are unknown.
 		time.Sleep(time.Until(handler.startTime.Add(maxKernelTimeout + replySlack)))
 	}
-	if err := handler.inodes.Rename(handler.ctx, handler.getInode(input.NodeId), oldName, handler.getInode(input.Newdir), newName, flags); err != nil {
+	if err := handler.inodes.Rename(ctx, handler.getInode(input.NodeId), oldName, handler.getInode(input.Newdir), newName, flags); err != nil {
 		return getStatus(err)
 	}
 	moveSource(target)
@@ -61,7 +70,10 @@ func (handler *handler) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName,
 // because the next mutation in the directory blocks it. So a rename of names with a timeout
 // fails once with ESTALE. The kernel then looks them up again, gets no timeout, and repeats the
 // rename. If it has not done so, the rename must wait until expiry.
-func (cache *kernelCache) prepareRename(names []client.Name) (expiry time.Time, needsRetry bool) {
+//
+// The kernel retries once, so no call may be refused twice. Other threads can rename and create
+// the source meanwhile, so only the refused thread's return, or the deadline, ends a refusal.
+func (cache *kernelCache) prepareRename(threadID uint32, names []client.Name) (expiry time.Time, needsRetry bool) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	now := time.Now()
@@ -70,14 +82,29 @@ func (cache *kernelCache) prepareRename(names []client.Name) (expiry time.Time, 
 			expiry = entryExpiry
 		}
 	}
-	_, wasRefused := cache.renameSources[names[0]]
-	if expiry.IsZero() || wasRefused {
+	call := renameCall{threadID, names[0].Name}
+	if _, isRetry := cache.refusedRenames[call]; expiry.IsZero() || isRetry {
 		return expiry, false
 	}
+	cache.refusedRenames[call] = now.Add(renameRetryTimeout)
 	for _, name := range names {
 		cache.renameSources[name] = now.Add(renameRetryTimeout)
 	}
 	return time.Time{}, true
+}
+
+// endRefusal follows a rename that prepareRename has let pass.
+func (cache *kernelCache) endRefusal(threadID uint32, names []client.Name) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	call := renameCall{threadID, names[0].Name}
+	if _, isRetry := cache.refusedRenames[call]; !isRetry || threadID == 0 {
+		return
+	}
+	delete(cache.refusedRenames, call)
+	for _, name := range names {
+		delete(cache.renameSources, name)
+	}
 }
 
 // expectInheritedRetries keeps a restarted daemon from refusing a rename that its predecessor has refused.

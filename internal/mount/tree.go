@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -20,19 +21,54 @@ type directoryTree struct {
 
 	mutex     sync.Mutex
 	positions *simplelru.LRU[client.Inode, *position]
+	// byName lists the directories whose position has each name. Other mounts' changes can leave several.
+	byName map[client.Name][]client.Inode
 }
 
 type position struct {
 	name        client.Name
 	lookupCount uint64
+	// isUncertain is set if a rename by this mount may have moved the node to any parent.
+	isUncertain bool
 	// forgotten is closed when the position is removed.
 	forgotten chan struct{}
 }
 
 func newDirectoryTree(shared *supervisor.HandleTable) *directoryTree {
-	onRemove := func(_ client.Inode, removed *position) { close(removed.forgotten) }
-	positions, _ := simplelru.NewLRU(maxTrackedDirectoryCount, onRemove) // Fails only for a size below 1.
-	return &directoryTree{shared: shared, positions: positions}
+	tree := &directoryTree{shared: shared, byName: make(map[client.Name][]client.Inode)}
+	onRemove := func(directory client.Inode, removed *position) {
+		tree.setNameLocked(directory, removed, client.Name{})
+		close(removed.forgotten)
+	}
+	tree.positions, _ = simplelru.NewLRU(maxTrackedDirectoryCount, onRemove) // Fails only for a size below 1.
+	return tree
+}
+
+// setNameLocked changes known.name and keeps byName current. The zero name is not listed.
+func (tree *directoryTree) setNameLocked(directory client.Inode, known *position, name client.Name) {
+	if known.name == name {
+		return
+	}
+	if others := slices.DeleteFunc(tree.byName[known.name], func(listed client.Inode) bool { return listed == directory }); len(others) > 0 {
+		tree.byName[known.name] = others
+	} else {
+		delete(tree.byName, known.name)
+	}
+	if known.name = name; name != (client.Name{}) {
+		tree.byName[name] = append(tree.byName[name], directory)
+	}
+}
+
+// doubtPositions precedes a rename of name, which was last resolved to expected. Another thread's
+// revalidation holds no lock, so it may have replaced the resolution that the rename uses.
+func (tree *directoryTree) doubtPositions(name client.Name, expected client.Inode) {
+	tree.mutex.Lock()
+	defer tree.mutex.Unlock()
+	for _, directory := range tree.byName[name] {
+		if known, isKnown := tree.positions.Peek(directory); isKnown && directory != expected {
+			known.isUncertain = true
+		}
+	}
 }
 
 // claimPosition counts a reply that puts directory at name. It fails, and
@@ -42,14 +78,15 @@ func (tree *directoryTree) claimPosition(directory client.Inode, name client.Nam
 	defer tree.mutex.Unlock()
 	known, isKnown := tree.positions.Get(directory)
 	if !isKnown {
-		known = &position{name: name, forgotten: make(chan struct{})}
+		known = &position{forgotten: make(chan struct{})}
+		tree.setNameLocked(directory, known, name)
 		tree.positions.Add(directory, known)
 		tree.shared.SetParentHint(uint64(directory), uint64(name.Directory))
 	}
-	if known.name.Directory != name.Directory {
+	if known.name.Directory != name.Directory || known.isUncertain {
 		return *known, false
 	}
-	known.name = name
+	tree.setNameLocked(directory, known, name)
 	known.lookupCount++
 	return *known, true
 }
@@ -70,7 +107,7 @@ func (tree *directoryTree) moveDirectory(inode client.Inode, name client.Name) {
 	tree.mutex.Lock()
 	defer tree.mutex.Unlock()
 	if known, isKnown := tree.positions.Get(inode); isKnown {
-		known.name = name
+		tree.setNameLocked(inode, known, name)
 		tree.shared.SetParentHint(uint64(inode), uint64(name.Directory))
 	}
 }

@@ -100,13 +100,13 @@ func (handler *handler) SetXAttr(_ <-chan struct{}, input *fuse.SetXAttrIn, name
 	}
 	return handler.changeXattr(name, func() error {
 		// The request buffer is reused while an abandoned operation continues.
-		return handler.inodes.SetXattr(handler.ctx, handler.getInode(input.NodeId), name, bytes.Clone(value), flags)
+		return handler.inodes.SetXattr(handler.withCaller(&input.InHeader), handler.getInode(input.NodeId), name, bytes.Clone(value), flags)
 	})
 }
 
 func (handler *handler) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	return handler.changeXattr(name, func() error {
-		return handler.inodes.RemoveXattr(handler.ctx, handler.getInode(header.NodeId), name)
+		return handler.inodes.RemoveXattr(handler.withCaller(header), handler.getInode(header.NodeId), name)
 	})
 }
 

@@ -55,12 +55,12 @@ func mutateMessage(random *rand.Rand, message protoreflect.Message, depth int) {
 	}
 	fields := message.Descriptor().Fields()
 	field := fields.Get(random.IntN(fields.Len()))
-	message.Range(func(populated protoreflect.FieldDescriptor, _ protoreflect.Value) bool {
-		if populated.Message() != nil && random.IntN(4) > 0 {
-			field = populated
+	// Message.Range would make the seed useless: it varies its order with a hash of the executable.
+	for index := range fields.Len() {
+		if candidate := fields.Get(index); message.Has(candidate) && candidate.Message() != nil && random.IntN(4) > 0 {
+			field = candidate
 		}
-		return true
-	})
+	}
 	switch {
 	case field.IsList() && field.Message() != nil && message.Has(field) && random.IntN(4) > 0:
 		list := message.Mutable(field).List()
@@ -137,6 +137,7 @@ func TestMalformedOperationsKeepShardConsistent(t *testing.T) {
 			f.requireShardConsistent(command)
 		}
 	}
+	t.Logf("%d operations succeeded", successCount)
 	require.Greater(t, successCount, 2000)
 }
 

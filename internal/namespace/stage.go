@@ -43,10 +43,15 @@ func (s *stage) build(result *metapb.NamespaceResult) syscall.Errno {
 		return errno
 	}
 	changes := slices.DeleteFunc(deriveLinkChanges(s.steps), func(change linkChange) bool { return !s.isLocal(change.inode) })
+	permissionErrno := s.checkPermissions(changes)
 	for _, change := range changes {
-		if errno := s.changeLinks(change); errno != 0 {
+		// A conflict comes first, because the permissions of a locked inode are undecided.
+		if errno := s.changeLinks(change); errno != 0 && (permissionErrno == 0 || errno == errBlocked || errno == syscall.EAGAIN) {
 			return errno
 		}
+	}
+	if permissionErrno != 0 {
+		return permissionErrno
 	}
 	if errno := s.changeDirectories(); errno != 0 {
 		return errno
@@ -82,6 +87,17 @@ func (s *stage) getRecord(inode volume.InodeID) *inodeRecord {
 	return record
 }
 
+// getAttributes returns nil unless inode is local and exists.
+func (s *stage) getAttributes(inode uint64) *metapb.Attributes {
+	if !s.isLocal(volume.InodeID(inode)) {
+		return nil
+	}
+	if record := s.getRecord(volume.InodeID(inode)); record != nil {
+		return record.Attributes
+	}
+	return nil
+}
+
 // matchEntries compares the local names with what the steps expect.
 func (s *stage) matchEntries(result *metapb.NamespaceResult) syscall.Errno {
 	s.steps = slices.Clone(s.transaction.Entries)
@@ -99,11 +115,14 @@ func (s *stage) matchEntries(result *metapb.NamespaceResult) syscall.Errno {
 		}
 		entry := loadEntry(s.store, directory, string(step.Name))
 		s.entries[position] = entry
-		observed = append(observed, &metapb.ObservedEntry{Directory: step.Directory, Entry: entry})
-		if !s.acceptsEntry(step, entry) {
+		requiresOwnership := RequiresOwnership(s.transaction.Caller, s.getAttributes(step.Directory))
+		observed = append(observed, &metapb.ObservedEntry{Directory: step.Directory, Entry: entry, RequiresOwnership: requiresOwnership})
+		hasOutdatedMode := isChanged && entry.Inode != 0 && !s.isResolving && step.RequiresOwnership != requiresOwnership
+		if hasOutdatedMode || !s.acceptsEntry(step, entry) {
 			isMatch = false
 		} else if entry.Inode != step.ExpectedInode {
-			s.steps[position] = &metapb.EntryStep{Directory: step.Directory, Name: step.Name, ExpectedInode: entry.Inode, Inode: step.Inode, Type: step.Type}
+			s.steps[position] = step.CloneVT()
+			s.steps[position].ExpectedInode, s.steps[position].ReplacesAnyLocalFile = entry.Inode, false
 		}
 	}
 	if !isMatch {

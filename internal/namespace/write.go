@@ -36,6 +36,9 @@ func (m *mutation) applyWrite(write *metapb.Write, result *metapb.NamespaceResul
 	if errno := m.checkContentChange(file, write); errno != 0 {
 		return errno
 	}
+	if change := write.Attributes; change != nil && change.RequiredOwner != nil && *change.RequiredOwner != file.Attributes.Uid {
+		return syscall.EPERM
+	}
 
 	result.Inode = uint64(file.id())
 	if target.directory != nil {
@@ -80,7 +83,7 @@ func setsTimes(change *metapb.AttributeChange) bool {
 func setsOnlyChangeTime(write *metapb.Write) bool {
 	change := write.Attributes
 	return write.Create == nil && !changesContent(write) && change.GetChangeTime() != nil &&
-		!setsTimes(change) && change.Mode == nil && change.Uid == nil && change.Gid == nil
+		!setsTimes(change) && change.Mode == nil && change.Uid == nil && change.Gid == nil && !change.ClearsPrivileges
 }
 
 func isEarlier(first, second *metapb.Timestamp) bool {
@@ -204,20 +207,6 @@ func (m *mutation) bindExistingFile(create *metapb.Create, entry *metapb.Directo
 	return file, 0
 }
 
-// MayBind reports whether the user of create may write file.
-func MayBind(create *metapb.Create, file *metapb.Attributes) bool {
-	permission := uint32(syscall.S_IWOTH)
-	switch {
-	case create.Uid == 0:
-		return true
-	case create.Uid == file.Uid:
-		permission = syscall.S_IWUSR
-	case create.Gid == file.Gid || slices.Contains(create.Groups, file.Gid):
-		permission = syscall.S_IWGRP
-	}
-	return file.Mode&permission != 0
-}
-
 // checkWriteLocks lets the uploader's chained Writes pass its own upload. No intent can hold the inode meanwhile.
 func (m *mutation) checkWriteLocks(file *inodeRecord, claims []claim) syscall.Errno {
 	// A Write builds on its predecessor, so it must not land on the content that a rollback restored.
@@ -299,6 +288,8 @@ func changeAttributes(attributes *metapb.Attributes, change *metapb.AttributeCha
 	}
 	if change.Mode != nil {
 		attributes.Mode = attributes.Mode&syscall.S_IFMT | *change.Mode&permissionBits
+	} else if change.ClearsPrivileges {
+		attributes.Mode = ClearPrivileges(attributes.Mode)
 	}
 	if change.Uid != nil {
 		attributes.Uid = *change.Uid

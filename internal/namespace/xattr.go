@@ -49,6 +49,9 @@ func (m *mutation) applySetXattr(request *metapb.SetXattr, result *metapb.Namesp
 	if errno := m.checkClaims(nil, inodeClaim); errno != 0 {
 		return errno
 	}
+	if errno := checkAccess(request.Caller, record.Attributes, AccessWrite); errno != 0 {
+		return errno
+	}
 	key := makeXattrKey(record.id(), name)
 	oldValue, isPresent := m.store.Get(key)
 	switch {

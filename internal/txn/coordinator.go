@@ -34,6 +34,8 @@ type Backend interface {
 	SessionID() volume.SessionID
 	// PeekEntry returns the entry that name was last seen to hold, which may be stale. It does no I/O.
 	PeekEntry(name Name) (entry *metapb.DirectoryEntry, isKnown bool)
+	// PeekAttributes returns the last seen attributes of inode, which may be stale, or nil. It does no I/O.
+	PeekAttributes(inode volume.InodeID) *metapb.Attributes
 	// Lookup is a linearizable read. The entry's inode is 0 if the name is absent.
 	Lookup(ctx context.Context, name Name) (*metapb.DirectoryEntry, error)
 	// GetAttributes is a linearizable read. It fails with ESTALE if the inode does not exist.
@@ -51,8 +53,8 @@ type Backend interface {
 
 // Coordinator runs operations for one client. It is safe for concurrent use.
 //
-// Its methods fail with a syscall.Errno as POSIX prescribes, but check no
-// permissions. After any other error, which comes from the backend or the
+// Its methods fail with a syscall.Errno as POSIX prescribes, but check permissions
+// only under WithCaller. After any other error, which comes from the backend or the
 // context, the operation may or may not take effect.
 type Coordinator struct {
 	backend    Backend
@@ -105,6 +107,7 @@ func (c *Coordinator) run(ctx context.Context, makePlan func(*view) (plan, error
 		attempt, err := makePlan(view)
 		var outcome outcome
 		if err == nil {
+			view.addCaller(attempt.transaction, GetCaller(ctx))
 			outcome, err = c.execute(ctx, view, attempt.transaction)
 		}
 		if err == nil && attempt.errno != 0 {

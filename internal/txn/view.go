@@ -50,9 +50,13 @@ type view struct {
 	backend       Backend
 	facts         map[Name]fact
 	snapshotCount int
+	// requiresOwnership has what failed attempts have observed of directories; see metapb.EntryStep.
+	requiresOwnership map[volume.InodeID]bool
 }
 
-func newView(backend Backend) *view { return &view{backend: backend, facts: map[Name]fact{}} }
+func newView(backend Backend) *view {
+	return &view{backend: backend, facts: map[Name]fact{}, requiresOwnership: map[volume.InodeID]bool{}}
+}
 
 func (v *view) record(name Name, entry *metapb.DirectoryEntry, snapshot int) fact {
 	v.facts[name] = fact{name: name, inode: volume.InodeID(entry.GetInode()), fileType: entry.GetType(), snapshot: snapshot}
@@ -87,6 +91,7 @@ func (v *view) addObservations(observed [][]*metapb.ObservedEntry) {
 		v.snapshotCount++
 		for _, seen := range snapshot {
 			v.record(Name{volume.InodeID(seen.Directory), string(seen.Entry.GetName())}, seen.Entry, v.snapshotCount)
+			v.requiresOwnership[volume.InodeID(seen.Directory)] = seen.RequiresOwnership
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"syscall"
 
+	"github.com/kivane/kivo/internal/namespace"
 	"github.com/kivane/kivo/internal/pb/metapb"
 )
 
@@ -52,6 +53,8 @@ func (summary *Summary) Apply(base *metapb.Attributes) *metapb.Attributes {
 	result.AllocatedSize = min(result.Size, base.GetAllocatedSize()+summary.writtenSize)
 	if change.Mode != nil {
 		result.Mode = base.GetMode()&syscall.S_IFMT | change.GetMode()
+	} else if change.GetClearsPrivileges() {
+		result.Mode = namespace.ClearPrivileges(base.GetMode())
 	}
 	result.Uid = *cmp.Or(change.Uid, &result.Uid)
 	result.Gid = *cmp.Or(change.Gid, &result.Gid)
@@ -69,6 +72,14 @@ func isAfter(first, second *metapb.Timestamp) bool {
 }
 
 func mergeChange(target, later *metapb.AttributeChange) {
+	if later.GetClearsPrivileges() && target.Mode != nil {
+		target.Mode = new(namespace.ClearPrivileges(target.GetMode()))
+	}
+	target.ClearsPrivileges = target.GetClearsPrivileges() || later.GetClearsPrivileges()
+	// After a change of the owner in target, later's requirement concerns that change and not the committed inode.
+	if target.Uid == nil {
+		target.RequiredOwner = cmp.Or(target.RequiredOwner, later.RequiredOwner)
+	}
 	target.Mode = cmp.Or(later.Mode, target.Mode)
 	target.Uid = cmp.Or(later.Uid, target.Uid)
 	target.Gid = cmp.Or(later.Gid, target.Gid)

@@ -83,6 +83,9 @@ func (client *Client) PeekEntry(name txn.Name) (*metapb.DirectoryEntry, bool) {
 	return client.seen[name], client.seen[name] != nil
 }
 
+// PeekAttributes implements txn.Backend. It knows nothing, so the shards must correct each guess.
+func (client *Client) PeekAttributes(volume.InodeID) *metapb.Attributes { return nil }
+
 // waitForKeys returns a state of the keys' shard in which none of them is blocked.
 func (client *Client) waitForKeys(ctx context.Context, keys ...volume.Key) (kv.Reader, error) {
 	for ; ctx.Err() == nil; time.Sleep(retryInterval) {

@@ -895,12 +895,14 @@ type Create struct {
 	Uid       uint32                 `protobuf:"varint,4,opt,name=uid,proto3" json:"uid,omitempty"`
 	Gid       uint32                 `protobuf:"varint,5,opt,name=gid,proto3" json:"gid,omitempty"`
 	// If the name exists, an exclusive create fails with EEXIST. Any other binds
-	// the Write to the existing regular file, if uid may write it, and returns its inode.
+	// the Write to the existing regular file, if uid has access to it, and returns its inode.
 	// A directory yields EISDIR. A symbolic link, a special file or a file of
 	// another shard yields EEXIST, with the entry in NamespaceResult.entries.
 	IsExclusive bool `protobuf:"varint,6,opt,name=is_exclusive,json=isExclusive,proto3" json:"is_exclusive,omitempty"`
 	// Supplementary groups, for the permission check of a bind.
-	Groups        []uint32 `protobuf:"varint,7,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	Groups []uint32 `protobuf:"varint,7,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	// The R_OK and W_OK bits that a bind needs. 0 means W_OK.
+	Access        uint32 `protobuf:"varint,8,opt,name=access,proto3" json:"access,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -984,21 +986,96 @@ func (x *Create) GetGroups() []uint32 {
 	return nil
 }
 
+func (x *Create) GetAccess() uint32 {
+	if x != nil {
+		return x.Access
+	}
+	return 0
+}
+
+// Caller is the unprivileged user of an operation. Apply fails the operation
+// with EACCES or EPERM if the inodes that it would change deny that user.
+type Caller struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Uid   uint32                 `protobuf:"varint,1,opt,name=uid,proto3" json:"uid,omitempty"`
+	// The primary and the supplementary groups.
+	Groups []uint32 `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	// Exempt from the checks.
+	ApprovedInodes []uint64 `protobuf:"fixed64,3,rep,packed,name=approved_inodes,json=approvedInodes,proto3" json:"approved_inodes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Caller) Reset() {
+	*x = Caller{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Caller) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Caller) ProtoMessage() {}
+
+func (x *Caller) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Caller.ProtoReflect.Descriptor instead.
+func (*Caller) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Caller) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *Caller) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *Caller) GetApprovedInodes() []uint64 {
+	if x != nil {
+		return x.ApprovedInodes
+	}
+	return nil
+}
+
 type AttributeChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Mode          *uint32                `protobuf:"varint,1,opt,name=mode,proto3,oneof" json:"mode,omitempty"`
-	Uid           *uint32                `protobuf:"varint,2,opt,name=uid,proto3,oneof" json:"uid,omitempty"`
-	Gid           *uint32                `protobuf:"varint,3,opt,name=gid,proto3,oneof" json:"gid,omitempty"`
-	AccessTime    *Timestamp             `protobuf:"bytes,4,opt,name=access_time,json=accessTime,proto3" json:"access_time,omitempty"`
-	ModifyTime    *Timestamp             `protobuf:"bytes,5,opt,name=modify_time,json=modifyTime,proto3" json:"modify_time,omitempty"`
-	ChangeTime    *Timestamp             `protobuf:"bytes,6,opt,name=change_time,json=changeTime,proto3" json:"change_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Mode       *uint32                `protobuf:"varint,1,opt,name=mode,proto3,oneof" json:"mode,omitempty"`
+	Uid        *uint32                `protobuf:"varint,2,opt,name=uid,proto3,oneof" json:"uid,omitempty"`
+	Gid        *uint32                `protobuf:"varint,3,opt,name=gid,proto3,oneof" json:"gid,omitempty"`
+	AccessTime *Timestamp             `protobuf:"bytes,4,opt,name=access_time,json=accessTime,proto3" json:"access_time,omitempty"`
+	ModifyTime *Timestamp             `protobuf:"bytes,5,opt,name=modify_time,json=modifyTime,proto3" json:"modify_time,omitempty"`
+	ChangeTime *Timestamp             `protobuf:"bytes,6,opt,name=change_time,json=changeTime,proto3" json:"change_time,omitempty"`
+	// The Write fails with EPERM unless the inode has this owner beforehand.
+	RequiredOwner *uint32 `protobuf:"varint,7,opt,name=required_owner,json=requiredOwner,proto3,oneof" json:"required_owner,omitempty"`
+	// Clears the set-user-ID bit, and the set-group-ID bit of a group-executable file, unless mode is set.
+	ClearsPrivileges bool `protobuf:"varint,8,opt,name=clears_privileges,json=clearsPrivileges,proto3" json:"clears_privileges,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AttributeChange) Reset() {
 	*x = AttributeChange{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[9]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1087,7 @@ func (x *AttributeChange) String() string {
 func (*AttributeChange) ProtoMessage() {}
 
 func (x *AttributeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[9]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1100,7 @@ func (x *AttributeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttributeChange.ProtoReflect.Descriptor instead.
 func (*AttributeChange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AttributeChange) GetMode() uint32 {
@@ -1068,6 +1145,20 @@ func (x *AttributeChange) GetChangeTime() *Timestamp {
 	return nil
 }
 
+func (x *AttributeChange) GetRequiredOwner() uint32 {
+	if x != nil && x.RequiredOwner != nil {
+		return *x.RequiredOwner
+	}
+	return 0
+}
+
+func (x *AttributeChange) GetClearsPrivileges() bool {
+	if x != nil {
+		return x.ClearsPrivileges
+	}
+	return false
+}
+
 // ConfirmUpload states that two regions have synced the unconfirmed chunks of
 // the session's Write with this sequence, and of its earlier Writes of the inode.
 // It fails with EIO if the Write with this sequence was rolled back.
@@ -1081,7 +1172,7 @@ type ConfirmUpload struct {
 
 func (x *ConfirmUpload) Reset() {
 	*x = ConfirmUpload{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[10]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1184,7 @@ func (x *ConfirmUpload) String() string {
 func (*ConfirmUpload) ProtoMessage() {}
 
 func (x *ConfirmUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[10]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1197,7 @@ func (x *ConfirmUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmUpload.ProtoReflect.Descriptor instead.
 func (*ConfirmUpload) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ConfirmUpload) GetInode() uint64 {
@@ -1128,15 +1219,17 @@ type SetXattr struct {
 	Inode uint64                 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
 	Xattr *Xattr                 `protobuf:"bytes,2,opt,name=xattr,proto3" json:"xattr,omitempty"`
 	// XATTR_CREATE or XATTR_REPLACE.
-	Flags         uint32 `protobuf:"varint,3,opt,name=flags,proto3" json:"flags,omitempty"`
-	IsRemoval     bool   `protobuf:"varint,4,opt,name=is_removal,json=isRemoval,proto3" json:"is_removal,omitempty"`
+	Flags     uint32 `protobuf:"varint,3,opt,name=flags,proto3" json:"flags,omitempty"`
+	IsRemoval bool   `protobuf:"varint,4,opt,name=is_removal,json=isRemoval,proto3" json:"is_removal,omitempty"`
+	// If set, it needs write permission.
+	Caller        *Caller `protobuf:"bytes,5,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[11]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1241,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[11]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1254,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetXattr) GetInode() uint64 {
@@ -1192,6 +1285,13 @@ func (x *SetXattr) GetIsRemoval() bool {
 	return false
 }
 
+func (x *SetXattr) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
 // Transaction changes directory entries atomically. Link counts and parents
 // follow from the entry changes. Every participating shard receives the same
 // message and executes the part that concerns its own inodes: at once if it is
@@ -1207,13 +1307,14 @@ type Transaction struct {
 	NewInode *Attributes `protobuf:"bytes,3,opt,name=new_inode,json=newInode,proto3" json:"new_inode,omitempty"`
 	// The ancestors that a directory move depends on to create no cycle.
 	ParentChecks  []*ParentCheck `protobuf:"bytes,4,rep,name=parent_checks,json=parentChecks,proto3" json:"parent_checks,omitempty"`
+	Caller        *Caller        `protobuf:"bytes,5,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[12]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1326,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[12]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1339,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Transaction) GetId() *TransactionID {
@@ -1269,6 +1370,13 @@ func (x *Transaction) GetParentChecks() []*ParentCheck {
 	return nil
 }
 
+func (x *Transaction) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
 type TransactionID struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Session uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -1280,7 +1388,7 @@ type TransactionID struct {
 
 func (x *TransactionID) Reset() {
 	*x = TransactionID{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1400,7 @@ func (x *TransactionID) String() string {
 func (*TransactionID) ProtoMessage() {}
 
 func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1413,7 @@ func (x *TransactionID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
 func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TransactionID) GetSession() uint64 {
@@ -1336,13 +1444,16 @@ type EntryStep struct {
 	// unless inode is 0, an absent name. expected_inode is then only a
 	// prediction, and must be 0 or in the directory's shard.
 	ReplacesAnyLocalFile bool `protobuf:"varint,6,opt,name=replaces_any_local_file,json=replacesAnyLocalFile,proto3" json:"replaces_any_local_file,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The directory is sticky and not the caller's, so the caller must own the inode that loses the name.
+	// The directory's shard verifies this like expected_inode, and the inode's shard enforces it.
+	RequiresOwnership bool `protobuf:"varint,7,opt,name=requires_ownership,json=requiresOwnership,proto3" json:"requires_ownership,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *EntryStep) Reset() {
 	*x = EntryStep{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1465,7 @@ func (x *EntryStep) String() string {
 func (*EntryStep) ProtoMessage() {}
 
 func (x *EntryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1478,7 @@ func (x *EntryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryStep.ProtoReflect.Descriptor instead.
 func (*EntryStep) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EntryStep) GetDirectory() uint64 {
@@ -1412,6 +1523,13 @@ func (x *EntryStep) GetReplacesAnyLocalFile() bool {
 	return false
 }
 
+func (x *EntryStep) GetRequiresOwnership() bool {
+	if x != nil {
+		return x.RequiresOwnership
+	}
+	return false
+}
+
 type ParentCheck struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Directory     uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
@@ -1422,7 +1540,7 @@ type ParentCheck struct {
 
 func (x *ParentCheck) Reset() {
 	*x = ParentCheck{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[15]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1552,7 @@ func (x *ParentCheck) String() string {
 func (*ParentCheck) ProtoMessage() {}
 
 func (x *ParentCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[15]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1565,7 @@ func (x *ParentCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentCheck.ProtoReflect.Descriptor instead.
 func (*ParentCheck) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ParentCheck) GetDirectory() uint64 {
@@ -1475,7 +1593,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[16]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1605,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[16]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1618,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Resolution) GetId() *TransactionID {
@@ -1528,7 +1646,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1658,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1671,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Batch) GetOperations() []*NamespaceOperation {
@@ -1568,14 +1686,16 @@ type ObservedEntry struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Directory uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
 	// entry.inode is 0 if the name is absent.
-	Entry         *DirectoryEntry `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Entry *DirectoryEntry `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
+	// The value that EntryStep.requires_ownership must have.
+	RequiresOwnership bool `protobuf:"varint,3,opt,name=requires_ownership,json=requiresOwnership,proto3" json:"requires_ownership,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ObservedEntry) Reset() {
 	*x = ObservedEntry{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1707,7 @@ func (x *ObservedEntry) String() string {
 func (*ObservedEntry) ProtoMessage() {}
 
 func (x *ObservedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1720,7 @@ func (x *ObservedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObservedEntry.ProtoReflect.Descriptor instead.
 func (*ObservedEntry) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ObservedEntry) GetDirectory() uint64 {
@@ -1615,6 +1735,13 @@ func (x *ObservedEntry) GetEntry() *DirectoryEntry {
 		return x.Entry
 	}
 	return nil
+}
+
+func (x *ObservedEntry) GetRequiresOwnership() bool {
+	if x != nil {
+		return x.RequiresOwnership
+	}
+	return false
 }
 
 type NamespaceResult struct {
@@ -1642,7 +1769,7 @@ type NamespaceResult struct {
 
 func (x *NamespaceResult) Reset() {
 	*x = NamespaceResult{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1781,7 @@ func (x *NamespaceResult) String() string {
 func (*NamespaceResult) ProtoMessage() {}
 
 func (x *NamespaceResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1794,7 @@ func (x *NamespaceResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceResult.ProtoReflect.Descriptor instead.
 func (*NamespaceResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NamespaceResult) GetErrno() uint32 {
@@ -1729,7 +1856,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1868,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1881,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DescribeResponse) GetDescriptions() []*EntryDescription {
@@ -1775,7 +1902,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1914,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1927,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DescribeRequest) GetDirectory() uint64 {
@@ -1833,7 +1960,7 @@ type EntryDescription struct {
 
 func (x *EntryDescription) Reset() {
 	*x = EntryDescription{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +1972,7 @@ func (x *EntryDescription) String() string {
 func (*EntryDescription) ProtoMessage() {}
 
 func (x *EntryDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +1985,7 @@ func (x *EntryDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryDescription.ProtoReflect.Descriptor instead.
 func (*EntryDescription) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *EntryDescription) GetIsAbsent() bool {
@@ -1917,7 +2044,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2056,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2069,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Usage) GetInodeCount() uint64 {
@@ -2004,7 +2131,7 @@ type QueueItem struct {
 
 func (x *QueueItem) Reset() {
 	*x = QueueItem{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2016,7 +2143,7 @@ func (x *QueueItem) String() string {
 func (*QueueItem) ProtoMessage() {}
 
 func (x *QueueItem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2029,7 +2156,7 @@ func (x *QueueItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueItem.ProtoReflect.Descriptor instead.
 func (*QueueItem) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *QueueItem) GetQueue() Queue {
@@ -2100,7 +2227,7 @@ type LayerRange struct {
 
 func (x *LayerRange) Reset() {
 	*x = LayerRange{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2239,7 @@ func (x *LayerRange) String() string {
 func (*LayerRange) ProtoMessage() {}
 
 func (x *LayerRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2252,7 @@ func (x *LayerRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayerRange.ProtoReflect.Descriptor instead.
 func (*LayerRange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{25}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LayerRange) GetLayer() uint64 {
@@ -2173,7 +2300,7 @@ type NamespaceCommand struct {
 
 func (x *NamespaceCommand) Reset() {
 	*x = NamespaceCommand{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2185,7 +2312,7 @@ func (x *NamespaceCommand) String() string {
 func (*NamespaceCommand) ProtoMessage() {}
 
 func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2198,7 +2325,7 @@ func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommand.ProtoReflect.Descriptor instead.
 func (*NamespaceCommand) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{26}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NamespaceCommand) GetQueries() []*TransactionID {
@@ -2269,7 +2396,7 @@ type UploadDecision struct {
 
 func (x *UploadDecision) Reset() {
 	*x = UploadDecision{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2281,7 +2408,7 @@ func (x *UploadDecision) String() string {
 func (*UploadDecision) ProtoMessage() {}
 
 func (x *UploadDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2294,7 +2421,7 @@ func (x *UploadDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadDecision.ProtoReflect.Descriptor instead.
 func (*UploadDecision) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{27}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *UploadDecision) GetUpload() *QueueItem {
@@ -2325,7 +2452,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2337,7 +2464,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2350,7 +2477,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{28}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Merge) GetInode() uint64 {
@@ -2394,7 +2521,7 @@ type NamespaceCommandResult struct {
 
 func (x *NamespaceCommandResult) Reset() {
 	*x = NamespaceCommandResult{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2406,7 +2533,7 @@ func (x *NamespaceCommandResult) String() string {
 func (*NamespaceCommandResult) ProtoMessage() {}
 
 func (x *NamespaceCommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2419,7 +2546,7 @@ func (x *NamespaceCommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommandResult.ProtoReflect.Descriptor instead.
 func (*NamespaceCommandResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{29}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NamespaceCommandResult) GetStates() []TransactionState {
@@ -2468,7 +2595,7 @@ type InodeRecord struct {
 
 func (x *InodeRecord) Reset() {
 	*x = InodeRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2480,7 +2607,7 @@ func (x *InodeRecord) String() string {
 func (*InodeRecord) ProtoMessage() {}
 
 func (x *InodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2493,7 +2620,7 @@ func (x *InodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeRecord.ProtoReflect.Descriptor instead.
 func (*InodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{30}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *InodeRecord) GetAttributes() *Attributes {
@@ -2577,7 +2704,7 @@ type PendingWrite struct {
 
 func (x *PendingWrite) Reset() {
 	*x = PendingWrite{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2589,7 +2716,7 @@ func (x *PendingWrite) String() string {
 func (*PendingWrite) ProtoMessage() {}
 
 func (x *PendingWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2602,7 +2729,7 @@ func (x *PendingWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
 func (*PendingWrite) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{31}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PendingWrite) GetIndex() uint64 {
@@ -2642,7 +2769,7 @@ type UndoRecord struct {
 
 func (x *UndoRecord) Reset() {
 	*x = UndoRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2654,7 +2781,7 @@ func (x *UndoRecord) String() string {
 func (*UndoRecord) ProtoMessage() {}
 
 func (x *UndoRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2667,7 +2794,7 @@ func (x *UndoRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoRecord.ProtoReflect.Descriptor instead.
 func (*UndoRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{32}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *UndoRecord) GetSize() uint64 {
@@ -2717,7 +2844,7 @@ type ExtentChange struct {
 
 func (x *ExtentChange) Reset() {
 	*x = ExtentChange{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2729,7 +2856,7 @@ func (x *ExtentChange) String() string {
 func (*ExtentChange) ProtoMessage() {}
 
 func (x *ExtentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2742,7 +2869,7 @@ func (x *ExtentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentChange.ProtoReflect.Descriptor instead.
 func (*ExtentChange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{33}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ExtentChange) GetLayer() uint64 {
@@ -2781,7 +2908,7 @@ type TransactionRecord struct {
 
 func (x *TransactionRecord) Reset() {
 	*x = TransactionRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2793,7 +2920,7 @@ func (x *TransactionRecord) String() string {
 func (*TransactionRecord) ProtoMessage() {}
 
 func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2806,7 +2933,7 @@ func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRecord.ProtoReflect.Descriptor instead.
 func (*TransactionRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{34}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *TransactionRecord) GetState() TransactionState {
@@ -2857,7 +2984,7 @@ type KeyClaim struct {
 
 func (x *KeyClaim) Reset() {
 	*x = KeyClaim{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2869,7 +2996,7 @@ func (x *KeyClaim) String() string {
 func (*KeyClaim) ProtoMessage() {}
 
 func (x *KeyClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2882,7 +3009,7 @@ func (x *KeyClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyClaim.ProtoReflect.Descriptor instead.
 func (*KeyClaim) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{35}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *KeyClaim) GetInode() uint64 {
@@ -2923,7 +3050,7 @@ type KeyLock struct {
 
 func (x *KeyLock) Reset() {
 	*x = KeyLock{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2935,7 +3062,7 @@ func (x *KeyLock) String() string {
 func (*KeyLock) ProtoMessage() {}
 
 func (x *KeyLock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2948,7 +3075,7 @@ func (x *KeyLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyLock.ProtoReflect.Descriptor instead.
 func (*KeyLock) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{36}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *KeyLock) GetHolders() []*KeyHolder {
@@ -2971,7 +3098,7 @@ type KeyHolder struct {
 
 func (x *KeyHolder) Reset() {
 	*x = KeyHolder{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2983,7 +3110,7 @@ func (x *KeyHolder) String() string {
 func (*KeyHolder) ProtoMessage() {}
 
 func (x *KeyHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2996,7 +3123,7 @@ func (x *KeyHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHolder.ProtoReflect.Descriptor instead.
 func (*KeyHolder) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{37}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *KeyHolder) GetTransaction() *TransactionID {
@@ -3100,7 +3227,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"attributes\x18\x06 \x01(\v2\x1a.kivo.meta.AttributeChangeR\n" +
 	"attributes\x12H\n" +
 	"\x12unconfirmed_chunks\x18\a \x03(\v2\x19.kivo.meta.ChunkReferenceR\x11unconfirmedChunksB\x10\n" +
-	"\x0e_truncate_size\"\xad\x01\n" +
+	"\x0e_truncate_size\"\xc5\x01\n" +
 	"\x06Create\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -3108,7 +3235,12 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x03uid\x18\x04 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x05 \x01(\rR\x03gid\x12!\n" +
 	"\fis_exclusive\x18\x06 \x01(\bR\visExclusive\x12\x16\n" +
-	"\x06groups\x18\a \x03(\rR\x06groups\"\x96\x02\n" +
+	"\x06groups\x18\a \x03(\rR\x06groups\x12\x16\n" +
+	"\x06access\x18\b \x01(\rR\x06access\"[\n" +
+	"\x06Caller\x12\x10\n" +
+	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x16\n" +
+	"\x06groups\x18\x02 \x03(\rR\x06groups\x12'\n" +
+	"\x0fapproved_inodes\x18\x03 \x03(\x06R\x0eapprovedInodes\"\x82\x03\n" +
 	"\x0fAttributeChange\x12\x17\n" +
 	"\x04mode\x18\x01 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x15\n" +
 	"\x03uid\x18\x02 \x01(\rH\x01R\x03uid\x88\x01\x01\x12\x15\n" +
@@ -3118,34 +3250,40 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\vmodify_time\x18\x05 \x01(\v2\x14.kivo.meta.TimestampR\n" +
 	"modifyTime\x125\n" +
 	"\vchange_time\x18\x06 \x01(\v2\x14.kivo.meta.TimestampR\n" +
-	"changeTimeB\a\n" +
+	"changeTime\x12*\n" +
+	"\x0erequired_owner\x18\a \x01(\rH\x03R\rrequiredOwner\x88\x01\x01\x12+\n" +
+	"\x11clears_privileges\x18\b \x01(\bR\x10clearsPrivilegesB\a\n" +
 	"\x05_modeB\x06\n" +
 	"\x04_uidB\x06\n" +
-	"\x04_gid\"A\n" +
+	"\x04_gidB\x11\n" +
+	"\x0f_required_owner\"A\n" +
 	"\rConfirmUpload\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"}\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xa8\x01\n" +
 	"\bSetXattr\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12&\n" +
 	"\x05xattr\x18\x02 \x01(\v2\x10.kivo.meta.XattrR\x05xattr\x12\x14\n" +
 	"\x05flags\x18\x03 \x01(\rR\x05flags\x12\x1d\n" +
 	"\n" +
-	"is_removal\x18\x04 \x01(\bR\tisRemoval\"\xd8\x01\n" +
+	"is_removal\x18\x04 \x01(\bR\tisRemoval\x12)\n" +
+	"\x06caller\x18\x05 \x01(\v2\x11.kivo.meta.CallerR\x06caller\"\x83\x02\n" +
 	"\vTransaction\x12(\n" +
 	"\x02id\x18\x01 \x01(\v2\x18.kivo.meta.TransactionIDR\x02id\x12.\n" +
 	"\aentries\x18\x02 \x03(\v2\x14.kivo.meta.EntryStepR\aentries\x122\n" +
 	"\tnew_inode\x18\x03 \x01(\v2\x15.kivo.meta.AttributesR\bnewInode\x12;\n" +
-	"\rparent_checks\x18\x04 \x03(\v2\x16.kivo.meta.ParentCheckR\fparentChecks\"A\n" +
+	"\rparent_checks\x18\x04 \x03(\v2\x16.kivo.meta.ParentCheckR\fparentChecks\x12)\n" +
+	"\x06caller\x18\x05 \x01(\v2\x11.kivo.meta.CallerR\x06caller\"A\n" +
 	"\rTransactionID\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"\xc5\x01\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\xf4\x01\n" +
 	"\tEntryStep\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12%\n" +
 	"\x0eexpected_inode\x18\x03 \x01(\x06R\rexpectedInode\x12\x14\n" +
 	"\x05inode\x18\x04 \x01(\x06R\x05inode\x12\x12\n" +
 	"\x04type\x18\x05 \x01(\rR\x04type\x125\n" +
-	"\x17replaces_any_local_file\x18\x06 \x01(\bR\x14replacesAnyLocalFile\"C\n" +
+	"\x17replaces_any_local_file\x18\x06 \x01(\bR\x14replacesAnyLocalFile\x12-\n" +
+	"\x12requires_ownership\x18\a \x01(\bR\x11requiresOwnership\"C\n" +
 	"\vParentCheck\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x06R\x06parent\"Y\n" +
@@ -3156,10 +3294,11 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x05Batch\x12=\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x1d.kivo.meta.NamespaceOperationR\n" +
-	"operations\"^\n" +
+	"operations\"\x8d\x01\n" +
 	"\rObservedEntry\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12/\n" +
-	"\x05entry\x18\x02 \x01(\v2\x19.kivo.meta.DirectoryEntryR\x05entry\"\xa6\x02\n" +
+	"\x05entry\x18\x02 \x01(\v2\x19.kivo.meta.DirectoryEntryR\x05entry\x12-\n" +
+	"\x12requires_ownership\x18\x03 \x01(\bR\x11requiresOwnership\"\xa6\x02\n" +
 	"\x0fNamespaceResult\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x06R\x05inode\x12#\n" +
@@ -3306,7 +3445,7 @@ func file_internal_pb_metapb_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_metapb_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_pb_metapb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_internal_pb_metapb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_internal_pb_metapb_namespace_proto_goTypes = []any{
 	(Queue)(0),                     // 0: kivo.meta.Queue
 	(TransactionState)(0),          // 1: kivo.meta.TransactionState
@@ -3319,35 +3458,36 @@ var file_internal_pb_metapb_namespace_proto_goTypes = []any{
 	(*NamespaceOperation)(nil),     // 8: kivo.meta.NamespaceOperation
 	(*Write)(nil),                  // 9: kivo.meta.Write
 	(*Create)(nil),                 // 10: kivo.meta.Create
-	(*AttributeChange)(nil),        // 11: kivo.meta.AttributeChange
-	(*ConfirmUpload)(nil),          // 12: kivo.meta.ConfirmUpload
-	(*SetXattr)(nil),               // 13: kivo.meta.SetXattr
-	(*Transaction)(nil),            // 14: kivo.meta.Transaction
-	(*TransactionID)(nil),          // 15: kivo.meta.TransactionID
-	(*EntryStep)(nil),              // 16: kivo.meta.EntryStep
-	(*ParentCheck)(nil),            // 17: kivo.meta.ParentCheck
-	(*Resolution)(nil),             // 18: kivo.meta.Resolution
-	(*Batch)(nil),                  // 19: kivo.meta.Batch
-	(*ObservedEntry)(nil),          // 20: kivo.meta.ObservedEntry
-	(*NamespaceResult)(nil),        // 21: kivo.meta.NamespaceResult
-	(*DescribeResponse)(nil),       // 22: kivo.meta.DescribeResponse
-	(*DescribeRequest)(nil),        // 23: kivo.meta.DescribeRequest
-	(*EntryDescription)(nil),       // 24: kivo.meta.EntryDescription
-	(*Usage)(nil),                  // 25: kivo.meta.Usage
-	(*QueueItem)(nil),              // 26: kivo.meta.QueueItem
-	(*LayerRange)(nil),             // 27: kivo.meta.LayerRange
-	(*NamespaceCommand)(nil),       // 28: kivo.meta.NamespaceCommand
-	(*UploadDecision)(nil),         // 29: kivo.meta.UploadDecision
-	(*Merge)(nil),                  // 30: kivo.meta.Merge
-	(*NamespaceCommandResult)(nil), // 31: kivo.meta.NamespaceCommandResult
-	(*InodeRecord)(nil),            // 32: kivo.meta.InodeRecord
-	(*PendingWrite)(nil),           // 33: kivo.meta.PendingWrite
-	(*UndoRecord)(nil),             // 34: kivo.meta.UndoRecord
-	(*ExtentChange)(nil),           // 35: kivo.meta.ExtentChange
-	(*TransactionRecord)(nil),      // 36: kivo.meta.TransactionRecord
-	(*KeyClaim)(nil),               // 37: kivo.meta.KeyClaim
-	(*KeyLock)(nil),                // 38: kivo.meta.KeyLock
-	(*KeyHolder)(nil),              // 39: kivo.meta.KeyHolder
+	(*Caller)(nil),                 // 11: kivo.meta.Caller
+	(*AttributeChange)(nil),        // 12: kivo.meta.AttributeChange
+	(*ConfirmUpload)(nil),          // 13: kivo.meta.ConfirmUpload
+	(*SetXattr)(nil),               // 14: kivo.meta.SetXattr
+	(*Transaction)(nil),            // 15: kivo.meta.Transaction
+	(*TransactionID)(nil),          // 16: kivo.meta.TransactionID
+	(*EntryStep)(nil),              // 17: kivo.meta.EntryStep
+	(*ParentCheck)(nil),            // 18: kivo.meta.ParentCheck
+	(*Resolution)(nil),             // 19: kivo.meta.Resolution
+	(*Batch)(nil),                  // 20: kivo.meta.Batch
+	(*ObservedEntry)(nil),          // 21: kivo.meta.ObservedEntry
+	(*NamespaceResult)(nil),        // 22: kivo.meta.NamespaceResult
+	(*DescribeResponse)(nil),       // 23: kivo.meta.DescribeResponse
+	(*DescribeRequest)(nil),        // 24: kivo.meta.DescribeRequest
+	(*EntryDescription)(nil),       // 25: kivo.meta.EntryDescription
+	(*Usage)(nil),                  // 26: kivo.meta.Usage
+	(*QueueItem)(nil),              // 27: kivo.meta.QueueItem
+	(*LayerRange)(nil),             // 28: kivo.meta.LayerRange
+	(*NamespaceCommand)(nil),       // 29: kivo.meta.NamespaceCommand
+	(*UploadDecision)(nil),         // 30: kivo.meta.UploadDecision
+	(*Merge)(nil),                  // 31: kivo.meta.Merge
+	(*NamespaceCommandResult)(nil), // 32: kivo.meta.NamespaceCommandResult
+	(*InodeRecord)(nil),            // 33: kivo.meta.InodeRecord
+	(*PendingWrite)(nil),           // 34: kivo.meta.PendingWrite
+	(*UndoRecord)(nil),             // 35: kivo.meta.UndoRecord
+	(*ExtentChange)(nil),           // 36: kivo.meta.ExtentChange
+	(*TransactionRecord)(nil),      // 37: kivo.meta.TransactionRecord
+	(*KeyClaim)(nil),               // 38: kivo.meta.KeyClaim
+	(*KeyLock)(nil),                // 39: kivo.meta.KeyLock
+	(*KeyHolder)(nil),              // 40: kivo.meta.KeyHolder
 }
 var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	3,  // 0: kivo.meta.Attributes.access_time:type_name -> kivo.meta.Timestamp
@@ -3355,68 +3495,70 @@ var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	3,  // 2: kivo.meta.Attributes.change_time:type_name -> kivo.meta.Timestamp
 	4,  // 3: kivo.meta.Extent.chunk:type_name -> kivo.meta.ChunkReference
 	9,  // 4: kivo.meta.NamespaceOperation.write:type_name -> kivo.meta.Write
-	12, // 5: kivo.meta.NamespaceOperation.confirm_upload:type_name -> kivo.meta.ConfirmUpload
-	13, // 6: kivo.meta.NamespaceOperation.set_xattr:type_name -> kivo.meta.SetXattr
-	14, // 7: kivo.meta.NamespaceOperation.transaction:type_name -> kivo.meta.Transaction
-	18, // 8: kivo.meta.NamespaceOperation.resolution:type_name -> kivo.meta.Resolution
-	19, // 9: kivo.meta.NamespaceOperation.batch:type_name -> kivo.meta.Batch
+	13, // 5: kivo.meta.NamespaceOperation.confirm_upload:type_name -> kivo.meta.ConfirmUpload
+	14, // 6: kivo.meta.NamespaceOperation.set_xattr:type_name -> kivo.meta.SetXattr
+	15, // 7: kivo.meta.NamespaceOperation.transaction:type_name -> kivo.meta.Transaction
+	19, // 8: kivo.meta.NamespaceOperation.resolution:type_name -> kivo.meta.Resolution
+	20, // 9: kivo.meta.NamespaceOperation.batch:type_name -> kivo.meta.Batch
 	10, // 10: kivo.meta.Write.create:type_name -> kivo.meta.Create
 	5,  // 11: kivo.meta.Write.extents:type_name -> kivo.meta.Extent
 	5,  // 12: kivo.meta.Write.appends:type_name -> kivo.meta.Extent
-	11, // 13: kivo.meta.Write.attributes:type_name -> kivo.meta.AttributeChange
+	12, // 13: kivo.meta.Write.attributes:type_name -> kivo.meta.AttributeChange
 	4,  // 14: kivo.meta.Write.unconfirmed_chunks:type_name -> kivo.meta.ChunkReference
 	3,  // 15: kivo.meta.AttributeChange.access_time:type_name -> kivo.meta.Timestamp
 	3,  // 16: kivo.meta.AttributeChange.modify_time:type_name -> kivo.meta.Timestamp
 	3,  // 17: kivo.meta.AttributeChange.change_time:type_name -> kivo.meta.Timestamp
 	7,  // 18: kivo.meta.SetXattr.xattr:type_name -> kivo.meta.Xattr
-	15, // 19: kivo.meta.Transaction.id:type_name -> kivo.meta.TransactionID
-	16, // 20: kivo.meta.Transaction.entries:type_name -> kivo.meta.EntryStep
-	2,  // 21: kivo.meta.Transaction.new_inode:type_name -> kivo.meta.Attributes
-	17, // 22: kivo.meta.Transaction.parent_checks:type_name -> kivo.meta.ParentCheck
-	15, // 23: kivo.meta.Resolution.id:type_name -> kivo.meta.TransactionID
-	8,  // 24: kivo.meta.Batch.operations:type_name -> kivo.meta.NamespaceOperation
-	6,  // 25: kivo.meta.ObservedEntry.entry:type_name -> kivo.meta.DirectoryEntry
-	20, // 26: kivo.meta.NamespaceResult.entries:type_name -> kivo.meta.ObservedEntry
-	2,  // 27: kivo.meta.NamespaceResult.inodes:type_name -> kivo.meta.Attributes
-	21, // 28: kivo.meta.NamespaceResult.results:type_name -> kivo.meta.NamespaceResult
-	24, // 29: kivo.meta.DescribeResponse.descriptions:type_name -> kivo.meta.EntryDescription
-	2,  // 30: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
-	7,  // 31: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
-	5,  // 32: kivo.meta.EntryDescription.extents:type_name -> kivo.meta.Extent
-	0,  // 33: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
-	15, // 34: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
-	4,  // 35: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
-	27, // 36: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
-	15, // 37: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
-	18, // 38: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
-	29, // 39: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
-	26, // 40: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
-	4,  // 41: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
-	30, // 42: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
-	26, // 43: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
-	4,  // 44: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
-	1,  // 45: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
-	2,  // 46: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
-	27, // 47: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
-	33, // 48: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
-	3,  // 49: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
-	27, // 50: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
-	35, // 51: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
-	27, // 52: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
-	5,  // 53: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
-	1,  // 54: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
-	14, // 55: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
-	3,  // 56: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
-	37, // 57: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
-	39, // 58: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
-	15, // 59: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
-	23, // 60: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
-	22, // 61: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
-	61, // [61:62] is the sub-list for method output_type
-	60, // [60:61] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	11, // 19: kivo.meta.SetXattr.caller:type_name -> kivo.meta.Caller
+	16, // 20: kivo.meta.Transaction.id:type_name -> kivo.meta.TransactionID
+	17, // 21: kivo.meta.Transaction.entries:type_name -> kivo.meta.EntryStep
+	2,  // 22: kivo.meta.Transaction.new_inode:type_name -> kivo.meta.Attributes
+	18, // 23: kivo.meta.Transaction.parent_checks:type_name -> kivo.meta.ParentCheck
+	11, // 24: kivo.meta.Transaction.caller:type_name -> kivo.meta.Caller
+	16, // 25: kivo.meta.Resolution.id:type_name -> kivo.meta.TransactionID
+	8,  // 26: kivo.meta.Batch.operations:type_name -> kivo.meta.NamespaceOperation
+	6,  // 27: kivo.meta.ObservedEntry.entry:type_name -> kivo.meta.DirectoryEntry
+	21, // 28: kivo.meta.NamespaceResult.entries:type_name -> kivo.meta.ObservedEntry
+	2,  // 29: kivo.meta.NamespaceResult.inodes:type_name -> kivo.meta.Attributes
+	22, // 30: kivo.meta.NamespaceResult.results:type_name -> kivo.meta.NamespaceResult
+	25, // 31: kivo.meta.DescribeResponse.descriptions:type_name -> kivo.meta.EntryDescription
+	2,  // 32: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
+	7,  // 33: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
+	5,  // 34: kivo.meta.EntryDescription.extents:type_name -> kivo.meta.Extent
+	0,  // 35: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
+	16, // 36: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
+	4,  // 37: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
+	28, // 38: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
+	16, // 39: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
+	19, // 40: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
+	30, // 41: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
+	27, // 42: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
+	4,  // 43: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
+	31, // 44: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
+	27, // 45: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
+	4,  // 46: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
+	1,  // 47: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
+	2,  // 48: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
+	28, // 49: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
+	34, // 50: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
+	3,  // 51: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
+	28, // 52: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
+	36, // 53: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
+	28, // 54: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
+	5,  // 55: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
+	1,  // 56: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
+	15, // 57: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
+	3,  // 58: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
+	38, // 59: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
+	40, // 60: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
+	16, // 61: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
+	24, // 62: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
+	23, // 63: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
+	63, // [63:64] is the sub-list for method output_type
+	62, // [62:63] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_namespace_proto_init() }
@@ -3433,14 +3575,14 @@ func file_internal_pb_metapb_namespace_proto_init() {
 		(*NamespaceOperation_Batch)(nil),
 	}
 	file_internal_pb_metapb_namespace_proto_msgTypes[7].OneofWrappers = []any{}
-	file_internal_pb_metapb_namespace_proto_msgTypes[9].OneofWrappers = []any{}
+	file_internal_pb_metapb_namespace_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_metapb_namespace_proto_rawDesc), len(file_internal_pb_metapb_namespace_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,28 @@
+package client
+
+import (
+	"context"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/txn"
+)
+
+// Caller is an unprivileged user on whose behalf a change is made.
+type Caller struct {
+	UID uint32
+	// Groups holds the primary and the supplementary groups.
+	Groups []uint32
+	// ApprovedInodes are exempt from the checks.
+	ApprovedInodes []Inode
+}
+
+// WithCaller returns a context under which changes of entries, modes, owners and extended attributes
+// fail with EACCES or EPERM unless caller may make them when they commit. It closes the window between
+// a file system's own permission check and the commit. It checks no path, open or read.
+func WithCaller(ctx context.Context, caller Caller) context.Context {
+	encoded := &metapb.Caller{Uid: caller.UID, Groups: caller.Groups}
+	for _, inode := range caller.ApprovedInodes {
+		encoded.ApprovedInodes = append(encoded.ApprovedInodes, uint64(inode))
+	}
+	return txn.WithCaller(ctx, encoded)
+}
