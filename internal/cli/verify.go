@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/internal/devcluster"
 	"github.com/kivane/kivo/internal/verify"
@@ -33,7 +34,7 @@ type verifyOptions struct {
 	mounts, workloads, faults               []string
 	workersPerMount                         int
 	duration, maxFaultDuration              time.Duration
-	clockUncertainty                        time.Duration
+	maxExtension, clockUncertainty          time.Duration
 	seed                                    uint64
 	isJSON                                  bool
 }
@@ -63,6 +64,7 @@ On separate machines, run "verify record" and then "verify audit" on each, and "
 	flags.StringVar(&options.directory, "dir", ".kivo", "`directory` of the dev cluster")
 	flags.StringSliceVar(&options.faults, "faults", nil, "`kinds` of fault, or none (default: all)")
 	flags.DurationVar(&options.maxFaultDuration, "max-fault-duration", 36*time.Second, "longest time for which one fault is held")
+	flags.DurationVar(&options.maxExtension, "max-extension", 0, "run up to this much longer, until every kind of fault was injected and every check has evidence")
 	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
 	command.AddCommand(options.newRecordCommand(), options.newAuditCommand(), options.newCheckCommand(), &cobra.Command{
 		Use: "worker", Hidden: true, Args: cobra.NoArgs,
@@ -148,7 +150,7 @@ func (options *verifyOptions) newRecorder(layout *devcluster.Layout) (*verify.Re
 	options.runID, options.seed = cmp.Or(options.runID, generateRunID()), cmp.Or(options.seed, rand.Uint64N(1e9)+1)
 	options.outputDirectory = cmp.Or(options.outputDirectory, filepath.Join(os.TempDir(), "kivo-verify-"+options.runID))
 	recorder := &verify.Recorder{
-		WorkerCommand: []string{executable, "verify", "worker"}, WorkersPerMount: options.workersPerMount,
+		WorkerCommand: []string{executable, "verify", "worker"}, WorkersPerMount: options.workersPerMount, MaxExtension: options.maxExtension,
 		Template: workload.Config{
 			RunDirectory: path.Join("verify", options.runID), OutputDirectory: options.outputDirectory,
 			Seed: options.seed, Clock: history.NewClock(),
@@ -225,10 +227,15 @@ func (options *verifyOptions) newInjector(layout *devcluster.Layout, recorder *v
 	for _, name := range workload.ListPaths(recorder.Template.Workloads) {
 		targets.Paths = append(targets.Paths, path.Join("/", recorder.Template.RunDirectory, name))
 	}
+	var space unix.Statfs_t
+	if err := unix.Statfs(recorder.Mounts[0].Path, &space); err != nil {
+		return nil, &os.PathError{Op: "statfs", Path: recorder.Mounts[0].Path, Err: err}
+	}
+	targets.CapacityBytes = space.Blocks * uint64(space.Bsize)
 	schedule, err := fault.NewSchedule(targets, options.faults, options.seed, options.maxFaultDuration)
 	return &fault.Injector{
 		Schedule: schedule, Executable: recorder.WorkerCommand[0], Directory: layout.Directory, AdminConfigPath: layout.AdminConfig,
-		DataDirectories: dataDirectories,
+		DataDirectories: dataDirectories, FillerDirectory: filepath.Join(recorder.Mounts[0].Path, recorder.Template.RunDirectory, "filler"),
 	}, err
 }
 

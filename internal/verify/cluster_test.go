@@ -3,6 +3,7 @@ package verify_test
 import (
 	"encoding/json"
 	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,17 +12,19 @@ import (
 	"github.com/kivane/kivo/internal/verify/check"
 )
 
-// A worker blocks after about five calls on an isolated mount, which is the least evidence
-// that the minority check accepts. So each mount has two.
+// The run continues until every kind of fault has been injected and every check has its evidence.
 func TestDevClusterKeepsEveryPromiseUnderFaults(t *testing.T) {
 	cluster := devtest.Start(t, "--shards", "4")
+	kinds := []string{"partition-region", "kill-region", "pause-mount", "handoff"}
 	command := exec.CommandContext(t.Context(), cluster.Executable, "verify", "--json", "--dir", cluster.Directory, "--output", t.TempDir(),
-		"--seed", "1", "--duration", "45s", "--workers", "2", "--max-fault-duration", "6s",
-		"--faults", "partition-region,kill-region,pause-mount,handoff")
+		"--seed", "1", "--duration", "45s", "--max-extension", "4m", "--workers", "2", "--max-fault-duration", "6s",
+		"--faults", strings.Join(kinds, ","))
 	command.Stderr = t.Output()
 	output, err := command.Output()
 	var report check.Report
 	require.NoError(t, json.Unmarshal(output, &report), "kivo verify: %v", err)
 	require.Equal(t, check.Passed, report.Verdict, "%v", &report)
-	require.Positive(t, report.FaultCount)
+	for _, kind := range kinds {
+		require.Positive(t, report.Faults[kind].Count, kind)
+	}
 }

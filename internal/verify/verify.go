@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 	"github.com/kivane/kivo/internal/verify/fault"
 	"github.com/kivane/kivo/internal/verify/history"
 	"github.com/kivane/kivo/internal/verify/workload"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 const (
@@ -27,6 +29,8 @@ const (
 	stopTimeout = 2 * check.RecoveryLimit
 	// auditTimeout bounds the audit, including its retries.
 	auditTimeout = 5 * time.Minute
+	// evidencePeriod is the time between two counts of the evidence while a run is extended.
+	evidencePeriod = 5 * time.Second
 	// MaxWorkersPerMount bounds Recorder.WorkersPerMount.
 	MaxWorkersPerMount = 16
 )
@@ -37,6 +41,9 @@ type Recorder struct {
 	WorkerCommand   []string
 	Mounts          []workload.Mount
 	WorkersPerMount int
+	// MaxExtension is the time for which Record may continue past its duration, until every
+	// kind of fault has been injected and every check has enough evidence.
+	MaxExtension time.Duration
 	// Template holds the fields that all workers share.
 	Template workload.Config
 }
@@ -45,6 +52,9 @@ type Recorder struct {
 func (r *Recorder) Validate() error {
 	if r.WorkersPerMount < 1 || r.WorkersPerMount > MaxWorkersPerMount {
 		return fmt.Errorf("%d workers per mount: expected 1 to %d", r.WorkersPerMount, MaxWorkersPerMount)
+	}
+	if r.MaxExtension < 0 {
+		return fmt.Errorf("the longest extension is %v: expected 0 or more", r.MaxExtension)
 	}
 	if len(r.Mounts) == 0 {
 		return errors.New("there is no mount to run on")
@@ -81,14 +91,33 @@ func (r *Recorder) Record(ctx context.Context, duration time.Duration, injector 
 		}
 	}
 	workers, err := r.startWorkers(configs)
-	ctx, cancel := context.WithTimeout(ctx, duration)
+	ctx, cancel := context.WithTimeout(ctx, duration+r.MaxExtension)
+	var extension sync.WaitGroup
+	defer extension.Wait()
 	defer cancel()
+	extension.Go(func() {
+		for delay := duration; wait.Sleep(ctx, delay) == nil; delay = evidencePeriod {
+			if r.MaxExtension > 0 && r.hasEnoughEvidence(injector) {
+				cancel()
+			}
+		}
+	})
 	if err == nil && injector != nil {
 		err = injector.Run(ctx, r.Template.Clock, r.Template.OutputDirectory)
 	} else if err == nil {
 		<-ctx.Done()
 	}
 	return errors.Join(err, stopWorkers(workers))
+}
+
+// hasEnoughEvidence looks at the history so far. Its verdict is ignored, because calls are still in progress.
+func (r *Recorder) hasEnoughEvidence(injector *fault.Injector) bool {
+	report, err := Check([]string{r.Template.OutputDirectory}, 0)
+	if err != nil { // A worker is in the middle of a line.
+		return false
+	}
+	return !report.NeedsEvidence() && (injector == nil ||
+		!slices.ContainsFunc(injector.Schedule.GetKinds(), func(kind string) bool { return report.Faults[kind].Count == 0 }))
 }
 
 // Audit reads the final state through every mount. All workers, on all hosts, must have stopped.

@@ -45,8 +45,10 @@ var definitions = []definition{
 	{name: "saved-files", promises: []int{1, 2}, workload: history.Save, runKey: checkSavedFile},
 	{name: "overwrite", promises: []int{1, 2, 4}, workload: history.Overwrite, runKey: checkOverwrite},
 	{name: "relocated", promises: []int{2}, workload: history.Relocated, runKey: checkOverwrite},
+	{name: "ranges", promises: []int{1, 2}, workload: history.Ranges, runKey: checkOverwrite},
 	{name: "replace", promises: []int{2, 4, 6}, workload: history.Replace, runKey: checkRegister},
 	{name: "attributes", promises: []int{2, 6}, workload: history.Attributes, runKey: checkRegister},
+	{name: "permissions", promises: []int{2, 6}, workload: history.Permissions, runKey: checkPermissions},
 	{name: "names", promises: []int{2, 6}, workload: history.Names, runKey: checkName},
 	{name: "spool", promises: []int{2, 6}, workload: history.Spool, runAll: checkSpool},
 	{name: "directory-moves", promises: []int{6}, workload: history.Moves, runAll: checkMoves},
@@ -56,6 +58,7 @@ var definitions = []definition{
 	{name: "locked-updates", promises: []int{2, 3, 8}, workload: history.Lock, runKey: checkLockedUpdates},
 	{name: "open-unlinked", promises: []int{8}, workload: history.Unlinked, runKey: checkOpenUnlinked},
 	{name: "minority", promises: []int{4}, runAll: checkMinority},
+	{name: "full-volume", promises: []int{1}, runAll: checkFullVolume},
 	{name: "availability", promises: []int{1, 5, 8}, runAll: checkAvailability},
 }
 
@@ -158,11 +161,15 @@ func (d definition) evaluate(run *history.History) Finding {
 	return finding
 }
 
+func (f *Finding) lacksEvidence() bool {
+	return f.Verdict != NotApplicable && f.EvidenceCount < minEvidenceCount
+}
+
 func (f *Finding) decideVerdict() {
 	if f.Verdict == NotApplicable {
 		return
 	}
-	if f.EvidenceCount < minEvidenceCount {
+	if f.lacksEvidence() {
 		f.Doubt = fmt.Sprintf("%d results to check, expected at least %d", f.EvidenceCount, minEvidenceCount)
 	}
 	switch {

@@ -31,6 +31,7 @@ func newOperation(kind history.Kind, start, end float64, options ...option) *ope
 func withValue(value history.Value) option { return func(o *operation) { o.Value = value } }
 func withErrno(errno string) option        { return func(o *operation) { o.Result.Errno = errno } }
 func withKey(key string) option            { return func(o *operation) { o.Key = key } }
+func withMask(mask history.Value) option   { return func(o *operation) { o.Mask = mask } }
 func withIndex(index int) option           { return func(o *operation) { o.Index = index } }
 func withPrevious(v history.Value) option  { return func(o *operation) { o.Previous = v } }
 func withType(t history.FileType) option   { return func(o *operation) { o.Type = t } }
@@ -45,7 +46,10 @@ func markFailed(o *operation)  { o.Outcome = history.Failed }
 func markPending(o *operation) { o.Outcome, o.End = history.Pending, 0 }
 func markDamaged(o *operation) { o.Result.Damage = "torn" }
 func markAudit(o *operation)   { o.IsAudit = true }
-func markWest(o *operation)    { o.Mount, o.Region = "west-0", "west" }
+func markOutOfSpace(o *operation) {
+	o.Outcome, o.Error = history.Failed, "close: no space left on device"
+}
+func markWest(o *operation) { o.Mount, o.Region = "west-0", "west" }
 
 func newWrite(start, end float64, value history.Value, options ...option) *operation {
 	return newOperation(history.Write, start, end, append(options, withValue(value))...)
@@ -89,7 +93,26 @@ func listPromiseCases() []promiseCase {
 	missing, exists := withErrno("ENOENT"), withErrno("EEXIST")
 	auditEnd := func() *operation { return newOperation(history.AuditEnd, 102, 102, markAudit) }
 	eastCut := []*history.Fault{{Start: getTime(10), Injected: getTime(11), Healing: getTime(60), End: getTime(61), Isolated: []string{"east"}}}
+	fullVolume := []*history.Fault{{Start: getTime(10), End: getTime(20), IsVolumeFull: true}}
 	return []promiseCase{
+		{"ranges", "neighbour's write-back restores old data", nil,
+			operations{newWrite(1, 2, 7), newRead(5, 6, history.InitialValue)},
+			operations{newWrite(1, 2, 7), newRead(5, 6, 7)}},
+		{"permissions", "access after its revocation", nil,
+			operations{newWrite(1, 2, 0o644), newWrite(3, 4, 0o600), newRead(5, 6, 0o4, withMask(0o4))},
+			operations{newWrite(1, 2, 0o644), newWrite(3, 6, 0o600), newRead(5, 6, 0o4, withMask(0o4))}},
+		{"permissions", "denial long after a failed revocation", nil,
+			operations{newWrite(1, 2, 0o700, markFailed), newWrite(40, 41, 0o755), newRead(50, 60, 0, withMask(0o1))},
+			operations{newWrite(1, 2, 0o700, markFailed), newWrite(3, 4, 0o755), newRead(5, 6, 0, withMask(0o1))}},
+		{"full-volume", "delete refused", fullVolume,
+			operations{newOperation(history.Remove, 12, 13, markOutOfSpace)},
+			operations{newWrite(12, 13, 7, markOutOfSpace)}},
+		{"full-volume", "space does not return", fullVolume,
+			operations{newWrite(51, 52, 7, markOutOfSpace)},
+			operations{newWrite(49, 52, 7, markOutOfSpace)}},
+		{"availability", "other error on a full volume", fullVolume,
+			operations{newWrite(12, 13, 7, markFailed)},
+			operations{newWrite(12, 13, 7, markOutOfSpace)}},
 		{"saved-files", "missing after close", nil,
 			operations{newWrite(1, 2, 7), newOperation(read, 3, 4, missing)},
 			operations{newWrite(1, 2, 7, markFailed), newOperation(read, 3, 4, missing)}},

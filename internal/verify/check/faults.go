@@ -2,6 +2,8 @@ package check
 
 import (
 	"slices"
+	"strings"
+	"syscall"
 	"time"
 
 	"github.com/kivane/kivo/internal/verify/history"
@@ -45,6 +47,30 @@ func checkMinority(finding *Finding, run *history.History) {
 	}
 }
 
+// isRefusedByFullVolume reports whether o stores data, and got ENOSPC while the volume was full or shortly after.
+func isRefusedByFullVolume(faults []*history.Fault, o *operation) bool {
+	return isKind(history.Write, history.Stage, history.Hold)(o) && isOutOfSpace(o) && slices.ContainsFunc(faults, func(fault *history.Fault) bool {
+		return fault.IsVolumeFull && fault.Start <= o.End && o.Start <= fault.End.Add(RecoveryLimit)
+	})
+}
+
+func isOutOfSpace(o *operation) bool { return strings.Contains(o.Error, syscall.ENOSPC.Error()) }
+
+// checkFullVolume checks that ENOSPC hits only calls that store data, and ends when files are deleted.
+// The other checks see whether a call that succeeded meanwhile lost its data.
+func checkFullVolume(finding *Finding, run *history.History) {
+	if !slices.ContainsFunc(run.Faults, func(fault *history.Fault) bool { return fault.IsVolumeFull }) {
+		finding.Verdict = NotApplicable
+		return
+	}
+	for _, o := range filterOperations(run.Operations, isOutOfSpace) {
+		finding.EvidenceCount++
+		if !isRefusedByFullVolume(run.Faults, o) {
+			finding.addViolation([]*operation{o}, "a call got ENOSPC although it stores no data, or space had been freed over %v earlier", RecoveryLimit)
+		}
+	}
+}
+
 // checkAvailability checks that no call fails unless a fault impairs its own
 // mount, and that every call returns within RecoveryLimit of the last change of
 // the faults. It can see a slow takeover only under a fault that lasts longer than that.
@@ -67,7 +93,7 @@ func checkAvailability(finding *Finding, run *history.History) {
 		}
 		if !isImpaired(run.Faults, o, start, o.End) {
 			finding.EvidenceCount++
-			if o.Outcome == history.Failed {
+			if o.Outcome == history.Failed && !isRefusedByFullVolume(run.Faults, o) {
 				finding.addViolation([]*operation{o}, "a call failed although no fault impaired its mount")
 			}
 		}

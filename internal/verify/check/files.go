@@ -37,7 +37,7 @@ func checkSavedFile(finding *Finding, operations []*operation) {
 // regular register rather than a linearizable one: a read returns no data that
 // a completed write had replaced before the read started.
 func checkOverwrite(finding *Finding, operations []*operation) {
-	initial := &operation{Kind: history.Write, Value: history.InitialValue, Outcome: history.Completed, Mount: "(initial)"}
+	initial := newInitialWrite(history.InitialValue)
 	writes := append([]*operation{initial}, filterOperations(operations, isKind(history.Write))...)
 	writesByValue := indexWrites(writes)
 	for _, read := range filterOperations(operations, isObservation) {
@@ -74,9 +74,8 @@ func findLatestWrite(writes []*operation, read *operation) *operation {
 func hasCompetingWrite(writes []*operation, latest, read *operation) bool {
 	return slices.ContainsFunc(writes, func(write *operation) bool {
 		end := write.GetEffectDeadline()
-		if write.Outcome == history.Failed && !slices.Contains(read.Result.Values, write.Value) {
-			// Without this bound, one failure would excuse damage for the rest of the run.
-			end = write.End.Add(RecoveryLimit)
+		if !slices.Contains(read.Result.Values, write.Value) {
+			end = getBoundedDeadline(write)
 		}
 		return write != latest && write.Start <= read.End && end >= latest.Start
 	})
@@ -99,6 +98,8 @@ func checkAuditsAgree(finding *Finding, operations []*operation) *operation {
 
 // checkAppends checks one appended file against its final content.
 func checkAppends(finding *Finding, operations []*operation) {
+	saved := filterOperations(operations, isCompletedKind(history.Write))
+	finding.EvidenceCount += len(saved)
 	final := checkAuditsAgree(finding, operations)
 	if final == nil {
 		return
@@ -120,8 +121,6 @@ func checkAppends(finding *Finding, operations []*operation) {
 			latestStarted = write
 		}
 	}
-	saved := filterOperations(operations, isCompletedKind(history.Write))
-	finding.EvidenceCount += len(saved)
 	for _, read := range filterOperations(operations, isObservation) {
 		if read.Result.Damage != "" {
 			finding.addViolation([]*operation{read}, "a reader saw a torn or invalid record")

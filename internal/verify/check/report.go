@@ -56,6 +56,11 @@ func newReport(run *history.History) *Report {
 	return report
 }
 
+// NeedsEvidence reports whether only a longer run could decide a check.
+func (r *Report) NeedsEvidence() bool {
+	return slices.ContainsFunc(r.Findings, func(finding Finding) bool { return finding.lacksEvidence() })
+}
+
 // AddDoubt makes a run that has no violation inconclusive.
 func (r *Report) AddDoubt(reason string) {
 	r.Doubts = append(r.Doubts, reason)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"os/exec"
 	"sync"
 	"time"
@@ -15,9 +16,10 @@ import (
 )
 
 const (
-	commandTimeout    = 2 * time.Minute
-	tryHandoffTimeout = 10 * time.Second
-	healthTimeout     = 100 * time.Second
+	commandTimeout  = 2 * time.Minute
+	tryTimeout      = 10 * time.Second
+	recoveryTimeout = 30 * time.Second
+	healthTimeout   = 100 * time.Second
 )
 
 // Injector runs plans against a dev cluster, through the kivo command.
@@ -29,46 +31,53 @@ type Injector struct {
 	Directory, AdminConfigPath string
 	// DataDirectories maps the name of each node to its data directory.
 	DataDirectories map[string]string
+	// FillerDirectory is a path in a mount, for the files that take up space.
+	FillerDirectory string
 
-	handoffs sync.WaitGroup
+	// These are valid during Run.
+	clock      history.Clock
+	writer     *history.Writer
+	background sync.WaitGroup
 }
 
 // Run injects plans until ctx ends or an action fails, and leaves no fault in
 // effect. It records the faults in outputDirectory.
 func (i *Injector) Run(ctx context.Context, clock history.Clock, outputDirectory string) (err error) {
-	writer, err := history.CreateWriter(outputDirectory, "faults")
-	if err != nil {
+	i.clock = clock
+	if i.writer, err = history.CreateWriter(outputDirectory, "faults"); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, writer.Close()) }()
-	defer i.handoffs.Wait()
+	defer func() { err = errors.Join(err, i.writer.Close()) }()
+	defer i.background.Wait()
 	for {
 		plan := i.Schedule.DrawPlan()
 		if wait.Sleep(ctx, plan.Gap) != nil || ctx.Err() != nil {
 			return nil
 		}
-		fault, err := i.runPlan(ctx, clock, plan)
-		if err := errors.Join(err, writer.WriteFault(fault)); err != nil {
-			return fmt.Errorf("fault %s of %s: %w", plan.Kind, plan.Target, err)
+		if err := i.runPlan(ctx, plan); err != nil {
+			return err
 		}
 	}
 }
 
-func (i *Injector) runPlan(ctx context.Context, clock history.Clock, plan Plan) (*history.Fault, error) {
-	fault := history.Fault{Kind: plan.Kind, Target: plan.Target, Impaired: plan.Impaired, Isolated: plan.Isolated}
+func (i *Injector) runPlan(ctx context.Context, plan Plan) error {
+	fault := history.Fault{Kind: plan.Kind, Target: plan.Target, Impaired: plan.Impaired, Isolated: plan.Isolated, IsVolumeFull: plan.IsVolumeFull}
 	slog.Info("injecting fault", "kind", plan.Kind, "target", plan.Target)
-	fault.Start = clock.Now()
+	fault.Start = i.clock.Now()
 	err := i.runActions(ctx, plan.Inject)
-	fault.Injected = clock.Now()
+	fault.Injected = i.clock.Now()
 	if err == nil {
 		err = i.runActions(ctx, plan.Hold)
 	}
-	fault.Healing = clock.Now()
+	fault.Healing = i.clock.Now()
 	for _, action := range plan.Undo {
 		err = errors.Join(err, i.runAction(ctx, action))
 	}
-	fault.End = clock.Now()
-	return &fault, err
+	fault.End = i.clock.Now()
+	if err := errors.Join(err, i.writer.WriteFault(&fault)); err != nil {
+		return fmt.Errorf("fault %s of %s: %w", plan.Kind, plan.Target, err)
+	}
+	return nil
 }
 
 func (i *Injector) runActions(ctx context.Context, actions []Action) error {
@@ -80,7 +89,7 @@ func (i *Injector) runActions(ctx context.Context, actions []Action) error {
 	return nil
 }
 
-// runAction runs action to completion. The end of ctx shortens only a Sleep.
+// runAction runs action to completion. The end of ctx shortens only a Sleep and the writing of filler files.
 func (i *Injector) runAction(ctx context.Context, action Action) error {
 	switch action.Verb {
 	case Sleep:
@@ -89,11 +98,22 @@ func (i *Injector) runAction(ctx context.Context, action Action) error {
 	case Handoff:
 		return i.runCommand(ctx, commandTimeout, "owner", "move", "--config", i.AdminConfigPath, action.Path, action.Target)
 	case TryHandoff:
-		i.handoffs.Go(func() {
-			err := i.runCommand(ctx, tryHandoffTimeout, "owner", "move", "--config", i.AdminConfigPath, action.Path, action.Target)
-			slog.Debug("tried a handoff", "path", action.Path, "region", action.Target, "error", err)
-		})
+		i.startCommand(ctx, "owner", "move", "--config", i.AdminConfigPath, action.Path, action.Target)
 		return nil
+	case TryDrain:
+		i.startCommand(ctx, "node", "drain", "--config", i.AdminConfigPath, action.Target)
+		return nil
+	case Nest:
+		return i.runPlan(ctx, *action.Plan)
+	case Fill:
+		return retryOnMount(func() error { return fillVolume(ctx, i.FillerDirectory) })
+	case WriteGarbage:
+		return retryOnMount(func() error {
+			_, err := writeFillerFiles(ctx, i.FillerDirectory, garbageBytes)
+			return err
+		})
+	case Free:
+		return os.RemoveAll(i.FillerDirectory)
 	case Corrupt:
 		return corruptFiles(i.DataDirectories[action.Target], action.Path, action.Seed)
 	case Compare:
@@ -103,12 +123,30 @@ func (i *Injector) runAction(ctx context.Context, action Action) error {
 	case Drain:
 		return i.runCommand(ctx, commandTimeout, "node", "drain", "--config", i.AdminConfigPath, action.Target)
 	case Undrain:
+		i.background.Wait() // A TryDrain that is still running could drain the node again.
 		return i.runCommand(ctx, commandTimeout, "node", "resume", "--config", i.AdminConfigPath, action.Target)
 	case WaitHealthy:
 		return i.runCommand(ctx, commandTimeout, "status", "--config", i.AdminConfigPath, "--wait-healthy", healthTimeout.String())
 	default:
 		return i.runCommand(ctx, commandTimeout, "dev", "fault", "--dir", i.Directory, string(action.Verb), action.Target)
 	}
+}
+
+// retryOnMount repeats run while it fails, because an earlier fault may still impair the mount.
+func retryOnMount(run func() error) error {
+	for deadline := time.Now().Add(recoveryTimeout); ; {
+		if err := run(); err == nil || time.Now().After(deadline) {
+			return err
+		}
+		time.Sleep(time.Second)
+	}
+}
+
+// startCommand runs a command that may fail, and does not wait for it.
+func (i *Injector) startCommand(ctx context.Context, arguments ...string) {
+	i.background.Go(func() {
+		slog.Debug("tried a command", "arguments", arguments, "error", i.runCommand(ctx, tryTimeout, arguments...))
+	})
 }
 
 func (i *Injector) runCommand(ctx context.Context, timeout time.Duration, arguments ...string) error {

@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// Value identifies one write. No two writes of a run share a Value.
+// Value identifies one write. No two writes of a run share a Value, except in the Permissions workload.
 type Value uint64
 
 const (
@@ -19,6 +19,8 @@ const (
 	NoValue Value = 0
 	// InitialValue is the content of every register when a run starts.
 	InitialValue Value = 1
+	// InitialPermissions is the value of every key of the Permissions workload when a run starts.
+	InitialPermissions Value = 0o700
 )
 
 func (v Value) String() string { return fmt.Sprintf("%x", uint64(v)) }
@@ -28,18 +30,21 @@ type Workload string
 
 // The workloads. Package workload describes the system calls of each.
 const (
-	Save       Workload = "save"
-	Replace    Workload = "replace"
-	Overwrite  Workload = "overwrite"
-	Relocated  Workload = "relocated"
-	Attributes Workload = "attributes"
-	Exclusive  Workload = "exclusive"
-	Names      Workload = "names"
-	Lock       Workload = "lock"
-	Append     Workload = "append"
-	Spool      Workload = "spool"
-	Unlinked   Workload = "unlinked"
-	Moves      Workload = "moves"
+	Save        Workload = "save"
+	Replace     Workload = "replace"
+	Overwrite   Workload = "overwrite"
+	Relocated   Workload = "relocated"
+	Attributes  Workload = "attributes"
+	Exclusive   Workload = "exclusive"
+	Names       Workload = "names"
+	Lock        Workload = "lock"
+	Append      Workload = "append"
+	Spool       Workload = "spool"
+	Unlinked    Workload = "unlinked"
+	Moves       Workload = "moves"
+	Permissions Workload = "permissions"
+	Ranges      Workload = "ranges"
+	Heartbeat   Workload = "heartbeat"
 )
 
 const (
@@ -137,6 +142,8 @@ type Operation struct {
 	Value  Value    `json:"value,omitempty"`
 	Size   int64    `json:"size,omitempty"`
 	Type   FileType `json:"type,omitempty"`
+	// Mask selects the bits of a value that a read of permissions reveals.
+	Mask Value `json:"mask,omitempty"`
 	// Index is the number of records that precede a read of an appended file.
 	Index int `json:"index,omitempty"`
 	// LockID is the lock operation under which this operation ran.
@@ -176,6 +183,7 @@ func (o *Operation) String() string {
 	appendField(&text, "method", o.Method)
 	appendField(&text, "type", o.Type)
 	appendField(&text, "value", o.Value)
+	appendField(&text, "mask", o.Mask)
 	appendField(&text, "previous", o.Previous)
 	appendField(&text, "size", o.Size)
 	appendField(&text, "index", o.Index)
@@ -216,6 +224,8 @@ type Fault struct {
 	Impaired []string `json:"impaired,omitempty"`
 	// Isolated names the mounts or regions that cannot reach a quorum.
 	Isolated []string `json:"isolated,omitempty"`
+	// IsVolumeFull allows calls that store data to fail with ENOSPC.
+	IsVolumeFull bool `json:"volume_full,omitempty"`
 }
 
 // Impairs reports whether the fault allows calls on the mount of operation to fail.

@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"io"
 	"os"
 	"time"
 
@@ -41,13 +40,11 @@ var appendDefinition = definition{
 func (c *client) appendRecord(slot int64) {
 	operation := history.Operation{
 		Kind: history.Write, Key: formatSlot(slot), Value: c.generateValue(), Size: c.generateSize(),
-		Method: chooseOne(c, "close", "fsync"),
+		Method: chooseOne(c, methodClose, methodFsync),
 	}
-	c.call(operation, func(*history.Result) error {
-		return useFile(c.getPath(operation.Key), os.O_WRONLY|os.O_CREATE|os.O_APPEND, func(file *os.File) error {
-			c.sleepUpTo(10 * time.Millisecond) // Others open the file while its create is buffered.
-			return writeContent(file, generateContent(operation.Value, operation.Size), operation.Method == "fsync")
-		})
+	c.writeFile(operation, operation.Key, os.O_CREATE|os.O_APPEND, func(file *os.File) error {
+		c.sleepUpTo(10 * time.Millisecond) // Others open the file while its create is buffered.
+		return writeContent(file, generateContent(operation.Value, operation.Size))
 	})
 }
 
@@ -74,7 +71,8 @@ func newFollowStep(period time.Duration) func(*client) {
 }
 
 func (f *follower) readRecords(c *client) {
-	read := c.call(history.Operation{Kind: history.Read, Key: f.key, Index: f.recordCount}, func(result *history.Result) error {
+	method := c.chooseReadMethod()
+	read := c.call(history.Operation{Kind: history.Read, Key: f.key, Method: method, Index: f.recordCount}, func(result *history.Result) error {
 		return expectErrno(result, useFile(c.getPath(f.key), os.O_RDONLY, func(file *os.File) error {
 			if f.offset == 0 && !c.IsAudit {
 				c.sleepUpTo(200 * time.Millisecond) // The descriptor outlives that of the file's creator.
@@ -83,7 +81,7 @@ func (f *follower) readRecords(c *client) {
 			if err != nil {
 				return err
 			}
-			data, err := io.ReadAll(io.NewSectionReader(file, f.offset, 1<<62))
+			data, err := readContent(file, method, f.offset)
 			if info.Size() < f.offset {
 				result.Damage = "the file has become shorter"
 			} else {

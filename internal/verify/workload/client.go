@@ -2,8 +2,10 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"strconv"
 	"time"
@@ -16,6 +18,9 @@ const (
 	failureBackoff = 300 * time.Millisecond
 	// valueBits keeps a Value valid as an mtime in nanoseconds.
 	valueBits = 60
+
+	methodClose = "close"
+	methodFsync = "fsync"
 )
 
 // client issues the operations of one goroutine, one at a time, and records them.
@@ -153,6 +158,28 @@ func (c *client) findNames(directory string) (names []string) {
 		return err
 	})
 	return names
+}
+
+// writeFile records operation, which opens the file called name, calls write, and ends with
+// close. With the method "fsync" it ends with fsync instead, and the file stays open a little longer.
+func (c *client) writeFile(operation history.Operation, name string, flags int, write func(*os.File) error) {
+	var file *os.File
+	c.call(operation, func(*history.Result) (err error) {
+		if file, err = os.OpenFile(c.getPath(name), os.O_WRONLY|flags, 0o644); err != nil {
+			return err
+		}
+		if err = write(file); err == nil && operation.Method == methodFsync {
+			if err = file.Sync(); err == nil {
+				return nil
+			}
+		}
+		err, file = errors.Join(err, file.Close()), nil
+		return err
+	})
+	if file != nil {
+		c.sleepUpTo(400 * time.Millisecond)
+		_ = file.Close() // Nothing is left to save.
+	}
 }
 
 // stageFile calls save for a temporary name, and reports whether it succeeded.

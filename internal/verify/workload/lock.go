@@ -2,7 +2,6 @@ package workload
 
 import (
 	"errors"
-	"io"
 	"os"
 	"time"
 
@@ -67,16 +66,20 @@ func (c *client) drawRange(lockType int16) unix.Flock_t {
 }
 
 // setLock takes or releases a lock. The method "flock" ignores the range.
-func setLock(file *os.File, method string, lock unix.Flock_t) error {
+func setLock(file *os.File, method string, lock unix.Flock_t, shouldWait bool) error {
+	posixCommand, ofdCommand, flockFlags := unix.F_SETLK, unix.F_OFD_SETLK, unix.LOCK_NB
+	if shouldWait {
+		posixCommand, ofdCommand, flockFlags = unix.F_SETLKW, unix.F_OFD_SETLKW, 0
+	}
 	return os.NewSyscallError(method, retryInterrupted(func() error {
 		switch method {
 		case "posix":
-			return unix.FcntlFlock(file.Fd(), unix.F_SETLKW, &lock)
+			return unix.FcntlFlock(file.Fd(), posixCommand, &lock)
 		case "ofd":
-			return unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLKW, &lock)
+			return unix.FcntlFlock(file.Fd(), ofdCommand, &lock)
 		default:
 			modes := map[int16]int{unix.F_RDLCK: unix.LOCK_SH, unix.F_WRLCK: unix.LOCK_EX, unix.F_UNLCK: unix.LOCK_UN}
-			return unix.Flock(int(file.Fd()), modes[lock.Type])
+			return unix.Flock(int(file.Fd()), modes[lock.Type]|flockFlags)
 		}
 	}))
 }
@@ -101,9 +104,14 @@ func (r lockedRegister) runSection(c *client) {
 		operation.Kind, lockType = history.LockShared, unix.F_RDLCK
 	}
 	operation.Method = chooseOne(c, r.methods...)
+	shouldWait := c.drawChance(0.7)
 	section.acquisition = c.call(operation, func(result *history.Result) error {
+		err := section.acquire(operation.Method, lockType, shouldWait)
+		if !shouldWait {
+			return expectErrno(result, err, unix.EAGAIN)
+		}
 		// POSIX deadlock detection treats a process as one thread, so it sees cycles among this worker's goroutines.
-		return expectErrno(result, section.acquire(operation.Method, lockType), unix.EDEADLK)
+		return expectErrno(result, err, unix.EDEADLK)
 	})
 	if !section.acquisition.IsSuccessful() {
 		return
@@ -125,7 +133,7 @@ func (r lockedRegister) runSection(c *client) {
 }
 
 // acquire opens both files first, so that only the lock can refresh their caches.
-func (s *criticalSection) acquire(method string, lockType int16) (err error) {
+func (s *criticalSection) acquire(method string, lockType int16, shouldWait bool) (err error) {
 	if s.lock, err = os.OpenFile(s.getPath(s.lockFile), os.O_RDWR, 0); err != nil {
 		return err
 	}
@@ -137,12 +145,13 @@ func (s *criticalSection) acquire(method string, lockType int16) (err error) {
 	if _, err := s.data.ReadAt(make([]byte, blockSize), 0); err != nil {
 		return err
 	}
-	return setLock(s.lock, method, s.drawRange(lockType))
+	return setLock(s.lock, method, s.drawRange(lockType), shouldWait)
 }
 
 func (s *criticalSection) read() *history.Operation {
-	return s.call(history.Operation{Kind: history.Read, Key: s.key, LockID: s.acquisition.ID}, func(result *history.Result) error {
-		data, err := io.ReadAll(io.NewSectionReader(s.data, 0, maxContentSize))
+	method := s.chooseReadMethod()
+	return s.call(history.Operation{Kind: history.Read, Key: s.key, Method: method, LockID: s.acquisition.ID}, func(result *history.Result) error {
+		data, err := readContent(s.data, method, 0)
 		*result = inspectContent(data)
 		return err
 	})
@@ -172,7 +181,7 @@ func (s *criticalSection) waitOutFault() {
 func (s *criticalSection) write(previous history.Value) {
 	operation := history.Operation{
 		Kind: history.Write, Key: s.key, Value: s.generateValue(), Size: s.size, Previous: previous, LockID: s.acquisition.ID,
-		Method: chooseOne(s.client, "fsync", "close"),
+		Method: chooseOne(s.client, methodFsync, methodClose),
 	}
 	if s.data == s.lock && s.drawChance(0.5) {
 		operation.Method = "unlock"
@@ -183,11 +192,11 @@ func (s *criticalSection) write(previous history.Value) {
 		}
 		s.sleepUpTo(150 * time.Millisecond)
 		var err error
-		if operation.Method == "fsync" {
+		if operation.Method == methodFsync {
 			err = s.data.Sync()
 		}
-		if operation.Method != "close" {
-			err = errors.Join(err, setLock(s.lock, s.acquisition.Method, unix.Flock_t{Type: unix.F_UNLCK}))
+		if operation.Method != methodClose {
+			err = errors.Join(err, setLock(s.lock, s.acquisition.Method, unix.Flock_t{Type: unix.F_UNLCK}, true))
 			s.sleepUpTo(300 * time.Millisecond)
 		}
 		return errors.Join(err, s.data.Close())

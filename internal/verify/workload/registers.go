@@ -23,8 +23,10 @@ const (
 	quietPrefix = "quiet/"
 	idlePrefix  = "idle/"
 	// idlePeriod is the time from one second of writes to idle keys to the next.
-	idlePeriod         = 16 * time.Second
-	quietWriteChance   = 0.1
+	idlePeriod       = 16 * time.Second
+	quietWriteChance = 0.1
+	// A listing fills the caches with the attributes of its entries.
+	registerListChance = 0.02
 	registerReadDelay  = 250 * time.Millisecond
 	registerWriteDelay = 800 * time.Millisecond
 )
@@ -54,6 +56,9 @@ func listRegisterSteps(keys []string, write func(*client), read func(c *client, 
 	for _, key := range keys {
 		steps = append(steps, func(c *client) {
 			c.sleepUpTo(registerReadDelay)
+			if c.drawChance(registerListChance) {
+				c.findNames(path.Dir(key))
+			}
 			read(c, key)
 		})
 	}
@@ -147,28 +152,25 @@ func readOverwrittenFile(c *client, key string) {
 }
 
 func overwriteFile(c *client) {
-	key, flags := c.chooseWriteKey(overwriteKeys), os.O_WRONLY
+	key, flags := c.chooseWriteKey(overwriteKeys), 0
 	operation := history.Operation{
-		Kind: history.Write, Key: key, Value: c.generateValue(), Size: overwriteFiles[key], Method: chooseOne(c, "close", "fsync"),
+		Kind: history.Write, Key: key, Value: c.generateValue(), Size: overwriteFiles[key], Method: chooseOne(c, methodClose, methodFsync),
 	}
 	if isTruncated(key) {
-		operation.Size, flags = c.generateSize(), flags|os.O_TRUNC
+		operation.Size, flags = c.generateSize(), os.O_TRUNC
 	}
-	c.call(operation, func(*history.Result) error {
-		return useFile(c.getPath(key), flags, func(file *os.File) error {
-			err := writeContent(file, generateContent(operation.Value, operation.Size), operation.Method == "fsync")
-			if err != nil || isTruncated(key) {
-				return err
-			}
-			return setModificationTime(c.getPath(key), history.InitialValue)
-		})
+	c.writeFile(operation, key, flags, func(file *os.File) error {
+		if err := writeContent(file, generateContent(operation.Value, operation.Size)); err != nil || isTruncated(key) {
+			return err
+		}
+		return setModificationTime(c.getPath(key), history.InitialValue)
 	})
 }
 
-// The attributes workload uses the mtime or one extended attribute of a file,
+// The attributes workload uses the mtime, the size or one extended attribute of a file,
 // or the target of a symbolic link that is replaced by rename, as a register.
 var (
-	attributeKeys        = []string{"busy/mtime", "busy/xattr", "quiet/mtime", "quiet/xattr", "quiet/symlink", "idle/mtime", "idle/xattr", "idle/symlink"}
+	attributeKeys        = []string{"busy/mtime", "busy/xattr", "quiet/mtime", "quiet/xattr", "quiet/symlink", "quiet/size", "idle/mtime", "idle/xattr", "idle/symlink"}
 	attributesDefinition = definition{
 		directories: []string{"busy", "quiet", "idle"},
 		files:       mapToSize(attributeKeys, 0),
@@ -177,14 +179,23 @@ var (
 	}
 )
 
-const extendedAttributeName = "user.value"
+const (
+	extendedAttributeName = "user.value"
+	// maxSparseSize is a file size that common local file systems allow too.
+	maxSparseSize = 1 << 40
+)
 
 func isExtendedAttribute(key string) bool { return strings.HasSuffix(key, "xattr") }
 
 func isSymlink(key string) bool { return strings.HasSuffix(key, "symlink") }
 
+func isSize(key string) bool { return strings.HasSuffix(key, "size") }
+
 func writeAttribute(c *client) {
 	key, value := c.chooseWriteKey(attributeKeys), c.generateValue()
+	if isSize(key) {
+		value %= maxSparseSize
+	}
 	c.call(history.Operation{Kind: history.Write, Key: key, Value: value}, func(*history.Result) error {
 		if isSymlink(key) {
 			temporary := c.getPath(key + value.String())
@@ -192,6 +203,9 @@ func writeAttribute(c *client) {
 				return err
 			}
 			return renamePath(temporary, c.getPath(key), 0)
+		}
+		if isSize(key) {
+			return os.Truncate(c.getPath(key), int64(value))
 		}
 		if !isExtendedAttribute(key) {
 			return setModificationTime(c.getPath(key), value)
@@ -215,6 +229,14 @@ func inspectSymlink(result *history.Result, path string) error {
 func readAttribute(c *client, key string) {
 	if isSymlink(key) {
 		c.call(history.Operation{Kind: history.Stat, Key: key}, func(result *history.Result) error { return inspectSymlink(result, c.getPath(key)) })
+		return
+	}
+	if isSize(key) {
+		c.call(history.Operation{Kind: history.Stat, Key: key}, func(result *history.Result) error {
+			err := inspectName(result, c.getPath(key))
+			result.Values, result.Size = []history.Value{max(history.InitialValue, history.Value(result.Size))}, 0
+			return err
+		})
 		return
 	}
 	if !isExtendedAttribute(key) {

@@ -22,7 +22,12 @@ var saveDefinition = definition{
 	},
 }
 
-const savePeriod = 250 * time.Millisecond
+const (
+	savePeriod = 250 * time.Millisecond
+	// A large save spans several chunks of the largest size.
+	largeSaveSize   = 10 << 20
+	largeSaveChance = 0.002
+)
 
 func newSaveStep() func(*client) {
 	hasDirectory := false
@@ -37,21 +42,22 @@ func newSaveStep() func(*client) {
 		}
 		operation := history.Operation{
 			Kind: history.Write, Key: path.Join(c.Name, formatSlot(slot)), Value: c.generateValue(), Size: c.generateSize(),
-			Method: chooseOne(c, "close", "close", "close", "close", "close", "fsync", "fsync", "delayed"),
+			Method: chooseOne(c, methodClose, methodClose, methodClose, methodClose, methodClose, methodFsync, methodFsync, "delayed"),
+		}
+		if c.drawChance(largeSaveChance) {
+			operation.Size = (largeSaveSize/2 + c.random.Int64N(largeSaveSize/2)) / blockSize * blockSize
 		}
 		content := generateContent(operation.Value, operation.Size)
-		c.call(operation, func(*history.Result) error {
-			return useFile(c.getPath(operation.Key), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, func(file *os.File) error {
-				if operation.Method == "delayed" {
-					// The first half is unsynced long enough for a background commit or a fault.
-					if err := writeContent(file, content[:len(content)/2], false); err != nil {
-						return err
-					}
-					content = content[len(content)/2:]
-					c.sleepUpTo(1500 * time.Millisecond)
+		c.writeFile(operation, operation.Key, os.O_CREATE|os.O_TRUNC, func(file *os.File) error {
+			if operation.Method == "delayed" {
+				// The first half is unsynced long enough for a background commit or a fault.
+				if err := writeContent(file, content[:len(content)/2]); err != nil {
+					return err
 				}
-				return writeContent(file, content, operation.Method == "fsync")
-			})
+				content = content[len(content)/2:]
+				c.sleepUpTo(1500 * time.Millisecond)
+			}
+			return writeContent(file, content)
 		})
 	}
 }
@@ -69,7 +75,7 @@ func newProbeStep() func(*client) {
 		if c.drawChance(0.3) {
 			c.statName(key)
 		} else {
-			c.readFile(key, methodRead)
+			c.readFile(key, c.chooseReadMethod())
 		}
 	}
 }

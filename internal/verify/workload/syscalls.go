@@ -51,16 +51,14 @@ func hideErrno(err error) error {
 	return errors.New(err.Error())
 }
 
-// writeContent writes content with one write call, and then calls fsync if shouldSync is set.
-func writeContent(file *os.File, content []byte, shouldSync bool) error {
-	if _, err := file.Write(content); err != nil || !shouldSync {
-		return err
-	}
-	return file.Sync()
+// writeContent writes content with one write call.
+func writeContent(file *os.File, content []byte) error {
+	_, err := file.Write(content)
+	return err
 }
 
 func saveFile(path string, flags int, content []byte) error {
-	return useFile(path, os.O_WRONLY|flags, func(file *os.File) error { return writeContent(file, content, false) })
+	return useFile(path, os.O_WRONLY|flags, func(file *os.File) error { return writeContent(file, content) })
 }
 
 func renamePath(source, destination string, flags uint) error {
@@ -87,48 +85,61 @@ const (
 	methodSendfile = "sendfile"
 )
 
-// readContent returns all data of an open file.
-func readContent(file *os.File, method string) ([]byte, error) {
-	if method == methodRead {
-		return io.ReadAll(file)
+// readContent returns the data of an open file from offset to its end.
+func readContent(file *os.File, method string, offset int64) ([]byte, error) {
+	switch method {
+	case methodMmap:
+		return readByMmap(file, offset)
+	case methodSendfile:
+		return readThroughKernel(func(buffer *os.File) error { return copyBySendfile(buffer, file, offset) })
+	default:
+		return io.ReadAll(io.NewSectionReader(file, offset, 1<<62))
 	}
+}
+
+// readThroughKernel returns the data that fill writes to an in-memory file.
+func readThroughKernel(fill func(buffer *os.File) error) ([]byte, error) {
 	descriptor, err := unix.MemfdCreate("content", unix.MFD_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("memfd_create", err)
 	}
 	buffer := os.NewFile(uintptr(descriptor), "content")
-	defer func() { _ = buffer.Close() }()
-	if method == methodMmap {
-		err = copyByMmap(buffer, file)
-	} else {
-		err = copyBySendfile(buffer, file)
+	defer buffer.Close()
+	if err := fill(buffer); err != nil {
+		return nil, err
 	}
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", method, err)
-	}
-	return io.ReadAll(io.NewSectionReader(buffer, 0, 1<<62))
+	return readContent(buffer, methodRead, 0)
 }
 
-// copyByMmap has the kernel read the mapping. A page fault in Go code would
+func mapFile(file *os.File, size int64) ([]byte, error) {
+	mapping, err := unix.Mmap(int(file.Fd()), 0, int(size), unix.PROT_READ, unix.MAP_SHARED)
+	return mapping, os.NewSyscallError("mmap", err)
+}
+
+// readMapping has the kernel read mapping. A page fault in Go code would
 // block the garbage collector, and with it the whole worker.
-func copyByMmap(destination, source *os.File) error {
-	info, err := source.Stat()
-	if err != nil || info.Size() == 0 {
-		return err
-	}
-	mapping, err := unix.Mmap(int(source.Fd()), 0, int(info.Size()), unix.PROT_READ, unix.MAP_SHARED)
-	if err != nil {
-		return err
-	}
-	_, err = destination.Write(mapping)
-	return errors.Join(err, unix.Munmap(mapping))
+func readMapping(mapping []byte) ([]byte, error) {
+	return readThroughKernel(func(buffer *os.File) error { return writeContent(buffer, mapping) })
 }
 
-func copyBySendfile(destination, source *os.File) error {
+func readByMmap(file *os.File, offset int64) ([]byte, error) {
+	info, err := file.Stat()
+	if err != nil || info.Size() <= offset {
+		return nil, err
+	}
+	mapping, err := mapFile(file, info.Size())
+	if err != nil {
+		return nil, err
+	}
+	data, err := readMapping(mapping[offset:])
+	return data, errors.Join(err, unix.Munmap(mapping))
+}
+
+func copyBySendfile(destination, source *os.File, offset int64) error {
 	for {
-		byteCount, err := unix.Sendfile(int(destination.Fd()), int(source.Fd()), nil, maxContentSize)
+		byteCount, err := unix.Sendfile(int(destination.Fd()), int(source.Fd()), &offset, maxContentSize)
 		if !errors.Is(err, unix.EINTR) && (err != nil || byteCount == 0) {
-			return err
+			return os.NewSyscallError("sendfile", err)
 		}
 	}
 }
@@ -136,7 +147,7 @@ func copyBySendfile(destination, source *os.File) error {
 // inspectFile reads path into result. ENOENT is an answer.
 func inspectFile(result *history.Result, path, method string) error {
 	return expectErrno(result, useFile(path, os.O_RDONLY, func(file *os.File) error {
-		data, err := readContent(file, method)
+		data, err := readContent(file, method, 0)
 		*result = inspectContent(data)
 		return err
 	}), unix.ENOENT)

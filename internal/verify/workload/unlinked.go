@@ -15,11 +15,13 @@ import (
 // staticKey never changes, so it stays in every cache until a lease ends.
 const staticKey = "static"
 
+const unlinkedFileSize = 8 << 10
+
 var unlinkedKeys = []string{"a", "b", "c"}
 
 // In the unlinked workload workers keep files open while others unlink or replace them.
 var unlinkedDefinition = definition{
-	files:    mapToSize(append([]string{staticKey}, unlinkedKeys...), 8<<10),
+	files:    mapToSize(append([]string{staticKey}, unlinkedKeys...), unlinkedFileSize),
 	newSteps: listSteps(replaceOrUnlinkFile, holdFile, newRereadStep(methodRead), newRereadStep(methodMmap), newRereadStep(methodSendfile)),
 	audit:    func(*client) {},
 }
@@ -57,13 +59,24 @@ func newRereadStep(method string) func(*client) {
 			return
 		}
 		defer file.Close()
+		// One mapping serves all reads, so that none makes a system call on the file.
+		var mapping []byte
+		defer func() { _ = unix.Munmap(mapping) }()
+		read := func() (data []byte, err error) {
+			if method != methodMmap {
+				return readContent(file, method, 0)
+			}
+			if mapping == nil {
+				if mapping, err = mapFile(file, unlinkedFileSize); err != nil {
+					return nil, err
+				}
+			}
+			return readMapping(mapping)
+		}
 		for range readCount {
 			c.sleepUpTo(maxDelay)
 			if c.ctx.Err() != nil || !c.call(history.Operation{Kind: history.Hold, Key: staticKey, Method: method}, func(result *history.Result) error {
-				if _, err := file.Seek(0, io.SeekStart); err != nil {
-					return err
-				}
-				data, err := readContent(file, method)
+				data, err := read()
 				*result = inspectContent(data)
 				return err
 			}).IsCompleted() {

@@ -32,6 +32,8 @@ type definition struct {
 	// directories, and files with the size of their initial content, exist before the first step.
 	directories []string
 	files       map[string]int64
+	// prepare, if not nil, completes the initial state in the directory root.
+	prepare func(root string) error
 	// newSteps returns one function per goroutine of a worker. Each is called repeatedly.
 	newSteps func() []func(*client)
 	// audit reads the final state.
@@ -39,18 +41,21 @@ type definition struct {
 }
 
 var definitions = map[history.Workload]definition{
-	history.Save:       saveDefinition,
-	history.Replace:    replaceDefinition,
-	history.Overwrite:  overwriteDefinition,
-	history.Relocated:  relocatedDefinition,
-	history.Attributes: attributesDefinition,
-	history.Exclusive:  exclusiveDefinition,
-	history.Names:      namesDefinition,
-	history.Lock:       lockDefinition,
-	history.Append:     appendDefinition,
-	history.Spool:      spoolDefinition,
-	history.Unlinked:   unlinkedDefinition,
-	history.Moves:      movesDefinition,
+	history.Save:        saveDefinition,
+	history.Replace:     replaceDefinition,
+	history.Overwrite:   overwriteDefinition,
+	history.Relocated:   relocatedDefinition,
+	history.Attributes:  attributesDefinition,
+	history.Exclusive:   exclusiveDefinition,
+	history.Names:       namesDefinition,
+	history.Lock:        lockDefinition,
+	history.Append:      appendDefinition,
+	history.Spool:       spoolDefinition,
+	history.Unlinked:    unlinkedDefinition,
+	history.Moves:       movesDefinition,
+	history.Permissions: permissionsDefinition,
+	history.Ranges:      rangesDefinition,
+	history.Heartbeat:   heartbeatDefinition,
 }
 
 // ListWorkloads returns the names of all workloads, sorted.
@@ -65,7 +70,7 @@ func ListPaths(workloads []history.Workload) (paths []string) {
 				paths = append(paths, filepath.Join(string(name), parent))
 			}
 		}
-		if name == history.Moves || name == history.Unlinked || name == history.Relocated {
+		if name == history.Moves || name == history.Unlinked || name == history.Relocated || name == history.Heartbeat {
 			continue
 		}
 		for _, path := range append(slices.Sorted(maps.Keys(definitions[name].files)), definitions[name].directories...) {
@@ -222,13 +227,16 @@ func (d definition) createFiles(root string) error {
 			return err
 		}
 	}
+	if d.prepare != nil {
+		return d.prepare(root)
+	}
 	return nil
 }
 
 // saveStampedFile creates a file whose content and mtime both identify value.
 func saveStampedFile(path string, value history.Value, size int64) error {
 	return useFile(path, os.O_WRONLY|os.O_CREATE, func(file *os.File) error {
-		if err := writeContent(file, generateContent(value, size), false); err != nil {
+		if err := writeContent(file, generateContent(value, size)); err != nil {
 			return err
 		}
 		return setModificationTime(path, value)
