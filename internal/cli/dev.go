@@ -76,7 +76,7 @@ DIR/admin.yaml is the configuration for other commands.`,
 	flags.IntVar(&options.NodesPerRegion, "nodes-per-region", 0, "nodes in each region of a new cluster (default 1)")
 	flags.IntVar(&mountsPerRegion, "mounts-per-region", 1, "mounts in each region; 0 needs no FUSE")
 	flags.IntVar(&options.ShardCount, "shards", 0, "metadata shards of a new cluster (default 16)")
-	flags.Var(&options.Capacity, "capacity", "disk space of each node (default: the whole file system)")
+	flags.Var(&options.Capacity, "capacity", "disk space for the chunks of each node (default: the whole file system)")
 	flags.Var(&roundTrips, "rtt", "round-trip times between the regions")
 	flags.BoolVar(&isDetached, "detach", false, "return once the mounts are writable, and leave the cluster running")
 	flags.BoolVar(&dev.isJSON, "json", false, "print the layout as JSON")

@@ -58,7 +58,7 @@ Keep ca.key private: it issues all certificates.`,
 	flags.StringVar(&template.DataDirectory, "data-directory", "data", "data `directory` on each host; a relative path starts at node.yaml")
 	flags.StringVar(&template.Listen, "listen", "", "`address` that each node binds, such as :7400 (default: its own address)")
 	flags.StringVar(&template.HTTPListen, "http-listen", "", "`address` of each node's metrics, health and pprof endpoints, such as :7401")
-	flags.Var(&template.Capacity, "capacity", "disk space of each node (default: the whole file system)")
+	flags.Var(&template.Capacity, "capacity", "disk space for the chunks of each node (default: the whole file system)")
 	return command
 }
 

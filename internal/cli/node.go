@@ -156,7 +156,7 @@ share of the region's data.`,
 	flags.StringVar(&settings.DataDirectory, "data-directory", "data", "data `directory` on the host; a relative path starts at node.yaml")
 	flags.StringVar(&settings.Listen, "listen", "", "`address` that the node binds, such as :7400 (default: its own address)")
 	flags.StringVar(&settings.HTTPListen, "http-listen", "", "`address` of the node's metrics, health and pprof endpoints, such as :7401")
-	flags.Var(&settings.Capacity, "capacity", "disk space of the node (default: the whole file system)")
+	flags.Var(&settings.Capacity, "capacity", "disk space for the chunks of the node (default: the whole file system)")
 	return command
 }
 

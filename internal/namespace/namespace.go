@@ -106,6 +106,8 @@ func (m *mutation) applyOperation(operation *metapb.NamespaceOperation) *metapb.
 		errno = m.applyClientResolution(operation.GetResolution())
 	case operation.GetBatch() != nil:
 		errno = m.applyBatch(operation.GetBatch(), result)
+	case operation.GetNoSpace() != nil:
+		errno = syscall.ENOSPC
 	}
 	result.Errno = uint32(errno)
 	return result

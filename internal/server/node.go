@@ -51,6 +51,7 @@ type Node struct {
 	chunksArea
 	shardsArea
 	maintenanceArea
+	spaceArea
 	statusArea
 
 	// ctx ends when the node stops or fails.
@@ -68,7 +69,7 @@ func Start(options Options) (*Node, error) {
 	for _, start := range []func() error{
 		node.checkCertificate, node.openDataDirectory, node.startTransport,
 		node.startRaft, node.startControl, node.startChunks, node.startShards, node.startMaintenance, node.startStatus,
-		node.startStoreMetrics, node.runRaft,
+		node.startSpaceChecks, node.startStoreMetrics, node.runRaft,
 	} {
 		if err := start(); err != nil {
 			return nil, errors.Join(err, node.Stop())

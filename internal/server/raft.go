@@ -13,7 +13,10 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-const raftChannel transport.Channel = 1
+const (
+	raftChannel           transport.Channel = 1
+	metadataDirectoryName                   = "metadata"
+)
 
 type raftArea struct {
 	raftHost *raftgroup.Host
@@ -22,7 +25,7 @@ type raftArea struct {
 // startRaft opens the metadata stores. Later start methods register their state machines with raftHost.
 func (node *Node) startRaft() error {
 	host, err := raftgroup.Open(raftgroup.Config{
-		Node: node.ID, FileSystem: node.FS, Directory: node.DataPath("metadata"),
+		Node: node.ID, FileSystem: node.FS, Directory: node.DataPath(metadataDirectoryName),
 		Network: raftNetwork{node.Mesh, node.Pool}, ClusterMap: node.ClusterMap,
 		Limits: raftgroup.Limits{CacheSize: int64(node.Config.CacheSize)},
 		Logger: node.Logger, Metrics: node.Metrics, OnStorageFailure: node.handleStorageFailure,

@@ -33,6 +33,8 @@ type Options struct {
 	Metrics    prometheus.Registerer
 	// Authenticate returns the session that token proves.
 	Authenticate func(ctx context.Context, token *metapb.SessionToken) (volume.SessionID, error)
+	// IsShardFull reports whether a replica of the shard has no disk space for more metadata.
+	IsShardFull func(volume.ShardID) bool
 	// Fail stops the node.
 	Fail func(err error)
 }

@@ -91,6 +91,7 @@ func (stream *clientStream) receive(frame *metapb.ClientFrame, server metapb.Met
 		}
 		for _, request := range frame.Requests {
 			if attachment := stream.getAttachment(volume.ShardID(request.Shard)); attachment != nil {
+				stream.host.refuseGrowthIfFull(request)
 				attachment.Serve(request)
 			} else {
 				stream.send(&metapb.ServerMessage{Kind: &metapb.ServerMessage_Response{

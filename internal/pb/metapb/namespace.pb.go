@@ -649,6 +649,7 @@ type NamespaceOperation struct {
 	//	*NamespaceOperation_Transaction
 	//	*NamespaceOperation_Resolution
 	//	*NamespaceOperation_Batch
+	//	*NamespaceOperation_NoSpace
 	Kind          isNamespaceOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -745,6 +746,15 @@ func (x *NamespaceOperation) GetBatch() *Batch {
 	return nil
 }
 
+func (x *NamespaceOperation) GetNoSpace() *NoSpace {
+	if x != nil {
+		if x, ok := x.Kind.(*NamespaceOperation_NoSpace); ok {
+			return x.NoSpace
+		}
+	}
+	return nil
+}
+
 type isNamespaceOperation_Kind interface {
 	isNamespaceOperation_Kind()
 }
@@ -773,6 +783,10 @@ type NamespaceOperation_Batch struct {
 	Batch *Batch `protobuf:"bytes,6,opt,name=batch,proto3,oneof"`
 }
 
+type NamespaceOperation_NoSpace struct {
+	NoSpace *NoSpace `protobuf:"bytes,15,opt,name=no_space,json=noSpace,proto3,oneof"`
+}
+
 func (*NamespaceOperation_Write) isNamespaceOperation_Kind() {}
 
 func (*NamespaceOperation_ConfirmUpload) isNamespaceOperation_Kind() {}
@@ -784,6 +798,45 @@ func (*NamespaceOperation_Transaction) isNamespaceOperation_Kind() {}
 func (*NamespaceOperation_Resolution) isNamespaceOperation_Kind() {}
 
 func (*NamespaceOperation_Batch) isNamespaceOperation_Kind() {}
+
+func (*NamespaceOperation_NoSpace) isNamespaceOperation_Kind() {}
+
+// NoSpace fails with ENOSPC. A node substitutes it for an operation that a full disk cannot take.
+type NoSpace struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoSpace) Reset() {
+	*x = NoSpace{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoSpace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoSpace) ProtoMessage() {}
+
+func (x *NoSpace) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoSpace.ProtoReflect.Descriptor instead.
+func (*NoSpace) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{7}
+}
 
 // Write changes one inode. Its parts apply atomically, in field order. Times
 // that attributes omits are set to the entry's time, as POSIX prescribes.
@@ -809,7 +862,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[7]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +874,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[7]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +887,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Write) GetInode() uint64 {
@@ -909,7 +962,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[8]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +974,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[8]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +987,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Create) GetDirectory() uint64 {
@@ -1008,7 +1061,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[9]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1073,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[9]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1086,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Caller) GetUid() uint32 {
@@ -1075,7 +1128,7 @@ type AttributeChange struct {
 
 func (x *AttributeChange) Reset() {
 	*x = AttributeChange{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[10]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1140,7 @@ func (x *AttributeChange) String() string {
 func (*AttributeChange) ProtoMessage() {}
 
 func (x *AttributeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[10]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1153,7 @@ func (x *AttributeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttributeChange.ProtoReflect.Descriptor instead.
 func (*AttributeChange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AttributeChange) GetMode() uint32 {
@@ -1172,7 +1225,7 @@ type ConfirmUpload struct {
 
 func (x *ConfirmUpload) Reset() {
 	*x = ConfirmUpload{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[11]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1237,7 @@ func (x *ConfirmUpload) String() string {
 func (*ConfirmUpload) ProtoMessage() {}
 
 func (x *ConfirmUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[11]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1250,7 @@ func (x *ConfirmUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmUpload.ProtoReflect.Descriptor instead.
 func (*ConfirmUpload) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ConfirmUpload) GetInode() uint64 {
@@ -1229,7 +1282,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[12]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1294,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[12]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1307,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetXattr) GetInode() uint64 {
@@ -1314,7 +1367,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1379,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1392,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Transaction) GetId() *TransactionID {
@@ -1388,7 +1441,7 @@ type TransactionID struct {
 
 func (x *TransactionID) Reset() {
 	*x = TransactionID{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1453,7 @@ func (x *TransactionID) String() string {
 func (*TransactionID) ProtoMessage() {}
 
 func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1466,7 @@ func (x *TransactionID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
 func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TransactionID) GetSession() uint64 {
@@ -1453,7 +1506,7 @@ type EntryStep struct {
 
 func (x *EntryStep) Reset() {
 	*x = EntryStep{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[15]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1518,7 @@ func (x *EntryStep) String() string {
 func (*EntryStep) ProtoMessage() {}
 
 func (x *EntryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[15]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1531,7 @@ func (x *EntryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryStep.ProtoReflect.Descriptor instead.
 func (*EntryStep) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EntryStep) GetDirectory() uint64 {
@@ -1540,7 +1593,7 @@ type ParentCheck struct {
 
 func (x *ParentCheck) Reset() {
 	*x = ParentCheck{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[16]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1605,7 @@ func (x *ParentCheck) String() string {
 func (*ParentCheck) ProtoMessage() {}
 
 func (x *ParentCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[16]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1618,7 @@ func (x *ParentCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentCheck.ProtoReflect.Descriptor instead.
 func (*ParentCheck) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ParentCheck) GetDirectory() uint64 {
@@ -1593,7 +1646,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1658,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1671,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Resolution) GetId() *TransactionID {
@@ -1646,7 +1699,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1711,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1724,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Batch) GetOperations() []*NamespaceOperation {
@@ -1695,7 +1748,7 @@ type ObservedEntry struct {
 
 func (x *ObservedEntry) Reset() {
 	*x = ObservedEntry{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1707,7 +1760,7 @@ func (x *ObservedEntry) String() string {
 func (*ObservedEntry) ProtoMessage() {}
 
 func (x *ObservedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1720,7 +1773,7 @@ func (x *ObservedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObservedEntry.ProtoReflect.Descriptor instead.
 func (*ObservedEntry) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ObservedEntry) GetDirectory() uint64 {
@@ -1769,7 +1822,7 @@ type NamespaceResult struct {
 
 func (x *NamespaceResult) Reset() {
 	*x = NamespaceResult{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1834,7 @@ func (x *NamespaceResult) String() string {
 func (*NamespaceResult) ProtoMessage() {}
 
 func (x *NamespaceResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1847,7 @@ func (x *NamespaceResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceResult.ProtoReflect.Descriptor instead.
 func (*NamespaceResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NamespaceResult) GetErrno() uint32 {
@@ -1856,7 +1909,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +1921,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +1934,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DescribeResponse) GetDescriptions() []*EntryDescription {
@@ -1902,7 +1955,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +1967,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +1980,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DescribeRequest) GetDirectory() uint64 {
@@ -1960,7 +2013,7 @@ type EntryDescription struct {
 
 func (x *EntryDescription) Reset() {
 	*x = EntryDescription{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2025,7 @@ func (x *EntryDescription) String() string {
 func (*EntryDescription) ProtoMessage() {}
 
 func (x *EntryDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2038,7 @@ func (x *EntryDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryDescription.ProtoReflect.Descriptor instead.
 func (*EntryDescription) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EntryDescription) GetIsAbsent() bool {
@@ -2044,7 +2097,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2109,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2122,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Usage) GetInodeCount() uint64 {
@@ -2131,7 +2184,7 @@ type QueueItem struct {
 
 func (x *QueueItem) Reset() {
 	*x = QueueItem{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2196,7 @@ func (x *QueueItem) String() string {
 func (*QueueItem) ProtoMessage() {}
 
 func (x *QueueItem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2209,7 @@ func (x *QueueItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueItem.ProtoReflect.Descriptor instead.
 func (*QueueItem) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{25}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *QueueItem) GetQueue() Queue {
@@ -2227,7 +2280,7 @@ type LayerRange struct {
 
 func (x *LayerRange) Reset() {
 	*x = LayerRange{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2239,7 +2292,7 @@ func (x *LayerRange) String() string {
 func (*LayerRange) ProtoMessage() {}
 
 func (x *LayerRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2252,7 +2305,7 @@ func (x *LayerRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayerRange.ProtoReflect.Descriptor instead.
 func (*LayerRange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{26}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LayerRange) GetLayer() uint64 {
@@ -2300,7 +2353,7 @@ type NamespaceCommand struct {
 
 func (x *NamespaceCommand) Reset() {
 	*x = NamespaceCommand{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2365,7 @@ func (x *NamespaceCommand) String() string {
 func (*NamespaceCommand) ProtoMessage() {}
 
 func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2378,7 @@ func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommand.ProtoReflect.Descriptor instead.
 func (*NamespaceCommand) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{27}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NamespaceCommand) GetQueries() []*TransactionID {
@@ -2396,7 +2449,7 @@ type UploadDecision struct {
 
 func (x *UploadDecision) Reset() {
 	*x = UploadDecision{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2408,7 +2461,7 @@ func (x *UploadDecision) String() string {
 func (*UploadDecision) ProtoMessage() {}
 
 func (x *UploadDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2421,7 +2474,7 @@ func (x *UploadDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadDecision.ProtoReflect.Descriptor instead.
 func (*UploadDecision) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{28}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *UploadDecision) GetUpload() *QueueItem {
@@ -2452,7 +2505,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2517,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2530,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{29}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Merge) GetInode() uint64 {
@@ -2521,7 +2574,7 @@ type NamespaceCommandResult struct {
 
 func (x *NamespaceCommandResult) Reset() {
 	*x = NamespaceCommandResult{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2586,7 @@ func (x *NamespaceCommandResult) String() string {
 func (*NamespaceCommandResult) ProtoMessage() {}
 
 func (x *NamespaceCommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2599,7 @@ func (x *NamespaceCommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommandResult.ProtoReflect.Descriptor instead.
 func (*NamespaceCommandResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{30}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *NamespaceCommandResult) GetStates() []TransactionState {
@@ -2595,7 +2648,7 @@ type InodeRecord struct {
 
 func (x *InodeRecord) Reset() {
 	*x = InodeRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2660,7 @@ func (x *InodeRecord) String() string {
 func (*InodeRecord) ProtoMessage() {}
 
 func (x *InodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2673,7 @@ func (x *InodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeRecord.ProtoReflect.Descriptor instead.
 func (*InodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{31}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *InodeRecord) GetAttributes() *Attributes {
@@ -2704,7 +2757,7 @@ type PendingWrite struct {
 
 func (x *PendingWrite) Reset() {
 	*x = PendingWrite{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2716,7 +2769,7 @@ func (x *PendingWrite) String() string {
 func (*PendingWrite) ProtoMessage() {}
 
 func (x *PendingWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2729,7 +2782,7 @@ func (x *PendingWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
 func (*PendingWrite) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{32}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PendingWrite) GetIndex() uint64 {
@@ -2769,7 +2822,7 @@ type UndoRecord struct {
 
 func (x *UndoRecord) Reset() {
 	*x = UndoRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2781,7 +2834,7 @@ func (x *UndoRecord) String() string {
 func (*UndoRecord) ProtoMessage() {}
 
 func (x *UndoRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2794,7 +2847,7 @@ func (x *UndoRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoRecord.ProtoReflect.Descriptor instead.
 func (*UndoRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{33}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *UndoRecord) GetSize() uint64 {
@@ -2844,7 +2897,7 @@ type ExtentChange struct {
 
 func (x *ExtentChange) Reset() {
 	*x = ExtentChange{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2856,7 +2909,7 @@ func (x *ExtentChange) String() string {
 func (*ExtentChange) ProtoMessage() {}
 
 func (x *ExtentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2869,7 +2922,7 @@ func (x *ExtentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentChange.ProtoReflect.Descriptor instead.
 func (*ExtentChange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{34}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ExtentChange) GetLayer() uint64 {
@@ -2908,7 +2961,7 @@ type TransactionRecord struct {
 
 func (x *TransactionRecord) Reset() {
 	*x = TransactionRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2920,7 +2973,7 @@ func (x *TransactionRecord) String() string {
 func (*TransactionRecord) ProtoMessage() {}
 
 func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2933,7 +2986,7 @@ func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRecord.ProtoReflect.Descriptor instead.
 func (*TransactionRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{35}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *TransactionRecord) GetState() TransactionState {
@@ -2984,7 +3037,7 @@ type KeyClaim struct {
 
 func (x *KeyClaim) Reset() {
 	*x = KeyClaim{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2996,7 +3049,7 @@ func (x *KeyClaim) String() string {
 func (*KeyClaim) ProtoMessage() {}
 
 func (x *KeyClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3009,7 +3062,7 @@ func (x *KeyClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyClaim.ProtoReflect.Descriptor instead.
 func (*KeyClaim) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{36}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *KeyClaim) GetInode() uint64 {
@@ -3050,7 +3103,7 @@ type KeyLock struct {
 
 func (x *KeyLock) Reset() {
 	*x = KeyLock{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3062,7 +3115,7 @@ func (x *KeyLock) String() string {
 func (*KeyLock) ProtoMessage() {}
 
 func (x *KeyLock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3075,7 +3128,7 @@ func (x *KeyLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyLock.ProtoReflect.Descriptor instead.
 func (*KeyLock) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{37}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *KeyLock) GetHolders() []*KeyHolder {
@@ -3098,7 +3151,7 @@ type KeyHolder struct {
 
 func (x *KeyHolder) Reset() {
 	*x = KeyHolder{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3110,7 +3163,7 @@ func (x *KeyHolder) String() string {
 func (*KeyHolder) ProtoMessage() {}
 
 func (x *KeyHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3123,7 +3176,7 @@ func (x *KeyHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHolder.ProtoReflect.Descriptor instead.
 func (*KeyHolder) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{38}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *KeyHolder) GetTransaction() *TransactionID {
@@ -3206,7 +3259,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\rR\x04type\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xdc\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x8d\x03\n" +
 	"\x12NamespaceOperation\x12(\n" +
 	"\x05write\x18\x01 \x01(\v2\x10.kivo.meta.WriteH\x00R\x05write\x12A\n" +
 	"\x0econfirm_upload\x18\x02 \x01(\v2\x18.kivo.meta.ConfirmUploadH\x00R\rconfirmUpload\x122\n" +
@@ -3215,8 +3268,10 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\n" +
 	"resolution\x18\x05 \x01(\v2\x15.kivo.meta.ResolutionH\x00R\n" +
 	"resolution\x12(\n" +
-	"\x05batch\x18\x06 \x01(\v2\x10.kivo.meta.BatchH\x00R\x05batchB\x06\n" +
-	"\x04kind\"\xe4\x02\n" +
+	"\x05batch\x18\x06 \x01(\v2\x10.kivo.meta.BatchH\x00R\x05batch\x12/\n" +
+	"\bno_space\x18\x0f \x01(\v2\x12.kivo.meta.NoSpaceH\x00R\anoSpaceB\x06\n" +
+	"\x04kind\"\t\n" +
+	"\aNoSpace\"\xe4\x02\n" +
 	"\x05Write\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12)\n" +
 	"\x06create\x18\x02 \x01(\v2\x11.kivo.meta.CreateR\x06create\x12(\n" +
@@ -3445,7 +3500,7 @@ func file_internal_pb_metapb_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_metapb_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_pb_metapb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_internal_pb_metapb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_internal_pb_metapb_namespace_proto_goTypes = []any{
 	(Queue)(0),                     // 0: kivo.meta.Queue
 	(TransactionState)(0),          // 1: kivo.meta.TransactionState
@@ -3456,109 +3511,111 @@ var file_internal_pb_metapb_namespace_proto_goTypes = []any{
 	(*DirectoryEntry)(nil),         // 6: kivo.meta.DirectoryEntry
 	(*Xattr)(nil),                  // 7: kivo.meta.Xattr
 	(*NamespaceOperation)(nil),     // 8: kivo.meta.NamespaceOperation
-	(*Write)(nil),                  // 9: kivo.meta.Write
-	(*Create)(nil),                 // 10: kivo.meta.Create
-	(*Caller)(nil),                 // 11: kivo.meta.Caller
-	(*AttributeChange)(nil),        // 12: kivo.meta.AttributeChange
-	(*ConfirmUpload)(nil),          // 13: kivo.meta.ConfirmUpload
-	(*SetXattr)(nil),               // 14: kivo.meta.SetXattr
-	(*Transaction)(nil),            // 15: kivo.meta.Transaction
-	(*TransactionID)(nil),          // 16: kivo.meta.TransactionID
-	(*EntryStep)(nil),              // 17: kivo.meta.EntryStep
-	(*ParentCheck)(nil),            // 18: kivo.meta.ParentCheck
-	(*Resolution)(nil),             // 19: kivo.meta.Resolution
-	(*Batch)(nil),                  // 20: kivo.meta.Batch
-	(*ObservedEntry)(nil),          // 21: kivo.meta.ObservedEntry
-	(*NamespaceResult)(nil),        // 22: kivo.meta.NamespaceResult
-	(*DescribeResponse)(nil),       // 23: kivo.meta.DescribeResponse
-	(*DescribeRequest)(nil),        // 24: kivo.meta.DescribeRequest
-	(*EntryDescription)(nil),       // 25: kivo.meta.EntryDescription
-	(*Usage)(nil),                  // 26: kivo.meta.Usage
-	(*QueueItem)(nil),              // 27: kivo.meta.QueueItem
-	(*LayerRange)(nil),             // 28: kivo.meta.LayerRange
-	(*NamespaceCommand)(nil),       // 29: kivo.meta.NamespaceCommand
-	(*UploadDecision)(nil),         // 30: kivo.meta.UploadDecision
-	(*Merge)(nil),                  // 31: kivo.meta.Merge
-	(*NamespaceCommandResult)(nil), // 32: kivo.meta.NamespaceCommandResult
-	(*InodeRecord)(nil),            // 33: kivo.meta.InodeRecord
-	(*PendingWrite)(nil),           // 34: kivo.meta.PendingWrite
-	(*UndoRecord)(nil),             // 35: kivo.meta.UndoRecord
-	(*ExtentChange)(nil),           // 36: kivo.meta.ExtentChange
-	(*TransactionRecord)(nil),      // 37: kivo.meta.TransactionRecord
-	(*KeyClaim)(nil),               // 38: kivo.meta.KeyClaim
-	(*KeyLock)(nil),                // 39: kivo.meta.KeyLock
-	(*KeyHolder)(nil),              // 40: kivo.meta.KeyHolder
+	(*NoSpace)(nil),                // 9: kivo.meta.NoSpace
+	(*Write)(nil),                  // 10: kivo.meta.Write
+	(*Create)(nil),                 // 11: kivo.meta.Create
+	(*Caller)(nil),                 // 12: kivo.meta.Caller
+	(*AttributeChange)(nil),        // 13: kivo.meta.AttributeChange
+	(*ConfirmUpload)(nil),          // 14: kivo.meta.ConfirmUpload
+	(*SetXattr)(nil),               // 15: kivo.meta.SetXattr
+	(*Transaction)(nil),            // 16: kivo.meta.Transaction
+	(*TransactionID)(nil),          // 17: kivo.meta.TransactionID
+	(*EntryStep)(nil),              // 18: kivo.meta.EntryStep
+	(*ParentCheck)(nil),            // 19: kivo.meta.ParentCheck
+	(*Resolution)(nil),             // 20: kivo.meta.Resolution
+	(*Batch)(nil),                  // 21: kivo.meta.Batch
+	(*ObservedEntry)(nil),          // 22: kivo.meta.ObservedEntry
+	(*NamespaceResult)(nil),        // 23: kivo.meta.NamespaceResult
+	(*DescribeResponse)(nil),       // 24: kivo.meta.DescribeResponse
+	(*DescribeRequest)(nil),        // 25: kivo.meta.DescribeRequest
+	(*EntryDescription)(nil),       // 26: kivo.meta.EntryDescription
+	(*Usage)(nil),                  // 27: kivo.meta.Usage
+	(*QueueItem)(nil),              // 28: kivo.meta.QueueItem
+	(*LayerRange)(nil),             // 29: kivo.meta.LayerRange
+	(*NamespaceCommand)(nil),       // 30: kivo.meta.NamespaceCommand
+	(*UploadDecision)(nil),         // 31: kivo.meta.UploadDecision
+	(*Merge)(nil),                  // 32: kivo.meta.Merge
+	(*NamespaceCommandResult)(nil), // 33: kivo.meta.NamespaceCommandResult
+	(*InodeRecord)(nil),            // 34: kivo.meta.InodeRecord
+	(*PendingWrite)(nil),           // 35: kivo.meta.PendingWrite
+	(*UndoRecord)(nil),             // 36: kivo.meta.UndoRecord
+	(*ExtentChange)(nil),           // 37: kivo.meta.ExtentChange
+	(*TransactionRecord)(nil),      // 38: kivo.meta.TransactionRecord
+	(*KeyClaim)(nil),               // 39: kivo.meta.KeyClaim
+	(*KeyLock)(nil),                // 40: kivo.meta.KeyLock
+	(*KeyHolder)(nil),              // 41: kivo.meta.KeyHolder
 }
 var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	3,  // 0: kivo.meta.Attributes.access_time:type_name -> kivo.meta.Timestamp
 	3,  // 1: kivo.meta.Attributes.modify_time:type_name -> kivo.meta.Timestamp
 	3,  // 2: kivo.meta.Attributes.change_time:type_name -> kivo.meta.Timestamp
 	4,  // 3: kivo.meta.Extent.chunk:type_name -> kivo.meta.ChunkReference
-	9,  // 4: kivo.meta.NamespaceOperation.write:type_name -> kivo.meta.Write
-	13, // 5: kivo.meta.NamespaceOperation.confirm_upload:type_name -> kivo.meta.ConfirmUpload
-	14, // 6: kivo.meta.NamespaceOperation.set_xattr:type_name -> kivo.meta.SetXattr
-	15, // 7: kivo.meta.NamespaceOperation.transaction:type_name -> kivo.meta.Transaction
-	19, // 8: kivo.meta.NamespaceOperation.resolution:type_name -> kivo.meta.Resolution
-	20, // 9: kivo.meta.NamespaceOperation.batch:type_name -> kivo.meta.Batch
-	10, // 10: kivo.meta.Write.create:type_name -> kivo.meta.Create
-	5,  // 11: kivo.meta.Write.extents:type_name -> kivo.meta.Extent
-	5,  // 12: kivo.meta.Write.appends:type_name -> kivo.meta.Extent
-	12, // 13: kivo.meta.Write.attributes:type_name -> kivo.meta.AttributeChange
-	4,  // 14: kivo.meta.Write.unconfirmed_chunks:type_name -> kivo.meta.ChunkReference
-	3,  // 15: kivo.meta.AttributeChange.access_time:type_name -> kivo.meta.Timestamp
-	3,  // 16: kivo.meta.AttributeChange.modify_time:type_name -> kivo.meta.Timestamp
-	3,  // 17: kivo.meta.AttributeChange.change_time:type_name -> kivo.meta.Timestamp
-	7,  // 18: kivo.meta.SetXattr.xattr:type_name -> kivo.meta.Xattr
-	11, // 19: kivo.meta.SetXattr.caller:type_name -> kivo.meta.Caller
-	16, // 20: kivo.meta.Transaction.id:type_name -> kivo.meta.TransactionID
-	17, // 21: kivo.meta.Transaction.entries:type_name -> kivo.meta.EntryStep
-	2,  // 22: kivo.meta.Transaction.new_inode:type_name -> kivo.meta.Attributes
-	18, // 23: kivo.meta.Transaction.parent_checks:type_name -> kivo.meta.ParentCheck
-	11, // 24: kivo.meta.Transaction.caller:type_name -> kivo.meta.Caller
-	16, // 25: kivo.meta.Resolution.id:type_name -> kivo.meta.TransactionID
-	8,  // 26: kivo.meta.Batch.operations:type_name -> kivo.meta.NamespaceOperation
-	6,  // 27: kivo.meta.ObservedEntry.entry:type_name -> kivo.meta.DirectoryEntry
-	21, // 28: kivo.meta.NamespaceResult.entries:type_name -> kivo.meta.ObservedEntry
-	2,  // 29: kivo.meta.NamespaceResult.inodes:type_name -> kivo.meta.Attributes
-	22, // 30: kivo.meta.NamespaceResult.results:type_name -> kivo.meta.NamespaceResult
-	25, // 31: kivo.meta.DescribeResponse.descriptions:type_name -> kivo.meta.EntryDescription
-	2,  // 32: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
-	7,  // 33: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
-	5,  // 34: kivo.meta.EntryDescription.extents:type_name -> kivo.meta.Extent
-	0,  // 35: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
-	16, // 36: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
-	4,  // 37: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
-	28, // 38: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
-	16, // 39: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
-	19, // 40: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
-	30, // 41: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
-	27, // 42: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
-	4,  // 43: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
-	31, // 44: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
-	27, // 45: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
-	4,  // 46: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
-	1,  // 47: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
-	2,  // 48: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
-	28, // 49: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
-	34, // 50: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
-	3,  // 51: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
-	28, // 52: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
-	36, // 53: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
-	28, // 54: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
-	5,  // 55: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
-	1,  // 56: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
-	15, // 57: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
-	3,  // 58: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
-	38, // 59: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
-	40, // 60: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
-	16, // 61: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
-	24, // 62: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
-	23, // 63: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
-	63, // [63:64] is the sub-list for method output_type
-	62, // [62:63] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	10, // 4: kivo.meta.NamespaceOperation.write:type_name -> kivo.meta.Write
+	14, // 5: kivo.meta.NamespaceOperation.confirm_upload:type_name -> kivo.meta.ConfirmUpload
+	15, // 6: kivo.meta.NamespaceOperation.set_xattr:type_name -> kivo.meta.SetXattr
+	16, // 7: kivo.meta.NamespaceOperation.transaction:type_name -> kivo.meta.Transaction
+	20, // 8: kivo.meta.NamespaceOperation.resolution:type_name -> kivo.meta.Resolution
+	21, // 9: kivo.meta.NamespaceOperation.batch:type_name -> kivo.meta.Batch
+	9,  // 10: kivo.meta.NamespaceOperation.no_space:type_name -> kivo.meta.NoSpace
+	11, // 11: kivo.meta.Write.create:type_name -> kivo.meta.Create
+	5,  // 12: kivo.meta.Write.extents:type_name -> kivo.meta.Extent
+	5,  // 13: kivo.meta.Write.appends:type_name -> kivo.meta.Extent
+	13, // 14: kivo.meta.Write.attributes:type_name -> kivo.meta.AttributeChange
+	4,  // 15: kivo.meta.Write.unconfirmed_chunks:type_name -> kivo.meta.ChunkReference
+	3,  // 16: kivo.meta.AttributeChange.access_time:type_name -> kivo.meta.Timestamp
+	3,  // 17: kivo.meta.AttributeChange.modify_time:type_name -> kivo.meta.Timestamp
+	3,  // 18: kivo.meta.AttributeChange.change_time:type_name -> kivo.meta.Timestamp
+	7,  // 19: kivo.meta.SetXattr.xattr:type_name -> kivo.meta.Xattr
+	12, // 20: kivo.meta.SetXattr.caller:type_name -> kivo.meta.Caller
+	17, // 21: kivo.meta.Transaction.id:type_name -> kivo.meta.TransactionID
+	18, // 22: kivo.meta.Transaction.entries:type_name -> kivo.meta.EntryStep
+	2,  // 23: kivo.meta.Transaction.new_inode:type_name -> kivo.meta.Attributes
+	19, // 24: kivo.meta.Transaction.parent_checks:type_name -> kivo.meta.ParentCheck
+	12, // 25: kivo.meta.Transaction.caller:type_name -> kivo.meta.Caller
+	17, // 26: kivo.meta.Resolution.id:type_name -> kivo.meta.TransactionID
+	8,  // 27: kivo.meta.Batch.operations:type_name -> kivo.meta.NamespaceOperation
+	6,  // 28: kivo.meta.ObservedEntry.entry:type_name -> kivo.meta.DirectoryEntry
+	22, // 29: kivo.meta.NamespaceResult.entries:type_name -> kivo.meta.ObservedEntry
+	2,  // 30: kivo.meta.NamespaceResult.inodes:type_name -> kivo.meta.Attributes
+	23, // 31: kivo.meta.NamespaceResult.results:type_name -> kivo.meta.NamespaceResult
+	26, // 32: kivo.meta.DescribeResponse.descriptions:type_name -> kivo.meta.EntryDescription
+	2,  // 33: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
+	7,  // 34: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
+	5,  // 35: kivo.meta.EntryDescription.extents:type_name -> kivo.meta.Extent
+	0,  // 36: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
+	17, // 37: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
+	4,  // 38: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
+	29, // 39: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
+	17, // 40: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
+	20, // 41: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
+	31, // 42: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
+	28, // 43: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
+	4,  // 44: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
+	32, // 45: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
+	28, // 46: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
+	4,  // 47: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
+	1,  // 48: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
+	2,  // 49: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
+	29, // 50: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
+	35, // 51: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
+	3,  // 52: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
+	29, // 53: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
+	37, // 54: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
+	29, // 55: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
+	5,  // 56: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
+	1,  // 57: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
+	16, // 58: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
+	3,  // 59: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
+	39, // 60: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
+	41, // 61: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
+	17, // 62: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
+	25, // 63: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
+	24, // 64: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
+	64, // [64:65] is the sub-list for method output_type
+	63, // [63:64] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_namespace_proto_init() }
@@ -3573,16 +3630,17 @@ func file_internal_pb_metapb_namespace_proto_init() {
 		(*NamespaceOperation_Transaction)(nil),
 		(*NamespaceOperation_Resolution)(nil),
 		(*NamespaceOperation_Batch)(nil),
+		(*NamespaceOperation_NoSpace)(nil),
 	}
-	file_internal_pb_metapb_namespace_proto_msgTypes[7].OneofWrappers = []any{}
-	file_internal_pb_metapb_namespace_proto_msgTypes[10].OneofWrappers = []any{}
+	file_internal_pb_metapb_namespace_proto_msgTypes[8].OneofWrappers = []any{}
+	file_internal_pb_metapb_namespace_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_metapb_namespace_proto_rawDesc), len(file_internal_pb_metapb_namespace_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

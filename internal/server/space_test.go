@@ -1,0 +1,67 @@
+package server_test
+
+import (
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kivane/kivo/internal/testcluster"
+	"github.com/kivane/kivo/internal/testcluster/testclient"
+)
+
+// sizedFS reports a 1 TiB file system that is either empty or has 1 GiB left.
+type sizedFS struct {
+	vfs.FS
+	isFull *atomic.Bool
+}
+
+func (disk sizedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if disk.isFull.Load() {
+		return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 30}, nil
+	}
+	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 40}, nil
+}
+
+func TestFullDiskInAnotherRegionRefusesOnlyGrowth(t *testing.T) {
+	t.Parallel()
+	var isFull atomic.Bool
+	options := testcluster.Options{WrapFS: func(name string, disk vfs.FS) vfs.FS {
+		if name != "europe-node-0" {
+			return disk
+		}
+		return sizedFS{disk, &isFull}
+	}}
+	testcluster.Run(t, options, func(t *testing.T, cluster *testcluster.Cluster) {
+		ctx, writer := t.Context(), testclient.Connect(t, cluster, "west")
+		require.NoError(t, writer.Mkdir(ctx, "directory", 0o755))
+		require.NoError(t, writer.WriteFile(ctx, "file", []byte("content"), 0o644))
+		isFull.Store(true)
+		require.Eventually(t, func() bool {
+			return writer.WriteFile(ctx, "probe", nil, 0o644) != nil || writer.Remove(ctx, "probe") != nil
+		},
+			time.Minute, 100*time.Millisecond)
+
+		require.ErrorIs(t, writer.WriteFile(ctx, "empty", nil, 0o644), syscall.ENOSPC)
+		require.ErrorIs(t, writer.WriteFile(ctx, "small", []byte("content"), 0o644), syscall.ENOSPC)
+		require.ErrorIs(t, writer.WriteFile(ctx, "large", make([]byte, 1<<20), 0o644), syscall.ENOSPC)
+		require.ErrorIs(t, writer.Mkdir(ctx, "other", 0o755), syscall.ENOSPC)
+		require.ErrorIs(t, writer.Symlink(ctx, "file", "symlink"), syscall.ENOSPC)
+		require.ErrorIs(t, writer.Link(ctx, "file", "link"), syscall.ENOSPC)
+		_, err := writer.Stat(ctx, "small")
+		require.ErrorIs(t, err, syscall.ENOENT)
+
+		require.NoError(t, writer.Rename(ctx, "file", "directory/file"))
+		content, err := testclient.Connect(t, cluster, "east").ReadFile(ctx, "directory/file")
+		require.NoError(t, err)
+		require.Equal(t, "content", string(content))
+		require.NoError(t, writer.Remove(ctx, "directory/file"))
+		require.NoError(t, writer.Remove(ctx, "directory"))
+
+		isFull.Store(false)
+		require.Eventually(t, func() bool { return writer.WriteFile(ctx, "small", []byte("content"), 0o644) == nil }, time.Minute, time.Second)
+	})
+}
