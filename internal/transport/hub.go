@@ -32,6 +32,16 @@ func (links *linkRoundTrips) addView(origin volume.Region, regionRoundTrips []in
 	}
 }
 
+// getNearest returns the other region with the shorter link to region. A tie goes to the next region in order.
+func (links *linkRoundTrips) getNearest(region volume.Region) volume.Region {
+	next, last := (region+1)%volume.RegionCount, (region+2)%volume.RegionCount
+	// The link to each of the two is indexed by the other.
+	if links[last] <= links[next] {
+		return next
+	}
+	return last
+}
+
 type hubChoice struct {
 	region volume.Region
 	epoch  uint64

@@ -50,6 +50,8 @@ type Mesh struct {
 	peers atomic.Pointer[peerTable]
 	// view is what this node reports in pongs. It is replaced on every tick.
 	view atomic.Pointer[meshpb.Pong]
+	// completeRoundTrips is the last measurement in which every link worked. It starts as zero.
+	completeRoundTrips atomic.Pointer[linkRoundTrips]
 	// changed is closed and replaced when the reachability of a node or the hub changes.
 	changed atomic.Pointer[chan struct{}]
 	// sources maps a sourceKey to its *sourceOrder. It includes nodes that the local cluster map lacks.
@@ -74,6 +76,7 @@ func NewMesh(server *Server, pool *Pool, region volume.Region, logger *slog.Logg
 		startTime:   time.Now(),
 	}
 	mesh.peers.Store(&peerTable{})
+	mesh.completeRoundTrips.Store(&linkRoundTrips{})
 	mesh.changed.Store(new(make(chan struct{})))
 	mesh.view.Store(&meshpb.Pong{RegionRoundTrips: make([]int64, volume.RegionCount)})
 	mesh.updatePeers(pool.getMap())
@@ -140,6 +143,12 @@ func (mesh *Mesh) RegionRoundTrip(region volume.Region) time.Duration {
 // Hub returns the region opposite the longest link. Connected nodes agree on
 // it within a few pings. It does not change while a region or link is down.
 func (mesh *Mesh) Hub() volume.Region { return volume.Region(mesh.view.Load().GetHub()) }
+
+// GetNearestRegion returns the other region with the shorter link to region, as
+// last measured while all links worked. It therefore answers while region is down.
+func (mesh *Mesh) GetNearestRegion(region volume.Region) volume.Region {
+	return mesh.completeRoundTrips.Load().getNearest(region)
+}
 
 // Watch returns a channel that is closed at the next change of IsDirect, IsReachable or Hub.
 func (mesh *Mesh) Watch() <-chan struct{} { return *mesh.changed.Load() }

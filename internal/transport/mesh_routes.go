@@ -148,6 +148,9 @@ func (mesh *Mesh) updateRoutes(peers peerTable) {
 	}
 	roundTrips.addView(mesh.region, view.GetRegionRoundTrips())
 	mesh.hub.observe(now, roundTrips)
+	if !slices.Contains(roundTrips[:], 0) {
+		mesh.completeRoundTrips.Store(&roundTrips)
+	}
 	view.Hub, view.HubEpoch = uint32(mesh.hub.choice.region), mesh.hub.choice.epoch
 	previous := mesh.view.Swap(view)
 	hasChanged := !slices.Equal(previous.GetDirectNodes(), view.GetDirectNodes())

@@ -151,6 +151,17 @@ func TestHubIsOppositeTheLongestLinkAndSurvivesItsFailure(t *testing.T) {
 	}
 }
 
+func TestNearestRegionIsKnownWhileARegionIsDown(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, nodes *fixture) {
+		time.Sleep(time.Second)
+		require.NoError(t, nodes.network.Partition("west"))
+		time.Sleep(time.Minute)
+		for region, expected := range []volume.Region{1, 0, 0} {
+			require.Equal(t, expected, nodes.meshes[europe].GetNearestRegion(volume.Region(region)))
+		}
+	})
+}
+
 func TestHubIgnoresShortSpikes(t *testing.T) {
 	var selector hubSelector
 	for now := time.Duration(0); now < time.Minute; now += pingInterval {
