@@ -62,19 +62,20 @@ func (regions *Regions) Join(store kv.Writer, region volume.Region, expiredGener
 		return false
 	}
 	lease.Generation++
-	lease.IsActive, lease.Incarnation, lease.LastRenewalIndex = true, incarnation, index
+	lease.IsActive, lease.Incarnation, lease.LastRenewalIndex, lease.LastRenewalSequence = true, incarnation, index, 0
 	regions.assignUnownedHomes(region)
 	regions.save(store, volume.AllRegions)
 	return true
 }
 
-// Renew records a renewal at index, and reports whether the generation is still current.
-func (regions *Regions) Renew(store kv.Writer, region volume.Region, generation, index uint64) bool {
+// Renew records a renewal at index, and reports whether it counts. A resent copy does not:
+// a replica that can propose but not apply confirms nothing, so it must expire.
+func (regions *Regions) Renew(store kv.Writer, region volume.Region, progress *metapb.Progress, index uint64) bool {
 	lease := regions.leases[region]
-	if !lease.IsActive || lease.Generation != generation {
+	if !lease.IsActive || lease.Generation != progress.Generation || progress.Sequence <= lease.LastRenewalSequence {
 		return false
 	}
-	lease.LastRenewalIndex = index
+	lease.LastRenewalIndex, lease.LastRenewalSequence = index, progress.Sequence
 	regions.save(store, volume.RegionSet(0).With(region))
 	return true
 }

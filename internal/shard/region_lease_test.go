@@ -37,6 +37,17 @@ func TestIsolatedOwnerIsReplacedAndFailsBack(t *testing.T) {
 	})
 }
 
+func TestOwnerThatProposesButDoesNotApplyIsReplaced(t *testing.T) {
+	runSimulation(t, func(t *testing.T, sim *simulation) {
+		stuck, survivor := sim.connectClient(europe), sim.connectClient(east)
+		file := stuck.createFile(stuck.makeDirectory(root, "directory"), "a")
+		require.Equal(t, europe, sim.getOwner(file))
+		sim.nodes[europe].isApplyPaused = true
+		require.Less(t, survivor.execute(newAppend(file)).duration, volume.LeaseTerm+time.Second)
+		require.Equal(t, east, sim.getOwner(file))
+	})
+}
+
 func TestRestartedReplicaWaitsForLeasesOfItsPredecessor(t *testing.T) {
 	for name, writerRegion := range map[string]volume.Region{"local writer": europe, "remote writer": west} {
 		t.Run(name, func(t *testing.T) {

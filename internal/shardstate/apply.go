@@ -75,7 +75,7 @@ func (state *State) Apply(store kv.Writer, index uint64, entry *metapb.LogEntry)
 	case *metapb.LogEntry_Join:
 		isAccepted = state.Regions.Join(store, apply.origin, kind.Join.Generation, entry.Incarnation, index)
 	case *metapb.LogEntry_Renew:
-		isAccepted = state.Regions.Renew(store, apply.origin, kind.Renew.Progress.Generation, index)
+		isAccepted = state.Regions.Renew(store, apply.origin, kind.Renew.Progress, index)
 	case *metapb.LogEntry_Expire:
 		expire := kind.Expire
 		isAccepted = state.Regions.Expire(store, volume.Region(expire.Region), expire.LastRenewalIndex, volume.Region(expire.Successor))

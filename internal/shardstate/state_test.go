@@ -273,7 +273,7 @@ func TestEveryHolderConfirmsChangeOrLossOfKey(t *testing.T) {
 
 func TestOutdatedRegionLeaseEntriesAreRefused(t *testing.T) {
 	f := newFixture(t)
-	renew := &metapb.LogEntry{Region: 1, Kind: &metapb.LogEntry_Renew{Renew: &metapb.Renew{Progress: &metapb.Progress{Region: 1, Generation: 1}}}}
+	renew := &metapb.LogEntry{Region: 1, Kind: &metapb.LogEntry_Renew{Renew: &metapb.Renew{Progress: &metapb.Progress{Region: 1, Generation: 1, Sequence: 1}}}}
 	join := &metapb.LogEntry{Region: 1, Incarnation: 7, Kind: &metapb.LogEntry_Join{Join: &metapb.Join{Generation: 1}}}
 	failback := &metapb.LogEntry{Region: 1, Kind: &metapb.LogEntry_Failback{Failback: &metapb.Failback{Generation: 2}}}
 	newExpiry := func() *metapb.LogEntry {

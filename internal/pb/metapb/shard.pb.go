@@ -867,9 +867,11 @@ type RegionLease struct {
 	// Index of the last join or renewal.
 	LastRenewalIndex uint64 `protobuf:"varint,4,opt,name=last_renewal_index,json=lastRenewalIndex,proto3" json:"last_renewal_index,omitempty"`
 	// The region that owns the subtrees whose home is this region.
-	ActingOwner   uint32 `protobuf:"varint,5,opt,name=acting_owner,json=actingOwner,proto3" json:"acting_owner,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ActingOwner uint32 `protobuf:"varint,5,opt,name=acting_owner,json=actingOwner,proto3" json:"acting_owner,omitempty"`
+	// Progress.sequence of the last renewal of this generation.
+	LastRenewalSequence uint64 `protobuf:"varint,6,opt,name=last_renewal_sequence,json=lastRenewalSequence,proto3" json:"last_renewal_sequence,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RegionLease) Reset() {
@@ -933,6 +935,13 @@ func (x *RegionLease) GetLastRenewalIndex() uint64 {
 func (x *RegionLease) GetActingOwner() uint32 {
 	if x != nil {
 		return x.ActingOwner
+	}
+	return 0
+}
+
+func (x *RegionLease) GetLastRenewalSequence() uint64 {
+	if x != nil {
+		return x.LastRenewalSequence
 	}
 	return 0
 }
@@ -2038,7 +2047,7 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\bFailback\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
-	"generation\"\xbd\x01\n" +
+	"generation\"\xf1\x01\n" +
 	"\vRegionLease\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2046,7 +2055,8 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\tis_active\x18\x02 \x01(\bR\bisActive\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12,\n" +
 	"\x12last_renewal_index\x18\x04 \x01(\x04R\x10lastRenewalIndex\x12!\n" +
-	"\facting_owner\x18\x05 \x01(\rR\vactingOwner\"\x86\x02\n" +
+	"\facting_owner\x18\x05 \x01(\rR\vactingOwner\x122\n" +
+	"\x15last_renewal_sequence\x18\x06 \x01(\x04R\x13lastRenewalSequence\"\x86\x02\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\rR\x06region\x12\x1e\n" +

@@ -355,6 +355,7 @@ func (m *RegionLease) CloneVT() *RegionLease {
 	r.Incarnation = m.Incarnation
 	r.LastRenewalIndex = m.LastRenewalIndex
 	r.ActingOwner = m.ActingOwner
+	r.LastRenewalSequence = m.LastRenewalSequence
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1575,6 +1576,11 @@ func (m *RegionLease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastRenewalSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRenewalSequence))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.ActingOwner != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActingOwner))
@@ -2920,6 +2926,9 @@ func (m *RegionLease) SizeVT() (n int) {
 	}
 	if m.ActingOwner != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ActingOwner))
+	}
+	if m.LastRenewalSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastRenewalSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5017,6 +5026,25 @@ func (m *RegionLease) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ActingOwner |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRenewalSequence", wireType)
+			}
+			m.LastRenewalSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastRenewalSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
