@@ -59,7 +59,7 @@ func (replica *replica) serveChanges(request *chunkpb.ChangesRequest) (*chunkpb.
 		}
 		return reply, nil
 	}
-	reply.HasPendingGarbage = replica.hasLocalGarbage(pullInterval)
+	reply.HasPendingGarbage = replica.shouldAnnounceGarbage()
 	head, err := replica.store.SyncChanges()
 	limit := max(pageChangeCount/max(len(request.Groups), 1), minGroupChangeCount)
 	for index := 0; index < len(request.Groups) && err == nil; index++ {

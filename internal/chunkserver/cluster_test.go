@@ -126,7 +126,7 @@ func (node *testNode) start() {
 	server, err := Open(Config{
 		Node: node.member.ID, Region: region, FS: disk, Directory: "/chunks", Capacity: cluster.capacity, RepairRate: 8 << 20,
 		ClusterMap: node.clusterMap, Pool: pool, Links: mesh, Logger: logger, Registerer: registry,
-		HasPendingGarbage: node.hasGarbage.Load,
+		HasPendingGarbage: func(int64) bool { return node.hasGarbage.Load() },
 		Authorize: func(_ context.Context, token *metapb.SessionToken) error {
 			if string(token.Secret) != testSecret {
 				return chunk.ErrUnauthorized

@@ -49,9 +49,9 @@ type Config struct {
 	Links      Links
 	// Authorize returns chunk.ErrUnauthorized unless the token was issued to its session.
 	Authorize func(context.Context, *metapb.SessionToken) error
-	// HasPendingGarbage reports whether a shard on this node has deleted data
-	// that it has yet to pass to DeleteChunks. It is called only while serving requests.
-	HasPendingGarbage func() bool
+	// HasPendingGarbage reports whether the shards on this node have deleted at least minSize
+	// bytes that they have yet to pass to DeleteChunks. It is called only while serving requests.
+	HasPendingGarbage func(minSize int64) bool
 	Logger            *slog.Logger
 	Registerer        prometheus.Registerer
 }

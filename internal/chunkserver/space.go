@@ -12,6 +12,31 @@ import (
 // garbageMemory covers the time from a deletion until every node has heard of the space that it freed.
 const garbageMemory = 3 * pullInterval
 
+// awaitedGarbageDivisor is the fraction of the live bytes from which garbage is worth waiting for. A volume
+// that is full of live files always has some garbage under load, and must fail uploads at once all the same.
+const awaitedGarbageDivisor = 32
+
+// isAnyNodeShort reports whether a node was last known to have less than a quarter of its space free.
+func (replica *replica) isAnyNodeShort() bool {
+	replica.state.Lock()
+	defer replica.state.Unlock()
+	isShort := func(node volume.NodeID) bool {
+		usage := replica.getUsageLocked(node)
+		return usage != nil && usage.Free <= usage.Capacity/4
+	}
+	for node := range replica.state.peers {
+		if isShort(node) {
+			return true
+		}
+	}
+	return isShort(replica.config.Node)
+}
+
+// shouldAnnounceGarbage tells peers what their uploads may wait for. It spares the shards the scan while nothing can be waiting.
+func (replica *replica) shouldAnnounceGarbage() bool {
+	return replica.isAnyNodeShort() && replica.hasLocalGarbage(pullInterval)
+}
+
 // hasLocalGarbage calls Config.HasPendingGarbage, unless its last result is younger than maxAge.
 func (replica *replica) hasLocalGarbage(maxAge time.Duration) bool {
 	state := &replica.state
@@ -21,7 +46,8 @@ func (replica *replica) hasLocalGarbage(maxAge time.Duration) bool {
 	if isFresh {
 		return hasGarbage
 	}
-	hasGarbage = replica.config.HasPendingGarbage()
+	usage := replica.store.GetUsage()
+	hasGarbage = replica.config.HasPendingGarbage(usage.DeficitBytes + max(usage.LiveBytes/awaitedGarbageDivisor, 1))
 	state.Lock()
 	defer state.Unlock()
 	state.hasLocalGarbage, state.localGarbageTime = hasGarbage, time.Now()
@@ -46,7 +72,7 @@ func (replica *replica) logFullness(wasFull bool) bool {
 	return wasFull
 }
 
-// qualifyNoSpace turns chunk.ErrNoSpace into chunk.ErrAwaitingCollection if any shard is about to free space.
+// qualifyNoSpace turns chunk.ErrNoSpace into chunk.ErrAwaitingCollection if any shard is about to free enough space.
 func (replica *replica) qualifyNoSpace(err error) error {
 	if !errors.Is(err, chunk.ErrNoSpace) {
 		return err

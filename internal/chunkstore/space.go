@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/disk"
 	"github.com/kivane/kivo/internal/wait"
 )
 
@@ -22,12 +23,8 @@ const (
 const (
 	// The reserve is in steps of this fraction of the capacity.
 	reserveStepDivisor = 20
-	// maxDiskReserveStep bounds one step of the file system's reserve, in bytes.
-	maxDiskReserveStep = 4 << 30
 	// Compaction tolerates dead bytes up to this fraction of the live bytes.
 	toleratedDeadDivisor = 20
-	// unknownDiskSize stands for a file system that does not report its size.
-	unknownDiskSize = 1 << 50
 )
 
 // spaceAccount is in bytes.
@@ -87,10 +84,7 @@ func (store *Store) releaseSpace(size int64) {
 // measureSpace refreshes the sizes that change outside the store's control.
 func (store *Store) measureSpace() {
 	indexBytes := int64(store.index.Metrics().DiskSpaceUsage())
-	totalBytes, availableBytes := int64(unknownDiskSize), int64(unknownDiskSize)
-	if usage, err := store.config.FS.GetDiskUsage(store.config.Directory); err == nil {
-		totalBytes, availableBytes = int64(usage.TotalBytes), int64(usage.AvailBytes)
-	}
+	diskSpace := disk.MeasureSpace(store.config.FS, store.config.Directory)
 	store.mu.Lock()
 	defer store.mu.Unlock()
 	space := &store.mu.space
@@ -99,8 +93,8 @@ func (store *Store) measureSpace() {
 		space.capacity = math.MaxInt64
 	}
 	space.indexBytes = indexBytes
-	space.diskLimit = space.segmentBytes + availableBytes
-	space.diskReserveStep = min(totalBytes/reserveStepDivisor, maxDiskReserveStep)
+	space.diskLimit = space.segmentBytes + diskSpace.AvailableBytes
+	space.diskReserveStep = diskSpace.GetReserveStep()
 }
 
 // Usage describes a store's size.
@@ -111,6 +105,8 @@ type Usage struct {
 	LiveBytes int64
 	// FreeBytes is what uploads may still write, once compaction has caught up. It includes writes in progress.
 	FreeBytes int64
+	// DeficitBytes is what must be deleted before FreeBytes rises above 0.
+	DeficitBytes int64
 	// CompactedBytes counts what compaction has copied since Open.
 	CompactedBytes int64
 }
@@ -120,10 +116,12 @@ func (store *Store) GetUsage() Usage {
 	store.mu.Lock()
 	defer store.mu.Unlock()
 	space := &store.mu.space
+	freeBytes := space.getFreeBytes(PurposeUpload) + space.reservedBytes + space.getReclaimableBytes()
 	return Usage{
 		DiskBytes:      space.segmentBytes + space.indexBytes,
 		LiveBytes:      space.liveBytes,
-		FreeBytes:      max(space.getFreeBytes(PurposeUpload)+space.reservedBytes+space.getReclaimableBytes(), 0),
+		FreeBytes:      max(freeBytes, 0),
+		DeficitBytes:   max(-freeBytes, 0),
 		CompactedBytes: store.mu.compactedBytes,
 	}
 }

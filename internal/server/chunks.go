@@ -11,7 +11,7 @@ import (
 	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/chunkserver"
 	"github.com/kivane/kivo/internal/control"
-	"github.com/kivane/kivo/internal/namespace"
+	"github.com/kivane/kivo/internal/maintenance"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/pb/statuspb"
 	"github.com/kivane/kivo/internal/shard"
@@ -56,19 +56,17 @@ func (node *Node) authorizeUpload(ctx context.Context, token *metapb.SessionToke
 	return err
 }
 
-// hasPendingGarbage reports whether a local shard has unlinked files, overwritten ranges or garbage chunks that still occupy space.
-func (node *Node) hasPendingGarbage() bool {
+// hasPendingGarbage reports whether the local shards are about to free at least minSize bytes of chunks.
+func (node *Node) hasPendingGarbage(minSize int64) bool {
+	size := uint64(0)
 	return slices.ContainsFunc(node.shards.GetReplicas(), func(replica *shard.Replica) bool {
 		snapshot, err := replica.NewSnapshot()
 		if err != nil {
 			return false
 		}
 		defer snapshot.Close()
-		usage := namespace.GetUsage(snapshot)
-		lengths := usage.QueueLengths
-		return lengths[metapb.Queue_QUEUE_ORPHANS]+lengths[metapb.Queue_QUEUE_ERASED_RANGES] > 0 ||
-			lengths[metapb.Queue_QUEUE_GARBAGE] > 0 &&
-				len(namespace.ListQueue(snapshot, metapb.Queue_QUEUE_GARBAGE, usage.DeletedGarbageIndex, usage.Index+1, 1)) > 0
+		size += maintenance.EstimateGarbageSize(snapshot)
+		return size >= uint64(minSize)
 	})
 }
 

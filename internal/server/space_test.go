@@ -1,6 +1,8 @@
 package server_test
 
 import (
+	"os"
+	"strconv"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -9,8 +11,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kivane/kivo/internal/chunkstore"
+	"github.com/kivane/kivo/internal/config"
 	"github.com/kivane/kivo/internal/testcluster"
 	"github.com/kivane/kivo/internal/testcluster/testclient"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 // sizedFS reports a 1 TiB file system that is either empty or has 1 GiB left.
@@ -24,6 +29,31 @@ func (disk sizedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 		return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 30}, nil
 	}
 	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 40}, nil
+}
+
+func TestVolumeFullOfLiveFilesFailsUploadsWithoutWaiting(t *testing.T) {
+	t.Parallel()
+	options := testcluster.Options{Node: config.Node{Capacity: chunkstore.MinCapacity}}
+	testcluster.Run(t, options, func(t *testing.T, cluster *testcluster.Cluster) {
+		ctx, writer, content := t.Context(), testclient.Connect(t, cluster, "east"), make([]byte, 3<<20)
+		// An unlinked file that stays open is garbage that never goes.
+		require.NoError(t, writer.WriteFile(ctx, "open", content[:100<<10], 0o644))
+		file, err := writer.OpenFile(ctx, "open", os.O_RDONLY, 0)
+		require.NoError(t, err)
+		defer func() { require.NoError(t, file.Close()) }()
+		require.NoError(t, writer.Remove(ctx, "open"))
+		for index := 0; err == nil; index++ {
+			startTime := time.Now()
+			err = writer.WriteFile(ctx, strconv.Itoa(index), content, 0o644)
+			require.Less(t, time.Since(startTime), volume.SessionTerm, "the upload waited for collection")
+		}
+		require.ErrorIs(t, err, syscall.ENOSPC)
+
+		for index := range 3 {
+			require.NoError(t, writer.Remove(ctx, strconv.Itoa(index)))
+		}
+		require.NoError(t, writer.WriteFile(ctx, "last", content, 0o644), "the upload did not wait for collection")
+	})
 }
 
 func TestFullDiskInAnotherRegionRefusesOnlyGrowth(t *testing.T) {
