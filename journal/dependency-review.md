@@ -55,3 +55,29 @@ No fault was found. What held:
 - A connection's window is returned on receipt, so a stream that is not read cannot block the others. It can hold 32 MiB.
 - A keepalive ping waits behind its connection's socket buffer. A connection whose backlog takes over 5 s to drain, and on which
   the peer sends nothing meanwhile, is closed; its calls are retried.
+
+## Linux syncs, Pebble and gRPC (`chunkstore`, `chunkserver`, `chunkclient`)
+
+| Fault | Consequence | Fix | Test |
+|---|---|---|---|
+| After a failed writeback Linux marks the pages clean and keeps them readable. A later sync succeeds. | After a process crash, recovery indexed a record that was not on disk, even in place of an acknowledged retry. | A failed write syncs the index past it. Recovery drops the page cache before it reads (reasoned; the test covers the first half). | `TestRecordOfAFailedSyncIsNotReplayed` |
+| Any two stores that had never finished a refill took each other for the founders of a cluster. | Two successors of a moved group **acknowledged a chunk that had been rolled back**. | Only in a group that has never moved. | `TestNewStoresOfAMovedGroupAreNotFounders` |
+| A reader added up denials from different placements. | A replaced node with an old map and a lagging node made a live chunk look collected: `EIO` instead of a wait. | Reads carry the placement version. | `TestDenialsUnderDifferentPlacementsDoNotProveAbsence` |
+| `FailedPrecondition` meant "full until collection", but the transport returns it too. | A node with another protocol version or cluster file caused `ENOSPC`. | Another code. | `TestTransportRefusalIsNotAnAnswer` |
+| One `EIO` marked a chunk damaged, and only a peer's copy cleared the mark. Peers skip damaged chunks. | A readable last copy was never replicated. | Damage repair first rereads the local copy. | `TestTransientReadErrorDoesNotCondemnTheOnlyCopy` |
+| Writers did not know which groups a moved or wiped node may acknowledge. | With a region down, saves to those groups waited for its return. | Nodes report their unready groups and map version, and writers avoid the rest. | `TestWritersAvoidGroupsThatCannotAcknowledge` |
+
+What held:
+
+- **Directories.** A segment's entry is synced before its first record, and its removal before the index forgets it. The index is synced
+  before a segment is removed, and renamed before it is removed. `fdatasync` covers the size of an appended file.
+- **Torn tails.** A record is checksummed with its location, and a segment is never written again after a restart or a failure. Small records
+  share sectors, so the store assumes that rewriting a sector leaves its old or its new content, as Pebble's log does.
+- **Pebble.** `LogData` with `Sync` is not an empty batch, and syncs all earlier ones. A crash loses a suffix of batches, so a cursor is never
+  ahead of the chunks that it covers. A failed log write ends the process. This format tells a corrupt log from a torn one.
+- **gRPC buffers.** The codec takes its own references in both directions. `Slice` of a whole buffer returns the same object, which no reader
+  modifies. A pooled record is reused only after the last forward has freed it, and the writer changes only its header and padding.
+- **Races.** Compaction cannot revive a deleted or dropped chunk. A read that loses its segment looks the chunk up again. Repair can revive
+  only garbage, which gets a new sequence and is swept again. A leftover group goes only after three assigned nodes have applied all of it.
+
+Left as it is: an upload that chose its group just before that group lost its quorum waits for a region to return, because its reference may be logged.
