@@ -38,7 +38,7 @@ func convertError(err error) error {
 	switch {
 	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		return &causeError{syscall.EINTR, err}
-	case errors.Is(err, chunkclient.ErrNoSpace):
+	case errors.Is(err, chunkclient.ErrNoSpace), errors.Is(err, syscall.ENOSPC):
 		return &causeError{syscall.ENOSPC, err}
 	default:
 		return &causeError{syscall.EIO, err}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/chunkstore"
 	"github.com/kivane/kivo/internal/config"
 	"github.com/kivane/kivo/internal/testcluster"
@@ -75,12 +76,12 @@ func TestFullDiskInAnotherRegionRefusesOnlyGrowth(t *testing.T) {
 		},
 			time.Minute, 100*time.Millisecond)
 
-		require.ErrorIs(t, writer.WriteFile(ctx, "empty", nil, 0o644), syscall.ENOSPC)
-		require.ErrorIs(t, writer.WriteFile(ctx, "small", []byte("content"), 0o644), syscall.ENOSPC)
-		require.ErrorIs(t, writer.WriteFile(ctx, "large", make([]byte, 1<<20), 0o644), syscall.ENOSPC)
-		require.ErrorIs(t, writer.Mkdir(ctx, "other", 0o755), syscall.ENOSPC)
-		require.ErrorIs(t, writer.Symlink(ctx, "file", "symlink"), syscall.ENOSPC)
-		require.ErrorIs(t, writer.Link(ctx, "file", "link"), syscall.ENOSPC)
+		require.Equal(t, syscall.ENOSPC, client.GetErrno(writer.WriteFile(ctx, "empty", nil, 0o644)))
+		require.Equal(t, syscall.ENOSPC, client.GetErrno(writer.WriteFile(ctx, "small", []byte("content"), 0o644)))
+		require.Equal(t, syscall.ENOSPC, client.GetErrno(writer.WriteFile(ctx, "large", make([]byte, 1<<20), 0o644)))
+		require.Equal(t, syscall.ENOSPC, client.GetErrno(writer.Mkdir(ctx, "other", 0o755)))
+		require.Equal(t, syscall.ENOSPC, client.GetErrno(writer.Symlink(ctx, "file", "symlink")))
+		require.Equal(t, syscall.ENOSPC, client.GetErrno(writer.Link(ctx, "file", "link")))
 		_, err := writer.Stat(ctx, "small")
 		require.ErrorIs(t, err, syscall.ENOENT)
 
