@@ -69,7 +69,9 @@ func auditReceipts(ctx context.Context, config *Config, volumes []fileSystem, re
 			return a.readFile(volume, sharedAppendFile, func(opened file) error { return checkRecords(opened, records) })
 		})
 	}
-	a.startCheck(func(volume fileSystem) error { return a.checkSpool(volume, byKind[deliveredJob], byKind[claimedJob]) })
+	a.startCheck(func(volume fileSystem) error {
+		return a.checkSpools(volume, config.SpoolCount, byKind[deliveredJob], byKind[claimedJob])
+	})
 	_ = a.group.Wait() // Checks report to result.
 	if ctx.Err() != nil {
 		result.addFailure(auditLabel, newFailure(fmt.Errorf("the run was interrupted before all %d changes were read back", len(receipts))))
@@ -159,16 +161,20 @@ func checkRecords(opened file, records []receipt) error {
 	return nil
 }
 
-// checkSpool lists the queue before the claimed jobs, because other hosts may still be claiming.
-func (a *auditor) checkSpool(volume fileSystem, deliveries, claims []receipt) error {
+// checkSpools lists each queue before its claimed jobs, because other hosts may still be claiming.
+func (a *auditor) checkSpools(volume fileSystem, spoolCount int, deliveries, claims []receipt) error {
 	isQueued, isClaimed := make(map[string]bool), make(map[string]bool)
-	for index, directory := range []string{spoolQueue, spoolClaimed} {
-		entries, err := volume.ReadDir(path.Join(a.root, directory))
-		if err != nil {
-			return requireExistence(err)
-		}
+	addJobs := func(directory string, jobs map[string]bool) error {
+		entries, err := listJobs(volume, path.Join(a.root, directory))
 		for _, entry := range entries {
-			[]map[string]bool{isQueued, isClaimed}[index][entry.Name()] = true
+			jobs[entry.Name()] = true
+		}
+		return err
+	}
+	for index := range spoolCount {
+		current := getSpool(index)
+		if err := errors.Join(addJobs(current.getQueueDirectory(), isQueued), addJobs(current.getClaimedDirectory(), isClaimed)); err != nil {
+			return err
 		}
 	}
 	for _, delivery := range deliveries {

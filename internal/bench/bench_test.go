@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -34,7 +35,7 @@ func newTestConfig(t *testing.T, workload string) *Config {
 	require.NoError(t, err)
 	directory := t.TempDir()
 	config := &Config{
-		Workload: workload, RunID: "run", Host: "host", Rate: 100, ClientCount: 2, ProcessCount: 1, Concurrency: 16,
+		Workload: workload, RunID: "run", Host: "host", Rate: 100, ClientCount: 2, ProcessCount: 1, Concurrency: 16, SpoolCount: 2,
 		Duration: 500 * time.Millisecond, FileSize: 5000, Network: network, Seed: 1,
 	}
 	for _, region := range network.listRegions() {
@@ -74,6 +75,35 @@ func TestReplacedProcessesLoseNoAcknowledgedChange(t *testing.T) {
 	result := runBenchmark(t, config)
 	require.NoError(t, result.Err(), "%v", result)
 	require.Positive(t, result.DepartureCount)
+}
+
+func TestALockThatAnotherClientCanTakeIsAnError(t *testing.T) {
+	config := newTestConfig(t, "publisher")
+	config.HeldLockCount, config.CachedFileCount = 2, 30
+	require.NoError(t, runBenchmark(t, config).Err())
+
+	// The clients of that run have exited, so their locks are free.
+	target := config.Targets[0]
+	departed := assignment{Config: config, Name: "host-" + target.Region + "-0-0", Targets: []Target{target}}
+	require.ErrorContains(t, checkHeldLocks(mountFileSystem(target.MountPath), departed), "lock-1 was lost")
+}
+
+func TestAnInterruptedRunReportsWhatItMeasured(t *testing.T) {
+	config := newTestConfig(t, "save")
+	config.Duration = time.Hour
+	ctx, interrupt := context.WithCancel(t.Context())
+	go func() {
+		defer interrupt()
+		assert.Eventually(t, func() bool {
+			saved, _ := filepath.Glob(filepath.Join(config.Targets[0].MountPath, config.getRoot(), "east/clients/*/*"))
+			return len(saved) >= 100
+		}, time.Minute, 10*time.Millisecond)
+	}()
+	result, err := Run(ctx, config, []string{os.Args[0], clientArgument})
+	require.NoError(t, err)
+	require.NotEmpty(t, result.Totals)
+	require.Error(t, result.Err())
+	require.Contains(t, result.String(), "interrupted")
 }
 
 func TestDamageIsAWrongAnswer(t *testing.T) {

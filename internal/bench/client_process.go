@@ -52,18 +52,18 @@ func startClientProcess(ctx context.Context, command []string, assigned assignme
 // stop makes the process finish its requests and exit.
 func (p *clientProcess) stop() { _ = p.input.Close() }
 
-// readBatches starts the load and returns when the process has exited. It sends the process what handle returns.
+// startLoad precedes stop. If the process has died, readBatches reports that.
+func (p *clientProcess) startLoad(period window) { _ = p.encoder.Encode(period) }
+
+// readBatches returns when the process has exited. It sends the process what handle returns.
 func (p *clientProcess) readBatches(period window, handle func(batch) announcement) error {
 	watchdog := time.AfterFunc(time.Until(period.End)+exitTimeout, func() {
 		p.kill(fmt.Errorf("client process %s had requests in progress %v after the end of the run", p.name, exitTimeout))
 	})
 	defer watchdog.Stop()
-	for err := p.encoder.Encode(period); err == nil; {
-		var received batch
-		if err = p.decoder.Decode(&received); err == nil {
-			if reply := handle(received); len(reply.Images) > 0 {
-				_ = p.encoder.Encode(reply) // This fails after stop, when the process draws no more images.
-			}
+	for received := (batch{}); p.decoder.Decode(&received) == nil; received = (batch{}) {
+		if reply := handle(received); len(reply.Images) > 0 {
+			_ = p.encoder.Encode(reply) // This fails after stop, when the process draws no more images.
 		}
 	}
 	err := p.command.Wait()

@@ -21,6 +21,7 @@ const (
 	MaxFileSize        = 1 << 40
 	MaxRate            = 10_000_000
 	MaxCachedFileCount = 1_000_000
+	MaxSpoolCount      = 1000
 	MaxHeldLockCount   = 1000
 )
 
@@ -58,6 +59,8 @@ type Config struct {
 	Rotation time.Duration
 	// Lifetime, if not 0, is the mean time after which a client process is replaced.
 	Lifetime time.Duration
+	// SpoolCount spools share the clients. Each client uses one.
+	SpoolCount int
 	// MountDirectory, if set, gives each client process a mount of its own below it, from the ConfigPath of its target.
 	MountDirectory string
 	// MountCommand is "kivo mount", without the flags that differ between mounts.
@@ -93,6 +96,7 @@ func (c *Config) Validate() error {
 	require(c.FileSize >= 0 && c.FileSize <= MaxFileSize, "file size is %d: expected at most %d", c.FileSize, MaxFileSize)
 	require(c.DeleteShare >= 0 && c.DeleteShare <= 1, "delete share is %v: expected 0 to 1", c.DeleteShare)
 	require(c.CachedFileCount >= 0 && c.CachedFileCount <= MaxCachedFileCount, "%d cached files: expected 0 to %d", c.CachedFileCount, MaxCachedFileCount)
+	require(c.SpoolCount > 0 && c.SpoolCount <= MaxSpoolCount, "%d spools: expected 1 to %d", c.SpoolCount, MaxSpoolCount)
 	require(c.HeldLockCount >= 0 && c.HeldLockCount <= MaxHeldLockCount, "%d held locks: expected 0 to %d", c.HeldLockCount, MaxHeldLockCount)
 	for _, name := range []string{c.RunID, c.Host} {
 		require(name != "" && !strings.ContainsAny(name, "/+") && name[0] != '.', "run ID or host is %q: expected a file name without '+' or a leading '.'", name)

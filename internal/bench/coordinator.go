@@ -83,9 +83,8 @@ func Run(ctx context.Context, config *Config, command []string) (*Result, error)
 }
 
 func prepareRegion(volume fileSystem, config *Config, region string) error {
-	err := createDirectories(volume, config.getRoot(), []string{
-		path.Join(region, "clients"), uploadDirectory, spoolTemporary, spoolQueue, spoolClaimed, path.Dir(sharedAppendFile),
-	})
+	err := createDirectories(volume, config.getRoot(),
+		append(listSpoolDirectories(config), path.Join(region, "clients"), uploadDirectory, path.Dir(sharedAppendFile)))
 	if prepare := workloads[config.Workload].prepare; err == nil && prepare != nil {
 		err = prepare(volume, config.getRoot(), region)
 	}
@@ -163,6 +162,7 @@ func (c *coordinator) runSuccessiveProcesses(ctx context.Context, slot *processS
 			sleepUntil(ctx, time.Now().Add(joinRetryDelay))
 			continue
 		}
+		process.startLoad(c.window)
 		readers.Go(func() {
 			c.addFailure(slot.getRegion(), process.readBatches(c.window, func(received batch) announcement { return c.addBatch(slot, received) }))
 			c.addFailure(slot.getRegion(), c.removeMount(ctx, mount))

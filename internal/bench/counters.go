@@ -86,12 +86,12 @@ func scrapeCounters(ctx context.Context, url string) (Counters, error) {
 			continue
 		}
 		for _, metric := range family.GetMetric() {
-			name := familyName
+			parts := []string{familyName}
 			for _, label := range metric.GetLabel() {
-				name += ":" + label.GetValue()
+				parts = append(parts, label.GetValue())
 			}
 			if value := metric.GetCounter().GetValue() + float64(metric.GetHistogram().GetSampleCount()); value > 0 {
-				counters[name] = value
+				counters[strings.Join(parts, ":")] = value
 			}
 		}
 	}

@@ -36,7 +36,7 @@ type loadClient struct {
 	// ownDirectory is written by this client alone.
 	ownDirectory string
 	idleFiles    chan *openFile
-	queuedJobs   chan string
+	spool        spool
 	lockedFiles  []file
 
 	window   window
@@ -53,7 +53,7 @@ func newLoadClient(ctx context.Context, config *Config, name string, target Targ
 		config: config, name: name, target: target, volume: volume, reporter: reporter, images: images,
 		ownDirectory: getOwnDirectory(target.Region, name),
 		idleFiles:    make(chan *openFile, config.Concurrency),
-		queuedJobs:   make(chan string, maxQueuedJobs),
+		spool:        getSpool(int(xxh3.HashString(name) % uint64(config.SpoolCount))),
 		slots:        make(chan struct{}, config.Concurrency),
 	}
 	if err = volume.MkdirAll(client.getPath(client.ownDirectory)); err == nil {
@@ -163,7 +163,11 @@ func (r *request) runLater(delay time.Duration, run func(*request)) {
 
 // measure runs one operation, reports its latency from when it was due, and returns whether it succeeded.
 func (r *request) measure(kind operation, byteCount int64, run func() error) bool {
-	err := run()
+	return r.report(kind, byteCount, run())
+}
+
+// report records an operation that has just ended with err, and returns whether it succeeded.
+func (r *request) report(kind operation, byteCount int64, err error) bool {
 	end := time.Now()
 	if err != nil {
 		r.reporter.addFailure(fmt.Errorf("%s by %s: %w", kind, r.name, err))

@@ -3,7 +3,6 @@ package bench
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -23,6 +22,7 @@ const (
 	deliverOperation     operation = "deliver"
 	listOperation        operation = "list"
 	claimOperation       operation = "claim"
+	lostClaimOperation   operation = "claim-lost"
 	deleteOperation      operation = "delete"
 	sessionOperation     operation = "session"
 	readCodeOperation    operation = "read-code"
@@ -52,18 +52,12 @@ const (
 
 	defaultBulkSize = 64 << 20
 	fsyncSize       = 4 << 10
-	jobSize         = 1 << 10
 	deleteDelay     = 10 * time.Second
-	// maxQueuedJobs bounds the jobs that a client remembers from one listing.
-	maxQueuedJobs = 16
 )
 
 // Directories and files below the run's directory that all regions write.
 const (
 	uploadDirectory  = "shared/uploads/2027/01"
-	spoolTemporary   = "shared/spool/tmp"
-	spoolQueue       = "shared/spool/new"
-	spoolClaimed     = "shared/spool/cur"
 	sharedAppendFile = "shared/log/records"
 )
 
@@ -209,62 +203,4 @@ func appendRecord(r *request) {
 	}) {
 		r.reporter.addReceipt(receipt{Kind: appendedRecord, Name: r.id})
 	}
-}
-
-func runSpoolCycle(r *request) {
-	deliverJob(r, fmt.Sprintf("%s.%d", r.id, jobSize))
-	appendRecord(r)
-	if job, isClaimed := claimJob(r); isClaimed {
-		r.measure(readUploadOperation, jobSize, func() error { return verifyFile(r.volume, r.getPath(path.Join(spoolClaimed, job))) })
-	}
-}
-
-// deliverJob saves a job under a temporary name and renames it into the queue.
-func deliverJob(r *request, job string) {
-	temporary := path.Join(spoolTemporary, job)
-	if r.save(saveSharedOperation, temporary) && r.measure(deliverOperation, 0, func() error {
-		return requireExistence(r.volume.Rename(r.getPath(temporary), r.getPath(path.Join(spoolQueue, job))))
-	}) {
-		r.reporter.addReceipt(receipt{Kind: deliveredJob, Name: job})
-	}
-}
-
-// claimJob tries to claim a job from the client's last listing of the queue. Losing the race is a valid answer.
-func claimJob(r *request) (job string, isClaimed bool) {
-	if len(r.queuedJobs) == 0 {
-		r.measure(listOperation, 0, r.listJobs)
-	}
-	select {
-	case job = <-r.queuedJobs:
-	default:
-		return "", false
-	}
-	r.measure(claimOperation, 0, func() error {
-		err := r.volume.Rename(r.getPath(path.Join(spoolQueue, job)), r.getPath(path.Join(spoolClaimed, job)))
-		if isClaimed = err == nil; errors.Is(err, fs.ErrNotExist) {
-			return nil
-		}
-		return err
-	})
-	if isClaimed {
-		r.reporter.addReceipt(receipt{Kind: claimedJob, Name: job})
-	}
-	return job, isClaimed
-}
-
-func (r *request) listJobs() error {
-	entries, err := r.volume.ReadDir(r.getPath(spoolQueue))
-	for index := 1; index < len(entries); index++ {
-		if entries[index].Name() == entries[index-1].Name() {
-			return fmt.Errorf("%w: a listing has job %s twice", errWrongAnswer, entries[index].Name())
-		}
-	}
-	// A small random share of the queue keeps both collisions and listings rare.
-	for _, index := range r.random.Perm(len(entries))[:min(maxQueuedJobs, (len(entries)+15)/16)] {
-		select {
-		case r.queuedJobs <- entries[index].Name():
-		default:
-		}
-	}
-	return requireExistence(err)
 }

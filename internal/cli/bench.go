@@ -76,6 +76,7 @@ It runs on the dev cluster in --dir, unless --mount or --region is given. Files 
 	flags.Float64Var(&options.DeleteShare, "delete", 0, "share of the saved files to delete 10 s later")
 	flags.DurationVar(&options.Rotation, "rotate", 0, "give the whole load to one region at a time, for this long each")
 	flags.DurationVar(&options.Lifetime, "churn", 0, "mean lifetime of a client process; a tenth end by SIGKILL")
+	flags.IntVar(&options.SpoolCount, "spools", 1, "spools that share the clients; each is used from all regions")
 	flags.IntVar(&options.CachedFileCount, "cached-files", 0, "shared files that each client reads before its first request")
 	flags.IntVar(&options.HeldLockCount, "held-locks", 0, "locks that each client holds while it runs; a lost one is an error")
 	flags.StringVar(&options.RunID, "run-id", "", "name of the run, the same on all hosts (default: new)")

@@ -1,0 +1,80 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+)
+
+const (
+	jobSize = 1 << 10
+	// maxClaimAttempts bounds the jobs of one listing that a consumer tries to claim.
+	// With a single attempt, lost races would make the queue grow however fast the volume is.
+	maxClaimAttempts = 3
+)
+
+// spool is a maildir below the run's directory, which all regions write.
+type spool string
+
+func getSpool(index int) spool { return spool(fmt.Sprintf("shared/spool%d", index)) }
+
+func (s spool) getTemporaryDirectory() string { return string(s) + "/tmp" }
+func (s spool) getQueueDirectory() string     { return string(s) + "/new" }
+func (s spool) getClaimedDirectory() string   { return string(s) + "/cur" }
+
+func listSpoolDirectories(config *Config) (directories []string) {
+	for index := range config.SpoolCount {
+		current := getSpool(index)
+		directories = append(directories, current.getTemporaryDirectory(), current.getQueueDirectory(), current.getClaimedDirectory())
+	}
+	return directories
+}
+
+func runSpoolCycle(r *request) {
+	deliverJob(r, fmt.Sprintf("%s.%d", r.id, jobSize))
+	appendRecord(r)
+	if job, isClaimed := claimJob(r); isClaimed {
+		r.read(readUploadOperation, path.Join(r.spool.getClaimedDirectory(), job))
+	}
+}
+
+// deliverJob saves a job under a temporary name and renames it into the queue.
+func deliverJob(r *request, job string) {
+	temporary := path.Join(r.spool.getTemporaryDirectory(), job)
+	if r.save(saveSharedOperation, temporary) && r.measure(deliverOperation, 0, func() error {
+		return requireExistence(r.volume.Rename(r.getPath(temporary), r.getPath(path.Join(r.spool.getQueueDirectory(), job))))
+	}) {
+		r.reporter.addReceipt(receipt{Kind: deliveredJob, Name: job})
+	}
+}
+
+// claimJob lists the queue, and tries random jobs until it has claimed one. Losing a race is a valid answer.
+func claimJob(r *request) (job string, isClaimed bool) {
+	var entries []fs.DirEntry
+	r.measure(listOperation, 0, func() (err error) {
+		entries, err = listJobs(r.volume, r.getPath(r.spool.getQueueDirectory()))
+		return err
+	})
+	for _, index := range r.random.Perm(len(entries))[:min(maxClaimAttempts, len(entries))] {
+		job = entries[index].Name()
+		err := r.volume.Rename(r.getPath(path.Join(r.spool.getQueueDirectory(), job)), r.getPath(path.Join(r.spool.getClaimedDirectory(), job)))
+		if errors.Is(err, fs.ErrNotExist) {
+			r.report(lostClaimOperation, 0, nil)
+		} else if r.report(claimOperation, 0, err) {
+			r.reporter.addReceipt(receipt{Kind: claimedJob, Name: job})
+			return job, true
+		}
+	}
+	return "", false
+}
+
+func listJobs(volume fileSystem, directory string) ([]fs.DirEntry, error) {
+	entries, err := volume.ReadDir(directory)
+	for index := 1; index < len(entries); index++ {
+		if entries[index].Name() == entries[index-1].Name() {
+			return nil, fmt.Errorf("%w: a listing has job %s twice", errWrongAnswer, entries[index].Name())
+		}
+	}
+	return entries, requireExistence(err)
+}
