@@ -21,6 +21,9 @@ const (
 	linkTransferDelay = 500 * time.Millisecond
 	// transferRetryDelay follows a transfer attempt, during which the group drops proposals.
 	transferRetryDelay = 3 * time.Second
+	// maxLeaderLag is how long a leader may take to apply a committed entry. A leader with a hung
+	// disk still commits through both followers, but drops all proposals once maxUncommittedSize is unapplied.
+	maxLeaderLag = 2 * time.Second
 )
 
 // leadership is what a leader knows about its followers during one term.
@@ -36,6 +39,10 @@ type leadership struct {
 	snapshotTransfers map[uint64]*snapshotTransfer
 	// isProbeDue is set when Raft may answer a follower with an empty append that detects lost entries.
 	isProbeDue bool
+
+	// lag is the time for which the leader has failed to apply the committed entry at lagIndex.
+	lagIndex uint64
+	lag      time.Duration
 
 	transferTarget uint64
 	// transferDuration is how long transferTarget has been the better leader.
@@ -92,10 +99,18 @@ func (replica *replica) endLeadership() {
 // maintainLeadership runs on the leader at every maintenance round.
 func (replica *replica) maintainLeadership() {
 	replica.updateFollowers()
+	replica.updateOwnLag()
 	replica.maintainConfiguration()
 	replica.maintainLeaderPlacement()
 	if now := time.Now(); now.After(replica.leadership.nextChecksumTime) && replica.handle.proposeFrame(entryFrame{kind: entryKindChecksum}) == nil {
 		replica.leadership.nextChecksumTime = replica.host.getNextChecksumTime()
+	}
+}
+
+func (replica *replica) updateOwnLag() {
+	leadership := replica.leadership
+	if leadership.lag += maintenanceInterval; replica.applier.appliedIndex.Load() >= leadership.lagIndex {
+		leadership.lagIndex, leadership.lag = replica.record.CommitIndex, 0
 	}
 }
 
@@ -130,7 +145,7 @@ func (replica *replica) updateFollowers() {
 type leaderScore [3]int
 
 const (
-	// scoreEligible is 0 for a replica whose node is stopping or is being replaced.
+	// scoreEligible is 0 for a replica whose node is stopping or is being replaced, and for a leader that lags.
 	scoreEligible = iota
 	// scoreConnectivity is the number of voters that the replica reaches without a relay, itself included.
 	scoreConnectivity
@@ -141,7 +156,8 @@ const (
 
 func (replica *replica) getLeaderScore(id uint64) (score leaderScore) {
 	host, node := replica.host, getReplicaNode(id)
-	if !host.isNodeStopping(node) && clustermap.IsAssigned(GetPlacement(host.clusterMap, replica.group), node) {
+	isLagging := id == replica.id && replica.leadership.lag >= maxLeaderLag
+	if !isLagging && !host.isNodeStopping(node) && clustermap.IsAssigned(GetPlacement(host.clusterMap, replica.group), node) {
 		score[scoreEligible] = 1
 	}
 	for _, voter := range replica.configuration.Voters {

@@ -73,6 +73,20 @@ func TestSlowDiskAtTheLeaderDoesNotDelayOtherRegions(t *testing.T) {
 	})
 }
 
+func TestLeaderWithAHungDiskTransfersItsLeadership(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
+		const hangDuration = 30 * time.Second
+		cluster.syncDelays[east].Store(int64(hangDuration))
+		for start := time.Now(); time.Since(start) < hangDuration/2; {
+			cluster.write(west, 0, 1, 100)
+		}
+		require.NotEqual(t, east, cluster.getStatus(west, 0).Leader)
+		require.Equal(t, testRoundTrips[1][2], cluster.measureCommit(west))
+		cluster.heal()
+		cluster.verifyReplicas()
+	})
+}
+
 func TestProposalsCommitInOrderAndAreReportedToTheLeader(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
 		const proposalCount = 3000
