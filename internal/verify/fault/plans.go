@@ -89,12 +89,11 @@ func (s *Schedule) planChunkCorruption() Plan {
 }
 
 // planTableCorruption damages a stopped node, whose caches would otherwise hide the
-// damage. It starts the node twice, as a service manager would after the node has found it.
+// damage. It starts the node only once, so a node that exits on the damage fails WaitHealthy.
 func (s *Schedule) planTableCorruption() Plan {
 	plan := s.planOutage(Stop, s.topology.Nodes)
 	plan.Hold = []Action{{Verb: Corrupt, Target: plan.Target, Path: ".sst", Seed: s.random.Uint64()}}
-	start := plan.Undo[0]
-	plan.Undo = []Action{start, {Verb: Sleep, Duration: s.drawBetween(4*time.Second, 6*time.Second)}, {Verb: Compare}, start, {Verb: WaitHealthy}}
+	plan.Undo = []Action{plan.Undo[0], {Verb: Sleep, Duration: s.drawBetween(4*time.Second, 6*time.Second)}, {Verb: Compare}, {Verb: WaitHealthy}}
 	return plan
 }
 
