@@ -32,3 +32,6 @@ func (space Space) GetReserveStep() int64 {
 
 // IsFullForMetadata reports whether operations that grow the metadata must be refused.
 func (space Space) IsFullForMetadata() bool { return space.AvailableBytes < space.GetReserveStep()*3/2 }
+
+// IsShort reports whether uploads are within one step of being refused.
+func (space Space) IsShort() bool { return space.AvailableBytes < 4*space.GetReserveStep() }

@@ -48,7 +48,7 @@ func (node *Node) startSpaceChecks() error {
 	})
 	node.Go(func(ctx context.Context) error {
 		for wait.Sleep(ctx, reclaimInterval) == nil {
-			if space := node.measureSpace(); space.IsFullForMetadata() {
+			if space := node.measureSpace(); space.IsShort() {
 				node.raftHost.ReclaimSpace(ctx, space.AvailableBytes)
 			}
 		}

@@ -10,8 +10,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/chunk/chunktest"
 	"github.com/kivane/kivo/internal/chunkstore"
 	"github.com/kivane/kivo/internal/config"
 	"github.com/kivane/kivo/internal/testcluster"
@@ -95,4 +97,42 @@ func TestFullDiskInAnotherRegionRefusesOnlyGrowth(t *testing.T) {
 		isFull.Store(false)
 		require.Eventually(t, func() bool { return writer.WriteFile(ctx, "small", []byte("content"), 0o644) == nil }, time.Minute, time.Second)
 	})
+}
+
+func TestDeletedMetadataIsReclaimedOnFullDisk(t *testing.T) {
+	t.Parallel()
+	const fileCount, liveSize = 256, 256 * volume.MaxInlineSize
+	var isFull atomic.Bool
+	options := testcluster.Options{WrapFS: func(_ string, disk vfs.FS) vfs.FS { return sizedFS{disk, &isFull} }}
+	testcluster.Run(t, options, func(t *testing.T, cluster *testcluster.Cluster) {
+		ctx, writer := t.Context(), testclient.Connect(t, cluster, "east")
+		var saves errgroup.Group
+		for seed := range uint64(fileCount) {
+			saves.Go(func() error {
+				return writer.WriteFile(ctx, strconv.FormatUint(seed, 10), chunktest.GenerateData(seed, volume.MaxInlineSize), 0o644)
+			})
+		}
+		require.NoError(t, saves.Wait())
+		isFull.Store(true)
+		require.Eventually(t, func() bool { return getStateSize(t, cluster) > liveSize }, time.Minute, time.Second)
+		for seed := range fileCount {
+			saves.Go(func() error { return writer.Remove(ctx, strconv.Itoa(seed)) })
+		}
+		require.NoError(t, saves.Wait())
+		require.Eventually(t, func() bool { return getStateSize(t, cluster) < liveSize/4 }, time.Minute, time.Second)
+	})
+}
+
+func getStateSize(t *testing.T, cluster *testcluster.Cluster) float64 {
+	families, err := cluster.Metrics("west-node-0").Gather()
+	require.NoError(t, err)
+	for _, family := range families {
+		for _, metric := range family.Metric {
+			if family.GetName() == "kivo_store_disk_bytes" && metric.Label[0].GetValue() == "state" {
+				return metric.Gauge.GetValue()
+			}
+		}
+	}
+	require.FailNow(t, "the node reports no size of its state")
+	return 0
 }
