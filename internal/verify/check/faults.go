@@ -34,7 +34,9 @@ func checkMinority(finding *Finding, run *history.History) {
 			if o.Start < fault.Injected || o.Start > fault.Healing || !fault.Isolates(o) {
 				continue
 			}
-			isForbidden := o.Kind.IsMutation() && o.Result.Errno == "" || o.Start > fault.Injected.Add(leaseLimit)
+			// Permissions may be set to the value that they have. That changes only ctime, which needs no quorum.
+			isChange := o.Kind.IsMutation() && o.Result.Errno == "" && o.Workload != history.Permissions
+			isForbidden := isChange || o.Start > fault.Injected.Add(leaseLimit)
 			if !isForbidden {
 				continue
 			}
