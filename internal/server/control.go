@@ -15,6 +15,9 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
+// maxControlCallRate, per second and connection, keeps one client from filling the control log that all renewals share.
+const maxControlCallRate = 2000
+
 type controlArea struct {
 	control *control.Service
 }
@@ -27,6 +30,7 @@ func (node *Node) startControl() error {
 	})
 	node.raftHost.RegisterControlFactory(node.control.NewStateMachine)
 	controlpb.RegisterControlServer(node.Services.Allow(pki.RoleClient, pki.RoleAdmin), node.control.NewClientServer())
+	node.Services.LimitCallRate(controlpb.Control_ServiceDesc.ServiceName, maxControlCallRate)
 	controlpb.RegisterControlPeerServer(node.Services.Allow(pki.RoleNode), node.control.NewPeerServer())
 	controlpb.RegisterSessionAdminServer(node.Services.Allow(pki.RoleAdmin), node.control.NewAdminServer())
 	node.AddStatus("sessions", func(context.Context) *statuspb.Section { return node.control.GetStatus() })

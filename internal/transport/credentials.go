@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
@@ -25,7 +26,8 @@ type rotatingTLS struct {
 // peerInfo is the result of a server handshake.
 type peerInfo struct {
 	credentials.AuthInfo
-	identity pki.Identity
+	identity    pki.Identity
+	callLimiter *rate.Limiter
 }
 
 func (rotating rotatingTLS) ClientHandshake(ctx context.Context, _ string, connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
@@ -75,7 +77,7 @@ func (rotating rotatingTLS) ServerHandshake(connection net.Conn) (net.Conn, cred
 		secured.Close()
 		return nil, nil, err
 	}
-	return secured, peerInfo{info, identity}, nil
+	return secured, peerInfo{info, identity, newCallLimiter(identity)}, nil
 }
 
 func (rotatingTLS) Info() credentials.ProtocolInfo {

@@ -27,11 +27,12 @@ type Server struct {
 	grpc        *grpc.Server
 	fingerprint string
 	roles       map[string][]pki.Role // By service name. Immutable once Serve is called.
+	callCosts   map[string]int        // Likewise.
 }
 
 // NewServer returns a server with no services.
 func NewServer(endpoint Endpoint) *Server {
-	server := &Server{fingerprint: endpoint.Cluster.Fingerprint(), roles: map[string][]pki.Role{}}
+	server := &Server{fingerprint: endpoint.Cluster.Fingerprint(), roles: map[string][]pki.Role{}, callCosts: map[string]int{}}
 	server.grpc = grpc.NewServer(
 		grpc.Creds(rotatingTLS{credentials: endpoint.Credentials}),
 		grpc.StaticStreamWindowSize(streamWindowSize),
@@ -98,6 +99,9 @@ func (server *Server) authorizeCall(ctx context.Context, method string) error {
 			"the caller's cluster file (fingerprint %q) differs from this node's (%q) in more than addresses", fingerprint, server.fingerprint)
 	}
 	service, _, _ := strings.Cut(strings.TrimPrefix(method, "/"), "/")
+	if err := server.admitCall(ctx, service); err != nil {
+		return err
+	}
 	return RequireRole(ctx, server.roles[service]...)
 }
 
