@@ -27,6 +27,10 @@ const auditConcurrency = 16
 // remoteDirectory is likely to lie in another shard than its siblings, if it is created after three of them.
 const remoteDirectory = "7"
 
+// paddingDirectoryCount empty siblings make most workloads, but not all, start in shards of their own.
+// Otherwise one shard would hold them all, and a fault of any other node would meet little load.
+const paddingDirectoryCount = 12
+
 // definition is one workload.
 type definition struct {
 	// directories, and files with the size of their initial content, exist before the first step.
@@ -198,11 +202,17 @@ func Prepare(mount Mount, runDirectory string) error {
 		return err
 	}
 	staging := destination + "." + mount.Name
-	if err := os.MkdirAll(staging, 0o755); err != nil {
-		return err
+	for index := range paddingDirectoryCount {
+		if err := os.MkdirAll(filepath.Join(staging, fmt.Sprint("padding-", index)), 0o755); err != nil {
+			return err
+		}
 	}
 	var group errgroup.Group
 	for name, workload := range definitions {
+		// Directories are placed by their number of siblings, so these are created one at a time.
+		if err := os.MkdirAll(filepath.Join(staging, string(name)), 0o755); err != nil {
+			return errors.Join(err, group.Wait())
+		}
 		group.Go(func() error { return workload.createFiles(filepath.Join(staging, string(name))) })
 	}
 	if err := group.Wait(); err != nil {
