@@ -47,8 +47,8 @@ type Config struct {
 	// Concurrency bounds the requests in progress per client. Further requests wait, and the wait is measured.
 	Concurrency      int
 	Warmup, Duration time.Duration
-	// StartTime, if set, is when the warm-up begins on all hosts.
-	StartTime time.Time
+	// GetStartTime, if set, is called once this host's clients are ready. It returns when the warm-up begins on all hosts.
+	GetStartTime func() (time.Time, error)
 	// FileSize, if not 0, replaces the workload's sizes.
 	FileSize int64
 	// IsExclusive adds O_EXCL to creates.

@@ -130,11 +130,16 @@ func (c *coordinator) runLoad(ctx context.Context, slots []*processSlot) error {
 
 func (c *coordinator) openWindow() error {
 	defer close(c.started)
-	now := time.Now()
-	start := now.Add(reportInterval)
-	if !c.config.StartTime.IsZero() {
-		start = now.Add(c.config.StartTime.Sub(now))
+	slog.Info("the clients are ready")
+	start := time.Now().Add(reportInterval)
+	if c.config.GetStartTime != nil {
+		var err error
+		if start, err = c.config.GetStartTime(); err != nil {
+			return err
+		}
 	}
+	now := time.Now()
+	start = now.Add(start.Sub(now)) // This adds a monotonic reading.
 	c.window = window{RunStart: start, End: start.Add(c.config.Warmup + c.config.Duration)}
 	if lateness := now.Sub(start); lateness > c.config.Warmup {
 		return fmt.Errorf("the clients were ready %v after the start time, and the warm-up is only %v", lateness, c.config.Warmup)

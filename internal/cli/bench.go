@@ -81,7 +81,7 @@ It runs on the dev cluster in --dir, unless --mount or --region is given. Files 
 	flags.IntVar(&options.HeldLockCount, "held-locks", 0, "locks that each client holds while it runs; a lost one is an error")
 	flags.StringVar(&options.RunID, "run-id", "", "name of the run, the same on all hosts (default: new)")
 	flags.StringVar(&options.Host, "host", "", "unique name of this host (default: the host name)")
-	flags.StringVar(&options.startTime, "start-at", "", "start of the warm-up on all hosts, in RFC 3339")
+	flags.StringVar(&options.startTime, "start-at", "", "start of the warm-up on all hosts, in RFC 3339; - reads it from standard input once the clients are ready")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of arrivals, sizes and keys (default: random)")
 	command.PersistentFlags().BoolVar(&options.isJSON, "json", false, "print JSON, with histograms and latency per second")
 
@@ -123,10 +123,7 @@ func (options *benchOptions) runBenchmark(command *cobra.Command) error {
 	options.Host, options.RunID = cmp.Or(options.Host, host), cmp.Or(options.RunID, generateRunID())
 	options.Seed, options.FileSize = cmp.Or(options.Seed, rand.Uint64()), int64(options.fileSize)
 	options.MountCommand = []string{executable, "mount"}
-	if options.startTime != "" {
-		options.StartTime, err = time.Parse(time.RFC3339, options.startTime)
-	}
-	if err := errors.Join(err, options.Validate()); err != nil {
+	if err := errors.Join(options.parseStartTime(command), options.Validate()); err != nil {
 		return usageError{err}
 	}
 	result, err := bench.Run(command.Context(), &options.Config, []string{executable, "bench", "client"})
@@ -134,6 +131,27 @@ func (options *benchOptions) runBenchmark(command *cobra.Command) error {
 		return err
 	}
 	return errors.Join(printReport(command, result, options.isJSON), result.Err())
+}
+
+func (options *benchOptions) parseStartTime(command *cobra.Command) error {
+	options.GetStartTime = func() (time.Time, error) {
+		text := options.startTime
+		if text == "-" {
+			if _, err := fmt.Fscanln(command.InOrStdin(), &text); err != nil {
+				return time.Time{}, fmt.Errorf("reading the start time from standard input: %w", err)
+			}
+		}
+		return time.Parse(time.RFC3339, text)
+	}
+	switch options.startTime {
+	case "":
+		options.GetStartTime = nil
+	case "-":
+	default:
+		_, err := options.GetStartTime()
+		return err
+	}
+	return nil
 }
 
 func (options *benchOptions) findTargets(command *cobra.Command) (err error) {
