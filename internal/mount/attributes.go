@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"time"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/kivane/kivo/client"
@@ -34,9 +36,12 @@ func encodeAttributes(attributes *client.Attributes, out *fuse.Attr) {
 	out.SetTimes(&attributes.AccessTime, &attributes.ModifyTime, &attributes.ChangeTime)
 }
 
-func (handler *handler) fillAttributes(inode client.Inode, attributes *client.Attributes, out *fuse.AttrOut) {
+// fillAttributes reports false if attributes may be older than those of an overlapping reply.
+func (handler *handler) fillAttributes(inode client.Inode, attributes *client.Attributes, out *fuse.AttrOut) bool {
+	timeout, isUnchanged := handler.cache.grantAttributes(&handler.reply, inode, attributes, 0)
+	out.SetTimeout(timeout)
 	encodeAttributes(attributes, &out.Attr)
-	out.SetTimeout(handler.cache.grantAttributes(&handler.reply, inode, attributes, 0))
+	return isUnchanged
 }
 
 func (handler *handler) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
@@ -46,14 +51,19 @@ func (handler *handler) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *f
 		}
 	}
 	inode := handler.cache.getIdentity(input.NodeId)
-	attributes, err := handler.getAttributes(handler.ctx, inode)
-	if err == nil {
-		err = handler.refreshPages(inode, &attributes)
+	for {
+		attributes, err := handler.refreshFile(inode)
+		if err != nil {
+			return getStatus(err)
+		}
+		if handler.fillAttributes(inode, &attributes, out) {
+			break
+		}
+		handler.reply.fetchTime = time.Now()
 	}
-	if err != nil {
-		return getStatus(err)
+	if err := handler.cache.reloadPermissions(&handler.reply, inode, input.Uid); err != nil {
+		handler.logger.Warn("the kernel may check outdated permissions", "inode", inode, "error", err)
 	}
-	handler.fillAttributes(inode, &attributes, out)
 	return fuse.OK
 }
 
@@ -63,7 +73,7 @@ func (handler *handler) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *f
 	if err != nil {
 		return getStatus(err)
 	}
-	if input.Valid&fuse.FATTR_SIZE != 0 {
+	if handler.reply.isTruncation = input.Valid&fuse.FATTR_SIZE != 0; handler.reply.isTruncation {
 		// A drop would wait for write-back, which the kernel suspends during a truncation.
 		handler.cache.beginRefresh(&handler.reply, inode, &attributes)
 	} else if err := handler.refreshPages(inode, &attributes); err != nil {
@@ -95,6 +105,8 @@ func (handler *handler) changeAttributes(inode client.Inode, input *fuse.SetAttr
 	if change == (client.AttributeChange{}) {
 		return handler.getAttributes(handler.ctx, inode)
 	}
+	// The request names no descriptor, except for a truncation.
+	change.IsBufferable = input.Valid&fuse.FATTR_FH != 0 || handler.cache.hasUnsavedWrites(inode) && readSystemCall(input.Pid).isDescriptorChange()
 	return handler.inodes.SetAttributes(handler.withCaller(&input.InHeader), handler.aliases.getInode(inode), change)
 }
 
@@ -127,7 +139,7 @@ func (handler *handler) clearPrivileges(inode client.Inode) error {
 	if !handler.mayHavePrivileges(inode) {
 		return nil
 	}
-	attributes, err := handler.inodes.SetAttributes(handler.ctx, handler.aliases.getInode(inode), client.AttributeChange{ClearsPrivileges: true})
+	attributes, err := handler.inodes.SetAttributes(handler.ctx, handler.aliases.getInode(inode), client.AttributeChange{ClearsPrivileges: true, IsBufferable: true})
 	if err != nil {
 		return err
 	}

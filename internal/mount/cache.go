@@ -3,12 +3,13 @@ package mount
 import (
 	"hash/maphash"
 	"maps"
+	"math"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/supervisor"
@@ -21,8 +22,10 @@ const (
 	replySlack = 100 * time.Millisecond
 	// retentionTime is how long a lapsed grant is still notified, in case the kernel exceeded replySlack.
 	retentionTime = time.Second
-	// maxClosedFileCount bounds the closed files whose pages the kernel may reuse.
-	maxClosedFileCount = 1 << 18
+	// maxRetiredNodeCount bounds the unused inodes whose pages and permissions are remembered.
+	maxRetiredNodeCount = 1 << 18
+	// disguisedRootID replaces the node ID of the root in requests, because go-fuse reserves a name in the root.
+	disguisedRootID = 0
 	// recallBucketCount is the size of the hash table of recent invalidations. A collision costs one zero timeout.
 	// Each page of a long listing overlaps the eviction of about 1,000 subleases.
 	recallBucketCount = 1 << 16
@@ -34,6 +37,7 @@ type kernelNotifier interface {
 	StoreByte(nodeID, offset uint64, value byte) error
 	DropPages(nodeID uint64) error
 	InvalidateEntry(directoryID uint64, name string, isExpireOnly bool) error
+	ReloadPermissions(nodeID uint64) error
 }
 
 // kernelCache tracks what the kernel may serve without a request, and revokes
@@ -51,8 +55,9 @@ type kernelCache struct {
 	table   *supervisor.HandleTable
 	metrics *metrics
 	// root is the inode of node 1.
-	root atomic.Uint64
-	seed maphash.Seed
+	root   atomic.Uint64
+	seed   maphash.Seed
+	ownUID uint32
 	// recallSequence counts invalidations. It changes only under mutex.
 	recallSequence atomic.Uint64
 
@@ -71,8 +76,18 @@ type kernelCache struct {
 	refusedRenames map[renameCall]time.Time
 	// inheritedRetryDeadline is when to give up on the renames that previous daemons refused.
 	inheritedRetryDeadline time.Time
-	// closedFiles holds the content version of the pages of files that have left nodes.
-	closedFiles *simplelru.LRU[client.Inode, uint64]
+	// retiredNodes holds the inodes that have left nodes, until the kernel forgets them.
+	retiredNodes map[client.Inode]retiredNode
+	// unleasedFiles holds the inodes that are open for reading, and whose pages or size may be outdated.
+	unleasedFiles map[client.Inode]struct{}
+}
+
+// retiredNode is what the kernel keeps of an inode after its timeouts.
+type retiredNode struct {
+	// permissions has an impossible mode if the kernel's are unknown.
+	permissions permissions
+	hasPages    bool
+	pageVersion uint64
 }
 
 // grant is a timeout that the kernel has been given.
@@ -112,34 +127,46 @@ type node struct {
 	// mode and parent are from the last attributes seen.
 	mode   uint32
 	parent client.Inode
-	pages  pageState
+	// isForgotten is set if the last news of the inode was a FORGET.
+	isForgotten bool
+	permissions permissionState
+	// reloads is read-locked by each reload of the permissions. It is never taken under the cache's mutex.
+	reloads sync.RWMutex
+	pages   pageState
 }
 
 // reply records the grants of one reply, from the start of its request until it has been written.
 type reply struct {
+	opcode        uint32
+	isTruncation  bool
 	startTime     time.Time
 	startSequence uint64
+	// fetchTime is when the daemon began to read the attributes of the reply.
+	fetchTime time.Time
 	// firstGrantTime is zero if the reply grants nothing.
 	firstGrantTime time.Time
 	// leaseEnd is the end of the shortest lease behind the grants.
-	leaseEnd     time.Time
-	granted      client.Invalidation
+	leaseEnd time.Time
+	granted  client.Invalidation
+	// pageDeadline is when the data of a READ that fills pages is no longer covered by a lease.
+	pageDeadline time.Time
 	mutatedNames []client.Name
 	answered     chan struct{}
 }
 
 func newKernelCache(kernel kernelNotifier, table *supervisor.HandleTable, metrics *metrics) *kernelCache {
-	closedFiles, _ := simplelru.NewLRU[client.Inode, uint64](maxClosedFileCount, nil) // Fails only for a size below 1.
 	cache := &kernelCache{
 		kernel:        kernel,
 		table:         table,
 		metrics:       metrics,
 		seed:          maphash.MakeSeed(),
+		ownUID:        uint32(os.Geteuid()),
 		nodes:         make(map[client.Inode]*node),
 		entries:       make(map[client.Name]entryGrant),
 		mutations:     make(map[client.Name]chan struct{}),
 		renameSources: make(map[client.Name]time.Time),
-		closedFiles:   closedFiles,
+		retiredNodes:  make(map[client.Inode]retiredNode),
+		unleasedFiles: make(map[client.Inode]struct{}),
 
 		refusedRenames: make(map[renameCall]time.Time),
 	}
@@ -149,7 +176,7 @@ func newKernelCache(kernel kernelNotifier, table *supervisor.HandleTable, metric
 
 // getIdentity returns the key of a node in the cache: its inode number, or an alias.
 func (cache *kernelCache) getIdentity(nodeID uint64) client.Inode {
-	if nodeID == fuse.FUSE_ROOT_ID {
+	if nodeID == fuse.FUSE_ROOT_ID || nodeID == disguisedRootID {
 		return client.Inode(cache.root.Load())
 	}
 	return client.Inode(nodeID)
@@ -171,19 +198,21 @@ func (cache *kernelCache) useNodeLocked(inode client.Inode, now time.Time) *node
 	used := cache.nodes[inode]
 	if used == nil {
 		used = &node{}
-		if version, isCached := cache.closedFiles.Peek(inode); isCached {
-			cache.closedFiles.Remove(inode)
-			used.pages = pageState{isTracked: true, hasPages: true, oldestVersion: version, latestVersion: version}
+		retired := cache.retiredNodes[inode]
+		delete(cache.retiredNodes, inode)
+		used.permissions.latest = retired.permissions
+		if retired.hasPages {
+			used.pages = pageState{isTracked: true, hasPages: true, oldestVersion: retired.pageVersion, latestVersion: retired.pageVersion}
 		}
 		cache.nodes[inode] = used
 	}
-	used.lastUse = now
+	used.lastUse, used.isForgotten = now, false
 	return used
 }
 
-func (cache *kernelCache) beginReply(reply *reply, startTime time.Time) {
-	reply.startTime = startTime
-	reply.startSequence = cache.recallSequence.Load()
+func (cache *kernelCache) beginReply(reply *reply, opcode uint32, startTime time.Time) {
+	reply.opcode, reply.isTruncation, reply.startTime = opcode, false, startTime
+	reply.startSequence, reply.fetchTime = cache.recallSequence.Load(), startTime
 }
 
 // getTimeoutLocked returns the timeout that reply may give to key, and notes the time of its first grant.
@@ -219,22 +248,29 @@ func (cache *kernelCache) grantEntry(reply *reply, name client.Name, entry *clie
 }
 
 // grantAttributes returns the timeout of the attributes of inode. lookupCount is 1 if the reply is an entry.
-func (cache *kernelCache) grantAttributes(reply *reply, inode client.Inode, attributes *client.Attributes, lookupCount uint64) time.Duration {
+// If an overlapping reply had other permissions, it puts those into attributes and reports false.
+func (cache *kernelCache) grantAttributes(reply *reply, inode client.Inode, attributes *client.Attributes, lookupCount uint64) (timeout time.Duration, isUnchanged bool) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	now := time.Now()
 	node := cache.useNodeLocked(inode, now)
 	node.lookupCount += lookupCount
-	node.mode, node.parent = attributes.Mode, attributes.Parent
-	if !isLeasedAs(inode, attributes) {
-		return 0
+	state := &node.permissions
+	if isUnchanged = state.noteReply(reply, attributes, now); !isUnchanged {
+		attributes.Mode, attributes.UID, attributes.GID = state.latest.mode, state.latest.uid, state.latest.gid
 	}
-	timeout := cache.getTimeoutLocked(reply, client.Name{Directory: inode}, attributes.ValidUntil, now)
+	node.mode, node.parent = attributes.Mode, attributes.Parent
+	// A truncation's reply starts the timeout before it sets the size, and stat takes no lock.
+	if isUnchanged && !state.isPending && !reply.isTruncation && isLeasedAs(inode, attributes) {
+		timeout = cache.getTimeoutLocked(reply, client.Name{Directory: inode}, attributes.ValidUntil, now)
+	}
 	if timeout > 0 {
 		node.attributes.extend(now, timeout)
 		reply.granted.Inodes = append(reply.granted.Inodes, inode)
+	} else {
+		state.unrecalledReplyTime = now
 	}
-	return timeout
+	return timeout, isUnchanged
 }
 
 // isLeasedAs reports whether invalidations of attributes will name inode. They do
@@ -270,7 +306,7 @@ func (cache *kernelCache) finishReply(reply *reply) {
 		cache.correctLateReply(reply)
 	}
 	reply.clearGrants()
-	reply.mutatedNames, reply.answered = reply.mutatedNames[:0], nil
+	reply.mutatedNames, reply.answered, reply.pageDeadline = reply.mutatedNames[:0], nil, time.Time{}
 }
 
 func (reply *reply) clearGrants() {
@@ -288,9 +324,10 @@ func (cache *kernelCache) forgetEntry(name client.Name) {
 func (cache *kernelCache) forgetNode(inode client.Inode, lookupCount uint64) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	cache.closedFiles.Remove(inode)
+	delete(cache.retiredNodes, inode)
 	if node := cache.nodes[inode]; node != nil {
 		node.lookupCount -= min(lookupCount, node.lookupCount)
+		node.isForgotten = node.lookupCount == 0
 	}
 }
 
@@ -317,9 +354,23 @@ func (cache *kernelCache) removeLapsedRecords() {
 		if len(pages.files) > 0 || pages.dropped != nil || node.attributes.isRetained(now) || now.Sub(node.lastUse) < retentionTime {
 			return false
 		}
-		if pages.hasPages && pages.isReusable() {
-			cache.closedFiles.Add(inode, pages.oldestVersion)
+		if !node.isForgotten {
+			cache.retireNodeLocked(inode, node, now)
 		}
 		return true
 	})
+}
+
+func (cache *kernelCache) retireNodeLocked(inode client.Inode, node *node, now time.Time) {
+	if len(cache.retiredNodes) == maxRetiredNodeCount {
+		for evicted := range cache.retiredNodes {
+			delete(cache.retiredNodes, evicted)
+			break
+		}
+	}
+	retired := retiredNode{node.permissions.latest, node.pages.hasPages && node.pages.isReusable(), node.pages.oldestVersion}
+	if node.permissions.updatePending(now); node.permissions.isPending {
+		retired.permissions.mode = math.MaxUint32
+	}
+	cache.retiredNodes[inode] = retired
 }

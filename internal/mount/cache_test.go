@@ -54,6 +54,10 @@ func (kernel *fakeKernel) StoreByte(nodeID, offset uint64, _ byte) error {
 	return kernel.record(true, "store %d %d", nodeID, offset)
 }
 
+func (kernel *fakeKernel) ReloadPermissions(nodeID uint64) error {
+	return kernel.record(true, "permissions %d", nodeID)
+}
+
 func (kernel *fakeKernel) DropPages(nodeID uint64) error {
 	return kernel.record(true, "pages %d", nodeID)
 }
@@ -117,14 +121,15 @@ func newLeasedEntry(mode uint32, version uint64) *client.Entry {
 
 func (fixture *cacheFixture) newReply() *reply {
 	started := &reply{}
-	fixture.beginReply(started, time.Now())
+	fixture.beginReply(started, opcodeLookup, time.Now())
 	return started
 }
 
 // answerLookup returns the entry and attribute timeouts.
 func (fixture *cacheFixture) answerLookup(reply *reply, entry *client.Entry) [2]time.Duration {
 	defer fixture.finishReply(reply)
-	return [2]time.Duration{fixture.grantEntry(reply, testName, entry), fixture.grantAttributes(reply, testInode, &entry.Attributes, 1)}
+	attributeTimeout, _ := fixture.grantAttributes(reply, testInode, &entry.Attributes, 1)
+	return [2]time.Duration{fixture.grantEntry(reply, testName, entry), attributeTimeout}
 }
 
 // recall returns how long the invalidation of the test name and inode takes.
@@ -141,8 +146,10 @@ func (fixture *cacheFixture) open(flags int, version uint64) (*openFile, uint32)
 }
 
 func (fixture *cacheFixture) fillPages(file *openFile) {
-	fixture.beginTransfer(file, true, false)
-	fixture.endTransfer(file, 0)
+	fixture.beginTransfer(file)
+	_, err := fixture.beginFill(file)
+	require.NoError(fixture.t, err)
+	fixture.endTransfer(file, false, 0)
 }
 
 func TestTimeoutsEndBeforeTheLease(t *testing.T) {
@@ -156,7 +163,8 @@ func TestTimeoutsEndBeforeTheLease(t *testing.T) {
 
 func TestBoundCreateGetsNoAttributeTimeout(t *testing.T) {
 	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
-		assert.Zero(t, fixture.grantAttributes(fixture.newReply(), testInode+1, &newLeasedEntry(syscall.S_IFREG, 1).Attributes, 0))
+		timeout, _ := fixture.grantAttributes(fixture.newReply(), testInode+1, &newLeasedEntry(syscall.S_IFREG, 1).Attributes, 0)
+		assert.Zero(t, timeout)
 	})
 }
 
@@ -353,7 +361,8 @@ func TestRecallWaitsForPagesUnlessTransferBlocksThem(t *testing.T) {
 		assert.Equal(t, dropTime, fixture.recall())
 
 		defer fixture.kernel.block()()
-		fixture.beginTransfer(file, true, false)
+		fixture.fillPages(file)
+		fixture.beginTransfer(file)
 		assert.Equal(t, blockedNotificationTimeout, fixture.recall())
 	})
 }
@@ -389,9 +398,26 @@ func TestRevocationAfterAbortWaitsForTimeouts(t *testing.T) {
 				}
 				fixture.kernel.attributesError, fixture.kernel.entryErrors = err, []error{err}
 				startTime := time.Now()
+				fixture.stopCaching()
 				fixture.revokeAll()
 				assert.Equal(t, maxKernelTimeout+replySlack, time.Since(startTime))
 			})
 		}
 	}
+}
+
+func TestBlockedDropKeepsTheDeadlineOfTheOlderPages(t *testing.T) {
+	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+		file, _ := fixture.open(syscall.O_RDONLY, 1)
+		fixture.fillPages(file)
+		oldSlot := fmt.Sprint(file.slot)
+		unblock := fixture.kernel.block()
+		time.Sleep(time.Second)
+		dropped := fixture.beginRefresh(fixture.newReply(), testInode, &newLeasedEntry(syscall.S_IFREG, 2).Attributes)
+		fixture.fillPages(file)
+		assert.Equal(t, oldSlot, fmt.Sprint(file.slot))
+		unblock()
+		<-dropped
+		assert.NotEqual(t, oldSlot, fmt.Sprint(file.slot))
+	})
 }

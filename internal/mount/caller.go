@@ -16,8 +16,16 @@ const overridingCapabilities = 1<<unix.CAP_CHOWN | 1<<unix.CAP_DAC_OVERRIDE | 1<
 // withCaller returns the context of a mutation of the request's node or of names. The kernel has checked the
 // permissions on the inodes that it looked up; the shards repeat that on those that the mutation meets.
 func (handler *handler) withCaller(header *fuse.InHeader, names ...client.Name) context.Context {
+	if caller, isRestricted := handler.getCaller(header, names...); isRestricted {
+		return client.WithCaller(handler.ctx, caller)
+	}
+	return handler.ctx
+}
+
+// getCaller reports false for a caller that no permission restricts.
+func (handler *handler) getCaller(header *fuse.InHeader, names ...client.Name) (_ client.Caller, isRestricted bool) {
 	if header.Uid == 0 {
-		return handler.ctx
+		return client.Caller{}, false
 	}
 	status := readThreadStatus(header.Pid)
 	caller := client.Caller{UID: header.Uid, Groups: append(status.getGroups(), header.Gid)}
@@ -33,7 +41,7 @@ func (handler *handler) withCaller(header *fuse.InHeader, names ...client.Name) 
 			caller.ApprovedInodes = append(caller.ApprovedInodes, handler.aliases.getInode(name.Directory), resolved)
 		}
 	case capabilities&overridingCapabilities != 0:
-		return handler.ctx
+		return client.Caller{}, false
 	}
-	return client.WithCaller(handler.ctx, caller)
+	return caller, true
 }

@@ -43,7 +43,7 @@ type Options struct {
 }
 
 // Serve answers the requests of the supervisor's mount until it is unmounted, the
-// supervisor detaches or ctx ends. It then commits buffered writes and ends the session.
+// supervisor exits or ctx ends. It then commits buffered writes and ends the session.
 // The caller must exit afterwards, because threads remain blocked on the device.
 func Serve(ctx context.Context, link *supervisor.Link, options Options) error {
 	ctx, cancel := context.WithCancel(ctx)
@@ -83,6 +83,8 @@ func Serve(ctx context.Context, link *supervisor.Link, options Options) error {
 	cancel()
 	background.Wait()
 	// Closing the client tells writers not to wait for this mount's leases.
+	fileSystem.cache.stopCaching()
+	server.abandonTransfers()
 	fileSystem.cache.revokeAll()
 	closeContext, cancelClose := context.WithTimeout(context.WithoutCancel(ctx), supervisor.ShutdownTimeout)
 	defer cancelClose()

@@ -19,6 +19,8 @@ type openDirectory struct {
 	// mutex serializes the use of listing.
 	mutex   sync.Mutex
 	listing *client.Listing
+	// isEmpty is set if the current pass found no name.
+	isEmpty bool
 }
 
 // directoryTable holds the open directories.
@@ -109,6 +111,10 @@ func (handler *handler) listDirectory(input *fuse.ReadIn, withAttributes bool, a
 	}
 	directory.mutex.Lock()
 	defer directory.mutex.Unlock()
+	if input.Offset == dotEntryCount && directory.isEmpty {
+		// Reading from the first name again would start another pass.
+		return fuse.OK
+	}
 	// Reading comes first, because a reply that has referenced nodes must not fail.
 	offset := max(input.Offset, dotEntryCount)
 	entries, err := directory.listing.Read(handler.ctx, offset-dotEntryCount, withAttributes)
@@ -116,6 +122,7 @@ func (handler *handler) listDirectory(input *fuse.ReadIn, withAttributes bool, a
 		return getStatus(err)
 	}
 	if input.Offset < dotEntryCount {
+		directory.isEmpty = len(entries) == 0
 		_, parent := handler.cache.getModeAndParent(handler.cache.getIdentity(input.NodeId))
 		dots := [dotEntryCount]fuse.DirEntry{
 			{Name: ".", Ino: uint64(directory.inode), Mode: syscall.S_IFDIR, Off: 1},

@@ -228,3 +228,14 @@ func TestUnmountedMountServesNoStaleAttributes(t *testing.T) {
 		assert.Zero(t, file.countResidentPages(t))
 	})
 }
+
+func TestMountWithoutSupervisorServesNoStalePages(t *testing.T) {
+	runOnCluster(t, func(cluster *testCluster) {
+		file := newCachedFile(t, cluster, "file")
+		require.NoError(t, unix.Kill(cluster.getWestMount().SupervisorPID, unix.SIGKILL))
+		waitUntil(t, "the daemon has exited", func() bool { return supervisor.IsDeadMount(cluster.west) })
+		for method, result := range file.startReads() {
+			assert.Error(t, (<-result).err, method)
+		}
+	})
+}

@@ -11,10 +11,7 @@ import (
 )
 
 // openFlagsMask selects the flags of open(2) that the client interprets.
-const openFlagsMask = syscall.O_ACCMODE | syscall.O_TRUNC | syscall.O_APPEND | syscall.O_SYNC | syscall.O_DSYNC | syscall.O_EXCL
-
-// isPageRead reports whether a READ fills pages. Only direct reads name a lock owner.
-func isPageRead(input *fuse.ReadIn) bool { return input.ReadFlags&fuse.READ_LOCKOWNER == 0 }
+const openFlagsMask = syscall.O_ACCMODE | syscall.O_TRUNC | syscall.O_APPEND | syscall.O_SYNC | syscall.O_DSYNC | syscall.O_EXCL | syscall.O_NOFOLLOW
 
 func (handler *handler) getOpenFile(number uint64) (*openFile, *client.Handle, error) {
 	file := handler.files.getFile(number)
@@ -46,6 +43,9 @@ func (handler *handler) Create(_ <-chan struct{}, input *fuse.CreateIn, name str
 func (handler *handler) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	inode := handler.cache.getIdentity(input.NodeId)
 	flags := int(input.Flags) & openFlagsMask &^ syscall.O_EXCL
+	if err := handler.checkOpen(input, inode); err != nil {
+		return getStatus(err)
+	}
 	if flags&syscall.O_TRUNC != 0 {
 		if err := handler.checkWritable(); err != nil {
 			return getStatus(err)
@@ -71,39 +71,14 @@ func (handler *handler) registerFile(handle *client.Handle, inode client.Inode, 
 		return getStatus(err)
 	}
 	file.slot.IsDirty.Store(isCreated && flags&syscall.O_EXCL == 0 || !isCreated && flags&syscall.O_TRUNC != 0)
+	file.hasClearedCapabilities.Store(isCreated)
 	out.Fh = file.number
 	out.OpenFlags = handler.cache.openFile(&handler.reply, file, attributes, isCreated)
 	if file.isReadable() {
-		// The kernel may have discarded the reply with this size, and sendfile does not ask again.
 		handler.raiseKernelSize(inode, attributes)
 	}
 	return fuse.OK
 }
-
-func (handler *handler) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
-	file, handle, err := handler.getOpenFile(input.Fh)
-	if err != nil {
-		return nil, getStatus(err)
-	}
-	handler.cache.beginTransfer(file, isPageRead(input), false)
-	defer handler.cache.endTransfer(file, 0)
-	size, err := handle.ReadAt(handler.ctx, buffer, int64(input.Offset))
-	if err != nil {
-		return nil, getStatus(err)
-	}
-	if size < len(buffer) && isPageRead(input) {
-		// The kernel takes a short read for the end of the file.
-		handler.cache.lowerKnownSize(file, input.Offset+uint64(size))
-	}
-	return readResult(buffer[:size]), fuse.OK
-}
-
-// readResult is a prefix of the reply buffer. Unlike fuse.ReadResultData, go-fuse does not copy it.
-type readResult []byte
-
-func (result readResult) Bytes([]byte) ([]byte, fuse.Status) { return result, fuse.OK }
-func (result readResult) Size() int                          { return len(result) }
-func (readResult) Done()                                     {}
 
 func (handler *handler) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	file, handle, err := handler.getOpenFile(input.Fh)
@@ -113,6 +88,9 @@ func (handler *handler) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byt
 	if err == nil && input.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		err = handler.clearPrivileges(file.inode)
 	}
+	if err == nil && !file.hasClearedCapabilities.Load() {
+		err = handler.clearCapabilities(file)
+	}
 	if err != nil {
 		return 0, getStatus(err)
 	}
@@ -120,13 +98,16 @@ func (handler *handler) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byt
 	isDirect := input.WriteFlags&fuse.WRITE_LOCKOWNER != 0
 	// The offset of an append is the kernel's cached size, which other mounts outdate.
 	isAppend := input.Flags&syscall.O_APPEND != 0 && input.WriteFlags&fuse.WRITE_CACHE == 0
-	handler.cache.beginTransfer(file, !isDirect, true)
+	handler.cache.beginWrite(file, !isDirect)
 	if isAppend {
 		err = file.bufferChange(func() error { return handle.Append(handler.ctx, data) })
-		handler.cache.endTransfer(file, 0)
+		handler.cache.endTransfer(file, true, 0)
 	} else {
 		err = file.bufferChange(func() error { return handle.WriteAt(handler.ctx, data, int64(input.Offset)) })
-		handler.cache.endTransfer(file, input.Offset+uint64(len(data)))
+		handler.cache.endTransfer(file, true, input.Offset+uint64(len(data)))
+	}
+	if isDirect {
+		file.node.waitForReloads()
 	}
 	if err == nil && isAppend && isDirect {
 		handler.refreshAfterAppend(file)

@@ -31,8 +31,12 @@ type openFile struct {
 	slot  *supervisor.Slot
 	// isLost is set if a previous daemon died with state of the file.
 	isLost bool
+	// refreshesReads is set if direct reads fetch the current attributes first, as the kernel does for cached ones.
+	refreshesReads bool
 	// handle is nil until a file of a previous daemon is used again.
 	handle atomic.Pointer[client.Handle]
+	// hasClearedCapabilities is set once the file is known to have no security.capability.
+	hasClearedCapabilities atomic.Bool
 
 	// Guarded by kernelCache.mutex.
 	node              *node
@@ -49,6 +53,7 @@ type openFile struct {
 }
 
 func (file *openFile) isReadable() bool { return file.flags&syscall.O_ACCMODE != syscall.O_WRONLY }
+func (file *openFile) isWritable() bool { return file.flags&syscall.O_ACCMODE != syscall.O_RDONLY }
 func (file *openFile) isAppender() bool { return file.flags&syscall.O_APPEND != 0 }
 
 // getHandle opens the file again if a previous daemon opened it.

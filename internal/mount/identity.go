@@ -29,12 +29,12 @@ func (handler *handler) chooseIdentity(name client.Name, entry *client.Entry, th
 	hasOtherName := len(otherNames) > 0
 	if !entry.IsDirectory() {
 		// Hard links normally have several names at once.
-		if hasOtherName && (entry.LinkCount <= 1 || mayBeRenaming(threadID) && !handler.areLinks(otherNames, inode)) {
+		if hasOtherName && (entry.LinkCount <= 1 || readSystemCall(threadID).mayBeRename() && !handler.areLinks(otherNames, inode)) {
 			return handler.aliases.addAlias(inode, client.Name{})
 		}
 		return inode, nil
 	}
-	if hasOtherName && mayBeRenaming(threadID) || !handler.placeDirectory(inode, name) {
+	if hasOtherName && readSystemCall(threadID).mayBeRename() || !handler.placeDirectory(inode, name) {
 		return handler.aliases.addAlias(inode, name)
 	}
 	return inode, nil

@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"time"
-	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/supervisor"
 )
 
 const (
@@ -53,9 +53,10 @@ type interruptibleCall struct {
 	startTime time.Time
 }
 
-func newInterruptibleCall(header *fuse.InHeader, class operationClass) *interruptibleCall {
+func newInterruptibleCall(prefix *supervisor.RequestPrefix, class operationClass) *interruptibleCall {
+	header := &prefix.Header
 	// An error from a READ that fills a page would become SIGBUS in a mapping.
-	if header.Opcode == opcodeRead && isPageRead((*fuse.ReadIn)(unsafe.Pointer(header))) {
+	if prefix.IsPageRead() {
 		class = classMutation
 	}
 	call := &interruptibleCall{unique: header.Unique, opcode: header.Opcode, threadID: header.Pid, class: class, startTime: time.Now()}

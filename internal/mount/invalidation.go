@@ -29,6 +29,11 @@ func (cache *kernelCache) Invalidate(invalidation client.Invalidation) {
 			*cache.getLastRecallLocked(client.Name{Directory: inode}) = sequence
 		}
 	}
+	for _, inode := range invalidation.Inodes {
+		if node := cache.nodes[inode]; node != nil && node.pages.readerCount > 0 {
+			cache.unleasedFiles[inode] = struct{}{}
+		}
+	}
 	var drops []pageDrop
 	if !invalidation.IsOwn {
 		drops = cache.recallPagesLocked(invalidation.Inodes)
@@ -70,12 +75,28 @@ func (cache *kernelCache) ExpireLeases(isAffected func(client.Inode) bool) {
 	cache.Invalidate(affected)
 }
 
-// revokeAll stops granting timeouts, and returns when the kernel serves nothing from its caches.
-func (cache *kernelCache) revokeAll() {
+// stopCaching makes later replies grant no timeout and fill no page.
+func (cache *kernelCache) stopCaching() {
 	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
 	cache.isRevoked = true
+}
+
+// revokeAll follows stopCaching, and returns when the kernel serves nothing from its caches.
+func (cache *kernelCache) revokeAll() {
+	var drops []<-chan struct{}
+	cache.mutex.Lock()
+	for inode, node := range cache.nodes {
+		if node.pages.readerCount > 0 {
+			cache.startDropLocked(inode, node)
+			drops = append(drops, node.pages.dropped)
+		}
+	}
 	cache.mutex.Unlock()
 	cache.ExpireLeases(func(client.Inode) bool { return true })
+	for _, dropped := range drops {
+		<-dropped
+	}
 }
 
 // correctLateReply handles a write that returned late. If the whole machine stalled after the kernel had accepted
@@ -232,6 +253,10 @@ func (cache *kernelCache) tryRevokeAttributes(inode client.Inode) bool {
 
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
+	if now := time.Now(); now.After(revoked.expiry) {
+		// The lease may have ended, so a change may have completed before this notification.
+		node.permissions.noteDiscard(now)
+	}
 	if errors.Is(err, syscall.ENOENT) && node.lookupCount > 0 && revoked.isInTransit(time.Now()) {
 		return false
 	}

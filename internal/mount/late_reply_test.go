@@ -18,8 +18,8 @@ import (
 // daemonDeviceDescriptor is the FUSE descriptor in a daemon.
 const daemonDeviceDescriptor = 3
 
-// systemCall is struct ptrace_syscall_info at the entry of a call.
-type systemCall struct {
+// tracedCall is struct ptrace_syscall_info at the entry of a call.
+type tracedCall struct {
 	phase     uint8
 	_         [23]byte
 	number    uint64
@@ -73,11 +73,11 @@ func (tracer *daemonTracer) stopThreads() {
 }
 
 // waitForStop returns the thread, and the call that it is entering, if any. Only the runtime's SIGURG is discarded.
-func (tracer *daemonTracer) waitForStop(threadID int) (int, systemCall) {
+func (tracer *daemonTracer) waitForStop(threadID int) (int, tracedCall) {
 	threadID, err := unix.Wait4(threadID, nil, unix.WALL|unix.WNOTHREAD, nil)
 	require.NoError(tracer.t, err)
 	tracer.isStopped[threadID] = true
-	var call systemCall
+	var call tracedCall
 	_, _, errno := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_GET_SYSCALL_INFO, uintptr(threadID), unsafe.Sizeof(call), uintptr(unsafe.Pointer(&call)), 0, 0)
 	require.Zero(tracer.t, errno)
 	return threadID, call
@@ -173,5 +173,24 @@ func TestLateReplyStartsNoAttributeTimeout(t *testing.T) {
 			func() error { return unix.Fstat(int(file.Fd()), &status) },
 		))
 		assert.EqualValues(t, unix.S_IFREG|0o600, status.Mode)
+	})
+}
+
+func TestLateReplyFillsNoPage(t *testing.T) {
+	runOnCluster(t, func(cluster *testCluster) {
+		file := newCachedFile(t, cluster, "file")
+		require.NoError(t, unix.Madvise(file.mapping, unix.MADV_DONTNEED))
+		require.NoError(t, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+		expected := generateData(2, len(file.data))
+		var actual []byte
+		require.NoError(t, delayReply(t, cluster,
+			func() error { return unix.Fadvise(int(file.Fd()), 0, int64(len(expected)), unix.FADV_WILLNEED) },
+			func() error { return os.WriteFile(cluster.east+"/file", expected, 0o644) },
+			func() (err error) {
+				actual, err = readMapping(file.mapping)
+				return err
+			},
+		))
+		requireEqualData(t, expected, actual, "mapping")
 	})
 }

@@ -45,7 +45,9 @@ func (fileSystem *fileSystem) maintainCache(ctx context.Context, getOldestLookup
 			}
 			slots <- struct{}{}
 			renewals.Go(func() {
-				fileSystem.renewPages(ctx, inode)
+				ctx, cancel := context.WithTimeout(ctx, volume.LeaseTerm)
+				defer cancel()
+				_ = fileSystem.renewPages(ctx, inode) // After an error the deadline stays, and the supervisor drops the pages.
 				renewing.Delete(inode)
 				<-slots
 			})
@@ -53,23 +55,22 @@ func (fileSystem *fileSystem) maintainCache(ctx context.Context, getOldestLookup
 	}
 }
 
-func (fileSystem *fileSystem) renewPages(ctx context.Context, inode client.Inode) {
-	ctx, cancel := context.WithTimeout(ctx, volume.LeaseTerm)
-	defer cancel()
+// renewPages extends the deadline of the pages of inode, and starts to drop them if they are outdated.
+func (fileSystem *fileSystem) renewPages(ctx context.Context, inode client.Inode) error {
 	renewal := reply{startTime: time.Now()}
-	// After an error the deadline stays, and the supervisor drops the pages.
-	if attributes, err := fileSystem.getAttributes(ctx, inode); err == nil {
+	attributes, err := fileSystem.getAttributes(ctx, inode)
+	if err == nil {
 		fileSystem.cache.beginRefresh(&renewal, inode, &attributes)
 	}
+	return err
 }
 
-// watchActivity sends heartbeats to the supervisor and trims the memory of an idle daemon, until ctx ends.
+// watchActivity trims the memory of an idle daemon, until ctx ends.
 func (server *server) watchActivity(ctx context.Context) {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	activeTime, trimTime := time.Now(), time.Time{}
 	for {
-		server.fileSystem.table.RecordHeartbeat()
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():

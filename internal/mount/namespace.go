@@ -17,14 +17,15 @@ func (handler *handler) getName(directoryID uint64, name string) client.Name {
 // fillEntry encodes entry with a zero entry timeout, and counts the kernel's reference.
 func (handler *handler) fillEntry(identity client.Inode, entry *client.Entry, out *fuse.EntryOut) {
 	out.NodeId = handler.cache.getNodeID(identity)
+	timeout, _ := handler.cache.grantAttributes(&handler.reply, identity, &entry.Attributes, 1)
+	out.SetAttrTimeout(timeout)
 	encodeAttributes(&entry.Attributes, &out.Attr)
-	out.SetAttrTimeout(handler.cache.grantAttributes(&handler.reply, identity, &entry.Attributes, 1))
 }
 
 func (handler *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	key, directory := handler.getName(header.NodeId, name), handler.getInode(header.NodeId)
 	entry, err := handler.inodes.LookupName(handler.ctx, directory, name)
-	if err == nil && entry.ValidUntil.IsZero() && handler.cache.hasCachedReaders(entry.Inode) {
+	if err == nil && entry.ValidUntil.IsZero() && handler.cache.hasReaders(entry.Inode) {
 		// Unleased attributes may be outdated, and the reply sets the size that open files read with.
 		entry, err = handler.inodes.Lookup(handler.ctx, directory, name)
 	}

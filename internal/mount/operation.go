@@ -6,6 +6,7 @@ const (
 	opcodeGetAttr     = 3
 	opcodeSetAttr     = 4
 	opcodeRead        = 15
+	opcodeWrite       = 16
 	opcodeRelease     = 18
 	opcodeInit        = 26
 	opcodeInterrupt   = 36
@@ -55,7 +56,7 @@ var operations = [...]operation{
 	13:                {"link", classMutation},
 	14:                {"open", classRepeatable},
 	opcodeRead:        {"read", classRepeatable},
-	16:                {"write", classMutation},
+	opcodeWrite:       {"write", classMutation},
 	17:                {"statfs", classRepeatable},
 	opcodeRelease:     {"release", classRelease},
 	20:                {"fsync", classRepeatable},

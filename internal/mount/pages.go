@@ -23,15 +23,21 @@ const quietTime = time.Second
 //
 // The kernel discards a reply with attributes that overlaps any notification,
 // and would then read with an old size. Files that are changing are therefore
-// opened for direct I/O, where the kernel's size does not limit a read.
+// opened for direct I/O, where the kernel's size does not limit a read. It still
+// limits sendfile and mappings, so it is raised for every reader.
 type pageState struct {
 	// files holds the open files.
 	files []*openFile
 	// readerCount counts the files that can fill pages, cachedReaderCount those of them
-	// that are not opened for direct I/O, and appenderCount those opened with O_APPEND.
-	readerCount, cachedReaderCount, appenderCount int
+	// that have done so or are not opened for direct I/O, and readingAppenderCount those of them with O_APPEND.
+	readerCount, cachedReaderCount, readingAppenderCount int
+	// appenderCount counts the files that are opened with O_APPEND.
+	appenderCount int
+	// sizeSequence counts the appends and locks that left the kernel's size unchecked, for lack of
+	// a reader that it limits. checkedSizeSequence is its value at the last check.
+	sizeSequence, checkedSizeSequence uint64
 	// knownSize is a lower bound of the kernel's size. The kernel discards a reply that overlaps
-	// another one, so only the first reply, stores and positional writes raise it.
+	// another one, so only the first reply, truncations, stores and positional writes raise it.
 	knownSize    uint64
 	hasKnownSize bool
 	// transferCount counts the READ and WRITE requests in progress, which may hold page locks.
@@ -47,8 +53,10 @@ type pageState struct {
 	// dropped is closed when the latest drop has completed. It is nil if none is in progress.
 	dropped chan struct{}
 	// deadline is when the pages must go unless their version is confirmed again.
-	deadline   time.Time
-	recallTime time.Time
+	deadline time.Time
+	// dropDeadline is the deadline of the pages that the drop in progress has yet to reach.
+	dropDeadline time.Time
+	recallTime   time.Time
 }
 
 func (pages *pageState) isStale() bool {
@@ -64,9 +72,13 @@ type pageDrop struct {
 	dropped <-chan struct{}
 }
 
-// observeVersionLocked notes attributes that were current during the request of reply.
-func (cache *kernelCache) observeVersionLocked(reply *reply, node *node, attributes *client.Attributes) {
+// observeVersionLocked notes attributes that were current during the request of reply, and starts to drop older pages of an open file.
+func (cache *kernelCache) observeVersionLocked(reply *reply, inode client.Inode, node *node, attributes *client.Attributes) {
 	node.pages.latestVersion = max(node.pages.latestVersion, attributes.ContentVersion)
+	// The drop comes first, because the new deadline does not cover the older pages.
+	if node.pages.readerCount > 0 && node.pages.isStale() {
+		cache.startDropLocked(inode, node)
+	}
 	deadline := attributes.ValidUntil
 	if deadline.IsZero() {
 		deadline = reply.startTime.Add(volume.LeaseTerm)
@@ -85,10 +97,13 @@ func (cache *kernelCache) setPageDeadlineLocked(node *node, deadline time.Time) 
 }
 
 func (cache *kernelCache) publishDeadlineLocked(node *node, file *openFile) {
-	if file.isReadable() && (node.pages.hasPages || node.pages.dropped != nil) {
-		cache.table.SetPageDeadline(file.slot, node.pages.deadline)
-	} else {
+	switch pages := &node.pages; {
+	case !file.isReadable() || !pages.hasPages && pages.dropped == nil:
 		file.slot.ClearPageDeadline()
+	case pages.dropped != nil && pages.dropDeadline.Before(pages.deadline):
+		cache.table.SetPageDeadline(file.slot, pages.dropDeadline)
+	default:
+		cache.table.SetPageDeadline(file.slot, pages.deadline)
 	}
 }
 
@@ -101,17 +116,17 @@ func (cache *kernelCache) beginRefresh(reply *reply, inode client.Inode, attribu
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	node := cache.useNodeLocked(inode, time.Now())
-	cache.observeVersionLocked(reply, node, attributes)
-	if node.pages.readerCount > 0 && node.pages.isStale() {
-		cache.startDropLocked(inode, node)
-	}
-	if !node.pages.hasKnownSize || attributes.Size < node.pages.knownSize {
+	cache.observeVersionLocked(reply, inode, node, attributes)
+	if !node.pages.hasKnownSize || reply.isTruncation || attributes.Size < node.pages.knownSize {
 		node.pages.knownSize, node.pages.hasKnownSize = attributes.Size, true
 	}
 	return node.pages.dropped
 }
 
 func (cache *kernelCache) startDropLocked(inode client.Inode, node *node) {
+	if node.pages.dropped == nil {
+		node.pages.dropDeadline = node.pages.deadline
+	}
 	dropped := make(chan struct{})
 	node.pages.dropped = dropped
 	node.pages.hasPages, node.pages.isWritten = false, false
@@ -121,6 +136,7 @@ func (cache *kernelCache) startDropLocked(inode client.Inode, node *node) {
 		err := cache.kernel.DropPages(cache.getNodeID(inode))
 		cache.mutex.Lock()
 		defer cache.mutex.Unlock()
+		node.permissions.noteDiscard(time.Now())
 		if !isNotified(err) {
 			node.pages.isTracked = false
 		}
@@ -181,7 +197,7 @@ func (cache *kernelCache) openFile(reply *reply, file *openFile, attributes *cli
 	node := cache.useNodeLocked(file.inode, now)
 	node.mode = attributes.Mode
 	pages := &node.pages
-	cache.observeVersionLocked(reply, node, attributes)
+	cache.observeVersionLocked(reply, file.inode, node, attributes)
 
 	var flags uint32
 	switch {
@@ -190,17 +206,20 @@ func (cache *kernelCache) openFile(reply *reply, file *openFile, attributes *cli
 	case pages.readerCount == 0:
 		// The kernel drops the pages before open returns. Until that is confirmed, other opens must do so too.
 		pages.isTracked, pages.hasPages, pages.isWritten = false, false, false
-	case pages.hasPages && (pages.isWritten || pages.isStale()):
+	case pages.hasPages && pages.isWritten:
 		cache.startDropLocked(file.inode, node)
 	}
 	file.isDropUnconfirmed, file.isCreator = flags == 0, isCreated
 
-	// Direct I/O delivers each write whole and without a request for security.capability.
-	isWriter := !file.isReadable() || file.isAppender()
+	// Direct I/O delivers each write whole, also after fcntl has set O_APPEND, and without a request for security.capability.
+	isWriteOnly := !file.isReadable() || file.isAppender()
 	isChanging := !isLeasedAs(file.inode, attributes) || now.Sub(pages.recallTime) < quietTime || pages.appenderCount > 0
-	if isWriter || isChanging && !isCreated && cache.table.GetCapabilities()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0 {
+	if isWriteOnly || (isChanging || file.isWritable()) && cache.table.GetCapabilities()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0 {
 		flags |= fuse.FOPEN_DIRECT_IO
-		file.isDirect = true
+		file.isDirect, file.refreshesReads = true, !isWriteOnly && (!isChanging || isCreated)
+	}
+	if file.isReadable() && !cache.willBeRecalledLocked(reply, file.inode, attributes) {
+		cache.unleasedFiles[file.inode] = struct{}{}
 	}
 	cache.addFileLocked(node, file)
 	return flags
@@ -216,6 +235,9 @@ func (cache *kernelCache) adoptFile(file *openFile) {
 	node := cache.useNodeLocked(file.inode, time.Now())
 	if len(node.pages.files) == 0 {
 		cache.startDropLocked(file.inode, node)
+	}
+	if file.isReadable() {
+		cache.unleasedFiles[file.inode] = struct{}{}
 	}
 	cache.addFileLocked(node, file)
 }
@@ -238,6 +260,9 @@ func (pages *pageState) countFile(file *openFile, change int) {
 	if file.isAppender() {
 		pages.appenderCount += change
 	}
+	if file.isAppender() && file.isReadable() {
+		pages.readingAppenderCount += change
+	}
 }
 
 func (cache *kernelCache) closeFile(file *openFile) {
@@ -252,7 +277,9 @@ func (cache *kernelCache) closeFile(file *openFile) {
 	pages.files[file.nodeIndex] = pages.files[last]
 	pages.files[file.nodeIndex].nodeIndex = file.nodeIndex
 	pages.files = slices.Delete(pages.files, last, last+1)
-	pages.countFile(file, -1)
+	if pages.countFile(file, -1); pages.readerCount == 0 {
+		delete(cache.unleasedFiles, file.inode)
+	}
 	file.node.lastUse = time.Now()
 }
 
@@ -279,17 +306,23 @@ func (file *openFile) confirmOpenLocked() {
 }
 
 // beginTransfer is called before a READ or WRITE, and endTransfer after it.
-func (cache *kernelCache) beginTransfer(file *openFile, fillsPages, isWrite bool) {
+func (cache *kernelCache) beginTransfer(file *openFile) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	file.confirmOpenLocked()
+	file.node.pages.transferCount++
+}
+
+// beginWrite is beginTransfer for a WRITE.
+func (cache *kernelCache) beginWrite(file *openFile, fillsPages bool) {
+	cache.beginTransfer(file)
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
 	pages := &file.node.pages
-	pages.transferCount++
 	if fillsPages {
 		cache.addPagesLocked(file.node, pages.latestVersion)
 	}
-	// A page that is filled after a write reflects it too, until the commit changes the version.
-	pages.isWritten = pages.hasPages && (pages.isWritten || isWrite || file.slot.IsDirty.Load())
+	pages.isWritten = pages.hasPages
 }
 
 // addPagesLocked notes that pages are filled with data of version or a later one.
@@ -303,19 +336,21 @@ func (cache *kernelCache) addPagesLocked(node *node, version uint64) {
 }
 
 // endTransfer takes the end of a positional write, or 0.
-func (cache *kernelCache) endTransfer(file *openFile, writeEnd uint64) {
+func (cache *kernelCache) endTransfer(file *openFile, isWrite bool, writeEnd uint64) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	file.node.pages.transferCount--
+	if isWrite {
+		file.node.permissions.noteDiscard(time.Now())
+	}
 	file.node.pages.knownSize = max(file.node.pages.knownSize, writeEnd)
 }
 
-// hasCachedReaders reports whether inode has readers that the kernel's size limits.
-func (cache *kernelCache) hasCachedReaders(inode client.Inode) bool {
+func (cache *kernelCache) hasUnsavedWrites(inode client.Inode) bool {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	node := cache.nodes[inode]
-	return node != nil && node.pages.cachedReaderCount > 0
+	return node != nil && slices.ContainsFunc(node.pages.files, func(file *openFile) bool { return file.slot.IsDirty.Load() })
 }
 
 // getExpiringFiles returns the open files that have pages with a deadline before limit.

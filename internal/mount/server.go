@@ -14,6 +14,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/supervisor"
 )
 
@@ -207,22 +208,19 @@ func (server *server) serveRequest(worker *worker, header *fuse.InHeader, size i
 		server.isActive.Store(true)
 	}
 	operation := getOperation(header.Opcode)
-	call := newInterruptibleCall(header, operation.class)
+	call := newInterruptibleCall(worker.prefix, operation.class)
 	worker.call.Store(call)
 	worker.ctx = call.ctx
-	worker.cache.beginReply(&worker.reply, call.startTime)
+	worker.cache.beginReply(&worker.reply, call.opcode, call.startTime)
 
-	var replySize int
-	if operation.needsSession() && !worker.waitUntilAttached(call.ctx) {
-		replySize = worker.encodeError(header.Unique, fuse.EIO)
-	} else {
-		replySize = worker.dispatchRequest(header, size)
-	}
-	if replySize > 0 {
-		reply := (*fuse.OutHeader)(unsafe.Pointer(&worker.output[0]))
-		reply.Status = -int32(call.getFinalStatus(fuse.Status(-reply.Status)))
-		server.sendReply(worker, header.Opcode, replySize)
-		server.fileSystem.metrics.observeRequest(header.Opcode, fuse.Status(-reply.Status), time.Since(call.startTime))
+	for isAnswered := false; !isAnswered; {
+		var replySize int
+		if operation.needsSession() && !worker.waitUntilAttached(call.ctx) {
+			replySize = worker.encodeError(header.Unique, fuse.EIO)
+		} else {
+			replySize = worker.dispatchRequest(header, size)
+		}
+		isAnswered = replySize == 0 || server.sendReply(worker, call, worker.output[:replySize])
 	}
 	worker.cache.finishReply(&worker.reply)
 	worker.call.Store(nil)
@@ -231,6 +229,9 @@ func (server *server) serveRequest(worker *worker, header *fuse.InHeader, size i
 
 // dispatchRequest returns the size of the reply in worker.output, which is 0 if the request takes none.
 func (worker *worker) dispatchRequest(header *fuse.InHeader, size int) int {
+	if header.NodeId == fuse.FUSE_ROOT_ID {
+		header.NodeId = disguisedRootID
+	}
 	replySize, status := worker.protocol.HandleRequest([][]byte{worker.input[:size]}, [][]byte{worker.output})
 	if !status.Ok() {
 		return worker.encodeError(header.Unique, status)
@@ -248,17 +249,41 @@ func (worker *worker) encodeError(unique uint64, status fuse.Status) int {
 	return int(reply.Length)
 }
 
-// sendReply writes the reply in worker.output, without its timeouts if it is too late for them.
-func (server *server) sendReply(worker *worker, opcode uint32, size int) {
-	message := worker.output[:size]
-	if grantTime := worker.reply.firstGrantTime; !grantTime.IsZero() && size > outHeaderSize {
-		if server.writeBefore(message, grantTime.Add(maxWriteDelay)) {
-			return
-		}
-		clearTimeouts(opcode, message[outHeaderSize:])
-		worker.reply.clearGrants()
+// sendReply writes message, without its timeouts if it is too late for them.
+// It reports false if it is too late for its pages, which must be read again.
+func (server *server) sendReply(worker *worker, call *interruptibleCall, message []byte) bool {
+	header := (*fuse.OutHeader)(unsafe.Pointer(&message[0]))
+	status := call.getFinalStatus(fuse.Status(-header.Status))
+	header.Status = -int32(status)
+	if call.opcode == opcodeRead {
+		worker.prefix.Clear()
 	}
-	server.writeReply(message)
+	switch reply := &worker.reply; {
+	case status.Ok() && !reply.pageDeadline.IsZero():
+		if !server.writeBefore(message, reply.pageDeadline) {
+			worker.prefix.Restore(opcodeRead)
+			return false
+		}
+	case status.Ok() && !reply.firstGrantTime.IsZero():
+		if !server.writeBefore(message, reply.firstGrantTime.Add(maxWriteDelay)) {
+			clearTimeouts(call.opcode, message[outHeaderSize:])
+			reply.clearGrants()
+			server.writeReply(message)
+		}
+	default:
+		server.writeReply(message)
+	}
+	server.fileSystem.metrics.observeRequest(call.opcode, status, time.Since(call.startTime))
+	return true
+}
+
+// abandonTransfers ends the READ and WRITE requests in progress, whose page locks would block a drop.
+func (server *server) abandonTransfers() {
+	for _, call := range server.getCalls() {
+		if call.opcode == opcodeRead || call.opcode == opcodeWrite {
+			call.cancel(client.ErrAbandoned)
+		}
+	}
 }
 
 func (server *server) serveInterrupt(worker *worker, interrupt *fuse.InterruptIn) {

@@ -3,18 +3,9 @@ package mount
 import (
 	"fmt"
 	"os"
-	"runtime"
-	"slices"
 	"strconv"
 	"strings"
-	"time"
-
-	"golang.org/x/sys/unix"
 )
-
-// renameCalls holds, by architecture, the numbers of renames other than the native renameat and renameat2:
-// the native rename if there is one, and rename, renameat and renameat2 of 32-bit programs.
-var renameCalls = map[string][]int{"amd64": {82, 38, 302, 353}, "arm64": {38, 329, 382}}
 
 // threadStatus is the content of /proc/PID/status, for what FUSE requests do not say about their caller.
 type threadStatus string
@@ -56,16 +47,7 @@ func (status threadStatus) getGroups() []uint32 {
 	return groups
 }
 
-// mayBeRenaming reports false only if a thread that waits for a reply is known to be in another
-// system call than a rename. That is unknown if the daemon cannot see or may not trace the thread.
-func mayBeRenaming(threadID uint32) bool {
-	for deadline := time.Now().Add(time.Second); time.Now().Before(deadline); time.Sleep(firstRetryDelay) {
-		content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", threadID))
-		// The thread may not have gone to sleep yet.
-		if text, _, _ := strings.Cut(string(content), " "); text != "running\n" {
-			number, err := strconv.Atoi(text)
-			return err != nil || slices.Contains(renameCalls[runtime.GOARCH], number) || number == unix.SYS_RENAMEAT || number == unix.SYS_RENAMEAT2
-		}
-	}
-	return true
+func (status threadStatus) hasCapability(capability uint) bool {
+	capabilities, _ := strconv.ParseUint(status.getField("CapEff"), 16, 64)
+	return capabilities&(1<<capability) != 0
 }

@@ -21,6 +21,8 @@ const (
 	trustedPrefix = "trusted."
 	// selinuxAttribute is read by `ls -l` for each file until one reports ENOTSUP, so that is the error for an absent label.
 	selinuxAttribute = "security.selinux"
+	// capabilityAttribute holds the capabilities that a program gets when it is executed.
+	capabilityAttribute = "security.capability"
 	// locationAttribute is computed by the mount and not listed.
 	locationAttribute = systemPrefix + "kivo.location"
 	maxLocationSize   = 2 * unix.PathMax
@@ -118,4 +120,18 @@ func (handler *handler) changeXattr(name string, change func() error) fuse.Statu
 		return getStatus(err)
 	}
 	return getStatus(change())
+}
+
+// clearCapabilities precedes the first write of file. For direct writes the kernel leaves that to the daemon.
+func (handler *handler) clearCapabilities(file *openFile) error {
+	inode := handler.aliases.getInode(file.inode)
+	_, err := handler.inodes.GetXattr(handler.ctx, inode, capabilityAttribute)
+	if err == nil {
+		err = handler.inodes.RemoveXattr(handler.ctx, inode, capabilityAttribute)
+	}
+	if err != nil && !errors.Is(err, unix.ENODATA) {
+		return err
+	}
+	file.hasClearedCapabilities.Store(true)
+	return nil
 }

@@ -15,13 +15,13 @@ import (
 
 // The permission bits of one class of users, as in access(2).
 const (
-	AccessRead   = 4
-	AccessWrite  = 2
-	accessSearch = 1
+	AccessRead    = 4
+	AccessWrite   = 2
+	AccessExecute = 1
 )
 
-// hasAccess reports whether the mode of inode grants all bits of access to the user.
-func hasAccess(inode *metapb.Attributes, uid uint32, isGroupMember bool, access uint32) bool {
+// HasAccess reports whether the mode of inode grants all bits of access to the user.
+func HasAccess(inode *metapb.Attributes, uid uint32, isGroupMember bool, access uint32) bool {
 	switch {
 	case uid == inode.Uid:
 		access <<= 6
@@ -37,7 +37,7 @@ func IsExempt(caller *metapb.Caller, inode uint64) bool {
 }
 
 func checkAccess(caller *metapb.Caller, inode *metapb.Attributes, access uint32) syscall.Errno {
-	if IsExempt(caller, inode.Inode) || hasAccess(inode, caller.Uid, slices.Contains(caller.Groups, inode.Gid), access) {
+	if IsExempt(caller, inode.Inode) || HasAccess(inode, caller.Uid, slices.Contains(caller.Groups, inode.Gid), access) {
 		return 0
 	}
 	return syscall.EACCES
@@ -59,7 +59,7 @@ func RequiresOwnership(caller *metapb.Caller, directory *metapb.Attributes) bool
 // MayBind reports whether the user of create may open file with create.Access.
 func MayBind(create *metapb.Create, file *metapb.Attributes) bool {
 	isGroupMember := create.Gid == file.Gid || slices.Contains(create.Groups, file.Gid)
-	return create.Uid == 0 || hasAccess(file, create.Uid, isGroupMember, cmp.Or(create.Access, AccessWrite))
+	return create.Uid == 0 || HasAccess(file, create.Uid, isGroupMember, cmp.Or(create.Access, AccessWrite))
 }
 
 // ClearPrivileges returns mode without the bits that a write or a change of owner clears.
@@ -84,7 +84,7 @@ func (s *stage) checkPermissions(changes []linkChange) syscall.Errno {
 		}
 		if s.entries[index] != nil {
 			if directory := s.getAttributes(step.Directory); isDirectory(directory.GetMode()) {
-				errno = cmp.Or(errno, checkAccess(caller, directory, AccessWrite|accessSearch))
+				errno = cmp.Or(errno, checkAccess(caller, directory, AccessWrite|AccessExecute))
 			}
 		}
 		if removed := s.getAttributes(step.ExpectedInode); removed != nil && step.RequiresOwnership {

@@ -9,7 +9,7 @@ import (
 	"syscall"
 )
 
-// ErrDetached is returned by a [Link] whose supervisor has exited or asked the daemon to exit.
+// ErrDetached is returned by a [Link] whose supervisor has exited.
 var ErrDetached = errors.New("the mount supervisor has detached")
 
 // Link is the daemon's end of the supervisor.
@@ -54,7 +54,7 @@ func Attach() (*Link, error) {
 	return link, nil
 }
 
-// Done is closed when the daemon must exit.
+// Done is closed when the supervisor has exited.
 func (link *Link) Done() <-chan struct{} { return link.done }
 
 // ReportReady tells the supervisor, once, that the daemon serves requests.
@@ -72,14 +72,19 @@ func (link *Link) InvalidateAttributes(nodeID uint64) error {
 	return link.notifier.InvalidateAttributes(nodeID)
 }
 
-// StoreByte has the supervisor call [Notifier.StoreByte].
+// StoreByte has the supervisor call [Notifier.StoreByte], and returns once the size is raised.
 func (link *Link) StoreByte(nodeID, offset uint64, value byte) error {
 	return link.callSupervisor(messageHeader{Kind: kindStoreByte, NodeID: nodeID, Offset: offset, Value: value}, "")
 }
 
 // DropPages has the supervisor call [Notifier.DropPages] on the whole file.
+// Without a supervisor the daemon calls it, because pages have no timeout and would outlive the mount.
 func (link *Link) DropPages(nodeID uint64) error {
-	return link.callSupervisor(messageHeader{Kind: kindDropPages, NodeID: nodeID}, "")
+	err := link.callSupervisor(messageHeader{Kind: kindDropPages, NodeID: nodeID}, "")
+	if errors.Is(err, ErrDetached) {
+		return link.notifier.DropPages(nodeID, 0, 0)
+	}
+	return err
 }
 
 // InvalidateEntry has the supervisor call [Notifier.InvalidateEntry].
@@ -89,6 +94,12 @@ func (link *Link) InvalidateEntry(directoryID uint64, name string, isExpireOnly 
 		header.Kind = kindExpireEntry
 	}
 	return link.callSupervisor(header, name)
+}
+
+// ReloadPermissions returns when the kernel has stored a mode and an owner that the node had during the call.
+// The supervisor causes a GETATTR for that, so it fails with EPERM on an unprivileged mount.
+func (link *Link) ReloadPermissions(nodeID uint64) error {
+	return link.callSupervisor(messageHeader{Kind: kindReloadPermissions, NodeID: nodeID}, "")
 }
 
 func (link *Link) callSupervisor(header messageHeader, text string) error {
@@ -124,5 +135,6 @@ func (link *Link) deliverResult(result message) {
 	defer link.mutex.Unlock()
 	if waiter := link.results[result.ID]; waiter != nil {
 		waiter <- syscall.Errno(result.Errno)
+		delete(link.results, result.ID)
 	}
 }

@@ -32,6 +32,7 @@ const (
 	kindStoreByte
 	kindRemoveEntry
 	kindExpireEntry
+	kindReloadPermissions
 	// The supervisor has completed the notification with the same ID.
 	kindResult
 )

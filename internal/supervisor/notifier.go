@@ -1,12 +1,19 @@
 package supervisor
 
 import (
+	"bytes"
 	"encoding/binary"
+	"fmt"
 	"os"
+	"runtime"
+	"sync"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
+
+const blockedStorePollInterval = 200 * time.Microsecond
 
 // Notifier writes cache notifications to a FUSE device. Its methods fail with
 // ENOENT if the kernel does not hold the node or the name.
@@ -25,10 +32,31 @@ func (notifier *Notifier) InvalidateAttributes(nodeID uint64) error {
 	return notifier.notify(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: nodeID, Off: -1}, nil)
 }
 
-// StoreByte writes one byte into the page cache, which raises the kernel's size of
-// the file to at least offset+1. It waits for READ and WRITE requests on that page.
-func (notifier *Notifier) StoreByte(nodeID, offset uint64, value byte) error {
+// StoreByte writes one byte into the page cache, which raises the kernel's size of the file to at least offset+1.
+// The kernel does that first, and then waits for READ and WRITE requests on the page. onBlocked is called at most
+// once, if it has come to that.
+func (notifier *Notifier) StoreByte(nodeID, offset uint64, value byte, onBlocked func()) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	threadID, done := unix.Gettid(), make(chan struct{})
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer close(done)
+	watcher.Go(func() {
+		for !waitForNotification(done, blockedStorePollInterval) {
+			if isSleepingInWrite(threadID) {
+				onBlocked()
+				return
+			}
+		}
+	})
 	return notifier.notify(fuse.NOTIFY_STORE_CACHE, fuse.NotifyStoreOut{Nodeid: nodeID, Offset: offset, Size: 1}, []byte{value})
+}
+
+// isSleepingInWrite inspects a thread of this process. The kernel shows the call only while the thread sleeps.
+func isSleepingInWrite(threadID int) bool {
+	call, _ := os.ReadFile(fmt.Sprintf("/proc/self/task/%d/syscall", threadID))
+	return bytes.HasPrefix(call, fmt.Appendf(nil, "%d ", unix.SYS_WRITE))
 }
 
 // DropPages expires the attributes of a node and drops its pages in a byte

@@ -12,17 +12,21 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxBlockedNotifications bounds the threads that wait in the kernel, for entries and for pages each.
+// maxBlockedNotifications bounds the threads that wait in the kernel, for each kind.
 const maxBlockedNotifications = 256
 
 // daemonProcess is the supervisor's end of one daemon.
 type daemonProcess struct {
 	process  *os.Process
 	socket   *net.UnixConn
+	mount    *kernelMount
 	notifier *Notifier
-	// The limits are separate because a request that holds a directory lock may wait for a page drop.
-	entrySlots chan struct{}
-	pageSlots  chan struct{}
+	// The limits are separate because a request that holds a directory lock may wait for a page drop,
+	// and a READ for a store.
+	entrySlots  chan struct{}
+	pageSlots   chan struct{}
+	storeSlots  chan struct{}
+	reloadSlots chan struct{}
 	// ready and exited each deliver one value.
 	ready  chan struct{}
 	exited chan error
@@ -40,8 +44,8 @@ func restoreProcessName() {
 	_ = os.WriteFile("/proc/self/comm", []byte(subtype), 0) // Only process listings depend on it.
 }
 
-func startDaemon(arguments []string, device *os.File, table *HandleTable, notifier *Notifier) (*daemonProcess, error) {
-	clone, err := cloneDevice(device)
+func startDaemon(arguments []string, mount *kernelMount, table *HandleTable, notifier *Notifier) (*daemonProcess, error) {
+	clone, err := cloneDevice(mount.device)
 	if err != nil {
 		return nil, err
 	}
@@ -59,13 +63,16 @@ func startDaemon(arguments []string, device *os.File, table *HandleTable, notifi
 		return nil, errors.Join(fmt.Errorf("start the mount daemon: %w", err), socket.Close())
 	}
 	daemon := &daemonProcess{
-		process:    command.Process,
-		socket:     socket,
-		notifier:   notifier,
-		entrySlots: make(chan struct{}, maxBlockedNotifications),
-		pageSlots:  make(chan struct{}, maxBlockedNotifications),
-		ready:      make(chan struct{}, 1),
-		exited:     make(chan error, 1),
+		process:     command.Process,
+		socket:      socket,
+		mount:       mount,
+		notifier:    notifier,
+		entrySlots:  make(chan struct{}, maxBlockedNotifications),
+		pageSlots:   make(chan struct{}, maxBlockedNotifications),
+		storeSlots:  make(chan struct{}, MaxRequestCount),
+		reloadSlots: make(chan struct{}, maxBlockedNotifications),
+		ready:       make(chan struct{}, 1),
+		exited:      make(chan error, 1),
 	}
 	go func() {
 		failure := daemon.serveMessages()
@@ -92,9 +99,11 @@ func (daemon *daemonProcess) serveMessages() (failure error) {
 				return daemon.notifier.DropPages(request.NodeID, 0, 0)
 			})
 		case kindStoreByte:
-			go daemon.runNotification(request.ID, daemon.pageSlots, func() error {
-				return daemon.notifier.StoreByte(request.NodeID, request.Offset, request.Value)
+			go daemon.runNotification(request.ID, daemon.storeSlots, func() error {
+				return daemon.notifier.StoreByte(request.NodeID, request.Offset, request.Value, func() { daemon.sendResult(request.ID, nil) })
 			})
+		case kindReloadPermissions:
+			go daemon.runNotification(request.ID, daemon.reloadSlots, func() error { return daemon.mount.reloadPermissions(request.NodeID) })
 		default:
 			go daemon.runNotification(request.ID, daemon.entrySlots, func() error {
 				return daemon.notifier.InvalidateEntry(request.NodeID, request.text, request.Kind == kindExpireEntry)
@@ -108,6 +117,10 @@ func (daemon *daemonProcess) runNotification(id uint64, slots chan struct{}, not
 	slots <- struct{}{}
 	err := notify()
 	<-slots
+	daemon.sendResult(id, err)
+}
+
+func (daemon *daemonProcess) sendResult(id uint64, err error) {
 	errno, isErrno := errors.AsType[syscall.Errno](err)
 	if err != nil && !isErrno {
 		errno = unix.ENODEV
@@ -118,7 +131,7 @@ func (daemon *daemonProcess) runNotification(id uint64, slots chan struct{}, not
 
 // stop asks the daemon to exit, also if it is paused, and kills it after killTimeout.
 func (daemon *daemonProcess) stop() error {
-	_ = daemon.socket.CloseWrite()
+	_ = daemon.process.Signal(unix.SIGTERM)
 	_ = daemon.process.Signal(unix.SIGCONT)
 	select {
 	case err := <-daemon.exited:

@@ -10,6 +10,8 @@ import (
 // MaxRequestCount bounds the requests that a daemon has in progress. Further ones queue in the kernel.
 const MaxRequestCount = 8192
 
+const opcodeRead = 15
+
 type requestLayout struct {
 	// count is the number of prefixes that the current daemon has used.
 	count    atomic.Uint32
@@ -23,6 +25,9 @@ type RequestPrefix struct {
 	Header fuse.InHeader
 	// FileHandle is the first field of the body, which is the file handle in a RELEASE.
 	FileHandle uint64
+	// The other fields are those of a READ.
+	Offset          uint64
+	Size, ReadFlags uint32
 }
 
 // GetBytes returns the memory of prefix.
@@ -30,8 +35,18 @@ func (prefix *RequestPrefix) GetBytes() []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(prefix)), unsafe.Sizeof(*prefix))
 }
 
-// Clear hides the request from the next daemon.
+// IsPageRead reports whether the request is a READ that fills pages. Only direct reads name a lock owner.
+func (prefix *RequestPrefix) IsPageRead() bool {
+	return atomic.LoadUint32(&prefix.Header.Opcode) == opcodeRead && prefix.ReadFlags&fuse.READ_LOCKOWNER == 0
+}
+
+// Clear hides the request from the supervisor and the next daemon. A READ must be cleared before its reply.
 func (prefix *RequestPrefix) Clear() { atomic.StoreUint32(&prefix.Header.Opcode, 0) }
+
+// Restore undoes Clear.
+func (prefix *RequestPrefix) Restore(opcode uint32) {
+	atomic.StoreUint32(&prefix.Header.Opcode, opcode)
+}
 
 // GetRequestPrefixes returns the prefixes that have been used since ResetRequestPrefixes.
 func (table *HandleTable) GetRequestPrefixes() []RequestPrefix {
@@ -47,4 +62,28 @@ func (table *HandleTable) AddRequestPrefix() (int, bool) {
 func (table *HandleTable) ResetRequestPrefixes() {
 	clear(table.GetRequestPrefixes())
 	table.layout.requests.count.Store(0)
+}
+
+// getReadRanges returns the pages of a node that the daemon's unanswered READ requests have locked.
+//
+// A prefix that the kernel is just filling can yield a wrong range. The drop of the whole file covers it, after that request.
+func (table *HandleTable) getReadRanges(nodeID uint64) (ranges []byteRange) {
+	prefixes := table.GetRequestPrefixes()
+	for index := range prefixes {
+		if prefix := &prefixes[index]; prefix.IsPageRead() && prefix.Header.NodeId == nodeID {
+			start := int64(prefix.Offset) / pageSize * pageSize
+			ranges = append(ranges, byteRange{start, roundUpToPage(start + int64(prefix.Size))})
+		}
+	}
+	return ranges
+}
+
+// forgetReads clears the READ requests of a daemon that has exited.
+func (table *HandleTable) forgetReads() {
+	prefixes := table.GetRequestPrefixes()
+	for index := range prefixes {
+		if prefixes[index].IsPageRead() {
+			prefixes[index].Clear()
+		}
+	}
 }

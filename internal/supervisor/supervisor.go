@@ -5,7 +5,7 @@
 // kernel fails the requests that it had read and keeps the others queued for
 // its successor. Two channels connect the processes: a [HandleTable] in shared
 // memory, which outlives the daemon, and a socket for notifications that can
-// block in the kernel. The supervisor never opens a file on the mount.
+// block in the kernel. The supervisor never opens a regular file on the mount.
 package supervisor
 
 import (
@@ -77,6 +77,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		watchdog: startWatchdog(table, maxBlockedDrops, notifier.DropPages),
 	}
 	defer func() {
+		// Pages cannot be dropped once the unmount has aborted the connection, so it comes after the daemon and the watchdog.
 		instance.watchdog.stop()
 		err = errors.Join(err, mount.unmount(), mount.device.Close(), table.Close(), removeState(options.StateFile))
 	}()
@@ -89,6 +90,7 @@ func (supervisor *supervisor) restartDaemons(ctx context.Context) error {
 	for {
 		startTime := time.Now()
 		err := supervisor.runDaemon(ctx, unmounted)
+		supervisor.watchdog.expirePages()
 		if ctx.Err() != nil || supervisor.mount.isDisconnected() || !supervisor.wasReady {
 			return err
 		}
@@ -96,8 +98,6 @@ func (supervisor *supervisor) restartDaemons(ctx context.Context) error {
 			delay = minRestartDelay
 		}
 		supervisor.options.Logger.Error("mount daemon exited; restarting", "error", err, "delay", delay)
-		supervisor.table.expireDeadlines()
-		supervisor.watchdog.wake()
 		select {
 		case <-time.After(delay):
 		case <-ctx.Done():
@@ -109,7 +109,7 @@ func (supervisor *supervisor) restartDaemons(ctx context.Context) error {
 
 // runDaemon returns when the daemon has exited.
 func (supervisor *supervisor) runDaemon(ctx context.Context, unmounted <-chan struct{}) error {
-	daemon, err := startDaemon(supervisor.options.DaemonArguments, supervisor.mount.device, supervisor.table, supervisor.notifier)
+	daemon, err := startDaemon(supervisor.options.DaemonArguments, supervisor.mount, supervisor.table, supervisor.notifier)
 	if err != nil {
 		return err
 	}
@@ -127,10 +127,7 @@ func (supervisor *supervisor) runDaemon(ctx context.Context, unmounted <-chan st
 		case <-unmounted:
 			return daemon.stop()
 		case <-ctx.Done():
-			supervisor.table.expireDeadlines()
-			// Pages cannot be dropped once the unmount has aborted the connection.
-			supervisor.watchdog.scanTable()
-			return errors.Join(supervisor.mount.unmount(), daemon.stop())
+			return daemon.stop()
 		}
 	}
 }

@@ -41,8 +41,6 @@ type tableLayout struct {
 	capabilities atomic.Uint64
 	// rootInode is the inode of the mount's root, or 0 until the first daemon has resolved it.
 	rootInode atomic.Uint64
-	// heartbeat is when the daemon last showed that it is running.
-	heartbeat atomic.Int64
 	slots     [MaxHandleCount]Slot
 	nodes     nodeLayout
 	requests  requestLayout
@@ -133,11 +131,6 @@ func (table *HandleTable) GetRootInode() uint64 { return table.layout.rootInode.
 // SetRootInode records the inode of the mount's root.
 func (table *HandleTable) SetRootInode(inode uint64) { table.layout.rootInode.Store(inode) }
 
-// RecordHeartbeat tells the supervisor that the daemon is running. The daemon calls it at least once a second.
-func (table *HandleTable) RecordHeartbeat() {
-	table.layout.heartbeat.Store(table.getReading(time.Now()))
-}
-
 // SetPageDeadline has the supervisor drop the pages of the slot's node from deadline on.
 func (table *HandleTable) SetPageDeadline(slot *Slot, deadline time.Time) {
 	slot.pageDeadline.Store(table.getReading(deadline))
@@ -162,10 +155,10 @@ func (table *HandleTable) getReading(instant time.Time) int64 {
 
 // expireDeadlines makes every deadline due.
 func (table *HandleTable) expireDeadlines() {
-	slots := table.GetSlots()
+	slots, now := table.GetSlots(), table.getReading(time.Now())
 	for index := range slots {
 		if deadline := slots[index].pageDeadline.Load(); deadline != 0 {
-			slots[index].pageDeadline.CompareAndSwap(deadline, 1)
+			slots[index].pageDeadline.CompareAndSwap(deadline, now)
 		}
 	}
 }

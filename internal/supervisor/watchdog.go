@@ -17,38 +17,39 @@ const (
 	blockedDropTimeout = 2 * time.Millisecond
 	// maxBlockedDrops is the number of the watchdog's threads in the kernel from which it splits no more ranges.
 	maxBlockedDrops = 4096
-	// heartbeatTimeout is the time without a heartbeat after which a daemon counts as paused.
-	heartbeatTimeout = 2 * time.Second
-	// splitFactor is the number of parts into which a blocked range is split.
-	splitFactor = 16
-	minDropSize = 4096
+	// stuckTimeout is how long a range that cannot be split may stay blocked.
+	stuckTimeout = 200 * time.Millisecond
 )
 
 // watchdog drops the pages of open files whose deadline has passed. The kernel
 // serves mmap and sendfile from cached pages without a request, so nothing else
 // would stop them when the daemon is paused, dead or cut off.
 //
-// The kernel drops a range in order and waits at each page that a READ has
-// locked. A paused daemon never answers that READ, so the watchdog splits a
-// blocked range and drops the parts in parallel, until only locked pages remain.
+// The kernel drops a range in order and waits at each page that a request has locked.
+// The watchdog therefore splits a blocked range and drops the parts in parallel, until
+// only locked pages remain. Each blocked part costs a thread.
 type watchdog struct {
 	table     *HandleTable
 	dropPages func(nodeID uint64, offset, length int64) error
-	// stuck delivers a value when maxDropCount keeps expired pages from being dropped and the
-	// daemon is paused. Killing it fails the requests that block the drops. A running daemon
-	// is waiting out a failover, and ends those requests itself within a session term.
+	// stuck delivers a value when maxDropCount keeps expired pages from being dropped. The
+	// requests that block the drops are then ones that the daemon does not read, so it must be replaced.
 	stuck        chan struct{}
 	wakeup       chan struct{}
-	stopping     chan struct{}
-	stopped      chan struct{}
 	dropCount    atomic.Int32
 	maxDropCount int32
-	// unsplitCount counts the blocked ranges that may hide cached pages.
-	unsplitCount atomic.Int32
+	stopping     chan struct{}
+	// goroutines holds those that use the table.
+	goroutines sync.WaitGroup
 
 	mutex sync.Mutex
-	// blockedNodes holds the nodes with a drop that is still in the kernel.
-	blockedNodes map[uint64]struct{}
+	// expiries holds those with a drop of the whole file that is still in the kernel.
+	expiries map[pageExpiry]struct{}
+}
+
+// pageExpiry is a deadline of a node that has passed.
+type pageExpiry struct {
+	nodeID   uint64
+	deadline int64
 }
 
 func startWatchdog(table *HandleTable, maxDropCount int32, dropPages func(nodeID uint64, offset, length int64) error) *watchdog {
@@ -59,31 +60,33 @@ func startWatchdog(table *HandleTable, maxDropCount int32, dropPages func(nodeID
 		stuck:        make(chan struct{}),
 		wakeup:       make(chan struct{}, 1),
 		stopping:     make(chan struct{}),
-		stopped:      make(chan struct{}),
-		blockedNodes: make(map[uint64]struct{}),
+		expiries:     make(map[pageExpiry]struct{}),
 	}
-	go instance.runScans()
+	instance.goroutines.Go(instance.runScans)
 	return instance
 }
 
-// wake starts a scan now.
-func (watchdog *watchdog) wake() {
+// expirePages has the pages of all open files dropped. The daemon must have exited.
+func (watchdog *watchdog) expirePages() {
+	watchdog.table.forgetReads()
+	watchdog.table.expireDeadlines()
 	wait.Notify(watchdog.wakeup)
 }
 
-// stop returns when the watchdog no longer uses the table. Blocked drops end with the connection.
+// stop returns when the pages that are due have been dropped or are locked, and the table is no longer used.
+// Blocked drops end with the connection.
 func (watchdog *watchdog) stop() {
 	close(watchdog.stopping)
-	<-watchdog.stopped
+	watchdog.goroutines.Wait()
 }
 
 func (watchdog *watchdog) runScans() {
-	defer close(watchdog.stopped)
 	for {
 		select {
 		case <-time.After(watchdog.scanTable()):
 		case <-watchdog.wakeup:
 		case <-watchdog.stopping:
+			watchdog.scanTable()
 			return
 		}
 	}
@@ -101,76 +104,83 @@ func (watchdog *watchdog) scanTable() time.Duration {
 		case deadline > now:
 			delay = min(delay, time.Duration(deadline-now))
 		default:
-			watchdog.dropFile(nodeID)
+			watchdog.dropFile(pageExpiry{nodeID, deadline})
 		}
-	}
-	if watchdog.unsplitCount.Load() > 0 && time.Duration(now-watchdog.table.layout.heartbeat.Load()) > heartbeatTimeout {
-		wait.Notify(watchdog.stuck)
 	}
 	return delay
 }
 
 // dropFile returns when the pages are dropped or the drop has blocked.
-func (watchdog *watchdog) dropFile(nodeID uint64) {
+func (watchdog *watchdog) dropFile(expiry pageExpiry) {
 	watchdog.mutex.Lock()
-	_, isBlocked := watchdog.blockedNodes[nodeID]
-	watchdog.blockedNodes[nodeID] = struct{}{}
+	_, isBlocked := watchdog.expiries[expiry]
+	watchdog.expiries[expiry] = struct{}{}
 	watchdog.mutex.Unlock()
 	if isBlocked {
 		return
 	}
-	done := make(chan struct{})
+	wholeFile := byteRange{0, volume.MaxFileSize}
+	watchdog.dropCount.Add(1)
+	done := watchdog.startDrop(expiry.nodeID, wholeFile)
 	go func() {
-		defer close(done)
-		watchdog.dropCount.Add(1)
-		watchdog.dropRange(nodeID, 0, volume.MaxFileSize)
+		<-done
 		watchdog.mutex.Lock()
-		delete(watchdog.blockedNodes, nodeID)
-		watchdog.mutex.Unlock()
+		defer watchdog.mutex.Unlock()
+		delete(watchdog.expiries, expiry)
 	}()
-	waitForDrop(done)
+	if !waitForNotification(done, blockedDropTimeout) {
+		watchdog.goroutines.Go(func() { watchdog.dropParts(expiry.nodeID, wholeFile, done) })
+	}
 }
 
-// dropRange returns when the range has been dropped. Length is a power of two, and dropCount includes the drop.
-func (watchdog *watchdog) dropRange(nodeID uint64, offset, length int64) {
+// startDrop returns a channel that is closed when the range has been dropped. dropCount must include the drop.
+func (watchdog *watchdog) startDrop(nodeID uint64, dropped byteRange) <-chan struct{} {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		defer watchdog.dropCount.Add(-1)
 		// The thread exits with the goroutine; otherwise the runtime would keep all that were blocked.
 		runtime.LockOSThread()
-		_ = watchdog.dropPages(nodeID, offset, length) // Fails only if the node or the mount is gone.
+		_ = watchdog.dropPages(nodeID, dropped.start, dropped.end-dropped.start) // Fails only if the node or the mount is gone.
 	}()
-	partLength := max(length/splitFactor, minDropSize)
-	switch {
-	case waitForDrop(done) || length <= minDropSize:
-	case !watchdog.reserveDrops(int32(length / partLength)):
-		watchdog.unsplitCount.Add(1)
-		defer watchdog.unsplitCount.Add(-1)
-	default:
-		var parts sync.WaitGroup
-		for partOffset := offset; partOffset < offset+length; partOffset += partLength {
-			parts.Go(func() { watchdog.dropRange(nodeID, partOffset, partLength) })
+	return done
+}
+
+// dropParts returns when only locked pages remain in a range whose drop has blocked. done ends that drop.
+func (watchdog *watchdog) dropParts(nodeID uint64, blocked byteRange, done <-chan struct{}) {
+	parts, isReserved := watchdog.reserveParts(nodeID, blocked)
+	if !isReserved && !waitForNotification(done, stuckTimeout) {
+		if parts, isReserved = watchdog.reserveParts(nodeID, blocked); !isReserved {
+			wait.Notify(watchdog.stuck)
 		}
-		parts.Wait()
 	}
-	<-done
+	var group sync.WaitGroup
+	for _, part := range parts {
+		group.Go(func() {
+			if done := watchdog.startDrop(nodeID, part); !waitForNotification(done, blockedDropTimeout) {
+				watchdog.dropParts(nodeID, part, done)
+			}
+		})
+	}
+	group.Wait()
 }
 
-func (watchdog *watchdog) reserveDrops(count int32) bool {
-	if watchdog.dropCount.Add(count) > watchdog.maxDropCount {
+// reserveParts splits a blocked range and adds the parts to dropCount. It returns none and false if they exceed maxDropCount.
+func (watchdog *watchdog) reserveParts(nodeID uint64, blocked byteRange) ([]byteRange, bool) {
+	parts := blocked.split(watchdog.table.getReadRanges(nodeID))
+	if count := int32(len(parts)); watchdog.dropCount.Add(count) > watchdog.maxDropCount && count > 0 {
 		watchdog.dropCount.Add(-count)
-		return false
+		return nil, false
 	}
-	return true
+	return parts, true
 }
 
-// waitForDrop reports whether done was closed within blockedDropTimeout.
-func waitForDrop(done <-chan struct{}) bool {
+// waitForNotification reports whether done was closed within timeout.
+func waitForNotification(done <-chan struct{}, timeout time.Duration) bool {
 	select {
 	case <-done:
 		return true
-	case <-time.After(blockedDropTimeout):
+	case <-time.After(timeout):
 		return false
 	}
 }

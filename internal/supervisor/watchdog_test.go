@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -30,7 +31,7 @@ func (cache *fakePageCache) getPages() []int64 {
 
 func (cache *fakePageCache) dropPages(_ uint64, offset, length int64) error {
 	for _, page := range cache.getPages() {
-		if position := page * minDropSize; position < offset || position >= offset+length {
+		if position := page * pageSize; position < offset || position >= offset+length {
 			continue
 		}
 		cache.mutex.Lock()
@@ -85,26 +86,60 @@ func TestWatchdogDropsPagesBehindLockedOnes(t *testing.T) {
 	})
 }
 
-func TestWatchdogGivesUpOnlyOnPausedDaemon(t *testing.T) {
+// lockScatteredPages returns more locked pages than the watchdog can isolate by splitting, each followed by a cached one.
+func lockScatteredPages() (isLocked map[int64]bool, locked []int64) {
+	isLocked = make(map[int64]bool)
+	for index := range int64(testDropLimit / 4) {
+		isLocked[index<<29], isLocked[index<<29+1] = true, false
+		locked = append(locked, index<<29)
+	}
+	return isLocked, locked
+}
+
+func recordRead(table *HandleTable, page int64) {
+	index, _ := table.AddRequestPrefix()
+	table.GetRequestPrefixes()[index] = RequestPrefix{Header: fuse.InHeader{Opcode: opcodeRead, NodeId: 2}, Offset: uint64(page * pageSize), Size: uint32(pageSize)}
+}
+
+func TestWatchdogDropsPagesAroundReadsInProgress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		isLocked := make(map[int64]bool)
-		for page := range int64(testDropLimit / 4) {
-			isLocked[page<<29] = true
+		isLocked, locked := lockScatteredPages()
+		instance, cache, _ := startTestWatchdog(t, isLocked, time.Now().Add(time.Second))
+		for _, page := range locked {
+			recordRead(instance.table, page)
 		}
-		instance, _, _ := startTestWatchdog(t, isLocked, time.Now())
-		for range 20 {
-			instance.table.RecordHeartbeat()
-			select {
-			case <-instance.stuck:
-				t.Fatal("the watchdog gave up on a running daemon")
-			case <-time.After(heartbeatTimeout / 4):
-			}
-		}
-		assert.LessOrEqual(t, instance.dropCount.Load(), int32(testDropLimit))
 		select {
 		case <-instance.stuck:
-		case <-time.After(2 * heartbeatTimeout):
+			t.Fatal("the watchdog gave up on a daemon that has read its requests")
+		case <-time.After(time.Minute):
+		}
+		assert.Equal(t, locked, cache.getPages())
+		assert.EqualValues(t, 1, instance.dropCount.Load())
+	})
+}
+
+func TestWatchdogGivesUpOnUnreadRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		isLocked, _ := lockScatteredPages()
+		instance, _, _ := startTestWatchdog(t, isLocked, time.Now())
+		select {
+		case <-instance.stuck:
+		case <-time.After(2 * stuckTimeout):
 			t.Error("the watchdog did not report that it is stuck")
 		}
+		assert.LessOrEqual(t, instance.dropCount.Load(), int32(testDropLimit))
+	})
+}
+
+func TestWatchdogDropsPagesThatWereFilledBehindBlockedDrop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		instance, cache, slot := startTestWatchdog(t, map[int64]bool{0: true}, time.Now())
+		time.Sleep(time.Second)
+		cache.mutex.Lock()
+		cache.isLocked[7] = false
+		cache.mutex.Unlock()
+		instance.table.SetPageDeadline(slot, time.Now().Add(time.Second))
+		time.Sleep(time.Second + 50*time.Millisecond)
+		assert.Equal(t, []int64{0}, cache.getPages())
 	})
 }

@@ -1,0 +1,140 @@
+package mount_test
+
+import (
+	"bytes"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// TestKernelAssumptions covers the calls for which the kernel asks the daemon less than for read and write.
+func TestKernelAssumptions(t *testing.T) {
+	runOnCluster(t, func(cluster *testCluster) {
+		cluster.runInDirectory(t, "sendfile_after_appends", testSendfileAfterAppends)
+		cluster.runInDirectory(t, "sendfile_after_lock_on_another_file", testSendfileAfterLock)
+		cluster.runInDirectory(t, "append_flag_set_by_fcntl", testLateAppendFlag)
+		cluster.runInDirectory(t, "stat_keeps_writes_of_a_mapping", testStatKeepsMappedWrites)
+		cluster.runInDirectory(t, "write_removes_capabilities", testWriteRemovesCapabilities)
+		cluster.runInDirectory(t, "permissions_under_a_writer", testPermissionsUnderWriter)
+		writeFile(t, cluster.west+"/.go-fuse-epoll-hack", []byte("data"))
+		requireContent(t, cluster.east+"/.go-fuse-epoll-hack", []byte("data"))
+	})
+}
+
+func appendData(t *testing.T, path string, data []byte) {
+	file := openFile(t, path, os.O_WRONLY|os.O_APPEND)
+	_, err := file.Write(data)
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+}
+
+func requireSendfile(t *testing.T, file *os.File, expected []byte) {
+	t.Helper()
+	actual, err := readWithSendfile(file)
+	require.NoError(t, err)
+	requireEqualData(t, expected, actual, "sendfile")
+}
+
+// The kernel adds a local append to its old size, which lies inside the other mount's record.
+func testSendfileAfterAppends(t *testing.T, cluster *testCluster) {
+	writeFile(t, cluster.east+"/log", nil)
+	log := openFile(t, cluster.west+"/log", os.O_RDWR|os.O_APPEND)
+	var expected []byte
+	for round := range byte(3) {
+		remote, local := generateData(round, 9000), generateData(round+100, 100)
+		appendData(t, cluster.east+"/log", remote)
+		_, err := log.Write(local)
+		require.NoError(t, err)
+		expected = bytes.Join([][]byte{expected, remote, local}, nil)
+		requireSendfile(t, log, expected)
+	}
+}
+
+// The rounds make the file change too often to be leased.
+func testSendfileAfterLock(t *testing.T, cluster *testCluster) {
+	writeFile(t, cluster.east+"/data", nil)
+	data, lock := openFile(t, cluster.west+"/data", os.O_RDONLY), openFile(t, cluster.west+"/lock", os.O_CREATE|os.O_RDWR)
+	for round := range 20 {
+		expected := generateData(byte(round), 1000+round/2*5000)
+		overwriteFile(t, cluster.east+"/data", expected)
+		require.NoError(t, unix.Flock(int(lock.Fd()), unix.LOCK_EX))
+		requireSendfile(t, data, expected)
+		require.NoError(t, unix.Flock(int(lock.Fd()), unix.LOCK_UN))
+	}
+}
+
+// The kernel splits a cached write at a page that it does not hold, and another append could land in between.
+func testLateAppendFlag(t *testing.T, cluster *testCluster) {
+	writeFile(t, cluster.east+"/log", generateData(1, 4000))
+	waitUntilCached(t, cluster, cluster.west+"/log")
+	log := openFile(t, cluster.west+"/log", os.O_RDWR)
+	require.NoError(t, unix.Fadvise(int(log.Fd()), 0, 0, unix.FADV_DONTNEED))
+	_, err := unix.FcntlInt(log.Fd(), unix.F_SETFL, unix.O_APPEND)
+	require.NoError(t, err)
+	writeCount := cluster.countRequests(t, "write")
+	_, err = log.Write(generateData(2, 200))
+	require.NoError(t, err)
+	require.NoError(t, log.Close())
+	assert.Equal(t, writeCount+1, cluster.countRequests(t, "write"))
+}
+
+func testStatKeepsMappedWrites(t *testing.T, cluster *testCluster) {
+	const size = 4096
+	file := openFile(t, cluster.west+"/file", os.O_CREATE|os.O_RDWR)
+	require.NoError(t, file.Truncate(size))
+	expected := bytes.Repeat([]byte{7}, size)
+	// The kernel writes the mapping, because a page fault in Go code would block the garbage collector.
+	source := openFile(t, t.TempDir()+"/source", os.O_CREATE|os.O_RDWR)
+	_, err := source.Write(expected)
+	require.NoError(t, err)
+	_, err = source.ReadAt(mapFile(t, file, size, unix.PROT_READ|unix.PROT_WRITE), 0)
+	require.NoError(t, err)
+	_, err = openFile(t, file.Name(), os.O_RDONLY).Stat()
+	require.NoError(t, err)
+	require.NoError(t, file.Sync())
+	requireContent(t, cluster.east+"/file", expected)
+}
+
+func testWriteRemovesCapabilities(t *testing.T, cluster *testCluster) {
+	if os.Geteuid() != 0 {
+		t.Skip("setting capabilities needs root")
+	}
+	const name = "security.capability"
+	// Revision 2, with CAP_CHOWN permitted.
+	capabilities := append([]byte{0, 0, 0, 2, 1}, make([]byte, 15)...)
+	writeFile(t, cluster.east+"/program", []byte("old"))
+	require.NoError(t, unix.Setxattr(cluster.east+"/program", name, capabilities, 0))
+	appendData(t, cluster.west+"/program", []byte("new"))
+	_, err := unix.Getxattr(cluster.east+"/program", name, nil)
+	assert.ErrorIs(t, err, unix.ENODATA)
+}
+
+// Each write makes the kernel discard the replies in progress, and with them a change of permissions.
+func testPermissionsUnderWriter(t *testing.T, cluster *testCluster) {
+	written := openFile(t, cluster.west+"/file", os.O_CREATE|os.O_WRONLY)
+	require.NoError(t, written.Sync())
+	defer repeatInBackground(t, func(int) error {
+		_, err := written.WriteAt([]byte{1}, 0)
+		return err
+	})()
+	directory := openFile(t, cluster.west, os.O_RDONLY)
+	for round := range 40 {
+		isAllowed := round%2 == 1
+		require.NoError(t, os.Chmod(cluster.east+"/file", map[bool]os.FileMode{false: 0o600, true: 0o644}[isAllowed]))
+		err := runAsNobody(t, func() error {
+			descriptor, err := unix.Openat(int(directory.Fd()), "file", unix.O_RDONLY, 0)
+			if err != nil {
+				return err
+			}
+			return unix.Close(descriptor)
+		})
+		if isAllowed {
+			require.NoError(t, err, "round %d", round)
+		} else {
+			require.ErrorIs(t, err, unix.EACCES, "round %d", round)
+		}
+	}
+}

@@ -1,0 +1,145 @@
+package mount
+
+import (
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/namespace"
+	"github.com/kivane/kivo/internal/pb/metapb"
+)
+
+// openExecuteFlag is __FMODE_EXEC, which marks the OPEN of an execve.
+const openExecuteFlag = 0x20
+
+// permissions is what the kernel's permission check reads. The zero value matches no inode.
+type permissions struct {
+	mode, uid, gid uint32
+}
+
+// permissionState tracks whether the kernel has the latest permissions of an inode.
+//
+// The kernel discards a reply with attributes if its copy of the inode changed since the request
+// began: by another reply, a notification or a write. It then checks permissions on the copy,
+// however old that is. So from a change of permissions until a reply has surely been accepted:
+//
+//   - Replies have no timeout, so that no recall needs a notification.
+//   - A GETATTR that may be discarded waits until the supervisor has made the kernel accept another one.
+//   - OPEN repeats the check, because that needs privileges.
+type permissionState struct {
+	latest     permissions
+	changeTime time.Time
+	// isPending is set while the kernel may have older permissions than latest.
+	isPending bool
+	// discardTime is the last event that can make the kernel discard a reply and keep older permissions.
+	discardTime time.Time
+	// unrecalledReplyTime is the last reply without a timeout. No recall orders it before the next change.
+	unrecalledReplyTime time.Time
+	// acceptTime is the first reply with latest that no such event has overlapped so far, or zero.
+	acceptTime time.Time
+}
+
+func (state *permissionState) noteDiscard(now time.Time) {
+	state.updatePending(now)
+	state.discardTime, state.acceptTime = now, time.Time{}
+}
+
+func (state *permissionState) updatePending(now time.Time) {
+	if state.isPending && !state.acceptTime.IsZero() && now.Sub(state.acceptTime) > replySlack {
+		state.isPending = false
+	}
+}
+
+func (state *permissionState) mayDiscard(reply *reply) bool {
+	return state.isPending && reply.startTime.Sub(state.discardTime) < replySlack
+}
+
+// noteReply records the permissions of a reply. It reports false, and records nothing, if
+// they differ from those of an overlapping reply, since either may be the older.
+func (state *permissionState) noteReply(reply *reply, attributes *client.Attributes, now time.Time) bool {
+	state.updatePending(now)
+	switch replied := (permissions{attributes.Mode, attributes.UID, attributes.GID}); {
+	case reply.opcode == opcodeSetAttr:
+		// The kernel accepts this reply always, and discards those that overlap it.
+		*state = permissionState{latest: replied, changeTime: now}
+	case replied == state.latest:
+	case state.latest == permissions{} && reply.opcode != opcodeGetAttr:
+		// The reply introduces the inode to the kernel.
+		state.latest = replied
+	case state.changeTime.After(reply.fetchTime):
+		return false
+	default:
+		state.latest, state.changeTime, state.isPending, state.acceptTime = replied, now, true, time.Time{}
+		if state.unrecalledReplyTime.After(state.discardTime) {
+			state.discardTime = state.unrecalledReplyTime
+		}
+	}
+	if state.isPending && state.acceptTime.IsZero() && !state.mayDiscard(reply) {
+		state.acceptTime = now
+	}
+	return true
+}
+
+// reloadPermissions precedes the reply to a GETATTR, and follows its grantAttributes.
+// Requests of the daemon's own user pass: they may be the supervisor's, and no permission restricts root.
+func (cache *kernelCache) reloadPermissions(reply *reply, inode client.Inode, uid uint32) error {
+	if uid == 0 || uid == cache.ownUID {
+		return nil
+	}
+	cache.mutex.Lock()
+	node := cache.useNodeLocked(inode, time.Now())
+	mayDiscard := node.permissions.mayDiscard(reply)
+	cache.mutex.Unlock()
+	if !mayDiscard {
+		return nil
+	}
+	node.reloads.RLock()
+	defer node.reloads.RUnlock()
+	cache.metrics.countNotification("permissions")
+	return cache.kernel.ReloadPermissions(cache.getNodeID(inode))
+}
+
+// waitForReloads precedes the reply to a direct write, which would make the kernel discard the reloaded permissions.
+// Other writes hold page locks, for which a reload can wait.
+func (node *node) waitForReloads() {
+	node.reloads.Lock()
+	defer node.reloads.Unlock()
+}
+
+// checkOpen repeats the kernel's permission check if that may have used older permissions.
+func (handler *handler) checkOpen(input *fuse.OpenIn, inode client.Inode) error {
+	latest, isPending := handler.cache.getPermissions(inode)
+	if !isPending {
+		return nil
+	}
+	caller, isRestricted := handler.getCaller(&input.InHeader)
+	if !isRestricted || len(caller.ApprovedInodes) > 0 {
+		return nil
+	}
+	var access uint32
+	if input.Flags&openExecuteFlag != 0 {
+		access = namespace.AccessExecute
+	} else if input.Flags&syscall.O_ACCMODE != syscall.O_WRONLY && !readThreadStatus(input.Pid).hasCapability(unix.CAP_DAC_READ_SEARCH) {
+		access = namespace.AccessRead
+	}
+	if input.Flags&(syscall.O_ACCMODE|syscall.O_TRUNC) != syscall.O_RDONLY {
+		access |= namespace.AccessWrite
+	}
+	if !namespace.HasAccess(&metapb.Attributes{Mode: latest.mode, Uid: latest.uid}, caller.UID, slices.Contains(caller.Groups, latest.gid), access) {
+		return syscall.EACCES
+	}
+	return nil
+}
+
+func (cache *kernelCache) getPermissions(inode client.Inode) (latest permissions, isPending bool) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if node := cache.nodes[inode]; node != nil {
+		return node.permissions.latest, node.permissions.isPending
+	}
+	return permissions{}, false
+}

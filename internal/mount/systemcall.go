@@ -1,0 +1,58 @@
+package mount
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// renameCalls holds, by architecture, the numbers of renames other than the native renameat and renameat2:
+// the native rename if there is one, and rename, renameat and renameat2 of 32-bit programs.
+var renameCalls = map[string][]int{"amd64": {82, 38, 302, 353}, "arm64": {38, 329, 382}}
+
+// systemCall is the call in which a thread waits for a reply.
+type systemCall struct {
+	// isKnown is false if the daemon cannot see or may not trace the thread.
+	isKnown   bool
+	number    int
+	arguments [2]uint64
+}
+
+func readSystemCall(threadID uint32) systemCall {
+	for deadline := time.Now().Add(time.Second); time.Now().Before(deadline); time.Sleep(firstRetryDelay) {
+		content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", threadID))
+		// The thread may not have gone to sleep yet.
+		if string(content) != "running\n" {
+			return parseSystemCall(string(content))
+		}
+	}
+	return systemCall{}
+}
+
+func parseSystemCall(text string) (call systemCall) {
+	number, arguments, _ := strings.Cut(text, " ")
+	var err error
+	call.number, err = strconv.Atoi(number)
+	call.isKnown = err == nil
+	for index := range call.arguments {
+		var argument string
+		argument, arguments, _ = strings.Cut(arguments, " ")
+		call.arguments[index], _ = strconv.ParseUint(argument, 0, 64) // A thread outside a call has fewer fields.
+	}
+	return call
+}
+
+func (call systemCall) mayBeRename() bool {
+	return !call.isKnown || call.number == unix.SYS_RENAMEAT || call.number == unix.SYS_RENAMEAT2 || slices.Contains(renameCalls[runtime.GOARCH], call.number)
+}
+
+// isDescriptorChange reports whether the call is known to change attributes through a descriptor.
+func (call systemCall) isDescriptorChange() bool {
+	return call.isKnown && (call.number == unix.SYS_FCHMOD || call.number == unix.SYS_FCHOWN || call.number == unix.SYS_UTIMENSAT && call.arguments[1] == 0)
+}
