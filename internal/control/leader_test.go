@@ -38,6 +38,8 @@ type memoryBatch struct{ *kv.Memory }
 
 func (memoryBatch) Commit() {}
 
+func (memoryBatch) Defer() raftgroup.Checkpoint { panic("the control log commits every batch") }
+
 func runWithLeader(t *testing.T, test func(t *testing.T, f *leaderFixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &leaderFixture{store: memoryBatch{kv.NewMemory()}}

@@ -11,14 +11,12 @@ var ErrStorage = errors.New("state storage failure")
 
 // Reader reads the state of one Raft group.
 type Reader interface {
-	// Get returns a copy of the value of key.
+	// Get returns the value of key, which the caller may keep and must not modify.
 	Get(key []byte) (value []byte, isFound bool)
 	// Scan visits the keys in [start, end) in ascending order until visit
 	// returns false. A nil end is unbounded. key and value are valid only during
 	// the call of visit, and writes made by visit are not visited.
 	Scan(start, end []byte, visit func(key, value []byte) bool)
-	// ScanReverse is Scan in descending order.
-	ScanReverse(start, end []byte, visit func(key, value []byte) bool)
 }
 
 // Writer is a batch that reads its own writes. It copies its arguments.

@@ -34,7 +34,6 @@ func requireSameReads(t *testing.T, random *rand.Rand, expected, actual Reader) 
 			end = nil
 		}
 		require.Equal(t, collectPairs(expected.Scan, start, end, limit), collectPairs(actual.Scan, start, end, limit))
-		require.Equal(t, collectPairs(expected.ScanReverse, start, end, limit), collectPairs(actual.ScanReverse, start, end, limit))
 		expectedValue, isExpected := expected.Get(start)
 		actualValue, isFound := actual.Get(start)
 		require.Equal(t, isExpected, isFound)

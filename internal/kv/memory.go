@@ -39,21 +39,6 @@ func (memory *Memory) Scan(start, end []byte, visit func(key, value []byte) bool
 	})
 }
 
-// ScanReverse implements Reader.
-func (memory *Memory) ScanReverse(start, end []byte, visit func(key, value []byte) bool) {
-	visitPair := func(key string, value []byte) bool {
-		if end != nil && key == string(end) {
-			return true
-		}
-		return key >= string(start) && visit([]byte(key), value)
-	}
-	if end == nil {
-		memory.Clone().pairs.Reverse(visitPair)
-		return
-	}
-	memory.Clone().pairs.Descend(string(end), visitPair)
-}
-
 // Set implements Writer.
 func (memory *Memory) Set(key, value []byte) {
 	memory.mutex.Lock()

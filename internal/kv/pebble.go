@@ -47,7 +47,7 @@ func (keyspace Keyspace) encodeKey(key []byte) []byte {
 // scan visits [start, end) on the iterator that openIterator returns for those bounds.
 func (keyspace Keyspace) scan(
 	openIterator func(*pebble.IterOptions) (*pebble.Iterator, error),
-	start, end []byte, isReverse bool, visit func(key, value []byte) bool,
+	start, end []byte, visit func(key, value []byte) bool,
 ) {
 	bounds := &pebble.IterOptions{LowerBound: keyspace.encodeKey(start), UpperBound: keyspace.encodeKey(end)}
 	if end == nil {
@@ -58,11 +58,7 @@ func (keyspace Keyspace) scan(
 	iterator, err := openIterator(bounds)
 	keyspace.Check(err)
 	defer func() { keyspace.Check(iterator.Close()) }()
-	seek, advance := iterator.First, iterator.Next
-	if isReverse {
-		seek, advance = iterator.Last, iterator.Prev
-	}
-	for isValid := seek(); isValid; isValid = advance() {
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
 		value, err := iterator.ValueAndErr()
 		keyspace.Check(err)
 		if !visit(iterator.Key()[len(keyspace.Prefix):], value) {
@@ -88,11 +84,7 @@ func (reader *pebbleReader) Get(key []byte) ([]byte, bool) {
 }
 
 func (reader *pebbleReader) Scan(start, end []byte, visit func(key, value []byte) bool) {
-	reader.keyspace.scan(reader.source.NewIter, start, end, false, visit)
-}
-
-func (reader *pebbleReader) ScanReverse(start, end []byte, visit func(key, value []byte) bool) {
-	reader.keyspace.scan(reader.source.NewIter, start, end, true, visit)
+	reader.keyspace.scan(reader.source.NewIter, start, end, visit)
 }
 
 type pebbleWriter struct {
@@ -145,12 +137,7 @@ func (view *View) Get(key []byte) (value []byte, isFound bool) {
 
 // Scan implements Reader.
 func (view *View) Scan(start, end []byte, visit func(key, value []byte) bool) {
-	view.keyspace.scan(view.cloneIterator, start, end, false, visit)
-}
-
-// ScanReverse implements Reader.
-func (view *View) ScanReverse(start, end []byte, visit func(key, value []byte) bool) {
-	view.keyspace.scan(view.cloneIterator, start, end, true, visit)
+	view.keyspace.scan(view.cloneIterator, start, end, visit)
 }
 
 // Close releases the files that the view pins.

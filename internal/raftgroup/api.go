@@ -54,6 +54,20 @@ type Batch interface {
 	// index of the last entry. It does not sync: after a crash the state
 	// returns to an earlier commit, and the later entries are applied again.
 	Commit()
+	// Defer replaces Commit for a Flusher, which has written nothing to the batch.
+	Defer() Checkpoint
+}
+
+// Checkpoint stores the writes that a Flusher has kept in memory, as Batch.Commit
+// does, with the index of the batch that returned it. It may be called later, on
+// any goroutine, or not at all. Checkpoints must be called in order, one at a time,
+// and before Suspend or Close returns.
+type Checkpoint func(write func(batch kv.Writer))
+
+// Flusher is implemented by a StateMachine that defers its batches.
+type Flusher interface {
+	// Flush returns once the checkpoint of the last batch is stored.
+	Flush()
 }
 
 // Role is a replica's view of its group's leadership and of its own assignment.
@@ -81,7 +95,7 @@ type StateMachine interface {
 	// returns, the machine must not use the live reader until the next Restore.
 	Suspend()
 	// Apply executes committed entries, whose indexes are contiguous, and calls
-	// batch.Commit exactly once. entries and batch are invalid after it returns.
+	// batch.Commit or batch.Defer exactly once. entries and batch are invalid after it returns.
 	Apply(entries []Entry, batch Batch)
 	// OnRoleChange reports the role after the first Restore and whenever it
 	// changes. Earlier proposals may have been lost, so proposers resend now.
@@ -132,7 +146,7 @@ type Group interface {
 	GetRole() Role
 	// GetReader returns the live state. Each call on it sees whole batches.
 	GetReader() kv.Reader
-	// NewSnapshot returns a view that the caller must close.
+	// NewSnapshot returns a view of the stored state, which the caller must close.
 	NewSnapshot() Snapshot
 }
 

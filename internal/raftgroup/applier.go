@@ -47,6 +47,9 @@ type applier struct {
 	// entries is the next batch, and callOffsets maps this node's Execute calls to its elements.
 	entries     []Entry
 	callOffsets map[uint64]int
+	// isFlushDue means that the stored state must contain the next batch: a checksum
+	// is taken at its last entry, or a snapshot must carry its configuration.
+	isFlushDue bool
 }
 
 func newApplier(handle *groupHandle, applied *raftgrouppb.AppliedState) *applier {
@@ -115,9 +118,10 @@ func (applier *applier) addEntry(entry *raftpb.Entry, configuration *raftgrouppb
 	applier.entries = append(applier.entries, Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: frame.data})
 	applier.applied.Index, applier.applied.Term = entry.GetIndex(), entry.GetTerm()
 	if configuration != nil {
-		applier.applied.Configuration = configuration
+		applier.applied.Configuration, applier.isFlushDue = configuration, true
 	}
 	if frame.kind == entryKindChecksum {
+		applier.isFlushDue = true
 		applier.applyEntries()
 		applier.host.startChecksum(applier.handle)
 	} else if len(applier.entries) == maxApplyBatchCount {
@@ -133,6 +137,10 @@ func (applier *applier) applyEntries() {
 	batch := applier.host.store.newStateBatch(applier.handle.id, applier.keyspace, applier.applied)
 	applier.machine.Apply(slices.Clip(applier.entries), batch)
 	batch.close()
+	if flusher, isFlusher := applier.machine.(Flusher); isFlusher && applier.isFlushDue {
+		flusher.Flush()
+	}
+	applier.isFlushDue = false
 	applier.appliedIndex.Store(applier.applied.Index)
 	applier.host.metrics.applyDuration.Observe(time.Since(start).Seconds())
 	applier.host.metrics.appliedEntries.Add(float64(len(applier.entries)))
@@ -163,6 +171,8 @@ func (applier *applier) installSnapshot(snapshot *stagedSnapshot) {
 		applier.machine.Suspend()
 	}
 	store := applier.host.store
+	// An ingestion that overlaps a memtable blocks the commits of all groups until that memtable is flushed.
+	store.flushState(applier.host.ctx)
 	_, err := store.state.IngestAndExcise(context.Background(), snapshot.paths, nil, nil, getStateSpan(applier.handle.id))
 	store.check(err)
 	applier.applied = snapshot.applied.CloneVT()

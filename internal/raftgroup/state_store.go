@@ -67,11 +67,11 @@ func (view *stateView) GetIndex() uint64 { return view.applied.Index }
 // stateBatch implements Batch.
 type stateBatch struct {
 	kv.Writer
-	store       *storage
-	batch       *pebble.Batch
-	group       GroupID
-	applied     *raftgrouppb.AppliedState
-	isCommitted bool
+	store      *storage
+	batch      *pebble.Batch
+	group      GroupID
+	applied    *raftgrouppb.AppliedState
+	isFinished bool
 }
 
 func (store *storage) newStateBatch(group GroupID, keyspace kv.Keyspace, applied *raftgrouppb.AppliedState) *stateBatch {
@@ -80,19 +80,38 @@ func (store *storage) newStateBatch(group GroupID, keyspace kv.Keyspace, applied
 }
 
 func (batch *stateBatch) Commit() {
-	if batch.isCommitted {
-		panic("raftgroup: Batch.Commit was called twice")
+	batch.finish()
+	batch.store.commitState(batch.batch, batch.group, mustMarshal(batch.applied))
+}
+
+func (batch *stateBatch) Defer() Checkpoint {
+	batch.finish()
+	store, group, applied := batch.store, batch.group, mustMarshal(batch.applied)
+	return func(write func(kv.Writer)) {
+		deferred := store.state.NewBatch()
+		write(store.getMachineKeyspace(group).NewWriter(deferred))
+		store.commitState(deferred, group, applied)
+		store.check(deferred.Close())
 	}
-	batch.isCommitted = true
-	batch.store.check(batch.batch.Set(getAppliedStateKey(batch.group), mustMarshal(batch.applied), nil))
-	batch.store.check(batch.batch.Commit(pebble.NoSync))
+}
+
+func (batch *stateBatch) finish() {
+	if batch.isFinished {
+		panic("raftgroup: a Batch was committed or deferred twice")
+	}
+	batch.isFinished = true
 }
 
 func (batch *stateBatch) close() {
-	if !batch.isCommitted {
-		panic("raftgroup: StateMachine.Apply returned without calling Batch.Commit")
+	if !batch.isFinished {
+		panic("raftgroup: StateMachine.Apply returned without calling Batch.Commit or Batch.Defer")
 	}
 	batch.store.check(batch.batch.Close())
+}
+
+func (store *storage) commitState(batch *pebble.Batch, group GroupID, encodedAppliedState []byte) {
+	store.check(batch.Set(getAppliedStateKey(group), encodedAppliedState, nil))
+	store.check(batch.Commit(pebble.NoSync))
 }
 
 // resetState replaces the state of group by an empty one at applied. A crash may undo it.

@@ -29,9 +29,15 @@ func (replica *Replica) Apply(entries []raftgroup.Entry, batch raftgroup.Batch) 
 	if replica.state == nil {
 		return // Restore refused the state, and the node is stopping.
 	}
-	now, liveStore := time.Now(), replica.store
-	replica.store = batch
-	defer func() { replica.store = liveStore }()
+	now := time.Now()
+	replica.flush.checkpoint = nil
+	defer func() {
+		if replica.flush.isIncomplete {
+			// A storage failure has left part of an entry in the cache.
+			replica.state, replica.store = nil, nil
+		}
+	}()
+	replica.flush.isIncomplete = true
 	for _, entry := range entries {
 		if entry.Term != replica.appliedTerm {
 			replica.regionLease.termStartTime = now
@@ -39,16 +45,16 @@ func (replica *Replica) Apply(entries []raftgroup.Entry, batch raftgroup.Batch) 
 		replica.appliedIndex, replica.appliedTerm = entry.Index, entry.Term
 		if len(entry.Data) > 0 {
 			decoded := decodeEntry(entry)
-			replica.processOutcome(&appliedEntry{decoded, replica.state.Apply(batch, entry.Index, decoded), entry.Index, entry.Term, now})
+			replica.processOutcome(&appliedEntry{decoded, replica.state.Apply(replica.store, entry.Index, decoded), entry.Index, entry.Term, now})
 		}
 		// A key that is written continuously is readable only between two entries.
 		replica.resumeReads(now)
 	}
-	batch.Commit()
-	replica.store = liveStore
+	replica.flush.checkpoint, replica.flush.isIncomplete = batch.Defer(), false
 	replica.retryBlockedOperations(now)
 	replica.finishReleased()
 	replica.flushProgress()
+	replica.flushIfDue(now)
 }
 
 func decodeEntry(entry raftgroup.Entry) *metapb.LogEntry {

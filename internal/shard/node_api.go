@@ -28,6 +28,7 @@ func (replica *Replica) View(visit func(store kv.Reader)) error {
 
 // NewSnapshot returns a view of the local state for a long scan. The caller must close it.
 func (replica *Replica) NewSnapshot() (snapshot raftgroup.Snapshot, err error) {
+	replica.Flush()
 	err = replica.withState(func() { snapshot = replica.group.NewSnapshot() })
 	return snapshot, err
 }

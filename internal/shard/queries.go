@@ -131,6 +131,11 @@ func (attempt *readAttempt) readDirectory(request *metapb.ReadDirectory) syscall
 	if !isFound {
 		return syscall.ESTALE
 	}
+	isQueue := replica.advisor.IsQueue(directory)
+	if isQueue {
+		// The store would step over a tombstone for every job that has passed through.
+		replica.store.Retain(namespace.GetEntriesPrefix(directory))
+	}
 	limit := maxPageSize
 	if request.WithInodes {
 		limit = maxPageSizeWithInodes
@@ -151,7 +156,7 @@ func (attempt *readAttempt) readDirectory(request *metapb.ReadDirectory) syscall
 		attempt.response.Names = append(attempt.response.Names, &metapb.NameFact{Directory: request.Directory, Entry: entry})
 	}
 	// A queue with a backlog has old entries too, and each is about to be claimed.
-	if request.WithInodes && !replica.advisor.IsQueue(directory) {
+	if request.WithInodes && !isQueue {
 		attempt.leaseListedEntries(isBusy)
 	}
 	return 0

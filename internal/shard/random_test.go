@@ -240,6 +240,7 @@ func TestRandomHistoriesAreLinearizable(t *testing.T) {
 					return !slices.ContainsFunc(sim.nodes[:], func(member *node) bool { return member.appliedIndex != sim.nodes[east].appliedIndex })
 				})
 				for _, member := range sim.nodes {
+					member.replica.Flush()
 					require.Equal(t, dumpStore(sim.nodes[east].store), dumpStore(member.store), "state of region %d", member.region)
 				}
 				history.requireAppendsAppliedOnce()

@@ -48,8 +48,9 @@ type Replica struct {
 	mutex sync.Mutex
 	// state is nil until Restore, while a snapshot is installed, and after Close.
 	state *shardstate.State
-	// store is the batch during Apply, and otherwise the live state.
-	store        kv.Reader
+	// store is nil when state is.
+	store        *kv.Cache
+	flush        flushState
 	appliedIndex uint64
 	appliedTerm  uint64
 	role         raftgroup.Role
@@ -83,6 +84,7 @@ func NewReplica(group raftgroup.Group, environment Environment) *Replica {
 		fences:      fenceTable{byKey: map[volume.Key]fence{}},
 		subleases:   lease.NewSubleases(),
 		advisor:     lease.NewAdvisor(),
+		flush:       newFlushState(),
 		attachments: map[volume.SessionID][]*Attachment{},
 	}
 	replica.Logger = environment.Logger.With("shard", replica.id)
@@ -91,7 +93,8 @@ func NewReplica(group raftgroup.Group, environment Environment) *Replica {
 }
 
 // Restore implements raftgroup.StateMachine.
-func (replica *Replica) Restore(store kv.Reader, appliedIndex uint64) {
+func (replica *Replica) Restore(stored kv.Reader, appliedIndex uint64) {
+	store := kv.NewCache(stored, cacheSize)
 	state, err := shardstate.Load(replica.id, store)
 	if err != nil {
 		replica.Fail(err)
@@ -102,6 +105,7 @@ func (replica *Replica) Restore(store kv.Reader, appliedIndex uint64) {
 	now := time.Now()
 	replica.release.restore(replica.getConfirmedIndex(), appliedIndex)
 	replica.state, replica.store, replica.appliedIndex = state, store, appliedIndex
+	replica.refreshResidentRanges()
 	replica.regionLease.restartTimers(now)
 	// The snapshot does not say which keys changed.
 	replica.subleases.RecallAll(lease.Cause{Index: appliedIndex}, now)
@@ -112,8 +116,11 @@ func (replica *Replica) Restore(store kv.Reader, appliedIndex uint64) {
 // Suspend implements raftgroup.StateMachine.
 func (replica *Replica) Suspend() {
 	replica.mutex.Lock()
-	defer replica.mutex.Unlock()
+	replica.startFlush()
 	replica.state, replica.store = nil, nil
+	done := replica.flush.done
+	replica.mutex.Unlock()
+	<-done
 }
 
 // OnRoleChange implements raftgroup.StateMachine.
@@ -154,7 +161,7 @@ func (replica *Replica) run() {
 }
 
 func (replica *Replica) tick(tickCount int) {
-	const ticksPerPrune = 10
+	const ticksPerPrune, ticksPerRefresh = 10, 100
 	replica.mutex.Lock()
 	defer replica.mutex.Unlock()
 	if replica.state == nil {
@@ -178,6 +185,10 @@ func (replica *Replica) tick(tickCount int) {
 		replica.report.prune(now)
 		replica.relinquishExcessLeases(now)
 	}
+	if tickCount%ticksPerRefresh == 0 {
+		replica.refreshResidentRanges()
+	}
+	replica.flushIfDue(now)
 }
 
 // isServing reports whether clients should use this replica.

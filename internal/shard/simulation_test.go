@@ -77,6 +77,10 @@ type memoryBatch struct{ *kv.Memory }
 
 func (memoryBatch) Commit() {}
 
+func (batch memoryBatch) Defer() raftgroup.Checkpoint {
+	return func(write func(kv.Writer)) { write(batch.Memory) }
+}
+
 // runSimulation calls test once every region holds its lease. East leads, and owns everything.
 func runSimulation(t *testing.T, test func(t *testing.T, sim *simulation)) {
 	t.Parallel()
@@ -242,7 +246,9 @@ func (sim *simulation) electLeader(region volume.Region) {
 }
 
 func (sim *simulation) getNewestNode() *node {
-	return slices.MaxFunc(sim.nodes[:], func(left, right *node) int { return int(left.appliedIndex) - int(right.appliedIndex) })
+	newest := slices.MaxFunc(sim.nodes[:], func(left, right *node) int { return int(left.appliedIndex) - int(right.appliedIndex) })
+	newest.replica.Flush()
+	return newest
 }
 
 // installSnapshot replaces the state of region by the newest one, if that is ahead.

@@ -65,6 +65,11 @@ func Load(shard volume.ShardID, store kv.Reader) (*State, error) {
 	}, nil
 }
 
+// GetResidentPrefixes returns the key prefixes of the small tables whose records are short-lived or usually absent.
+func GetResidentPrefixes() [][]byte {
+	return append(namespace.GetResidentPrefixes(), []byte{resultPrefix}, []byte{kv.LockBase})
+}
+
 // IsFenced reports whether the shard refuses all further operations of session.
 func (state *State) IsFenced(session volume.SessionID) bool { return state.fenced.contains(session) }
 
