@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/kv"
+	"github.com/kivane/kivo/internal/namespace"
 	"github.com/kivane/kivo/internal/ownership"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/raftgroup"
@@ -20,6 +21,22 @@ type appliedEntry struct {
 	shardstate.Outcome
 	index, term uint64
 	now         time.Time
+	// predictedKeys caches getPredictedKeys.
+	predictedKeys []volume.Key
+}
+
+// getPredictedKeys returns the keys that the entry's namespace operation names. The caller must not modify them.
+func (entry *appliedEntry) getPredictedKeys(shard volume.ShardID) []volume.Key {
+	if entry.predictedKeys == nil {
+		entry.predictedKeys = namespace.PredictKeys(shard, entry.GetOperation().GetNamespace())
+	}
+	return entry.predictedKeys
+}
+
+// mayDecide reports whether the entry may have ended the intent or upload that blocks key. A nil entry stands for any.
+func (entry *appliedEntry) mayDecide(key volume.Key) bool {
+	return entry == nil || entry.GetCommand() != nil || entry.GetOperation().GetNamespace().GetResolution() != nil ||
+		volume.InodeID(entry.Operation.GetNamespace().GetInode()) == key.Inode
 }
 
 // Apply implements raftgroup.StateMachine.
@@ -45,15 +62,19 @@ func (replica *Replica) Apply(entries []raftgroup.Entry, batch raftgroup.Batch) 
 		replica.appliedIndex, replica.appliedTerm = entry.Index, entry.Term
 		if len(entry.Data) > 0 {
 			decoded := decodeEntry(entry)
-			replica.processOutcome(&appliedEntry{decoded, replica.state.Apply(replica.store, entry.Index, decoded), entry.Index, entry.Term, now})
+			applied := &appliedEntry{LogEntry: decoded, index: entry.Index, term: entry.Term, now: now}
+			applied.Outcome = replica.state.Apply(replica.store, entry.Index, decoded)
+			replica.processOutcome(applied)
+			// A key that is written continuously is readable only between two entries.
+			replica.resumeReads(applied, now)
 		}
-		// A key that is written continuously is readable only between two entries.
-		replica.resumeReads(now)
 	}
 	replica.flush.checkpoint, replica.flush.isIncomplete = batch.Defer(), false
-	replica.retryBlockedOperations(now)
+	replica.sendDueProgress(now)
+	replica.resumeReads(nil, now)
 	replica.finishReleased()
-	replica.flushProgress()
+	replica.retryBlockedOperations(now)
+	replica.admitWaiting(now)
 	replica.flushIfDue(now)
 }
 
@@ -74,6 +95,7 @@ func (replica *Replica) processOutcome(entry *appliedEntry) {
 	if len(entry.Changes) > 0 {
 		replica.countWrite(entry)
 	}
+	replica.observeApplied(entry)
 	replica.observeHandoff(entry)
 	replica.observeRegionLease(entry)
 	for _, notification := range entry.LockEvents {

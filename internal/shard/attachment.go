@@ -33,6 +33,8 @@ type Attachment struct {
 	requestCount int
 	heldSize     int
 	isDetached   bool
+	// waiting holds the calls that wait for admission to the log, in order.
+	waiting []waitingCall
 }
 
 // Attach connects a client to the replica.
@@ -64,15 +66,22 @@ func (attachment *Attachment) Detach(isReturned bool) {
 	replica.processFinishedRecalls()
 }
 
-// Acknowledge finishes the client's recalls with these IDs.
+// Acknowledge finishes the client's recalls with these IDs, without blocking. It keeps ids.
 func (attachment *Attachment) Acknowledge(ids []uint64) {
 	replica := attachment.replica
-	replica.mutex.Lock()
-	defer replica.mutex.Unlock()
-	for _, id := range ids {
-		replica.subleases.Acknowledge(attachment.holder, id)
+	if !replica.mutex.TryLock() {
+		replica.inbox.addAcknowledgement(acknowledgement{attachment, ids})
+		return
 	}
+	defer replica.mutex.Unlock()
+	attachment.finishRecalls(ids)
 	replica.processFinishedRecalls()
+}
+
+func (attachment *Attachment) finishRecalls(ids []uint64) {
+	for _, id := range ids {
+		attachment.replica.subleases.Acknowledge(attachment.holder, id)
+	}
 }
 
 // Renew extends the client's subleases. It returns nil if the client should not use this replica.
@@ -94,14 +103,31 @@ func (attachment *Attachment) Renew() *metapb.ShardLease {
 	return renewal
 }
 
-// Serve starts request. Its response is sent on the connection, now or later.
+// Serve starts request, after the client's earlier operations. Its response is sent on the connection, now or later.
+// It does not wait for the mutex, so a busy shard delays neither the stream's heartbeats nor its other shards.
 func (attachment *Attachment) Serve(request *metapb.Request) {
 	replica := attachment.replica
-	replica.mutex.Lock()
-	defer replica.mutex.Unlock()
+	current := &call{Request: request, attachment: attachment, startTime: time.Now(), heldSize: request.SizeVT()}
+	if replica.mutex.TryLock() {
+		defer replica.mutex.Unlock()
+		if !replica.inbox.hasCalls() {
+			replica.startCall(current, current.startTime)
+			return
+		}
+	}
+	if !replica.inbox.addCall(current) {
+		replica.Metrics.shedRequests.Inc()
+		current.send(&metapb.Response{Status: metapb.Status_STATUS_UNAVAILABLE})
+	}
+}
+
+func (replica *Replica) startCall(current *call, now time.Time) {
+	attachment, request := current.attachment, current.Request
+	if attachment.isDetached {
+		return
+	}
 	attachment.requestCount++
-	current := &call{Request: request, attachment: attachment, startTime: time.Now()}
-	current.hold(request.SizeVT())
+	attachment.heldSize += current.heldSize
 	switch err := validateRequest(replica.id, request); {
 	case err != nil:
 		current.respond(&metapb.Response{Status: metapb.Status_STATUS_INVALID, Message: err.Error()})
@@ -110,9 +136,9 @@ func (attachment *Attachment) Serve(request *metapb.Request) {
 	case replica.state.IsFenced(attachment.connection.GetSession()):
 		current.respond(&metapb.Response{Status: metapb.Status_STATUS_FENCED})
 	case request.GetOperation() != nil:
-		replica.startOperation(current)
+		replica.startOperation(current, now)
 	default:
-		replica.attemptRead(&read{call: current, arrivalFence: replica.fences.last}, current.startTime)
+		replica.attemptRead(&read{call: current, arrivalFence: replica.fences.last}, now)
 	}
 }
 
@@ -136,6 +162,10 @@ func (current *call) respond(response *metapb.Response) {
 	current.attachment.requestCount--
 	current.attachment.heldSize -= current.heldSize
 	current.attachment.replica.observeResponse(current, response)
+	current.send(response)
+}
+
+func (current *call) send(response *metapb.Response) {
 	response.Id = current.Id
 	current.attachment.connection.Send(&metapb.ServerMessage{Kind: &metapb.ServerMessage_Response{Response: response}})
 }
@@ -161,6 +191,8 @@ func (replica *Replica) expireSubleases(now time.Time) {
 // processFinishedRecalls leaves the progress and the waiters to the replica's
 // goroutine, so that the acknowledgements of many clients share one pass over them.
 func (replica *Replica) processFinishedRecalls() {
-	replica.release.isProgressAwaited = true
-	replica.inbox.wake()
+	replica.progress.isChanged = true
+	if len(replica.release.waiters) > 0 || replica.isProgressAwaited() {
+		replica.inbox.wake()
+	}
 }

@@ -3,14 +3,12 @@ package shard
 import (
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/kivane/kivo/internal/namespace"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/raftgroup"
 	"github.com/kivane/kivo/internal/volume"
-	"github.com/kivane/kivo/internal/wait"
 )
 
 // fence is an entry that this replica appended as leader and confirmed before it applied.
@@ -36,89 +34,58 @@ func (table *fenceTable) prune(appliedIndex, appliedTerm uint64) {
 	maps.DeleteFunc(table.byKey, func(_ volume.Key, entry fence) bool { return !entry.isOutstanding(appliedIndex, appliedTerm) })
 }
 
-// inbox receives from callers that must not wait for the replica's mutex.
-type inbox struct {
-	mutex    sync.Mutex
-	appended []raftgroup.Entry
-	progress [volume.RegionCount]*metapb.Progress
-	signal   chan struct{}
+// appendedEntry is an entry that this replica has appended as leader.
+type appendedEntry struct {
+	fence
+	*metapb.LogEntry
+	keys []volume.Key
 }
 
-func (box *inbox) update(change func()) {
-	box.mutex.Lock()
-	change()
-	box.mutex.Unlock()
-	box.wake()
+func (replica *Replica) decodeAppended(entries []raftgroup.Entry) []appendedEntry {
+	appended := make([]appendedEntry, len(entries))
+	for position, entry := range entries {
+		decoded := decodeEntry(entry)
+		appended[position] = appendedEntry{fence{entry.Index, entry.Term}, decoded, replica.getFencedKeys(decoded.GetOperation())}
+	}
+	return appended
 }
 
-func (box *inbox) wake() {
-	wait.Notify(box.signal)
-}
-
-// OnAppend implements raftgroup.AppendObserver.
-func (replica *Replica) OnAppend(entries []raftgroup.Entry) {
-	replica.inbox.update(func() { replica.inbox.appended = append(replica.inbox.appended, entries...) })
-}
-
-// ReceiveProgress accepts the progress of another region's replica, without blocking.
-func (replica *Replica) ReceiveProgress(progress *metapb.Progress) {
-	if progress.Region >= volume.RegionCount {
+func (replica *Replica) fenceEntry(entry appendedEntry, now time.Time) {
+	replica.fences.last = entry.fence
+	if entry.index <= replica.appliedIndex {
 		return
 	}
-	replica.inbox.update(func() {
-		if isNewer(progress, replica.inbox.progress[progress.Region]) {
-			replica.inbox.progress[progress.Region] = progress
-		}
-	})
+	for _, key := range entry.keys {
+		replica.fences.byKey[key] = entry.fence
+	}
+	if len(entry.keys) > 0 {
+		replica.subleases.Recall(entry.keys, newCause(entry.index, entry.GetOperation()), now)
+	}
+	replica.observeAppended(entry)
 }
 
-func (replica *Replica) processInbox() {
-	box := &replica.inbox
-	box.mutex.Lock()
-	appended, reports := box.appended, box.progress
-	box.appended, box.progress = nil, [volume.RegionCount]*metapb.Progress{}
-	box.mutex.Unlock()
-
-	operations, fencedKeys := make([]*metapb.Operation, len(appended)), make([][]volume.Key, len(appended))
-	for position, entry := range appended {
-		operations[position] = decodeEntry(entry).GetOperation()
-		fencedKeys[position] = replica.getFencedKeys(operations[position])
-	}
-
-	replica.mutex.Lock()
-	defer replica.mutex.Unlock()
-	now := time.Now()
-	for position, entry := range appended {
-		replica.fences.last = fence{entry.Index, entry.Term}
-		if keys := fencedKeys[position]; len(keys) > 0 && entry.Index > replica.appliedIndex {
-			for _, key := range keys {
-				replica.fences.byKey[key] = replica.fences.last
-			}
-			replica.subleases.Recall(keys, newCause(entry.Index, operations[position]), now)
-			replica.release.isProgressAwaited = true
-		}
-	}
-	for _, progress := range reports {
-		if progress != nil {
-			replica.mergeProgress(progress)
-		}
-	}
-	if replica.state != nil {
-		replica.flushProgress()
-		replica.finishReleased()
-	}
-}
-
-// getFencedKeys returns the keys that the leader fences for operation, which may be nil.
-// It depends on the operation alone, so every replica knows what an early confirmation covers.
-func (replica *Replica) getFencedKeys(operation *metapb.Operation) []volume.Key {
+// isFenceable reports whether the leader fences the keys that operation names. That
+// depends on the operation alone, so every replica knows what an early confirmation covers.
+func isFenceable(operation *metapb.Operation) bool {
 	change := operation.GetNamespace()
 	// A confirmation changes no key, and a batch is not worth the work on every replica.
-	if change == nil || change.GetConfirmUpload() != nil || change.GetBatch() != nil {
+	return change != nil && change.GetConfirmUpload() == nil && change.GetBatch() == nil
+}
+
+// isSubtreeKey selects the keys that are never fenced: a fence on a subtree would not stop reads of the keys below it.
+func isSubtreeKey(key volume.Key) bool { return key.Kind == volume.KindSubtree }
+
+// getFencedKeys returns the keys that the leader fences for operation, which may be nil.
+func (replica *Replica) getFencedKeys(operation *metapb.Operation) []volume.Key {
+	if !isFenceable(operation) {
 		return nil
 	}
-	// A fence on a subtree would not stop reads of the keys below it.
-	return slices.DeleteFunc(namespace.PredictKeys(replica.id, change), func(key volume.Key) bool { return key.Kind == volume.KindSubtree })
+	return slices.DeleteFunc(namespace.PredictKeys(replica.id, operation.GetNamespace()), isSubtreeKey)
+}
+
+// isFencedBy reports whether getFencedKeys contains key for the entry's operation.
+func (replica *Replica) isFencedBy(entry *appliedEntry, key volume.Key) bool {
+	return isFenceable(entry.GetOperation()) && !isSubtreeKey(key) && slices.Contains(entry.getPredictedKeys(replica.id), key)
 }
 
 // getFence returns the last entry that has fenced key and may still apply.

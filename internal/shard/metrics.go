@@ -11,6 +11,7 @@ import (
 type Metrics struct {
 	requestDurations map[string]prometheus.Observer
 	shedRequests     prometheus.Counter
+	delayedRequests  prometheus.Counter
 	orderedReads     prometheus.Counter
 	recallTimeouts   prometheus.Counter
 	takeovers        prometheus.Counter
@@ -31,6 +32,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 	metrics := &Metrics{
 		requestDurations: map[string]prometheus.Observer{},
 		shedRequests:     newCounter("kivo_shard_shed_requests_total", "Client requests refused because the replica was overloaded or not serving."),
+		delayedRequests:  newCounter("kivo_shard_delayed_requests_total", "Client requests that waited for admission to the log."),
 		orderedReads:     newCounter("kivo_shard_ordered_reads_total", "Reads that went through the log because the region did not hold their keys."),
 		recallTimeouts:   newCounter("kivo_shard_recall_timeouts_total", "Recalls that ended because the client's lease ran out."),
 		handoffs:         newCounter("kivo_shard_handoffs_total", "Changes of a subtree's owner that this node proposed."),

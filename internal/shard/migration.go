@@ -16,8 +16,8 @@ const (
 	sweepBatchSize = 1024
 	// sweepInterval is the time between sweeps when no parent has moved.
 	sweepInterval = 15 * time.Second
-	// maxMoveCount bounds the handoffs of one round.
-	maxMoveCount = 1024
+	// maxRoundHandoffCount bounds the handoffs of one round.
+	maxRoundHandoffCount = 1024
 	// exportPeriod is the time for which a subtree that left its parent's home still counts toward the parent, which may be about to follow.
 	exportPeriod = 10 * time.Second
 )
@@ -91,7 +91,7 @@ func (replica *Replica) planOwnership(hub volume.Region, now time.Time) map[volu
 	}
 	migration.traffic.Advance()
 	plan := migration.traffic.PlanMoves(replica.state.Records, hub)
-	for _, move := range plan.Moves[:min(len(plan.Moves), maxMoveCount)] {
+	for _, move := range plan.Moves[:min(len(plan.Moves), maxRoundHandoffCount)] {
 		replica.proposeHandoff(move, now)
 	}
 	for _, inode := range plan.Active {

@@ -60,7 +60,7 @@ func (replica *Replica) Execute(ctx context.Context, command *metapb.Command) (*
 // Barrier returns once the replica has applied every entry that was committed
 // before the call, and no client can read what those entries replaced.
 func (replica *Replica) Barrier(ctx context.Context) error {
-	_, err := replica.commit(ctx, &metapb.LogEntry{Kind: &metapb.LogEntry_Acquire{Acquire: &metapb.Acquire{}}}, func(entry *appliedEntry) (condition lease.Condition) {
+	_, err := replica.commit(ctx, &metapb.LogEntry{Kind: &metapb.LogEntry_Acquire{Acquire: &metapb.Acquire{IsBarrier: true}}}, func(entry *appliedEntry) (condition lease.Condition) {
 		condition.AddCumulative(entry.index)
 		return condition
 	})

@@ -21,13 +21,9 @@ type blockedOperation struct {
 	retryTime time.Time
 }
 
-func (replica *Replica) startOperation(current *call) {
-	if replica.proposals.isFull() {
-		current.respond(&metapb.Response{Status: metapb.Status_STATUS_UNAVAILABLE})
-		return
-	}
+func (replica *Replica) startOperation(current *call, now time.Time) {
 	current.GetOperation().Session = uint64(current.attachment.connection.GetSession())
-	replica.proposeOperation(current, current.startTime)
+	replica.admit(current, func(now time.Time) { replica.proposeOperation(current, now) }, now)
 }
 
 func (replica *Replica) proposeOperation(current *call, now time.Time) {
@@ -44,7 +40,7 @@ func (replica *Replica) completeOperation(current *call, entry *appliedEntry) {
 	case shardstate.Refused:
 		current.respond(&metapb.Response{Status: metapb.Status_STATUS_INVALID, Message: "the operation or its predecessor is below the session's floor"})
 	case shardstate.Blocked:
-		keys := slices.DeleteFunc(replica.getFencedKeys(current.GetOperation()), replica.isDecided)
+		keys := slices.DeleteFunc(replica.getFencedKeys(entry.GetOperation()), replica.isDecided)
 		replica.parked.operations = append(replica.parked.operations, blockedOperation{current, keys, entry.now.Add(blockedRetryInterval)})
 	case shardstate.Replayed:
 		// This replica no longer knows which keys the first execution changed.
@@ -56,7 +52,7 @@ func (replica *Replica) completeOperation(current *call, entry *appliedEntry) {
 		reply := replica.newAnswer(current, entry.now)
 		reply.response.Result, reply.condition = entry.Operation, replica.getEntryCondition(entry)
 		if change := entry.GetOperation().GetNamespace(); change != nil && change.GetConfirmUpload() == nil {
-			reply.addOperationDependencies(change)
+			reply.addOperationDependencies(entry, change)
 			reply.addOperationFacts(entry)
 		}
 		reply.send()
@@ -64,8 +60,8 @@ func (replica *Replica) completeOperation(current *call, entry *appliedEntry) {
 }
 
 // addOperationDependencies adds the earlier changes that the result reveals: those of every key that the operation read.
-func (reply *answer) addOperationDependencies(change *metapb.NamespaceOperation) {
-	for _, key := range namespace.PredictKeys(reply.replica.id, change) {
+func (reply *answer) addOperationDependencies(entry *appliedEntry, change *metapb.NamespaceOperation) {
+	for _, key := range entry.getPredictedKeys(reply.replica.id) {
 		reply.addDependencies(key)
 	}
 	// Removing a directory, or failing to, tells whether it is empty.

@@ -9,9 +9,8 @@ import (
 )
 
 const (
-	// maxPendingSize bounds the bytes of one replica's unapplied proposals. Client requests past it are shed.
-	maxPendingSize = 64 << 20
-	// maxPendingCount bounds their number, and with it the delay of a lease renewal behind them.
+	// maxPendingSize and maxPendingCount bound one replica's unapplied proposals. Optional work past them is skipped.
+	maxPendingSize  = 64 << 20
 	maxPendingCount = 8192
 	// resendTimeout is the time after which a proposal is resent although no later one has overtaken it.
 	resendTimeout = 3 * time.Second

@@ -126,12 +126,17 @@ func (attempt *readAttempt) readDirectory(request *metapb.ReadDirectory) syscall
 		attempt.require(volume.ListingKey(directory), !isBusy)
 		attempt.require(volume.InodeKey(directory), true)
 	}
+	isQueue := replica.advisor.IsQueue(directory)
+	// A queue with a backlog has old entries too, and each is about to be claimed.
+	isLeasingEntries := request.WithInodes && !isQueue
+	if attempt.isParked || (attempt.acquire != nil && !isLeasingEntries) {
+		return 0 // The page would be discarded.
+	}
 	attributes, isFound := namespace.GetAttributes(replica.store, directory)
 	attempt.addListingDependencies(directory)
 	if !isFound {
 		return syscall.ESTALE
 	}
-	isQueue := replica.advisor.IsQueue(directory)
 	if isQueue {
 		// The store would step over a tombstone for every job that has passed through.
 		replica.store.Retain(namespace.GetEntriesPrefix(directory))
@@ -155,8 +160,7 @@ func (attempt *readAttempt) readDirectory(request *metapb.ReadDirectory) syscall
 	for _, entry := range entries {
 		attempt.response.Names = append(attempt.response.Names, &metapb.NameFact{Directory: request.Directory, Entry: entry})
 	}
-	// A queue with a backlog has old entries too, and each is about to be claimed.
-	if request.WithInodes && !isQueue {
+	if isLeasingEntries {
 		attempt.leaseListedEntries(isBusy)
 	}
 	return 0

@@ -50,17 +50,9 @@ func (replica *Replica) attemptRead(current *read, now time.Time) {
 	current.awaitedFence, current.blockedKey = fence{}, volume.Key{}
 	attempt.response.Errno = uint32(attempt.execute())
 	switch {
-	case attempt.acquire != nil && replica.proposals.isFull():
-		current.respond(&metapb.Response{Status: metapb.Status_STATUS_UNAVAILABLE})
 	case attempt.acquire != nil:
-		replica.Metrics.orderedReads.Inc()
-		replica.propose(&metapb.LogEntry{Kind: &metapb.LogEntry_Acquire{Acquire: attempt.acquire}}, &proposal{
-			isAbandoned: current.attachment.isAbandoned,
-			onApplied: func(entry *appliedEntry) {
-				current.isOrdered = true
-				replica.attemptRead(current, entry.now)
-			},
-		}, now)
+		acquire := attempt.acquire
+		replica.admit(current.call, func(now time.Time) { replica.orderRead(current, acquire, now) }, now)
 	case attempt.isParked:
 		if current.freshIndex == 0 && current.awaitedFence.index == 0 {
 			current.freshIndex = replica.appliedIndex
@@ -71,14 +63,27 @@ func (replica *Replica) attemptRead(current *read, now time.Time) {
 	}
 }
 
-func (replica *Replica) resumeReads(now time.Time) {
+func (replica *Replica) orderRead(current *read, acquire *metapb.Acquire, now time.Time) {
+	replica.Metrics.orderedReads.Inc()
+	replica.propose(&metapb.LogEntry{Kind: &metapb.LogEntry_Acquire{Acquire: acquire}}, &proposal{
+		isAbandoned: current.attachment.isAbandoned,
+		onApplied: func(entry *appliedEntry) {
+			current.isOrdered = true
+			replica.attemptRead(current, entry.now)
+		},
+	}, now)
+}
+
+// resumeReads attempts the parked reads again that no longer have a reason to wait.
+// If last is not nil, it skips the blocked keys that this entry cannot have decided.
+func (replica *Replica) resumeReads(last *appliedEntry, now time.Time) {
 	var resumed []*read
 	replica.parked.reads = slices.DeleteFunc(replica.parked.reads, func(parked *read) bool {
 		if parked.attachment.isAbandoned() {
 			return true
 		}
 		if parked.awaitedFence.isOutstanding(replica.appliedIndex, replica.appliedTerm) ||
-			(parked.blockedKey.Inode != 0 && replica.isUndecided(parked, parked.blockedKey)) {
+			(parked.blockedKey.Inode != 0 && (!last.mayDecide(parked.blockedKey) || replica.isUndecided(parked, parked.blockedKey))) {
 			return false
 		}
 		resumed = append(resumed, parked)

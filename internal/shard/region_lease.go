@@ -141,10 +141,10 @@ func (replica *Replica) observeRegionLease(entry *appliedEntry) {
 	switch kind := entry.Kind.(type) {
 	case *metapb.LogEntry_Join:
 		replica.regionLease.renewalTimes[entry.Region] = entry.now
-		replica.release.isProgressAwaited = true
+		replica.progress.await(entry.index)
 	case *metapb.LogEntry_Renew:
 		replica.regionLease.renewalTimes[entry.Region] = entry.now
-		replica.mergeProgress(kind.Renew.Progress)
+		replica.mergeProgress(kind.Renew.Progress, entry.now)
 	case *metapb.LogEntry_Expire:
 		if volume.Region(kind.Expire.Region) == replica.Region {
 			replica.regionLease.end = time.Time{}

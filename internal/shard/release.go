@@ -5,7 +5,6 @@ import (
 
 	"github.com/kivane/kivo/internal/lease"
 	"github.com/kivane/kivo/internal/ownership"
-	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/shardstate"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -14,11 +13,6 @@ import (
 type releaseState struct {
 	tracker *lease.Tracker
 	waiters []*waiter
-	// peers holds the newest progress of each other region.
-	peers    [volume.RegionCount]*metapb.Progress
-	sequence uint64
-	// isProgressChanged means that the next tick sends the progress. isProgressAwaited means that it is sent at once.
-	isProgressChanged, isProgressAwaited bool
 	// While the recalls of a snapshot at restoredIndex are outstanding, only the entries up to heldIndex are confirmed.
 	restoredIndex, heldIndex uint64
 }
@@ -56,19 +50,15 @@ func getLossKey(loss shardstate.Loss) volume.Key {
 // trackChanges records the confirmations that the entry needs.
 func (replica *Replica) trackChanges(entry *appliedEntry) {
 	tracker := replica.release.tracker
-	var involved volume.RegionSet
 	for _, loss := range entry.Losses {
 		tracker.RecordIndirect(getLossKey(loss), loss.Regions, entry.index, 0)
-		involved |= loss.Regions
 	}
-	fencedKeys := replica.getFencedKeys(entry.GetOperation())
 	for _, change := range entry.Changes {
 		var fenceTerm uint64
-		if slices.Contains(fencedKeys, change.Key) {
+		if replica.isFencedBy(entry, change.Key) {
 			fenceTerm = entry.term
 		}
 		tracker.Record(change.Key, change.Holders, entry.index, fenceTerm)
-		involved |= change.Holders
 		switch change.Key.Kind {
 		case volume.KindName:
 			tracker.RecordIndirect(getAnyNameKey(change.Key.Inode), change.Holders, entry.index, fenceTerm)
@@ -79,8 +69,6 @@ func (replica *Replica) trackChanges(entry *appliedEntry) {
 		default:
 		}
 	}
-	replica.release.isProgressChanged = true
-	replica.release.isProgressAwaited = replica.release.isProgressAwaited || involved.Has(replica.Region)
 }
 
 // collectDependencies adds to condition the unreleased changes that key depends on. chain is that of key.Inode.
@@ -120,7 +108,7 @@ func (replica *Replica) isMet(requirement lease.Requirement, exemption lease.Exe
 	case requirement.Region == replica.Region:
 		return replica.holdsGeneration() && replica.getConfirmedIndex() >= requirement.Index && !replica.subleases.IsBlocking(requirement, exemption)
 	default:
-		progress := replica.release.peers[requirement.Region]
+		progress := replica.progress.peers[requirement.Region]
 		return progress.GetGeneration() == regionLease.Generation && requirement.IsMetBy(progress)
 	}
 }
@@ -157,44 +145,4 @@ func (replica *Replica) getConfirmedIndex() uint64 {
 		return replica.release.heldIndex
 	}
 	return replica.appliedIndex
-}
-
-func (replica *Replica) getProgress() *metapb.Progress {
-	replica.release.sequence++
-	return &metapb.Progress{
-		Shard:          uint32(replica.id),
-		Region:         uint32(replica.Region),
-		Generation:     replica.state.Regions.Get(replica.Region).Generation,
-		Sequence:       replica.release.sequence,
-		AppliedIndex:   replica.getConfirmedIndex(),
-		FencedTerm:     replica.fences.last.term,
-		FencedIndex:    replica.fences.last.index,
-		BlockedIndexes: replica.subleases.GetBlockedIndexes(),
-	}
-}
-
-func (replica *Replica) flushProgress() {
-	if replica.release.isProgressAwaited {
-		replica.sendProgress()
-	}
-}
-
-func (replica *Replica) sendProgress() {
-	replica.release.isProgressChanged, replica.release.isProgressAwaited = false, false
-	if replica.holdsGeneration() {
-		replica.SendProgress(replica.getProgress())
-	}
-}
-
-func (replica *Replica) mergeProgress(progress *metapb.Progress) {
-	if known := replica.release.peers[progress.Region]; isNewer(progress, known) {
-		replica.release.peers[progress.Region] = progress
-	}
-}
-
-func isNewer(progress, known *metapb.Progress) bool {
-	if progress.Generation != known.GetGeneration() {
-		return progress.Generation > known.GetGeneration()
-	}
-	return progress.Sequence > known.GetSequence()
 }

@@ -58,7 +58,9 @@ type Replica struct {
 
 	proposals   proposalTable
 	regionLease regionLease
+	admission   admissionState
 	release     releaseState
+	progress    progressState
 	fences      fenceTable
 	parked      parkedRequests
 	subleases   *lease.Subleases
@@ -173,11 +175,11 @@ func (replica *Replica) tick(tickCount int) {
 	replica.expirePeers(now)
 	replica.resendLostProposals(now)
 	replica.retryBlockedOperations(now)
-	replica.resumeReads(now)
+	replica.resumeReads(nil, now)
 	replica.finishReleased()
-	if replica.release.isProgressChanged {
-		replica.sendProgress()
-	}
+	replica.sendDueProgress(now)
+	replica.observePeerLag(now)
+	replica.admitWaiting(now)
 	replica.release.tracker.Prune(func(requirement lease.Requirement) bool { return replica.isMet(requirement, lease.Exemption{}) })
 	replica.fences.prune(replica.appliedIndex, replica.appliedTerm)
 	if tickCount%ticksPerPrune == 0 {

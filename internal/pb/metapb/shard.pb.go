@@ -566,7 +566,9 @@ type Acquire struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Keys  []*Key                 `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	// If this name is present, it and its inode are leased.
-	IfPresent     *Lookup `protobuf:"bytes,2,opt,name=if_present,json=ifPresent,proto3" json:"if_present,omitempty"`
+	IfPresent *Lookup `protobuf:"bytes,2,opt,name=if_present,json=ifPresent,proto3" json:"if_present,omitempty"`
+	// The proposer waits for every region's confirmation of this entry.
+	IsBarrier     bool `protobuf:"varint,3,opt,name=is_barrier,json=isBarrier,proto3" json:"is_barrier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -613,6 +615,13 @@ func (x *Acquire) GetIfPresent() *Lookup {
 		return x.IfPresent
 	}
 	return nil
+}
+
+func (x *Acquire) GetIsBarrier() bool {
+	if x != nil {
+		return x.IsBarrier
+	}
+	return false
 }
 
 // Relinquish ends leases of the proposer's region.
@@ -2026,11 +2035,13 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\"T\n" +
 	"\x0eExecuteRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12,\n" +
-	"\acommand\x18\x02 \x01(\v2\x12.kivo.meta.CommandR\acommand\"_\n" +
+	"\acommand\x18\x02 \x01(\v2\x12.kivo.meta.CommandR\acommand\"~\n" +
 	"\aAcquire\x12\"\n" +
 	"\x04keys\x18\x01 \x03(\v2\x0e.kivo.meta.KeyR\x04keys\x120\n" +
 	"\n" +
-	"if_present\x18\x02 \x01(\v2\x11.kivo.meta.LookupR\tifPresent\"0\n" +
+	"if_present\x18\x02 \x01(\v2\x11.kivo.meta.LookupR\tifPresent\x12\x1d\n" +
+	"\n" +
+	"is_barrier\x18\x03 \x01(\bR\tisBarrier\"0\n" +
 	"\n" +
 	"Relinquish\x12\"\n" +
 	"\x04keys\x18\x01 \x03(\v2\x0e.kivo.meta.KeyR\x04keys\"&\n" +

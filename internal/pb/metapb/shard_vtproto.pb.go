@@ -234,6 +234,7 @@ func (m *Acquire) CloneVT() *Acquire {
 	}
 	r := new(Acquire)
 	r.IfPresent = m.IfPresent.CloneVT()
+	r.IsBarrier = m.IsBarrier
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([]*Key, len(rhs))
 		for k, v := range rhs {
@@ -1309,6 +1310,16 @@ func (m *Acquire) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsBarrier {
+		i--
+		if m.IsBarrier {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.IfPresent != nil {
 		size, err := m.IfPresent.MarshalToSizedBufferVT(dAtA[:i])
@@ -2826,6 +2837,9 @@ func (m *Acquire) SizeVT() (n int) {
 	if m.IfPresent != nil {
 		l = m.IfPresent.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsBarrier {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4424,6 +4438,26 @@ func (m *Acquire) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBarrier", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBarrier = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
