@@ -63,7 +63,8 @@ func (table *Subleases) Recall(keys []volume.Key, cause Cause, now time.Time) {
 		for _, recall := range table.recallsByKey[key] {
 			table.block(cause, recall)
 		}
-		for holder := range table.byKey[key].holders {
+		for _, id := range table.keys.getHolders(key) {
+			holder := table.holders[id]
 			if keysByHolder == nil {
 				keysByHolder = map[*Holder][]volume.Key{}
 			}
@@ -79,7 +80,7 @@ func (table *Subleases) Recall(keys []volume.Key, cause Cause, now time.Time) {
 
 // RecallAll invalidates every sublease on behalf of cause.
 func (table *Subleases) RecallAll(cause Cause, now time.Time) {
-	table.Recall(slices.AppendSeq(slices.Collect(maps.Keys(table.byKey)), maps.Keys(table.recallsByKey)), cause, now)
+	table.Recall(slices.AppendSeq(slices.Collect(maps.Keys(table.keys.byKey)), maps.Keys(table.recallsByKey)), cause, now)
 }
 
 // FindRecalledKeys returns the keys with an outstanding recall that satisfy isMatch.
@@ -98,7 +99,7 @@ func (table *Subleases) Acknowledge(holder *Holder, id uint64) {
 // owe an acknowledgement or are disconnected. It returns the recalls that timed out.
 func (table *Subleases) Expire(now time.Time) []*Recall {
 	var timedOut []*Recall
-	for holder := range table.holders {
+	for _, holder := range table.holders {
 		if (holder.isDisconnected || len(holder.recalls) > 0) && holder.isExpired(now) {
 			timedOut = slices.AppendSeq(timedOut, maps.Values(holder.recalls))
 			table.reset(holder)
@@ -129,7 +130,7 @@ func (table *Subleases) IsBlocking(requirement Requirement, exemption Exemption)
 // GetRecalls returns the outstanding recalls.
 func (table *Subleases) GetRecalls() []*Recall {
 	var recalls []*Recall
-	for holder := range table.holders {
+	for _, holder := range table.holders {
 		recalls = slices.AppendSeq(recalls, maps.Values(holder.recalls))
 	}
 	return recalls
@@ -149,8 +150,8 @@ func (table *Subleases) startRecall(holder *Holder, keys []volume.Key, cause Cau
 		recall.OwnSequence = cause.Sequence
 	}
 	for _, key := range keys {
-		if holder.keys[key] != 0 {
-			table.remove(holder, key)
+		if index := table.keys.byKey[key]; holder.grants[index] != 0 {
+			table.remove(holder, index)
 			table.recallsByKey[key] = append(table.recallsByKey[key], recall)
 			recall.Keys = append(recall.Keys, key)
 		}

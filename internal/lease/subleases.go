@@ -1,7 +1,7 @@
 package lease
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,8 +14,9 @@ const (
 	ClientTerm = volume.LeaseTerm - 2*volume.LeaseMargin
 	// MaxHolderKeyCount bounds the subleases of one client in one shard.
 	MaxHolderKeyCount = 32 << 10
-	// MaxSubleaseCount bounds the subleases of all clients in one shard.
-	MaxSubleaseCount = 512 << 10
+	// MaxSubleaseCount bounds the subleases of all clients in one shard, and MaxKeyCount their distinct keys.
+	MaxSubleaseCount = 4 << 20
+	MaxKeyCount      = 128 << 10
 	// maxHolderRecallCount is the number of unacknowledged recalls at which a client is granted nothing.
 	maxHolderRecallCount = 4096
 	evictionBatchSize    = 256
@@ -33,11 +34,13 @@ type Client interface {
 // Holder is one client's subleases in one shard.
 type Holder struct {
 	client Client
+	id     holderID
 	// epoch changes whenever the subleases are dropped without the client's acknowledgement.
 	epoch uint64
 	// expiry is no earlier than the end of any lease that the client was given.
-	expiry  time.Time
-	keys    map[volume.Key]GrantID
+	expiry time.Time
+	// grants contains no pointers, so the collector skips the millions that many clients of one tree hold.
+	grants  map[slotIndex]GrantID
 	recalls map[uint64]*Recall
 	// isDisconnected means that no acknowledgement or renewal can arrive any more.
 	isDisconnected bool
@@ -49,23 +52,17 @@ func (holder *Holder) GetEpoch() uint64 { return holder.epoch }
 // GrantID distinguishes a sublease from an earlier, recalled one of the same key. 0 is no sublease.
 type GrantID uint64
 
-// GetGrant returns the holder's current sublease of key.
-func (holder *Holder) GetGrant(key volume.Key) GrantID { return holder.keys[key] }
-
-// sublease is the holders of one key, and the directory that the key was found under.
-type sublease struct {
-	scope   volume.InodeID
-	holders map[*Holder]struct{}
-}
+// holderID names a Holder. It is not reused while the holder exists.
+type holderID uint32
 
 // Subleases is the table of what one replica has leased to its clients. It is
 // not replicated: it ends with the replica's generation.
 type Subleases struct {
-	holders   map[*Holder]struct{}
-	byKey     map[volume.Key]sublease
-	byScope   map[volume.InodeID]map[volume.Key]struct{}
-	count     int
-	lastGrant GrantID
+	holders    map[holderID]*Holder
+	lastHolder holderID
+	keys       keyTable
+	count      int
+	lastGrant  GrantID
 	// recallsByKey and recallsByIndex contain the outstanding recalls.
 	recallsByKey   map[volume.Key][]*Recall
 	recallsByIndex map[uint64][]*Recall
@@ -74,9 +71,8 @@ type Subleases struct {
 // NewSubleases returns an empty table.
 func NewSubleases() *Subleases {
 	return &Subleases{
-		holders:        map[*Holder]struct{}{},
-		byKey:          map[volume.Key]sublease{},
-		byScope:        map[volume.InodeID]map[volume.Key]struct{}{},
+		holders:        map[holderID]*Holder{},
+		keys:           newKeyTable(),
 		recallsByKey:   map[volume.Key][]*Recall{},
 		recallsByIndex: map[uint64][]*Recall{},
 	}
@@ -86,12 +82,20 @@ func NewSubleases() *Subleases {
 func (table *Subleases) Count() int { return table.count }
 
 // IsLeased reports whether any client has a sublease of key.
-func (table *Subleases) IsLeased(key volume.Key) bool { return table.byKey[key].holders != nil }
+func (table *Subleases) IsLeased(key volume.Key) bool { return table.keys.byKey[key] != 0 }
+
+// GetGrant returns the current sublease of key that holder has.
+func (table *Subleases) GetGrant(holder *Holder, key volume.Key) GrantID {
+	return holder.grants[table.keys.byKey[key]]
+}
 
 // Connect adds a holder with no subleases.
 func (table *Subleases) Connect(client Client) *Holder {
-	holder := &Holder{client: client, epoch: client.NextID(), keys: map[volume.Key]GrantID{}, recalls: map[uint64]*Recall{}}
-	table.holders[holder] = struct{}{}
+	for table.lastHolder++; table.holders[table.lastHolder] != nil; {
+		table.lastHolder++
+	}
+	holder := &Holder{client: client, id: table.lastHolder, epoch: client.NextID(), grants: map[slotIndex]GrantID{}, recalls: map[uint64]*Recall{}}
+	table.holders[holder.id] = holder
 	return holder
 }
 
@@ -129,35 +133,24 @@ func (table *Subleases) Grant(holder *Holder, key volume.Key, scope volume.Inode
 	if holder.isDisconnected || len(holder.recalls) >= maxHolderRecallCount {
 		return 0
 	}
-	if grant := holder.keys[key]; grant != 0 {
+	if grant := table.GetGrant(holder, key); grant != 0 {
 		return grant
 	}
-	if len(holder.keys) >= MaxHolderKeyCount {
+	if len(holder.grants) >= MaxHolderKeyCount {
 		table.evict(holder, now)
-	} else if table.count >= MaxSubleaseCount {
-		table.evict(slices.MaxFunc(slices.Collect(maps.Keys(table.holders)),
-			func(left, right *Holder) int { return len(left.keys) - len(right.keys) }), now)
+	} else if table.count >= MaxSubleaseCount || len(table.keys.byKey) >= MaxKeyCount {
+		table.evict(table.holders[table.keys.sampleHolder()], now)
 	}
-	entry, isFound := table.byKey[key]
-	if !isFound {
-		entry = sublease{scope: scope, holders: map[*Holder]struct{}{}}
-		table.byKey[key] = entry
-		if table.byScope[scope] == nil {
-			table.byScope[scope] = map[volume.Key]struct{}{}
-		}
-		table.byScope[scope][key] = struct{}{}
-	}
-	entry.holders[holder] = struct{}{}
 	table.count++
 	table.lastGrant++
-	holder.keys[key] = table.lastGrant
+	holder.grants[table.keys.addHolder(key, scope, holder.id)] = table.lastGrant
 	return table.lastGrant
 }
 
 // IsQuiescent reports whether the lease of every client has run out.
 func (table *Subleases) IsQuiescent(now time.Time) bool {
-	for holder := range table.holders {
-		if len(holder.keys)+len(holder.recalls) > 0 && !holder.isExpired(now) {
+	for _, holder := range table.holders {
+		if len(holder.grants)+len(holder.recalls) > 0 && !holder.isExpired(now) {
 			return false
 		}
 	}
@@ -166,7 +159,7 @@ func (table *Subleases) IsQuiescent(now time.Time) bool {
 
 // Reset drops all subleases. The region lease that bounded them must have ended.
 func (table *Subleases) Reset() {
-	for holder := range table.holders {
+	for _, holder := range table.holders {
 		table.reset(holder)
 	}
 }
@@ -174,7 +167,7 @@ func (table *Subleases) Reset() {
 // FindKeys returns the subleased keys that satisfy isMatch, in the scopes that satisfy isScopeMatch.
 func (table *Subleases) FindKeys(isScopeMatch func(volume.InodeID) bool, isMatch func(volume.Key) bool) []volume.Key {
 	var keys []volume.Key
-	for scope := range table.byScope {
+	for scope := range table.keys.byScope {
 		if isScopeMatch(scope) {
 			keys = append(keys, table.FindKeysInScope(scope, isMatch)...)
 		}
@@ -185,8 +178,8 @@ func (table *Subleases) FindKeys(isScopeMatch func(volume.InodeID) bool, isMatch
 // FindKeysInScope returns the subleased keys of scope that satisfy isMatch.
 func (table *Subleases) FindKeysInScope(scope volume.InodeID, isMatch func(volume.Key) bool) []volume.Key {
 	var keys []volume.Key
-	for key := range table.byScope[scope] {
-		if isMatch(key) {
+	for index := range table.keys.byScope[scope] {
+		if key := table.keys.slots[index].key; isMatch(key) {
 			keys = append(keys, key)
 		}
 	}
@@ -194,45 +187,47 @@ func (table *Subleases) FindKeysInScope(scope volume.InodeID, isMatch func(volum
 }
 
 // evict recalls the older half of a sample, so that a long listing keeps the subleases that it is about to use.
+// Keys that other clients hold too go last: they are likely to be used again, and evicting them frees no key.
 func (table *Subleases) evict(holder *Holder, now time.Time) {
-	keys := make([]volume.Key, 0, 2*evictionBatchSize)
-	grants := make([]GrantID, 0, cap(keys))
-	for key, grant := range holder.keys {
-		if keys, grants = append(keys, key), append(grants, grant); len(keys) == cap(keys) {
+	var exclusive, shared []slotIndex
+	for index := range holder.grants {
+		if len(table.keys.slots[index].holders) == 1 {
+			exclusive = append(exclusive, index)
+		} else {
+			shared = append(shared, index)
+		}
+		if len(exclusive) == 2*evictionBatchSize || len(shared) == 8*evictionBatchSize {
 			break
 		}
 	}
-	slices.Sort(grants)
-	lastEvicted := grants[min(len(grants), evictionBatchSize)-1]
-	keys = slices.DeleteFunc(keys, func(key volume.Key) bool { return holder.keys[key] > lastEvicted })
+	sample := exclusive
+	if len(exclusive) < evictionBatchSize/8 {
+		sample = append(shared[:min(len(shared), 2*evictionBatchSize)], exclusive...)
+	}
+	slices.SortFunc(sample, func(left, right slotIndex) int { return cmp.Compare(holder.grants[left], holder.grants[right]) })
+	keys := make([]volume.Key, (len(sample)+1)/2)
+	for position := range keys {
+		keys[position] = table.keys.slots[sample[position]].key
+	}
 	table.startRecall(holder, keys, Cause{}, now)
 }
 
-func (table *Subleases) remove(holder *Holder, key volume.Key) {
-	entry := table.byKey[key]
-	delete(entry.holders, holder)
-	delete(holder.keys, key)
+func (table *Subleases) remove(holder *Holder, index slotIndex) {
+	delete(holder.grants, index)
+	table.keys.removeHolder(index, holder.id)
 	table.count--
-	if len(entry.holders) > 0 {
-		return
-	}
-	delete(table.byKey, key)
-	delete(table.byScope[entry.scope], key)
-	if len(table.byScope[entry.scope]) == 0 {
-		delete(table.byScope, entry.scope)
-	}
 }
 
 // reset drops everything that holder has. The client must be unable to use any of it.
 func (table *Subleases) reset(holder *Holder) {
-	for key := range holder.keys {
-		table.remove(holder, key)
+	for index := range holder.grants {
+		table.remove(holder, index)
 	}
 	for _, recall := range holder.recalls {
 		table.finishRecall(recall)
 	}
 	holder.epoch = holder.client.NextID()
 	if holder.isDisconnected {
-		delete(table.holders, holder)
+		delete(table.holders, holder.id)
 	}
 }

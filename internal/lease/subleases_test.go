@@ -146,7 +146,7 @@ func (model *subleaseModel) requireEqualState() {
 	for _, client := range model.clients {
 		count += len(client.keys)
 		for key := range client.keys {
-			require.NotZero(model.t, client.holder.GetGrant(key))
+			require.NotZero(model.t, model.table.GetGrant(client.holder, key))
 			if key.Inode == 1 {
 				keysInScope[key] = true
 			}
@@ -221,6 +221,29 @@ func TestSubleasesOfAllClientsAreBounded(t *testing.T) {
 			table.Grant(client.holder, volume.InodeKey(inode), 1, startTime)
 		}
 		require.LessOrEqual(t, table.Count(), lease.MaxSubleaseCount)
+	}
+}
+
+func TestEvictionForTheKeyLimitSparesSharedKeys(t *testing.T) {
+	const clientCount, sharedCount = 8, 1000
+	table := lease.NewSubleases()
+	var holders []*lease.Holder
+	for session := range volume.SessionID(clientCount) {
+		client := connectClient(table, session+1)
+		client.renewLease(table, startTime.Add(volume.LeaseTerm), startTime)
+		holders = append(holders, client.holder)
+		for inode := range volume.InodeID(sharedCount) {
+			table.Grant(client.holder, volume.InodeKey(inode), 1, startTime)
+		}
+	}
+	for number := range 2 * lease.MaxKeyCount {
+		require.NotZero(t, table.Grant(holders[number%clientCount], volume.InodeKey(volume.InodeID(sharedCount+number)), 2, startTime))
+	}
+	require.LessOrEqual(t, table.Count(), lease.MaxKeyCount+(clientCount-1)*sharedCount)
+	for _, holder := range holders {
+		for inode := range volume.InodeID(sharedCount) {
+			require.NotZero(t, table.GetGrant(holder, volume.InodeKey(inode)))
+		}
 	}
 }
 

@@ -120,7 +120,7 @@ func (reply *answer) send() {
 	replica.awaitRelease(reply.condition, reply.call, func() {
 		for _, offered := range reply.offers {
 			// The invalidation of a recalled sublease is already on the stream, ahead of this response.
-			if offered.grant == 0 || holder.GetGrant(offered.key) != offered.grant {
+			if offered.grant == 0 || replica.subleases.GetGrant(holder, offered.key) != offered.grant {
 				*offered.isLeased = false
 			}
 		}

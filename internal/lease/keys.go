@@ -1,0 +1,84 @@
+package lease
+
+import (
+	"slices"
+
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// slotIndex names a subleased key until its last holder is removed. 0 is no key.
+type slotIndex uint32
+
+// slot is the holders of one key, and the directory that the key was found under.
+type slot struct {
+	key     volume.Key
+	scope   volume.InodeID
+	holders []holderID
+}
+
+// keyTable stores each subleased key once, however many clients hold it.
+type keyTable struct {
+	slots       []slot
+	freeIndexes []slotIndex
+	byKey       map[volume.Key]slotIndex
+	byScope     map[volume.InodeID]map[slotIndex]struct{}
+	lastSampled int
+}
+
+func newKeyTable() keyTable {
+	return keyTable{slots: make([]slot, 1), byKey: map[volume.Key]slotIndex{}, byScope: map[volume.InodeID]map[slotIndex]struct{}{}}
+}
+
+func (table *keyTable) getHolders(key volume.Key) []holderID {
+	return table.slots[table.byKey[key]].holders
+}
+
+// addHolder adds a holder that key does not have yet.
+func (table *keyTable) addHolder(key volume.Key, scope volume.InodeID, holder holderID) slotIndex {
+	index := table.byKey[key]
+	if index == 0 {
+		index = table.allocateSlot()
+		table.slots[index], table.byKey[key] = slot{key: key, scope: scope}, index
+		if table.byScope[scope] == nil {
+			table.byScope[scope] = map[slotIndex]struct{}{}
+		}
+		table.byScope[scope][index] = struct{}{}
+	}
+	table.slots[index].holders = append(table.slots[index].holders, holder)
+	return index
+}
+
+func (table *keyTable) allocateSlot() (index slotIndex) {
+	if last := len(table.freeIndexes) - 1; last >= 0 {
+		index, table.freeIndexes = table.freeIndexes[last], table.freeIndexes[:last]
+		return index
+	}
+	table.slots = append(table.slots, slot{})
+	return slotIndex(len(table.slots) - 1)
+}
+
+func (table *keyTable) removeHolder(index slotIndex, holder holderID) {
+	entry := &table.slots[index]
+	last := len(entry.holders) - 1
+	entry.holders[slices.Index(entry.holders, holder)] = entry.holders[last]
+	if entry.holders = entry.holders[:last]; last > 0 {
+		return
+	}
+	delete(table.byKey, entry.key)
+	if delete(table.byScope[entry.scope], index); len(table.byScope[entry.scope]) == 0 {
+		delete(table.byScope, entry.scope)
+	}
+	*entry, table.freeIndexes = slot{}, append(table.freeIndexes, index)
+}
+
+// sampleHolder returns a holder of some key, so holders are chosen in proportion to their keys. The table must not be empty.
+func (table *keyTable) sampleHolder() holderID {
+	// A stride that is prime and above the number of slots visits every one, and skips the neighbours that one listing filled.
+	const stride = 2654435761
+	for {
+		table.lastSampled = (table.lastSampled + stride) % len(table.slots)
+		if holders := table.slots[table.lastSampled].holders; len(holders) > 0 {
+			return holders[table.lastSampled%len(holders)]
+		}
+	}
+}
