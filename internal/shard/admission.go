@@ -85,10 +85,11 @@ func (replica *Replica) admitWaiting(now time.Time) {
 	}
 }
 
-// observePeerLag runs once per tick. Two replicas commit without the third, so only this keeps a slower one within its lease.
-func (replica *Replica) observePeerLag(now time.Time) {
+// observeLag runs once per tick. Two replicas commit without the third, so only this keeps a slower one within its lease.
+func (replica *Replica) observeLag(now time.Time) {
 	admission := &replica.admission
-	admission.isThrottled = false
+	// The replica's own renewal shows its own lag.
+	admission.isThrottled = replica.regionLease.isProposing && now.Sub(replica.regionLease.lastSendTime) > lagTickCount*tickInterval
 	for region := range replica.state.Regions.GetActive().Without(replica.Region).All() {
 		isAdvancing := now.Sub(replica.progress.advanceTimes[region]) < peerSilenceTimeout
 		if isAdvancing && replica.progress.peers[region].GetAppliedIndex() < admission.appliedIndexes[0] {

@@ -178,7 +178,7 @@ func (replica *Replica) tick(tickCount int) {
 	replica.resumeReads(nil, now)
 	replica.finishReleased()
 	replica.sendDueProgress(now)
-	replica.observePeerLag(now)
+	replica.observeLag(now)
 	replica.admitWaiting(now)
 	replica.release.tracker.Prune(func(requirement lease.Requirement) bool { return replica.isMet(requirement, lease.Exemption{}) })
 	replica.fences.prune(replica.appliedIndex, replica.appliedTerm)

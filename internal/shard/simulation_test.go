@@ -71,6 +71,8 @@ type node struct {
 	appliedIndex uint64
 	// isApplyPaused keeps the replica from learning of commits. isIsolated also drops all its messages.
 	isApplyPaused, isIsolated bool
+	// maxBatchCount, if not 0, limits the entries that the replica applies in one step.
+	maxBatchCount int
 }
 
 type memoryBatch struct{ *kv.Memory }
@@ -163,7 +165,9 @@ func (member *node) applyCommitted() {
 		if member.isApplyPaused || member.isIsolated || time.Since(record.appendTime) < delay {
 			break
 		}
-		entries = append(entries, record.Entry)
+		if entries = append(entries, record.Entry); len(entries) == member.maxBatchCount {
+			break
+		}
 	}
 	if len(entries) > 0 {
 		member.appliedIndex += uint64(len(entries))

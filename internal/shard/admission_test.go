@@ -1,0 +1,76 @@
+package shard_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kivane/kivo/internal/kv"
+	"github.com/kivane/kivo/internal/pb/metapb"
+)
+
+// startAppends starts count appends whose responses carry no facts for the checker to compare.
+func (client *modelClient) startAppends(inode uint64, count int) (calls []*call) {
+	for range count {
+		calls = append(calls, client.startRequest(newBatch(newAppend(inode))))
+	}
+	return calls
+}
+
+// awaitIndexes returns the log index at which each operation applied.
+func (sim *simulation) awaitIndexes(calls []*call) (indexes []uint64) {
+	for _, current := range calls {
+		require.Equal(sim.t, metapb.Status_STATUS_OK, sim.awaitResponse(current).Status)
+		indexes = append(indexes, current.response.Result.Index)
+	}
+	return indexes
+}
+
+func isExpiry(entry *metapb.LogEntry) bool { return entry.GetExpire() != nil }
+
+func TestBurstIsQueuedInOrderAndDelaysNoOtherClient(t *testing.T) {
+	runSimulation(t, func(t *testing.T, sim *simulation) {
+		const burstCount = 8000
+		bulk, other := sim.connectClient(west), sim.connectClient(west)
+		file := bulk.createFile(root, "a")
+		entryCount := sim.countEntries(isOperation)
+		burst := bulk.startAppends(file, burstCount)
+		single := other.startAppends(file, 1)[0]
+		require.Equal(t, metapb.Status_STATUS_OK, sim.awaitResponse(single).Status)
+
+		indexes := sim.awaitIndexes(burst)
+		require.True(t, slices.IsSorted(indexes))
+		require.Less(t, single.response.Result.Index, indexes[burstCount/2])
+		require.Equal(t, entryCount+burstCount+1, sim.countEntries(isOperation), "no operation is proposed twice")
+	})
+}
+
+func TestSlowReplicaKeepsItsLeaseUnderOverload(t *testing.T) {
+	runSimulation(t, func(t *testing.T, sim *simulation) {
+		writer := sim.connectClient(west)
+		file := writer.createFile(root, "a")
+		// Europe applies 1,000 entries per second, and is offered 3,200.
+		sim.update(func() { sim.nodes[europe].maxBatchCount = 5 })
+		var calls []*call
+		for range 8 * time.Second / stepInterval {
+			calls = append(calls, writer.startAppends(file, 16)...)
+			sim.runStep()
+		}
+		completed := slices.DeleteFunc(calls, func(current *call) bool { return current.response.GetResult() == nil })
+		require.Greater(t, len(completed), 7000, "goodput holds")
+		require.Zero(t, sim.countEntries(isExpiry))
+	})
+}
+
+func TestRequestsDoNotWaitForABusyReplica(t *testing.T) {
+	runSimulation(t, func(t *testing.T, sim *simulation) {
+		client := sim.connectClient(east)
+		file := client.createFile(root, "a")
+		var calls []*call
+		require.NoError(t, sim.nodes[east].replica.View(func(kv.Reader) { calls = client.startAppends(file, 100) }))
+		calls = append(calls, client.startAppends(file, 100)...)
+		require.True(t, slices.IsSorted(sim.awaitIndexes(calls)))
+	})
+}
