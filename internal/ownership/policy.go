@@ -46,7 +46,7 @@ func (traffic *Traffic) PlanMoves(records *Records, hub volume.Region) *Plan {
 		children: map[volume.InodeID][]*node{}, split: map[volume.InodeID][]*node{},
 	}
 	var roots []*node
-	for inode, current := range traffic.nodes {
+	for inode, current := range traffic.candidates {
 		hasRecord := records.Get(inode) != nil
 		if hasRecord {
 			plan.addSplit(current)

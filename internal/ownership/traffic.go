@@ -73,12 +73,19 @@ type node struct {
 // Unlike a decaying average, a window forgets thousands of writes as fast as a few.
 type Traffic struct {
 	nodes map[volume.InodeID]*node
+	// candidates holds the nodes that the policy examines. Most nodes are files with
+	// a write or two, and visiting them all would stop the shard for milliseconds.
+	candidates map[volume.InodeID]*node
+	// written lists the nodes with a sample in each remembered bucket, at the bucket's number modulo its length.
+	written [historyLength + 1][]*node
 	// bucket is the number of the bucket that is being filled.
 	bucket int64
 }
 
 // NewTraffic returns counts with no writes.
-func NewTraffic() *Traffic { return &Traffic{nodes: map[volume.InodeID]*node{}} }
+func NewTraffic() *Traffic {
+	return &Traffic{nodes: map[volume.InodeID]*node{}, candidates: map[volume.InodeID]*node{}}
+}
 
 // Record counts writes to the first inode of chain, which continues with its ancestors in this shard.
 func (traffic *Traffic) Record(chain []volume.InodeID, counts Counts) {
@@ -94,23 +101,34 @@ func (traffic *Traffic) Record(chain []volume.InodeID, counts Counts) {
 		}
 		if count := len(current.samples); count == 0 || current.samples[count-1].bucket != traffic.bucket {
 			current.samples = append(current.samples, sample{bucket: traffic.bucket})
+			*traffic.getWritten(traffic.bucket) = append(*traffic.getWritten(traffic.bucket), current)
 		}
 		current.samples[len(current.samples)-1].counts.add(counts, 1)
 		current.parent, parent = parent, inode
 	}
 }
 
+func (traffic *Traffic) getWritten(bucket int64) *[]*node {
+	return &traffic.written[bucket%int64(len(traffic.written))]
+}
+
 // Advance completes the current bucket and forgets the oldest.
-func (traffic *Traffic) Advance() {
+func (traffic *Traffic) Advance(records *Records) {
+	completed := *traffic.getWritten(traffic.bucket)
 	traffic.bucket++
-	for inode, current := range traffic.nodes {
-		if current.samples[0].bucket >= traffic.bucket-historyLength {
-			continue
-		}
-		if current.samples = current.samples[1:]; len(current.samples) == 0 {
-			delete(traffic.nodes, inode)
+	for _, current := range completed {
+		if total := traffic.getRecent(current, historyLength); total.GetTotal() >= minWriteCount || current.parent == 0 || records.Get(current.inode) != nil {
+			traffic.candidates[current.inode] = current
 		}
 	}
+	expired := traffic.getWritten(traffic.bucket)
+	for _, current := range *expired {
+		if current.samples = current.samples[1:]; len(current.samples) == 0 {
+			delete(traffic.nodes, current.inode)
+			delete(traffic.candidates, current.inode)
+		}
+	}
+	*expired = nil
 }
 
 // GetRates returns the writes per second below inode in the base window, indexed by region.
@@ -125,7 +143,7 @@ func (traffic *Traffic) GetRates(inode volume.InodeID) []float64 {
 // GetBusiest returns up to count inodes with the most recent writes, not counting those in busy descendants.
 func (traffic *Traffic) GetBusiest(count int) []volume.InodeID {
 	totals := map[volume.InodeID]int32{}
-	for inode, current := range traffic.nodes {
+	for inode, current := range traffic.candidates {
 		if recent := traffic.getRecent(current, baseWindow); recent.GetTotal() >= minWriteCount {
 			totals[inode] += recent.GetTotal()
 			totals[current.parent] -= recent.GetTotal()

@@ -14,6 +14,8 @@ import (
 const (
 	// sweepBatchSize bounds the records that one round compares with their parents.
 	sweepBatchSize = 1024
+	// comparisonBatchSize bounds the records that are compared at one hold of the mutex.
+	comparisonBatchSize = 64
 	// sweepInterval is the time between sweeps when no parent has moved.
 	sweepInterval = 15 * time.Second
 	// maxRoundHandoffCount bounds the handoffs of one round.
@@ -37,6 +39,14 @@ type migrationState struct {
 	sweep      []volume.InodeID
 	sweepTime  time.Time
 	isSweepDue bool
+}
+
+// ownershipRound is one run of the policy.
+type ownershipRound struct {
+	plan *ownership.Plan
+	// inodes are to be compared with their parents, and requests ask other shards about those parents.
+	inodes   []volume.InodeID
+	requests map[volume.ShardID]*metapb.TrafficRequest
 }
 
 // TrafficExchanger sends request to a replica of request.Shard.
@@ -64,20 +74,23 @@ func (replica *Replica) countWrite(entry *appliedEntry) {
 
 // MigrateOwnership runs one round of the ownership policy, if the replica leads. The caller runs one round per ownership.BucketDuration.
 func (replica *Replica) MigrateOwnership(ctx context.Context, hub volume.Region, exchange TrafficExchanger) {
-	var requests map[volume.ShardID]*metapb.TrafficRequest
-	if replica.withState(func() { requests = replica.planOwnership(hub, time.Now()) }) != nil {
+	// A replica that has lost its state meanwhile skips the rest of the round.
+	var round *ownershipRound
+	if replica.withState(func() { round = replica.planOwnership(hub, time.Now()) }) != nil || round == nil {
 		return
 	}
-	for id, request := range requests {
+	for inodes := range slices.Chunk(round.inodes, comparisonBatchSize) {
+		_ = replica.withState(func() { replica.compareWithParents(round, inodes, time.Now()) })
+	}
+	for id, request := range round.requests {
 		if response, err := exchange(ctx, request); err == nil && len(response.ParentRecords) == len(request.Children) {
-			// A replica that has lost its state meanwhile skips the round.
 			_ = replica.withState(func() { replica.followForeignParents(id, request, response, time.Now()) })
 		}
 	}
 }
 
-// planOwnership proposes the handoffs that local information calls for, and returns what to ask other shards.
-func (replica *Replica) planOwnership(hub volume.Region, now time.Time) map[volume.ShardID]*metapb.TrafficRequest {
+// planOwnership proposes the handoffs that the traffic calls for. It returns nil unless the replica leads.
+func (replica *Replica) planOwnership(hub volume.Region, now time.Time) *ownershipRound {
 	migration := &replica.migration
 	if !replica.role.IsLeader {
 		*migration = migrationState{}
@@ -89,7 +102,7 @@ func (replica *Replica) planOwnership(hub volume.Region, now time.Time) map[volu
 			parentHomes: map[volume.InodeID]uint32{}, parentHandoffs: map[volume.ShardID]uint64{},
 		}
 	}
-	migration.traffic.Advance()
+	migration.traffic.Advance(replica.state.Records)
 	plan := migration.traffic.PlanMoves(replica.state.Records, hub)
 	for _, move := range plan.Moves[:min(len(plan.Moves), maxRoundHandoffCount)] {
 		replica.proposeHandoff(move, now)
@@ -104,7 +117,13 @@ func (replica *Replica) planOwnership(hub volume.Region, now time.Time) map[volu
 	}
 	inodes := slices.Concat(replica.takeSweepBatch(now), plan.Active, slices.Collect(maps.Keys(plan.Tops)))
 	slices.Sort(inodes)
-	for _, inode := range slices.Compact(inodes) {
+	return &ownershipRound{plan: plan, inodes: slices.Compact(inodes), requests: requests}
+}
+
+// compareWithParents makes inodes follow their parents in this shard, and adds those with a parent in another to the round's requests.
+func (replica *Replica) compareWithParents(round *ownershipRound, inodes []volume.InodeID, now time.Time) {
+	requests := round.requests
+	for _, inode := range inodes {
 		parent, isFound := replica.state.GetParent(replica.store, inode)
 		switch {
 		case !isFound || parent == 0 || parent == inode:
@@ -117,10 +136,9 @@ func (replica *Replica) planOwnership(hub volume.Region, now time.Time) map[volu
 				requests[parent.Shard()] = &metapb.TrafficRequest{Shard: uint32(parent.Shard())}
 			}
 			request := requests[parent.Shard()]
-			request.Children = append(request.Children, replica.exportTraffic(inode, parent, plan, now))
+			request.Children = append(request.Children, replica.exportTraffic(inode, parent, round.plan, now))
 		}
 	}
-	return requests
 }
 
 func (replica *Replica) takeSweepBatch(now time.Time) []volume.InodeID {

@@ -159,24 +159,23 @@ func (replica *Replica) observeRegionLease(entry *appliedEntry) {
 
 // relinquishExcessLeases keeps this region's logged leases near their target count, giving up unused ones first.
 func (replica *Replica) relinquishExcessLeases(now time.Time) {
-	const batchSize = 2048
+	const batchSize, sampleSize = 512, 4096
 	excess := replica.state.Leases.Count(replica.Region) - lease.TargetRegionLeaseCount
 	if excess <= 0 || !replica.hasLease(now) {
 		return
 	}
 	var unused, used []*metapb.Key
+	sampledCount := 0
 	for key := range replica.state.Leases.GetKeys(replica.Region) {
 		if key.Kind != volume.KindSubtree && !replica.subleases.IsLeased(key) {
 			unused = append(unused, metapb.EncodeKey(key))
 		} else if len(used) < min(excess, batchSize) {
 			used = append(used, metapb.EncodeKey(key))
 		}
-		if len(unused) == batchSize {
+		if sampledCount++; len(unused) == batchSize || sampledCount == sampleSize {
 			break
 		}
 	}
-	if len(unused) == 0 {
-		unused = used
-	}
+	unused = append(unused, used[:min(len(used), max(0, min(excess, batchSize)-len(unused)))]...)
 	replica.propose(&metapb.LogEntry{Kind: &metapb.LogEntry_Relinquish{Relinquish: &metapb.Relinquish{Keys: unused}}}, &proposal{}, now)
 }

@@ -163,7 +163,7 @@ func (replica *Replica) run() {
 }
 
 func (replica *Replica) tick(tickCount int) {
-	const ticksPerPrune, ticksPerRefresh = 10, 100
+	const ticksPerRelinquish, ticksPerPrune, ticksPerRefresh = 2, 10, 100
 	replica.mutex.Lock()
 	defer replica.mutex.Unlock()
 	if replica.state == nil {
@@ -185,6 +185,8 @@ func (replica *Replica) tick(tickCount int) {
 	if tickCount%ticksPerPrune == 0 {
 		replica.advisor.Prune(now)
 		replica.report.prune(now)
+	}
+	if tickCount%ticksPerRelinquish == 0 {
 		replica.relinquishExcessLeases(now)
 	}
 	if tickCount%ticksPerRefresh == 0 {
