@@ -84,7 +84,9 @@ func (reply *answer) addInode(attributes *metapb.Attributes) *metapb.InodeFact {
 	inode, fact := volume.InodeID(attributes.Inode), &metapb.InodeFact{Attributes: attributes}
 	reply.response.Inodes = append(reply.response.Inodes, fact)
 	reply.addDependencies(volume.InodeKey(inode))
-	reply.offerLease(volume.InodeKey(inode), &fact.IsLeased)
+	if !reply.isTransientFile(attributes) {
+		reply.offerLease(volume.InodeKey(inode), &fact.IsLeased)
+	}
 	if isDirectory(attributes) {
 		fact.IsBusy = reply.replica.advisor.IsChangedByOthers(inode, reply.attachment.connection.GetSession(), reply.now)
 		reply.offerListing(inode, &fact.IsListingLeased)

@@ -159,42 +159,6 @@ func (replica *Replica) findUncoveredKeys(lost map[volume.Key]bool) (keys []volu
 	return append(keys, replica.subleases.FindRecalledKeys(func(key volume.Key) bool { return isAffected(key.Inode) && isUnheld(key) })...)
 }
 
-// observeWrites feeds the heuristics that choose leases and owners.
-func (replica *Replica) observeWrites(entry *appliedEntry) {
-	isOwnEntry := volume.Region(entry.Region) == replica.Region
-	for _, change := range entry.Changes {
-		if len(change.Chain) == 0 {
-			continue
-		}
-		switch change.Key.Kind {
-		case volume.KindListing:
-			replica.advisor.RecordEntryChange(change.Key.Inode, volume.SessionID(entry.GetOperation().GetSession()), entry.now)
-			replica.advisor.RecordWrite(change.Chain, entry.now)
-		case volume.KindInode:
-			replica.advisor.RecordWrite(change.Chain[1:], entry.now)
-		default:
-		}
-		if change.Revoked.Has(replica.Region) {
-			replica.advisor.RecordRecall(change.Key, entry.now)
-		}
-	}
-	for _, loss := range entry.Losses {
-		if loss.Key.Kind == volume.KindSubtree && loss.Regions.Has(replica.Region) && !isOwnEntry && len(entry.Changes) > 0 {
-			replica.advisor.RecordRecall(loss.Key, entry.now)
-		}
-	}
-	for _, step := range entry.GetOperation().GetNamespace().GetTransaction().GetEntries() {
-		if step.GetInode() == 0 {
-			replica.advisor.RecordRemoval(volume.InodeID(step.GetDirectory()), entry.now)
-		}
-	}
-	for _, attributes := range entry.Created {
-		if isDirectory(attributes) {
-			replica.advisor.RecordWrite([]volume.InodeID{volume.InodeID(attributes.Inode)}, entry.now)
-		}
-	}
-}
-
 func isDirectory(attributes *metapb.Attributes) bool {
 	return attributes.GetMode()&syscall.S_IFMT == syscall.S_IFDIR
 }

@@ -89,7 +89,7 @@ func (reply *answer) addOperationFacts(entry *appliedEntry) {
 		default:
 			if found, errno := namespace.Lookup(replica.store, key.Inode, key.Name); errno == 0 {
 				// Leasing a name that was just removed would only cost the next creator a recall.
-				reply.addName(key, found, found.Inode != 0)
+				reply.addName(key, found, found.Inode != 0 && !reply.isTransientName(key, found))
 			}
 		}
 	}

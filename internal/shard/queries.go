@@ -2,7 +2,6 @@ package shard
 
 import (
 	"syscall"
-	"time"
 
 	"github.com/kivane/kivo/internal/namespace"
 	"github.com/kivane/kivo/internal/pb/metapb"
@@ -16,9 +15,7 @@ const (
 	// A Lookup or GetInode carries enough extents to read a small file without another request.
 	firstExtentCount, firstInlineSize = 16, 2 * volume.MaxInlineSize
 	pageExtentCount, pageInlineSize   = 1024, 1 << 20
-	// settledAge is the time since its last change after which a file of a busy directory is leased by a listing.
-	settledAge = time.Minute
-	// maxUnsettledCount is the number of younger files after which a page leases no more: the directory is probably a spool.
+	// maxUnsettledCount is the number of unsettled files after which a page leases no more: the directory is probably a spool.
 	maxUnsettledCount = 16
 )
 
@@ -51,15 +48,16 @@ func (attempt *readAttempt) lookup(request *metapb.Lookup) syscall.Errno {
 		attempt.addDependencies(volume.InodeKey(key.Inode))
 	}
 	inode := volume.InodeID(entry.GetInode())
-	attempt.require(key, true)
-	if inode == 0 && attempt.acquire != nil && !replica.advisor.IsCoolingDown(key, attempt.now) {
+	isLeaseUseful := !attempt.isTransientName(key, entry)
+	attempt.require(key, isLeaseUseful)
+	if inode == 0 && isLeaseUseful && attempt.acquire != nil && !replica.advisor.IsCoolingDown(key, attempt.now) {
 		// The name may have been created elsewhere a moment ago.
 		attempt.acquire.IfPresent = request
 	}
 	if errno != 0 {
 		return errno
 	}
-	attempt.addName(key, entry, true)
+	attempt.addName(key, entry, isLeaseUseful)
 	if inode != 0 && inode.Shard() == replica.id {
 		return attempt.getInode(inode, 0, firstExtentCount, firstInlineSize)
 	}
@@ -86,8 +84,8 @@ func (attempt *readAttempt) getInode(inode volume.InodeID, offset uint64, extent
 }
 
 func (attempt *readAttempt) requireInode(inode volume.InodeID) (*metapb.Attributes, syscall.Errno) {
-	attempt.require(volume.InodeKey(inode), true)
 	attributes, isFound := namespace.GetAttributes(attempt.replica.store, inode)
+	attempt.require(volume.InodeKey(inode), !attempt.isTransientFile(attributes))
 	if !isFound {
 		attempt.addDependencies(volume.InodeKey(inode))
 		return nil, syscall.ESTALE
@@ -175,7 +173,7 @@ func (attempt *readAttempt) leaseListedEntries(isBusy bool) {
 		inode := volume.InodeID(fact.Entry.Inode)
 		nameKey := volume.NameKey(volume.InodeID(fact.Directory), string(fact.Entry.Name))
 		attributes, isLocal := namespace.GetAttributes(store, inode)
-		if isBusy && (!isLocal || attempt.now.Sub(time.Unix(attributes.ChangeTime.GetSeconds(), 0)) < settledAge) {
+		if isBusy && (!isLocal || !attempt.isSettled(attributes)) {
 			if unsettledCount++; unsettledCount == maxUnsettledCount {
 				return
 			}

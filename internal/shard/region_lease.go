@@ -129,7 +129,7 @@ func (replica *Replica) newExpiry(region volume.Region) *metapb.LogEntry {
 	return &metapb.LogEntry{Kind: &metapb.LogEntry_Expire{Expire: &metapb.Expire{
 		Region:           uint32(region),
 		LastRenewalIndex: replica.state.Regions.Get(region).LastRenewalIndex,
-		Successor:        uint32(replica.role.LeaderRegion),
+		Successor:        uint32(replica.GetNearestRegion(region)),
 	}}}
 }
 

@@ -28,6 +28,8 @@ type Environment struct {
 	SendProgress func(progress *metapb.Progress)
 	// SendPrefetch delivers request to this region's replica of another shard. It must not block, and may lose it.
 	SendPrefetch func(request *metapb.PrefetchRequest)
+	// GetNearestRegion returns the region to which the clients of a failed region move.
+	GetNearestRegion func(failed volume.Region) volume.Region
 	// Fail stops the node because of a state that this release cannot run on.
 	Fail func(err error)
 }

@@ -109,7 +109,8 @@ func (member *node) startReplica() {
 	sim := member.simulation
 	member.replica = shard.NewReplica(member, shard.Environment{
 		Region: member.region, Logger: slog.New(slog.DiscardHandler), Metrics: shard.NewMetrics(prometheus.NewRegistry()),
-		SendProgress: member.sendProgress, Fail: func(err error) { sim.t.Error(err) },
+		GetNearestRegion: func(volume.Region) volume.Region { return east },
+		SendProgress:     member.sendProgress, Fail: func(err error) { sim.t.Error(err) },
 	})
 	member.replica.Restore(member.store, member.appliedIndex)
 	member.replica.OnRoleChange(member.GetRole())

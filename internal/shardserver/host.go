@@ -72,7 +72,7 @@ func (hosted hostedReplica) Close() {
 func (host *Host) NewStateMachine(group raftgroup.Group) raftgroup.StateMachine {
 	replica := shard.NewReplica(group, shard.Environment{
 		Region: host.Region, Logger: host.Logger, Metrics: host.replicaMetrics,
-		SendProgress: host.sendProgress, SendPrefetch: host.queuePrefetch, Fail: host.Fail,
+		SendProgress: host.sendProgress, SendPrefetch: host.queuePrefetch, GetNearestRegion: host.Mesh.GetNearestRegion, Fail: host.Fail,
 	})
 	host.replicas[replica.GetID()].Store(replica)
 	return hostedReplica{replica, host}

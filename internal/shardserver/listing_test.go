@@ -36,6 +36,28 @@ func TestListingLeasesOldEntriesUnlessTheyAreBeingConsumed(t *testing.T) {
 	})
 }
 
+func TestSilentProducerDoesNotDelayASharedQueue(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fixture) {
+		producer, consumer := cluster.connectClient("east"), cluster.connectClient("east")
+		producer.makeDirectory("tmp")
+		producer.makeDirectory("new")
+		deliverJob := func() {
+			producer.saveFile("tmp/job", "job")
+			require.NoError(t, producer.Rename(t.Context(), "tmp/job", "new/job"))
+		}
+		claimJob := func() { require.NoError(t, consumer.Remove(t.Context(), "new/job")) }
+		for range 40 {
+			deliverJob()
+			claimJob()
+		}
+		deliverJob()
+		_, err := producer.Stat(t.Context(), "new/job")
+		require.NoError(t, err)
+		producer.acknowledgementDelay.Store(int64(time.Second))
+		require.Less(t, measureDuration(claimJob), 100*time.Millisecond)
+	})
+}
+
 // Until a mount has acknowledged the recall of a name, its kernel may still find that name.
 func TestListingWaitsForItsOwnMountsRecall(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fixture) {

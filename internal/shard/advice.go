@@ -1,0 +1,82 @@
+package shard
+
+import (
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/kivane/kivo/internal/namespace"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// settledAge is the time since its last change after which a file of a busy directory is likely to stay.
+const settledAge = time.Minute
+
+// observeWrites feeds the heuristics that choose leases and owners.
+func (replica *Replica) observeWrites(entry *appliedEntry) {
+	isOwnEntry := volume.Region(entry.Region) == replica.Region
+	for _, change := range entry.Changes {
+		if len(change.Chain) == 0 {
+			continue
+		}
+		switch change.Key.Kind {
+		case volume.KindListing:
+			replica.advisor.RecordEntryChange(change.Key.Inode, volume.SessionID(entry.GetOperation().GetSession()), entry.now)
+			replica.advisor.RecordWrite(change.Chain, entry.now)
+		case volume.KindInode:
+			replica.advisor.RecordWrite(change.Chain[1:], entry.now)
+		default:
+		}
+		if change.Revoked.Has(replica.Region) {
+			replica.advisor.RecordRecall(change.Key, entry.now)
+		}
+	}
+	for _, loss := range entry.Losses {
+		if loss.Key.Kind == volume.KindSubtree && loss.Regions.Has(replica.Region) && !isOwnEntry && len(entry.Changes) > 0 {
+			replica.advisor.RecordRecall(loss.Key, entry.now)
+		}
+	}
+	steps := entry.GetOperation().GetNamespace().GetTransaction().GetEntries()
+	for _, step := range steps {
+		// A rename within one directory publishes a file there, and consumes nothing.
+		isAddition := func(other *metapb.EntryStep) bool {
+			return other.GetInode() != 0 && other.GetDirectory() == step.GetDirectory()
+		}
+		if step.GetInode() == 0 && !slices.ContainsFunc(steps, isAddition) {
+			replica.advisor.RecordRemoval(volume.InodeID(step.GetDirectory()), entry.now)
+		}
+	}
+	for _, attributes := range entry.Created {
+		if isDirectory(attributes) {
+			replica.advisor.RecordWrite([]volume.InodeID{volume.InodeID(attributes.Inode)}, entry.now)
+		}
+	}
+}
+
+func (reply *answer) isSettled(attributes *metapb.Attributes) bool {
+	return reply.now.Sub(time.Unix(attributes.ChangeTime.GetSeconds(), 0)) >= settledAge
+}
+
+// isSharedQueue reports whether other clients are consuming the entries of directory. A lease on one of them
+// would be recalled at once, and every listing waits for every such recall: for a killed holder, a whole term.
+// The client's own Write is still leased, because it renames that file next.
+func (reply *answer) isSharedQueue(directory volume.InodeID) bool {
+	advisor := reply.replica.advisor
+	return advisor.IsQueue(directory) && reply.GetOperation().GetNamespace().GetWrite() == nil &&
+		advisor.IsChangedByOthers(directory, reply.attachment.connection.GetSession(), reply.now)
+}
+
+// isTransientFile reports whether attributes, which may be nil, are those of a job in a shared queue.
+func (reply *answer) isTransientFile(attributes *metapb.Attributes) bool {
+	return attributes != nil && reply.isSharedQueue(volume.InodeID(attributes.Parent)) && !isDirectory(attributes) && !reply.isSettled(attributes)
+}
+
+// isTransientName reports whether key is absent from a shared queue, or names a job in one.
+func (reply *answer) isTransientName(key volume.Key, entry *metapb.DirectoryEntry) bool {
+	if !reply.isSharedQueue(key.Inode) || entry.GetType() == syscall.S_IFDIR {
+		return false
+	}
+	attributes, isLocal := namespace.GetAttributes(reply.replica.store, volume.InodeID(entry.GetInode()))
+	return !isLocal || !reply.isSettled(attributes)
+}
