@@ -202,7 +202,7 @@ func (table *Subleases) evict(holder *Holder, now time.Time) {
 	}
 	sample := exclusive
 	if len(exclusive) < evictionBatchSize/8 {
-		sample = append(shared[:min(len(shared), 2*evictionBatchSize)], exclusive...)
+		sample = slices.Concat(exclusive, shared[:min(len(shared), 2*evictionBatchSize)])
 	}
 	slices.SortFunc(sample, func(left, right slotIndex) int { return cmp.Compare(holder.grants[left], holder.grants[right]) })
 	keys := make([]volume.Key, (len(sample)+1)/2)

@@ -41,6 +41,12 @@ func (timers *regionLease) restartTimers(now time.Time) {
 	}
 }
 
+// isRenewalDue aligns the renewals of a node's replicas by the wall clock. A step of that clock can only make one early.
+func (timers *regionLease) isRenewalDue(now time.Time) bool {
+	const interval = volume.LeaseRenewalInterval
+	return now.Sub(timers.lastSendTime) >= interval || !now.Truncate(interval).Equal(timers.lastSendTime.Truncate(interval))
+}
+
 // holdsGeneration reports whether other regions wait for this replica's confirmations.
 func (replica *Replica) holdsGeneration() bool {
 	return replica.state.Regions.IsHeldBy(replica.Region, replica.incarnation)
@@ -71,7 +77,7 @@ func (replica *Replica) maintainRegionLease(now time.Time) {
 		// Resigning spares the other regions the wait for a lease that nobody uses.
 		timers.end = time.Time{}
 		entry = replica.newExpiry(replica.Region)
-	case now.Sub(timers.lastSendTime) >= volume.LeaseRenewalInterval:
+	case timers.isRenewalDue(now):
 		entry.Kind, isExtension = &metapb.LogEntry_Renew{Renew: &metapb.Renew{Progress: replica.getProgress()}}, true
 	case replica.isFailbackDue(now):
 		entry.Kind = &metapb.LogEntry_Failback{Failback: &metapb.Failback{Generation: own.Generation}}

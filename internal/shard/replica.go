@@ -149,15 +149,18 @@ func (replica *Replica) Close() {
 // run handles what arrives from callers that must not wait for the mutex, and the timers.
 func (replica *Replica) run() {
 	defer close(replica.done)
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
+	// The replicas of a node tick together, so their renewals share packets and syncs.
+	getTickDelay := func() time.Duration { return tickInterval - time.Duration(time.Now().UnixNano())%tickInterval }
+	timer := time.NewTimer(getTickDelay())
+	defer timer.Stop()
 	for tickCount := 0; ; {
 		select {
 		case <-replica.closed:
 			return
 		case <-replica.inbox.signal:
 			replica.processInbox()
-		case <-ticker.C:
+		case <-timer.C:
+			timer.Reset(getTickDelay())
 			tickCount++
 			replica.tick(tickCount)
 		}

@@ -9,7 +9,7 @@ import (
 
 const (
 	// cacheSize is the bytes of recently used records that a replica keeps above the node's block cache.
-	cacheSize = 4 << 20
+	cacheSize = 2 << 20
 	// Writes are flushed after flushInterval or at flushSize bytes. The log holds them until then.
 	flushInterval = time.Second
 	flushSize     = 2 << 20
