@@ -86,11 +86,11 @@ func TestLocalDirectoryPasses(t *testing.T) {
 func TestSeparateDirectoriesFail(t *testing.T) {
 	t.Parallel()
 	report := recordUntil(t, [3]string{t.TempDir(), t.TempDir(), t.TempDir()}, workload.ListWorkloads(), func(report *check.Report) bool {
-		return report.DurationSeconds > 3 && findCheck(report, "permissions").ViolationCount > 0 &&
+		return report.DurationSeconds > 3 && findCheck(report, "edits").ViolationCount > 0 && findCheck(report, "permissions").ViolationCount > 0 &&
 			findCheck(report, "lock-exclusion").ViolationCount > 0 &&
 			findCheck(report, "names").ViolationCount > 0
 	})
-	for _, name := range []string{"saved-files", "overwrite", "ranges", "replace", "attributes", "permissions", "names", "spool", "exclusive-create", "append", "lock-exclusion", "locked-updates"} {
+	for _, name := range []string{"saved-files", "edits", "overwrite", "ranges", "replace", "attributes", "permissions", "names", "spool", "exclusive-create", "append", "lock-exclusion", "locked-updates"} {
 		require.Equal(t, check.Violated, findCheck(report, name).Verdict, name)
 	}
 }

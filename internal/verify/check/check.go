@@ -43,6 +43,7 @@ type definition struct {
 
 var definitions = []definition{
 	{name: "saved-files", promises: []int{1, 2}, workload: history.Save, runKey: checkSavedFile},
+	{name: "edits", promises: []int{1, 2}, workload: history.Edits, runKey: checkSavedFile},
 	{name: "overwrite", promises: []int{1, 2, 4}, workload: history.Overwrite, runKey: checkOverwrite},
 	{name: "relocated", promises: []int{2}, workload: history.Relocated, runKey: checkOverwrite},
 	{name: "ranges", promises: []int{1, 2}, workload: history.Ranges, runKey: checkOverwrite},

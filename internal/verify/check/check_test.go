@@ -95,6 +95,9 @@ func listPromiseCases() []promiseCase {
 	eastCut := []*history.Fault{{Start: getTime(10), Injected: getTime(11), Healing: getTime(60), End: getTime(61), Isolated: []string{"east"}}}
 	fullVolume := []*history.Fault{{Start: getTime(10), End: getTime(20), IsVolumeFull: true}}
 	return []promiseCase{
+		{"edits", "own write is invisible", nil,
+			operations{newWrite(1, 2, 0, markDamaged)},
+			operations{newWrite(1, 2, 0)}},
 		{"ranges", "neighbour's write-back restores old data", nil,
 			operations{newWrite(1, 2, 7), newRead(5, 6, history.InitialValue)},
 			operations{newWrite(1, 2, 7), newRead(5, 6, 7)}},

@@ -12,7 +12,9 @@ import (
 func checkSavedFile(finding *Finding, operations []*operation) {
 	var save *operation
 	if index := slices.IndexFunc(operations, isKind(history.Write)); index >= 0 {
-		save = operations[index]
+		if save = operations[index]; save.Result.Damage != "" {
+			finding.addViolation([]*operation{save}, "a writer did not read back its own writes")
+		}
 	}
 	for _, read := range filterOperations(operations, isObservation) {
 		example := []*operation{save, read}

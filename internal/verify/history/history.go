@@ -31,6 +31,7 @@ type Workload string
 // The workloads. Package workload describes the system calls of each.
 const (
 	Save        Workload = "save"
+	Edits       Workload = "edits"
 	Replace     Workload = "replace"
 	Overwrite   Workload = "overwrite"
 	Relocated   Workload = "relocated"

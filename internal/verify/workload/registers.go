@@ -127,16 +127,27 @@ var (
 	overwriteFiles = map[string]int64{
 		"busy/inline": 1 << 10, "busy/chunk": 40 << 10, "busy/truncated": blockSize,
 		"quiet/inline": 1 << 10, "quiet/chunk": 200 << 10, "quiet/truncated": blockSize,
-		"idle/chunk": 40 << 10, "idle/truncated": blockSize,
+		linkedKey: 8 << 10, "idle/chunk": 40 << 10, "idle/truncated": blockSize,
 	}
 	overwriteKeys       = slices.Sorted(maps.Keys(overwriteFiles))
 	overwriteDefinition = definition{
-		directories: []string{"busy", "quiet", "idle"},
+		directories: []string{"busy", "quiet", "idle", remoteDirectory},
 		files:       overwriteFiles,
+		prepare:     createLink,
 		newSteps:    listSteps(listRegisterSteps(overwriteKeys, overwriteFile, readOverwrittenFile)...),
 		audit:       func(c *client) { c.auditEach(overwriteKeys, auditFile) },
 	}
 )
+
+// The file linkedKey is written through its second name, and read through its first.
+const (
+	linkedKey = "idle/linked"
+	linkName  = remoteDirectory + "/link"
+)
+
+func createLink(root string) error {
+	return os.Link(path.Join(root, linkedKey), path.Join(root, linkName))
+}
 
 func isTruncated(key string) bool { return strings.HasSuffix(key, "truncated") }
 
@@ -159,11 +170,15 @@ func overwriteFile(c *client) {
 	if isTruncated(key) {
 		operation.Size, flags = c.generateSize(), os.O_TRUNC
 	}
-	c.writeFile(operation, key, flags, func(file *os.File) error {
+	name := key
+	if key == linkedKey {
+		name = linkName
+	}
+	c.writeFile(operation, name, flags, func(file *os.File) error {
 		if err := writeContent(file, generateContent(operation.Value, operation.Size)); err != nil || isTruncated(key) {
 			return err
 		}
-		return setModificationTime(c.getPath(key), history.InitialValue)
+		return setModificationTime(c.getPath(name), history.InitialValue)
 	})
 }
 

@@ -15,7 +15,8 @@ import (
 // among four parents. Each move can change the owner of every file in the tree,
 // and the lease that covers it, without changing the file.
 var relocatedDefinition = definition{
-	directories: slices.Concat(treeParents, []string{"a/tree/busy", "a/tree/quiet", "a/tree/idle"}),
+	directories: slices.Concat(treeParents, []string{"a/tree/busy", "a/tree/quiet", "a/tree/idle", "a/tree/" + remoteDirectory}),
+	prepare:     func(root string) error { return createLink(path.Join(root, "a/tree")) },
 	files:       listRelocatedFiles(),
 	newSteps: listSteps(relocateTree, runInTree(overwriteFile), runInTree(func(c *client) {
 		for _, index := range c.random.Perm(len(overwriteKeys)) {

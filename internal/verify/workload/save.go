@@ -8,19 +8,8 @@ import (
 	"github.com/kivane/kivo/internal/verify/history"
 )
 
-// The save workload is the main job. Each worker saves new files in a directory
-// of its own, named by slot. Other workers probe those names before, during and
-// after the save, so missing names get cached.
-var saveDefinition = definition{
-	newSteps: func() []func(*client) { return []func(*client){newSaveStep(), newProbeStep()} },
-	audit: func(c *client) {
-		for _, directory := range c.findNames(".") {
-			c.auditEach(c.findNames(directory), func(c *client, name string) {
-				c.readFile(path.Join(directory, name), methodRead)
-			})
-		}
-	},
-}
+// The save workload is the main job.
+var saveDefinition = newSaveDefinition(savePeriod, writeNewFile, func(c *client, key string) { c.readFile(key, c.chooseReadMethod()) })
 
 const (
 	savePeriod = 250 * time.Millisecond
@@ -29,40 +18,54 @@ const (
 	largeSaveChance = 0.002
 )
 
-func newSaveStep() func(*client) {
+// newSaveDefinition returns a workload in which each worker writes new files in
+// a directory of its own, named by slot. Other workers read those names before,
+// during and after the write, so missing names get cached.
+func newSaveDefinition(period time.Duration, write, read func(c *client, key string)) definition {
+	return definition{
+		newSteps: func() []func(*client) { return []func(*client){newSaveStep(period, write), newProbeStep(period, read)} },
+		audit: func(c *client) {
+			c.auditEach(c.findNames("."), func(c *client, directory string) {
+				c.auditEach(c.findNames(directory), func(c *client, name string) { read(c, path.Join(directory, name)) })
+			})
+		},
+	}
+}
+
+func newSaveStep(period time.Duration, write func(c *client, key string)) func(*client) {
 	hasDirectory := false
 	return func(c *client) {
 		if !hasDirectory {
 			hasDirectory = c.stageFile(c.Name, func(path string) error { return os.MkdirAll(path, 0o755) })
-			return
+		} else if slot := c.waitForNextSlot(period); c.ctx.Err() == nil {
+			write(c, path.Join(c.Name, formatSlot(slot)))
 		}
-		slot := c.waitForNextSlot(savePeriod)
-		if c.ctx.Err() != nil {
-			return
-		}
-		operation := history.Operation{
-			Kind: history.Write, Key: path.Join(c.Name, formatSlot(slot)), Value: c.generateValue(), Size: c.generateSize(),
-			Method: chooseOne(c, methodClose, methodClose, methodClose, methodClose, methodClose, methodFsync, methodFsync, "delayed"),
-		}
-		if c.drawChance(largeSaveChance) {
-			operation.Size = (largeSaveSize/2 + c.random.Int64N(largeSaveSize/2)) / blockSize * blockSize
-		}
-		content := generateContent(operation.Value, operation.Size)
-		c.writeFile(operation, operation.Key, os.O_CREATE|os.O_TRUNC, func(file *os.File) error {
-			if operation.Method == "delayed" {
-				// The first half is unsynced long enough for a background commit or a fault.
-				if err := writeContent(file, content[:len(content)/2]); err != nil {
-					return err
-				}
-				content = content[len(content)/2:]
-				c.sleepUpTo(1500 * time.Millisecond)
-			}
-			return writeContent(file, content)
-		})
 	}
 }
 
-func newProbeStep() func(*client) {
+func writeNewFile(c *client, key string) {
+	operation := history.Operation{
+		Kind: history.Write, Key: key, Value: c.generateValue(), Size: c.generateSize(),
+		Method: chooseOne(c, methodClose, methodClose, methodClose, methodClose, methodClose, methodFsync, methodFsync, "delayed"),
+	}
+	if c.drawChance(largeSaveChance) {
+		operation.Size = (largeSaveSize/2 + c.random.Int64N(largeSaveSize/2)) / blockSize * blockSize
+	}
+	content := generateContent(operation.Value, operation.Size)
+	c.writeFile(operation, key, os.O_CREATE|os.O_TRUNC, func(file *os.File) error {
+		if operation.Method == "delayed" {
+			// The first half is unsynced long enough for a background commit or a fault.
+			if err := writeContent(file, content[:len(content)/2]); err != nil {
+				return err
+			}
+			content = content[len(content)/2:]
+			c.sleepUpTo(1500 * time.Millisecond)
+		}
+		return writeContent(file, content)
+	})
+}
+
+func newProbeStep(period time.Duration, read func(c *client, key string)) func(*client) {
 	var directories []string
 	return func(c *client) {
 		c.sleepUpTo(100 * time.Millisecond)
@@ -70,12 +73,12 @@ func newProbeStep() func(*client) {
 			directories = c.findNames(".")
 			return
 		}
-		slot := c.getSlot(savePeriod) + 1 - c.random.Int64N(chooseOne[int64](c, 3, 3, 3, 200))
+		slot := c.getSlot(period) + 1 - c.random.Int64N(chooseOne[int64](c, 3, 3, 3, 200))
 		key := path.Join(chooseOne(c, directories...), formatSlot(slot))
 		if c.drawChance(0.3) {
 			c.statName(key)
 		} else {
-			c.readFile(key, c.chooseReadMethod())
+			read(c, key)
 		}
 	}
 }

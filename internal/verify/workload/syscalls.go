@@ -97,18 +97,25 @@ func readContent(file *os.File, method string, offset int64) ([]byte, error) {
 	}
 }
 
-// readThroughKernel returns the data that fill writes to an in-memory file.
-func readThroughKernel(fill func(buffer *os.File) error) ([]byte, error) {
+func useMemoryFile(use func(buffer *os.File) error) error {
 	descriptor, err := unix.MemfdCreate("content", unix.MFD_CLOEXEC)
 	if err != nil {
-		return nil, os.NewSyscallError("memfd_create", err)
+		return os.NewSyscallError("memfd_create", err)
 	}
 	buffer := os.NewFile(uintptr(descriptor), "content")
-	defer buffer.Close()
-	if err := fill(buffer); err != nil {
-		return nil, err
-	}
-	return readContent(buffer, methodRead, 0)
+	return errors.Join(use(buffer), buffer.Close())
+}
+
+// readThroughKernel returns the data that fill writes to an in-memory file.
+func readThroughKernel(fill func(buffer *os.File) error) (data []byte, err error) {
+	err = useMemoryFile(func(buffer *os.File) error {
+		if err := fill(buffer); err != nil {
+			return err
+		}
+		data, err = readContent(buffer, methodRead, 0)
+		return err
+	})
+	return data, err
 }
 
 func mapFile(file *os.File, size int64) ([]byte, error) {

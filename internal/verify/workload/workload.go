@@ -46,6 +46,7 @@ type definition struct {
 
 var definitions = map[history.Workload]definition{
 	history.Save:        saveDefinition,
+	history.Edits:       editsDefinition,
 	history.Replace:     replaceDefinition,
 	history.Overwrite:   overwriteDefinition,
 	history.Relocated:   relocatedDefinition,
