@@ -70,6 +70,7 @@ func (m *mutation) newInode(template *metapb.Attributes) *inodeRecord {
 		Inode: template.Inode, Mode: template.Mode & (syscall.S_IFMT | permissionBits), Uid: template.Uid, Gid: template.Gid,
 		Device: template.Device, SymlinkTarget: template.SymlinkTarget, Size: uint64(len(template.SymlinkTarget)),
 		AccessTime: m.now, ModifyTime: m.now, ChangeTime: m.now, Version: m.Index, ContentVersion: m.Index,
+		SpreadLevelCount: template.SpreadLevelCount,
 	}
 	return record
 }
@@ -114,6 +115,8 @@ func (m *mutation) accountEntry(directory *inodeRecord, oldType, newType uint32)
 	}
 	if isDirectory(newType) {
 		directory.Attributes.LinkCount++
+	} else if newType != 0 {
+		directory.Attributes.SpreadLevelCount = 0
 	}
 	m.touchContent(directory)
 }

@@ -39,8 +39,8 @@ func (c *Coordinator) Create(ctx context.Context, name Name, inode NewInode) (*m
 	template := &metapb.Attributes{Mode: inode.Mode, Uid: inode.UID, Gid: inode.GID, Device: inode.Device, SymlinkTarget: []byte(inode.SymlinkTarget)}
 	shard := name.Directory.Shard()
 	if inode.Mode&syscall.S_IFMT == syscall.S_IFDIR {
-		pendingCount := c.placer.startMkdir(name.Directory)
-		defer c.placer.finishMkdir(name.Directory)
+		pendingCount := c.placer.startMkdir(name)
+		defer c.placer.finishMkdir(name)
 		parent, err := c.backend.GetAttributes(ctx, name.Directory)
 		if err != nil {
 			return nil, convertStale(err)
@@ -48,7 +48,12 @@ func (c *Coordinator) Create(ctx context.Context, name Name, inode NewInode) (*m
 		if c.placer.claimRefresh() {
 			c.background.Go(func() { c.placer.refreshUsage(c.ctx) })
 		}
-		if shard = c.placer.chooseShard(name, int(parent.LinkCount)-2+pendingCount); inode.Shard != nil {
+		levelCount := getSpreadLevelCount(parent)
+		if levelCount > 0 && !isGeneratedName(name.Name) {
+			template.SpreadLevelCount = levelCount - 1
+		}
+		// The link count may include the pending names, so a sum could separate the first siblings.
+		if shard = c.placer.chooseShard(name, max(int(parent.LinkCount)-2, pendingCount), levelCount > 0); inode.Shard != nil {
 			shard = *inode.Shard
 		}
 		// Only the parent's shard can read the parent at apply.

@@ -2,27 +2,36 @@ package txn
 
 import (
 	"context"
+	"hash/crc32"
 	"math/rand/v2"
 	"regexp"
 	"sync"
 	"time"
 
+	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
 )
 
 // A directory in its parent's shard shares the parent's leases and ownership
-// record, and renames between the two need no intents. So a new directory stays
-// there unless that shard is well above the mean in size, or the directory looks
-// like one bucket of many. Buckets are often created before they are filled,
-// when sizes say nothing yet, and an inode never changes shard.
+// record, and renames between the two need no intents. But an inode never changes
+// shard, and directories are created before their load or size shows. So a new
+// directory leaves its parent's shard if the tree's shape suggests a separate
+// use: it is one bucket of many, or its parent is near the root and only groups
+// other directories. It also leaves a shard that is well above the mean in size.
 const (
-	// pinnedSiblingCount subdirectories stay unless they are dates, which keeps tmp, new and cur together.
-	pinnedSiblingCount = 3
+	// groupedSiblingCount subdirectories share a shard unless they are dates, which keeps tmp, new and cur together.
+	groupedSiblingCount = 3
 	// A directory is a bucket if it has wideSiblingCount siblings, or its name is a date or a hash.
 	wideSiblingCount = 16
+	// rootSpreadLevelCount is the root's metapb.Attributes.SpreadLevelCount, whatever it contains.
+	rootSpreadLevelCount = 4
+
 	// A shard is oversized above oversizeFactor times the mean inode count, plus oversizeMargin.
 	oversizeFactor = 1.25
 	oversizeMargin = 1024
+	// A shard is overloaded above overloadFactor times the mean rate of log entries, plus overloadMargin per second.
+	overloadFactor = 2
+	overloadMargin = 200
 
 	usageRefreshInterval = 250 * time.Millisecond
 	usageTimeout         = 5 * time.Second
@@ -35,17 +44,29 @@ var (
 	hashName = regexp.MustCompile(`^[0-9a-fA-F]{1,2}$`)
 )
 
+func isGeneratedName(name string) bool {
+	return dateName.MatchString(name) || hashName.MatchString(name)
+}
+
+// shardUsage is what a client last learned of a shard.
+type shardUsage struct {
+	inodeCount float64
+	// entryRate is the log entries per second between the last two samples.
+	entryRate  float64
+	index      uint64
+	sampleTime time.Time
+}
+
 // placer chooses the shards of new directories.
 type placer struct {
 	backend Backend
 
 	mu struct {
 		sync.Mutex
-		// inodeCounts has the last known size of each shard.
-		inodeCounts []uint64
-		// pendingCounts has the mkdirs in progress for each parent, which its link count may not show yet.
-		pendingCounts map[volume.InodeID]int
-		// lastShard rotates, so that one client spreads directories evenly.
+		shards []shardUsage
+		// pendingNames counts the mkdirs in progress by parent and name. The parent's link count may not show them yet.
+		pendingNames map[volume.InodeID]map[string]int
+		// lastShard rotates, so that one client spreads directories evenly. It is -1 before the first turn.
 		lastShard    int
 		isRefreshing bool
 		refreshTime  time.Time
@@ -54,61 +75,97 @@ type placer struct {
 
 func newPlacer(backend Backend, shardCount int) *placer {
 	p := &placer{backend: backend}
-	p.mu.inodeCounts = make([]uint64, shardCount)
-	p.mu.pendingCounts = map[volume.InodeID]int{}
-	p.mu.lastShard = rand.IntN(shardCount)
+	p.mu.shards = make([]shardUsage, shardCount)
+	p.mu.pendingNames = map[volume.InodeID]map[string]int{}
+	p.mu.lastShard = -1
 	return p
 }
 
-// startMkdir returns the number of other mkdirs in progress in parent. finishMkdir must follow.
-func (p *placer) startMkdir(parent volume.InodeID) (otherCount int) {
+// startMkdir returns the number of other names that are being created in the directory of name. finishMkdir must follow.
+func (p *placer) startMkdir(name Name) (otherCount int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.mu.pendingCounts[parent]++
-	return p.mu.pendingCounts[parent] - 1
+	pending := p.mu.pendingNames[name.Directory]
+	if pending == nil {
+		pending = map[string]int{}
+		p.mu.pendingNames[name.Directory] = pending
+	}
+	pending[name.Name]++
+	return len(pending) - 1
 }
 
-func (p *placer) finishMkdir(parent volume.InodeID) {
+func (p *placer) finishMkdir(name Name) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.mu.pendingCounts[parent]--; p.mu.pendingCounts[parent] == 0 {
-		delete(p.mu.pendingCounts, parent)
+	pending := p.mu.pendingNames[name.Directory]
+	if pending[name.Name]--; pending[name.Name] == 0 {
+		delete(pending, name.Name)
+	}
+	if len(pending) == 0 {
+		delete(p.mu.pendingNames, name.Directory)
 	}
 }
 
-func (p *placer) chooseShard(name Name, siblingCount int) volume.ShardID {
-	parentShard := name.Directory.Shard()
+// getSpreadLevelCount returns the number of levels below parent that leave their parent's shard.
+func getSpreadLevelCount(parent *metapb.Attributes) uint32 {
+	if volume.InodeID(parent.Inode) == volume.RootInode {
+		return rootSpreadLevelCount
+	}
+	return parent.SpreadLevelCount
+}
+
+// chooseShard returns the shard of a new directory. isSpread is set if the parent has spread levels left.
+func (p *placer) chooseShard(name Name, siblingCount int, isSpread bool) volume.ShardID {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	shards, parentShard := p.mu.shards, name.Directory.Shard()
 	isDate := dateName.MatchString(name.Name)
-	if siblingCount < pinnedSiblingCount && !isDate {
+	if siblingCount < groupedSiblingCount && !isDate {
+		if isSpread {
+			return getGroupShard(name.Directory, len(shards))
+		}
 		return parentShard
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	counts := p.mu.inodeCounts
-	var mean float64
-	for _, count := range counts {
-		mean += float64(count) / float64(len(counts))
+	var meanCount, meanRate float64
+	for _, usage := range shards {
+		meanCount += usage.inodeCount / float64(len(shards))
+		meanRate += usage.entryRate / float64(len(shards))
 	}
-	isBucket := isDate || siblingCount >= wideSiblingCount || hashName.MatchString(name.Name)
-	limit := oversizeFactor*mean + oversizeMargin
-	if !isBucket {
-		if float64(counts[parentShard]) <= limit {
+	countLimit := oversizeFactor*meanCount + oversizeMargin
+	if isBucket := siblingCount >= wideSiblingCount || isGeneratedName(name.Name); !isBucket && !isSpread {
+		if shards[parentShard].inodeCount <= countLimit {
 			return parentShard
 		}
-		limit = mean
+		countLimit = meanCount
 	}
-	for range counts {
-		p.mu.lastShard = (p.mu.lastShard + 1) % len(counts)
-		shard, count := volume.ShardID(p.mu.lastShard), float64(counts[p.mu.lastShard])
-		// The parent's shard has the first siblings already, so it takes a turn only if it is well below the mean.
-		if count <= limit && (shard != parentShard || count*oversizeFactor < mean) {
+	if p.mu.lastShard < 0 {
+		// Clients that create few directories each must not all start at the same shard.
+		p.mu.lastShard = hashToShard(name, len(shards))
+	}
+	for range shards {
+		p.mu.lastShard = (p.mu.lastShard + 1) % len(shards)
+		shard, usage := volume.ShardID(p.mu.lastShard), shards[p.mu.lastShard]
+		// The shard that has the first siblings already takes a turn only if it is well below the mean.
+		hasFirstSiblings := !isSpread && shard == parentShard || isSpread && shard == getGroupShard(name.Directory, len(shards))
+		if usage.inodeCount <= countLimit && usage.entryRate <= overloadFactor*meanRate+overloadMargin &&
+			(!hasFirstSiblings || usage.inodeCount*oversizeFactor < meanCount) {
 			return shard
 		}
 	}
 	return parentShard
 }
 
-// claimRefresh reports whether the sizes are old. The caller must then call refreshUsage.
+// getGroupShard returns a shard other than that of parent, if there is one. All clients agree on it.
+func getGroupShard(parent volume.InodeID, shardCount int) volume.ShardID {
+	offset := 1 + hashToShard(Name{Directory: parent}, max(shardCount-1, 1))
+	return volume.ShardID((int(parent.Shard()) + offset) % shardCount)
+}
+
+func hashToShard(name Name, shardCount int) int {
+	return int(rand.NewPCG(uint64(name.Directory), uint64(crc32.ChecksumIEEE([]byte(name.Name)))).Uint64() % uint64(shardCount))
+}
+
+// claimRefresh reports whether the usage is old. The caller must then call refreshUsage.
 func (p *placer) claimRefresh() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -119,17 +176,15 @@ func (p *placer) claimRefresh() bool {
 	return true
 }
 
-// refreshUsage keeps the last known size of a shard that does not answer.
+// refreshUsage keeps the last known usage of a shard that does not answer.
 func (p *placer) refreshUsage(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, usageTimeout)
 	defer cancel()
 	var requests sync.WaitGroup
-	for shard := range p.mu.inodeCounts {
+	for shard := range p.mu.shards {
 		requests.Go(func() {
 			if usage, err := p.backend.GetUsage(ctx, volume.ShardID(shard)); err == nil {
-				p.mu.Lock()
-				defer p.mu.Unlock()
-				p.mu.inodeCounts[shard] = usage.GetInodeCount()
+				p.recordUsage(shard, usage, time.Now())
 			}
 		})
 	}
@@ -137,4 +192,15 @@ func (p *placer) refreshUsage(ctx context.Context) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.mu.isRefreshing, p.mu.refreshTime = false, time.Now()
+}
+
+func (p *placer) recordUsage(shard int, usage *metapb.Usage, now time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	previous := p.mu.shards[shard]
+	current := shardUsage{inodeCount: float64(usage.GetInodeCount()), index: max(usage.GetIndex(), previous.index), sampleTime: now}
+	if !previous.sampleTime.IsZero() {
+		current.entryRate = float64(current.index-previous.index) / max(now.Sub(previous.sampleTime), usageRefreshInterval).Seconds()
+	}
+	p.mu.shards[shard] = current
 }

@@ -61,15 +61,17 @@ func (b *builder) requireBalanced() {
 
 func TestSmallTreesStayTogether(t *testing.T) {
 	runBuilder(t, func(b *builder) {
+		b.fill("/site", 0, 1)
+		siteShard := b.makeAll("/site").Shard()
 		for _, path := range []string{"/site/media/1", "/site/media/2", "/site/bin", "/site/css", "/site/doc", "/site/etc", "/site/lib"} {
-			require.Zero(b.t, b.makeAll(path).Shard(), path)
+			require.Equal(b.t, siteShard, b.makeAll(path).Shard(), path)
 		}
 		b.fill("/site/media", 0, 3000)
 		for _, path := range []string{"/spool/tmp", "/spool/new", "/spool/cur"} {
-			require.Equal(b.t, b.makeAll(path).Shard(), b.makeAll("/spool").Shard(), path)
+			require.Equal(b.t, b.makeAll(path).Shard(), b.makeAll("/spool/tmp").Shard(), path)
 			time.Sleep(time.Second)
 		}
-		require.NotZero(b.t, b.makeAll("/site/var").Shard(), "an oversized shard gets no further siblings")
+		require.NotEqual(b.t, siteShard, b.makeAll("/site/var").Shard(), "an oversized shard gets no further siblings")
 	})
 }
 
@@ -114,5 +116,37 @@ func TestConcurrentSiblingsSpread(t *testing.T) {
 		creators.Wait()
 		b.WaitUntilEmpty(time.Second, metapb.Queue_QUEUE_INTENTS)
 		b.requireBalanced()
+	})
+}
+
+// TestPrecreatedDirectoriesSpread creates the directories of several applications before any has a file.
+func TestPrecreatedDirectoriesSpread(t *testing.T) {
+	runBuilder(t, func(b *builder) {
+		var paths []string
+		for application := range 32 {
+			for _, use := range []string{"sessions", "spool/new", "cache/pages", "logs", "locks"} {
+				paths = append(paths, fmt.Sprintf("/srv/application%d/%s", application, use))
+				b.makeAll(paths[len(paths)-1])
+			}
+		}
+		for _, path := range paths {
+			b.fill(path, 0, 50)
+		}
+		b.requireBalanced()
+	})
+}
+
+func TestTemporaryDirectoriesOfManySitesSpread(t *testing.T) {
+	runBuilder(t, func(b *builder) {
+		for site := range 64 {
+			b.fill(fmt.Sprintf("/site%d/tmp", site), 0, 50)
+		}
+		b.requireBalanced()
+	})
+}
+
+func TestDeepLevelsStayTogether(t *testing.T) {
+	runBuilder(t, func(b *builder) {
+		require.Equal(b.t, b.makeAll("/src/main/java/org").Shard(), b.makeAll("/src/main/java/org/example/project").Shard())
 	})
 }

@@ -163,8 +163,11 @@ type Attributes struct {
 	ContentVersion uint64 `protobuf:"varint,14,opt,name=content_version,json=contentVersion,proto3" json:"content_version,omitempty"`
 	SymlinkTarget  []byte `protobuf:"bytes,15,opt,name=symlink_target,json=symlinkTarget,proto3" json:"symlink_target,omitempty"`
 	XattrCount     uint32 `protobuf:"varint,16,opt,name=xattr_count,json=xattrCount,proto3" json:"xattr_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The number of levels below a directory whose new directories leave their parent's
+	// shard. It becomes 0 when the directory gets an entry that is not a directory.
+	SpreadLevelCount uint32 `protobuf:"varint,17,opt,name=spread_level_count,json=spreadLevelCount,proto3" json:"spread_level_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Attributes) Reset() {
@@ -305,6 +308,13 @@ func (x *Attributes) GetSymlinkTarget() []byte {
 func (x *Attributes) GetXattrCount() uint32 {
 	if x != nil {
 		return x.XattrCount
+	}
+	return 0
+}
+
+func (x *Attributes) GetSpreadLevelCount() uint32 {
+	if x != nil {
+		return x.SpreadLevelCount
 	}
 	return 0
 }
@@ -1356,7 +1366,7 @@ type Transaction struct {
 	// At most two, on distinct names.
 	Entries []*EntryStep `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	// An inode to create, which exactly one entry step must link. Only inode,
-	// mode, uid, gid, device and symlink_target are used.
+	// mode, uid, gid, device, symlink_target and spread_level_count are used.
 	NewInode *Attributes `protobuf:"bytes,3,opt,name=new_inode,json=newInode,proto3" json:"new_inode,omitempty"`
 	// The ancestors that a directory move depends on to create no cycle.
 	ParentChecks  []*ParentCheck `protobuf:"bytes,4,rep,name=parent_checks,json=parentChecks,proto3" json:"parent_checks,omitempty"`
@@ -3211,7 +3221,7 @@ var File_internal_pb_metapb_namespace_proto protoreflect.FileDescriptor
 
 const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/pb/metapb/namespace.proto\x12\tkivo.meta\"\x94\x04\n" +
+	"\"internal/pb/metapb/namespace.proto\x12\tkivo.meta\"\xc2\x04\n" +
 	"\n" +
 	"Attributes\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x12\n" +
@@ -3235,7 +3245,8 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x0fcontent_version\x18\x0e \x01(\x04R\x0econtentVersion\x12%\n" +
 	"\x0esymlink_target\x18\x0f \x01(\fR\rsymlinkTarget\x12\x1f\n" +
 	"\vxattr_count\x18\x10 \x01(\rR\n" +
-	"xattrCount\"G\n" +
+	"xattrCount\x12,\n" +
+	"\x12spread_level_count\x18\x11 \x01(\rR\x10spreadLevelCount\"G\n" +
 	"\tTimestamp\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x12R\aseconds\x12 \n" +
 	"\vnanoseconds\x18\x02 \x01(\rR\vnanoseconds\"\xb3\x01\n" +

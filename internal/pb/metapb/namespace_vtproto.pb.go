@@ -40,6 +40,7 @@ func (m *Attributes) CloneVT() *Attributes {
 	r.Version = m.Version
 	r.ContentVersion = m.ContentVersion
 	r.XattrCount = m.XattrCount
+	r.SpreadLevelCount = m.SpreadLevelCount
 	if rhs := m.SymlinkTarget; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1173,6 +1174,13 @@ func (m *Attributes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SpreadLevelCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpreadLevelCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.XattrCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.XattrCount))
@@ -4081,6 +4089,9 @@ func (m *Attributes) SizeVT() (n int) {
 	if m.XattrCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.XattrCount))
 	}
+	if m.SpreadLevelCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SpreadLevelCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5565,6 +5576,25 @@ func (m *Attributes) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.XattrCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpreadLevelCount", wireType)
+			}
+			m.SpreadLevelCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SpreadLevelCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
