@@ -54,6 +54,9 @@ func mutateMessage(random *rand.Rand, message protoreflect.Message, depth int) {
 		}
 	}
 	fields := message.Descriptor().Fields()
+	if fields.Len() == 0 {
+		return
+	}
 	field := fields.Get(random.IntN(fields.Len()))
 	// Message.Range would make the seed useless: it varies its order with a hash of the executable.
 	for index := range fields.Len() {
