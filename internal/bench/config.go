@@ -68,6 +68,9 @@ type Config struct {
 	// Each client reads CachedFileCount shared files before its first request, and holds HeldLockCount locks until it leaves.
 	CachedFileCount, HeldLockCount int
 	Network                        Network
+	// PopulationRoots are the trees that the namespace workload reads. Run fills Populations from them.
+	PopulationRoots []string
+	Populations     []Population
 	// MetricsURLs are the nodes' Prometheus endpoints, from which server requests are counted.
 	MetricsURLs []string
 	Seed        uint64

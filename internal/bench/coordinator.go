@@ -69,6 +69,9 @@ func Run(ctx context.Context, config *Config, command []string) (*Result, error)
 			return nil, err
 		}
 		defer observer.Close()
+		if err := loadPopulations(observer, config); err != nil {
+			return nil, err
+		}
 		if err := prepareRegion(observer, config, targets[0].Region); err != nil {
 			return nil, fmt.Errorf("creating the directories of the run: %w", err)
 		}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path"
@@ -112,13 +111,7 @@ func (r *request) drawCodeName() string {
 
 func statCode(r *request) {
 	name := r.drawCodeName()
-	r.measure(statCodeOperation, 0, func() error {
-		info, err := r.volume.Stat(r.getPath(name))
-		if err == nil && info.Size() != getFileSize(name) {
-			return fmt.Errorf("%w: %s has %d bytes", errWrongAnswer, name, info.Size())
-		}
-		return requireExistence(err)
-	})
+	r.measure(statCodeOperation, 0, func() error { return verifySize(r.volume, r.getPath(name)) })
 }
 
 func readCode(r *request) { r.read(readCodeOperation, r.drawCodeName()) }
@@ -129,15 +122,7 @@ func (r *request) read(kind operation, name string) bool {
 
 func statMissing(r *request) {
 	name := r.drawCodeName() + ".override"
-	r.measure(statMissingOperation, 0, func() error {
-		_, err := r.volume.Stat(r.getPath(name))
-		if err == nil {
-			return fmt.Errorf("%w: %s exists", errWrongAnswer, name)
-		} else if errors.Is(err, fs.ErrNotExist) {
-			return nil
-		}
-		return err
-	})
+	r.measure(statMissingOperation, 0, func() error { return verifyAbsence(r.volume, r.getPath(name)) })
 }
 
 // imageList holds the images that the clients of one process most recently saved or heard of.

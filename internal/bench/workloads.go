@@ -82,6 +82,7 @@ var workloads = map[string]workload{
 	"append":      {headline: appendOperation, requests: []weightedRequest{{1, appendRecord}}},
 	"spool":       {headline: deliverOperation, requests: []weightedRequest{{1, runSpoolCycle}}},
 	"publisher":   publisherWorkload,
+	"namespace":   namespaceWorkload,
 }
 
 func (w workload) chooseRequest(random *rand.Rand) func(*request) {

@@ -44,7 +44,8 @@ It runs on the dev cluster in --dir, unless --mount or --region is given. Files 
   append       append a record to one file from all regions, and fsync
   spool        deliver a job by rename, append a record, claim a job by rename
   bulk         save 64 MiB files
-  publisher    a mix of cached code, image reads, uploads, a spool, locked sessions and fsyncs`,
+  publisher    a mix of cached code, image reads, uploads, a spool, locked sessions and fsyncs
+  namespace    saves, and cold reads of the trees that kivo populate has made`,
 		Example: `  kivo bench save --rate 200
   kivo bench spool --api --clients 100 --rotate 1s
   kivo bench publisher --config client.yaml --region east --mount-each /mnt --clients 40 --processes 40 --churn 3m \
@@ -79,6 +80,7 @@ It runs on the dev cluster in --dir, unless --mount or --region is given. Files 
 	flags.IntVar(&options.SpoolCount, "spools", 1, "spools that share the clients; each is used from all regions")
 	flags.IntVar(&options.CachedFileCount, "cached-files", 0, "shared files that each client reads before its first request")
 	flags.IntVar(&options.HeldLockCount, "held-locks", 0, "locks that each client holds while it runs; a lost one is an error")
+	flags.StringArrayVar(&options.PopulationRoots, "population", nil, "`directory` in the volume that kivo populate has filled; repeatable")
 	flags.StringVar(&options.RunID, "run-id", "", "name of the run, the same on all hosts (default: new)")
 	flags.StringVar(&options.Host, "host", "", "unique name of this host (default: the host name)")
 	flags.StringVar(&options.startTime, "start-at", "", "start of the warm-up on all hosts, in RFC 3339; - reads it from standard input once the clients are ready")

@@ -9,38 +9,39 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/importer"
+	"github.com/kivane/kivo/internal/bench"
 )
 
 func init() { register(groupTest, newPopulateCommand) }
 
 func newPopulateCommand(global *globalOptions) *cobra.Command {
 	var (
-		population importer.Population
+		population bench.Population
 		region     string
 	)
 	command := &cobra.Command{
 		Use:   "populate DESTINATION",
 		Short: "Fill a new directory with many small files, for tests of scale",
-		Long: `Fill the new directory DESTINATION of the volume with files of random names and content,
-1,024 to a directory, through the same batches as kivo import.`,
+		Long: `Fill the new directory DESTINATION of the volume with files of pseudorandom names and content,
+through the same batches as kivo import. "kivo bench namespace" reads and verifies them.`,
 		Example: "  kivo populate --config client.yaml --files 10000000 /load",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			population.Destination = arguments[0]
+			population.Root = arguments[0]
 			var createdCount atomic.Int64
 			return runBulkLoad(command, global, region, func(connection *client.Client, start time.Time) error {
 				describe := func() string {
 					seconds := time.Since(start).Seconds()
 					return fmt.Sprintf("%.1f s: %d files (%.0f/s)", seconds, createdCount.Load(), float64(createdCount.Load())/seconds)
 				}
-				err := runWithProgress(command, describe, func() error { return importer.Populate(command.Context(), connection, population, &createdCount) })
+				err := runWithProgress(command, describe, func() error { return bench.Populate(command.Context(), connection, population, &createdCount) })
 				_, printErr := fmt.Fprintln(command.OutOrStdout(), describe())
 				return errors.Join(err, printErr)
 			})
 		},
 	}
 	command.Flags().Int64Var(&population.FileCount, "files", 1_000_000, "number of files")
+	command.Flags().Int64Var(&population.FilesPerDirectory, "files-per-directory", 1024, "number of files in each directory")
 	command.Flags().IntVar(&population.FileSize, "file-size", 16, "bytes in each file")
 	command.Flags().StringVar(&region, "region", "", "region that this host is in (default: from the configuration)")
 	return command

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -258,17 +257,5 @@ func TestImportSurvivesLossOfItsRegionsNodes(t *testing.T) {
 		})
 		require.EqualValues(t, 605, f.requireImported(importer.Options{}).Verified.Load())
 		<-killed
-	})
-}
-
-func TestPopulateCreatesRequestedFiles(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
-		population := importer.Population{Destination: "/load", FileCount: 2100, FileSize: 16}
-		require.NoError(t, importer.Populate(t.Context(), f.writer, population, new(atomic.Int64)))
-		report, err := fsck.CheckCluster(t.Context(), f.cluster.Admin().Endpoint, "", true)
-		require.NoError(t, err)
-		require.EqualValues(t, 2100, report.InodeCount-report.DirectoryCount)
-		require.EqualValues(t, 2100*16, report.ByteCount)
-		require.ErrorIs(t, importer.Populate(t.Context(), f.writer, population, new(atomic.Int64)), fs.ErrExist)
 	})
 }
