@@ -34,9 +34,17 @@ func (m *mutation) isChunkSessionFenced(chunk *metapb.ChunkReference) bool {
 	return chunk.GetSession()&mergeSessionBit == 0 && m.IsFenced(volume.SessionID(chunk.GetSession()))
 }
 
+// loadAddedChunk returns the reference count under the key of a chunk that is probably new.
+func (m *mutation) loadAddedChunk(key []byte) (count uint64, isFound bool) {
+	if !m.Presence.mayContain(m.store, key) {
+		return 0, false
+	}
+	return loadNumber(m.store, key)
+}
+
 // canReferenceChunk is false if a logged decision allows the chunk's deletion.
 func (m *mutation) canReferenceChunk(chunk *metapb.ChunkReference) bool {
-	if count, isFound := loadNumber(m.store, makeChunkKey(chunk)); isFound {
+	if count, isFound := m.loadAddedChunk(makeChunkKey(chunk)); isFound {
 		return count > 0
 	}
 	floor, _ := loadNumber(m.store, makeKey(tableSweepFloors, chunk.Session))
@@ -49,8 +57,9 @@ func (m *mutation) retainChunk(chunk *metapb.ChunkReference) {
 		return
 	}
 	key := makeChunkKey(chunk)
-	count, _ := loadNumber(m.store, key)
+	count, _ := m.loadAddedChunk(key)
 	saveNumber(m.store, key, count+1)
+	m.Presence.add(key)
 }
 
 // releaseChunk removes a reference. chunk is nil for an inline extent.

@@ -31,6 +31,19 @@ func scanExtents(store kv.Reader, inode volume.InodeID, layerRange *metapb.Layer
 	})
 }
 
+// scanFileExtents is scanExtents for a range of file. Most files have one extent, and a
+// point read finds it: unlike a scan, that skips the store's tables by their filters.
+func scanFileExtents(store kv.Reader, file *inodeRecord, layerRange *metapb.LayerRange, visit func(*metapb.Extent) bool) {
+	if size := file.Attributes.Size; len(file.Layers) == 0 && size <= volume.MaxChunkSize && layerRange.Start < size {
+		last := &metapb.Extent{}
+		if kv.GetMessage(store, makeExtentKey(file.id(), 0, size), last) && last.Offset <= layerRange.Start {
+			visit(last)
+			return
+		}
+	}
+	scanExtents(store, file.id(), layerRange, visit)
+}
+
 // clipExtent returns the part of extent within [start, end), which must overlap it.
 func clipExtent(extent *metapb.Extent, start, end uint64) *metapb.Extent {
 	start, end = max(start, extent.Offset), min(end, extent.GetEnd())
@@ -90,7 +103,7 @@ func (editor *contentEditor) findExtents(ranges []*metapb.LayerRange, limit int)
 		if len(found) >= limit {
 			break
 		}
-		scanExtents(editor.store, editor.file.id(), layerRange, func(extent *metapb.Extent) bool {
+		scanFileExtents(editor.store, editor.file, layerRange, func(extent *metapb.Extent) bool {
 			found = append(found, &metapb.ExtentChange{Layer: layerRange.Layer, Extent: extent})
 			return len(found) < limit
 		})

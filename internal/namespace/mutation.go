@@ -77,6 +77,7 @@ func (m *mutation) newInode(template *metapb.Attributes) *inodeRecord {
 
 func (m *mutation) createInode(record *inodeRecord) {
 	m.saveInode(record)
+	m.Presence.add(makeInodeKey(record.id()))
 	m.editUsage().InodeCount++
 }
 

@@ -61,6 +61,8 @@ type Context struct {
 	// IsFenced reports whether the shard refuses all further operations of a session.
 	IsFenced func(volume.SessionID) bool
 	Observer Observer
+	// Presence may be nil.
+	Presence *PresenceFilter
 }
 
 // Initialize writes the initial state of a shard.

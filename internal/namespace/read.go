@@ -86,7 +86,7 @@ func readExtents(store kv.Reader, record *inodeRecord, offset uint64, maxCount, 
 	end = volume.MaxFileSize
 	inlineSize := 0
 	for _, layerRange := range splitByLayer(record.Layers, offset, record.Attributes.Size) {
-		scanExtents(store, record.id(), layerRange, func(extent *metapb.Extent) bool {
+		scanFileExtents(store, record, layerRange, func(extent *metapb.Extent) bool {
 			inlineSize += len(extent.InlineData)
 			if len(extents) > 0 && (len(extents) >= maxCount || inlineSize > maxInlineSize) {
 				end = extent.Offset

@@ -178,7 +178,7 @@ func (m *mutation) findCreateTarget(write *metapb.Write, result *metapb.Namespac
 		}
 		return writeTarget{file: file}, errno
 	}
-	if loadInode(m.store, volume.InodeID(write.Inode)) != nil {
+	if inode := volume.InodeID(write.Inode); m.Presence.mayContain(m.store, makeInodeKey(inode)) && loadInode(m.store, inode) != nil {
 		return writeTarget{}, syscall.EINVAL
 	}
 	file := m.newInode(&metapb.Attributes{Inode: write.Inode, Mode: syscall.S_IFREG | create.Mode&permissionBits, Uid: create.Uid, Gid: create.Gid})

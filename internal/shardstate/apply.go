@@ -164,6 +164,7 @@ func (apply *application) newNamespaceContext() *namespace.Context {
 		Time:     time.Unix(0, apply.entry.UnixNanoseconds),
 		IsFenced: apply.IsFenced,
 		Observer: apply,
+		Presence: apply.presence,
 	}
 }
 

@@ -39,6 +39,7 @@ type State struct {
 	isInitialized bool
 	sessions      map[volume.SessionID]*sessionResults
 	fenced        sessionSet
+	presence      *namespace.PresenceFilter
 	// parents caches the parents of existing inodes.
 	parents *simplelru.LRU[volume.InodeID, volume.InodeID]
 }
@@ -62,6 +63,7 @@ func Load(shard volume.ShardID, store kv.Reader) (*State, error) {
 		sessions:      map[volume.SessionID]*sessionResults{},
 		fenced:        loadSessionSet(store),
 		parents:       parents,
+		presence:      namespace.NewPresenceFilter(),
 	}, nil
 }
 

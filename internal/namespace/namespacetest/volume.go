@@ -41,8 +41,9 @@ type Volume struct {
 }
 
 type shard struct {
-	store *kv.Memory
-	index uint64
+	presence *namespace.PresenceFilter
+	store    *kv.Memory
+	index    uint64
 	// inodes follows the observer's AfterCreate and AfterRemove.
 	inodes map[volume.InodeID]bool
 }
@@ -53,7 +54,7 @@ func NewVolume(t testing.TB, shardCount int) *Volume {
 		ChunkStore: newChunkStore(), t: t, isFenced: map[volume.SessionID]bool{}, isOpen: map[volume.InodeID]bool{}, moveLock: make(chan struct{}, 1),
 	}
 	for id := range volume.ShardID(shardCount) {
-		v.shards = append(v.shards, &shard{store: kv.NewMemory(), inodes: map[volume.InodeID]bool{}})
+		v.shards = append(v.shards, &shard{store: kv.NewMemory(), presence: namespace.NewPresenceFilter(), inodes: map[volume.InodeID]bool{}})
 		namespace.Initialize(v.shards[id].store, id)
 	}
 	v.shards[0].inodes[volume.RootInode] = true
@@ -89,6 +90,7 @@ func (v *Volume) applyEntry(ctx *namespace.Context, apply func(store *countingWr
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	shard := v.shards[ctx.Shard]
+	ctx.Presence = shard.presence
 	shard.index++
 	observer := newObserver(v.t, shard, v.ChecksObserver)
 	ctx.Index, ctx.Time, ctx.Observer = shard.index, time.Now(), observer
