@@ -30,6 +30,8 @@ const (
 const (
 	// maxBufferedSize bounds the file data that is held in memory, in bytes.
 	maxBufferedSize = 256 << 20
+	// maxVerifiedSize bounds the buffers of comparisons, in bytes.
+	maxVerifiedSize = 128 << 20
 	// maxShardPageCount bounds the pages that one shard has yet to apply, so that other clients' operations and lease renewals wait little.
 	maxShardPageCount = 8
 	// maxReadPageCount bounds the pages that are being read, in all shards.
@@ -73,7 +75,8 @@ type importer struct {
 	abort    context.CancelCauseFunc
 	// workers has one element for each goroutine in progress.
 	workers chan struct{}
-	memory  *semaphore.Weighted
+	// memory and verifyMemory count bytes. They are apart, so that no small read queues behind a batch.
+	memory, verifyMemory *semaphore.Weighted
 	// readLoad and shardLoads count names.
 	readLoad   *semaphore.Weighted
 	shardLoads [volume.MaxShardCount]*semaphore.Weighted
@@ -104,7 +107,7 @@ func Run(ctx context.Context, connection *client.Client, options Options, progre
 	i := &importer{
 		Options: options, inodes: connection.Inodes(), progress: progress, abort: abort,
 		workers: make(chan struct{}, options.Parallelism-1), memory: semaphore.NewWeighted(maxBufferedSize),
-		readLoad: semaphore.NewWeighted(maxReadPageCount * pageSize),
+		verifyMemory: semaphore.NewWeighted(maxVerifiedSize), readLoad: semaphore.NewWeighted(maxReadPageCount * pageSize),
 	}
 	for shard := range i.shardLoads {
 		i.shardLoads[shard] = semaphore.NewWeighted(maxShardPageCount * pageSize)

@@ -5,10 +5,17 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"syscall"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/volume"
 )
+
+// maxBatchReadCount bounds the files of one batch that are read back at once.
+const maxBatchReadCount = 32
 
 var errMismatch = errors.New("the copy differs from the source, and was removed")
 
@@ -23,11 +30,24 @@ func (i *importer) verifyCopies(ctx context.Context, copies []item) []error {
 		names[position] = current.name
 	}
 	descriptions, err := i.describeEntries(ctx, copies[0].directory, names)
+	if err != nil {
+		return slices.Repeat([]error{err}, len(copies))
+	}
+	var reads errgroup.Group
+	reads.SetLimit(maxBatchReadCount)
 	for position, current := range copies {
-		if failures[position] = err; err == nil {
+		verify := func() error {
 			failures[position] = i.verifyCopy(ctx, current, descriptions[position])
+			return nil
+		}
+		// The description has the data of a smaller file.
+		if current.stat.Size > volume.MaxInlineSize {
+			reads.Go(verify)
+		} else {
+			_ = verify()
 		}
 	}
+	_ = reads.Wait() // The errors are in failures.
 	return failures
 }
 
@@ -66,10 +86,10 @@ func (i *importer) hasSameContent(ctx context.Context, source *sourceEntry, copi
 
 func (i *importer) hasSameData(ctx context.Context, source *sourceEntry, copied *client.Description) (bool, error) {
 	bufferSize := min(blockSize, source.stat.Size)
-	if err := i.memory.Acquire(ctx, 2*bufferSize); err != nil {
+	if err := i.verifyMemory.Acquire(ctx, 2*bufferSize); err != nil {
 		return false, err
 	}
-	defer i.memory.Release(2 * bufferSize)
+	defer i.verifyMemory.Release(2 * bufferSize)
 	file, err := source.open()
 	if err != nil {
 		return false, err
