@@ -105,7 +105,9 @@ func describeKey(store kv.Reader, key volume.Key) string {
 	case key.Kind == volume.KindSubtree:
 		return fmt.Sprint(attributes.Parent)
 	case key.Kind == volume.KindListing:
-		add(&metapb.Attributes{ModifyTime: attributes.ModifyTime, LinkCount: attributes.LinkCount, ContentVersion: attributes.ContentVersion})
+		add(&metapb.Attributes{
+			ModifyTime: attributes.ModifyTime, LinkCount: attributes.LinkCount, ContentVersion: attributes.ContentVersion, SpreadLevelCount: attributes.SpreadLevelCount,
+		})
 		entries, _, _ := namespace.ReadDirectory(store, key.Inode, "", math.MaxInt)
 		for _, entry := range entries {
 			add(entry)
@@ -113,6 +115,7 @@ func describeKey(store kv.Reader, key volume.Key) string {
 	default:
 		if attributes.AllocatedSize = 0; isDirectory {
 			attributes.ModifyTime, attributes.ChangeTime, attributes.LinkCount, attributes.ContentVersion = nil, nil, 0, 0
+			attributes.SpreadLevelCount = 0
 		}
 		add(attributes)
 		xattrs, _ := namespace.GetXattrs(store, key.Inode)
