@@ -14,7 +14,7 @@ import (
 
 // pipe is one direction of a connection, with one reader at a time. Writes
 // never block: crypto/tls holds a mutex while it writes, and a goroutine that
-// waits for a mutex stops virtual time. gRPC's flow control bounds the queue.
+// waits for a mutex stops virtual time. Nothing bounds the queue but the writer.
 type pipe struct {
 	partitions *topology.Partitions
 	from, to   topology.Host

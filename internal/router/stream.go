@@ -6,6 +6,7 @@ import (
 
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
 	"github.com/kivane/kivo/internal/wait"
 )
@@ -203,7 +204,7 @@ func (stream *stream) receiveFrames() error {
 	if err != nil {
 		return err
 	}
-	connection, err := metapb.NewMetadataClient(channel).Attach(stream.ctx)
+	connection, err := metapb.NewMetadataClient(channel).Attach(stream.ctx, transport.Dedicated{})
 	if err != nil {
 		return err
 	}

@@ -21,6 +21,8 @@ import (
 type rotatingTLS struct {
 	credentials *pki.Credentials
 	target      volume.NodeID // 0 on a server.
+	// protocol is what a client asks for with ALPN. gRPC adds HTTP/2 after it.
+	protocol string
 }
 
 // peerInfo is the result of a server handshake.
@@ -32,6 +34,7 @@ type peerInfo struct {
 
 func (rotating rotatingTLS) ClientHandshake(ctx context.Context, _ string, connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	tlsConfig := rotating.credentials.NewClientConfig(rotating.target)
+	tlsConfig.NextProtos = []string{rotating.protocol}
 	return rotating.secure(connection, func(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
 		return credentials.NewTLS(tlsConfig).ClientHandshake(ctx, tlsConfig.ServerName, connection)
 	})
@@ -65,7 +68,9 @@ func (connection watchedConnection) Close() error {
 }
 
 func (rotating rotatingTLS) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	secured, info, err := rotating.secure(connection, credentials.NewTLS(rotating.credentials.NewServerConfig()).ServerHandshake)
+	tlsConfig := rotating.credentials.NewServerConfig()
+	tlsConfig.NextProtos = []string{dedicatedProtocol}
+	secured, info, err := rotating.secure(connection, credentials.NewTLS(tlsConfig).ServerHandshake)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -1,5 +1,6 @@
 // Package transport carries all traffic between Kivo processes: gRPC over
-// mutual TLS, with one connection per node and traffic class.
+// mutual TLS, with one connection per node and traffic class, and a connection
+// of its own for each stream that carries many small messages.
 package transport
 
 import (

@@ -11,15 +11,11 @@ import (
 	"github.com/kivane/kivo/internal/pb/meshpb"
 )
 
-// reopenDelay separates attempts to open the stream of a link.
-const reopenDelay = 50 * time.Millisecond
-
 var linkLimits = SenderLimits{QueueSize: 32 << 20, BatchSize: 256 << 10}
 
 // meshLink is the outgoing stream of one urgency to one node.
 type meshLink struct {
-	peer  *meshPeer
-	class Class
+	peer *meshPeer
 	// sender belongs to the current attempt to open the stream. Its queue is
 	// discarded with the stream. A nil item stands for a ping.
 	sender atomic.Pointer[Sender[*meshpb.Message]]
@@ -28,14 +24,16 @@ type meshLink struct {
 	// lastPongTime is a Mesh.readClock value, or 0 before the first pong.
 	lastPongTime atomic.Int64
 	lastError    atomic.Pointer[error]
+	// paddingSize is the padding of the next ping, while the link warms up.
+	paddingSize atomic.Int64
 
 	// sequenceMu makes messages enter the queues in sequence order.
 	sequenceMu   sync.Mutex
 	lastSequence uint64
 }
 
-func newMeshLink(peer *meshPeer, class Class) *meshLink {
-	link := &meshLink{peer: peer, class: class}
+func newMeshLink(peer *meshPeer) *meshLink {
+	link := &meshLink{peer: peer}
 	link.resetQueue()
 	return link
 }
@@ -53,12 +51,16 @@ func (link *meshLink) enqueue(message *meshpb.Message) bool {
 }
 
 func (link *meshLink) run(ctx context.Context) {
-	for {
+	for delay := reconnectBackoff.BaseDelay; ; delay = min(2*delay, reconnectBackoff.MaxDelay) {
+		lastPongTime := link.lastPongTime.Load()
 		err := link.runStream(ctx)
 		link.lastError.Store(&err)
 		link.sender.Load().Close()
+		if link.lastPongTime.Load() != lastPongTime {
+			delay = reconnectBackoff.BaseDelay
+		}
 		select {
-		case <-time.After(reopenDelay):
+		case <-time.After(delay):
 			link.resetQueue()
 		case <-ctx.Done():
 			return
@@ -70,7 +72,7 @@ func (link *meshLink) runStream(ctx context.Context) error {
 	mesh := link.peer.mesh
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		stream, err := meshpb.NewMeshClient(mesh.pool.Get(link.peer.node, link.class)).Link(ctx)
+		stream, err := meshpb.NewMeshClient(mesh.pool.Get(link.peer.node, ClassMetadata)).Link(ctx, Dedicated{})
 		if err != nil {
 			return err
 		}
@@ -81,12 +83,17 @@ func (link *meshLink) runStream(ctx context.Context) error {
 			_ = link.sendBatches(ctx, stream)
 			return nil
 		})
-		for {
+		for paddingSize := firstPaddingSize; ; {
 			pong, err := stream.Recv()
 			if err != nil {
 				return err
 			}
 			link.peer.recordPong(link, pong)
+			if link == link.peer.normal && link.peer.needsWarmup() && paddingSize <= minPaddingSize {
+				link.paddingSize.Store(int64(paddingSize))
+				link.enqueue(nil)
+				paddingSize *= 2
+			}
 		}
 	})
 	return group.Wait()
@@ -100,6 +107,7 @@ func (link *meshLink) sendBatches(ctx context.Context, stream meshpb.Mesh_LinkCl
 		for _, message := range messages {
 			if message == nil {
 				batch.PingTime = int64(mesh.readClock())
+				batch.Padding = append(batch.Padding, make([]byte, link.paddingSize.Swap(0))...)
 			} else {
 				batch.Messages = append(batch.Messages, message)
 				payloadSize += len(message.GetPayload())
@@ -109,7 +117,7 @@ func (link *meshLink) sendBatches(ctx context.Context, stream meshpb.Mesh_LinkCl
 		mesh.metrics.sentBytes.Add(float64(payloadSize))
 		err := stream.Send(batch)
 		clear(batch.Messages)
-		batch.Messages, batch.PingTime = batch.Messages[:0], 0
+		batch.Messages, batch.PingTime, batch.Padding = batch.Messages[:0], 0, nil
 		return err
 	})
 }

@@ -50,7 +50,7 @@ type meshPeer struct {
 
 func newMeshPeer(mesh *Mesh, member *clusterpb.Node) *meshPeer {
 	peer := &meshPeer{mesh: mesh, node: volume.NodeID(member.GetId()), name: member.GetName(), region: volume.Region(member.GetRegion())}
-	peer.urgent, peer.normal = newMeshLink(peer, ClassHeartbeat), newMeshLink(peer, ClassLog)
+	peer.urgent, peer.normal = newMeshLink(peer), newMeshLink(peer)
 	return peer
 }
 

@@ -22,12 +22,16 @@ const (
 	warmupRetryDelay = 500 * time.Millisecond
 )
 
+func (peer *meshPeer) needsWarmup() bool {
+	return peer.mesh.pool.endpoint.NeedsWarmup && peer.region != peer.mesh.region
+}
+
 // startWarmups keeps the connections to a node of another region open, and opens
 // the congestion window of each new one. Otherwise the first save of each larger
 // size would pay for the handshakes and for slow start.
 func (peer *meshPeer) startWarmups(ctx context.Context, goroutines *sync.WaitGroup) {
 	pool := peer.mesh.pool
-	if !pool.endpoint.NeedsWarmup || peer.region == peer.mesh.region {
+	if !peer.needsWarmup() {
 		return
 	}
 	start := func(key connectionKey, paddingSize int, turn chan struct{}) {
@@ -43,7 +47,6 @@ func (peer *meshPeer) startWarmups(ctx context.Context, goroutines *sync.WaitGro
 	}
 	peerBudget := paddingBudget / len(*peer.mesh.peers.Load())
 	start(connectionKey{peer.node, ClassMetadata, 0}, firstPaddingSize, make(chan struct{}, 1))
-	start(connectionKey{peer.node, ClassLog, 0}, minPaddingSize, make(chan struct{}, 1))
 	start(connectionKey{peer.node, ClassSmallChunks, 0}, max(minPaddingSize, min(maxPaddingSize, peerBudget/2)), make(chan struct{}, 1))
 	bulkPaddingSize := min(maxPaddingSize, peerBudget/(MediumConnectionCount+BulkConnectionCount))
 	if bulkPaddingSize < minPaddingSize {

@@ -25,7 +25,6 @@ type Class uint8
 // The traffic classes.
 const (
 	ClassHeartbeat Class = iota
-	ClassLog
 	ClassMetadata
 	ClassSmallChunks
 	ClassMediumChunks
@@ -45,6 +44,8 @@ const MediumConnectionCount = 4
 // reconnectBackoff stays below 500 ms, jitter included.
 var reconnectBackoff = backoff.Config{BaseDelay: 25 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 400 * time.Millisecond}
 
+var errPoolClosed = status.Error(codes.Canceled, "connection pool is closed")
+
 // MapSource returns the current cluster map.
 type MapSource func() *clusterpb.ClusterMap
 
@@ -56,9 +57,13 @@ type Pool struct {
 	headers  callHeaders
 	// The counts are indexed by node ID, so that alternating between nodes skips no connection.
 	bulkCounts, mediumCounts [clustermap.MaxNodeCount]atomic.Uint32
+	// ctx ends at Close. goroutines are those of the dedicated streams.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
 
 	mu          sync.RWMutex
-	connections map[connectionKey]*grpc.ClientConn // nil after Close.
+	connections map[connectionKey]*pooledConnection // nil after Close.
 }
 
 type connectionKey struct {
@@ -69,11 +74,14 @@ type connectionKey struct {
 
 // NewPool returns a pool with no connections.
 func NewPool(endpoint Endpoint, getMap MapSource) *Pool {
+	ctx, cancel := context.WithCancel(context.Background())
 	return &Pool{
+		ctx:         ctx,
+		cancel:      cancel,
 		endpoint:    endpoint,
 		getMap:      getMap,
 		headers:     callHeaders{protocolHeader: ProtocolVersion, fingerprintHeader: endpoint.Cluster.Fingerprint()},
-		connections: map[connectionKey]*grpc.ClientConn{},
+		connections: map[connectionKey]*pooledConnection{},
 	}
 }
 
@@ -114,20 +122,22 @@ func (pool *Pool) Close() {
 	for _, connection := range connections {
 		connection.Close()
 	}
+	pool.cancel()
+	pool.goroutines.Wait()
 }
 
-func (pool *Pool) addConnection(key connectionKey) (*grpc.ClientConn, error) {
+func (pool *Pool) addConnection(key connectionKey) (*pooledConnection, error) {
 	pool.mu.Lock()
 	defer pool.mu.Unlock()
 	if pool.connections == nil {
-		return nil, status.Error(codes.Canceled, "connection pool is closed")
+		return nil, errPoolClosed
 	}
 	if connection := pool.connections[key]; connection != nil {
 		return connection, nil
 	}
 	connection, err := grpc.NewClient(fmt.Sprintf("passthrough:///node-%d", key.node),
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return pool.dialNode(ctx, key.node) }),
-		grpc.WithTransportCredentials(rotatingTLS{pool.endpoint.Credentials, key.node}),
+		grpc.WithTransportCredentials(rotatingTLS{pool.endpoint.Credentials, key.node, "h2"}),
 		grpc.WithPerRPCCredentials(pool.headers),
 		grpc.WithDefaultCallOptions(grpc.CallContentSubtype(codecName), grpc.MaxCallRecvMsgSize(MaxMessageSize), grpc.MaxCallSendMsgSize(MaxMessageSize)),
 		grpc.WithStaticStreamWindowSize(streamWindowSize),
@@ -141,8 +151,8 @@ func (pool *Pool) addConnection(key connectionKey) (*grpc.ClientConn, error) {
 	if err != nil {
 		return nil, err
 	}
-	pool.connections[key] = connection
-	return connection, nil
+	pool.connections[key] = &pooledConnection{connection, pool, key.node}
+	return pool.connections[key], nil
 }
 
 func (pool *Pool) dialNode(ctx context.Context, node volume.NodeID) (net.Conn, error) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"strings"
+	"sync"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -26,15 +27,24 @@ const (
 type Server struct {
 	grpc        *grpc.Server
 	fingerprint string
-	roles       map[string][]pki.Role // By service name. Immutable once Serve is called.
-	callCosts   map[string]int        // Likewise.
+	// roles and callCosts are indexed by service name, and streams by full method name. They are immutable once Serve is called.
+	roles     map[string][]pki.Role
+	callCosts map[string]int
+	streams   map[string]streamMethod
+	// ctx ends at Stop. goroutines are those of the dedicated streams.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
 }
 
 // NewServer returns a server with no services.
 func NewServer(endpoint Endpoint) *Server {
-	server := &Server{fingerprint: endpoint.Cluster.Fingerprint(), roles: map[string][]pki.Role{}, callCosts: map[string]int{}}
+	server := &Server{
+		fingerprint: endpoint.Cluster.Fingerprint(), roles: map[string][]pki.Role{}, callCosts: map[string]int{}, streams: map[string]streamMethod{},
+	}
+	server.ctx, server.cancel = context.WithCancel(context.Background())
 	server.grpc = grpc.NewServer(
-		grpc.Creds(rotatingTLS{credentials: endpoint.Credentials}),
+		grpc.Creds(dispatchingTLS{rotatingTLS{credentials: endpoint.Credentials}, server}),
 		grpc.StaticStreamWindowSize(streamWindowSize),
 		grpc.StaticConnWindowSize(connectionWindowSize),
 		grpc.WriteBufferSize(ioBufferSize),
@@ -62,6 +72,9 @@ type registrar struct {
 
 func (registrar registrar) RegisterService(service *grpc.ServiceDesc, implementation any) {
 	registrar.server.roles[service.ServiceName] = registrar.roles
+	for _, stream := range service.Streams {
+		registrar.server.streams["/"+service.ServiceName+"/"+stream.StreamName] = streamMethod{implementation, stream.Handler}
+	}
 	registrar.server.grpc.RegisterService(service, implementation)
 }
 
@@ -74,7 +87,11 @@ func (server *Server) Serve(listener net.Listener) error {
 }
 
 // Stop closes all connections, which cancels every call, and waits for the handlers to return.
-func (server *Server) Stop() { server.grpc.Stop() }
+func (server *Server) Stop() {
+	server.cancel()
+	server.grpc.Stop()
+	server.goroutines.Wait()
+}
 
 func (server *Server) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 	if err := server.authorizeCall(ctx, info.FullMethod); err != nil {

@@ -40,7 +40,7 @@ func TestServicesAcceptOnlyTheirRoles(t *testing.T) {
 			require.ErrorContains(t, err, "requires a role in [admin]")
 		}
 		for _, pool := range []*Pool{client, admin} {
-			stream, err := meshpb.NewMeshClient(pool.Get(west, ClassLog)).Link(t.Context())
+			stream, err := meshpb.NewMeshClient(pool.Get(west, ClassMetadata)).Link(t.Context())
 			require.NoError(t, err)
 			_, err = stream.Recv()
 			require.Equal(t, codes.PermissionDenied, status.Code(err))

@@ -47,7 +47,7 @@ func TestWarmupOpensEveryConnectionAndLosesNoMessage(t *testing.T) {
 		pool := nodes.meshes[east].pool
 		pool.mu.RLock()
 		defer pool.mu.RUnlock()
-		require.Len(t, pool.connections, 2*(int(ClassMediumChunks)+MediumConnectionCount+BulkConnectionCount))
+		require.Len(t, pool.connections, 2*(len([]Class{ClassMetadata, ClassSmallChunks})+MediumConnectionCount+BulkConnectionCount))
 		for key, connection := range pool.connections {
 			require.Equal(t, connectivity.Ready, connection.GetState(), key)
 		}

@@ -1,0 +1,200 @@
+package transport
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
+
+	"github.com/kivane/kivo/internal/pb/streampb"
+)
+
+// A frame is its kind (1 byte), the size of its body (4 bytes, big-endian) and the body.
+type frameKind byte
+
+const (
+	frameOpen frameKind = iota + 1
+	frameMessage
+	frameEnd
+	frameKeepalive
+)
+
+const (
+	frameHeaderSize = 5
+	// A side that has sent nothing for a keepalive period sends a keepalive frame.
+	// A side that has waited for silentPeriodLimit periods without a byte closes the connection.
+	frameKeepalivePeriod = 2 * time.Second
+	silentPeriodLimit    = 5
+)
+
+var errPeerSilent = fmt.Errorf("the peer sent nothing for %s", silentPeriodLimit*frameKeepalivePeriod)
+
+// frameConnection exchanges frames in the calling goroutine. It closes when its context ends.
+type frameConnection struct {
+	secured net.Conn
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	// The locks are channels, because they are held while the network blocks.
+	readLock, writeLock chan struct{}
+	// readHeader is guarded by readLock.
+	readHeader [frameHeaderSize]byte
+	// hasRead and hasWritten record progress in the current keepalive period.
+	hasRead, hasWritten atomic.Bool
+}
+
+// newFrameConnection owns secured and the socket below it. Its goroutine joins goroutines.
+func newFrameConnection(ctx context.Context, socket, secured net.Conn, goroutines *sync.WaitGroup) *frameConnection {
+	connection := &frameConnection{
+		secured: secured, readLock: make(chan struct{}, 1), writeLock: make(chan struct{}, 1),
+	}
+	connection.ctx, connection.cancel = context.WithCancelCause(ctx)
+	goroutines.Go(func() {
+		var keepalives sync.WaitGroup
+		connection.watchPeer(&keepalives)
+		// Closing the socket first keeps TLS from waiting for a peer that does not read.
+		socket.Close()
+		secured.Close()
+		keepalives.Wait()
+	})
+	return connection
+}
+
+// watchPeer counts periods and not time, so that a paused process does not blame its peer.
+func (connection *frameConnection) watchPeer(keepalives *sync.WaitGroup) {
+	ticker := time.NewTicker(frameKeepalivePeriod)
+	defer ticker.Stop()
+	for silentCount := 0; silentCount < silentPeriodLimit; silentCount++ {
+		select {
+		case <-connection.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if connection.hasRead.Swap(false) || len(connection.readLock) == 0 {
+			silentCount = -1
+		}
+		if !connection.hasWritten.Swap(false) && len(connection.writeLock) == 0 {
+			keepalives.Go(func() {
+				if err := connection.writeFrame(frameKeepalive, nil); err != nil {
+					connection.cancel(err)
+				}
+			})
+		}
+	}
+	connection.cancel(errPeerSilent)
+}
+
+// Read implements io.Reader for the holder of readLock.
+func (connection *frameConnection) Read(buffer []byte) (int, error) {
+	size, err := connection.secured.Read(buffer)
+	connection.hasRead.Store(true)
+	return size, err
+}
+
+// writeFrame makes one system call, and blocks while the socket's buffer is full.
+func (connection *frameConnection) writeFrame(kind frameKind, body mem.BufferSlice) error {
+	frame := bufferPool.Get(frameHeaderSize + body.Len())
+	defer bufferPool.Put(frame)
+	(*frame)[0] = byte(kind)
+	binary.BigEndian.PutUint32((*frame)[1:], uint32(body.Len()))
+	body.CopyTo((*frame)[frameHeaderSize:])
+
+	connection.writeLock <- struct{}{}
+	defer func() { <-connection.writeLock }()
+	connection.hasWritten.Store(true)
+	_, err := connection.secured.Write(*frame)
+	return err
+}
+
+// sendValue encodes value as one frame. Errors of the connection are io.EOF, as in gRPC: the receiver reports their cause.
+func (connection *frameConnection) sendValue(kind frameKind, codec encoding.CodecV2, value any) error {
+	body, err := codec.Marshal(value)
+	if err != nil {
+		return connection.fail(status.Errorf(codes.Internal, "encode message: %v", err))
+	}
+	defer body.Free()
+	if body.Len() > MaxMessageSize {
+		return connection.fail(status.Errorf(codes.ResourceExhausted, "message has %d bytes, limit is %d", body.Len(), MaxMessageSize))
+	}
+	if connection.ctx.Err() != nil || connection.writeFrame(kind, body) != nil {
+		return io.EOF
+	}
+	return nil
+}
+
+// receiveValue decodes the next frame, which must be of expectedKind, into value.
+// If the peer ends its direction instead, it returns io.EOF or the peer's status.
+func (connection *frameConnection) receiveValue(expectedKind frameKind, codec encoding.CodecV2, value any) error {
+	connection.readLock <- struct{}{}
+	kind, body, err := readFrame(connection, &connection.readHeader)
+	<-connection.readLock
+	if err != nil {
+		return connection.fail(err)
+	}
+	defer body.Free()
+	switch kind {
+	case expectedKind:
+		if err := codec.Unmarshal(mem.BufferSlice{body}, value); err != nil {
+			return connection.fail(status.Errorf(codes.Internal, "decode message: %v", err))
+		}
+		return nil
+	case frameEnd:
+		end := &streampb.End{}
+		if err := end.UnmarshalVT(body.ReadOnlyData()); err != nil {
+			return connection.fail(status.Errorf(codes.Internal, "decode status: %v", err))
+		}
+		if codes.Code(end.Code) == codes.OK {
+			return io.EOF
+		}
+		return status.Error(codes.Code(end.Code), string(end.Message))
+	default:
+		return connection.fail(status.Errorf(codes.Internal, "frame has kind %d, expected %d", kind, expectedKind))
+	}
+}
+
+// readFrame returns the next frame that is not a keepalive. The caller frees its body.
+func readFrame(reader io.Reader, header *[frameHeaderSize]byte) (frameKind, mem.Buffer, error) {
+	for {
+		if _, err := io.ReadFull(reader, header[:]); err != nil {
+			return 0, nil, err
+		}
+		kind, size := frameKind(header[0]), binary.BigEndian.Uint32(header[1:])
+		switch {
+		case size > MaxMessageSize || kind != frameMessage && size > maxHeaderSize:
+			return 0, nil, status.Errorf(codes.ResourceExhausted,
+				"frame of kind %d has %d bytes, limit is %d for a message and otherwise %d", kind, size, MaxMessageSize, maxHeaderSize)
+		case kind == frameKeepalive && size == 0:
+			continue
+		}
+		body := bufferPool.Get(int(size))
+		if _, err := io.ReadFull(reader, *body); err != nil {
+			return 0, nil, err
+		}
+		return kind, mem.NewBuffer(body, bufferPool), nil
+	}
+}
+
+// fail closes the connection because of err, and returns the first cause as a gRPC status.
+func (connection *frameConnection) fail(err error) error {
+	connection.cancel(err)
+	return toStatusError(context.Cause(connection.ctx))
+}
+
+func toStatusError(err error) error {
+	if _, isStatus := status.FromError(err); isStatus {
+		return err
+	}
+	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
+		return status.FromContextError(err).Err()
+	}
+	return status.Errorf(codes.Unavailable, "connection failed: %v", err)
+}
