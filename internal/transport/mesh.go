@@ -121,7 +121,7 @@ func (mesh *Mesh) IsDirect(node volume.NodeID) bool {
 }
 
 // IsReachable reports whether node is reachable directly or through a relay.
-// It becomes false within about a second of a failure.
+// It becomes false within about a second of a failure, or later if the two nodes share no group in a large cluster.
 func (mesh *Mesh) IsReachable(node volume.NodeID) bool {
 	peer := mesh.findPeer(node)
 	return mesh.IsDirect(node) || (peer != nil && peer.urgent.relay.Load() != nil)
@@ -159,14 +159,14 @@ func (mesh *Mesh) Run(ctx context.Context) {
 	defer links.Wait()
 	ticker := time.NewTicker(pingInterval)
 	defer ticker.Stop()
-	for {
+	for tickCount := 0; ; tickCount++ {
 		peers := mesh.updatePeers(mesh.pool.getMap())
 		mesh.updateRoutes(peers)
 		for _, peer := range peers {
 			if peer.stop == nil {
 				peer.start(ctx, &links)
 			}
-			peer.sendPings()
+			peer.sendPings(tickCount)
 		}
 		select {
 		case <-ticker.C:
@@ -201,6 +201,7 @@ func (mesh *Mesh) updatePeers(clusterMap *clusterpb.ClusterMap) peerTable {
 			peer.stop()
 		}
 	}
+	mesh.assignPingPeriods(peers, clusterMap)
 	mesh.peersMap = clusterMap
 	mesh.peers.Store(&peers)
 	return peers

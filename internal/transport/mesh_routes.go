@@ -9,17 +9,24 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kivane/kivo/internal/clustermap"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/meshpb"
 	"github.com/kivane/kivo/internal/volume"
 )
 
 const (
+	// pingInterval applies to partners: the nodes that share a Raft group or a placement group with this one.
 	pingInterval = 100 * time.Millisecond
-	// pongTimeout is the silence after which a link is down. Pongs arrive every
-	// pingInterval whatever the round-trip time. A relay therefore takes over
+	// pongTimeout is the silence after which the link to a partner is down. Pongs arrive
+	// every pingInterval whatever the round-trip time. A relay therefore takes over
 	// before a Raft election timeout ends.
 	pongTimeout = 350 * time.Millisecond
+	// stallTimeout is the silence of the urgent connection after which the normal one is pinged too.
+	stallTimeout = 150 * time.Millisecond
+	// otherPingsPerTick is shared by the other nodes, so that a node's pings do not
+	// grow with the cluster. Their timeouts grow with their interval.
+	otherPingsPerTick = 4
 	// startupPeriod is the time that a new mesh allows its links to connect before it uses relays.
 	startupPeriod = time.Second
 	// roundTripSampleCount is the window of the minimum that removes queueing delay from round-trip times.
@@ -46,6 +53,11 @@ type meshPeer struct {
 	// Used only by Mesh.Run.
 	stop         context.CancelFunc
 	lastDownTime time.Duration
+	// pingPeriod is the number of ticks between two pings, and periodChangeTime when it was last set.
+	pingPeriod       int
+	periodChangeTime time.Duration
+	// isStalled is set while only the normal connection answers.
+	isStalled bool
 }
 
 func newMeshPeer(mesh *Mesh, member *clusterpb.Node) *meshPeer {
@@ -69,16 +81,57 @@ func (peer *meshPeer) getLink(channel Channel) *meshLink {
 }
 
 // isNormalLinkVerified reports whether the normal link has answered since the
-// urgent link was last down. Only the urgent link detects failures, because the
-// normal link may be slow from its own load; but after an outage each TCP
+// urgent link was last down. The silence of the normal link is no failure, because
+// it may be slow from its own load; but after an outage each TCP
 // connection recovers at its own retransmission timeout.
 func (peer *meshPeer) isNormalLinkVerified() bool {
 	return time.Duration(peer.normal.lastPongTime.Load()) > peer.lastDownTime
 }
 
-func (peer *meshPeer) sendPings() {
+// assignPingPeriods runs when the cluster map changes.
+func (mesh *Mesh) assignPingPeriods(peers peerTable, clusterMap *clusterpb.ClusterMap) {
+	isPartner := map[volume.NodeID]bool{}
+	for _, placement := range clustermap.GetPlacements(clusterMap) {
+		if clustermap.IsMember(placement, mesh.self) {
+			for _, node := range append(slices.Clone(placement.GetNodes()), placement.GetIncomingNode()) {
+				isPartner[volume.NodeID(node)] = peers[volume.NodeID(node)] != nil
+			}
+		}
+	}
+	otherCount := 0
+	for node := range peers {
+		if !isPartner[node] {
+			otherCount++
+		}
+	}
+	for node, peer := range peers {
+		period := 1
+		if !isPartner[node] {
+			period = (otherCount + otherPingsPerTick - 1) / otherPingsPerTick
+		}
+		if period != peer.pingPeriod && peer.isDirect.Load() {
+			peer.periodChangeTime = mesh.readClock()
+		}
+		peer.pingPeriod = period
+	}
+}
+
+// isSilent reports whether link has not answered for timeout, scaled to the peer's ping period.
+func (peer *meshPeer) isSilent(link *meshLink, now, timeout time.Duration) bool {
+	lastPongTime := time.Duration(link.lastPongTime.Load())
+	if link == peer.urgent {
+		lastPongTime = max(lastPongTime, peer.periodChangeTime)
+	}
+	return lastPongTime == 0 || now-lastPongTime > timeout*time.Duration(peer.pingPeriod)
+}
+
+func (peer *meshPeer) sendPings(tickCount int) {
+	if (tickCount+int(peer.node))%peer.pingPeriod != 0 {
+		return
+	}
 	peer.urgent.enqueue(nil)
-	if !peer.isNormalLinkVerified() {
+	// One lost packet stalls a TCP connection for a retransmission timeout, and rarely both at once.
+	if !peer.isNormalLinkVerified() || peer.isSilent(peer.urgent, peer.mesh.readClock(), stallTimeout) {
 		peer.normal.enqueue(nil)
 	}
 }
@@ -91,14 +144,15 @@ func (peer *meshPeer) recordPong(link *meshLink, pong *meshpb.Pong) {
 		}
 		peer.samples = append(peer.samples, now-time.Duration(pong.GetPingTime()))
 		peer.roundTrip.Store(max(int64(slices.Min(peer.samples)), 1))
-		peer.view.Store(pong)
 	}
+	peer.view.Store(pong)
 	link.lastPongTime.Store(int64(now))
 }
 
 func (peer *meshPeer) updateHealth(now time.Duration) {
-	lastPongTime := time.Duration(peer.urgent.lastPongTime.Load())
-	isDirect := lastPongTime != 0 && now-lastPongTime <= pongTimeout
+	isDirect := !peer.isSilent(peer.urgent, now, pongTimeout)
+	peer.isStalled = !isDirect && peer.roundTrip.Load() != 0 && !peer.isSilent(peer.normal, now, pongTimeout)
+	isDirect = isDirect || peer.isStalled
 	if !isDirect {
 		peer.lastDownTime = now
 	}
@@ -180,6 +234,9 @@ func (peer *meshPeer) updateRelays(directPeers []*meshPeer) {
 				urgentRelay = relay.urgent
 			}
 		}
+	}
+	if peer.isStalled {
+		urgentRelay = peer.normal
 	}
 	peer.urgent.relay.Store(urgentRelay)
 	peer.normal.relay.Store(normalRelay)

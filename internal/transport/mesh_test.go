@@ -2,6 +2,7 @@ package transport
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -11,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kivane/kivo/internal/clustermap"
+	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/topology"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -86,6 +89,39 @@ func TestMeshRelaysAroundAFailedLink(t *testing.T) {
 				require.Equal(t, lossCount, flow.checkOrderAndCountLosses(t), "messages still used the relay")
 			})
 		}
+	}
+}
+
+func TestStalledUrgentConnectionIsBypassedWithoutMarkingTheLinkDown(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, nodes *fixture) {
+		require.NoError(t, nodes.network.Partition("europe"))
+		time.Sleep(2 * time.Second)
+		changed := nodes.meshes[east].Watch()
+		// The connection stays open, and sends nothing more.
+		nodes.meshes[east].findPeer(west).urgent.sender.Load().Close()
+		flow := newNumberedFlow(nodes, east, west, Urgent|1)
+		flow.sendFor(5 * time.Second)
+		require.LessOrEqual(t, flow.checkOrderAndCountLosses(t), int((pongTimeout+pingInterval)/sendInterval))
+		require.Equal(t, changed, nodes.meshes[east].Watch())
+	})
+}
+
+func TestPingRateDoesNotGrowWithTheCluster(t *testing.T) {
+	for _, nodeCount := range []int{3, 60, 600} {
+		var members []*clusterpb.Node
+		for index := range uint32(nodeCount) {
+			members = append(members, &clusterpb.Node{Id: index + 1, Name: fmt.Sprint("node-", index), Region: index % volume.RegionCount})
+		}
+		clusterMap, err := clustermap.NewInitial(topology.Regions(), members, 16, 256)
+		require.NoError(t, err)
+		mesh := &Mesh{self: east}
+		mesh.peers.Store(&peerTable{})
+		pingsPerTick := 0.0
+		for _, peer := range mesh.updatePeers(clusterMap) {
+			pingsPerTick += 1 / float64(peer.pingPeriod)
+		}
+		require.LessOrEqual(t, pingsPerTick, 2.0+otherPingsPerTick)
+		require.Equal(t, 1, mesh.findPeer(west).pingPeriod)
 	}
 }
 
