@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"errors"
-	"runtime"
 	"sync"
 
 	"github.com/kivane/kivo/internal/wait"
@@ -93,8 +92,6 @@ func (sender *Sender[T]) Run(ctx context.Context, flush func(batch []T) error) e
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		// Producers that are already runnable add their items to this batch.
-		runtime.Gosched()
 		sender.mu.Lock()
 		taken, sender.queue = sender.queue, taken
 		isClosed = sender.isClosed
