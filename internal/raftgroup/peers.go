@@ -19,14 +19,19 @@ const (
 	envelopeFlushSize = 512 << 10
 	// peerTimeout is the time without a node heartbeat after which a peer counts as disconnected.
 	peerTimeout = 3 * maintenanceInterval
+	// idleHeartbeatCount is the number of heartbeats per maintenance round that are shared by the
+	// peers with which no Raft message is exchanged, so that their cost does not grow with the cluster.
+	idleHeartbeatCount = 6
 )
 
 // peer is what the event loop knows about another node.
 type peer struct {
 	id volume.NodeID
 	peerCheckIn
-	heartbeat      *raftgrouppb.NodeHeartbeat
-	heartbeatTime  time.Time
+	heartbeat     *raftgrouppb.NodeHeartbeat
+	heartbeatTime time.Time
+	// messageTick is the tick of the last Raft message to or from the peer.
+	messageTick    uint64
 	urgent, normal outbox
 }
 
@@ -76,6 +81,7 @@ func (host *Host) sendRaftMessage(message *raftgrouppb.RaftMessage) {
 	if !host.canExchange(peer) {
 		return
 	}
+	peer.messageTick = host.tickCount
 	outbox := &peer.urgent
 	switch raftpb.MessageType(message.Type) {
 	case raftpb.MsgProp, raftpb.MsgApp, raftpb.MsgAppResp:
@@ -132,6 +138,7 @@ func (host *Host) handleEnvelope(sender *peer, envelope *raftgrouppb.Envelope) {
 		}
 	}
 	for _, message := range envelope.Messages {
+		sender.messageTick = host.tickCount
 		if replica := host.getOrCreateReplica(message.Group, message.To); replica != nil {
 			replica.receiveMessage(message)
 		}
@@ -169,9 +176,11 @@ func (host *Host) getOtherNodes() []*peer {
 }
 
 func (host *Host) maintainPeers() {
-	heartbeat := host.newHeartbeat()
-	for _, peer := range host.getOtherNodes() {
-		if host.canExchange(peer) {
+	heartbeat, peers := host.newHeartbeat(), host.getOtherNodes()
+	round, idlePeriod := host.tickCount/uint64(maintenanceInterval/tickInterval), uint64(len(peers)+idleHeartbeatCount-1)/idleHeartbeatCount
+	for position, peer := range peers {
+		isDue := host.tickCount-peer.messageTick < uint64(peerTimeout/tickInterval) || (round+uint64(position))%idlePeriod == 0
+		if isDue && host.canExchange(peer) {
 			host.getEnvelope(&peer.urgent).Heartbeat = heartbeat
 		} else if !peer.isVerified {
 			host.requestCheckIn(peer)
@@ -192,6 +201,7 @@ func (host *Host) newHeartbeat() *raftgrouppb.NodeHeartbeat {
 	return heartbeat
 }
 
+// isConnected applies to nodes with which Raft messages are exchanged. The others send heartbeats less often.
 func (host *Host) isConnected(node volume.NodeID) bool {
 	return node == host.config.Node || time.Since(host.getPeer(node).heartbeatTime) < peerTimeout
 }

@@ -177,11 +177,11 @@ func (host *Host) maintainSlot(slot *groupSlot) {
 	}
 }
 
-// broadcastMembershipRequest asks every connected node, because the leader may be one that the map no longer names.
+// broadcastMembershipRequest asks every node, because the leader may be one that the map no longer names.
 func (host *Host) broadcastMembershipRequest(group GroupID, replicaID, appliedIndex uint64) {
 	request := &raftgrouppb.MembershipRequest{Group: uint32(group), Replica: replicaID, AppliedIndex: appliedIndex}
 	for _, peer := range host.getOtherNodes() {
-		if host.isConnected(peer.id) {
+		if host.canExchange(peer) {
 			envelope := host.getEnvelope(&peer.urgent)
 			envelope.MembershipRequests = append(envelope.MembershipRequests, request)
 		}
