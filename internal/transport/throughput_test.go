@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/meshpb"
@@ -14,8 +15,8 @@ import (
 	"github.com/kivane/kivo/internal/provision"
 )
 
-// BenchmarkStream sends 256 KiB messages over loopback, and reports the CPU time of both ends.
-func BenchmarkStream(b *testing.B) {
+// openLoopbackStream calls the mesh service of a server in this process.
+func openLoopbackStream(b *testing.B, options []grpc.CallOption) meshpb.Mesh_LinkClient {
 	cluster := provision.NewCluster([]string{"east"})
 	authority, err := pki.NewAuthority(cluster.ID)
 	require.NoError(b, err)
@@ -28,18 +29,43 @@ func BenchmarkStream(b *testing.B) {
 	server, pool := NewServer(endpoint), NewPool(endpoint, func() *clusterpb.ClusterMap { return nil })
 	NewMesh(server, pool, 0, slog.Default(), prometheus.NewRegistry())
 	go server.Serve(listener) //nolint:errcheck // Serve ends with Stop.
-	defer server.Stop()
-	defer pool.Close()
-	stream, err := meshpb.NewMeshClient(pool.Get(east, ClassBulk)).Link(b.Context())
+	b.Cleanup(server.Stop)
+	b.Cleanup(pool.Close)
+	stream, err := meshpb.NewMeshClient(pool.Get(east, ClassBulk)).Link(b.Context(), options...)
 	require.NoError(b, err)
+	return stream
+}
 
-	batch := &meshpb.Batch{Padding: make([]byte, 256<<10)}
-	b.SetBytes(int64(len(batch.Padding)))
-	startSeconds := getCPUSeconds(b)
-	for b.Loop() {
-		require.NoError(b, stream.Send(batch))
+// runStreamBenchmark repeats step on each kind of stream, and reports the CPU time of both ends.
+func runStreamBenchmark(b *testing.B, step func(meshpb.Mesh_LinkClient) error) {
+	for name, options := range map[string][]grpc.CallOption{"http2": nil, "dedicated": {Dedicated{}}} {
+		b.Run(name, func(b *testing.B) {
+			stream := openLoopbackStream(b, options)
+			startSeconds := getCPUSeconds(b)
+			for b.Loop() {
+				require.NoError(b, step(stream))
+			}
+			b.ReportMetric((getCPUSeconds(b)-startSeconds)*1e6/float64(b.N), "cpu-µs/op")
+		})
 	}
-	b.ReportMetric((getCPUSeconds(b)-startSeconds)*1e9/float64(b.N*len(batch.Padding)), "cpu-s/GB")
+}
+
+// BenchmarkStream sends 256 KiB messages.
+func BenchmarkStream(b *testing.B) {
+	batch := &meshpb.Batch{Padding: make([]byte, 256<<10)}
+	runStreamBenchmark(b, func(stream meshpb.Mesh_LinkClient) error { return stream.Send(batch) })
+}
+
+// BenchmarkRoundTrip sends one 300-byte message at a time, and waits for its reply.
+func BenchmarkRoundTrip(b *testing.B) {
+	batch := &meshpb.Batch{PingTime: 1, Padding: make([]byte, 300)}
+	runStreamBenchmark(b, func(stream meshpb.Mesh_LinkClient) error {
+		if err := stream.Send(batch); err != nil {
+			return err
+		}
+		_, err := stream.Recv()
+		return err
+	})
 }
 
 func getCPUSeconds(b *testing.B) float64 {
