@@ -109,13 +109,14 @@ func (replica *replica) InitialState() (*raftpb.HardState, *raftpb.ConfState, er
 }
 
 // Snapshot implements raft.Storage. It returns only metadata: sendSnapshot
-// streams the state, at this index or a later one.
+// streams the state, at this index or a later one. The log is kept from this
+// index, so it must be that of the stored state, which may lag the machine's.
 func (replica *replica) Snapshot() (*raftpb.Snapshot, error) {
-	index := replica.applier.appliedIndex.Load()
-	if index < replica.configurationIndex {
+	stored := replica.store.readAppliedState(replica.group, false)
+	if stored.Index < replica.configurationIndex {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
-	return toRaftSnapshot(&raftgrouppb.AppliedState{Index: index, Term: replica.getTerm(index), Configuration: replica.configuration}), nil
+	return toRaftSnapshot(stored), nil
 }
 
 // Entries implements raft.Storage. It paces the applied entries that a leader
