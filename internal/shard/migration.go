@@ -8,6 +8,7 @@ import (
 
 	"github.com/kivane/kivo/internal/ownership"
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shardstate"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -58,18 +59,27 @@ func (replica *Replica) countWrite(entry *appliedEntry) {
 	if replica.migration.traffic == nil || entry.GetOperation() == nil || entry.GetOperation().GetNamespace().GetResolution() != nil {
 		return
 	}
-	var counts ownership.Counts
-	counts[entry.Region] = 1
 	isCounted := false
 	for _, change := range entry.Changes {
 		if change.Key.Kind == volume.KindListing {
-			replica.migration.traffic.Record(change.Chain, counts)
+			replica.recordWrite(change.Chain, volume.Region(entry.Region))
 			isCounted = true
 		}
 	}
 	if !isCounted {
-		replica.migration.traffic.Record(entry.Changes[0].Chain, counts)
+		replica.recordWrite(entry.Changes[0].Chain, volume.Region(entry.Region))
 	}
+}
+
+// recordWrite counts an acting owner's write for the home that it stands in for. That
+// region's mounts work through it, and their subtrees should not have to move twice.
+func (replica *Replica) recordWrite(chain shardstate.Chain, origin volume.Region) {
+	if _, record := replica.state.Records.Find(chain); replica.state.Regions.GetOwner(volume.Region(record.Home)) == origin {
+		origin = volume.Region(record.Home)
+	}
+	var counts ownership.Counts
+	counts[origin] = 1
+	replica.migration.traffic.Record(chain, counts)
 }
 
 // MigrateOwnership runs one round of the ownership policy, if the replica leads. The caller runs one round per ownership.BucketDuration.

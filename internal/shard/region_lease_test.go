@@ -37,6 +37,24 @@ func TestIsolatedOwnerIsReplacedAndFailsBack(t *testing.T) {
 	})
 }
 
+func TestSubtreeOfAFailedRegionKeepsItsHome(t *testing.T) {
+	runSimulation(t, func(t *testing.T, sim *simulation) {
+		client := sim.connectClient(europe)
+		file := client.createFile(client.makeDirectory(root, "directory"), "a")
+		sim.setIsolated(europe, true)
+		client.attachTo(east)
+		for range 30 {
+			for range 5 {
+				client.execute(newAppend(file))
+			}
+			sim.nodes[east].replica.MigrateOwnership(t.Context(), east, nil)
+		}
+		require.Zero(t, sim.countEntries(func(entry *metapb.LogEntry) bool { return entry.GetCommand().GetSetRecord().GetRecord() != nil }))
+		sim.setIsolated(europe, false)
+		sim.waitUntil("the subtree fails back", func() bool { return sim.getOwner(file) == europe })
+	})
+}
+
 func TestOwnerThatProposesButDoesNotApplyIsReplaced(t *testing.T) {
 	runSimulation(t, func(t *testing.T, sim *simulation) {
 		stuck, survivor := sim.connectClient(europe), sim.connectClient(east)
