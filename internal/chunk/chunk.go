@@ -63,6 +63,12 @@ func GetSizeClass(size int) SizeClass {
 	}
 }
 
+// GetMemoryWeight returns the bytes that a transfer of size bytes counts as. The minimum stands for its bookkeeping.
+func GetMemoryWeight(size int) int { return max(size, 8<<10) }
+
+// MaxWeight is the weight that a node reports while it is neither overloaded nor short of space.
+const MaxWeight = 32
+
 // GroupID identifies a placement group.
 type GroupID uint32
 

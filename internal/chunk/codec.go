@@ -4,17 +4,22 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/mem"
 )
 
 const (
-	codecName        = "kivo-chunk-1"
-	framePrefixSize  = 2
-	maxFrameHeadSize = 1 << 10
+	codecName       = "kivo-chunk-1"
+	framePrefixSize = 2
+	// MaxFrameHeadSize bounds the encoded message of a Frame, in bytes.
+	MaxFrameHeadSize = 32 << 10
 )
 
 func init() { encoding.RegisterCodecV2(frameCodec{}) }
+
+// UseFrames selects the codec whose messages are of type *Frame.
+func UseFrames() grpc.CallOption { return grpc.CallContentSubtype(codecName) }
 
 // Message is a generated protobuf message.
 type Message interface {
@@ -45,8 +50,8 @@ func (frameCodec) Marshal(value any) (mem.BufferSlice, error) {
 	if frame.Message != nil {
 		messageSize = frame.Message.SizeVT()
 	}
-	if messageSize > maxFrameHeadSize {
-		return nil, fmt.Errorf("frame message has %d bytes, limit is %d", messageSize, maxFrameHeadSize)
+	if messageSize > MaxFrameHeadSize {
+		return nil, fmt.Errorf("frame message has %d bytes, limit is %d", messageSize, MaxFrameHeadSize)
 	}
 	head := make([]byte, framePrefixSize+messageSize)
 	binary.LittleEndian.PutUint16(head, uint16(messageSize))
@@ -67,7 +72,7 @@ func (frameCodec) Unmarshal(data mem.BufferSlice, value any) error {
 	var prefix [framePrefixSize]byte
 	data.CopyTo(prefix[:])
 	headSize := framePrefixSize + int(binary.LittleEndian.Uint16(prefix[:]))
-	if headSize > min(data.Len(), framePrefixSize+maxFrameHeadSize) {
+	if headSize > min(data.Len(), framePrefixSize+MaxFrameHeadSize) {
 		return fmt.Errorf("frame of %d bytes declares a head of %d bytes", data.Len(), headSize)
 	}
 	if frame.Message != nil {
@@ -77,12 +82,12 @@ func (frameCodec) Unmarshal(data mem.BufferSlice, value any) error {
 			return err
 		}
 	}
-	frame.Payload = SliceFrom(data, headSize)
+	frame.Payload = sliceFrom(data, headSize)
 	return nil
 }
 
-// SliceFrom returns new references to the bytes of data from offset on.
-func SliceFrom(data mem.BufferSlice, offset int) mem.BufferSlice {
+// sliceFrom returns new references to the bytes of data from offset on.
+func sliceFrom(data mem.BufferSlice, offset int) mem.BufferSlice {
 	suffix := make(mem.BufferSlice, 0, len(data))
 	for _, buffer := range data {
 		skippedSize := min(offset, buffer.Len())

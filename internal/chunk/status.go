@@ -22,31 +22,41 @@ var statusCodes = []struct {
 	{ErrInvalid, codes.InvalidArgument},
 }
 
-// ToStatus converts err to a gRPC status error. Errors of no known kind become Unavailable.
+// EncodeError returns the gRPC status code of err, which is not nil. Errors of no known kind become Unavailable.
+func EncodeError(err error) uint32 {
+	for _, entry := range statusCodes {
+		if errors.Is(err, entry.kind) {
+			return uint32(entry.code)
+		}
+	}
+	return uint32(codes.Unavailable)
+}
+
+// DecodeError is the inverse of EncodeError. Code 0 is nil, and every unknown code is ErrUnavailable.
+func DecodeError(code uint32, message string) error {
+	if codes.Code(code) == codes.OK {
+		return nil
+	}
+	for _, entry := range statusCodes {
+		if codes.Code(code) == entry.code {
+			return &remoteError{kind: entry.kind, message: message}
+		}
+	}
+	return &remoteError{kind: ErrUnavailable, message: message}
+}
+
+// ToStatus converts err to a gRPC status error.
 func ToStatus(err error) error {
 	if err == nil {
 		return nil
 	}
-	for _, entry := range statusCodes {
-		if errors.Is(err, entry.kind) {
-			return status.Error(entry.code, err.Error())
-		}
-	}
-	return status.Error(codes.Unavailable, err.Error())
+	return status.Error(codes.Code(EncodeError(err)), err.Error())
 }
 
 // FromStatus is the inverse of ToStatus. Every other failure becomes ErrUnavailable.
 func FromStatus(err error) error {
-	if err == nil {
-		return nil
-	}
 	remoteStatus := status.Convert(err)
-	for _, entry := range statusCodes {
-		if remoteStatus.Code() == entry.code {
-			return &remoteError{kind: entry.kind, message: remoteStatus.Message()}
-		}
-	}
-	return &remoteError{kind: ErrUnavailable, message: remoteStatus.Message()}
+	return DecodeError(uint32(remoteStatus.Code()), remoteStatus.Message())
 }
 
 type remoteError struct {

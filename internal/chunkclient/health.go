@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// healthLifetime is the age at which a use of the health view refreshes it.
-	healthLifetime = time.Second
+	// healthLifetime is the age from which the view is refreshed if a node's digest differs, or for Capacity.
+	healthLifetime = 500 * time.Millisecond
 	// idleHealthLifetime bounds the age of an unused view, because an upload cannot leave the group that it has chosen.
 	idleHealthLifetime = 10 * time.Second
 )
@@ -28,11 +28,11 @@ const (
 // healthView is what a nearby node last reported about all nodes.
 type healthView struct {
 	nodes        map[volume.NodeID]*chunkpb.NodeHealth
+	digest       uint64
 	fetchTime    time.Time
 	isRefreshing bool
-	// bestGroups has the groups of bestGroupsMap with the least penalty, or is nil.
-	bestGroups    []chunk.GroupID
-	bestGroupsMap *clusterpb.ClusterMap
+	// choices is derived from the view and the links, and is reset when they change.
+	choices groupChoices
 }
 
 // fetchHealth asks node for its view, and adopts it unless a node of the client's region can provide one.
@@ -51,16 +51,21 @@ func (client *Client) fetchHealth(ctx context.Context, node volume.NodeID) error
 	client.mu.Lock()
 	defer client.mu.Unlock()
 	if view := &client.mu.health; isLocal || time.Since(view.fetchTime) >= healthLifetime {
-		view.nodes, view.fetchTime, view.bestGroups = nodes, time.Now(), nil
+		if health.Digest != view.digest {
+			view.choices = groupChoices{}
+		}
+		view.nodes, view.digest, view.fetchTime = nodes, health.Digest, time.Now()
 	}
 	return nil
 }
 
-// expireHealth makes the next use of the view refresh it, after an answer that contradicts it.
-func (client *Client) expireHealth() {
+// checkDigest refreshes the view if the node that sent results has another.
+func (client *Client) checkDigest(results *chunkpb.UploadResults) {
 	client.mu.Lock()
 	defer client.mu.Unlock()
-	client.mu.health.fetchTime = time.Time{}
+	if results.HealthDigest != client.mu.health.digest {
+		client.refreshStaleHealthLocked(healthLifetime)
+	}
 }
 
 func (client *Client) isLocal(node *clusterpb.Node) bool {
@@ -96,9 +101,9 @@ func (client *Client) refreshStaleHealthLocked(lifetime time.Duration) {
 }
 
 func (client *Client) runHealthRefreshes() {
-	for isOpen := true; isOpen; isOpen = wait.Sleep(client.ctx, idleHealthLifetime/2) == nil {
+	for isOpen := true; isOpen; isOpen = wait.Sleep(client.ctx, idleHealthLifetime/2+rand.N(idleHealthLifetime/2)) == nil {
 		client.mu.Lock()
-		client.refreshStaleHealthLocked(idleHealthLifetime / 2)
+		client.refreshStaleHealthLocked(healthLifetime)
 		client.mu.Unlock()
 	}
 }
@@ -117,71 +122,6 @@ func (client *Client) orderNodes(placement chunk.Placement) []volume.NodeID {
 	}
 	slices.SortStableFunc(nodes[1:], func(left, right volume.NodeID) int { return cmp.Compare(getRoundTrip(left), getRoundTrip(right)) })
 	return nodes
-}
-
-// Penalties of a group, in increasing order of harm to an upload.
-const (
-	penaltyLeavingNode  = 1
-	penaltyRemoteDown   = 4
-	penaltyLocalDown    = 8
-	penaltyFullNode     = 16
-	penaltyTwoNodesDown = 64
-)
-
-// A node counts as full below this many free bytes, or below a sixteenth of a small capacity.
-const minHealthyFreeBytes = 16 * volume.MaxChunkSize
-
-// chooseGroup returns a random group among those with the least penalty.
-func (client *Client) chooseGroup() chunk.GroupID {
-	clusterMap := client.config.ClusterMap()
-	client.mu.Lock()
-	defer client.mu.Unlock()
-	client.refreshStaleHealthLocked(healthLifetime)
-	view := &client.mu.health
-	if view.bestGroups == nil || view.bestGroupsMap != clusterMap {
-		view.bestGroupsMap = clusterMap
-		leastPenalty := math.MaxInt
-		for group, placement := range clusterMap.PlacementGroups {
-			penalty := client.computePenaltyLocked(clusterMap, chunk.GroupID(group), chunk.ParsePlacement(placement))
-			if penalty < leastPenalty {
-				leastPenalty, view.bestGroups = penalty, nil
-			}
-			if penalty == leastPenalty {
-				view.bestGroups = append(view.bestGroups, chunk.GroupID(group))
-			}
-		}
-	}
-	return view.bestGroups[rand.N(len(view.bestGroups))]
-}
-
-// canAcknowledge reports whether a node is known to acknowledge uploads to group, which it has had since sinceVersion.
-func canAcknowledge(health *chunkpb.NodeHealth, group chunk.GroupID, sinceVersion uint64) bool {
-	readiness := health.GetReadiness()
-	return health.GetIsReachable() && sinceVersion <= readiness.GetMapVersion() && !slices.Contains(readiness.GetUnreadyGroups(), uint32(group))
-}
-
-func (client *Client) computePenaltyLocked(clusterMap *clusterpb.ClusterMap, group chunk.GroupID, placement chunk.Placement) (penalty int) {
-	downCount := 0
-	for region, id := range placement.Nodes {
-		node, health := clustermap.GetNode(clusterMap, id), client.mu.health.nodes[id]
-		switch {
-		case client.isDownLocked(id) || !canAcknowledge(health, group, placement.SinceVersions[region]):
-			downCount++
-			if client.isLocal(node) {
-				penalty += penaltyLocalDown
-			} else {
-				penalty += penaltyRemoteDown
-			}
-		case health.GetUsage() != nil && health.Usage.Free < min(minHealthyFreeBytes, health.Usage.Capacity/16):
-			penalty += penaltyFullNode
-		case node.GetState() != clusterpb.NodeState_NODE_STATE_ACTIVE:
-			penalty += penaltyLeavingNode
-		}
-	}
-	if downCount > 1 {
-		penalty += penaltyTwoNodesDown
-	}
-	return penalty
 }
 
 // Capacity is the size of the volume's file data, counted once rather than per copy.
@@ -206,9 +146,9 @@ func (client *Client) Capacity(ctx context.Context) (Capacity, error) {
 	defer client.mu.Unlock()
 	for _, node := range clusterMap.Nodes {
 		if node.State == clusterpb.NodeState_NODE_STATE_ACTIVE || node.State == clusterpb.NodeState_NODE_STATE_DRAINING {
-			usage := client.mu.health.nodes[volume.NodeID(node.Id)].GetUsage()
-			regions[node.Region].TotalBytes += usage.GetCapacity()
-			regions[node.Region].FreeBytes += usage.GetFree()
+			report := client.mu.health.nodes[volume.NodeID(node.Id)].GetReport()
+			regions[node.Region].TotalBytes += report.GetCapacity()
+			regions[node.Region].FreeBytes += report.GetFree()
 		}
 	}
 	var least Capacity

@@ -49,7 +49,7 @@ func (client *Client) readFromAnyNode(ctx context.Context, reference chunk.Refer
 	var failures []error
 	for index, node := range client.orderNodes(placement) {
 		err := client.callNode(ctx, node, func(ctx context.Context) error {
-			content, err := chunk.ReadSpan(ctx, client.config.Pool.Get(node, chunk.GetTrafficClass(span.Size())), reference, span, placement.Version())
+			content, err := chunk.ReadSpan(ctx, client.config.Pool.Get(node, chunk.GetSizeClass(span.Size()).GetTrafficClass()), reference, span, placement.Version())
 			if err == nil {
 				defer content.Free()
 				data, err = reference.Verify(span, content.Materialize())

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"google.golang.org/grpc/mem"
-
 	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/pb/chunkpb"
 	"github.com/kivane/kivo/internal/pb/metapb"
@@ -83,7 +81,7 @@ func (client *Client) UploadAs(
 
 func (client *Client) makeReference(session volume.SessionID, counter uint64, inode volume.InodeID, data []byte) chunk.Reference {
 	return chunk.Reference{
-		ID:       chunk.ID{Group: client.chooseGroup(), Session: session, Counter: counter},
+		ID:       chunk.ID{Group: client.chooseGroup(len(data)), Session: session, Counter: counter},
 		Inode:    inode,
 		Size:     len(data),
 		Checksum: chunk.ComputeChecksum(data),
@@ -94,15 +92,10 @@ func (client *Client) storeChunk(ctx context.Context, token *metapb.SessionToken
 	if len(data) == 0 || len(data) > volume.MaxChunkSize {
 		return fmt.Errorf("%w: data has %d bytes, expected 1 to %d", ErrInvalid, len(data), volume.MaxChunkSize)
 	}
-	transfer := chunk.Transfer{
-		Method:          chunkpb.Chunks_Upload_FullMethodName,
-		Header:          &chunkpb.UploadFrame{Reference: reference.ToMessage(), Token: token},
-		Data:            mem.SliceBuffer(data),
-		AwaitsAdmission: true,
-	}
+	header := &chunkpb.UploadHeader{Reference: reference.ToMessage(), Token: token}
 	start := time.Now()
 	err := client.retry(ctx, chunk.UploadTimeout, func(ctx context.Context) error {
-		return client.filterNoSpace(client.sendToAnyNode(ctx, reference, transfer), start)
+		return client.filterNoSpace(client.sendToAnyNode(ctx, reference.Group, header, data), start)
 	})
 	if err != nil {
 		return fmt.Errorf("upload chunk %v: %w", reference.ID, err)
@@ -114,16 +107,14 @@ func (client *Client) storeChunk(ctx context.Context, token *metapb.SessionToken
 	return nil
 }
 
-func (client *Client) sendToAnyNode(ctx context.Context, reference chunk.Reference, transfer chunk.Transfer) error {
-	placement, err := chunk.GetPlacement(client.config.ClusterMap(), reference.Group)
+func (client *Client) sendToAnyNode(ctx context.Context, group chunk.GroupID, header *chunkpb.UploadHeader, data []byte) error {
+	placement, err := chunk.GetPlacement(client.config.ClusterMap(), group)
 	if err != nil {
 		return err
 	}
 	var failures []error
 	for _, node := range client.orderNodes(placement) {
-		err := client.callNode(ctx, node, func(ctx context.Context) error {
-			return transfer.Send(ctx, client.config.Pool.Get(node, chunk.GetTrafficClass(reference.Size)))
-		})
+		err := client.sendChunk(ctx, node, header, data)
 		if !errors.Is(err, ErrUnavailable) || ctx.Err() != nil {
 			return err
 		}
@@ -139,9 +130,6 @@ func (client *Client) sendToAnyNode(ctx context.Context, reference chunk.Referen
 func (client *Client) filterNoSpace(err error, start time.Time) error {
 	if err == nil || errors.Is(err, ErrNoSpace) && !errors.Is(err, chunk.ErrAwaitingCollection) {
 		client.waitingSince.Store(nil)
-	}
-	if errors.Is(err, ErrNoSpace) {
-		client.expireHealth()
 	}
 	if !errors.Is(err, chunk.ErrAwaitingCollection) {
 		return err

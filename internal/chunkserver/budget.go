@@ -10,14 +10,12 @@ import (
 	"github.com/kivane/kivo/internal/chunk"
 )
 
+// budgetSizes is in bytes, by size class.
+var budgetSizes = [chunk.SizeClassCount]int{32 << 20, 64 << 20, 128 << 20}
+
 const (
-	smallBudgetSize  = 64 << 20
-	mediumBudgetSize = 128 << 20
-	bulkBudgetSize   = 256 << 20
-	// minBudgetWeight stands for the goroutines and streams of a tiny transfer.
-	minBudgetWeight = 8 << 10
-	// The transfers that wait for a share may have this many times its size. Their data is in gRPC's buffers, unless they await admission.
-	queueFactor = 8
+	// The transfers that wait for a share may have this many times its size. Each holds up its stream, and so its sender.
+	queueFactor = 16
 	// admissionTimeout leaves an admitted transfer most of its deadline, so that overload wastes no work.
 	admissionTimeout = chunk.TransferTimeout / 3
 )
@@ -32,22 +30,22 @@ type budgetShare struct {
 }
 
 func newByteBudget() (budget byteBudget) {
-	for class, size := range [...]int64{smallBudgetSize, mediumBudgetSize, bulkBudgetSize} {
-		budget[class] = &budgetShare{Weighted: semaphore.NewWeighted(size), size: size}
+	for class, size := range budgetSizes {
+		budget[class] = &budgetShare{Weighted: semaphore.NewWeighted(int64(size)), size: int64(size)}
 	}
 	return budget
 }
 
 func (budget byteBudget) getShare(size int) *budgetShare { return budget[chunk.GetSizeClass(size)] }
 
-func getBudgetWeight(size int) int64 { return int64(max(size, minBudgetWeight)) }
+func getBudgetWeight(size int) int64 { return int64(chunk.GetMemoryWeight(size)) }
 
 // acquire waits in order of arrival, and fails with ErrUnavailable under overload.
 func (budget byteBudget) acquire(ctx context.Context, size int) error {
-	if budget.tryAcquire(size) {
+	share := budget.getShare(size)
+	if share.TryAcquire(getBudgetWeight(size)) {
 		return nil
 	}
-	share := budget.getShare(size)
 	defer share.waitingBytes.Add(-getBudgetWeight(size))
 	if limit := queueFactor * share.size; share.waitingBytes.Add(getBudgetWeight(size)) > limit {
 		return fmt.Errorf("%w: transfers of more than %d bytes are waiting for memory", chunk.ErrUnavailable, limit)
@@ -60,16 +58,4 @@ func (budget byteBudget) acquire(ctx context.Context, size int) error {
 	return nil
 }
 
-func (budget byteBudget) tryAcquire(size int) bool {
-	return budget.getShare(size).TryAcquire(getBudgetWeight(size))
-}
-
 func (budget byteBudget) release(size int) { budget.getShare(size).Release(getBudgetWeight(size)) }
-
-func (budget byteBudget) hasRoom(size int) bool {
-	hasRoom := budget.tryAcquire(size)
-	if hasRoom {
-		budget.release(size)
-	}
-	return hasRoom
-}

@@ -60,7 +60,7 @@ func (replica *replica) serveChanges(request *chunkpb.ChangesRequest) (*chunkpb.
 		return reply, nil
 	}
 	reply.HasPendingGarbage = replica.shouldAnnounceGarbage()
-	head, err := replica.store.SyncChanges()
+	head, err := replica.syncRequestedChanges(request)
 	limit := max(pageChangeCount/max(len(request.Groups), 1), minGroupChangeCount)
 	for index := 0; index < len(request.Groups) && err == nil; index++ {
 		if page := reply.Groups[index]; !page.IsPlacementDifferent {
@@ -70,14 +70,24 @@ func (replica *replica) serveChanges(request *chunkpb.ChangesRequest) (*chunkpb.
 	return reply, err
 }
 
+// syncRequestedChanges returns a durable position after all changes of the requested groups.
+// Most peers share no group with this node, and cost it no sync.
+func (replica *replica) syncRequestedChanges(request *chunkpb.ChangesRequest) (chunkstore.Cursor, error) {
+	var lastSequence uint64
+	for _, requested := range request.Groups {
+		lastSequence = max(lastSequence, replica.store.GetGroupSummary(chunk.GroupID(requested.Group)).LastSequence)
+	}
+	return replica.store.SyncChangesThrough(lastSequence)
+}
+
 func (replica *replica) describeGroups(request *chunkpb.ChangesRequest, sequences []uint64) (*chunkpb.ChangesReply, error) {
 	replica.state.Lock()
 	defer replica.state.Unlock()
 	follower := volume.NodeID(request.Node)
 	if peer := replica.state.peers[follower]; peer != nil {
-		peer.adoptEpoch(request.Epoch)
+		replica.adoptEpochLocked(peer, request.Epoch)
 	}
-	reply := &chunkpb.ChangesReply{Usage: replica.getUsageLocked(replica.config.Node), Readiness: replica.getReadinessLocked()}
+	reply := &chunkpb.ChangesReply{Report: replica.getReportLocked()}
 	for index, requested := range request.Groups {
 		group, err := replica.getGroupLocked(chunk.GroupID(requested.Group))
 		if err != nil {

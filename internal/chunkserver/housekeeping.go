@@ -56,6 +56,8 @@ func (replica *replica) runHousekeeping() {
 		wasFull = replica.logFullness(wasFull)
 		replica.state.Lock()
 		replica.evaluateGroupsLocked() // Time alone can end the wait for a peer.
+		replica.measureLoadLocked()
+		replica.getHealthLocked() // Updates the digest.
 		state := &replica.state
 		state.repairRate += repairRateWeight * (float64(state.repairedBytes)/housekeepingInterval.Seconds() - state.repairRate)
 		state.repairedBytes = 0

@@ -3,9 +3,11 @@ package chunkserver
 import (
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/chunklink"
 	"github.com/kivane/kivo/internal/clustermap"
 	"github.com/kivane/kivo/internal/pb/chunkpb"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
@@ -15,23 +17,32 @@ import (
 
 // peer is another node. replica.state guards the fields after the signals.
 type peer struct {
-	id volume.NodeID
+	id     volume.NodeID
+	region volume.Region
 	// ctx ends when the node is removed.
-	ctx    context.Context
-	cancel context.CancelFunc
-	// lateBudget bounds the chunks that are still being sent to the peer after two other nodes acknowledged them.
-	lateBudget                byteBudget
-	checkInSignal, pullSignal chan struct{}
+	ctx                                     context.Context
+	cancel                                  context.CancelFunc
+	checkInSignal, pullSignal, reportSignal chan struct{}
 
 	epoch uint64 // Of the peer's store, as last announced.
-	// linkCtx ends when the direct link goes down or epoch changes, and is replaced while the link is up.
+	// linkCtx ends when the direct link goes down or epoch changes. It and link are replaced while the direct link is up.
 	linkCtx    context.Context
 	cancelLink context.CancelFunc
+	link       *chunklink.Link
 	isOut      bool
 	// failingSince is when the exchanges with the peer began to fail, or zero.
 	failingSince time.Time
-	usage        *chunkpb.Usage
-	readiness    *chunkpb.Readiness // nil until the store of epoch has reported it.
+	report       *chunkpb.NodeReport // nil until the peer has answered. It is never modified.
+	// The moving averages of the queueing delay of this node's forwards to the peer, and of the peer's to this node.
+	outboundDelay, inboundDelay time.Duration
+}
+
+// getFreeBytes assumes that a peer has space until it reports otherwise.
+func (peer *peer) getFreeBytes() uint64 {
+	if peer.report == nil {
+		return math.MaxUint64
+	}
+	return peer.report.Free
 }
 
 func (peer *peer) isDirect() bool { return peer.linkCtx.Err() == nil }
@@ -41,16 +52,29 @@ func (peer *peer) isServing() bool {
 	return peer.isDirect() && (peer.failingSince.IsZero() || time.Since(peer.failingSince) < peerGrace)
 }
 
-// adoptEpoch voids the acknowledgements of the peer's earlier store, which may be lost, in uploads that are still running.
-func (peer *peer) adoptEpoch(epoch uint64) {
+// adoptEpochLocked voids the acknowledgements of the peer's earlier store, which may be lost, in uploads that are still running.
+func (replica *replica) adoptEpochLocked(peer *peer, epoch uint64) {
 	if epoch == peer.epoch {
 		return
 	}
+	peer.epoch = epoch
 	if peer.isDirect() {
-		peer.cancelLink()
-		peer.linkCtx, peer.cancelLink = context.WithCancel(peer.ctx)
+		replica.replaceLinkLocked(peer)
 	}
-	peer.epoch, peer.readiness = epoch, nil
+	if peer.report != nil {
+		// The new store is ready for no group until it says so.
+		peer.report = &chunkpb.NodeReport{Capacity: peer.report.Capacity, Free: peer.report.Free}
+	}
+	wait.Notify(peer.reportSignal)
+}
+
+func (replica *replica) replaceLinkLocked(peer *peer) {
+	peer.cancelLink()
+	peer.linkCtx, peer.cancelLink = context.WithCancel(peer.ctx)
+	peer.link = chunklink.New(peer.linkCtx, chunklink.Config{
+		Node: peer.id, Pool: replica.config.Pool, Method: chunkpb.Replication_Put_FullMethodName, QueueTimeout: chunk.TransferTimeout,
+	})
+	replica.users.Go(peer.link.Wait)
 }
 
 func (peer *peer) wake() {
@@ -70,28 +94,31 @@ func (replica *replica) adoptPeersLocked(clusterMap *clusterpb.ClusterMap) {
 		case clustermap.IsRemoved(node) || id == replica.config.Node:
 			continue
 		case peer == nil:
-			peer = replica.addPeerLocked(id)
+			peer = replica.addPeerLocked(id, volume.Region(node.Region))
 		}
 		peer.isOut = node.State == clusterpb.NodeState_NODE_STATE_OUT
 		switch _, isDirect := replica.config.Links.RoundTrip(id); {
 		case !isDirect:
 			peer.cancelLink()
 		case !peer.isDirect():
-			peer.linkCtx, peer.cancelLink = context.WithCancel(peer.ctx)
+			replica.replaceLinkLocked(peer)
 			peer.failingSince = time.Time{}
 			peer.wake()
 		}
 	}
 }
 
-func (replica *replica) addPeerLocked(id volume.NodeID) *peer {
-	added := &peer{id: id, lateBudget: newByteBudget(), checkInSignal: make(chan struct{}, 1), pullSignal: make(chan struct{}, 1)}
+func (replica *replica) addPeerLocked(id volume.NodeID, region volume.Region) *peer {
+	added := &peer{
+		id: id, region: region, checkInSignal: make(chan struct{}, 1), pullSignal: make(chan struct{}, 1), reportSignal: make(chan struct{}, 1),
+	}
 	added.ctx, added.cancel = context.WithCancel(replica.ctx)
 	added.linkCtx, added.cancelLink = context.WithCancel(added.ctx)
 	added.cancelLink()
 	replica.state.peers[id] = added
 	replica.users.Go(func() { replica.runCheckIns(added) })
 	replica.users.Go(func() { replica.runPulls(added) })
+	replica.users.Go(func() { replica.runReports(added) })
 	return added
 }
 

@@ -35,7 +35,6 @@ type exchange struct {
 	terms     []uint64
 	request   *chunkpb.ChangesRequest
 	reply     *chunkpb.ChangesReply
-	isPartner bool // The peer is assigned to one of groups.
 }
 
 // runCheckIns is apart from runPulls so that the right to acknowledge never waits for repair traffic.
@@ -77,36 +76,33 @@ func (replica *replica) prepareExchange(peer *peer, isCheckIn bool) *exchange {
 		startTime: time.Now(),
 		request:   &chunkpb.ChangesRequest{Node: uint32(replica.config.Node), Epoch: replica.store.Epoch(), IsCheckIn: isCheckIn},
 	}
+	isPartner := false
 	for _, group := range replica.state.groups {
 		if !group.placement.IsAssigned(replica.config.Node) || group.isDropping && !isCheckIn {
 			continue
 		}
+		isPartner = isPartner || group.placement.IsAssigned(peer.id)
 		source := group.getSource(peer.id)
 		if source.isCheckedIn() && isCheckIn {
 			continue
 		}
-		exchange.isPartner = exchange.isPartner || group.placement.IsAssigned(peer.id)
 		exchange.groups, exchange.terms = append(exchange.groups, group), append(exchange.terms, group.term)
 		exchange.request.Groups = append(exchange.request.Groups, &chunkpb.GroupCursor{
 			Group: uint32(group.id), PlacementVersion: group.placement.Version(), Cursor: encodeCursor(source.cursor),
 		})
 	}
+	if isPartner && peer.isDirect() {
+		peer.link.Prepare()
+	}
 	return exchange
 }
 
 func (replica *replica) sendExchange(exchange *exchange) error {
-	// Exchanges with a partner also open the connections that forwards use, so that no upload waits for a handshake.
-	class := transport.ClassMetadata
-	if exchange.isPartner && exchange.request.IsCheckIn {
-		class = transport.ClassSmallChunks
-	} else if exchange.isPartner {
-		class = transport.ClassBulk
-	}
 	peer := exchange.peer
 	err := replica.callNode(peer.ctx, peer.id, func(ctx context.Context) (err error) {
 		ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 		defer cancel()
-		exchange.reply, err = chunkpb.NewReplicationClient(replica.config.Pool.Get(peer.id, class)).ListChanges(ctx, exchange.request)
+		exchange.reply, err = chunkpb.NewReplicationClient(replica.config.Pool.Get(peer.id, transport.ClassMetadata)).ListChanges(ctx, exchange.request)
 		if err == nil && len(exchange.reply.Groups) != len(exchange.groups) {
 			err = fmt.Errorf("reply has %d groups, expected %d", len(exchange.reply.Groups), len(exchange.groups))
 		}
@@ -121,7 +117,7 @@ func (replica *replica) sendExchange(exchange *exchange) error {
 		replica.state.lastGarbageTime = time.Now()
 	}
 	if err == nil {
-		peer.usage, peer.readiness, peer.failingSince = exchange.reply.Usage, exchange.reply.Readiness, time.Time{}
+		peer.report, peer.failingSince = exchange.reply.Report, time.Time{}
 	} else if peer.failingSince.IsZero() {
 		peer.failingSince = time.Now()
 	}

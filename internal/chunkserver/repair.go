@@ -20,8 +20,9 @@ import (
 )
 
 const (
-	// forwardGrace is how long repair waits for a recent chunk's forward before it fetches the chunk.
-	forwardGrace = 300 * time.Millisecond
+	// The bounds of getForwardGrace.
+	minForwardGrace = 300 * time.Millisecond
+	maxForwardGrace = 10 * time.Second
 	// The fetches from one peer hold at most fetchWindow bytes, and each counts as at least minFetchWeight.
 	fetchWindow    = 64 << 20
 	minFetchWeight = 64 << 10
@@ -58,7 +59,7 @@ func (replica *replica) applyChanges(peer *peer, changes []*chunkpb.Change, isRe
 		return err
 	}
 	if isRecent {
-		if err := wait.Sleep(peer.ctx, forwardGrace); err != nil {
+		if err := wait.Sleep(peer.ctx, replica.getForwardGrace()); err != nil {
 			return err
 		}
 	}
@@ -69,6 +70,18 @@ func (replica *replica) applyChanges(peer *peer, changes []*chunkpb.Change, isRe
 		}
 	}
 	return fetches.wait()
+}
+
+// getForwardGrace returns how long repair waits for a recent chunk's forward before it fetches
+// the chunk. Fetching what is only queued would add to the traffic of a link that is already behind.
+func (replica *replica) getForwardGrace() time.Duration {
+	replica.state.Lock()
+	defer replica.state.Unlock()
+	var delay time.Duration
+	for _, peer := range replica.state.peers {
+		delay = max(delay, peer.inboundDelay)
+	}
+	return min(minForwardGrace+4*delay, maxForwardGrace)
 }
 
 func (replica *replica) repairFromSource(ctx context.Context, reference chunk.Reference, source volume.NodeID) error {
@@ -145,16 +158,15 @@ func (replica *replica) copyChunk(ctx context.Context, reference chunk.Reference
 	if err != nil {
 		return err
 	}
-	record := chunkstore.NewRecord(reference)
-	defer record.Free()
-	data := chunk.SliceFrom(content, chunk.TableSize(reference.Size))
-	err = record.Append(data)
-	data.Free()
+	data := content.Reader()
 	content.Free()
-	if err == nil {
-		err = replica.store.Put(record, chunkstore.PurposeRepair)
+	_, _ = data.Discard(chunk.TableSize(reference.Size)) // ReadRecord reports a short reply.
+	record, err := chunkstore.ReadRecord(reference, data)
+	if err := errors.Join(err, data.Close()); err != nil {
+		return err
 	}
-	if err != nil {
+	defer record.Free()
+	if err := replica.store.Put(record, chunkstore.PurposeRepair); err != nil {
 		return err
 	}
 	replica.metrics.repairedBytes.Add(float64(reference.Size))

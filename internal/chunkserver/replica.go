@@ -23,6 +23,8 @@ type replica struct {
 	lossOnce                            sync.Once
 	hasUnsyncedMetadata                 atomic.Bool
 	isFullSweepRequested                atomic.Bool
+	// healthDigest is at most housekeepingInterval old.
+	healthDigest atomic.Uint64
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -36,6 +38,7 @@ type replica struct {
 		history sequenceHistory
 		// mapVersion is the version of the cluster map that groups reflect.
 		mapVersion uint64
+		load       loadState
 		// repairRate is a moving average, in bytes per second.
 		repairRate    float64
 		repairedBytes int64 // Since repairRate was updated.
@@ -64,6 +67,7 @@ func startReplica(server *Server, store *chunkstore.Store) (*replica, error) {
 	}
 	replica.ctx, replica.cancel = context.WithCancel(context.Background())
 	replica.state.peers = map[volume.NodeID]*peer{}
+	replica.state.load.share = 1
 	replica.state.progressSignal = make(chan struct{})
 	replica.state.groups = loadGroups(metadata, len(server.config.ClusterMap.Get().PlacementGroups))
 	replica.adoptTopology()

@@ -1,6 +1,7 @@
 package chunkserver
 
 import (
+	"bytes"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -9,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/mem"
 
 	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/chunk/chunktest"
@@ -25,9 +25,9 @@ func (node *testNode) storeDirectly(message *metapb.ChunkReference) {
 	t := node.cluster.t
 	reference, err := chunk.ParseReference(message)
 	require.NoError(t, err)
-	record := chunkstore.NewRecord(reference)
+	record, err := chunkstore.ReadRecord(reference, bytes.NewReader(getContent(message)))
+	require.NoError(t, err)
 	defer record.Free()
-	require.NoError(t, record.Append(mem.BufferSlice{mem.SliceBuffer(getContent(message))}))
 	require.NoError(t, node.mu.replica.store.Put(record, chunkstore.PurposeUpload))
 }
 

@@ -17,8 +17,8 @@ import (
 // readArrivalTimeout is how long a read waits for a chunk that is being received, rather than go to another region.
 const readArrivalTimeout = 100 * time.Millisecond
 
-// serveUnary runs a call on the replica and converts its error to a status.
-func serveUnary[Reply any](server *Server, serve func(*replica) (Reply, error)) (Reply, error) {
+// serveCall runs a call on the replica and converts its error to a status.
+func serveCall[Reply any](server *Server, serve func(*replica) (Reply, error)) (Reply, error) {
 	reply, err := useReplica(server, serve)
 	return reply, chunk.ToStatus(err)
 }
@@ -29,9 +29,10 @@ type chunksService struct {
 }
 
 func (service chunksService) Upload(stream chunkpb.Chunks_UploadServer) error {
-	return chunk.ToStatus(service.server.serveIncoming(stream, func(replica *replica, incoming *incomingChunk) error {
-		return replica.qualifyNoSpace(replica.serveUpload(incoming))
-	}))
+	_, err := serveCall(service.server, func(replica *replica) (any, error) {
+		return nil, replica.serveChunks(stream, newUploader(stream.Context(), replica).startUpload)
+	})
+	return err
 }
 
 func (service chunksService) Read(stream chunkpb.Chunks_ReadServer) error {
@@ -41,7 +42,7 @@ func (service chunksService) Read(stream chunkpb.Chunks_ReadServer) error {
 		return err
 	}
 	frame.Payload.Free()
-	_, err := serveUnary(service.server, func(replica *replica) (any, error) { return nil, replica.serveRead(stream, &request) })
+	_, err := serveCall(service.server, func(replica *replica) (any, error) { return nil, replica.serveRead(stream, &request) })
 	return err
 }
 
@@ -80,7 +81,7 @@ func (replica *replica) serveRead(stream grpc.ServerStream, request *chunkpb.Rea
 }
 
 func (service chunksService) Locate(_ context.Context, request *chunkpb.ReferenceList) (*chunkpb.LocateReply, error) {
-	return serveUnary(service.server, func(replica *replica) (*chunkpb.LocateReply, error) {
+	return serveCall(service.server, func(replica *replica) (*chunkpb.LocateReply, error) {
 		references, err := chunk.ParseReferences(request.References)
 		if err != nil {
 			return nil, err
@@ -98,35 +99,11 @@ func (service chunksService) Locate(_ context.Context, request *chunkpb.Referenc
 }
 
 func (service chunksService) GetHealth(context.Context, *chunkpb.HealthRequest) (*chunkpb.Health, error) {
-	return serveUnary(service.server, func(replica *replica) (*chunkpb.Health, error) { return replica.getHealth(), nil })
-}
-
-func (replica *replica) getHealth() *chunkpb.Health {
-	replica.state.Lock()
-	defer replica.state.Unlock()
-	self := replica.config.Node
-	health := &chunkpb.Health{Nodes: []*chunkpb.NodeHealth{{
-		Node: uint32(self), IsReachable: true, Usage: replica.getUsageLocked(self), Readiness: replica.getReadinessLocked(),
-	}}}
-	for node, peer := range replica.state.peers {
-		roundTrip, _ := replica.config.Links.RoundTrip(node)
-		health.Nodes = append(health.Nodes, &chunkpb.NodeHealth{
-			Node: uint32(node), IsReachable: peer.isServing(), RoundTripNanoseconds: int64(roundTrip), Usage: peer.usage, Readiness: peer.readiness,
-		})
-	}
-	return health
-}
-
-// getUsageLocked returns the last known usage of node, or nil.
-func (replica *replica) getUsageLocked(node volume.NodeID) *chunkpb.Usage {
-	if node == replica.config.Node {
-		usage := replica.store.GetUsage()
-		return &chunkpb.Usage{Capacity: uint64(usage.LiveBytes + usage.FreeBytes), Free: uint64(usage.FreeBytes)}
-	}
-	if peer := replica.state.peers[node]; peer != nil {
-		return peer.usage
-	}
-	return nil
+	return serveCall(service.server, func(replica *replica) (*chunkpb.Health, error) {
+		replica.state.Lock()
+		defer replica.state.Unlock()
+		return replica.getHealthLocked(), nil
+	})
 }
 
 type replicationService struct {
@@ -135,15 +112,16 @@ type replicationService struct {
 }
 
 func (service replicationService) Put(stream chunkpb.Replication_PutServer) error {
-	return chunk.ToStatus(service.server.serveIncoming(stream, (*replica).servePut))
+	_, err := serveCall(service.server, func(replica *replica) (any, error) { return nil, replica.serveChunks(stream, replica.startPut) })
+	return err
 }
 
 func (service replicationService) Refuse(ctx context.Context, request *chunkpb.RefuseRequest) (*chunkpb.RefuseReply, error) {
-	return serveUnary(service.server, func(replica *replica) (*chunkpb.RefuseReply, error) { return replica.serveRefuse(ctx, request) })
+	return serveCall(service.server, func(replica *replica) (*chunkpb.RefuseReply, error) { return replica.serveRefuse(ctx, request) })
 }
 
 func (service replicationService) Restore(ctx context.Context, request *chunkpb.RestoreRequest) (*chunkpb.RestoreReply, error) {
-	return serveUnary(service.server, func(replica *replica) (*chunkpb.RestoreReply, error) {
+	return serveCall(service.server, func(replica *replica) (*chunkpb.RestoreReply, error) {
 		reference, err := chunk.ParseReference(request.Reference)
 		if err != nil {
 			return nil, err
@@ -153,7 +131,7 @@ func (service replicationService) Restore(ctx context.Context, request *chunkpb.
 }
 
 func (service replicationService) Delete(_ context.Context, request *chunkpb.ReferenceList) (*chunkpb.DeleteReply, error) {
-	return serveUnary(service.server, func(replica *replica) (*chunkpb.DeleteReply, error) {
+	return serveCall(service.server, func(replica *replica) (*chunkpb.DeleteReply, error) {
 		references, err := chunk.ParseReferences(request.References)
 		if err == nil {
 			err = replica.deleteLocally(references)
@@ -166,5 +144,9 @@ func (service replicationService) Delete(_ context.Context, request *chunkpb.Ref
 }
 
 func (service replicationService) ListChanges(_ context.Context, request *chunkpb.ChangesRequest) (*chunkpb.ChangesReply, error) {
-	return serveUnary(service.server, func(replica *replica) (*chunkpb.ChangesReply, error) { return replica.serveChanges(request) })
+	return serveCall(service.server, func(replica *replica) (*chunkpb.ChangesReply, error) { return replica.serveChanges(request) })
+}
+
+func (service replicationService) GetReport(_ context.Context, request *chunkpb.ReportRequest) (*chunkpb.NodeReport, error) {
+	return serveCall(service.server, func(replica *replica) (*chunkpb.NodeReport, error) { return replica.serveReport(request), nil })
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/pb/chunkpb"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -20,16 +21,13 @@ const awaitedGarbageDivisor = 32
 func (replica *replica) isAnyNodeShort() bool {
 	replica.state.Lock()
 	defer replica.state.Unlock()
-	isShort := func(node volume.NodeID) bool {
-		usage := replica.getUsageLocked(node)
-		return usage != nil && usage.Free <= usage.Capacity/4
-	}
-	for node := range replica.state.peers {
-		if isShort(node) {
+	isShort := func(report *chunkpb.NodeReport) bool { return report != nil && report.Free <= report.Capacity/4 }
+	for _, peer := range replica.state.peers {
+		if isShort(peer.report) {
 			return true
 		}
 	}
-	return isShort(replica.config.Node)
+	return isShort(replica.getReportLocked())
 }
 
 // shouldAnnounceGarbage tells peers what their uploads may wait for. It spares the shards the scan while nothing can be waiting.

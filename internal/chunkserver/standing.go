@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/chunk"
-	"github.com/kivane/kivo/internal/pb/chunkpb"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -61,16 +60,6 @@ func (replica *replica) evaluateGroupsLocked() {
 			replica.saveMetadata(makeMetadataKey(group.id, 0), encodeIntegers(group.refilledVersion))
 		}
 	}
-}
-
-func (replica *replica) getReadinessLocked() *chunkpb.Readiness {
-	readiness := &chunkpb.Readiness{MapVersion: replica.state.mapVersion}
-	for _, group := range replica.state.groups {
-		if !group.canAcknowledge && group.placement.IsAssigned(replica.config.Node) {
-			readiness.UnreadyGroups = append(readiness.UnreadyGroups, uint32(group.id))
-		}
-	}
-	return readiness
 }
 
 // recordLostState makes every group need a refill, durably. Whatever was lost

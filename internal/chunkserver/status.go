@@ -31,6 +31,9 @@ type Status struct {
 	// BacklogBytes estimates what repair has yet to copy, and RepairEstimate how long that takes.
 	BacklogBytes   int64
 	RepairEstimate time.Duration
+	// Weight and QueueDelay are those of the node's report to writers.
+	Weight     int64
+	QueueDelay time.Duration
 }
 
 // GetStatus reads the peers' logs afresh. If it reports no refilling or lagging
@@ -83,7 +86,7 @@ func (replica *replica) arePartnersDirectLocked() bool {
 
 func (replica *replica) getStatusLocked(currentSince time.Time) Status {
 	self := replica.config.Node
-	status := Status{Usage: replica.store.GetUsage()}
+	status := Status{Usage: replica.store.GetUsage(), Weight: int64(replica.getReportLocked().Weight), QueueDelay: replica.state.load.delay}
 	for _, group := range replica.state.groups {
 		summary := replica.store.GetGroupSummary(group.id)
 		status.ChunkCount += summary.ChunkCount

@@ -1,14 +1,22 @@
 package chunkserver
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
+	"sync"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/chunklink"
 	"github.com/kivane/kivo/internal/chunkstore"
+	"github.com/kivane/kivo/internal/pb/chunkpb"
+	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/pki"
 	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
@@ -17,131 +25,174 @@ import (
 // acknowledgementCount is the number of regions that must sync a chunk.
 const acknowledgementCount = 2
 
-// admitChunk returns an empty record once budget has room for it, and the function that releases both.
-func (replica *replica) admitChunk(
-	ctx context.Context, budget byteBudget, reference chunk.Reference,
-) (record *chunkstore.Record, release func(), err error) {
+// serveChunks passes each chunk of stream to start, which returns an error or has the chunk answered later.
+func (replica *replica) serveChunks(stream grpc.ServerStream, start func(context.Context, *chunklink.Incoming, io.Reader) error) error {
+	return chunklink.Serve(replica.ctx, stream, &replica.users, chunklink.Handler{
+		GetHealthDigest: replica.healthDigest.Load,
+		Handle: func(ctx context.Context, incoming *chunklink.Incoming, data io.Reader) {
+			if err := start(ctx, incoming, data); err != nil {
+				incoming.Answer(replica.qualifyNoSpace(err))
+			}
+		},
+	})
+}
+
+// admitChunk waits until budget has room for the chunk, and then copies and verifies it. The caller releases the budget unless it fails.
+func admitChunk(ctx context.Context, budget byteBudget, incoming *chunklink.Incoming, data io.Reader) (*chunkstore.Record, error) {
+	if err := budget.acquire(ctx, incoming.Reference.Size); err != nil {
+		return nil, err
+	}
+	incoming.BeginService()
+	record, err := chunkstore.ReadRecord(incoming.Reference, data)
+	if err != nil {
+		budget.release(incoming.Reference.Size)
+	}
+	return record, err
+}
+
+// storeUpload returns an error, or later calls done, with nil if this node acknowledges the chunk.
+func (replica *replica) storeUpload(record *chunkstore.Record, placementVersion uint64, done func(error)) error {
+	reference, start := record.Reference(), time.Now()
 	endArrival, _ := replica.arrivals.begin(reference.ID)
-	if err := budget.acquire(ctx, reference.Size); err != nil {
+	err := replica.store.StartPut(record, chunkstore.PurposeUpload, func(err error) {
 		endArrival()
-		return nil, nil, err
+		if err == nil {
+			replica.metrics.writeSeconds.Observe(time.Since(start).Seconds())
+			replica.metrics.writtenBytes.Add(float64(reference.Size))
+			err = replica.checkAcknowledgement(reference.ID, placementVersion)
+		}
+		done(err)
+	})
+	if err != nil {
+		endArrival()
 	}
-	record = chunkstore.NewRecord(reference)
-	return record, func() {
-		record.Free()
-		budget.release(reference.Size)
-		endArrival()
-	}, nil
+	return err
 }
 
-// storeUpload returns nil if this node acknowledges the chunk.
-func (replica *replica) storeUpload(record *chunkstore.Record, reference chunk.Reference, placementVersion uint64) error {
-	start := time.Now()
-	if err := replica.store.Put(record, chunkstore.PurposeUpload); err != nil {
-		return err
-	}
-	replica.metrics.writeSeconds.Observe(time.Since(start).Seconds())
-	replica.metrics.writtenBytes.Add(float64(reference.Size))
-	return replica.checkAcknowledgement(reference.ID, placementVersion)
-}
-
-// servePut stores a chunk that another node forwards.
-func (replica *replica) servePut(incoming *incomingChunk) error {
-	reference, placementVersion := incoming.reference, incoming.header.PlacementVersion
+// startPut stores a chunk that another node forwards.
+func (replica *replica) startPut(ctx context.Context, incoming *chunklink.Incoming, data io.Reader) error {
+	reference, placementVersion := incoming.Reference, incoming.Header.PlacementVersion
 	if _, err := replica.checkAssignment(reference.Group, placementVersion); err != nil {
 		return err
 	}
-	record, release, err := replica.admitChunk(incoming.stream.Context(), replica.putBudget, reference)
+	record, err := admitChunk(ctx, replica.putBudget, incoming, data)
 	if err != nil {
 		return err
 	}
-	defer release()
-	if err := incoming.receive(record, func() {}); err != nil {
-		return err
-	}
-	return replica.storeUpload(record, reference, placementVersion)
-}
-
-// serveUpload forwards a client's chunk to the group's nodes as it arrives, and
-// returns at the second acknowledgement.
-func (replica *replica) serveUpload(incoming *incomingChunk) error {
-	ctx, reference := incoming.stream.Context(), incoming.reference
-	if err := replica.authorizeUpload(ctx, incoming); err != nil {
-		return err
-	}
-	placement, forwards, err := replica.planForwards(reference)
-	if err != nil {
-		return err
-	}
-	defer forwards.abandon(replica.metrics)
-	record, release, err := replica.admitChunk(ctx, replica.uploadBudget, reference)
-	if err != nil {
-		return err
-	}
-	if chunk.GetSizeClass(reference.Size) == chunk.Bulk {
-		_ = incoming.stream.SendHeader(nil) // Admits the other frames. If it fails, so does their receipt.
-	}
-	results := make(chan copyResult, volume.RegionCount)
-	for _, forward := range forwards {
-		replica.startForward(forward, record, placement.Version(), results)
-	}
-	if err := incoming.receive(record, func() { forwards.publish(record.FilledSize()) }); err != nil {
-		release()
-		return err
-	}
-	replica.users.Go(func() {
-		defer release()
-		results <- copyResult{replica.ctx, replica.storeUpload(record, reference, placement.Version())}
+	defer record.Free()
+	err = replica.storeUpload(record, placementVersion, func(err error) {
+		replica.putBudget.release(reference.Size)
+		incoming.Answer(err)
 	})
-	if err := waitForAcknowledgements(ctx, results, len(forwards)+1); err != nil {
-		return err
+	if err != nil {
+		replica.putBudget.release(reference.Size)
 	}
-	forwards.detach()
-	return nil
+	return err
 }
 
-func (replica *replica) authorizeUpload(ctx context.Context, incoming *incomingChunk) error {
-	if transport.PeerIdentity(ctx).Role == pki.RoleNode {
+// uploader is the caller of one Upload stream.
+type uploader struct {
+	replica *replica
+	isNode  bool
+	// token is the last one that was found valid.
+	token *metapb.SessionToken
+}
+
+func newUploader(ctx context.Context, replica *replica) *uploader {
+	return &uploader{replica: replica, isNode: transport.PeerIdentity(ctx).Role == pki.RoleNode}
+}
+
+func (uploader *uploader) authorize(ctx context.Context, token *metapb.SessionToken, id chunk.ID) error {
+	switch {
+	case uploader.isNode:
+		return nil
+	case token == nil || volume.SessionID(token.Session) != id.Session:
+		return fmt.Errorf("%w: chunk %v needs the token of session %d", chunk.ErrUnauthorized, id, id.Session)
+	case uploader.token != nil && token.Session == uploader.token.Session && bytes.Equal(token.Secret, uploader.token.Secret):
 		return nil
 	}
-	token := incoming.header.Token
-	if token == nil || volume.SessionID(token.Session) != incoming.reference.Session {
-		return fmt.Errorf("%w: chunk %v needs the token of session %d", chunk.ErrUnauthorized, incoming.reference.ID, incoming.reference.Session)
+	err := uploader.replica.config.Authorize(ctx, token)
+	if err == nil {
+		uploader.token = token
 	}
-	return replica.config.Authorize(ctx, token)
+	return err
 }
 
-// copyResult is one node's answer. A nil err is an acknowledgement for as long as linkCtx lasts.
-type copyResult struct {
-	linkCtx context.Context
-	err     error
-}
-
-func waitForAcknowledgements(ctx context.Context, results <-chan copyResult, pendingCount int) error {
-	var failures []error
-	var acknowledgements []copyResult
-	for ; len(acknowledgements) < acknowledgementCount; pendingCount-- {
-		if len(acknowledgements)+pendingCount < acknowledgementCount {
-			return fmt.Errorf("fewer than %d regions acknowledged: %w", acknowledgementCount, errors.Join(failures...))
+// startUpload sends a client's chunk to the group's nodes, and has it answered at the second acknowledgement.
+func (uploader *uploader) startUpload(ctx context.Context, incoming *chunklink.Incoming, data io.Reader) error {
+	replica, reference := uploader.replica, incoming.Reference
+	if err := uploader.authorize(ctx, incoming.Header.Token, reference.ID); err != nil {
+		return err
+	}
+	record, err := admitChunk(ctx, replica.uploadBudget, incoming, data)
+	if err != nil {
+		return err
+	}
+	defer record.Free()
+	plan, err := replica.planCopies(reference)
+	if err != nil {
+		replica.uploadBudget.release(reference.Size)
+		return err
+	}
+	quorum := &quorum{replica: replica, incoming: incoming, pendingCount: len(plan.targets)}
+	header := &chunkpb.UploadHeader{Reference: incoming.Header.Reference, PlacementVersion: plan.placementVersion}
+	for _, target := range plan.targets {
+		done := func(err error) { quorum.recordResult(target, err) }
+		if target.link != nil {
+			target.link.Send(&chunklink.Request{Header: header, Data: record.ShareData(), Done: done})
+		} else if err := replica.storeUpload(record, plan.placementVersion, done); err != nil {
+			done(err)
 		}
-		select {
-		case result := <-results:
-			if result.err != nil {
-				failures = append(failures, result.err)
-			} else {
-				acknowledgements = append(acknowledgements, result)
-			}
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-		acknowledgements = slices.DeleteFunc(acknowledgements, func(result copyResult) bool {
-			if result.linkCtx.Err() != nil {
-				failures = append(failures, errAcknowledgerLost)
-			}
-			return result.linkCtx.Err() != nil
-		})
 	}
 	return nil
+}
+
+// quorum collects the results for the copies of one upload. The last copy follows after the client has its answer.
+type quorum struct {
+	replica  *replica
+	incoming *chunklink.Incoming
+
+	mu           sync.Mutex
+	pendingCount int
+	// acknowledgements holds the link context of each node that acknowledged. One counts for as long as that lasts.
+	acknowledgements []context.Context
+	failures         []error
+	isDecided        bool
 }
 
 var errAcknowledgerLost = errors.New("a node restarted or was cut off after it acknowledged")
+
+func (quorum *quorum) recordResult(target copyTarget, err error) {
+	isDecisive, err := quorum.countResult(target, err)
+	if isDecisive {
+		quorum.replica.uploadBudget.release(quorum.incoming.Reference.Size)
+		quorum.incoming.Answer(quorum.replica.qualifyNoSpace(err))
+	}
+}
+
+// countResult reports whether this result decides the upload, and how.
+func (quorum *quorum) countResult(target copyTarget, err error) (isDecisive bool, outcome error) {
+	quorum.mu.Lock()
+	defer quorum.mu.Unlock()
+	if quorum.isDecided {
+		return false, nil
+	}
+	quorum.pendingCount--
+	if err != nil {
+		quorum.failures = append(quorum.failures, fmt.Errorf("node %d: %w", target.node, err))
+	} else {
+		quorum.acknowledgements = append(quorum.acknowledgements, target.linkCtx)
+	}
+	quorum.acknowledgements = slices.DeleteFunc(quorum.acknowledgements, func(linkCtx context.Context) bool {
+		isLost := linkCtx.Err() != nil
+		if isLost {
+			quorum.failures = append(quorum.failures, errAcknowledgerLost)
+		}
+		return isLost
+	})
+	if len(quorum.acknowledgements)+quorum.pendingCount < acknowledgementCount {
+		outcome = fmt.Errorf("fewer than %d regions acknowledged: %w", acknowledgementCount, errors.Join(quorum.failures...))
+	}
+	quorum.isDecided = outcome != nil || len(quorum.acknowledgements) >= acknowledgementCount
+	return quorum.isDecided, outcome
+}

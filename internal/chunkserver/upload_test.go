@@ -2,34 +2,39 @@ package chunkserver
 
 import (
 	"context"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/mem"
 
 	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/chunk/chunktest"
+	"github.com/kivane/kivo/internal/chunklink"
 	"github.com/kivane/kivo/internal/chunkstore"
 	"github.com/kivane/kivo/internal/pb/chunkpb"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
-	"github.com/kivane/kivo/internal/wait"
 )
 
 // sendOnce makes one attempt to upload reference through node.
 func (client *testClient) sendOnce(node *testNode, reference *metapb.ChunkReference) error {
-	transfer := chunk.Transfer{
-		Method: chunkpb.Chunks_Upload_FullMethodName,
-		Header: &chunkpb.UploadFrame{Reference: reference, Token: client.token},
-		Data:   mem.SliceBuffer(getContent(reference)),
-	}
-	return transfer.Send(client.t.Context(), client.pool.Get(node.member.ID, transport.ClassSmallChunks))
+	ctx, cancel := context.WithCancel(client.t.Context())
+	link := chunklink.New(ctx, chunklink.Config{Node: node.member.ID, Pool: client.pool, Method: chunkpb.Chunks_Upload_FullMethodName})
+	defer link.Wait()
+	defer cancel()
+	result := make(chan error, 1)
+	header := &chunkpb.UploadHeader{Reference: reference, Token: client.token}
+	link.Send(&chunklink.Request{Header: header, Data: mem.SliceBuffer(getContent(reference)), Done: func(err error) { result <- err }})
+	return <-result
 }
 
 // countRoundTrips returns how many times roundTrip fits in the virtual time that run takes.
@@ -184,28 +189,60 @@ func TestNewClusterAcceptsUploadsBeforeItsThirdRegionStarts(t *testing.T) {
 	})
 }
 
-func TestSlowRegionIsLeftToRepairOnceItsBudgetIsSpent(t *testing.T) {
+func TestStuckDiskIsLeftToRepairOnceItsBacklogIsFull(t *testing.T) {
+	t.Parallel()
+	for stuckRegion, roundTrip := range map[volume.Region]time.Duration{europe: 30 * time.Millisecond, east: 70 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := newTestCluster(t, 3)
+			stuck, diskResumed := cluster.nodes[stuckRegion], make(chan struct{})
+			stuck.wrapFS = delaySegmentSyncs(func() { <-diskResumed })
+			cluster.startAll()
+			const size, batchCount, skippedCount = 100, 256, 10
+			client := cluster.newClient(east)
+			var references []*metapb.ChunkReference
+			upload := func(count int) {
+				require.Equal(t, 1, countRoundTrips(roundTrip, func() { references = append(references, client.uploadChunks(count, size)...) }))
+			}
+			for range lagFactor * budgetSizes[chunk.Small] / chunk.GetMemoryWeight(size) / batchCount {
+				upload(batchCount)
+			}
+			require.Zero(t, testutil.ToFloat64(cluster.nodes[east].metrics.skippedForwards))
+			upload(skippedCount)
+			require.EqualValues(t, skippedCount, testutil.ToFloat64(cluster.nodes[east].metrics.skippedForwards))
+			close(diskResumed)
+			cluster.waitUntilHealthy()
+			cluster.requireThreeCopies(references...)
+			require.Equal(t, skippedCount*size, stuck.getRepairedBytes())
+		})
+	}
+}
+
+func TestWritersShiftAwayFromASlowNodeAndReturn(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		cluster := newTestCluster(t, 3)
-		diskResumed := make(chan struct{})
-		cluster.nodes[europe].wrapFS = delaySegmentSyncs(func() { <-diskResumed })
+		cluster := newTestCluster(t, 6)
+		slow, fast := cluster.nodes[europe], cluster.nodes[3+europe]
+		var syncTime atomic.Int64
+		slow.wrapFS = delaySegmentSyncs(func() { time.Sleep(time.Duration(syncTime.Load())) })
 		cluster.startAll()
-		const size, lateCount = 20_000, 5
-		budget := cluster.nodes[east].mu.replica.state.peers[cluster.nodes[europe].member.ID].lateBudget
-		require.True(t, budget[chunk.Small].TryAcquire(smallBudgetSize-lateCount*size))
-
-		client := cluster.newClient(east)
-		var references []*metapb.ChunkReference
-		for range 3 * lateCount {
-			require.Equal(t, 1, countRoundTrips(30*time.Millisecond, func() { references = append(references, client.uploadChunks(1, size)...) }))
-		}
-		require.Positive(t, cluster.nodes[europe].getStatus().LaggingGroupCount)
-		close(diskResumed)
+		cluster.moveFirstGroups(2, europe, fast)
 		cluster.waitUntilHealthy()
-		cluster.requireThreeCopies(references...)
-		require.Equal(t, 2*lateCount*size, cluster.nodes[europe].getRepairedBytes())
-		require.True(t, budget[chunk.Small].TryAcquire(lateCount*size), "the budget is released")
+		// East's writers never wait for europe, so only the nodes' reports can tell them.
+		client := cluster.newClient(east)
+		measureSlowShare := func(duration time.Duration) float64 {
+			var references []*metapb.ChunkReference
+			for start := time.Now(); time.Since(start) < duration; {
+				references = append(references, client.uploadChunks(2, 100)...)
+			}
+			totalCount := len(references)
+			return float64(len(slices.DeleteFunc(references, func(reference *metapb.ChunkReference) bool { return reference.PlacementGroup < 2 }))) / float64(totalCount)
+		}
+		syncTime.Store(int64(300 * time.Millisecond))
+		measureSlowShare(10 * time.Second)
+		require.Less(t, measureSlowShare(5*time.Second), 0.25)
+		syncTime.Store(0)
+		time.Sleep(time.Minute)
+		require.Greater(t, measureSlowShare(5*time.Second), 0.35)
 	})
 }
 
@@ -257,36 +294,19 @@ func TestFullClusterReturnsNoSpaceAndRecoversAfterDeletion(t *testing.T) {
 	})
 }
 
-func TestStalledSenderReleasesItsMemoryToAWaitingUpload(t *testing.T) {
+func TestUploadWaitsForMemoryWithoutDelayingOtherClasses(t *testing.T) {
 	t.Parallel()
 	runCluster(t, 3, func(t *testing.T, cluster *testCluster) {
-		const size = chunk.MaxMediumSize + 1
-		stalled, node := cluster.newClient(east), cluster.nodes[east]
-		require.True(t, node.mu.replica.uploadBudget[chunk.Bulk].TryAcquire(bulkBudgetSize-size))
-		reference := stalled.makeReference(1)
-		reference.Size = size
-		transfer := chunk.Transfer{
-			Method: chunkpb.Chunks_Upload_FullMethodName,
-			Header: &chunkpb.UploadFrame{Reference: reference, Token: stalled.token},
-			Data:   mem.SliceBuffer(getContent(reference)),
-			WaitForData: func(ctx context.Context, sentSize int) (int, error) {
-				if sentSize > 0 {
-					return 0, wait.Sleep(ctx, time.Hour)
-				}
-				return size, nil
-			},
-		}
-		result, stallTime := make(chan error, 1), time.Now()
-		go func() { result <- transfer.Send(t.Context(), stalled.pool.Get(node.member.ID, transport.ClassBulk)) }()
-		synctest.Wait()
-
-		client := cluster.newClient(east)
+		client, share := cluster.newClient(east), cluster.nodes[east].mu.replica.uploadBudget[chunk.Bulk]
+		require.True(t, share.TryAcquire(share.size))
+		upload := client.startUpload(1, chunk.MaxMediumSize+1)
 		for _, smallerSize := range []int{chunk.MaxSmallSize, chunk.MaxMediumSize} {
-			require.Zero(t, countRoundTrips(time.Second, func() { client.uploadChunks(1, smallerSize) }), "other classes do not wait")
+			require.Zero(t, countRoundTrips(time.Second, func() { client.uploadChunks(1, smallerSize) }))
 		}
-		client.uploadChunks(1, size)
-		require.Equal(t, frameTimeout, time.Since(stallTime).Truncate(time.Second))
-		require.ErrorIs(t, <-result, chunk.ErrUnavailable)
+		time.Sleep(admissionTimeout / 2)
+		require.EqualValues(t, 2, cluster.nodes[west].getStatus().ChunkCount)
+		share.Release(share.size)
+		require.Zero(t, countRoundTrips(time.Second, func() { require.NoError(t, upload.Wait(t.Context())) }))
 	})
 }
 

@@ -1,7 +1,7 @@
 package chunkstore
 
 import (
-	"encoding/binary"
+	"math"
 
 	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/wait"
@@ -28,18 +28,22 @@ func (store *Store) Epoch() uint64 { return store.epoch }
 
 // SyncChanges makes the change log durable and returns its end. Only a synced
 // position may leave the node; otherwise a crash would look like a rollback.
-func (store *Store) SyncChanges() (Cursor, error) {
+func (store *Store) SyncChanges() (Cursor, error) { return store.SyncChangesThrough(math.MaxUint64) }
+
+// SyncChangesThrough is like SyncChanges, but may return an earlier position that is at least minSequence.
+func (store *Store) SyncChangesThrough(minSequence uint64) (Cursor, error) {
 	store.mu.Lock()
 	sequence, syncedSequence := store.mu.sequence, store.mu.syncedSequence
 	store.mu.Unlock()
-	if sequence > syncedSequence {
-		if err := store.Sync(); err != nil {
-			return Cursor{}, err
-		}
-		store.mu.Lock()
-		store.mu.syncedSequence = max(store.mu.syncedSequence, sequence)
-		store.mu.Unlock()
+	if min(sequence, minSequence) <= syncedSequence {
+		return Cursor{Epoch: store.epoch, Sequence: syncedSequence}, nil
 	}
+	if err := store.Sync(); err != nil {
+		return Cursor{}, err
+	}
+	store.mu.Lock()
+	defer store.mu.Unlock()
+	store.mu.syncedSequence = max(store.mu.syncedSequence, sequence)
 	return Cursor{Epoch: store.epoch, Sequence: sequence}, nil
 }
 
@@ -111,10 +115,9 @@ func (store *Store) TrimTombstones(group chunk.GroupID, through uint64) error {
 
 // DropGroup removes the entries of group with sequences up to through, and leaves no tombstones.
 func (store *Store) DropGroup(group chunk.GroupID, through uint64) error {
-	start := binary.BigEndian.AppendUint32([]byte{prefixChunk}, uint32(group))
-	end := binary.BigEndian.AppendUint32([]byte{prefixChunk}, uint32(group)+1)
+	start, end := makeKey(prefixChange, uint64(group)), makeKey(prefixChange, uint64(group), through+1)
 	defer wait.Notify(store.compactionSignal)
-	return store.visitIDs(start, end, func(key, _ []byte) chunk.ID { return decodeID(key) }, func(ids []chunk.ID) error {
+	return store.visitIDs(start, end, func(_, value []byte) chunk.ID { return decodeID(value) }, func(ids []chunk.ID) error {
 		return store.updateEntries(ids, func(_ int, current entry) entry {
 			if current.sequence <= through {
 				return entry{}

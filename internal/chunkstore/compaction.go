@@ -120,17 +120,17 @@ func (store *Store) copyLiveRecords(id segmentID, limiter *rate.Limiter) error {
 
 // Rewrite verifies the stored copy of a chunk and appends it anew, which also clears a damaged mark.
 func (store *Store) Rewrite(reference chunk.Reference) error {
-	bytes, buffer := chunk.AllocateBuffer(int(getRecordSize(reference)))
-	defer buffer.Free()
-	if err := store.readContent(reference, reference.FullSpan(), bytes[recordHeaderSize:]); err != nil {
+	record := allocateRecord(reference)
+	defer record.Free()
+	if err := store.readContent(reference, reference.FullSpan(), record.bytes[recordHeaderSize:]); err != nil {
 		return err
 	}
-	if err := store.appendRecord(store.backgroundQueue, reference, bytes, purposeCompaction); err != nil {
+	if err := store.Put(record, purposeCompaction); err != nil {
 		return err
 	}
 	store.mu.Lock()
 	defer store.mu.Unlock()
-	store.mu.compactedBytes += int64(len(bytes))
+	store.mu.compactedBytes += int64(len(record.bytes))
 	return nil
 }
 

@@ -92,6 +92,12 @@ func makeIDKey(prefix byte, id chunk.ID) []byte {
 	return appendID(append(make([]byte, 0, 1+idSize), prefix), id)
 }
 
+// makeChunkKey orders chunks by uploader. The lookup before a write then reads only the
+// blocks at the end of an active session, which stay cached however large the index is.
+func makeChunkKey(id chunk.ID) []byte {
+	return makeKey(prefixChunk, uint64(id.Session), id.Counter, uint64(id.Group))
+}
+
 func makeLocationKey(at location) []byte {
 	return makeKey(prefixLocation, uint64(at.segment), uint64(at.offset))
 }
@@ -126,7 +132,7 @@ func classifyIndexError(err error) error {
 }
 
 func (store *Store) getEntry(reader pebble.Reader, id chunk.ID) (entry, error) {
-	value, closer, err := reader.Get(makeIDKey(prefixChunk, id))
+	value, closer, err := reader.Get(makeChunkKey(id))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return entry{}, nil
 	}

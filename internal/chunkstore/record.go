@@ -3,6 +3,8 @@ package chunkstore
 import (
 	"encoding/binary"
 	"fmt"
+	"io"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 	"google.golang.org/grpc/mem"
@@ -86,68 +88,47 @@ func decodeRecord(data []byte, at location) (reference chunk.Reference, isIntact
 	return reference, err == nil
 }
 
-// Record assembles a chunk in its stored form, so that storing and forwarding it need no further copy.
+// Record is a verified chunk in its stored form, so that storing and forwarding it need no further copy.
 type Record struct {
-	reference  chunk.Reference
-	bytes      []byte
-	buffer     mem.Buffer // Keeps bytes valid.
-	table      chunk.Table
-	dataOffset int
-	filledSize int // Bytes of data appended.
-	hashedSize int // Bytes of data that table covers.
+	reference chunk.Reference
+	bytes     []byte
+	buffer    mem.Buffer // Keeps bytes valid.
 }
 
-// NewRecord returns an empty record, which the caller must Free.
-func NewRecord(reference chunk.Reference) *Record {
+// ReadRecord reads the data of a chunk, and fails with chunk.ErrCorrupt unless it matches reference. The caller must Free the record.
+func ReadRecord(reference chunk.Reference, source io.Reader) (*Record, error) {
+	record := allocateRecord(reference)
+	dataOffset := len(record.bytes) - reference.Size
+	table := chunk.Table(record.bytes[recordHeaderSize:recordHeaderSize:dataOffset])
+	// Each block is hashed while it is in the processor's cache.
+	for block := range slices.Chunk(record.bytes[dataOffset:], chunk.BlockSize) {
+		if _, err := io.ReadFull(source, block); err != nil {
+			record.Free()
+			return nil, fmt.Errorf("%w: data received for %v has less than %d bytes", chunk.ErrCorrupt, reference.ID, reference.Size)
+		}
+		table = table.AppendBlocks(block)
+	}
+	if table.ComputeChecksum() != reference.Checksum {
+		record.Free()
+		return nil, fmt.Errorf("%w: data received for %v does not match its reference", chunk.ErrCorrupt, reference.ID)
+	}
+	return record, nil
+}
+
+// allocateRecord leaves room for padRecord.
+func allocateRecord(reference chunk.Reference) *Record {
 	recordSize := int(getRecordSize(reference))
 	bytes, buffer := chunk.AllocateBuffer(alignSize(recordSize))
-	bytes = bytes[:recordSize]
-	dataOffset := recordSize - reference.Size
-	return &Record{
-		reference:  reference,
-		bytes:      bytes,
-		buffer:     buffer,
-		table:      bytes[recordHeaderSize:recordHeaderSize:dataOffset],
-		dataOffset: dataOffset,
-	}
+	return &Record{reference: reference, bytes: bytes[:recordSize], buffer: buffer}
 }
 
-// Append copies payload to the end of the data. With the last byte it verifies the chunk's checksum.
-func (record *Record) Append(payload mem.BufferSlice) error {
-	data := record.bytes[record.dataOffset:]
-	if size := record.filledSize + payload.Len(); size > len(data) {
-		return fmt.Errorf("%w: received %d bytes for chunk %v of size %d", chunk.ErrInvalid, size, record.reference.ID, len(data))
-	}
-	record.filledSize += payload.CopyTo(data[record.filledSize:])
-	hashEnd := record.filledSize
-	if !record.IsFull() {
-		hashEnd -= hashEnd % chunk.BlockSize
-	}
-	record.table = record.table.AppendBlocks(data[record.hashedSize:hashEnd])
-	record.hashedSize = hashEnd
-	if record.IsFull() {
-		return record.verifyTable()
-	}
-	return nil
+// Reference returns the chunk's reference.
+func (record *Record) Reference() chunk.Reference { return record.reference }
+
+// ShareData returns a new reference to the chunk's data, which stays valid until it is freed.
+func (record *Record) ShareData() mem.Buffer {
+	return record.buffer.Slice(len(record.bytes)-record.reference.Size, len(record.bytes))
 }
 
-func (record *Record) verifyTable() error {
-	if !record.IsFull() || record.table.ComputeChecksum() != record.reference.Checksum {
-		return fmt.Errorf("%w: data received for %v does not match its reference", chunk.ErrCorrupt, record.reference.ID)
-	}
-	return nil
-}
-
-// FilledSize returns the number of bytes appended.
-func (record *Record) FilledSize() int { return record.filledSize }
-
-// IsFull reports whether all data has been appended.
-func (record *Record) IsFull() bool { return record.filledSize == record.reference.Size }
-
-// SliceData returns a new reference to the appended data in [start, end). It may overlap Append and Put.
-func (record *Record) SliceData(start, end int) mem.Buffer {
-	return record.buffer.Slice(record.dataOffset+start, record.dataOffset+end)
-}
-
-// Free releases the record. Slices stay valid until they are freed.
+// Free releases the caller's reference to the record.
 func (record *Record) Free() { record.buffer.Free() }

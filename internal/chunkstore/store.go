@@ -46,16 +46,16 @@ type Store struct {
 	maxSegmentSize int64
 	epoch          uint64
 	epochEnds      map[uint64]uint64 // Last sequence of each earlier epoch.
-	queues         [chunk.SizeClassCount]chan *appendRequest
+	queues         [chunk.SizeClassCount]*writeQueue
 	// backgroundQueue takes compaction and small repairs.
-	backgroundQueue chan *appendRequest
+	backgroundQueue *writeQueue
 	// compactionSignal holds at most one pending notification.
 	compactionSignal chan struct{}
 
 	// ctx ends at Close, or with the error that made the index unusable.
-	ctx     context.Context
-	cancel  context.CancelCauseFunc
-	workers sync.WaitGroup
+	ctx                context.Context
+	cancel             context.CancelCauseFunc
+	compactor, writers sync.WaitGroup
 
 	// mu serializes index updates. It is never held across a sync.
 	mu struct {
@@ -93,18 +93,22 @@ func Open(config Config) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("open chunk store %s: %w", config.Directory, err), directoryLock.Close())
 	}
 	store.directoryLock = directoryLock
-	for class, count := range [...]int{smallWriterCount, mediumWriterCount, bulkWriterCount} {
-		store.queues[class] = store.startWriters(count, chunk.SizeClass(class) != chunk.Small)
+	for class, layout := range uploadLayouts {
+		store.queues[class] = store.startWriters(layout)
 	}
-	store.backgroundQueue = store.startWriters(1, false)
-	store.workers.Go(store.runCompaction)
+	store.backgroundQueue = store.startWriters(backgroundLayout)
+	store.compactor.Go(store.runCompaction)
 	return store, nil
 }
 
-// Close stops the store. If the index was found corrupt, Close removes it, so that the next Open rebuilds it.
+// Close stops the store, and fails the writes that have not begun. If the index was found corrupt, Close removes it, so that the next Open rebuilds it.
 func (store *Store) Close() error {
 	store.cancel(nil)
-	store.workers.Wait()
+	store.compactor.Wait()
+	for _, queue := range append(store.queues[:], store.backgroundQueue) {
+		close(queue.requests)
+	}
+	store.writers.Wait()
 	err := store.index.Close()
 	if errors.Is(context.Cause(store.ctx), errIndexCorrupt) {
 		err = removeIndex(store.config.FS, store.config.Directory)
@@ -114,6 +118,13 @@ func (store *Store) Close() error {
 
 // Failed is closed when the store has stopped and must be closed and reopened.
 func (store *Store) Failed() <-chan struct{} { return store.ctx.Done() }
+
+func (store *Store) checkRunning() error {
+	if store.ctx.Err() != nil {
+		return fmt.Errorf("chunk store has stopped: %w", context.Cause(store.ctx))
+	}
+	return nil
+}
 
 // checkIndexError stops the store if err is not nil, and returns err with context.
 func (store *Store) checkIndexError(err error) error {

@@ -1,6 +1,7 @@
 package chunkstore
 
 import (
+	"bytes"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -18,7 +19,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
-	"google.golang.org/grpc/mem"
 
 	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/chunk/chunktest"
@@ -45,13 +45,11 @@ func makeChunk(counter uint64, size int) (chunk.Reference, []byte) {
 }
 
 func putData(store *Store, reference chunk.Reference, data []byte, purpose Purpose) error {
-	record := NewRecord(reference)
-	defer record.Free()
-	for piece := range slices.Chunk(data, 50_000) {
-		if err := record.Append(mem.BufferSlice{mem.SliceBuffer(piece)}); err != nil {
-			return err
-		}
+	record, err := ReadRecord(reference, bytes.NewReader(data))
+	if err != nil {
+		return err
 	}
+	defer record.Free()
 	return store.Put(record, purpose)
 }
 
@@ -116,7 +114,6 @@ func TestPutRejectsWrongContent(t *testing.T) {
 	reference, data := makeChunk(1, 1000)
 	require.ErrorIs(t, putData(store, reference, make([]byte, 1000), PurposeUpload), chunk.ErrCorrupt)
 	require.ErrorIs(t, putData(store, reference, data[:999], PurposeUpload), chunk.ErrCorrupt)
-	require.ErrorIs(t, putData(store, reference, make([]byte, 1001), PurposeUpload), chunk.ErrInvalid)
 	requireState(t, store, reference, StateAbsent)
 
 	putChunk(t, store, 1, 1000)

@@ -1,7 +1,6 @@
 package chunkstore
 
 import (
-	"context"
 	"fmt"
 	"time"
 
@@ -44,8 +43,8 @@ type indexUpdate struct {
 func (store *Store) updateIndex(apply func(*indexUpdate) error) error {
 	store.mu.Lock()
 	defer store.mu.Unlock()
-	if store.ctx.Err() != nil {
-		return fmt.Errorf("chunk store has stopped: %w", context.Cause(store.ctx))
+	if err := store.checkRunning(); err != nil {
+		return err
 	}
 	update := &indexUpdate{
 		store:    store,
@@ -96,7 +95,7 @@ func (update *indexUpdate) replaceEntry(previous, next entry) {
 		}
 	}
 	if next.state == StateAbsent {
-		update.deleteKey(makeIDKey(prefixChunk, previous.reference.ID))
+		update.deleteKey(makeChunkKey(previous.reference.ID))
 		return
 	}
 	if next.sequence == 0 {
@@ -109,7 +108,7 @@ func (update *indexUpdate) replaceEntry(previous, next entry) {
 	if next.state == StateDamaged {
 		update.setKey(makeIDKey(prefixDamaged, next.reference.ID), nil)
 	}
-	update.setKey(makeIDKey(prefixChunk, next.reference.ID), next.encode())
+	update.setKey(makeChunkKey(next.reference.ID), next.encode())
 }
 
 func (update *indexUpdate) appendChange(changed entry) (sequence uint64) {

@@ -1,7 +1,6 @@
 package chunkstore
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,134 +12,71 @@ import (
 	"github.com/kivane/kivo/internal/disk"
 )
 
-// Each writer appends to its own segment. Several share a queue, so that a
-// request need not wait for a sync that is already running.
 const (
-	smallWriterCount  = 2
-	mediumWriterCount = 3
-	bulkWriterCount   = 4
-	// A group commit takes no further request once it has this many bytes.
-	groupCommitSize = 2 << 20
 	// maxWriteSize bounds the direct write that a small chunk can find ahead of it
 	// in the device's queue. The addend keeps a full chunk's header from needing a write of its own.
 	maxWriteSize = 512<<10 + directAlignment
+	// Zeros are written in steps of this fraction of a segment, after a batch of at most a quarter of a step.
+	fillDivisor = 128
 )
 
-type appendRequest struct {
-	reference chunk.Reference
-	bytes     []byte // The record. The writer fills in the header.
-	purpose   Purpose
-	result    chan error
-}
-
-// Put returns once the record is durable. It fails with chunk.ErrNoSpace if the
-// store is full, and with chunk.ErrRefused if the chunk has been deleted.
-func (store *Store) Put(record *Record, purpose Purpose) error {
-	if err := record.verifyTable(); err != nil {
-		return err
-	}
-	// Loads the blocks that indexing will read, so that no disk read happens under store.mu.
-	if _, err := store.GetState(record.reference.ID); err != nil {
-		return err
-	}
-	switch class := chunk.GetSizeClass(record.reference.Size); {
-	case class != chunk.Small:
-		return store.appendRecord(store.queues[class], record.reference, padRecord(record.bytes), purpose)
-	case purpose == PurposeUpload:
-		return store.appendRecord(store.queues[class], record.reference, record.bytes, purpose)
-	default:
-		return store.appendRecord(store.backgroundQueue, record.reference, record.bytes, purpose)
-	}
-}
-
-func (store *Store) appendRecord(queue chan<- *appendRequest, reference chunk.Reference, bytes []byte, purpose Purpose) error {
-	if err := store.reserveSpace(int64(len(bytes)), purpose); err != nil {
-		return err
-	}
-	defer store.releaseSpace(int64(len(bytes)))
-	request := &appendRequest{reference: reference, bytes: bytes, purpose: purpose, result: make(chan error, 1)}
-	select {
-	case queue <- request:
-		return <-request.result
-	case <-store.ctx.Done():
-		return fmt.Errorf("chunk store has stopped: %w", context.Cause(store.ctx))
-	}
-}
+var zeros [defaultSegmentSize / fillDivisor]byte
 
 type segmentWriter struct {
 	store      *Store
+	queue      *writeQueue
 	sealSignal chan struct{}
-	isDirect   bool     // Whether every request is padded for direct I/O.
 	file       vfs.File // nil between segments.
 	end        location
+	// filledSize is where the zeros after end stop. They are not counted as used space.
+	filledSize int64
+	batch      []*appendRequest
 }
 
-// startWriters returns the queue that the new writers share.
-func (store *Store) startWriters(count int, isDirect bool) chan *appendRequest {
-	queue := make(chan *appendRequest)
-	for range count {
-		writer := &segmentWriter{store: store, sealSignal: make(chan struct{}, 1), isDirect: isDirect}
-		store.workers.Go(func() { writer.run(queue) })
-	}
-	return queue
-}
-
-func (writer *segmentWriter) run(queue <-chan *appendRequest) {
+func (writer *segmentWriter) run() {
 	defer writer.sealSegment()
 	for {
 		// Creating the segment ahead keeps the directory sync off a request's path.
-		// After a failure, commitRequests tries again and reports the error.
+		// After a failure, commitBatch tries again and reports the error.
 		_ = writer.ensureSegment()
 		select {
-		case request := <-queue:
-			writer.commitRequests(collectRequests(request, queue))
+		case writer.queue.turns <- struct{}{}:
+		case <-writer.sealSignal:
+			writer.sealSegment()
+			continue
+		}
+		select {
+		case request, isOpen := <-writer.queue.requests:
+			if !isOpen {
+				<-writer.queue.turns
+				return
+			}
+			writer.batch = writer.queue.collectRequests(append(writer.batch[:0], request))
+			writer.finishBatch(writer.commitBatch())
 			if writer.end.offset >= writer.store.maxSegmentSize {
 				writer.sealSegment()
 			}
 		case <-writer.sealSignal:
+			<-writer.queue.turns
 			writer.sealSegment()
-		case <-writer.store.ctx.Done():
-			return
 		}
 	}
 }
 
-func collectRequests(first *appendRequest, queue <-chan *appendRequest) []*appendRequest {
-	requests := []*appendRequest{first}
-	for size := len(first.bytes); size < groupCommitSize; {
-		select {
-		case request := <-queue:
-			requests = append(requests, request)
-			size += len(request.bytes)
-		default:
-			return requests
-		}
+// commitBatch ends the writer's turn as soon as the batch is synced.
+func (writer *segmentWriter) commitBatch() error {
+	if err := errors.Join(writer.store.checkRunning(), writer.ensureSegment()); err != nil {
+		<-writer.queue.turns
+		return err
 	}
-	return requests
-}
-
-func (writer *segmentWriter) commitRequests(requests []*appendRequest) {
-	rejections := make([]error, len(requests))
-	err := writer.ensureSegment()
-	if err == nil {
-		err = writer.appendRequests(requests, rejections)
-	}
-	if errors.Is(err, syscall.ENOSPC) {
-		err = fmt.Errorf("%w: %w", chunk.ErrNoSpace, err)
-	}
-	for index, request := range requests {
-		request.result <- errors.Join(err, rejections[index])
-	}
-}
-
-func (writer *segmentWriter) appendRequests(requests []*appendRequest, rejections []error) error {
 	at := writer.end
-	writeErr := writer.writeRecords(requests)
+	writeErr := writer.writeBatch()
+	<-writer.queue.turns
 	indexErr := writer.store.updateIndex(func(update *indexUpdate) (err error) {
 		update.extendSegment(at.segment, writer.end.offset)
-		for index := 0; index < len(requests) && writeErr == nil && err == nil; index++ {
-			request := requests[index]
-			rejections[index], err = update.addRecord(request.reference, at, request.purpose)
+		for index := 0; index < len(writer.batch) && writeErr == nil && err == nil; index++ {
+			request := writer.batch[index]
+			request.rejection, err = update.addRecord(request.record.reference, at, request.purpose)
 			at.offset += int64(len(request.bytes))
 		}
 		return err
@@ -155,18 +91,70 @@ func (writer *segmentWriter) appendRequests(requests []*appendRequest, rejection
 	return errors.Join(writeErr, indexErr)
 }
 
-func (writer *segmentWriter) writeRecords(requests []*appendRequest) error {
-	for _, request := range requests {
-		encodeRecordHeader(request.bytes, request.reference, writer.end)
-		for piece := range slices.Chunk(request.bytes, maxWriteSize) {
-			writtenSize, err := writer.file.WriteAt(piece, writer.end.offset)
+func (writer *segmentWriter) finishBatch(err error) {
+	if errors.Is(err, syscall.ENOSPC) {
+		err = fmt.Errorf("%w: %w", chunk.ErrNoSpace, err)
+	}
+	writer.store.releaseSpace(int64(getBatchSize(writer.batch)))
+	for _, request := range writer.batch {
+		writer.queue.backlogSize.Add(-int64(chunk.GetMemoryWeight(request.record.reference.Size)))
+		request.record.Free()
+		request.done(errors.Join(err, request.rejection))
+	}
+	clear(writer.batch)
+}
+
+func getBatchSize(batch []*appendRequest) (size int) {
+	for _, request := range batch {
+		size += len(request.bytes)
+	}
+	return size
+}
+
+func (writer *segmentWriter) writeBatch() error {
+	at, size := writer.end, getBatchSize(writer.batch)
+	pieces := make([][]byte, len(writer.batch))
+	for index, request := range writer.batch {
+		encodeRecordHeader(request.bytes, request.record.reference, at)
+		pieces[index], at.offset = request.bytes, at.offset+int64(len(request.bytes))
+	}
+	if !writer.queue.isDirect && len(pieces) > 1 && size <= 2*groupCommitSize {
+		// Copying small records costs less than a system call for each.
+		joined, buffer := chunk.AllocateBuffer(size)
+		defer buffer.Free()
+		joined = joined[:0]
+		for _, piece := range pieces {
+			joined = append(joined, piece...)
+		}
+		pieces = append(pieces[:0], joined)
+	}
+	for _, piece := range pieces {
+		for part := range slices.Chunk(piece, maxWriteSize) {
+			writtenSize, err := writer.file.WriteAt(part, writer.end.offset)
 			writer.end.offset += int64(writtenSize)
 			if err != nil {
 				return err
 			}
 		}
 	}
+	if err := writer.fillAhead(int64(size)); err != nil {
+		return err
+	}
 	return writer.file.SyncData()
+}
+
+// fillAhead extends the file with zeros once the records have reached its end. A sync that changes neither the
+// size nor the extents of a file needs no commit of the file system's journal, which takes several times as long.
+// Large batches amortize that commit, and are not worth writing twice.
+func (writer *segmentWriter) fillAhead(batchSize int64) error {
+	step := writer.store.maxSegmentSize / fillDivisor
+	size := min(step, writer.store.maxSegmentSize-writer.end.offset)
+	if !writer.queue.fillsAhead || writer.end.offset <= writer.filledSize || batchSize > step/4 || size <= 0 {
+		return nil
+	}
+	writer.filledSize = writer.end.offset + size
+	_, err := writer.file.WriteAt(zeros[:size], writer.end.offset)
+	return err
 }
 
 func (writer *segmentWriter) ensureSegment() error {
@@ -180,11 +168,11 @@ func (writer *segmentWriter) ensureSegment() error {
 	store.mu.segments[id] = &segment{sealSignal: writer.sealSignal}
 	store.mu.Unlock()
 
-	writer.end = location{segment: id}
+	writer.end, writer.filledSize = location{segment: id}, 0
 	file, err := store.config.FS.Create(store.getSegmentPath(id), vfs.WriteCategoryUnspecified)
 	if err == nil {
 		writer.file = file
-		if writer.isDirect {
+		if writer.queue.isDirect {
 			enableDirectIO(file)
 		}
 		err = disk.SyncDirectory(store.config.FS, store.getSegmentsPath())

@@ -17,6 +17,9 @@ const (
 	MaxNodeCount               = 1024
 )
 
+// chunkPartnerCount lets writers avoid a slow node without idling its partners, and keeps a node's streams few and busy.
+const chunkPartnerCount = 3
+
 // NewInitial returns version 1 of the map. The result does not depend on the
 // order of nodes. Within a region, the nodes' shard counts differ by at most
 // one, and so do their placement group counts.
@@ -26,21 +29,23 @@ func NewInitial(regions []string, nodes []*clusterpb.Node, shardCount, placement
 	if err := cmp.Or(validateNodes(clusterMap), validateCounts(shardCount, placementGroupCount)); err != nil {
 		return nil, err
 	}
-	newPlacement := func(position int) *clusterpb.Placement {
+	// A node has up to partnerCount partners in each other region.
+	newPlacement := func(position, partnerCount int) *clusterpb.Placement {
 		placement := &clusterpb.Placement{}
 		for region := range volume.Region(volume.RegionCount) {
 			candidates := GetRegionNodes(clusterMap, region)
-			placement.Nodes = append(placement.Nodes, candidates[position%len(candidates)].Id)
+			shift := position / len(candidates) % partnerCount * int(region)
+			placement.Nodes = append(placement.Nodes, candidates[(position+shift)%len(candidates)].Id)
 			placement.SinceVersions = append(placement.SinceVersions, 1)
 		}
 		return placement
 	}
 	for shard := range shardCount {
-		clusterMap.Shards = append(clusterMap.Shards, newPlacement(shard))
+		clusterMap.Shards = append(clusterMap.Shards, newPlacement(shard, 1))
 	}
-	clusterMap.Control = newPlacement(shardCount)
+	clusterMap.Control = newPlacement(shardCount, 1)
 	for placementGroup := range placementGroupCount {
-		clusterMap.PlacementGroups = append(clusterMap.PlacementGroups, newPlacement(placementGroup))
+		clusterMap.PlacementGroups = append(clusterMap.PlacementGroups, newPlacement(placementGroup, chunkPartnerCount))
 	}
 	return clusterMap, nil
 }

@@ -22,7 +22,52 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type UploadFrame struct {
+// The payload of an UploadBatch is the data of its chunks, in order.
+type UploadBatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Headers       []*UploadHeader        `protobuf:"bytes,1,rep,name=headers,proto3" json:"headers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UploadBatch) Reset() {
+	*x = UploadBatch{}
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UploadBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UploadBatch) ProtoMessage() {}
+
+func (x *UploadBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UploadBatch.ProtoReflect.Descriptor instead.
+func (*UploadBatch) Descriptor() ([]byte, []int) {
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *UploadBatch) GetHeaders() []*UploadHeader {
+	if x != nil {
+		return x.Headers
+	}
+	return nil
+}
+
+type UploadHeader struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Reference *metapb.ChunkReference `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
 	// Required from clients.
@@ -33,21 +78,21 @@ type UploadFrame struct {
 	sizeCache        protoimpl.SizeCache
 }
 
-func (x *UploadFrame) Reset() {
-	*x = UploadFrame{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[0]
+func (x *UploadHeader) Reset() {
+	*x = UploadHeader{}
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *UploadFrame) String() string {
+func (x *UploadHeader) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*UploadFrame) ProtoMessage() {}
+func (*UploadHeader) ProtoMessage() {}
 
-func (x *UploadFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[0]
+func (x *UploadHeader) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -58,53 +103,57 @@ func (x *UploadFrame) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use UploadFrame.ProtoReflect.Descriptor instead.
-func (*UploadFrame) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{0}
+// Deprecated: Use UploadHeader.ProtoReflect.Descriptor instead.
+func (*UploadHeader) Descriptor() ([]byte, []int) {
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *UploadFrame) GetReference() *metapb.ChunkReference {
+func (x *UploadHeader) GetReference() *metapb.ChunkReference {
 	if x != nil {
 		return x.Reference
 	}
 	return nil
 }
 
-func (x *UploadFrame) GetToken() *metapb.SessionToken {
+func (x *UploadHeader) GetToken() *metapb.SessionToken {
 	if x != nil {
 		return x.Token
 	}
 	return nil
 }
 
-func (x *UploadFrame) GetPlacementVersion() uint64 {
+func (x *UploadHeader) GetPlacementVersion() uint64 {
 	if x != nil {
 		return x.PlacementVersion
 	}
 	return 0
 }
 
-type UploadReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+type UploadResults struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In any order.
+	Results []*UploadResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// The digest of the node's Health, so that a client need not poll for changes.
+	HealthDigest  uint64 `protobuf:"fixed64,2,opt,name=health_digest,json=healthDigest,proto3" json:"health_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *UploadReply) Reset() {
-	*x = UploadReply{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[1]
+func (x *UploadResults) Reset() {
+	*x = UploadResults{}
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *UploadReply) String() string {
+func (x *UploadResults) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*UploadReply) ProtoMessage() {}
+func (*UploadResults) ProtoMessage() {}
 
-func (x *UploadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[1]
+func (x *UploadResults) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -115,9 +164,94 @@ func (x *UploadReply) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use UploadReply.ProtoReflect.Descriptor instead.
-func (*UploadReply) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{1}
+// Deprecated: Use UploadResults.ProtoReflect.Descriptor instead.
+func (*UploadResults) Descriptor() ([]byte, []int) {
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *UploadResults) GetResults() []*UploadResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+func (x *UploadResults) GetHealthDigest() uint64 {
+	if x != nil {
+		return x.HealthDigest
+	}
+	return 0
+}
+
+type UploadResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of chunks that the stream carried before this one.
+	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// A gRPC status code. 0 acknowledges the chunk.
+	Code    uint32 `protobuf:"varint,2,opt,name=code,proto3" json:"code,omitempty"`
+	Message string `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	// The time from the chunk's admission to this result.
+	ServiceMicroseconds uint64 `protobuf:"varint,4,opt,name=service_microseconds,json=serviceMicroseconds,proto3" json:"service_microseconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *UploadResult) Reset() {
+	*x = UploadResult{}
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UploadResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UploadResult) ProtoMessage() {}
+
+func (x *UploadResult) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UploadResult.ProtoReflect.Descriptor instead.
+func (*UploadResult) Descriptor() ([]byte, []int) {
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *UploadResult) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *UploadResult) GetCode() uint32 {
+	if x != nil {
+		return x.Code
+	}
+	return 0
+}
+
+func (x *UploadResult) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *UploadResult) GetServiceMicroseconds() uint64 {
+	if x != nil {
+		return x.ServiceMicroseconds
+	}
+	return 0
 }
 
 type ReadRequest struct {
@@ -133,7 +267,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[2]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -145,7 +279,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[2]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -158,7 +292,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{2}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReadRequest) GetReference() *metapb.ChunkReference {
@@ -197,7 +331,7 @@ type ReadReply struct {
 
 func (x *ReadReply) Reset() {
 	*x = ReadReply{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[3]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -209,7 +343,7 @@ func (x *ReadReply) String() string {
 func (*ReadReply) ProtoMessage() {}
 
 func (x *ReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[3]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -222,7 +356,7 @@ func (x *ReadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReply.ProtoReflect.Descriptor instead.
 func (*ReadReply) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{3}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{5}
 }
 
 type ReferenceList struct {
@@ -234,7 +368,7 @@ type ReferenceList struct {
 
 func (x *ReferenceList) Reset() {
 	*x = ReferenceList{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[4]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +380,7 @@ func (x *ReferenceList) String() string {
 func (*ReferenceList) ProtoMessage() {}
 
 func (x *ReferenceList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[4]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +393,7 @@ func (x *ReferenceList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReferenceList.ProtoReflect.Descriptor instead.
 func (*ReferenceList) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReferenceList) GetReferences() []*metapb.ChunkReference {
@@ -279,7 +413,7 @@ type LocateReply struct {
 
 func (x *LocateReply) Reset() {
 	*x = LocateReply{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[5]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -291,7 +425,7 @@ func (x *LocateReply) String() string {
 func (*LocateReply) ProtoMessage() {}
 
 func (x *LocateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[5]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -304,7 +438,7 @@ func (x *LocateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateReply.ProtoReflect.Descriptor instead.
 func (*LocateReply) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LocateReply) GetIsPresent() []bool {
@@ -322,7 +456,7 @@ type HealthRequest struct {
 
 func (x *HealthRequest) Reset() {
 	*x = HealthRequest{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[6]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -334,7 +468,7 @@ func (x *HealthRequest) String() string {
 func (*HealthRequest) ProtoMessage() {}
 
 func (x *HealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[6]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -347,20 +481,22 @@ func (x *HealthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthRequest.ProtoReflect.Descriptor instead.
 func (*HealthRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{8}
 }
 
 // Health is one node's view of the chunk stores.
 type Health struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nodes         []*NodeHealth          `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nodes []*NodeHealth          `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// Changes whenever the choice of groups does.
+	Digest        uint64 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[7]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +508,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[7]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +521,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Health) GetNodes() []*NodeHealth {
@@ -395,21 +531,27 @@ func (x *Health) GetNodes() []*NodeHealth {
 	return nil
 }
 
+func (x *Health) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
 type NodeHealth struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Node                 uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	IsReachable          bool                   `protobuf:"varint,2,opt,name=is_reachable,json=isReachable,proto3" json:"is_reachable,omitempty"`
 	RoundTripNanoseconds int64                  `protobuf:"varint,3,opt,name=round_trip_nanoseconds,json=roundTripNanoseconds,proto3" json:"round_trip_nanoseconds,omitempty"`
-	Usage                *Usage                 `protobuf:"bytes,4,opt,name=usage,proto3" json:"usage,omitempty"`
-	// Absent until the node's current store has reported it.
-	Readiness     *Readiness `protobuf:"bytes,5,opt,name=readiness,proto3" json:"readiness,omitempty"`
+	// Absent until the node has answered.
+	Report        *NodeReport `protobuf:"bytes,4,opt,name=report,proto3" json:"report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeHealth) Reset() {
 	*x = NodeHealth{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[8]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +563,7 @@ func (x *NodeHealth) String() string {
 func (*NodeHealth) ProtoMessage() {}
 
 func (x *NodeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[8]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +576,7 @@ func (x *NodeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeHealth.ProtoReflect.Descriptor instead.
 func (*NodeHealth) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeHealth) GetNode() uint32 {
@@ -458,45 +600,37 @@ func (x *NodeHealth) GetRoundTripNanoseconds() int64 {
 	return 0
 }
 
-func (x *NodeHealth) GetUsage() *Usage {
+func (x *NodeHealth) GetReport() *NodeReport {
 	if x != nil {
-		return x.Usage
+		return x.Report
 	}
 	return nil
 }
 
-func (x *NodeHealth) GetReadiness() *Readiness {
-	if x != nil {
-		return x.Readiness
-	}
-	return nil
-}
-
-// Readiness says in which of its groups a node can acknowledge uploads.
-type Readiness struct {
+type ReportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Later assignments are not covered.
-	MapVersion    uint64   `protobuf:"varint,1,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
-	UnreadyGroups []uint32 `protobuf:"varint,2,rep,packed,name=unready_groups,json=unreadyGroups,proto3" json:"unready_groups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	// The recent queueing delay of the requester's forwards to this node.
+	DelayNanoseconds int64 `protobuf:"varint,2,opt,name=delay_nanoseconds,json=delayNanoseconds,proto3" json:"delay_nanoseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
-func (x *Readiness) Reset() {
-	*x = Readiness{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[9]
+func (x *ReportRequest) Reset() {
+	*x = ReportRequest{}
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Readiness) String() string {
+func (x *ReportRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Readiness) ProtoMessage() {}
+func (*ReportRequest) ProtoMessage() {}
 
-func (x *Readiness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[9]
+func (x *ReportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,49 +641,57 @@ func (x *Readiness) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Readiness.ProtoReflect.Descriptor instead.
-func (*Readiness) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{9}
+// Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
+func (*ReportRequest) Descriptor() ([]byte, []int) {
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *Readiness) GetMapVersion() uint64 {
+func (x *ReportRequest) GetNode() uint32 {
 	if x != nil {
-		return x.MapVersion
+		return x.Node
 	}
 	return 0
 }
 
-func (x *Readiness) GetUnreadyGroups() []uint32 {
+func (x *ReportRequest) GetDelayNanoseconds() int64 {
 	if x != nil {
-		return x.UnreadyGroups
+		return x.DelayNanoseconds
 	}
-	return nil
+	return 0
 }
 
-// Usage is in bytes. Both sizes exclude the reserve that uploads cannot use.
-type Usage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Capacity      uint64                 `protobuf:"varint,1,opt,name=capacity,proto3" json:"capacity,omitempty"`
-	Free          uint64                 `protobuf:"varint,2,opt,name=free,proto3" json:"free,omitempty"`
+// NodeReport is what a node says about itself.
+type NodeReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In bytes. Both exclude the reserve that uploads cannot use.
+	Capacity uint64 `protobuf:"varint,1,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	Free     uint64 `protobuf:"varint,2,opt,name=free,proto3" json:"free,omitempty"`
+	// The node acknowledges uploads in the groups that it had in this version of the cluster map, except unready_groups.
+	MapVersion    uint64   `protobuf:"varint,3,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	UnreadyGroups []uint32 `protobuf:"varint,4,rep,packed,name=unready_groups,json=unreadyGroups,proto3" json:"unready_groups,omitempty"`
+	// The queueing delay that is the node's own fault.
+	DelayNanoseconds int64 `protobuf:"varint,5,opt,name=delay_nanoseconds,json=delayNanoseconds,proto3" json:"delay_nanoseconds,omitempty"`
+	// The share of new chunks that the node asks for, up to chunk.MaxWeight. 0 means that it is full.
+	Weight        uint32 `protobuf:"varint,6,opt,name=weight,proto3" json:"weight,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Usage) Reset() {
-	*x = Usage{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[10]
+func (x *NodeReport) Reset() {
+	*x = NodeReport{}
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Usage) String() string {
+func (x *NodeReport) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Usage) ProtoMessage() {}
+func (*NodeReport) ProtoMessage() {}
 
-func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[10]
+func (x *NodeReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,21 +702,49 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Usage.ProtoReflect.Descriptor instead.
-func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{10}
+// Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
+func (*NodeReport) Descriptor() ([]byte, []int) {
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *Usage) GetCapacity() uint64 {
+func (x *NodeReport) GetCapacity() uint64 {
 	if x != nil {
 		return x.Capacity
 	}
 	return 0
 }
 
-func (x *Usage) GetFree() uint64 {
+func (x *NodeReport) GetFree() uint64 {
 	if x != nil {
 		return x.Free
+	}
+	return 0
+}
+
+func (x *NodeReport) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
+func (x *NodeReport) GetUnreadyGroups() []uint32 {
+	if x != nil {
+		return x.UnreadyGroups
+	}
+	return nil
+}
+
+func (x *NodeReport) GetDelayNanoseconds() int64 {
+	if x != nil {
+		return x.DelayNanoseconds
+	}
+	return 0
+}
+
+func (x *NodeReport) GetWeight() uint32 {
+	if x != nil {
+		return x.Weight
 	}
 	return 0
 }
@@ -589,7 +759,7 @@ type RefuseRequest struct {
 
 func (x *RefuseRequest) Reset() {
 	*x = RefuseRequest{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[11]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +771,7 @@ func (x *RefuseRequest) String() string {
 func (*RefuseRequest) ProtoMessage() {}
 
 func (x *RefuseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[11]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +784,7 @@ func (x *RefuseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseRequest.ProtoReflect.Descriptor instead.
 func (*RefuseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RefuseRequest) GetReference() *metapb.ChunkReference {
@@ -643,7 +813,7 @@ type RefuseReply struct {
 
 func (x *RefuseReply) Reset() {
 	*x = RefuseReply{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[12]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +825,7 @@ func (x *RefuseReply) String() string {
 func (*RefuseReply) ProtoMessage() {}
 
 func (x *RefuseReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[12]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +838,7 @@ func (x *RefuseReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseReply.ProtoReflect.Descriptor instead.
 func (*RefuseReply) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RefuseReply) GetIsPresent() bool {
@@ -696,7 +866,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[13]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +878,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[13]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +891,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RestoreRequest) GetReference() *metapb.ChunkReference {
@@ -746,7 +916,7 @@ type RestoreReply struct {
 
 func (x *RestoreReply) Reset() {
 	*x = RestoreReply{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[14]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +928,7 @@ func (x *RestoreReply) String() string {
 func (*RestoreReply) ProtoMessage() {}
 
 func (x *RestoreReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[14]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +941,7 @@ func (x *RestoreReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreReply.ProtoReflect.Descriptor instead.
 func (*RestoreReply) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{16}
 }
 
 type DeleteReply struct {
@@ -782,7 +952,7 @@ type DeleteReply struct {
 
 func (x *DeleteReply) Reset() {
 	*x = DeleteReply{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[15]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +964,7 @@ func (x *DeleteReply) String() string {
 func (*DeleteReply) ProtoMessage() {}
 
 func (x *DeleteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[15]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +977,7 @@ func (x *DeleteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteReply.ProtoReflect.Descriptor instead.
 func (*DeleteReply) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{17}
 }
 
 // Cursor is a position in one store's change log.
@@ -821,7 +991,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[16]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +1003,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[16]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +1016,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Cursor) GetEpoch() uint64 {
@@ -877,7 +1047,7 @@ type ChangesRequest struct {
 
 func (x *ChangesRequest) Reset() {
 	*x = ChangesRequest{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[17]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +1059,7 @@ func (x *ChangesRequest) String() string {
 func (*ChangesRequest) ProtoMessage() {}
 
 func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[17]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +1072,7 @@ func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesRequest.ProtoReflect.Descriptor instead.
 func (*ChangesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChangesRequest) GetNode() uint32 {
@@ -945,7 +1115,7 @@ type GroupCursor struct {
 
 func (x *GroupCursor) Reset() {
 	*x = GroupCursor{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[18]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1127,7 @@ func (x *GroupCursor) String() string {
 func (*GroupCursor) ProtoMessage() {}
 
 func (x *GroupCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[18]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1140,7 @@ func (x *GroupCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupCursor.ProtoReflect.Descriptor instead.
 func (*GroupCursor) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GroupCursor) GetGroup() uint32 {
@@ -999,17 +1169,16 @@ type ChangesReply struct {
 	// One for each requested group, in order.
 	Groups   []*GroupChanges `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
 	Refusals []*Refusal      `protobuf:"bytes,2,rep,name=refusals,proto3" json:"refusals,omitempty"`
-	Usage    *Usage          `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`
+	Report   *NodeReport     `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
 	// A shard on the node has deleted data that the chunk stores still hold.
-	HasPendingGarbage bool       `protobuf:"varint,4,opt,name=has_pending_garbage,json=hasPendingGarbage,proto3" json:"has_pending_garbage,omitempty"`
-	Readiness         *Readiness `protobuf:"bytes,5,opt,name=readiness,proto3" json:"readiness,omitempty"`
+	HasPendingGarbage bool `protobuf:"varint,4,opt,name=has_pending_garbage,json=hasPendingGarbage,proto3" json:"has_pending_garbage,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ChangesReply) Reset() {
 	*x = ChangesReply{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[19]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1190,7 @@ func (x *ChangesReply) String() string {
 func (*ChangesReply) ProtoMessage() {}
 
 func (x *ChangesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[19]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1203,7 @@ func (x *ChangesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesReply.ProtoReflect.Descriptor instead.
 func (*ChangesReply) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ChangesReply) GetGroups() []*GroupChanges {
@@ -1051,9 +1220,9 @@ func (x *ChangesReply) GetRefusals() []*Refusal {
 	return nil
 }
 
-func (x *ChangesReply) GetUsage() *Usage {
+func (x *ChangesReply) GetReport() *NodeReport {
 	if x != nil {
-		return x.Usage
+		return x.Report
 	}
 	return nil
 }
@@ -1063,13 +1232,6 @@ func (x *ChangesReply) GetHasPendingGarbage() bool {
 		return x.HasPendingGarbage
 	}
 	return false
-}
-
-func (x *ChangesReply) GetReadiness() *Readiness {
-	if x != nil {
-		return x.Readiness
-	}
-	return nil
 }
 
 type Refusal struct {
@@ -1083,7 +1245,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[20]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1257,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[20]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1270,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Refusal) GetGroup() uint32 {
@@ -1152,7 +1314,7 @@ type GroupChanges struct {
 
 func (x *GroupChanges) Reset() {
 	*x = GroupChanges{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[21]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1326,7 @@ func (x *GroupChanges) String() string {
 func (*GroupChanges) ProtoMessage() {}
 
 func (x *GroupChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[21]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1339,7 @@ func (x *GroupChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChanges.ProtoReflect.Descriptor instead.
 func (*GroupChanges) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GroupChanges) GetIsPlacementDifferent() bool {
@@ -1239,7 +1401,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[22]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1413,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[22]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1426,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Change) GetReference() *metapb.ChunkReference {
@@ -1286,12 +1448,21 @@ var File_internal_pb_chunkpb_chunk_proto protoreflect.FileDescriptor
 const file_internal_pb_chunkpb_chunk_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/pb/chunkpb/chunk.proto\x12\n" +
-	"kivo.chunk\x1a!internal/pb/metapb/metadata.proto\x1a\"internal/pb/metapb/namespace.proto\"\xa2\x01\n" +
-	"\vUploadFrame\x127\n" +
+	"kivo.chunk\x1a!internal/pb/metapb/metadata.proto\x1a\"internal/pb/metapb/namespace.proto\"A\n" +
+	"\vUploadBatch\x122\n" +
+	"\aheaders\x18\x01 \x03(\v2\x18.kivo.chunk.UploadHeaderR\aheaders\"\xa3\x01\n" +
+	"\fUploadHeader\x127\n" +
 	"\treference\x18\x01 \x01(\v2\x19.kivo.meta.ChunkReferenceR\treference\x12-\n" +
 	"\x05token\x18\x02 \x01(\v2\x17.kivo.meta.SessionTokenR\x05token\x12+\n" +
-	"\x11placement_version\x18\x03 \x01(\x04R\x10placementVersion\"\r\n" +
-	"\vUploadReply\"\xa3\x01\n" +
+	"\x11placement_version\x18\x03 \x01(\x04R\x10placementVersion\"h\n" +
+	"\rUploadResults\x122\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.kivo.chunk.UploadResultR\aresults\x12#\n" +
+	"\rhealth_digest\x18\x02 \x01(\x06R\fhealthDigest\"\x8b\x01\n" +
+	"\fUploadResult\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
+	"\x04code\x18\x02 \x01(\rR\x04code\x12\x18\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\x121\n" +
+	"\x14service_microseconds\x18\x04 \x01(\x04R\x13serviceMicroseconds\"\xa3\x01\n" +
 	"\vReadRequest\x127\n" +
 	"\treference\x18\x01 \x01(\v2\x19.kivo.meta.ChunkReferenceR\treference\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
@@ -1305,23 +1476,28 @@ const file_internal_pb_chunkpb_chunk_proto_rawDesc = "" +
 	"\vLocateReply\x12\x1d\n" +
 	"\n" +
 	"is_present\x18\x01 \x03(\bR\tisPresent\"\x0f\n" +
-	"\rHealthRequest\"6\n" +
+	"\rHealthRequest\"N\n" +
 	"\x06Health\x12,\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x16.kivo.chunk.NodeHealthR\x05nodes\"\xd7\x01\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x16.kivo.chunk.NodeHealthR\x05nodes\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xa9\x01\n" +
 	"\n" +
 	"NodeHealth\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12!\n" +
 	"\fis_reachable\x18\x02 \x01(\bR\visReachable\x124\n" +
-	"\x16round_trip_nanoseconds\x18\x03 \x01(\x03R\x14roundTripNanoseconds\x12'\n" +
-	"\x05usage\x18\x04 \x01(\v2\x11.kivo.chunk.UsageR\x05usage\x123\n" +
-	"\treadiness\x18\x05 \x01(\v2\x15.kivo.chunk.ReadinessR\treadiness\"S\n" +
-	"\tReadiness\x12\x1f\n" +
-	"\vmap_version\x18\x01 \x01(\x04R\n" +
-	"mapVersion\x12%\n" +
-	"\x0eunready_groups\x18\x02 \x03(\rR\runreadyGroups\"7\n" +
-	"\x05Usage\x12\x1a\n" +
+	"\x16round_trip_nanoseconds\x18\x03 \x01(\x03R\x14roundTripNanoseconds\x12.\n" +
+	"\x06report\x18\x04 \x01(\v2\x16.kivo.chunk.NodeReportR\x06report\"P\n" +
+	"\rReportRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12+\n" +
+	"\x11delay_nanoseconds\x18\x02 \x01(\x03R\x10delayNanoseconds\"\xc9\x01\n" +
+	"\n" +
+	"NodeReport\x12\x1a\n" +
 	"\bcapacity\x18\x01 \x01(\x04R\bcapacity\x12\x12\n" +
-	"\x04free\x18\x02 \x01(\x04R\x04free\"u\n" +
+	"\x04free\x18\x02 \x01(\x04R\x04free\x12\x1f\n" +
+	"\vmap_version\x18\x03 \x01(\x04R\n" +
+	"mapVersion\x12%\n" +
+	"\x0eunready_groups\x18\x04 \x03(\rR\runreadyGroups\x12+\n" +
+	"\x11delay_nanoseconds\x18\x05 \x01(\x03R\x10delayNanoseconds\x12\x16\n" +
+	"\x06weight\x18\x06 \x01(\rR\x06weight\"u\n" +
 	"\rRefuseRequest\x127\n" +
 	"\treference\x18\x01 \x01(\v2\x19.kivo.meta.ChunkReferenceR\treference\x12+\n" +
 	"\x11placement_version\x18\x02 \x01(\x04R\x10placementVersion\"B\n" +
@@ -1346,13 +1522,12 @@ const file_internal_pb_chunkpb_chunk_proto_rawDesc = "" +
 	"\vGroupCursor\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12+\n" +
 	"\x11placement_version\x18\x02 \x01(\x04R\x10placementVersion\x12*\n" +
-	"\x06cursor\x18\x03 \x01(\v2\x12.kivo.chunk.CursorR\x06cursor\"\xff\x01\n" +
+	"\x06cursor\x18\x03 \x01(\v2\x12.kivo.chunk.CursorR\x06cursor\"\xd1\x01\n" +
 	"\fChangesReply\x120\n" +
 	"\x06groups\x18\x01 \x03(\v2\x18.kivo.chunk.GroupChangesR\x06groups\x12/\n" +
-	"\brefusals\x18\x02 \x03(\v2\x13.kivo.chunk.RefusalR\brefusals\x12'\n" +
-	"\x05usage\x18\x03 \x01(\v2\x11.kivo.chunk.UsageR\x05usage\x12.\n" +
-	"\x13has_pending_garbage\x18\x04 \x01(\bR\x11hasPendingGarbage\x123\n" +
-	"\treadiness\x18\x05 \x01(\v2\x15.kivo.chunk.ReadinessR\treadiness\"S\n" +
+	"\brefusals\x18\x02 \x03(\v2\x13.kivo.chunk.RefusalR\brefusals\x12.\n" +
+	"\x06report\x18\x03 \x01(\v2\x16.kivo.chunk.NodeReportR\x06report\x12.\n" +
+	"\x13has_pending_garbage\x18\x04 \x01(\bR\x11hasPendingGarbage\"S\n" +
 	"\aRefusal\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x18\n" +
@@ -1369,18 +1544,19 @@ const file_internal_pb_chunkpb_chunk_proto_rawDesc = "" +
 	"\x06Change\x127\n" +
 	"\treference\x18\x01 \x01(\v2\x19.kivo.meta.ChunkReferenceR\treference\x12\x1f\n" +
 	"\vis_deletion\x18\x02 \x01(\bR\n" +
-	"isDeletion2\xfa\x01\n" +
-	"\x06Chunks\x12<\n" +
-	"\x06Upload\x12\x17.kivo.chunk.UploadFrame\x1a\x17.kivo.chunk.UploadReply(\x01\x128\n" +
+	"isDeletion2\xfe\x01\n" +
+	"\x06Chunks\x12@\n" +
+	"\x06Upload\x12\x17.kivo.chunk.UploadBatch\x1a\x19.kivo.chunk.UploadResults(\x010\x01\x128\n" +
 	"\x04Read\x12\x17.kivo.chunk.ReadRequest\x1a\x15.kivo.chunk.ReadReply(\x01\x12<\n" +
 	"\x06Locate\x12\x19.kivo.chunk.ReferenceList\x1a\x17.kivo.chunk.LocateReply\x12:\n" +
-	"\tGetHealth\x12\x19.kivo.chunk.HealthRequest\x1a\x12.kivo.chunk.Health2\xca\x02\n" +
-	"\vReplication\x129\n" +
-	"\x03Put\x12\x17.kivo.chunk.UploadFrame\x1a\x17.kivo.chunk.UploadReply(\x01\x12<\n" +
+	"\tGetHealth\x12\x19.kivo.chunk.HealthRequest\x1a\x12.kivo.chunk.Health2\x8e\x03\n" +
+	"\vReplication\x12=\n" +
+	"\x03Put\x12\x17.kivo.chunk.UploadBatch\x1a\x19.kivo.chunk.UploadResults(\x010\x01\x12<\n" +
 	"\x06Refuse\x12\x19.kivo.chunk.RefuseRequest\x1a\x17.kivo.chunk.RefuseReply\x12?\n" +
 	"\aRestore\x12\x1a.kivo.chunk.RestoreRequest\x1a\x18.kivo.chunk.RestoreReply\x12<\n" +
 	"\x06Delete\x12\x19.kivo.chunk.ReferenceList\x1a\x17.kivo.chunk.DeleteReply\x12C\n" +
-	"\vListChanges\x12\x1a.kivo.chunk.ChangesRequest\x1a\x18.kivo.chunk.ChangesReplyB,Z*github.com/kivane/kivo/internal/pb/chunkpbb\x06proto3"
+	"\vListChanges\x12\x1a.kivo.chunk.ChangesRequest\x1a\x18.kivo.chunk.ChangesReply\x12>\n" +
+	"\tGetReport\x12\x19.kivo.chunk.ReportRequest\x1a\x16.kivo.chunk.NodeReportB,Z*github.com/kivane/kivo/internal/pb/chunkpbb\x06proto3"
 
 var (
 	file_internal_pb_chunkpb_chunk_proto_rawDescOnce sync.Once
@@ -1394,74 +1570,78 @@ func file_internal_pb_chunkpb_chunk_proto_rawDescGZIP() []byte {
 	return file_internal_pb_chunkpb_chunk_proto_rawDescData
 }
 
-var file_internal_pb_chunkpb_chunk_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_pb_chunkpb_chunk_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_pb_chunkpb_chunk_proto_goTypes = []any{
-	(*UploadFrame)(nil),           // 0: kivo.chunk.UploadFrame
-	(*UploadReply)(nil),           // 1: kivo.chunk.UploadReply
-	(*ReadRequest)(nil),           // 2: kivo.chunk.ReadRequest
-	(*ReadReply)(nil),             // 3: kivo.chunk.ReadReply
-	(*ReferenceList)(nil),         // 4: kivo.chunk.ReferenceList
-	(*LocateReply)(nil),           // 5: kivo.chunk.LocateReply
-	(*HealthRequest)(nil),         // 6: kivo.chunk.HealthRequest
-	(*Health)(nil),                // 7: kivo.chunk.Health
-	(*NodeHealth)(nil),            // 8: kivo.chunk.NodeHealth
-	(*Readiness)(nil),             // 9: kivo.chunk.Readiness
-	(*Usage)(nil),                 // 10: kivo.chunk.Usage
-	(*RefuseRequest)(nil),         // 11: kivo.chunk.RefuseRequest
-	(*RefuseReply)(nil),           // 12: kivo.chunk.RefuseReply
-	(*RestoreRequest)(nil),        // 13: kivo.chunk.RestoreRequest
-	(*RestoreReply)(nil),          // 14: kivo.chunk.RestoreReply
-	(*DeleteReply)(nil),           // 15: kivo.chunk.DeleteReply
-	(*Cursor)(nil),                // 16: kivo.chunk.Cursor
-	(*ChangesRequest)(nil),        // 17: kivo.chunk.ChangesRequest
-	(*GroupCursor)(nil),           // 18: kivo.chunk.GroupCursor
-	(*ChangesReply)(nil),          // 19: kivo.chunk.ChangesReply
-	(*Refusal)(nil),               // 20: kivo.chunk.Refusal
-	(*GroupChanges)(nil),          // 21: kivo.chunk.GroupChanges
-	(*Change)(nil),                // 22: kivo.chunk.Change
-	(*metapb.ChunkReference)(nil), // 23: kivo.meta.ChunkReference
-	(*metapb.SessionToken)(nil),   // 24: kivo.meta.SessionToken
+	(*UploadBatch)(nil),           // 0: kivo.chunk.UploadBatch
+	(*UploadHeader)(nil),          // 1: kivo.chunk.UploadHeader
+	(*UploadResults)(nil),         // 2: kivo.chunk.UploadResults
+	(*UploadResult)(nil),          // 3: kivo.chunk.UploadResult
+	(*ReadRequest)(nil),           // 4: kivo.chunk.ReadRequest
+	(*ReadReply)(nil),             // 5: kivo.chunk.ReadReply
+	(*ReferenceList)(nil),         // 6: kivo.chunk.ReferenceList
+	(*LocateReply)(nil),           // 7: kivo.chunk.LocateReply
+	(*HealthRequest)(nil),         // 8: kivo.chunk.HealthRequest
+	(*Health)(nil),                // 9: kivo.chunk.Health
+	(*NodeHealth)(nil),            // 10: kivo.chunk.NodeHealth
+	(*ReportRequest)(nil),         // 11: kivo.chunk.ReportRequest
+	(*NodeReport)(nil),            // 12: kivo.chunk.NodeReport
+	(*RefuseRequest)(nil),         // 13: kivo.chunk.RefuseRequest
+	(*RefuseReply)(nil),           // 14: kivo.chunk.RefuseReply
+	(*RestoreRequest)(nil),        // 15: kivo.chunk.RestoreRequest
+	(*RestoreReply)(nil),          // 16: kivo.chunk.RestoreReply
+	(*DeleteReply)(nil),           // 17: kivo.chunk.DeleteReply
+	(*Cursor)(nil),                // 18: kivo.chunk.Cursor
+	(*ChangesRequest)(nil),        // 19: kivo.chunk.ChangesRequest
+	(*GroupCursor)(nil),           // 20: kivo.chunk.GroupCursor
+	(*ChangesReply)(nil),          // 21: kivo.chunk.ChangesReply
+	(*Refusal)(nil),               // 22: kivo.chunk.Refusal
+	(*GroupChanges)(nil),          // 23: kivo.chunk.GroupChanges
+	(*Change)(nil),                // 24: kivo.chunk.Change
+	(*metapb.ChunkReference)(nil), // 25: kivo.meta.ChunkReference
+	(*metapb.SessionToken)(nil),   // 26: kivo.meta.SessionToken
 }
 var file_internal_pb_chunkpb_chunk_proto_depIdxs = []int32{
-	23, // 0: kivo.chunk.UploadFrame.reference:type_name -> kivo.meta.ChunkReference
-	24, // 1: kivo.chunk.UploadFrame.token:type_name -> kivo.meta.SessionToken
-	23, // 2: kivo.chunk.ReadRequest.reference:type_name -> kivo.meta.ChunkReference
-	23, // 3: kivo.chunk.ReferenceList.references:type_name -> kivo.meta.ChunkReference
-	8,  // 4: kivo.chunk.Health.nodes:type_name -> kivo.chunk.NodeHealth
-	10, // 5: kivo.chunk.NodeHealth.usage:type_name -> kivo.chunk.Usage
-	9,  // 6: kivo.chunk.NodeHealth.readiness:type_name -> kivo.chunk.Readiness
-	23, // 7: kivo.chunk.RefuseRequest.reference:type_name -> kivo.meta.ChunkReference
-	23, // 8: kivo.chunk.RestoreRequest.reference:type_name -> kivo.meta.ChunkReference
-	18, // 9: kivo.chunk.ChangesRequest.groups:type_name -> kivo.chunk.GroupCursor
-	16, // 10: kivo.chunk.GroupCursor.cursor:type_name -> kivo.chunk.Cursor
-	21, // 11: kivo.chunk.ChangesReply.groups:type_name -> kivo.chunk.GroupChanges
-	20, // 12: kivo.chunk.ChangesReply.refusals:type_name -> kivo.chunk.Refusal
-	10, // 13: kivo.chunk.ChangesReply.usage:type_name -> kivo.chunk.Usage
-	9,  // 14: kivo.chunk.ChangesReply.readiness:type_name -> kivo.chunk.Readiness
-	16, // 15: kivo.chunk.GroupChanges.requester_cursor:type_name -> kivo.chunk.Cursor
-	22, // 16: kivo.chunk.GroupChanges.changes:type_name -> kivo.chunk.Change
-	16, // 17: kivo.chunk.GroupChanges.next_cursor:type_name -> kivo.chunk.Cursor
-	23, // 18: kivo.chunk.Change.reference:type_name -> kivo.meta.ChunkReference
-	0,  // 19: kivo.chunk.Chunks.Upload:input_type -> kivo.chunk.UploadFrame
-	2,  // 20: kivo.chunk.Chunks.Read:input_type -> kivo.chunk.ReadRequest
-	4,  // 21: kivo.chunk.Chunks.Locate:input_type -> kivo.chunk.ReferenceList
-	6,  // 22: kivo.chunk.Chunks.GetHealth:input_type -> kivo.chunk.HealthRequest
-	0,  // 23: kivo.chunk.Replication.Put:input_type -> kivo.chunk.UploadFrame
-	11, // 24: kivo.chunk.Replication.Refuse:input_type -> kivo.chunk.RefuseRequest
-	13, // 25: kivo.chunk.Replication.Restore:input_type -> kivo.chunk.RestoreRequest
-	4,  // 26: kivo.chunk.Replication.Delete:input_type -> kivo.chunk.ReferenceList
-	17, // 27: kivo.chunk.Replication.ListChanges:input_type -> kivo.chunk.ChangesRequest
-	1,  // 28: kivo.chunk.Chunks.Upload:output_type -> kivo.chunk.UploadReply
-	3,  // 29: kivo.chunk.Chunks.Read:output_type -> kivo.chunk.ReadReply
-	5,  // 30: kivo.chunk.Chunks.Locate:output_type -> kivo.chunk.LocateReply
-	7,  // 31: kivo.chunk.Chunks.GetHealth:output_type -> kivo.chunk.Health
-	1,  // 32: kivo.chunk.Replication.Put:output_type -> kivo.chunk.UploadReply
-	12, // 33: kivo.chunk.Replication.Refuse:output_type -> kivo.chunk.RefuseReply
-	14, // 34: kivo.chunk.Replication.Restore:output_type -> kivo.chunk.RestoreReply
-	15, // 35: kivo.chunk.Replication.Delete:output_type -> kivo.chunk.DeleteReply
-	19, // 36: kivo.chunk.Replication.ListChanges:output_type -> kivo.chunk.ChangesReply
-	28, // [28:37] is the sub-list for method output_type
-	19, // [19:28] is the sub-list for method input_type
+	1,  // 0: kivo.chunk.UploadBatch.headers:type_name -> kivo.chunk.UploadHeader
+	25, // 1: kivo.chunk.UploadHeader.reference:type_name -> kivo.meta.ChunkReference
+	26, // 2: kivo.chunk.UploadHeader.token:type_name -> kivo.meta.SessionToken
+	3,  // 3: kivo.chunk.UploadResults.results:type_name -> kivo.chunk.UploadResult
+	25, // 4: kivo.chunk.ReadRequest.reference:type_name -> kivo.meta.ChunkReference
+	25, // 5: kivo.chunk.ReferenceList.references:type_name -> kivo.meta.ChunkReference
+	10, // 6: kivo.chunk.Health.nodes:type_name -> kivo.chunk.NodeHealth
+	12, // 7: kivo.chunk.NodeHealth.report:type_name -> kivo.chunk.NodeReport
+	25, // 8: kivo.chunk.RefuseRequest.reference:type_name -> kivo.meta.ChunkReference
+	25, // 9: kivo.chunk.RestoreRequest.reference:type_name -> kivo.meta.ChunkReference
+	20, // 10: kivo.chunk.ChangesRequest.groups:type_name -> kivo.chunk.GroupCursor
+	18, // 11: kivo.chunk.GroupCursor.cursor:type_name -> kivo.chunk.Cursor
+	23, // 12: kivo.chunk.ChangesReply.groups:type_name -> kivo.chunk.GroupChanges
+	22, // 13: kivo.chunk.ChangesReply.refusals:type_name -> kivo.chunk.Refusal
+	12, // 14: kivo.chunk.ChangesReply.report:type_name -> kivo.chunk.NodeReport
+	18, // 15: kivo.chunk.GroupChanges.requester_cursor:type_name -> kivo.chunk.Cursor
+	24, // 16: kivo.chunk.GroupChanges.changes:type_name -> kivo.chunk.Change
+	18, // 17: kivo.chunk.GroupChanges.next_cursor:type_name -> kivo.chunk.Cursor
+	25, // 18: kivo.chunk.Change.reference:type_name -> kivo.meta.ChunkReference
+	0,  // 19: kivo.chunk.Chunks.Upload:input_type -> kivo.chunk.UploadBatch
+	4,  // 20: kivo.chunk.Chunks.Read:input_type -> kivo.chunk.ReadRequest
+	6,  // 21: kivo.chunk.Chunks.Locate:input_type -> kivo.chunk.ReferenceList
+	8,  // 22: kivo.chunk.Chunks.GetHealth:input_type -> kivo.chunk.HealthRequest
+	0,  // 23: kivo.chunk.Replication.Put:input_type -> kivo.chunk.UploadBatch
+	13, // 24: kivo.chunk.Replication.Refuse:input_type -> kivo.chunk.RefuseRequest
+	15, // 25: kivo.chunk.Replication.Restore:input_type -> kivo.chunk.RestoreRequest
+	6,  // 26: kivo.chunk.Replication.Delete:input_type -> kivo.chunk.ReferenceList
+	19, // 27: kivo.chunk.Replication.ListChanges:input_type -> kivo.chunk.ChangesRequest
+	11, // 28: kivo.chunk.Replication.GetReport:input_type -> kivo.chunk.ReportRequest
+	2,  // 29: kivo.chunk.Chunks.Upload:output_type -> kivo.chunk.UploadResults
+	5,  // 30: kivo.chunk.Chunks.Read:output_type -> kivo.chunk.ReadReply
+	7,  // 31: kivo.chunk.Chunks.Locate:output_type -> kivo.chunk.LocateReply
+	9,  // 32: kivo.chunk.Chunks.GetHealth:output_type -> kivo.chunk.Health
+	2,  // 33: kivo.chunk.Replication.Put:output_type -> kivo.chunk.UploadResults
+	14, // 34: kivo.chunk.Replication.Refuse:output_type -> kivo.chunk.RefuseReply
+	16, // 35: kivo.chunk.Replication.Restore:output_type -> kivo.chunk.RestoreReply
+	17, // 36: kivo.chunk.Replication.Delete:output_type -> kivo.chunk.DeleteReply
+	21, // 37: kivo.chunk.Replication.ListChanges:output_type -> kivo.chunk.ChangesReply
+	12, // 38: kivo.chunk.Replication.GetReport:output_type -> kivo.chunk.NodeReport
+	29, // [29:39] is the sub-list for method output_type
+	19, // [19:29] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
 	19, // [19:19] is the sub-list for extension extendee
 	0,  // [0:19] is the sub-list for field type_name
@@ -1478,7 +1658,7 @@ func file_internal_pb_chunkpb_chunk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_chunkpb_chunk_proto_rawDesc), len(file_internal_pb_chunkpb_chunk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

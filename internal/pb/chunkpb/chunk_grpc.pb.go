@@ -32,10 +32,8 @@ const (
 // Chunks is the service between clients and nodes. Upload and Read use the
 // codec of package chunk, which sends a payload after the message.
 type ChunksClient interface {
-	// The first frame carries the header. The payloads add up to the chunk. The
-	// node forwards them to the group's replicas and answers when two have synced the chunk.
-	// For a bulk chunk, it sends its response headers when it is ready for the frames after the first.
-	Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[UploadFrame, UploadReply], error)
+	// The node forwards each chunk to the group's other nodes, and answers when two have synced it.
+	Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[UploadBatch, UploadResults], error)
 	// One request; it is declared as a stream so that the handler can receive frames.
 	// The payload of the reply is the chunk's checksum table followed by the blocks that overlap the range.
 	Read(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[ReadRequest, ReadReply], error)
@@ -51,18 +49,18 @@ func NewChunksClient(cc grpc.ClientConnInterface) ChunksClient {
 	return &chunksClient{cc}
 }
 
-func (c *chunksClient) Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[UploadFrame, UploadReply], error) {
+func (c *chunksClient) Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[UploadBatch, UploadResults], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Chunks_ServiceDesc.Streams[0], Chunks_Upload_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[UploadFrame, UploadReply]{ClientStream: stream}
+	x := &grpc.GenericClientStream[UploadBatch, UploadResults]{ClientStream: stream}
 	return x, nil
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Chunks_UploadClient = grpc.ClientStreamingClient[UploadFrame, UploadReply]
+type Chunks_UploadClient = grpc.BidiStreamingClient[UploadBatch, UploadResults]
 
 func (c *chunksClient) Read(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[ReadRequest, ReadReply], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -104,10 +102,8 @@ func (c *chunksClient) GetHealth(ctx context.Context, in *HealthRequest, opts ..
 // Chunks is the service between clients and nodes. Upload and Read use the
 // codec of package chunk, which sends a payload after the message.
 type ChunksServer interface {
-	// The first frame carries the header. The payloads add up to the chunk. The
-	// node forwards them to the group's replicas and answers when two have synced the chunk.
-	// For a bulk chunk, it sends its response headers when it is ready for the frames after the first.
-	Upload(grpc.ClientStreamingServer[UploadFrame, UploadReply]) error
+	// The node forwards each chunk to the group's other nodes, and answers when two have synced it.
+	Upload(grpc.BidiStreamingServer[UploadBatch, UploadResults]) error
 	// One request; it is declared as a stream so that the handler can receive frames.
 	// The payload of the reply is the chunk's checksum table followed by the blocks that overlap the range.
 	Read(grpc.ClientStreamingServer[ReadRequest, ReadReply]) error
@@ -123,7 +119,7 @@ type ChunksServer interface {
 // pointer dereference when methods are called.
 type UnimplementedChunksServer struct{}
 
-func (UnimplementedChunksServer) Upload(grpc.ClientStreamingServer[UploadFrame, UploadReply]) error {
+func (UnimplementedChunksServer) Upload(grpc.BidiStreamingServer[UploadBatch, UploadResults]) error {
 	return status.Error(codes.Unimplemented, "method Upload not implemented")
 }
 func (UnimplementedChunksServer) Read(grpc.ClientStreamingServer[ReadRequest, ReadReply]) error {
@@ -157,11 +153,11 @@ func RegisterChunksServer(s grpc.ServiceRegistrar, srv ChunksServer) {
 }
 
 func _Chunks_Upload_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(ChunksServer).Upload(&grpc.GenericServerStream[UploadFrame, UploadReply]{ServerStream: stream})
+	return srv.(ChunksServer).Upload(&grpc.GenericServerStream[UploadBatch, UploadResults]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Chunks_UploadServer = grpc.ClientStreamingServer[UploadFrame, UploadReply]
+type Chunks_UploadServer = grpc.BidiStreamingServer[UploadBatch, UploadResults]
 
 func _Chunks_Read_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(ChunksServer).Read(&grpc.GenericServerStream[ReadRequest, ReadReply]{ServerStream: stream})
@@ -226,6 +222,7 @@ var Chunks_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Upload",
 			Handler:       _Chunks_Upload_Handler,
+			ServerStreams: true,
 			ClientStreams: true,
 		},
 		{
@@ -243,6 +240,7 @@ const (
 	Replication_Restore_FullMethodName     = "/kivo.chunk.Replication/Restore"
 	Replication_Delete_FullMethodName      = "/kivo.chunk.Replication/Delete"
 	Replication_ListChanges_FullMethodName = "/kivo.chunk.Replication/ListChanges"
+	Replication_GetReport_FullMethodName   = "/kivo.chunk.Replication/GetReport"
 )
 
 // ReplicationClient is the client API for Replication service.
@@ -252,12 +250,13 @@ const (
 // Replication is the service between nodes.
 type ReplicationClient interface {
 	// Put is Upload without forwarding.
-	Put(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[UploadFrame, UploadReply], error)
+	Put(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[UploadBatch, UploadResults], error)
 	Refuse(ctx context.Context, in *RefuseRequest, opts ...grpc.CallOption) (*RefuseReply, error)
 	// Restore makes the node fetch a chunk that it lacks, even a refused one.
 	Restore(ctx context.Context, in *RestoreRequest, opts ...grpc.CallOption) (*RestoreReply, error)
 	Delete(ctx context.Context, in *ReferenceList, opts ...grpc.CallOption) (*DeleteReply, error)
 	ListChanges(ctx context.Context, in *ChangesRequest, opts ...grpc.CallOption) (*ChangesReply, error)
+	GetReport(ctx context.Context, in *ReportRequest, opts ...grpc.CallOption) (*NodeReport, error)
 }
 
 type replicationClient struct {
@@ -268,18 +267,18 @@ func NewReplicationClient(cc grpc.ClientConnInterface) ReplicationClient {
 	return &replicationClient{cc}
 }
 
-func (c *replicationClient) Put(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[UploadFrame, UploadReply], error) {
+func (c *replicationClient) Put(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[UploadBatch, UploadResults], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Replication_ServiceDesc.Streams[0], Replication_Put_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[UploadFrame, UploadReply]{ClientStream: stream}
+	x := &grpc.GenericClientStream[UploadBatch, UploadResults]{ClientStream: stream}
 	return x, nil
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Replication_PutClient = grpc.ClientStreamingClient[UploadFrame, UploadReply]
+type Replication_PutClient = grpc.BidiStreamingClient[UploadBatch, UploadResults]
 
 func (c *replicationClient) Refuse(ctx context.Context, in *RefuseRequest, opts ...grpc.CallOption) (*RefuseReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -321,6 +320,16 @@ func (c *replicationClient) ListChanges(ctx context.Context, in *ChangesRequest,
 	return out, nil
 }
 
+func (c *replicationClient) GetReport(ctx context.Context, in *ReportRequest, opts ...grpc.CallOption) (*NodeReport, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(NodeReport)
+	err := c.cc.Invoke(ctx, Replication_GetReport_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ReplicationServer is the server API for Replication service.
 // All implementations must embed UnimplementedReplicationServer
 // for forward compatibility.
@@ -328,12 +337,13 @@ func (c *replicationClient) ListChanges(ctx context.Context, in *ChangesRequest,
 // Replication is the service between nodes.
 type ReplicationServer interface {
 	// Put is Upload without forwarding.
-	Put(grpc.ClientStreamingServer[UploadFrame, UploadReply]) error
+	Put(grpc.BidiStreamingServer[UploadBatch, UploadResults]) error
 	Refuse(context.Context, *RefuseRequest) (*RefuseReply, error)
 	// Restore makes the node fetch a chunk that it lacks, even a refused one.
 	Restore(context.Context, *RestoreRequest) (*RestoreReply, error)
 	Delete(context.Context, *ReferenceList) (*DeleteReply, error)
 	ListChanges(context.Context, *ChangesRequest) (*ChangesReply, error)
+	GetReport(context.Context, *ReportRequest) (*NodeReport, error)
 	mustEmbedUnimplementedReplicationServer()
 }
 
@@ -344,7 +354,7 @@ type ReplicationServer interface {
 // pointer dereference when methods are called.
 type UnimplementedReplicationServer struct{}
 
-func (UnimplementedReplicationServer) Put(grpc.ClientStreamingServer[UploadFrame, UploadReply]) error {
+func (UnimplementedReplicationServer) Put(grpc.BidiStreamingServer[UploadBatch, UploadResults]) error {
 	return status.Error(codes.Unimplemented, "method Put not implemented")
 }
 func (UnimplementedReplicationServer) Refuse(context.Context, *RefuseRequest) (*RefuseReply, error) {
@@ -358,6 +368,9 @@ func (UnimplementedReplicationServer) Delete(context.Context, *ReferenceList) (*
 }
 func (UnimplementedReplicationServer) ListChanges(context.Context, *ChangesRequest) (*ChangesReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListChanges not implemented")
+}
+func (UnimplementedReplicationServer) GetReport(context.Context, *ReportRequest) (*NodeReport, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetReport not implemented")
 }
 func (UnimplementedReplicationServer) mustEmbedUnimplementedReplicationServer() {}
 func (UnimplementedReplicationServer) testEmbeddedByValue()                     {}
@@ -381,11 +394,11 @@ func RegisterReplicationServer(s grpc.ServiceRegistrar, srv ReplicationServer) {
 }
 
 func _Replication_Put_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(ReplicationServer).Put(&grpc.GenericServerStream[UploadFrame, UploadReply]{ServerStream: stream})
+	return srv.(ReplicationServer).Put(&grpc.GenericServerStream[UploadBatch, UploadResults]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Replication_PutServer = grpc.ClientStreamingServer[UploadFrame, UploadReply]
+type Replication_PutServer = grpc.BidiStreamingServer[UploadBatch, UploadResults]
 
 func _Replication_Refuse_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RefuseRequest)
@@ -459,6 +472,24 @@ func _Replication_ListChanges_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Replication_GetReport_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReportRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicationServer).GetReport(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replication_GetReport_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicationServer).GetReport(ctx, req.(*ReportRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Replication_ServiceDesc is the grpc.ServiceDesc for Replication service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -482,11 +513,16 @@ var Replication_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "ListChanges",
 			Handler:    _Replication_ListChanges_Handler,
 		},
+		{
+			MethodName: "GetReport",
+			Handler:    _Replication_GetReport_Handler,
+		},
 	},
 	Streams: []grpc.StreamDesc{
 		{
 			StreamName:    "Put",
 			Handler:       _Replication_Put_Handler,
+			ServerStreams: true,
 			ClientStreams: true,
 		},
 	},

@@ -1,0 +1,219 @@
+// Package chunklink sends chunks to a node over long-lived streams, and returns the node's answer for each.
+//
+// A stream carries batches of whole chunks one way and batches of results the other, so
+// under load a chunk costs a fraction of a message. Each size class has its own streams and window.
+package chunklink
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/mem"
+
+	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/pb/chunkpb"
+	"github.com/kivane/kivo/internal/transport"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// A further stream is used once each open one has streamShare unanswered bytes.
+// Few streams keep their congestion windows open, and several are not limited by one socket buffer.
+const streamShare = 2 << 20
+
+var maxStreamCounts = [chunk.SizeClassCount]int{1, transport.MediumConnectionCount, transport.BulkConnectionCount}
+
+// Config configures a Link.
+type Config struct {
+	Node volume.NodeID
+	Pool chunk.Connections
+	// Method is the full name of Chunks.Upload or Replication.Put.
+	Method string
+	// QueueTimeout, unless 0, fails a chunk that has waited this long for the window.
+	QueueTimeout time.Duration
+	// IdleTimeout, unless 0, closes a stream that has been unused for this long.
+	IdleTimeout time.Duration
+	// OnResults, unless nil, sees each message of results.
+	OnResults func(*chunkpb.UploadResults)
+}
+
+// Request is one attempt to send a chunk.
+type Request struct {
+	Header *chunkpb.UploadHeader
+	// The link frees Data.
+	Data mem.Buffer
+	// Abandoned, once closed, keeps a chunk that still waits for the window from being sent.
+	Abandoned <-chan struct{}
+	// Done is called once, with nil if the node acknowledged the chunk. It must not block.
+	Done func(error)
+
+	size                int
+	queueTime, sendTime time.Time
+}
+
+func (request *Request) isAbandoned() bool {
+	select {
+	case <-request.Abandoned:
+		return true
+	default:
+		return false
+	}
+}
+
+// Link is safe for concurrent use.
+type Link struct {
+	config   Config
+	ctx      context.Context
+	workers  sync.WaitGroup
+	channels [chunk.SizeClassCount]channel
+}
+
+// channel is the state of one size class.
+type channel struct {
+	link  *Link
+	class chunk.SizeClass
+
+	// mu also guards the requests of the streams.
+	mu           sync.Mutex
+	queue        []*Request // Wait for the window, oldest first.
+	streams      []*stream
+	window       window
+	inFlightSize int // Bytes sent and not answered.
+	backlogSize  int // chunk.GetMemoryWeight of the requests in queue and in flight.
+}
+
+// New returns a link with no open stream. The end of ctx fails all its requests, and all later ones.
+func New(ctx context.Context, config Config) *Link {
+	link := &Link{config: config, ctx: ctx}
+	for class := range chunk.SizeClassCount {
+		link.channels[class] = channel{link: link, class: class, window: newWindow(class)}
+	}
+	return link
+}
+
+// Wait returns once the link's context has ended and every request is done.
+func (link *Link) Wait() {
+	<-link.ctx.Done()
+	for class := range link.channels {
+		link.channels[class].failQueue(link.makeClosedError()) // After this, no stream starts.
+	}
+	link.workers.Wait()
+}
+
+func (link *Link) makeClosedError() error {
+	return fmt.Errorf("%w: the link to node %d is down", chunk.ErrUnavailable, link.config.Node)
+}
+
+// Send queues request without blocking. The caller bounds the backlog.
+func (link *Link) Send(request *Request) {
+	request.size, request.queueTime = request.Data.Len(), time.Now()
+	channel := &link.channels[chunk.GetSizeClass(request.size)]
+	channel.mu.Lock()
+	channel.queue = append(channel.queue, request)
+	channel.backlogSize += chunk.GetMemoryWeight(request.size)
+	dropped := channel.dispatchLocked(request.queueTime)
+	channel.mu.Unlock()
+	link.failDropped(dropped)
+}
+
+// Prepare opens the stream for small chunks unless it is open, so that none waits for a handshake.
+func (link *Link) Prepare() {
+	channel := &link.channels[chunk.Small]
+	channel.mu.Lock()
+	defer channel.mu.Unlock()
+	if len(channel.streams) == 0 && link.ctx.Err() == nil {
+		channel.startStreamLocked()
+	}
+}
+
+// GetBacklogSize returns the memory weight, in bytes, of the unanswered requests of class.
+func (link *Link) GetBacklogSize(class chunk.SizeClass) int {
+	channel := &link.channels[class]
+	channel.mu.Lock()
+	defer channel.mu.Unlock()
+	return channel.backlogSize
+}
+
+// GetDelay returns how much longer the oldest unanswered request has taken than it would on an idle link.
+func (link *Link) GetDelay() (delay time.Duration) {
+	for class := range link.channels {
+		delay = max(delay, link.channels[class].getDelay())
+	}
+	return delay
+}
+
+func (channel *channel) getDelay() (delay time.Duration) {
+	channel.mu.Lock()
+	defer channel.mu.Unlock()
+	// Requests leave the queue in order, and only wait while older ones are in flight.
+	for _, stream := range channel.streams {
+		if len(stream.requests) > 0 {
+			delay = max(delay, time.Since(stream.requests[0].queueTime)-channel.window.minTransitTime)
+		}
+	}
+	return delay
+}
+
+// dispatchLocked passes requests to streams while the window has room. It returns those that are no longer worth sending.
+func (channel *channel) dispatchLocked(now time.Time) (dropped []*Request) {
+	link := channel.link
+	for len(channel.queue) > 0 && (channel.inFlightSize < channel.window.size || link.ctx.Err() != nil) {
+		request := channel.queue[0]
+		channel.queue[0], channel.queue = nil, channel.queue[1:]
+		isExpired := link.config.QueueTimeout != 0 && now.Sub(request.queueTime) > link.config.QueueTimeout
+		if isExpired || request.isAbandoned() || link.ctx.Err() != nil {
+			channel.backlogSize -= chunk.GetMemoryWeight(request.size)
+			dropped = append(dropped, request)
+			continue
+		}
+		request.sendTime = now
+		channel.inFlightSize += request.size
+		channel.chooseStreamLocked().addLocked(request)
+	}
+	return dropped
+}
+
+func (channel *channel) chooseStreamLocked() *stream {
+	var leastBusy *stream
+	for _, stream := range channel.streams {
+		if stream.inFlightSize < streamShare {
+			return stream
+		}
+		if leastBusy == nil || stream.inFlightSize < leastBusy.inFlightSize {
+			leastBusy = stream
+		}
+	}
+	if len(channel.streams) < maxStreamCounts[channel.class] {
+		return channel.startStreamLocked()
+	}
+	return leastBusy
+}
+
+func (channel *channel) failQueue(err error) {
+	channel.mu.Lock()
+	queue := channel.queue
+	channel.queue = nil
+	for _, request := range queue {
+		channel.backlogSize -= chunk.GetMemoryWeight(request.size)
+	}
+	channel.mu.Unlock()
+	failUnsent(queue, err)
+}
+
+func (link *Link) failDropped(requests []*Request) {
+	switch {
+	case len(requests) == 0:
+	case link.ctx.Err() != nil:
+		failUnsent(requests, link.makeClosedError())
+	default:
+		failUnsent(requests, fmt.Errorf("%w: the chunk waited too long to be sent to node %d", chunk.ErrUnavailable, link.config.Node))
+	}
+}
+
+func failUnsent(requests []*Request, err error) {
+	for _, request := range requests {
+		request.Data.Free()
+		request.Done(err)
+	}
+}
