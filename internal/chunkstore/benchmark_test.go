@@ -81,6 +81,7 @@ func BenchmarkPut(b *testing.B) {
 		name  string
 		sizes []int // One for each concurrent writer.
 	}{
+		{"10KB", slices.Repeat([]int{10_000}, 4)},
 		{"16KiB", slices.Repeat([]int{16 << 10}, 64)},
 		{"256KiB", slices.Repeat([]int{256 << 10}, 16)},
 		{"4MiB", slices.Repeat([]int{4 << 20}, 8)},
@@ -107,7 +108,7 @@ func runPutBenchmark(b *testing.B, layout layout, sizes []int) {
 			random, data := rand.New(rand.NewPCG(uint64(writer), 0)), chunktest.GenerateData(uint64(writer), size)
 			reference := chunk.Reference{Size: size, Checksum: chunk.ComputeChecksum(data)}
 			for writtenBytes.Add(int64(size)) <= int64(b.N)*iterationSize {
-				reference.ID = chunk.ID{Group: chunk.GroupID(random.IntN(256)), Session: 1, Counter: random.Uint64()}
+				reference.ID = chunk.ID{Group: chunk.GroupID(random.IntN(256)), Session: volume.SessionID(writer), Counter: reference.Counter + 1}
 				start := time.Now()
 				if assert.NoError(b, put(reference, data)); size == sizes[0] {
 					latencies[writer] = append(latencies[writer], time.Since(start))

@@ -122,7 +122,7 @@ func (store *Store) copyLiveRecords(id segmentID, limiter *rate.Limiter) error {
 func (store *Store) Rewrite(reference chunk.Reference) error {
 	record := allocateRecord(reference)
 	defer record.Free()
-	if err := store.readContent(reference, reference.FullSpan(), record.bytes[recordHeaderSize:]); err != nil {
+	if err := store.readContent(reference, reference.FullSpan(), record.bytes[recordHeaderSize:], sourceDisk); err != nil {
 		return err
 	}
 	if err := store.Put(record, purposeCompaction); err != nil {

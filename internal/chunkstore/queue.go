@@ -11,9 +11,9 @@ type queueLayout struct {
 	writerCount int
 	// syncCount is how many writers may write at once. The others index their last batch or create a segment meanwhile.
 	syncCount int
-	// isDirect means that every record is padded for direct I/O.
-	isDirect bool
-	// fillsAhead makes most syncs overwrite zeros instead of extending the file; see segmentWriter.fillAhead.
+	// isPadded means that every record is padded to whole blocks, and so is written without a copy.
+	isPadded bool
+	// fillsAhead makes most syncs overwrite zeros instead of extending the file; see segmentFile.sync.
 	fillsAhead bool
 	// capacity is the number of requests above which StartPut blocks.
 	capacity int
@@ -22,8 +22,8 @@ type queueLayout struct {
 var (
 	uploadLayouts = [chunk.SizeClassCount]queueLayout{
 		chunk.Small:  {writerCount: 2, syncCount: 1, fillsAhead: true, capacity: 32 << 10},
-		chunk.Medium: {writerCount: 3, syncCount: 3, isDirect: true, capacity: 2 << 10},
-		chunk.Bulk:   {writerCount: 4, syncCount: 4, isDirect: true, capacity: 512},
+		chunk.Medium: {writerCount: 3, syncCount: 3, isPadded: true, capacity: 2 << 10},
+		chunk.Bulk:   {writerCount: 4, syncCount: 4, isPadded: true, capacity: 512},
 	}
 	backgroundLayout = queueLayout{writerCount: 1, syncCount: 1, capacity: 1 << 10}
 )
@@ -68,7 +68,7 @@ func (store *Store) StartPut(record *Record, purpose Purpose, done func(error)) 
 	if purpose == purposeCompaction || purpose == PurposeRepair && class == chunk.Small {
 		queue = store.backgroundQueue
 	}
-	if queue.isDirect {
+	if queue.isPadded {
 		request.bytes = padRecord(record.bytes)
 	}
 	if err := store.reserveSpace(int64(len(request.bytes)), purpose); err != nil {

@@ -20,15 +20,27 @@ const scanBatchCount = 1024
 // Read returns the chunk's table followed by the bytes of span, both verified.
 // The caller frees the buffer. A copy that fails verification is marked damaged.
 func (store *Store) Read(reference chunk.Reference, span chunk.Span) (mem.Buffer, error) {
+	return store.readSpan(reference, span, sourceCache)
+}
+
+// readSource says whether a read may use the page cache.
+type readSource uint8
+
+const (
+	sourceCache readSource = iota
+	sourceDisk
+)
+
+func (store *Store) readSpan(reference chunk.Reference, span chunk.Span, source readSource) (mem.Buffer, error) {
 	content, buffer := chunk.AllocateBuffer(chunk.TableSize(reference.Size) + span.Size())
-	if err := store.readContent(reference, span, content); err != nil {
+	if err := store.readContent(reference, span, content, source); err != nil {
 		buffer.Free()
 		return nil, err
 	}
 	return buffer, nil
 }
 
-func (store *Store) readContent(reference chunk.Reference, span chunk.Span, content []byte) error {
+func (store *Store) readContent(reference chunk.Reference, span chunk.Span, content []byte, source readSource) error {
 	for {
 		found, err := store.getEntry(store.index, reference.ID)
 		if err != nil {
@@ -37,7 +49,7 @@ func (store *Store) readContent(reference chunk.Reference, span chunk.Span, cont
 		if !found.hasRecord() || found.reference != reference {
 			return fmt.Errorf("%w: %v", chunk.ErrNotFound, reference.ID)
 		}
-		readErr := store.readRecord(found, span, content)
+		readErr := store.readRecord(found, span, content, source)
 		if !isDamage(readErr) {
 			return readErr
 		}
@@ -65,17 +77,22 @@ func isDamage(err error) bool {
 }
 
 // readRecord opens the segment for each read, which is cheap beside the request and bounds open descriptors.
-func (store *Store) readRecord(found entry, span chunk.Span, content []byte) error {
+func (store *Store) readRecord(found entry, span chunk.Span, content []byte, source readSource) error {
 	file, err := store.config.FS.Open(store.getSegmentPath(found.location.segment))
 	if err != nil {
 		return err
 	}
 	defer func() { _ = file.Close() }()
+	var reader io.ReaderAt = file
+	if source == sourceDisk {
+		enableDirectIO(file)
+		reader = directReader{file}
+	}
 	tableOffset, tableSize := found.location.offset+int64(recordHeaderSize), chunk.TableSize(found.reference.Size)
 	if span.Start == 0 {
-		_, err = file.ReadAt(content, tableOffset)
-	} else if _, err = file.ReadAt(content[:tableSize], tableOffset); err == nil {
-		_, err = file.ReadAt(content[tableSize:], tableOffset+int64(tableSize+span.Start))
+		_, err = reader.ReadAt(content, tableOffset)
+	} else if _, err = reader.ReadAt(content[:tableSize], tableOffset); err == nil {
+		_, err = reader.ReadAt(content[tableSize:], tableOffset+int64(tableSize+span.Start))
 	}
 	if err == nil {
 		_, err = found.reference.Verify(span, content)
@@ -163,7 +180,7 @@ func (store *Store) Scrub(ctx context.Context, position uint64, limiter *rate.Li
 		if err := limiter.WaitN(ctx, max(found.reference.Size, chunk.BlockSize)); err != nil {
 			return err
 		}
-		buffer, err := store.Read(found.reference, found.reference.FullSpan())
+		buffer, err := store.readSpan(found.reference, found.reference.FullSpan(), sourceDisk)
 		if err != nil {
 			return ignoreLostRecord(err)
 		}

@@ -480,7 +480,12 @@ func TestRecordsOfEverySizeClassOnARealFileSystem(t *testing.T) {
 	for counter, size := range []int{1, chunk.MaxSmallSize, chunk.MaxSmallSize + 1, maxWriteSize, 1<<20 + 3000, volume.MaxChunkSize} {
 		references = append(references, putChunk(t, store, uint64(counter), size))
 	}
-	requireContent(t, store, references...)
+	for _, reference := range references {
+		// Each read caches a block that the next rewrite overwrites.
+		requireContent(t, store, reference)
+		require.NoError(t, store.Rewrite(reference))
+		requireContent(t, store, reference)
+	}
 	require.NoError(t, errors.Join(store.Close(), removeIndex(config.FS, config.Directory)))
 	store, err = Open(config)
 	require.NoError(t, err)

@@ -3,7 +3,6 @@ package chunkstore
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,25 +11,23 @@ import (
 	"github.com/kivane/kivo/internal/disk"
 )
 
-const (
-	// maxWriteSize bounds the direct write that a small chunk can find ahead of it
-	// in the device's queue. The addend keeps a full chunk's header from needing a write of its own.
-	maxWriteSize = 512<<10 + directAlignment
-	// Zeros are written in steps of this fraction of a segment, after a batch of at most a quarter of a step.
-	fillDivisor = 128
-)
-
-var zeros [defaultSegmentSize / fillDivisor]byte
+// Zeros are written in steps of this fraction of a segment. A batch of more
+// than a quarter of a step amortizes its journal commit, and is not worth writing twice.
+const fillDivisor = 128
 
 type segmentWriter struct {
 	store      *Store
 	queue      *writeQueue
 	sealSignal chan struct{}
-	file       vfs.File // nil between segments.
-	end        location
-	// filledSize is where the zeros after end stop. They are not counted as used space.
-	filledSize int64
+	segment    segmentID
+	file       segmentFile // Its file is nil between segments.
 	batch      []*appendRequest
+}
+
+func (writer *segmentWriter) getEnd() location { return location{writer.segment, writer.file.getEnd()} }
+
+func (writer *segmentWriter) isFull() bool {
+	return writer.file.getEnd() >= writer.store.maxSegmentSize
 }
 
 func (writer *segmentWriter) run() {
@@ -53,7 +50,7 @@ func (writer *segmentWriter) run() {
 			}
 			writer.batch = writer.queue.collectRequests(append(writer.batch[:0], request))
 			writer.finishBatch(writer.commitBatch())
-			if writer.end.offset >= writer.store.maxSegmentSize {
+			if writer.isFull() {
 				writer.sealSegment()
 			}
 		case <-writer.sealSignal:
@@ -69,11 +66,15 @@ func (writer *segmentWriter) commitBatch() error {
 		<-writer.queue.turns
 		return err
 	}
-	at := writer.end
+	at := writer.getEnd()
 	writeErr := writer.writeBatch()
 	<-writer.queue.turns
+	indexedSize := writer.file.getEnd()
+	if writeErr != nil || writer.isFull() {
+		indexedSize = writer.file.size // Leaves recovery nothing to replay.
+	}
 	indexErr := writer.store.updateIndex(func(update *indexUpdate) (err error) {
-		update.extendSegment(at.segment, writer.end.offset)
+		update.extendSegment(at.segment, indexedSize)
 		for index := 0; index < len(writer.batch) && writeErr == nil && err == nil; index++ {
 			request := writer.batch[index]
 			request.rejection, err = update.addRecord(request.record.reference, at, request.purpose)
@@ -112,53 +113,25 @@ func getBatchSize(batch []*appendRequest) (size int) {
 }
 
 func (writer *segmentWriter) writeBatch() error {
-	at, size := writer.end, getBatchSize(writer.batch)
-	pieces := make([][]byte, len(writer.batch))
-	for index, request := range writer.batch {
-		encodeRecordHeader(request.bytes, request.record.reference, at)
-		pieces[index], at.offset = request.bytes, at.offset+int64(len(request.bytes))
+	appendRecord := writer.file.appendCopy
+	if writer.queue.isPadded {
+		appendRecord = writer.file.appendAligned
 	}
-	if !writer.queue.isDirect && len(pieces) > 1 && size <= 2*groupCommitSize {
-		// Copying small records costs less than a system call for each.
-		joined, buffer := chunk.AllocateBuffer(size)
-		defer buffer.Free()
-		joined = joined[:0]
-		for _, piece := range pieces {
-			joined = append(joined, piece...)
-		}
-		pieces = append(pieces[:0], joined)
-	}
-	for _, piece := range pieces {
-		for part := range slices.Chunk(piece, maxWriteSize) {
-			writtenSize, err := writer.file.WriteAt(part, writer.end.offset)
-			writer.end.offset += int64(writtenSize)
-			if err != nil {
-				return err
-			}
+	for _, request := range writer.batch {
+		encodeRecordHeader(request.bytes, request.record.reference, writer.getEnd())
+		if err := appendRecord(request.bytes); err != nil {
+			return err
 		}
 	}
-	if err := writer.fillAhead(int64(size)); err != nil {
-		return err
+	fillSize := int(writer.store.maxSegmentSize / fillDivisor)
+	if !writer.queue.fillsAhead || getBatchSize(writer.batch) > fillSize/4 || writer.isFull() {
+		fillSize = 0
 	}
-	return writer.file.SyncData()
-}
-
-// fillAhead extends the file with zeros once the records have reached its end. A sync that changes neither the
-// size nor the extents of a file needs no commit of the file system's journal, which takes several times as long.
-// Large batches amortize that commit, and are not worth writing twice.
-func (writer *segmentWriter) fillAhead(batchSize int64) error {
-	step := writer.store.maxSegmentSize / fillDivisor
-	size := min(step, writer.store.maxSegmentSize-writer.end.offset)
-	if !writer.queue.fillsAhead || writer.end.offset <= writer.filledSize || batchSize > step/4 || size <= 0 {
-		return nil
-	}
-	writer.filledSize = writer.end.offset + size
-	_, err := writer.file.WriteAt(zeros[:size], writer.end.offset)
-	return err
+	return writer.file.sync(fillSize)
 }
 
 func (writer *segmentWriter) ensureSegment() error {
-	if writer.file != nil {
+	if writer.file.file != nil {
 		return nil
 	}
 	store := writer.store
@@ -168,13 +141,11 @@ func (writer *segmentWriter) ensureSegment() error {
 	store.mu.segments[id] = &segment{sealSignal: writer.sealSignal}
 	store.mu.Unlock()
 
-	writer.end, writer.filledSize = location{segment: id}, 0
 	file, err := store.config.FS.Create(store.getSegmentPath(id), vfs.WriteCategoryUnspecified)
+	writer.segment, writer.file = id, segmentFile{staged: writer.file.staged[:0]}
 	if err == nil {
-		writer.file = file
-		if writer.queue.isDirect {
-			enableDirectIO(file)
-		}
+		writer.file.file = file
+		enableDirectIO(file)
 		err = disk.SyncDirectory(store.config.FS, store.getSegmentsPath())
 	}
 	if err != nil {
@@ -184,13 +155,13 @@ func (writer *segmentWriter) ensureSegment() error {
 }
 
 func (writer *segmentWriter) sealSegment() {
-	if writer.file != nil {
-		_ = writer.file.Close() // Everything that was acknowledged is synced.
-		writer.file = nil
+	if writer.file.file != nil {
+		_ = writer.file.file.Close() // Everything that was acknowledged is synced.
+		writer.file.file = nil
 	}
 	writer.store.mu.Lock()
 	defer writer.store.mu.Unlock()
-	if segment := writer.store.mu.segments[writer.end.segment]; segment != nil {
+	if segment := writer.store.mu.segments[writer.segment]; segment != nil {
 		segment.sealSignal = nil
 	}
 }
