@@ -19,7 +19,10 @@ import (
 
 // versionedFile is rewritten by one client with contents that identify their version.
 type versionedFile struct {
-	name string
+	name   string
+	writer *testClient
+	// saveEventCount counts the starts and ends of saves, so it is odd during one.
+	saveEventCount atomic.Uint64
 	// savedVersion is the last version whose close succeeded.
 	savedVersion atomic.Uint64
 }
@@ -32,8 +35,12 @@ func (file *versionedFile) generateVersion(version uint64) []byte {
 
 // verifyRead checks that reader sees one whole version, and none older than the last save.
 func (file *versionedFile) verifyRead(t *testing.T, reader *testClient) error {
-	minimumVersion := file.savedVersion.Load()
+	minimumVersion, eventCount := file.savedVersion.Load(), file.saveEventCount.Load()
 	content, err := reader.ReadFile(t.Context(), file.name)
+	// As on a local disk, the writer's own client sees the file between its truncation and its write.
+	if overlapsSave := eventCount%2 == 1 || file.saveEventCount.Load() != eventCount; overlapsSave && reader == file.writer && len(content) == 0 {
+		return err
+	}
 	if err == nil && assert.GreaterOrEqual(t, len(content), 8, file.name) {
 		version := binary.BigEndian.Uint64(content)
 		assert.GreaterOrEqual(t, version, minimumVersion, "stale read of %s", file.name)
@@ -53,7 +60,8 @@ type workload struct {
 func startWorkload(t *testing.T, cluster *testcluster.Cluster, regions []string, seed uint64) *workload {
 	load := &workload{}
 	for _, region := range regions {
-		worker, file := connectClient(t, cluster, region), &versionedFile{name: region}
+		worker := connectClient(t, cluster, region)
+		file := &versionedFile{name: region, writer: worker}
 		worker.save(region, file.generateVersion(0))
 		load.clients, load.files = append(load.clients, worker), append(load.files, file)
 	}
@@ -61,6 +69,8 @@ func startWorkload(t *testing.T, cluster *testcluster.Cluster, regions []string,
 		file, version := load.files[index], uint64(0)
 		load.startWorker(t, rand.NewPCG(seed, uint64(index)), func(*rand.Rand) error {
 			version++
+			file.saveEventCount.Add(1)
+			defer file.saveEventCount.Add(1)
 			err := worker.WriteFile(t.Context(), file.name, file.generateVersion(version), 0o644)
 			if err == nil {
 				file.savedVersion.Store(version)
