@@ -33,6 +33,9 @@ func NewLease(shard volume.ShardID, duration time.Duration) *Lease {
 // Shard returns the shard whose grants the lease covers.
 func (lease *Lease) Shard() volume.ShardID { return lease.shard }
 
+// Age returns the time since the lease was created.
+func (lease *Lease) Age() time.Duration { return time.Since(lease.origin) }
+
 // Remaining returns how long the grants stay valid without another renewal.
 func (lease *Lease) Remaining() time.Duration {
 	if lease == nil {

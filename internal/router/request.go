@@ -25,10 +25,11 @@ type Reply struct {
 
 type request struct {
 	// message is immutable, because several streams may encode it at once.
-	message  *metapb.Request
-	callback func(Reply)
-	route    *route
-	element  *list.Element
+	message   *metapb.Request
+	callback  func(Reply)
+	route     *route
+	element   *list.Element
+	startTick uint64
 	// isInFlight is set while the route's current stream owes a response.
 	isInFlight bool
 	wasSent    bool
@@ -128,7 +129,7 @@ func (session *Session) addRequest(message *metapb.Request, callback func(Reply)
 	}
 	session.mu.lastRequestID++
 	message.Id = session.mu.lastRequestID
-	request := &request{message: message, callback: callback, route: route}
+	request := &request{message: message, callback: callback, route: route, startTick: session.mu.tick}
 	request.element = route.requests.PushBack(request)
 	session.mu.requests[message.Id] = request
 	session.router.metrics.requests.Inc()
@@ -192,10 +193,11 @@ func (session *Session) matchResponseLocked(stream *stream, response *metapb.Res
 	route := request.route
 	if response.GetStatus() == metapb.Status_STATUS_UNAVAILABLE {
 		request.isInFlight = false
-		route.hasRefusedRequests = true
+		route.recordRefusal(session.mu.tick)
+		stream.doubtTick = session.mu.tick
 		return nil, Reply{}
 	}
-	route.refusedTickCount = 0
+	route.clearRefusals()
 	session.removeRequestLocked(request)
 	if response.GetStatus() != metapb.Status_STATUS_OK {
 		return request, Reply{Err: fmt.Errorf("%w: %s", ErrInvalidRequest, response.GetMessage())}

@@ -1,29 +1,14 @@
 package router
 
 import (
+	"cmp"
 	"container/list"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/volume"
-)
-
-// Failure detection counts ticks instead of reading the clock, so that a pause
-// of this process does not look like a failure of every node.
-const (
-	tickInterval       = 200 * time.Millisecond
-	heartbeatTickCount = 2
-	// failureTickCount is how long a replica may be silent, or refuse every request, before it is avoided.
-	failureTickCount = 3
-	// resetTickCount is how long a stream may be silent before it is replaced.
-	resetTickCount = 25
-	// failbackTickCount is how long the local replica must be healthy before a shard returns to it.
-	failbackTickCount = 10
-	// retireTickCount is how long an unused stream stays open without heartbeats.
-	// Its leases have then run out, so closing it delays no writer.
-	retireTickCount = uint64((volume.LeaseTerm+volume.LeaseMargin)/tickInterval) + heartbeatTickCount + 1
 )
 
 // route is the state of one shard within a session.
@@ -43,10 +28,13 @@ type route struct {
 	floors floorTracker
 	// requests holds the unanswered requests in submission order.
 	requests list.List
-	// hasRefusedRequests holds back new operations until the next tick resends the refused ones.
+	// hasRefusedRequests holds back new operations until the refused requests are resent, at resendTick.
 	hasRefusedRequests bool
-	// refusedTickCount counts the ticks with refusals since the last answer.
-	refusedTickCount int
+	resendTick         uint64
+	// resendCount counts the resends since the route last had no unanswered request.
+	resendCount int
+	// firstRefusalTick and lastRefusalTick span the refusals since the last answer. Both are 0 if there is none.
+	firstRefusalTick, lastRefusalTick uint64
 }
 
 func (route *route) listRequests() []*request {
@@ -55,6 +43,29 @@ func (route *route) listRequests() []*request {
 		requests = append(requests, element.Value.(*request))
 	}
 	return requests
+}
+
+// recordRefusal schedules the resend after a random delay, whose limit doubles with each resend.
+func (route *route) recordRefusal(tick uint64) {
+	route.firstRefusalTick, route.lastRefusalTick = cmp.Or(route.firstRefusalTick, tick), tick
+	if !route.hasRefusedRequests {
+		route.hasRefusedRequests = true
+		route.resendTick = tick + 1 + rand.Uint64N(1<<min(route.resendCount, maxResendExponent))
+		route.resendCount++
+	}
+}
+
+// isRefused reports whether the replica has refused every request for too long.
+func (route *route) isRefused() bool {
+	return route.lastRefusalTick-route.firstRefusalTick >= refusalTickCount
+}
+
+func (route *route) clearRefusals() { route.firstRefusalTick, route.lastRefusalTick = 0, 0 }
+
+// isWaiting reports whether a request has been unanswered for a whole tick.
+func (route *route) isWaiting(tick uint64) bool {
+	oldest := route.requests.Front()
+	return oldest != nil && tick-oldest.Value.(*request).startTick > 1
 }
 
 // peer is the state of one node within a session.
@@ -71,6 +82,11 @@ func (session *Session) handleTick() {
 		return
 	}
 	session.mu.tick++
+	for _, route := range session.routes {
+		if route.stream != nil && route.isWaiting(session.mu.tick) {
+			route.stream.doubtTick = session.mu.tick
+		}
+	}
 	for _, peer := range session.mu.peers {
 		if peer.stream != nil {
 			peer.stream.handleTickLocked()
@@ -78,13 +94,12 @@ func (session *Session) handleTick() {
 	}
 	remoteShardCount := 0
 	for _, route := range session.routes {
-		if route.hasRefusedRequests {
-			route.refusedTickCount++
-		} else if route.requests.Len() == 0 {
-			route.refusedTickCount = 0
+		if route.requests.Len() == 0 {
+			route.clearRefusals()
+			route.resendCount = 0
 		}
 		session.updateRouteLocked(route)
-		if route.hasRefusedRequests && route.stream != nil {
+		if route.hasRefusedRequests && route.stream != nil && session.mu.tick >= route.resendTick {
 			session.transmitWaitingLocked(route)
 		}
 		if route.stream != nil && route.stream.node.GetRegion() != uint32(session.router.config.Region) {
@@ -115,31 +130,44 @@ func (session *Session) updateRouteLocked(route *route) {
 	current := route.stream
 	if current != nil {
 		current.lastUseTick = session.mu.tick
-		if current.isUsable(route.shard) && route.refusedTickCount < failureTickCount {
+		if current.isUsable(route.shard) && !route.isRefused() {
 			if current != local && local.isHealthy(route.shard) &&
-				session.mu.tick >= max(route.moveTick, local.replicas[route.shard].healthyTick)+failbackTickCount {
+				session.mu.tick >= max(route.moveTick, local.replicas[route.shard].healthyTick)+session.failbackTickCount {
 				session.moveRouteLocked(route, local)
+			} else if current.silentTickCount >= suspicionTickCount {
+				// The other replicas are then known when the silence counts as a failure.
+				session.probeReplicasLocked(route, nodeIDs)
 			}
 			return
 		}
 	}
 
-	var best *stream
-	for _, nodeID := range nodeIDs {
-		candidate := session.useStreamLocked(volume.NodeID(nodeID))
-		if candidate != current && candidate.isHealthy(route.shard) && (best == nil || candidate.roundTrip < best.roundTrip) {
-			best = candidate
-		}
-	}
+	best := session.probeReplicasLocked(route, nodeIDs)
 	if best == nil {
 		return
 	}
 	// A stall counts only if it was reported after the other replica was seen healthy.
-	isStallOutdated := current != nil && current.hasReplied && !current.isSilent() && route.refusedTickCount < failureTickCount &&
+	isStallOutdated := current != nil && current.hasReplied && !current.isSilent() && !route.isRefused() &&
 		current.reportTick <= best.replicas[route.shard].healthyTick
 	if !isStallOutdated {
 		session.moveRouteLocked(route, best)
 	}
+}
+
+// probeReplicasLocked keeps frequent heartbeats on the streams to nodeIDs,
+// and returns the nearest healthy one other than the route's, or nil.
+func (session *Session) probeReplicasLocked(route *route, nodeIDs []uint32) (best *stream) {
+	for _, nodeID := range nodeIDs {
+		candidate := session.useStreamLocked(volume.NodeID(nodeID))
+		if candidate == nil {
+			continue
+		}
+		candidate.doubtTick = session.mu.tick
+		if candidate != route.stream && candidate.isHealthy(route.shard) && (best == nil || candidate.roundTrip < best.roundTrip) {
+			best = candidate
+		}
+	}
+	return best
 }
 
 // useStreamLocked returns the stream to a node and keeps it open. It returns nil between attempts to connect.
@@ -168,7 +196,8 @@ func (session *Session) moveRouteLocked(route *route, target *stream) {
 			"shard", route.shard, "from_node", route.stream.node.GetName(), "to_node", target.node.GetName())
 	}
 	session.voidLeaseLocked(route)
-	route.stream, route.moveTick, route.refusedTickCount = target, session.mu.tick, 0
+	route.stream, route.moveTick, route.resendCount = target, session.mu.tick, 0
+	route.clearRefusals()
 	for _, request := range route.listRequests() {
 		request.isInFlight = false
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,6 +39,10 @@ type Session struct {
 	// deadline is in nanoseconds after origin. The cluster does not expire the session before it.
 	deadline atomic.Int64
 
+	// These are random, so that the clients of a node do not all move at the same instant.
+	failureTickCount  int
+	failbackTickCount uint64
+
 	inodes   inodeAllocator
 	moveLock moveLock
 	// routes is indexed by shard. mu guards the fields of its elements.
@@ -62,6 +67,8 @@ func startSession(router *Router, opened *controlpb.OpenSessionResponse, sendTim
 	session.followsEviction = opened.GetWasPreviousEvicted()
 	session.ctx, session.end = context.WithCancelCause(context.Background())
 	session.deadline.Store(int64(volume.SessionTerm))
+	session.failureTickCount = minFailureTickCount + rand.IntN(jitterTickCount)
+	session.failbackTickCount = minFailbackTickCount + rand.Uint64N(jitterTickCount)
 	session.inodes.currentRange = opened.GetInodeRange()
 	session.moveLock.semaphore = make(chan struct{}, 1)
 	session.mu.requests = make(map[uint64]*request)

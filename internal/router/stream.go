@@ -50,11 +50,15 @@ type stream struct {
 	// silentTickCount counts the ticks with an outstanding heartbeat since the last frame.
 	silentTickCount int
 	lastUseTick     uint64
+	// doubtTick is the last tick at which the health of the node was in doubt, or needed for a choice.
+	doubtTick uint64
 
 	hasReplied bool
 	// reportTick is when the heartbeat that replicas reflects was sent.
 	reportTick uint64
 	roundTrip  time.Duration
+	// firstExpiry is the end of the shortest lease in replicas, and zero if there is none.
+	firstExpiry time.Time
 	// replicas is indexed by shard.
 	replicas []replicaReport
 }
@@ -79,7 +83,9 @@ func (session *Session) startStreamLocked(node *clusterpb.Node, isReconnect bool
 	return stream
 }
 
-func (stream *stream) isSilent() bool { return stream.silentTickCount >= failureTickCount }
+func (stream *stream) isSilent() bool {
+	return stream.silentTickCount >= stream.session.failureTickCount
+}
 
 func (stream *stream) isHealthy(shard volume.ShardID) bool {
 	return stream != nil && !stream.isSilent() && stream.replicas[shard].isHealthy
@@ -99,11 +105,20 @@ func (stream *stream) handleTickLocked() {
 	switch {
 	case stream.silentTickCount >= resetTickCount, unusedTickCount >= retireTickCount:
 		stream.closeLocked()
-	case stream.isSilent(), unusedTickCount > heartbeatTickCount:
+	case stream.isSilent(), unusedTickCount > minHeartbeatTickCount:
 		for shard := range stream.replicas {
 			stream.replicas[shard].isHealthy = false
 		}
-	case !stream.isHeartbeatOutstanding && tick-stream.heartbeatTick >= heartbeatTickCount:
+	case tick-stream.doubtTick <= 1 || time.Until(stream.firstExpiry) < minRemainingLease:
+		stream.requestDueHeartbeatLocked(minHeartbeatTickCount)
+	default:
+		stream.requestDueHeartbeatLocked(maxHeartbeatTickCount)
+	}
+}
+
+// requestDueHeartbeatLocked sends a heartbeat if the last one is answered and tickCount ticks old.
+func (stream *stream) requestDueHeartbeatLocked(tickCount uint64) {
+	if !stream.isHeartbeatOutstanding && stream.session.mu.tick-stream.heartbeatTick >= tickCount {
 		stream.requestHeartbeatLocked()
 	}
 }
@@ -127,6 +142,8 @@ func (stream *stream) wakeSender() {
 
 func (stream *stream) enqueueRequestLocked(request *metapb.Request) {
 	stream.queuedRequests = append(stream.queuedRequests, request)
+	// A heartbeat that is due at the next tick shares this frame.
+	stream.requestDueHeartbeatLocked(maxHeartbeatTickCount - 1)
 	stream.wakeSender()
 }
 
@@ -252,7 +269,7 @@ func (stream *stream) applyHeartbeatReplyLocked(reply *metapb.HeartbeatReply) (r
 	stream.reportTick, stream.roundTrip = stream.heartbeatTick, time.Since(stream.heartbeatSendTime)
 
 	previous := stream.replicas
-	stream.replicas = make([]replicaReport, len(previous))
+	stream.replicas, stream.firstExpiry = make([]replicaReport, len(previous)), time.Time{}
 	for _, grant := range reply.GetLeases() {
 		shard := grant.GetShard()
 		if int(shard) >= len(previous) {
@@ -267,6 +284,9 @@ func (stream *stream) applyHeartbeatReplyLocked(reply *metapb.HeartbeatReply) (r
 			report.healthyTick = previous[shard].healthyTick
 		}
 		stream.replicas[shard] = report
+		if stream.firstExpiry.IsZero() || report.expiry.Before(stream.firstExpiry) {
+			stream.firstExpiry = report.expiry
+		}
 		if route := session.routes[shard]; route.stream == stream {
 			if lease := session.resolveLeaseLocked(route, report.epoch); lease.IsValid() {
 				renewed = append(renewed, lease)

@@ -1,0 +1,46 @@
+package router
+
+import (
+	"time"
+
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// Failure detection counts ticks instead of reading the clock, so that a pause
+// of this process does not look like a failure of every node.
+const tickInterval = 200 * time.Millisecond
+
+// A stream sends heartbeats seldom, because every mount has one to each node of its region. They become
+// frequent while its node is in doubt or a lease is shorter than minRemainingLease, as during an election.
+const (
+	minHeartbeatTickCount = 2
+	maxHeartbeatTickCount = 5
+	// minRemainingLease leaves room for a whole kernel timeout until the next reply.
+	minRemainingLease = 1600 * time.Millisecond
+)
+
+// A move to another replica voids the shard's cache and adds load there, so it must not follow mere overload.
+// Nor is it urgent: the subtrees of a failed replica stay unwritable for a lease term.
+const (
+	// suspicionTickCount is how long a node may be silent before the other replicas are probed.
+	suspicionTickCount = 4
+	// minFailureTickCount is how long a node may be silent before it is avoided.
+	minFailureTickCount = 7
+	// refusalTickCount is how long a replica that reports itself healthy may refuse every request.
+	refusalTickCount = 25
+	// minFailbackTickCount is how long the local replica must be healthy before a shard returns to it. The remote
+	// subleases then run out before the region gets its subtrees back, which would otherwise recall them one by one.
+	minFailbackTickCount = 5
+	// jitterTickCount bounds what a session adds to the two minimums.
+	jitterTickCount = 3
+	// maxResendExponent bounds the delay of a refused request at 2 to this power, in ticks.
+	maxResendExponent = 3
+)
+
+const (
+	// resetTickCount is how long a stream may be silent before it is replaced.
+	resetTickCount = 25
+	// retireTickCount is how long an unused stream stays open without heartbeats.
+	// Its leases have then run out, so closing it delays no writer.
+	retireTickCount = uint64((volume.LeaseTerm+volume.LeaseMargin)/tickInterval) + minHeartbeatTickCount + 1
+)
