@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// createDelay and dataDelay bound how long a create and other changes stay unsealed.
-	createDelay = 10 * time.Millisecond
+	// createDelay and dataDelay bound how long a create and other changes stay unsealed. A save that
+	// outlasts createDelay costs a second commit, so a shorter one adds load just when the host is slow.
+	createDelay = 100 * time.Millisecond
 	dataDelay   = time.Second
 )
 
