@@ -148,6 +148,7 @@ func (inodes *InodeClient) SyncDirectory(ctx context.Context, directory Inode) e
 func (inodes *InodeClient) commitName(ctx context.Context, directory Inode, name string) (txn.Name, error) {
 	key, err := newNameKey(directory, name)
 	if err == nil {
+		inodes.cache.RecordChange(key.Inode)
 		err = inodes.writes.CommitName(ctx, key)
 	}
 	return txn.Name{Directory: key.Inode, Name: key.Name}, convertError(err)

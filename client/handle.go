@@ -83,6 +83,7 @@ func (inodes *InodeClient) createFile(ctx context.Context, directory Inode, name
 	if err := ctx.Err(); err != nil {
 		return nil, Entry{}, err
 	}
+	inodes.cache.RecordChange(key.Inode)
 	create := &metapb.Create{
 		Directory: uint64(directory), Name: []byte(name), IsExclusive: isExclusive, Access: getAccess(flags),
 		Mode: initial.Mode & permissionBits, Uid: initial.UID, Gid: initial.GID, Groups: slices.Clone(initial.Groups),

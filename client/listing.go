@@ -11,7 +11,7 @@ import (
 
 // Pages start small, so that the first entries arrive early, and double up to the limit.
 const (
-	firstPageEntryCount = 256
+	firstPageEntryCount = 1024
 	maxPageEntryCount   = 4096
 )
 
@@ -134,17 +134,15 @@ func (listing *Listing) fetchPage(ctx context.Context, withAttributes bool) erro
 	if err != nil {
 		return err
 	}
-	entries := make([]metacache.ListingEntry, len(response.GetNames()))
+	entries := metacache.NewListingEntries(response)
 	for index, fact := range response.GetNames() {
-		entry := fact.GetEntry()
-		entries[index] = metacache.ListingEntry{Name: string(entry.GetName()), Inode: volume.InodeID(entry.GetInode()), Type: entry.GetType()}
 		scan.collectedSize += entries[index].Size()
 		// A page has only the inodes of its own shard. Each other one would cost a walk a round trip of its own.
 		if inode := entries[index].Inode; withAttributes && fact.GetIsLeased() && inode.Shard() != listing.directory.Shard() {
 			listing.inodes.metadata.PrefetchInode(inode)
 		}
 	}
-	contentVersion := findContentVersion(response, listing.directory)
+	contentVersion := metacache.GetListedVersion(response, listing.directory)
 	if scan.lastName == "" {
 		scan.startIndex, scan.contentVersion = response.GetIndex(), contentVersion
 	}
@@ -163,15 +161,6 @@ func (listing *Listing) fetchPage(ctx context.Context, withAttributes bool) erro
 		cache.StoreListing(listing.directory, contentVersion, scan.collected, withAttributes)
 	}
 	return nil
-}
-
-func findContentVersion(response *metapb.Response, directory volume.InodeID) uint64 {
-	for _, fact := range response.GetInodes() {
-		if fact.GetAttributes().GetInode() == uint64(directory) {
-			return fact.GetAttributes().GetContentVersion()
-		}
-	}
-	return 0
 }
 
 func (scan *directoryScan) setPage(entries []metacache.ListingEntry, isEnd bool) {

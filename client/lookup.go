@@ -114,6 +114,17 @@ func (inodes *InodeClient) GetAttributes(ctx context.Context, inode Inode) (Attr
 	return attributes, convertError(err)
 }
 
+// GetLeasedPermissions returns attributes of a directory whose mode, owner and group are current, if a lease
+// says so. Its times and link count may be outdated, so ValidUntil is zero. It never waits.
+func (inodes *InodeClient) GetLeasedPermissions(directory Inode) (Attributes, bool) {
+	id := volume.InodeID(directory)
+	view, _ := inodes.cache.GetInode(id)
+	if !view.ArePermissionsLeased || inodes.writes.HasChangesBeyondChangeTime(id) || inodes.transactions.HasUnresolved(id) {
+		return Attributes{}, false
+	}
+	return decodeAttributes(view.Attributes, time.Time{}), true
+}
+
 // ReadLink returns the target of a symbolic link.
 func (inodes *InodeClient) ReadLink(ctx context.Context, inode Inode) (string, error) {
 	// A target never changes.

@@ -54,6 +54,8 @@ type entry struct {
 
 	// name has inode 0 if the name is absent.
 	name *metapb.DirectoryEntry
+	// listedAbsenceTime is when a listing last proved the name absent.
+	listedAbsenceTime time.Time
 	// nameTime is when the name was first requested with its current inode.
 	nameTime time.Time
 
@@ -63,9 +65,9 @@ type entry struct {
 	// recalledLease is the grant that recallCount unacknowledged invalidations cancel.
 	recalledLease Lease
 	recallCount   int
-	busyUntil     time.Time
 
 	listing *listing
+	history *directoryHistory
 }
 
 // Cache is a set of facts that is bounded in bytes and evicts the least recently used.

@@ -12,8 +12,6 @@ import (
 const (
 	// MaxDirectoryLag bounds the age of a directory's times and link count without a listing lease.
 	MaxDirectoryLag = 500 * time.Millisecond
-	// busyDuration is how long a directory counts as busy after a fact said so. No invalidation ends that state.
-	busyDuration = time.Second
 	// maxWindowCount bounds the extent windows of one inode. The oldest is dropped first.
 	maxWindowCount = 256
 	// extentOverhead estimates a decoded extent with its chunk reference, in bytes.
@@ -110,6 +108,8 @@ type InodeView struct {
 	Index uint64
 	// IsRecalled is set while the snapshot's successor waits for this client's acknowledgement.
 	IsRecalled bool
+	// ArePermissionsLeased is set for a directory with a valid lease, even if its times are too old for Validity.
+	ArePermissionsLeased bool
 }
 
 // GetInode returns the cached snapshot of inode, however old.
@@ -126,7 +126,8 @@ func (cache *Cache) GetInode(inode volume.InodeID) (InodeView, bool) {
 		Index:      cached.origin.Index,
 		IsRecalled: !getExpiry(cached.recalledLease).IsZero(),
 	}
-	if cached.inode.isDirectory() && view.IsLeased() && getExpiry(cached.listingLease).IsZero() {
+	view.ArePermissionsLeased = cached.inode.isDirectory() && view.IsLeased()
+	if view.ArePermissionsLeased && getExpiry(cached.listingLease).IsZero() {
 		if limit := view.Stamp.Time.Add(MaxDirectoryLag); !limit.After(time.Now()) {
 			view.ValidUntil = time.Time{}
 		} else if limit.Before(view.ValidUntil) {
@@ -160,7 +161,7 @@ func (cache *Cache) installInodeLocked(fact *metapb.InodeFact, origin Origin) {
 		installed.recallCount = cached.recallCount
 	}
 	if fact.GetIsBusy() {
-		installed.busyUntil = origin.Stamp.Time.Add(busyDuration)
+		cache.useHistoryLocked(key.Inode).busyTime = time.Now()
 	}
 	cache.storeLocked(key, installed, installed.inode.getSize())
 }

@@ -1,14 +1,21 @@
 package metacache
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// BuildRevalidation lists at most limit facts of shard whose lease is void, the most recently used first.
+// BuildRevalidation lists at most limit facts of shard whose lease is void, chosen by most recent use and grouped by directory.
 func (cache *Cache) BuildRevalidation(shard volume.ShardID, limit int) *metapb.Revalidate {
+	request := cache.collectVoidFacts(shard, limit)
+	slices.SortStableFunc(request.Names, func(left, right *metapb.NameFact) int { return cmp.Compare(left.Directory, right.Directory) })
+	return request
+}
+
+func (cache *Cache) collectVoidFacts(shard volume.ShardID, limit int) *metapb.Revalidate {
 	request := &metapb.Revalidate{}
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
@@ -36,7 +43,7 @@ func (cache *Cache) BuildRevalidation(shard volume.ShardID, limit int) *metapb.R
 }
 
 // InstallRevalidation gives lease, which may be nil, to the facts of request that
-// response confirms and that are still cached. The others lose their void lease.
+// response confirms and that are still cached. Unless the request is early, the others lose their void lease.
 func (cache *Cache) InstallRevalidation(request *metapb.Revalidate, response *metapb.Response, stamp Stamp, lease Lease) {
 	isConfirmed := func(index int) bool {
 		return index < len(response.GetIsRevalidated()) && response.GetIsRevalidated()[index]
@@ -44,6 +51,9 @@ func (cache *Cache) InstallRevalidation(request *metapb.Revalidate, response *me
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	for index, fact := range request.GetNames() {
+		if request.GetIsEarly() && !isConfirmed(index) {
+			continue
+		}
 		cached, isCached := cache.entries.Peek(volume.NameKey(volume.InodeID(fact.GetDirectory()), string(fact.GetEntry().GetName())))
 		if isCached && isVoid(cached.origin.Lease) && cached.name.GetInode() == fact.GetEntry().GetInode() {
 			cached.origin.Lease = nil
@@ -53,6 +63,9 @@ func (cache *Cache) InstallRevalidation(request *metapb.Revalidate, response *me
 		}
 	}
 	for index, version := range request.GetInodes() {
+		if request.GetIsEarly() && !isConfirmed(len(request.GetNames())+index) {
+			continue
+		}
 		cached, isCached := cache.entries.Peek(volume.InodeKey(volume.InodeID(version.GetInode())))
 		if !isCached || !isVoid(cached.origin.Lease) || cached.inode.Attributes.GetVersion() != version.GetVersion() {
 			continue

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/kivane/kivo/internal/metacache"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/router"
 	"github.com/kivane/kivo/internal/volume"
@@ -17,22 +18,23 @@ type Page struct{ replies chan router.Reply }
 func (reader *Reader) StartPage(request *metapb.ReadDirectory) *Page {
 	reader.misses.Inc()
 	page, stamp := &Page{make(chan router.Reply, 1)}, reader.cache.NewStamp()
-	message := &metapb.Request{
-		Shard: uint32(volume.InodeID(request.GetDirectory()).Shard()),
-		Kind:  &metapb.Request_ReadDirectory{ReadDirectory: request},
-	}
-	err := reader.getSession().Send(message, func(reply router.Reply) {
-		if response := reply.Response; response != nil {
-			// Names without a lease answer no later call, and those of a large directory would evict everything else.
-			leased := slices.DeleteFunc(slices.Clone(response.GetNames()), func(fact *metapb.NameFact) bool { return !fact.GetIsLeased() })
-			reader.cache.Install(&metapb.Response{Index: response.GetIndex(), Names: leased, Inodes: response.GetInodes()}, stamp, getLease(reply))
-		}
+	reader.send(newPageRequest(request), func(reply router.Reply) {
+		reader.installPage(reply, stamp)
 		page.replies <- reply
 	})
-	if err != nil {
-		page.replies <- router.Reply{Err: err}
-	}
 	return page
+}
+
+func newPageRequest(request *metapb.ReadDirectory) *metapb.Request {
+	return &metapb.Request{Shard: uint32(volume.InodeID(request.GetDirectory()).Shard()), Kind: &metapb.Request_ReadDirectory{ReadDirectory: request}}
+}
+
+// installPage leaves out names without a lease. They answer no later call, and those of a large directory would evict everything else.
+func (reader *Reader) installPage(reply router.Reply, stamp metacache.Stamp) {
+	if response := reply.Response; response != nil {
+		leased := slices.DeleteFunc(slices.Clone(response.GetNames()), func(fact *metapb.NameFact) bool { return !fact.GetIsLeased() })
+		reader.cache.Install(&metapb.Response{Index: response.GetIndex(), Names: leased, Inodes: response.GetInodes()}, stamp, getLease(reply))
+	}
 }
 
 // Wait returns the response. It is called at most once.

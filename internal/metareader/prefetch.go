@@ -1,33 +1,58 @@
 package metareader
 
 import (
+	"github.com/kivane/kivo/internal/metacache"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/router"
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// maxPrefetchCount bounds the unanswered requests of PrefetchInode.
-const maxPrefetchCount = 1024
+const (
+	// maxPrefetchCount bounds the unanswered prefetch requests.
+	maxPrefetchCount = 1024
+	// A quiet directory is fetched whole once lookups have missed in it minMissCount
+	// times and once for each entriesPerMiss entries, which bounds the leases that go unused.
+	minMissCount   = 2
+	entriesPerMiss = 16
+)
 
-// PrefetchInode requests inode without waiting, unless it is cached with a grant or is being
-// fetched. A later GetInode joins the request. Nothing is sent while maxPrefetchCount are unanswered.
+// PrefetchInode requests inode without waiting, unless it is cached with a grant.
 func (reader *Reader) PrefetchInode(inode volume.InodeID) {
-	if view, _ := reader.cache.GetInode(inode); view.IsGranted || !reader.prefetches.TryAcquire(1) {
+	if view, _ := reader.cache.GetInode(inode); !view.IsGranted {
+		reader.prefetch(volume.InodeKey(inode), (&Query{Inode: inode}).newRequest(), reader.install)
+	}
+}
+
+// recordMiss follows a lookup in a quiet directory of entryCount names that needed a request.
+func (reader *Reader) recordMiss(directory volume.InodeID, entryCount int) {
+	if !reader.cache.RecordMiss(directory, max(minMissCount, entryCount/entriesPerMiss)) {
 		return
 	}
-	_, endFlight := reader.startFlight(volume.InodeKey(inode))
+	request := newPageRequest(&metapb.ReadDirectory{Directory: uint64(directory), WithInodes: true, WithExtents: true})
+	reader.prefetch(volume.ListingKey(directory), request, func(reply router.Reply, stamp metacache.Stamp) {
+		reader.installPage(reply, stamp)
+		if page := reply.Response; page.GetIsEndOfDirectory() {
+			reader.cache.StoreListing(directory, metacache.GetListedVersion(page, directory), metacache.NewListingEntries(page), true)
+		}
+	})
+}
+
+// prefetch sends request without waiting, unless key is being fetched or maxPrefetchCount
+// requests are unanswered. A later read of key waits for the reply.
+func (reader *Reader) prefetch(key volume.Key, request *metapb.Request, install func(router.Reply, metacache.Stamp)) {
+	if !reader.prefetches.TryAcquire(1) {
+		return
+	}
+	_, endFlight := reader.startFlight(key)
 	if endFlight == nil {
 		reader.prefetches.Release(1)
 		return
 	}
+	request.Shard = uint32(key.Inode.Shard())
 	stamp := reader.cache.NewStamp()
-	handleReply := func(reply router.Reply) {
-		reader.install(reply, stamp)
+	reader.send(request, func(reply router.Reply) {
+		install(reply, stamp)
 		endFlight()
 		reader.prefetches.Release(1)
-	}
-	request := &metapb.Request{Shard: uint32(inode.Shard()), Kind: &metapb.Request_GetInode{GetInode: &metapb.GetInode{Inode: uint64(inode)}}}
-	if err := reader.getSession().Send(request, handleReply); err != nil {
-		handleReply(router.Reply{Err: err})
-	}
+	})
 }

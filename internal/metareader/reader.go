@@ -23,11 +23,11 @@ var errMissingFact = errors.New("the response lacks the requested fact")
 
 // Reader is safe for concurrent use.
 type Reader struct {
-	cache         *metacache.Cache
-	getSession    func() *router.Session
-	hits, misses  prometheus.Counter
-	revalidations prometheus.Counter
-	prefetches    *semaphore.Weighted
+	cache        *metacache.Cache
+	getSession   func() *router.Session
+	hits, misses prometheus.Counter
+	revalidator  *revalidator
+	prefetches   *semaphore.Weighted
 
 	mu sync.Mutex
 	// flights holds a channel for each key that is being fetched, which is closed afterwards.
@@ -43,9 +43,7 @@ func New(cache *metacache.Cache, getSession func() *router.Session, registerer p
 		cache: cache, getSession: getSession, flights: make(map[volume.Key]chan struct{}),
 		prefetches: semaphore.NewWeighted(maxPrefetchCount),
 		hits:       reads.WithLabelValues("hit"), misses: reads.WithLabelValues("miss"),
-		revalidations: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
-			Name: "kivo_client_revalidations_total", Help: "Requests that renew cached facts after their lease became void.",
-		}),
+		revalidator: newRevalidator(cache, registerer),
 	}
 }
 
@@ -73,6 +71,13 @@ func getLease(reply router.Reply) metacache.Lease {
 	return reply.Lease
 }
 
+// send sends a read without waiting, and calls handleReply exactly once.
+func (reader *Reader) send(request *metapb.Request, handleReply func(router.Reply)) {
+	if err := reader.getSession().Send(request, handleReply); err != nil {
+		handleReply(router.Reply{Err: err})
+	}
+}
+
 // fetch sends a read about inode to its shard, and caches the facts of the response.
 func (reader *Reader) fetch(ctx context.Context, inode volume.InodeID, request *metapb.Request) (*metapb.Response, metacache.Stamp, error) {
 	reader.misses.Inc()
@@ -83,32 +88,6 @@ func (reader *Reader) fetch(ctx context.Context, inode volume.InodeID, request *
 		err = syscall.Errno(errno)
 	}
 	return response, stamp, err
-}
-
-// Lookup returns a state that the name in key had after start.
-func (reader *Reader) Lookup(ctx context.Context, key volume.Key, start metacache.Tick) (view metacache.NameView, err error) {
-	peek := func() (metacache.Validity, bool) {
-		view, _ = reader.cache.GetName(key)
-		return view.Validity, view.IsTrueAfter(start)
-	}
-	err = reader.load(ctx, key, peek, func() error {
-		response, stamp, err := reader.fetch(ctx, key.Inode, &metapb.Request{Kind: &metapb.Request_Lookup{
-			Lookup: &metapb.Lookup{Directory: uint64(key.Inode), Name: []byte(key.Name)},
-		}})
-		if err != nil {
-			return err
-		}
-		if _, isUsable := peek(); isUsable {
-			return nil
-		}
-		if len(response.GetNames()) == 0 {
-			return errMissingFact
-		}
-		entry := response.GetNames()[0].GetEntry()
-		view = metacache.NameView{Validity: metacache.Validity{Stamp: stamp}, Inode: volume.InodeID(entry.GetInode()), Type: entry.GetType()}
-		return nil
-	})
-	return view, err
 }
 
 // Part is what a Query needs beside the attributes.
@@ -217,10 +196,8 @@ func (reader *Reader) fetchInode(ctx context.Context, query Query) (metacache.In
 func (reader *Reader) load(ctx context.Context, key volume.Key, peek func() (metacache.Validity, bool), fetch func() error) error {
 	validity, isUsable := peek()
 	if !isUsable && validity.NeedsRevalidation {
-		if err := reader.revalidateShard(ctx, key.Inode.Shard()); err != nil {
-			return err
-		}
-		validity, isUsable = peek()
+		// The batch follows this call's own request, which would otherwise wait for it in the replica.
+		defer reader.revalidator.handleMiss(reader.getSession(), key.Inode.Shard())
 	}
 	if !isUsable && (validity.IsGranted || validity.Stamp.Tick == 0) {
 		endFlight, err := reader.joinFlight(ctx, key)
@@ -246,12 +223,23 @@ func (reader *Reader) joinFlight(ctx context.Context, key volume.Key) (end func(
 	if end != nil {
 		return end, nil
 	}
+	return nil, waitForFlight(ctx, flight)
+}
+
+func waitForFlight(ctx context.Context, flight chan struct{}) error {
 	select {
 	case <-flight:
-		return nil, nil
+		return nil
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return ctx.Err()
 	}
+}
+
+// findFlight returns nil unless key is being fetched.
+func (reader *Reader) findFlight(key volume.Key) chan struct{} {
+	reader.mu.Lock()
+	defer reader.mu.Unlock()
+	return reader.flights[key]
 }
 
 // startFlight returns the flight of key. end is nil if another caller has started it.

@@ -1,39 +1,115 @@
 package metareader
 
 import (
-	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"github.com/kivane/kivo/internal/metacache"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/router"
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// maxRevalidationCount bounds the facts of one Revalidate request. It is the number of keys that a replica leases at once.
-const maxRevalidationCount = 8192
+const (
+	// maxFactCount bounds the facts of one Revalidate request. It is the number of keys that a replica leases at once.
+	maxFactCount = 8192
+	// A shard's lease is settled at a random age from minSettledAge to twice that. The takeover or
+	// failback that goes with a change of replica is then over, so the new replica holds the keys.
+	minSettledAge = volume.LeaseTerm + time.Second
 
-// revalidateShard renews the facts of shard whose lease is void in one request, or waits for such a request.
-// It runs at the first miss and not when the lease ends, so idle clients add nothing to a failover.
-func (reader *Reader) revalidateShard(ctx context.Context, shard volume.ShardID) error {
-	session := reader.getSession()
-	if err := session.Err(); err != nil {
-		return err
+	// Until then, earlyMissCount misses in a shard cause one request for its earlyFactCount most recent facts.
+	earlyMissCount = 3
+	earlyFactCount = 1024
+	// At most earlyBurstSize shards send it within one change of replicas.
+	earlyBurstSize = 3
+)
+
+// revalidator renews, in batches, the cached facts whose lease is void. All mounts of a failed node
+// lose their leases at once, when the remaining replicas are busiest. So nothing is sent before a
+// miss, no call waits for a batch, and the large batches are spread over the seconds after the takeover.
+type revalidator struct {
+	cache           *metacache.Cache
+	requests, facts prometheus.Counter
+	earlyLimiter    *rate.Limiter
+
+	mu     sync.Mutex
+	shards map[volume.ShardID]*shardRevalidation
+}
+
+// shardRevalidation is the progress of one shard under one lease.
+type shardRevalidation struct {
+	lease      *router.Lease
+	settledAge time.Duration
+	missCount  int
+	isInFlight bool
+}
+
+func newRevalidator(cache *metacache.Cache, registerer prometheus.Registerer) *revalidator {
+	newCounter := func(name, help string) prometheus.Counter {
+		return promauto.With(registerer).NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
-	endFlight, err := reader.joinFlight(ctx, volume.SubtreeKey(volume.NewInodeID(shard, 0, 0)))
-	if endFlight == nil {
-		return err
+	return &revalidator{
+		cache: cache, shards: make(map[volume.ShardID]*shardRevalidation),
+		earlyLimiter: rate.NewLimiter(rate.Every(2*minSettledAge/earlyBurstSize), earlyBurstSize),
+		requests:     newCounter("kivo_client_revalidations_total", "Requests that renew cached facts after their lease became void."),
+		facts:        newCounter("kivo_client_revalidated_facts_total", "Names and inodes in those requests."),
 	}
-	defer endFlight()
-	revalidation := reader.cache.BuildRevalidation(shard, maxRevalidationCount)
-	if len(revalidation.GetNames())+len(revalidation.GetInodes()) == 0 {
-		return nil
+}
+
+// handleMiss follows a read that met a fact of shard with a void lease. It sends a batch if one is due, without waiting.
+func (revalidator *revalidator) handleMiss(session *router.Session, shard volume.ShardID) {
+	state, isFinal := revalidator.startBatch(session.Lease(shard))
+	if state == nil {
+		return
 	}
-	reader.revalidations.Inc()
-	stamp := reader.cache.NewStamp()
-	request := &metapb.Request{Shard: uint32(shard), Kind: &metapb.Request_Revalidate{Revalidate: revalidation}}
-	_, err = session.Call(ctx, request, func(reply router.Reply) {
+	limit := earlyFactCount
+	if isFinal {
+		limit = maxFactCount
+	}
+	batch, stamp := revalidator.cache.BuildRevalidation(shard, limit), revalidator.cache.NewStamp()
+	batch.IsEarly = !isFinal
+	factCount := len(batch.GetNames()) + len(batch.GetInodes())
+	handleReply := func(reply router.Reply) {
 		if reply.Err == nil {
-			reader.cache.InstallRevalidation(revalidation, reply.Response, stamp, getLease(reply))
+			revalidator.cache.InstallRevalidation(batch, reply.Response, stamp, getLease(reply))
 		}
-	})
-	return err
+		revalidator.endBatch(state)
+	}
+	if factCount == 0 || session.Send(&metapb.Request{Shard: uint32(shard), Kind: &metapb.Request_Revalidate{Revalidate: batch}}, handleReply) != nil {
+		revalidator.endBatch(state)
+		return
+	}
+	revalidator.requests.Inc()
+	revalidator.facts.Add(float64(factCount))
+}
+
+// startBatch returns nil unless a batch is due under lease, which may be nil. endBatch must then follow.
+func (revalidator *revalidator) startBatch(lease *router.Lease) (state *shardRevalidation, isFinal bool) {
+	if lease == nil {
+		return nil, false
+	}
+	revalidator.mu.Lock()
+	defer revalidator.mu.Unlock()
+	if state = revalidator.shards[lease.Shard()]; state == nil || state.lease != lease {
+		state = &shardRevalidation{lease: lease, settledAge: minSettledAge + rand.N(minSettledAge)}
+		revalidator.shards[lease.Shard()] = state
+	}
+	state.missCount++
+	isFinal = lease.Age() >= state.settledAge
+	if state.isInFlight || !isFinal && (state.missCount != earlyMissCount || !revalidator.earlyLimiter.Allow()) {
+		return nil, false
+	}
+	state.isInFlight = true
+	return state, isFinal
+}
+
+func (revalidator *revalidator) endBatch(state *shardRevalidation) {
+	revalidator.mu.Lock()
+	defer revalidator.mu.Unlock()
+	state.isInFlight = false
 }

@@ -24,6 +24,14 @@ func GetParent(store kv.Reader, inode volume.InodeID) (parent volume.InodeID, is
 	return volume.InodeID(attributes.GetParent()), isFound
 }
 
+// GetEntryCount returns the number of names in directory, or 0 if it does not exist.
+func GetEntryCount(store kv.Reader, directory volume.InodeID) uint64 {
+	if record := loadInode(store, directory); record != nil {
+		return record.EntryCount
+	}
+	return 0
+}
+
 // Lookup returns the entry of name, whose inode is 0 if the name is absent.
 func Lookup(store kv.Reader, directory volume.InodeID, name string) (*metapb.DirectoryEntry, syscall.Errno) {
 	if len(name) > volume.MaxNameSize {

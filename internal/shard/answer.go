@@ -73,6 +73,7 @@ func (reply *answer) offerLease(key volume.Key, isLeased *bool) bool {
 
 func (reply *answer) addName(key volume.Key, entry *metapb.DirectoryEntry, isLeaseUseful bool) {
 	fact := &metapb.NameFact{Directory: uint64(key.Inode), Entry: entry}
+	fact.IsDirectoryBusy = reply.replica.advisor.IsChangedByOthers(key.Inode, reply.attachment.connection.GetSession(), reply.now)
 	reply.response.Names = append(reply.response.Names, fact)
 	reply.addDependencies(key)
 	if isLeaseUseful {

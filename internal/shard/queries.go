@@ -57,7 +57,8 @@ func (attempt *readAttempt) lookup(request *metapb.Lookup) syscall.Errno {
 	if errno != 0 {
 		return errno
 	}
-	attempt.addName(key, entry, isLeaseUseful)
+	attempt.addName(key, entry, isLeaseUseful && (inode != 0 || !request.IsAbsenceUncached))
+	attempt.addQuietEntryCount(key.Inode)
 	if inode != 0 && inode.Shard() == replica.id {
 		return attempt.getInode(inode, 0, firstExtentCount, firstInlineSize)
 	}
@@ -140,7 +141,7 @@ func (attempt *readAttempt) readDirectory(request *metapb.ReadDirectory) syscall
 		replica.store.Retain(namespace.GetEntriesPrefix(directory))
 	}
 	limit := maxPageSize
-	if request.WithInodes {
+	if isLeasingEntries {
 		limit = maxPageSizeWithInodes
 	}
 	if request.Limit != 0 {
@@ -160,6 +161,9 @@ func (attempt *readAttempt) readDirectory(request *metapb.ReadDirectory) syscall
 	}
 	if isLeasingEntries {
 		attempt.leaseListedEntries(isBusy)
+	}
+	if request.WithExtents && attempt.acquire == nil {
+		attempt.addListedExtents()
 	}
 	return 0
 }
@@ -215,7 +219,11 @@ func (attempt *readAttempt) revalidate(request *metapb.Revalidate) {
 	attempt.response.IsRevalidated = results
 	hasBlockedKeys := namespace.HasBlockedKeys(store)
 	lease := func(key volume.Key, result *bool) bool {
-		attempt.acquireLease(key)
+		if !request.IsEarly {
+			attempt.acquireLease(key)
+		} else if !attempt.read.isOrdered && !attempt.isHeld(key) {
+			attempt.acquireSubtree(key)
+		}
 		if (hasBlockedKeys && namespace.IsBlocked(store, key)) || !attempt.offerLease(key, result) {
 			return false
 		}

@@ -1046,11 +1046,13 @@ func (x *OperationResult) GetIndex() uint64 {
 
 // Lookup yields a NameFact and, if the inode is in the same shard, its InodeFact.
 type Lookup struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Directory     uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
-	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Directory uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	Name      []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// The client expects to create the name, so the replica grants nothing if it is absent.
+	IsAbsenceUncached bool `protobuf:"varint,3,opt,name=is_absence_uncached,json=isAbsenceUncached,proto3" json:"is_absence_uncached,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Lookup) Reset() {
@@ -1095,6 +1097,13 @@ func (x *Lookup) GetName() []byte {
 		return x.Name
 	}
 	return nil
+}
+
+func (x *Lookup) GetIsAbsenceUncached() bool {
+	if x != nil {
+		return x.IsAbsenceUncached
+	}
+	return false
 }
 
 // GetInode yields an InodeFact, or ESTALE.
@@ -1153,7 +1162,9 @@ type ReadDirectory struct {
 	// Response.index of the first page. Later pages are at least that recent and need no trip.
 	StartIndex uint64 `protobuf:"varint,4,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
 	// Also yield InodeFacts for the entries that are in this shard and can be leased.
-	WithInodes    bool `protobuf:"varint,5,opt,name=with_inodes,json=withInodes,proto3" json:"with_inodes,omitempty"`
+	WithInodes bool `protobuf:"varint,5,opt,name=with_inodes,json=withInodes,proto3" json:"with_inodes,omitempty"`
+	// The InodeFacts of small files include their extents, up to a limit for the page.
+	WithExtents   bool `protobuf:"varint,6,opt,name=with_extents,json=withExtents,proto3" json:"with_extents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1219,6 +1230,13 @@ func (x *ReadDirectory) GetStartIndex() uint64 {
 func (x *ReadDirectory) GetWithInodes() bool {
 	if x != nil {
 		return x.WithInodes
+	}
+	return false
+}
+
+func (x *ReadDirectory) GetWithExtents() bool {
+	if x != nil {
+		return x.WithExtents
 	}
 	return false
 }
@@ -1362,8 +1380,10 @@ func (*GetUsage) Descriptor() ([]byte, []int) {
 type Revalidate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// is_leased is ignored.
-	Names         []*NameFact     `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
-	Inodes        []*InodeVersion `protobuf:"bytes,2,rep,name=inodes,proto3" json:"inodes,omitempty"`
+	Names  []*NameFact     `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	Inodes []*InodeVersion `protobuf:"bytes,2,rep,name=inodes,proto3" json:"inodes,omitempty"`
+	// The replica logs no leases on single keys for this request, because the client asks again after a takeover.
+	IsEarly       bool `protobuf:"varint,3,opt,name=is_early,json=isEarly,proto3" json:"is_early,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1410,6 +1430,13 @@ func (x *Revalidate) GetInodes() []*InodeVersion {
 		return x.Inodes
 	}
 	return nil
+}
+
+func (x *Revalidate) GetIsEarly() bool {
+	if x != nil {
+		return x.IsEarly
+	}
+	return false
 }
 
 type InodeVersion struct {
@@ -1494,8 +1521,10 @@ type Response struct {
 	// After Revalidate: for its names and then its inodes, whether each is unchanged and leased again.
 	IsRevalidated []bool `protobuf:"varint,12,rep,packed,name=is_revalidated,json=isRevalidated,proto3" json:"is_revalidated,omitempty"`
 	Usage         *Usage `protobuf:"bytes,13,opt,name=usage,proto3" json:"usage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// After Lookup: the entries of the directory, if they fit one page with inodes and nothing below it was written recently.
+	QuietEntryCount uint32 `protobuf:"varint,14,opt,name=quiet_entry_count,json=quietEntryCount,proto3" json:"quiet_entry_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -1619,14 +1648,23 @@ func (x *Response) GetUsage() *Usage {
 	return nil
 }
 
+func (x *Response) GetQuietEntryCount() uint32 {
+	if x != nil {
+		return x.QuietEntryCount
+	}
+	return 0
+}
+
 type NameFact struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Directory uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
 	// entry.inode is 0 if the name is absent.
-	Entry         *DirectoryEntry `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
-	IsLeased      bool            `protobuf:"varint,3,opt,name=is_leased,json=isLeased,proto3" json:"is_leased,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Entry    *DirectoryEntry `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
+	IsLeased bool            `protobuf:"varint,3,opt,name=is_leased,json=isLeased,proto3" json:"is_leased,omitempty"`
+	// As InodeFact.is_busy, for the directory.
+	IsDirectoryBusy bool `protobuf:"varint,4,opt,name=is_directory_busy,json=isDirectoryBusy,proto3" json:"is_directory_busy,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NameFact) Reset() {
@@ -1676,6 +1714,13 @@ func (x *NameFact) GetEntry() *DirectoryEntry {
 func (x *NameFact) GetIsLeased() bool {
 	if x != nil {
 		return x.IsLeased
+	}
+	return false
+}
+
+func (x *NameFact) GetIsDirectoryBusy() bool {
+	if x != nil {
+		return x.IsDirectoryBusy
 	}
 	return false
 }
@@ -1850,12 +1895,13 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\x0fOperationResult\x128\n" +
 	"\tnamespace\x18\x01 \x01(\v2\x1a.kivo.meta.NamespaceResultR\tnamespace\x12)\n" +
 	"\x04lock\x18\x02 \x01(\v2\x15.kivo.meta.LockResultR\x04lock\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\":\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"j\n" +
 	"\x06Lookup\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\fR\x04name\" \n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\x12.\n" +
+	"\x13is_absence_uncached\x18\x03 \x01(\bR\x11isAbsenceUncached\" \n" +
 	"\bGetInode\x12\x14\n" +
-	"\x05inode\x18\x01 \x01(\x06R\x05inode\"\xa4\x01\n" +
+	"\x05inode\x18\x01 \x01(\x06R\x05inode\"\xc7\x01\n" +
 	"\rReadDirectory\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x1d\n" +
 	"\n" +
@@ -1864,7 +1910,8 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\vstart_index\x18\x04 \x01(\x04R\n" +
 	"startIndex\x12\x1f\n" +
 	"\vwith_inodes\x18\x05 \x01(\bR\n" +
-	"withInodes\":\n" +
+	"withInodes\x12!\n" +
+	"\fwith_extents\x18\x06 \x01(\bR\vwithExtents\":\n" +
 	"\n" +
 	"GetExtents\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x16\n" +
@@ -1872,15 +1919,16 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\tGetXattrs\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\"\n" +
 	"\n" +
-	"\bGetUsage\"h\n" +
+	"\bGetUsage\"\x83\x01\n" +
 	"\n" +
 	"Revalidate\x12)\n" +
 	"\x05names\x18\x01 \x03(\v2\x13.kivo.meta.NameFactR\x05names\x12/\n" +
-	"\x06inodes\x18\x02 \x03(\v2\x17.kivo.meta.InodeVersionR\x06inodes\"g\n" +
+	"\x06inodes\x18\x02 \x03(\v2\x17.kivo.meta.InodeVersionR\x06inodes\x12\x19\n" +
+	"\bis_early\x18\x03 \x01(\bR\aisEarly\"g\n" +
 	"\fInodeVersion\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
-	"\x0fcontent_version\x18\x03 \x01(\x04R\x0econtentVersion\"\xe1\x03\n" +
+	"\x0fcontent_version\x18\x03 \x01(\x04R\x0econtentVersion\"\x8d\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x11.kivo.meta.StatusR\x06status\x12\x18\n" +
@@ -1896,11 +1944,13 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	" \x01(\bR\x10isEndOfDirectory\x12(\n" +
 	"\x06xattrs\x18\v \x03(\v2\x10.kivo.meta.XattrR\x06xattrs\x12%\n" +
 	"\x0eis_revalidated\x18\f \x03(\bR\risRevalidated\x12&\n" +
-	"\x05usage\x18\r \x01(\v2\x10.kivo.meta.UsageR\x05usage\"v\n" +
+	"\x05usage\x18\r \x01(\v2\x10.kivo.meta.UsageR\x05usage\x12*\n" +
+	"\x11quiet_entry_count\x18\x0e \x01(\rR\x0fquietEntryCount\"\xa2\x01\n" +
 	"\bNameFact\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12/\n" +
 	"\x05entry\x18\x02 \x01(\v2\x19.kivo.meta.DirectoryEntryR\x05entry\x12\x1b\n" +
-	"\tis_leased\x18\x03 \x01(\bR\bisLeased\"\x97\x02\n" +
+	"\tis_leased\x18\x03 \x01(\bR\bisLeased\x12*\n" +
+	"\x11is_directory_busy\x18\x04 \x01(\bR\x0fisDirectoryBusy\"\x97\x02\n" +
 	"\tInodeFact\x125\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x15.kivo.meta.AttributesR\n" +

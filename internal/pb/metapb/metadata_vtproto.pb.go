@@ -420,6 +420,7 @@ func (m *Lookup) CloneVT() *Lookup {
 	}
 	r := new(Lookup)
 	r.Directory = m.Directory
+	r.IsAbsenceUncached = m.IsAbsenceUncached
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -462,6 +463,7 @@ func (m *ReadDirectory) CloneVT() *ReadDirectory {
 	r.Limit = m.Limit
 	r.StartIndex = m.StartIndex
 	r.WithInodes = m.WithInodes
+	r.WithExtents = m.WithExtents
 	if rhs := m.AfterName; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -534,6 +536,7 @@ func (m *Revalidate) CloneVT() *Revalidate {
 		return (*Revalidate)(nil)
 	}
 	r := new(Revalidate)
+	r.IsEarly = m.IsEarly
 	if rhs := m.Names; rhs != nil {
 		tmpContainer := make([]*NameFact, len(rhs))
 		for k, v := range rhs {
@@ -592,6 +595,7 @@ func (m *Response) CloneVT() *Response {
 	r.Result = m.Result.CloneVT()
 	r.IsEndOfDirectory = m.IsEndOfDirectory
 	r.Usage = m.Usage.CloneVT()
+	r.QuietEntryCount = m.QuietEntryCount
 	if rhs := m.Names; rhs != nil {
 		tmpContainer := make([]*NameFact, len(rhs))
 		for k, v := range rhs {
@@ -637,6 +641,7 @@ func (m *NameFact) CloneVT() *NameFact {
 	r.Directory = m.Directory
 	r.Entry = m.Entry.CloneVT()
 	r.IsLeased = m.IsLeased
+	r.IsDirectoryBusy = m.IsDirectoryBusy
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1690,6 +1695,16 @@ func (m *Lookup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsAbsenceUncached {
+		i--
+		if m.IsAbsenceUncached {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Name) > 0 {
 		i -= len(m.Name)
 		copy(dAtA[i:], m.Name)
@@ -1774,6 +1789,16 @@ func (m *ReadDirectory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WithExtents {
+		i--
+		if m.WithExtents {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.WithInodes {
 		i--
@@ -1957,6 +1982,16 @@ func (m *Revalidate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsEarly {
+		i--
+		if m.IsEarly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Inodes) > 0 {
 		for iNdEx := len(m.Inodes) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Inodes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2062,6 +2097,11 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.QuietEntryCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuietEntryCount))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.Usage != nil {
 		size, err := m.Usage.MarshalToSizedBufferVT(dAtA[:i])
@@ -2206,6 +2246,16 @@ func (m *NameFact) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDirectoryBusy {
+		i--
+		if m.IsDirectoryBusy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.IsLeased {
 		i--
@@ -2784,6 +2834,9 @@ func (m *Lookup) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsAbsenceUncached {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2821,6 +2874,9 @@ func (m *ReadDirectory) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartIndex))
 	}
 	if m.WithInodes {
+		n += 2
+	}
+	if m.WithExtents {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2883,6 +2939,9 @@ func (m *Revalidate) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsEarly {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2964,6 +3023,9 @@ func (m *Response) SizeVT() (n int) {
 		l = m.Usage.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.QuietEntryCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.QuietEntryCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2982,6 +3044,9 @@ func (m *NameFact) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsLeased {
+		n += 2
+	}
+	if m.IsDirectoryBusy {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5184,6 +5249,26 @@ func (m *Lookup) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Name = []byte{}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAbsenceUncached", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAbsenceUncached = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5414,6 +5499,26 @@ func (m *ReadDirectory) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.WithInodes = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithExtents", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithExtents = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5757,6 +5862,26 @@ func (m *Revalidate) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsEarly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsEarly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6314,6 +6439,25 @@ func (m *Response) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuietEntryCount", wireType)
+			}
+			m.QuietEntryCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuietEntryCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6439,6 +6583,26 @@ func (m *NameFact) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsLeased = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDirectoryBusy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDirectoryBusy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,127 @@
+package client_test
+
+import (
+	"fmt"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/testcluster"
+)
+
+// quietTime exceeds the time without writes after which a directory is quiet.
+const quietTime = 4 * time.Second
+
+// saveQuietFiles creates directory with count files, whose content is their name.
+func (c *testClient) saveQuietFiles(directory string, count int) {
+	require.NoError(c.t, c.Mkdir(c.t.Context(), directory, 0o755))
+	var group sync.WaitGroup
+	for index := range count {
+		group.Go(func() { c.save(fmt.Sprint(directory, "/", index), fmt.Append(nil, index)) })
+	}
+	group.Wait()
+	time.Sleep(quietTime)
+}
+
+func TestQuietDirectoryIsFetchedWholeAndStaysCoherent(t *testing.T) {
+	for _, region := range []string{"east", "europe"} {
+		t.Run(region, func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+				const fileCount = 40
+				writer, reader, ctx := connectClient(t, cluster, "east"), connectClient(t, cluster, region), t.Context()
+				writer.saveQuietFiles("code", fileCount)
+				directory := reader.stat("code").Inode
+				requestCount := reader.countRequests(func() {
+					for index := range fileCount {
+						reader.requireContent(fmt.Sprint("code/", index), fmt.Append(nil, index))
+						reader.requireAbsent(fmt.Sprint("code/missing-", index))
+					}
+				})
+				require.Equal(t, 3, requestCount, "two lookups and one page")
+
+				entry, err := reader.Inodes().Lookup(ctx, directory, "probed")
+				require.ErrorIs(t, err, syscall.ENOENT)
+				require.Zero(t, entry.NameValidUntil, "no invalidation would name it")
+				waitUntil(t, "a name that is probed often has a lease", func() bool {
+					entry, _ := reader.Inodes().Lookup(ctx, directory, "probed")
+					return !entry.NameValidUntil.IsZero()
+				})
+
+				writer.save("code/missing-20", []byte("created"))
+				reader.requireContent("code/missing-20", []byte("created"))
+				writer.save("code/30", []byte("changed"))
+				reader.requireContent("code/30", []byte("changed"))
+				require.NoError(t, writer.Rename(ctx, "code/31", "code/missing-21"))
+				reader.requireContent("code/missing-21", []byte("31"))
+				reader.requireAbsent("code/31")
+			})
+		})
+	}
+}
+
+func TestOwnCreateEndsAbsenceThatListingProved(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		east, west, ctx := connectClient(t, cluster, "east"), connectClient(t, cluster, "west"), t.Context()
+		east.saveQuietFiles("directory", 2)
+		// Some of these directories are created in other shards.
+		for index := range 12 {
+			name := fmt.Sprint("directory/new-", index)
+			west.listNames("directory")
+			west.requireAbsent(name)
+			require.NoError(t, west.Mkdir(ctx, name, 0o755))
+			west.stat(name)
+			time.Sleep(quietTime)
+		}
+	})
+}
+
+func TestLargeDirectoryIsNotFetchedForFewMisses(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		const lookupCount = 8
+		writer, reader := connectClient(t, cluster, "east"), connectClient(t, cluster, "east")
+		writer.saveQuietFiles("images", 200)
+		reader.stat("images")
+		require.Equal(t, lookupCount, reader.countRequests(func() {
+			for index := range lookupCount {
+				reader.stat(fmt.Sprint("images/", index))
+			}
+		}))
+	})
+}
+
+func TestNameOfBusyDirectoryIsNotCacheableAfterSlowResponse(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		writer, reader := connectClient(t, cluster, "east"), connectClient(t, cluster, "east")
+		writer.save("first", nil)
+		reader.stat("/")
+		cluster.Partition(reader.host.Name)
+		time.AfterFunc(1100*time.Millisecond, func() { cluster.Heal(reader.host.Name) })
+		entry, err := reader.Inodes().Lookup(t.Context(), client.RootInode, "first")
+		require.NoError(t, err)
+		require.NotZero(t, entry.ValidUntil, "the lease is valid")
+		require.Zero(t, entry.NameValidUntil)
+	})
+}
+
+func TestSharedDirectoryStaysBusyDuringPause(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		other, writer, reader := connectClient(t, cluster, "east"), connectClient(t, cluster, "east"), connectClient(t, cluster, "east")
+		mayCache := func(c *testClient) bool {
+			entry, err := c.Inodes().Lookup(t.Context(), client.RootInode, "first")
+			require.NoError(t, err)
+			return !entry.NameValidUntil.IsZero()
+		}
+		other.save("first", nil)
+		writer.save("second", nil)
+		require.False(t, mayCache(reader))
+		time.Sleep(quietTime)
+		require.True(t, mayCache(reader))
+		require.False(t, mayCache(writer))
+		time.Sleep(time.Minute)
+		require.True(t, mayCache(writer))
+	})
+}

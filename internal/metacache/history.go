@@ -1,0 +1,71 @@
+package metacache
+
+import (
+	"time"
+
+	"github.com/kivane/kivo/internal/volume"
+)
+
+const (
+	// busyDuration is how long a directory counts as busy after a fact said so. No invalidation ends that state.
+	busyDuration = time.Second
+	// changeDuration is how long after a change of a directory's entries the client expects to make another.
+	changeDuration = time.Minute
+)
+
+// directoryHistory is what the client has recently seen of a directory. It affects speed only, so recalls leave it alone.
+type directoryHistory struct {
+	// changeTime is when this client last changed an entry.
+	changeTime time.Time
+	// busyTime is when a fact last said that other clients do. It is the time of arrival: counting
+	// from the request would make the directory seem quiet exactly when responses are slow.
+	busyTime time.Time
+	// missCount counts the names that were fetched one by one.
+	missCount int
+}
+
+// isBusy reports whether the kernel should cache no name of the directory. While this client changes an entry, its kernel
+// holds the directory's lock, and a recall must wait for the timeout. So the pause of a failover does not make such a directory quiet.
+func (history *directoryHistory) isBusy(now time.Time) bool {
+	age := now.Sub(history.busyTime)
+	return age < busyDuration || age < changeDuration && now.Sub(history.changeTime) < changeDuration
+}
+
+// getHistoryKey returns a key that no fact has.
+func getHistoryKey(directory volume.InodeID) volume.Key { return volume.SubtreeKey(directory) }
+
+func (cache *Cache) useHistoryLocked(directory volume.InodeID) *directoryHistory {
+	cached, isCached := cache.entries.Get(getHistoryKey(directory))
+	if !isCached {
+		cached = &entry{history: &directoryHistory{}}
+		cache.storeLocked(getHistoryKey(directory), cached, 0)
+	}
+	return cached.history
+}
+
+// RecordChange notes that this client changes an entry of directory.
+func (cache *Cache) RecordChange(directory volume.InodeID) {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	cache.useHistoryLocked(directory).changeTime = time.Now()
+}
+
+// IsBeingChanged reports whether this client has changed an entry of directory within changeDuration.
+func (cache *Cache) IsBeingChanged(directory volume.InodeID) bool {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	cached, isCached := cache.entries.Peek(getHistoryKey(directory))
+	return isCached && time.Since(cached.history.changeTime) < changeDuration
+}
+
+// RecordMiss counts a lookup in directory that needed a request. At limit of them it reports true, and starts over.
+func (cache *Cache) RecordMiss(directory volume.InodeID, limit int) (isAtLimit bool) {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	history := cache.useHistoryLocked(directory)
+	history.missCount++
+	if isAtLimit = history.missCount >= limit; isAtLimit {
+		history.missCount = 0
+	}
+	return isAtLimit
+}
