@@ -121,6 +121,10 @@ func observeName(c *client) {
 	if c.drawChance(0.3) {
 		key = c.getIdleName()
 	}
+	if c.drawChance(0.1) {
+		// After several misses a mount may answer for all absent names of the directory at once.
+		key = path.Join(path.Dir(key), c.generateValue().String())
+	}
 	if c.drawChance(0.7) {
 		c.statName(key)
 		return
