@@ -43,6 +43,9 @@ func (state *progressState) awaitEarlier(index uint64) {
 // guesses wrong about the holders, observeApplied sends the confirmation later.
 func (replica *Replica) observeAppended(entry appendedEntry) {
 	isHeld := func(key volume.Key) bool {
+		if key.Kind == volume.KindInode && entry.GetOperation().GetNamespace().GetWrite().GetCreate() != nil {
+			return false // Finding out that a new inode is absent would read the store.
+		}
 		chain, isFound := replica.state.GetChain(replica.store, key.Inode)
 		return isFound && replica.state.GetHolders(key, chain).Has(replica.Region)
 	}
