@@ -5,6 +5,8 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 const (
 	reserveStepDivisor = 20
 	maxReserveStep     = 4 << 30
+	// minReserveStep holds what a node may have in memtables, and flush after it has refused all writes.
+	minReserveStep = 256 << 20
 	// unknownSize stands for a file system that does not report its size.
 	unknownSize = 1 << 50
 )
@@ -27,7 +29,7 @@ func (space Space) IsKnown() bool { return space.TotalBytes != unknownSize }
 // GetReserveStep returns the unit, in bytes, of what a node leaves free: uploads leave three steps, repair two,
 // growing metadata one and a half, and segment compaction one. The rest is for deletions and the Raft logs.
 func (space Space) GetReserveStep() int64 {
-	return min(space.TotalBytes/reserveStepDivisor, maxReserveStep)
+	return max(min(space.TotalBytes/reserveStepDivisor, maxReserveStep), min(space.TotalBytes/8, minReserveStep))
 }
 
 // IsFullForMetadata reports whether operations that grow the metadata must be refused.

@@ -1,24 +1,39 @@
 package raftgroup
 
-import "context"
+import (
+	"context"
 
-// reclaimedGarbageDivisor is the fraction of the state that must be deleted for ReclaimSpace to rewrite it.
-const reclaimedGarbageDivisor = 16
+	"github.com/kivane/kivo/internal/disk"
+)
 
-// ReclaimSpace frees what it can on a disk that is short of space. Flushing the state lets the logs be truncated.
-// Pebble drops deleted keys only when later writes cause a compaction, and a full disk has none, so the groups
-// are compacted one at a time, each if availableBytes can hold it again. It must not overlap or follow Close.
-func (host *Host) ReclaimSpace(ctx context.Context, availableBytes int64) {
-	_ = runUntilFailure(func() { host.store.flushState(ctx) }) // A failure has been reported.
+// The state is rewritten once this fraction of it is deleted.
+const (
+	garbageDivisor       = 4
+	urgentGarbageDivisor = 16
+	// minGarbageSize, in bytes, spares a small state the rewrite while space is not short.
+	minGarbageSize = 32 << 20
+)
+
+// ReclaimSpace gives back the space of deleted keys. Pebble drops them only when later writes cause a compaction,
+// and an idle or full disk has none. The groups are compacted one at a time, each if space can hold it again.
+// If space is short the state is flushed first, which also lets the logs be truncated. It must not overlap or follow Close.
+func (host *Host) ReclaimSpace(ctx context.Context, space disk.Space) {
+	if space.IsShort() {
+		_ = runUntilFailure(func() { host.store.flushState(ctx) }) // A failure has been reported.
+	}
 	state := host.store.state
 	tables := state.Metrics().Table
-	if tables.Garbage.PointDeletionsBytesEstimate+tables.Garbage.RangeDeletionsBytesEstimate <= tables.Local.LiveSize/reclaimedGarbageDivisor {
+	toleratedSize := max(tables.Local.LiveSize/garbageDivisor, minGarbageSize)
+	if space.IsShort() {
+		toleratedSize = tables.Local.LiveSize / urgentGarbageDivisor
+	}
+	if tables.Garbage.PointDeletionsBytesEstimate+tables.Garbage.RangeDeletionsBytesEstimate <= toleratedSize {
 		return
 	}
 	for _, group := range host.GetStatus().Groups {
 		start, end := []byte{byte(group.ID)}, []byte{byte(group.ID), 0xff}
 		size, err := state.EstimateDiskUsage(start, end)
-		if err == nil && int64(size) < availableBytes {
+		if err == nil && int64(size) < space.AvailableBytes {
 			err = state.Compact(ctx, start, end, false)
 		}
 		if ctx.Err() != nil {

@@ -23,7 +23,11 @@ const (
 	fullDiskChannel    transport.Channel = 2
 	spaceCheckInterval                   = 250 * time.Millisecond
 	fullDiskLifetime                     = 8 * spaceCheckInterval
-	reclaimInterval                      = 10 * time.Second
+)
+
+const (
+	reclaimInterval       = 2 * time.Minute
+	urgentReclaimInterval = 10 * time.Second
 )
 
 type spaceArea struct {
@@ -47,9 +51,9 @@ func (node *Node) startSpaceChecks() error {
 		return nil
 	})
 	node.Go(func(ctx context.Context) error {
-		for wait.Sleep(ctx, reclaimInterval) == nil {
-			if space := node.measureSpace(); space.IsShort() {
-				node.raftHost.ReclaimSpace(ctx, space.AvailableBytes)
+		for round := 1; wait.Sleep(ctx, urgentReclaimInterval) == nil; round++ {
+			if space := node.measureSpace(); space.IsShort() || round%int(reclaimInterval/urgentReclaimInterval) == 0 {
+				node.raftHost.ReclaimSpace(ctx, space)
 			}
 		}
 		return nil
