@@ -25,17 +25,17 @@ const (
 	maxEditCount = 16
 )
 
-type editKind int
+type editKind string
 
 const (
-	editWrite editKind = iota
-	editAppend
-	editMapping
-	editTruncate
-	editTruncateByPath
-	editSync
-	editSleep
-	editReadBack
+	editWrite          editKind = "pwrite"
+	editAppend         editKind = "append"
+	editMapping        editKind = "mmap"
+	editTruncate       editKind = "ftruncate"
+	editTruncateByPath editKind = "truncate"
+	editSync           editKind = "fsync"
+	editSleep          editKind = "sleep"
+	editReadBack       editKind = "read"
 )
 
 // edit is one step. offset is the new size of a truncation.
@@ -43,6 +43,13 @@ type edit struct {
 	kind   editKind
 	offset int64
 	data   []byte
+}
+
+func (e edit) String() string {
+	if e.offset == 0 && len(e.data) == 0 {
+		return string(e.kind)
+	}
+	return fmt.Sprintf("%s:%d+%d", e.kind, e.offset, len(e.data))
 }
 
 // applyToContent returns content after e. It may change content in place.
@@ -98,7 +105,7 @@ func (c *client) getEditSeed(key string) string { return path.Join(c.RunDirector
 
 func writeEditedFile(c *client, key string) {
 	edits, final := drawEdits(c.getEditSeed(key))
-	c.call(history.Operation{Kind: history.Write, Key: key, Size: int64(len(final))}, func(result *history.Result) error {
+	c.call(history.Operation{Kind: history.Write, Key: key, Method: fmt.Sprint(edits), Size: int64(len(final))}, func(result *history.Result) error {
 		return useFile(c.getPath(key), os.O_RDWR|os.O_CREATE, func(file *os.File) error {
 			var content []byte
 			for index, next := range edits {
