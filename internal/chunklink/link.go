@@ -14,7 +14,6 @@ import (
 
 	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/pb/chunkpb"
-	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -22,7 +21,7 @@ import (
 // Few streams keep their congestion windows open, and several are not limited by one socket buffer.
 const streamShare = 2 << 20
 
-var maxStreamCounts = [chunk.SizeClassCount]int{1, transport.MediumConnectionCount, transport.BulkConnectionCount}
+var maxStreamCounts = [chunk.SizeClassCount]int{1, 4, 8}
 
 // Config configures a Link.
 type Config struct {
@@ -34,6 +33,8 @@ type Config struct {
 	QueueTimeout time.Duration
 	// IdleTimeout, unless 0, closes a stream that has been unused for this long.
 	IdleTimeout time.Duration
+	// NeedsWarmup makes a new stream open its congestion window with padding.
+	NeedsWarmup bool
 	// OnResults, unless nil, sees each message of results.
 	OnResults func(*chunkpb.UploadResults)
 }
@@ -117,13 +118,15 @@ func (link *Link) Send(request *Request) {
 	link.failDropped(dropped)
 }
 
-// Prepare opens the stream for small chunks unless it is open, so that none waits for a handshake.
+// Prepare opens a stream for each size class that has none, so that no chunk waits for handshakes or slow start.
 func (link *Link) Prepare() {
-	channel := &link.channels[chunk.Small]
-	channel.mu.Lock()
-	defer channel.mu.Unlock()
-	if len(channel.streams) == 0 && link.ctx.Err() == nil {
-		channel.startStreamLocked()
+	for class := range link.channels {
+		channel := &link.channels[class]
+		channel.mu.Lock()
+		if len(channel.streams) == 0 && link.ctx.Err() == nil {
+			channel.startStreamLocked()
+		}
+		channel.mu.Unlock()
 	}
 }
 
@@ -148,7 +151,7 @@ func (channel *channel) getDelay() (delay time.Duration) {
 	defer channel.mu.Unlock()
 	// Requests leave the queue in order, and only wait while older ones are in flight.
 	for _, stream := range channel.streams {
-		if len(stream.requests) > 0 {
+		if stream.isReady && len(stream.requests) > 0 {
 			delay = max(delay, time.Since(stream.requests[0].queueTime)-channel.window.minTransitTime)
 		}
 	}
@@ -167,25 +170,29 @@ func (channel *channel) dispatchLocked(now time.Time) (dropped []*Request) {
 			dropped = append(dropped, request)
 			continue
 		}
-		request.sendTime = now
-		channel.inFlightSize += request.size
-		channel.chooseStreamLocked().addLocked(request)
+		channel.chooseStreamLocked().addLocked(request, now)
 	}
 	return dropped
 }
 
+// chooseStreamLocked passes over a stream that is still being opened, unless there is no other.
 func (channel *channel) chooseStreamLocked() *stream {
-	var leastBusy *stream
+	if len(channel.streams) == 0 {
+		return channel.startStreamLocked()
+	}
+	leastBusy, areAllReady := channel.streams[0], true
 	for _, stream := range channel.streams {
-		if stream.inFlightSize < streamShare {
+		switch {
+		case !stream.isReady:
+			areAllReady = false
+		case stream.inFlightSize < streamShare:
 			return stream
-		}
-		if leastBusy == nil || stream.inFlightSize < leastBusy.inFlightSize {
+		case stream.inFlightSize < leastBusy.inFlightSize:
 			leastBusy = stream
 		}
 	}
-	if len(channel.streams) < maxStreamCounts[channel.class] {
-		return channel.startStreamLocked()
+	if areAllReady && len(channel.streams) < maxStreamCounts[channel.class] {
+		channel.startStreamLocked()
 	}
 	return leastBusy
 }

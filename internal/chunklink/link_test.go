@@ -1,10 +1,12 @@
 package chunklink
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -188,7 +190,7 @@ func TestWindowGrowsPastASlowDisk(t *testing.T) {
 			require.NoError(t, <-result)
 		}
 		require.LessOrEqual(t, time.Since(start), 5*time.Second)
-		require.Equal(t, transport.MediumConnectionCount, node.streamCount)
+		require.Equal(t, maxStreamCounts[chunk.Medium], node.streamCount)
 	})
 }
 
@@ -220,6 +222,26 @@ func TestIdleStreamIsClosedAndReopened(t *testing.T) {
 	})
 }
 
+func TestWarmupSendsOnlyPaddingAndLetsChunksThrough(t *testing.T) {
+	var handledCount atomic.Int32
+	node := &testNode{byteRate: 4 << 20, handle: func(incoming *Incoming, _ io.Reader) {
+		handledCount.Add(1)
+		incoming.Answer(nil)
+	}}
+	runWithLink(t, node, func(t *testing.T, link *Link, _ func()) {
+		link.config.NeedsWarmup = true
+		link.Prepare()
+		synctest.Wait()
+		start := time.Now()
+		require.NoError(t, <-sendChunk(link, 0, []byte("data")))
+		require.Less(t, time.Since(start), 10*time.Millisecond)
+		require.Positive(t, link.GetBacklogSize(chunk.Bulk))
+		time.Sleep(2 * time.Second)
+		require.Zero(t, link.GetBacklogSize(chunk.Bulk))
+		require.EqualValues(t, 1, handledCount.Load())
+	})
+}
+
 func FuzzBatchDecoding(f *testing.F) {
 	f.Add([]byte("\x0a\x04\x0a\x02\x20\x03"), []byte("abc"))
 	f.Add([]byte("\x0a\x04\x0a\x02\x20\x03\x0a\x00"), []byte("ab"))
@@ -228,15 +250,18 @@ func FuzzBatchDecoding(f *testing.F) {
 		if batch.UnmarshalVT(message) != nil {
 			return
 		}
-		offset := 0
-		receiver := &receiver{handler: Handler{Handle: func(_ context.Context, incoming *Incoming, data io.Reader) {
-			var first [1]byte
-			_, err := data.Read(first[:])
+		results := transport.NewSender(transport.SenderLimits{}, func(*chunkpb.UploadResult) int { return 0 })
+		receiver := &receiver{results: results, cancel: func(error) {}}
+		receiver.handler.Handle = func(_ context.Context, incoming *Incoming, data io.Reader) {
+			offset := 0
+			for _, header := range batch.Headers[:incoming.sequence] {
+				offset += int(cmp.Or(header.PaddingSize, header.Reference.GetSize()))
+			}
+			content := make([]byte, (incoming.Reference.Size+1)/2)
+			_, err := io.ReadFull(data, content)
 			require.NoError(t, err)
-			require.Equal(t, payload[offset], first[0])
-			offset += incoming.Reference.Size
-			require.LessOrEqual(t, offset, len(payload))
-		}}}
+			require.Equal(t, payload[offset:][:len(content)], content)
+		}
 		if err := receiver.handleBatch(t.Context(), &batch, mem.BufferSlice{mem.SliceBuffer(payload)}); err != nil {
 			require.ErrorIs(t, err, chunk.ErrInvalid)
 		}

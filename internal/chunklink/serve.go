@@ -103,16 +103,24 @@ func (receiver *receiver) handleBatch(ctx context.Context, batch *chunkpb.Upload
 	data := payload.Reader()
 	defer data.Close()
 	for _, header := range batch.Headers {
-		reference, err := chunk.ParseReference(header.GetReference())
-		if err != nil {
-			return err
-		}
-		sizeAfter := data.Remaining() - reference.Size
-		if sizeAfter < 0 {
-			return fmt.Errorf("%w: batch has %d bytes left for chunk %v of size %d", chunk.ErrInvalid, data.Remaining(), reference.ID, reference.Size)
-		}
-		receiver.handler.Handle(ctx, &Incoming{Header: header, Reference: reference, receiver: receiver, sequence: receiver.nextSequence}, data)
+		incoming, size := &Incoming{Header: header, receiver: receiver, sequence: receiver.nextSequence}, int(header.PaddingSize)
 		receiver.nextSequence++
+		if size == 0 {
+			var err error
+			if incoming.Reference, err = chunk.ParseReference(header.Reference); err != nil {
+				return err
+			}
+			size = incoming.Reference.Size
+		}
+		sizeAfter := data.Remaining() - size
+		switch {
+		case sizeAfter < 0:
+			return fmt.Errorf("%w: batch has %d bytes left for a chunk of size %d", chunk.ErrInvalid, data.Remaining(), size)
+		case header.PaddingSize != 0:
+			incoming.Answer(nil)
+		default:
+			receiver.handler.Handle(ctx, incoming, data)
+		}
 		if _, err := data.Discard(data.Remaining() - sizeAfter); err != nil {
 			return err
 		}

@@ -23,8 +23,12 @@ const (
 	// maxBatchSize bounds the chunk.GetMemoryWeight of a message with several chunks, and so their number.
 	maxBatchSize = 512 << 10
 	// watchInterval is the resolution of a stream's timeouts.
-	watchInterval = chunk.TransferTimeout / 6
+	watchInterval    = chunk.TransferTimeout / 6
+	firstPaddingSize = 16 << 10
 )
+
+// padding is the last step of a warm-up.
+var padding [streamShare]byte
 
 var errIdle = errors.New("stream is idle")
 
@@ -38,21 +42,23 @@ type stream struct {
 	firstSequence uint64     // Of requests[0].
 	inFlightSize  int
 	lastSendTime  time.Time
+	isReady       bool // Connected and warmed up.
 }
 
 func (channel *channel) startStreamLocked() *stream {
 	// The window bounds the queue.
 	limits := transport.SenderLimits{QueueSize: math.MaxInt, BatchSize: maxBatchSize}
 	started := &stream{channel: channel, sender: transport.NewSender(limits, func(request *Request) int { return chunk.GetMemoryWeight(request.size) })}
-	channel.streams = append(channel.streams, started)
+	channel.streams, started.lastSendTime = append(channel.streams, started), time.Now()
 	channel.link.workers.Go(func() { started.close(started.run()) })
 	return started
 }
 
-func (stream *stream) addLocked(request *Request) {
+func (stream *stream) addLocked(request *Request, now time.Time) {
 	stream.requests = append(stream.requests, request)
 	stream.inFlightSize += request.size
-	stream.lastSendTime = request.sendTime
+	stream.channel.inFlightSize += request.size
+	request.sendTime, stream.lastSendTime = now, now
 	_ = stream.sender.TrySend(request) // Fails only if the stream has ended, and close then fails the request.
 }
 
@@ -62,7 +68,8 @@ func (stream *stream) run() error {
 	tasks.Go(func() error { return stream.watchTimeouts(ctx) })
 	tasks.Go(func() error {
 		description := &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
-		call, err := config.Pool.Get(config.Node, stream.channel.class.GetTrafficClass()).NewStream(ctx, description, config.Method, chunk.UseFrames())
+		connection := config.Pool.Get(config.Node, transport.ClassSmallChunks)
+		call, err := connection.NewStream(ctx, description, config.Method, chunk.UseFrames(), transport.Dedicated{})
 		if err != nil {
 			return chunk.FromStatus(err)
 		}
@@ -73,9 +80,35 @@ func (stream *stream) run() error {
 			}
 			return nil
 		})
+		tasks.Go(func() error { return stream.warmUp(ctx) })
 		return stream.receiveResults(call)
 	})
 	return tasks.Wait()
+}
+
+// warmUp doubles the padding with each round trip, as slow start does, so a chunk waits for at most one step.
+func (stream *stream) warmUp(ctx context.Context) error {
+	channel := stream.channel
+	for size := firstPaddingSize; size <= len(padding) && channel.link.config.NeedsWarmup; size *= 2 {
+		answered := make(chan struct{})
+		request := &Request{
+			Header: &chunkpb.UploadHeader{PaddingSize: uint32(size)}, Data: mem.SliceBuffer(padding[:size]), Done: func(error) { close(answered) },
+			size: size, queueTime: time.Now(),
+		}
+		channel.mu.Lock()
+		channel.backlogSize += chunk.GetMemoryWeight(size)
+		stream.addLocked(request, request.queueTime)
+		channel.mu.Unlock()
+		select {
+		case <-answered:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	channel.mu.Lock()
+	defer channel.mu.Unlock()
+	stream.isReady = true
+	return nil
 }
 
 func sendBatch(call grpc.ClientStream, requests []*Request) error {

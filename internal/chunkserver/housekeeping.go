@@ -55,7 +55,11 @@ func (replica *replica) runHousekeeping() {
 	for wasFull := false; wait.Sleep(replica.ctx, housekeepingInterval) == nil; {
 		wasFull = replica.logFullness(wasFull)
 		replica.state.Lock()
-		replica.evaluateGroupsLocked() // Time alone can end the wait for a peer.
+		// Time alone can end the wait for a peer.
+		for _, peer := range replica.state.peers {
+			replica.followLinkLocked(peer)
+		}
+		replica.evaluateGroupsLocked()
 		replica.measureLoadLocked()
 		replica.getHealthLocked() // Updates the digest.
 		state := &replica.state

@@ -15,6 +15,10 @@ import (
 	"github.com/kivane/kivo/internal/wait"
 )
 
+// linkGrace outlasts the retransmission of a lost ping. Dropping a busy link for that
+// would leave all its queued chunks to repair, and send them twice when the link can least afford it.
+const linkGrace = 750 * time.Millisecond
+
 // peer is another node. replica.state guards the fields after the signals.
 type peer struct {
 	id     volume.NodeID
@@ -30,6 +34,8 @@ type peer struct {
 	cancelLink context.CancelFunc
 	link       *chunklink.Link
 	isOut      bool
+	// silentSince is when the mesh began to report the direct link as down, or zero.
+	silentSince time.Time
 	// failingSince is when the exchanges with the peer began to fail, or zero.
 	failingSince time.Time
 	report       *chunkpb.NodeReport // nil until the peer has answered. It is never modified.
@@ -73,6 +79,7 @@ func (replica *replica) replaceLinkLocked(peer *peer) {
 	peer.linkCtx, peer.cancelLink = context.WithCancel(peer.ctx)
 	peer.link = chunklink.New(peer.linkCtx, chunklink.Config{
 		Node: peer.id, Pool: replica.config.Pool, Method: chunkpb.Replication_Put_FullMethodName, QueueTimeout: chunk.TransferTimeout,
+		NeedsWarmup: replica.config.NeedsWarmup,
 	})
 	replica.users.Go(peer.link.Wait)
 }
@@ -97,14 +104,24 @@ func (replica *replica) adoptPeersLocked(clusterMap *clusterpb.ClusterMap) {
 			peer = replica.addPeerLocked(id, volume.Region(node.Region))
 		}
 		peer.isOut = node.State == clusterpb.NodeState_NODE_STATE_OUT
-		switch _, isDirect := replica.config.Links.RoundTrip(id); {
-		case !isDirect:
-			peer.cancelLink()
-		case !peer.isDirect():
+		replica.followLinkLocked(peer)
+	}
+}
+
+// followLinkLocked adopts the state of the direct link, but rides out a gap of less than linkGrace.
+func (replica *replica) followLinkLocked(peer *peer) {
+	switch _, isDirect := replica.config.Links.RoundTrip(peer.id); {
+	case isDirect:
+		peer.silentSince = time.Time{}
+		if !peer.isDirect() {
 			replica.replaceLinkLocked(peer)
 			peer.failingSince = time.Time{}
 			peer.wake()
 		}
+	case peer.silentSince.IsZero():
+		peer.silentSince = time.Now()
+	case time.Since(peer.silentSince) >= linkGrace:
+		peer.cancelLink()
 	}
 }
 

@@ -47,6 +47,8 @@ type Config struct {
 	ClusterMap *clustermap.Holder
 	Pool       chunk.Connections
 	Links      Links
+	// NeedsWarmup opens the congestion window of each stream to another node before its first use.
+	NeedsWarmup bool
 	// Authorize returns chunk.ErrUnauthorized unless the token was issued to its session.
 	Authorize func(context.Context, *metapb.SessionToken) error
 	// HasPendingGarbage reports whether the shards on this node have deleted at least minSize

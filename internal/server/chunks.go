@@ -33,6 +33,7 @@ func (node *Node) startChunks() (err error) {
 		ClusterMap:        node.ClusterMap,
 		Pool:              node.Pool,
 		Links:             node.Mesh,
+		NeedsWarmup:       node.Endpoint.NeedsWarmup,
 		Authorize:         node.authorizeUpload,
 		HasPendingGarbage: node.hasPendingGarbage,
 		Logger:            node.Logger,

@@ -74,8 +74,10 @@ type UploadHeader struct {
 	Token *metapb.SessionToken `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
 	// For Put: the version of the group's placement that the sender uses.
 	PlacementVersion uint64 `protobuf:"varint,3,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Unless 0, the header stands for this many bytes of padding, which the node answers and ignores.
+	PaddingSize   uint32 `protobuf:"varint,4,opt,name=padding_size,json=paddingSize,proto3" json:"padding_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UploadHeader) Reset() {
@@ -125,6 +127,13 @@ func (x *UploadHeader) GetToken() *metapb.SessionToken {
 func (x *UploadHeader) GetPlacementVersion() uint64 {
 	if x != nil {
 		return x.PlacementVersion
+	}
+	return 0
+}
+
+func (x *UploadHeader) GetPaddingSize() uint32 {
+	if x != nil {
+		return x.PaddingSize
 	}
 	return 0
 }
@@ -1450,11 +1459,12 @@ const file_internal_pb_chunkpb_chunk_proto_rawDesc = "" +
 	"\x1finternal/pb/chunkpb/chunk.proto\x12\n" +
 	"kivo.chunk\x1a!internal/pb/metapb/metadata.proto\x1a\"internal/pb/metapb/namespace.proto\"A\n" +
 	"\vUploadBatch\x122\n" +
-	"\aheaders\x18\x01 \x03(\v2\x18.kivo.chunk.UploadHeaderR\aheaders\"\xa3\x01\n" +
+	"\aheaders\x18\x01 \x03(\v2\x18.kivo.chunk.UploadHeaderR\aheaders\"\xc6\x01\n" +
 	"\fUploadHeader\x127\n" +
 	"\treference\x18\x01 \x01(\v2\x19.kivo.meta.ChunkReferenceR\treference\x12-\n" +
 	"\x05token\x18\x02 \x01(\v2\x17.kivo.meta.SessionTokenR\x05token\x12+\n" +
-	"\x11placement_version\x18\x03 \x01(\x04R\x10placementVersion\"h\n" +
+	"\x11placement_version\x18\x03 \x01(\x04R\x10placementVersion\x12!\n" +
+	"\fpadding_size\x18\x04 \x01(\rR\vpaddingSize\"h\n" +
 	"\rUploadResults\x122\n" +
 	"\aresults\x18\x01 \x03(\v2\x18.kivo.chunk.UploadResultR\aresults\x12#\n" +
 	"\rhealth_digest\x18\x02 \x01(\x06R\fhealthDigest\"\x8b\x01\n" +

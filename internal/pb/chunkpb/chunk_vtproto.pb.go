@@ -50,6 +50,7 @@ func (m *UploadHeader) CloneVT() *UploadHeader {
 	}
 	r := new(UploadHeader)
 	r.PlacementVersion = m.PlacementVersion
+	r.PaddingSize = m.PaddingSize
 	if rhs := m.Reference; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *metapb.ChunkReference }); ok {
 			r.Reference = vtpb.CloneVT()
@@ -652,6 +653,11 @@ func (m *UploadHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PaddingSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PaddingSize))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.PlacementVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PlacementVersion))
@@ -2018,6 +2024,9 @@ func (m *UploadHeader) SizeVT() (n int) {
 	if m.PlacementVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PlacementVersion))
 	}
+	if m.PaddingSize != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PaddingSize))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2721,6 +2730,25 @@ func (m *UploadHeader) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PlacementVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PaddingSize", wireType)
+			}
+			m.PaddingSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PaddingSize |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
