@@ -44,7 +44,7 @@ type Options struct {
 
 // Serve answers the requests of the supervisor's mount until it is unmounted, the
 // supervisor exits or ctx ends. It then commits buffered writes and ends the session.
-// The caller must exit afterwards, because threads remain blocked on the device.
+// The caller must exit afterwards, because workers keep reading the device.
 func Serve(ctx context.Context, link *supervisor.Link, options Options) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -53,8 +53,12 @@ func Serve(ctx context.Context, link *supervisor.Link, options Options) error {
 	if err != nil {
 		return fmt.Errorf("create the timer of FUSE replies: %w", err)
 	}
+	device, err := newDevice(link.Device)
+	if err != nil {
+		return err
+	}
 	fileSystem := newFileSystem(link, link.Table, options)
-	server := newServer(link.Device, timer, fileSystem)
+	server := newServer(device, timer, fileSystem)
 	go func() {
 		select {
 		case <-link.Done():

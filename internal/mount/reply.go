@@ -26,14 +26,13 @@ const (
 // No check before the write can prevent that, because the pause can follow the check. So the error field of
 // such a reply is an [expiryFlag]: once the flag is set the kernel refuses the reply with EINVAL, and the request stays open.
 type replyWriter struct {
-	descriptor int
-	timer      *expiryTimer
-	logger     *slog.Logger
+	device *device
+	timer  *expiryTimer
+	logger *slog.Logger
 }
 
 func (writer *replyWriter) writeReply(message []byte) {
-	_, err := unix.Write(writer.descriptor, message)
-	writer.logFailure(err)
+	writer.logFailure(writer.device.write(message))
 }
 
 // writeBefore writes a successful reply, and reports false if the kernel cannot receive it before deadline.
@@ -49,7 +48,7 @@ func (writer *replyWriter) writeBefore(message []byte, deadline time.Time) bool 
 			flag.release()
 			return false
 		}
-		_, err = unix.Writev(writer.descriptor, [][]byte{message[:errorOffset], flag.getBytes(), message[errorEnd:]})
+		err = writer.device.write(message[:errorOffset], flag.getBytes(), message[errorEnd:])
 		isRefused := errors.Is(err, unix.EINVAL) && flag.isSet()
 		flag.release()
 		if !isRefused {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -63,10 +62,10 @@ type worker struct {
 	call atomic.Pointer[interruptibleCall]
 }
 
-func newServer(device *os.File, timer *expiryTimer, fileSystem *fileSystem) *server {
+func newServer(device *device, timer *expiryTimer, fileSystem *fileSystem) *server {
 	disconnected := make(chan struct{})
 	return &server{
-		replyWriter: replyWriter{descriptor: int(device.Fd()), timer: timer, logger: fileSystem.logger},
+		replyWriter: replyWriter{device: device, timer: timer, logger: fileSystem.logger},
 		fileSystem:  fileSystem,
 		options: fuse.MountOptions{
 			Name:                 "kivo",
@@ -132,9 +131,9 @@ func (server *server) addReaderLocked() error {
 func (server *server) runWorker(worker *worker) {
 	worker.protocol = fuse.NewProtocolServer(&worker.handler, &server.options)
 	prefix := worker.prefix.GetBytes()
-	buffers := [][]byte{prefix, worker.input[len(prefix):]}
+	readRequest := server.device.newReader(prefix, worker.input[len(prefix):])
 	for {
-		size, err := unix.Readv(server.descriptor, buffers)
+		size, err := readRequest()
 		switch {
 		case errors.Is(err, unix.EINTR), errors.Is(err, unix.ENOENT):
 			continue

@@ -14,7 +14,7 @@ var ErrDetached = errors.New("the mount supervisor has detached")
 
 // Link is the daemon's end of the supervisor.
 type Link struct {
-	// Device is the daemon's clone of the FUSE descriptor, in blocking mode.
+	// Device is the daemon's clone of the FUSE descriptor. Reads wait in the runtime's poller.
 	Device *os.File
 	Table  *HandleTable
 
@@ -36,6 +36,9 @@ func Attach() (*Link, error) {
 	table, err := mapHandleTable(os.NewFile(tableDescriptor, tableName))
 	if err != nil {
 		return nil, errors.Join(err, socket.Close())
+	}
+	if err := syscall.SetNonblock(deviceDescriptor, true); err != nil {
+		return nil, errors.Join(fmt.Errorf("make the FUSE descriptor non-blocking: %w", err), table.Close(), socket.Close())
 	}
 	restoreProcessName()
 	device := os.NewFile(deviceDescriptor, devicePath)

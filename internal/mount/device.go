@@ -1,0 +1,70 @@
+package mount
+
+import (
+	"fmt"
+	"os"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxPartCount bounds the buffers of one read or write.
+const maxPartCount = 3
+
+// device is the daemon's non-blocking FUSE descriptor, which stays open until the process exits.
+//
+// Its calls bypass the scheduler, because none of them sleeps. An ordinary system call wakes the runtime's
+// monitor thread, and after a blocking one that thread polls for up to 10 ms, which costs far more than a request.
+type device struct {
+	connection syscall.RawConn
+	descriptor uintptr
+}
+
+func newDevice(file *os.File) (*device, error) {
+	connection, err := file.SyscallConn()
+	opened := &device{connection: connection}
+	if err == nil {
+		err = connection.Control(func(descriptor uintptr) { opened.descriptor = descriptor })
+	}
+	if err != nil {
+		return nil, fmt.Errorf("access the FUSE descriptor: %w", err)
+	}
+	return opened, nil
+}
+
+func (device *device) transfer(call uintptr, parts [][]byte) (int, error) {
+	var vectors [maxPartCount]unix.Iovec
+	for index, part := range parts {
+		vectors[index].Base = unsafe.SliceData(part)
+		vectors[index].SetLen(len(part))
+	}
+	size, _, errno := unix.RawSyscall(call, device.descriptor, uintptr(unsafe.Pointer(&vectors)), uintptr(len(parts)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(size), nil
+}
+
+// newReader returns a function that waits for a request and reads it into parts. One caller at a time waits in the poller.
+func (device *device) newReader(parts ...[]byte) func() (size int, err error) {
+	var size int
+	var err error
+	tryRead := func(uintptr) bool {
+		size, err = device.transfer(unix.SYS_READV, parts)
+		return err != unix.EAGAIN //nolint:errorlint // transfer does not wrap.
+	}
+	return func() (int, error) {
+		// The poller reports the end of the connection as an error of its own, and a read names the cause.
+		if pollErr := device.connection.Read(tryRead); pollErr != nil && !tryRead(0) {
+			return 0, pollErr
+		}
+		return size, err
+	}
+}
+
+// write sends parts as one reply.
+func (device *device) write(parts ...[]byte) error {
+	_, err := device.transfer(unix.SYS_WRITEV, parts)
+	return err
+}
