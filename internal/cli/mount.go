@@ -29,9 +29,7 @@ const (
 	minMountCacheSize  = 1 << 20
 	// rootLogDirectory holds the default log files of root's detached mounts.
 	rootLogDirectory = "/var/log/kivo"
-	// daemonThreadCount is GOMAXPROCS of a daemon. Workers that wait on the device each hold
-	// a processor until the runtime takes it back, so small hosts need more than their core count.
-	daemonThreadCount     = 8
+	// supervisorThreadCount is GOMAXPROCS of a supervisor.
 	supervisorThreadCount = 2
 )
 
@@ -205,9 +203,6 @@ func newMountDaemonCommand(global *globalOptions) *cobra.Command {
 }
 
 func (options *daemonOptions) runDaemon(ctx context.Context, global *globalOptions, link *supervisor.Link) error {
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(daemonThreadCount)
-	}
 	var connection atomic.Pointer[client.Client]
 	registry := diagnostics.NewRegistry()
 	stopDiagnostics, err := diagnostics.Serve(options.metricsAddress, registry, func(ctx context.Context) error {

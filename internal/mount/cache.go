@@ -22,6 +22,10 @@ const (
 	replySlack = 100 * time.Millisecond
 	// retentionTime is how long a lapsed grant is still notified, in case the kernel exceeded replySlack.
 	retentionTime = time.Second
+	// mutationQuietTime is how long a directory counts as busy after a local mutation,
+	// and blockedQuietTime how long after a recall that waited for its lock until a timeout lapsed.
+	mutationQuietTime = 2 * time.Second
+	blockedQuietTime  = time.Minute
 	// maxRetiredNodeCount bounds the unused inodes whose pages and permissions are remembered.
 	maxRetiredNodeCount = 1 << 18
 	// disguisedRootID replaces the node ID of the root in requests, because go-fuse reserves a name in the root.
@@ -76,6 +80,9 @@ type kernelCache struct {
 	refusedRenames map[renameCall]time.Time
 	// inheritedRetryDeadline is when to give up on the renames that previous daemons refused.
 	inheritedRetryDeadline time.Time
+	// busyDirectories holds the directories whose lock is likely to block a notification, and until when.
+	// Only their subdirectories get timeouts.
+	busyDirectories map[client.Inode]time.Time
 	// retiredNodes holds the inodes that have left nodes, until the kernel forgets them.
 	retiredNodes map[client.Inode]retiredNode
 	// unleasedFiles holds the inodes that are open for reading, and whose pages or size may be outdated.
@@ -156,17 +163,18 @@ type reply struct {
 
 func newKernelCache(kernel kernelNotifier, table *supervisor.HandleTable, metrics *metrics) *kernelCache {
 	cache := &kernelCache{
-		kernel:        kernel,
-		table:         table,
-		metrics:       metrics,
-		seed:          maphash.MakeSeed(),
-		ownUID:        uint32(os.Geteuid()),
-		nodes:         make(map[client.Inode]*node),
-		entries:       make(map[client.Name]entryGrant),
-		mutations:     make(map[client.Name]chan struct{}),
-		renameSources: make(map[client.Name]time.Time),
-		retiredNodes:  make(map[client.Inode]retiredNode),
-		unleasedFiles: make(map[client.Inode]struct{}),
+		kernel:          kernel,
+		table:           table,
+		metrics:         metrics,
+		seed:            maphash.MakeSeed(),
+		ownUID:          uint32(os.Geteuid()),
+		nodes:           make(map[client.Inode]*node),
+		entries:         make(map[client.Name]entryGrant),
+		mutations:       make(map[client.Name]chan struct{}),
+		renameSources:   make(map[client.Name]time.Time),
+		busyDirectories: make(map[client.Inode]time.Time),
+		retiredNodes:    make(map[client.Inode]retiredNode),
+		unleasedFiles:   make(map[client.Inode]struct{}),
 
 		refusedRenames: make(map[renameCall]time.Time),
 	}
@@ -233,7 +241,7 @@ func (cache *kernelCache) grantEntry(reply *reply, name client.Name, entry *clie
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	now := time.Now()
-	if cache.isAboutToMoveLocked(name, entry.Inode, now) {
+	if cache.isAboutToMoveLocked(name, entry.Inode, now) || !entry.IsDirectory() && now.Before(cache.busyDirectories[name.Directory]) {
 		return 0
 	}
 	timeout := cache.getTimeoutLocked(reply, name, entry.NameValidUntil, now)
@@ -287,6 +295,13 @@ func (cache *kernelCache) beginMutation(reply *reply, names ...client.Name) {
 	defer cache.mutex.Unlock()
 	for _, name := range names {
 		cache.mutations[name] = reply.answered
+		cache.suspendTimeoutsLocked(name.Directory, mutationQuietTime)
+	}
+}
+
+func (cache *kernelCache) suspendTimeoutsLocked(directory client.Inode, duration time.Duration) {
+	if deadline := time.Now().Add(duration); deadline.After(cache.busyDirectories[directory]) {
+		cache.busyDirectories[directory] = deadline
 	}
 }
 
@@ -295,6 +310,7 @@ func (cache *kernelCache) finishReply(reply *reply) {
 	if reply.answered != nil {
 		cache.mutex.Lock()
 		for _, name := range reply.mutatedNames {
+			cache.suspendTimeoutsLocked(name.Directory, mutationQuietTime)
 			if cache.mutations[name] == reply.answered {
 				delete(cache.mutations, name)
 			}
@@ -341,8 +357,8 @@ func (cache *kernelCache) getModeAndParent(inode client.Inode) (uint32, client.I
 	return 0, 0
 }
 
-// removeLapsedRecords bounds the records by the open files and the requests of the last seconds.
-func (cache *kernelCache) removeLapsedRecords() {
+// removeLapsedRecords bounds the records by the open files and the requests of the last seconds. It returns the count of the rest.
+func (cache *kernelCache) removeLapsedRecords() int {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	now := time.Now()
@@ -359,6 +375,8 @@ func (cache *kernelCache) removeLapsedRecords() {
 		}
 		return true
 	})
+	maps.DeleteFunc(cache.busyDirectories, func(_ client.Inode, deadline time.Time) bool { return now.After(deadline) })
+	return len(cache.nodes) + len(cache.entries) + len(cache.renameSources) + len(cache.busyDirectories)
 }
 
 func (cache *kernelCache) retireNodeLocked(inode client.Inode, node *node, now time.Time) {

@@ -421,3 +421,40 @@ func TestBlockedDropKeepsTheDeadlineOfTheOlderPages(t *testing.T) {
 		assert.NotEqual(t, oldSlot, fmt.Sprint(file.slot))
 	})
 }
+
+func TestNamesGetNoTimeoutWhereTheDirectoryLockWouldBlockTheirRecall(t *testing.T) {
+	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+		getTimeout := func(mode uint32) time.Duration {
+			return fixture.answerLookup(fixture.newReply(), newLeasedEntry(mode, 1))[0]
+		}
+		unlink := fixture.newReply()
+		fixture.beginMutation(unlink, client.Name{Directory: testName.Directory, Name: "sibling"})
+		time.Sleep(time.Minute)
+		fixture.finishReply(unlink)
+		assert.Zero(t, getTimeout(syscall.S_IFREG))
+		assert.Equal(t, maxKernelTimeout, getTimeout(syscall.S_IFDIR))
+		time.Sleep(mutationQuietTime)
+		assert.Equal(t, maxKernelTimeout, getTimeout(syscall.S_IFREG))
+
+		defer fixture.kernel.block()()
+		fixture.recall()
+		time.Sleep(blockedQuietTime - time.Second)
+		assert.Zero(t, getTimeout(syscall.S_IFREG))
+	})
+}
+
+func TestBlockedDirectoryGetsOneNotification(t *testing.T) {
+	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+		var recalled client.Invalidation
+		for index := range 1000 {
+			name := client.Name{Directory: testName.Directory, Name: fmt.Sprint(index)}
+			fixture.grantEntry(fixture.newReply(), name, newLeasedEntry(syscall.S_IFREG, 1))
+			recalled.Names = append(recalled.Names, name)
+		}
+		defer fixture.kernel.block()()
+		startTime := time.Now()
+		fixture.Invalidate(recalled)
+		assert.Equal(t, maxKernelTimeout+replySlack, time.Since(startTime))
+		assert.Len(t, fixture.kernel.takeNotifications(), 1)
+	})
+}

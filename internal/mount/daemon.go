@@ -78,8 +78,7 @@ func Serve(ctx context.Context, link *supervisor.Link, options Options) error {
 		options.OnConnect(connection)
 	}
 	var background sync.WaitGroup
-	background.Go(func() { fileSystem.maintainCache(ctx, server.getOldestLookupTime) })
-	background.Go(func() { server.watchActivity(ctx) })
+	background.Go(func() { server.runMaintenance(ctx) })
 	if err = link.ReportReady(); err == nil {
 		fileSystem.logger.Info("mount is ready", "subdirectory", options.Subdirectory, "is_restart", fileSystem.isRestart)
 		<-ctx.Done()

@@ -82,8 +82,8 @@ func (history *nameHistory) getOtherNames(name client.Name, inode client.Inode, 
 	return others
 }
 
-// removeLapsedNames keeps what lookups that started at oldestStartTime or later need.
-func (history *nameHistory) removeLapsedNames(oldestStartTime time.Time) {
+// removeLapsedNames keeps what lookups that started at oldestStartTime or later need, and returns its count.
+func (history *nameHistory) removeLapsedNames(oldestStartTime time.Time) int {
 	history.mutex.Lock()
 	defer history.mutex.Unlock()
 	maps.DeleteFunc(history.byInode, func(_ client.Inode, names [2]servedName) bool {
@@ -93,4 +93,5 @@ func (history *nameHistory) removeLapsedNames(oldestStartTime time.Time) {
 		names := history.byInode[inode]
 		return names[0].name != name && names[1].name != name
 	})
+	return len(history.byInode)
 }

@@ -144,8 +144,9 @@ func (cache *kernelCache) revokeEntries(names []client.Name, isOwn bool) {
 	var group sync.WaitGroup
 	for _, siblings := range byDirectory {
 		group.Go(func() {
+			var blocked <-chan struct{}
 			for _, name := range siblings {
-				cache.revokeEntry(name, isOwn)
+				blocked = cache.revokeEntry(name, isOwn, blocked)
 			}
 		})
 	}
@@ -156,16 +157,21 @@ func (cache *kernelCache) revokeEntries(names []client.Name, isOwn bool) {
 //
 // The notification waits for the lock of the directory. Its holder may wait for
 // the writer that waits for this recall, so only the timeout breaks that cycle.
-func (cache *kernelCache) revokeEntry(name client.Name, isOwn bool) {
+// blocked is nil, or ends an earlier notification that still waits for that lock. The result is the same for the next name.
+func (cache *kernelCache) revokeEntry(name client.Name, isOwn bool, blocked <-chan struct{}) <-chan struct{} {
 	entry, answered, isGranted := cache.getEntry(name)
 	if isGranted && isOwn && answered != nil {
 		// The reply to the mutation usually expires the name.
 		waitUntilClosed(answered, entry.expiry)
 		entry, _, isGranted = cache.getEntry(name)
 	}
+	// A second notification would only take another thread of the supervisor.
+	if !isGranted || blocked != nil && !waitUntilClosed(blocked, entry.expiry) {
+		return blocked
+	}
 	now := time.Now()
-	if !isGranted || !entry.isRetained(now) {
-		return
+	if !entry.isRetained(now) {
+		return nil
 	}
 	// Removing a directory's entry detaches the mounts below it and breaks getcwd, so it is
 	// only expired, unless a reply in transit could renew a name that another mount changed.
@@ -178,9 +184,16 @@ func (cache *kernelCache) revokeEntry(name client.Name, isOwn bool) {
 		cache.removeEntry(name, entry)
 		close(notified)
 	}()
-	if !waitUntilClosed(notified, now.Add(max(entry.expiry.Sub(now), blockedNotificationTimeout))) {
-		cache.metrics.lapsedRecalls.Inc()
+	if waitUntilClosed(notified, now.Add(max(entry.expiry.Sub(now), blockedNotificationTimeout))) {
+		return nil
 	}
+	if entry.expiry.After(now) {
+		cache.metrics.lapsedRecalls.Inc()
+		cache.mutex.Lock()
+		defer cache.mutex.Unlock()
+		cache.suspendTimeoutsLocked(name.Directory, blockedQuietTime)
+	}
+	return notified
 }
 
 // notifyEntry reports whether the kernel has dropped entry. Recent kernels search for the name before they

@@ -22,36 +22,64 @@ const (
 	trimInterval = time.Minute
 )
 
-// maintainCache removes lapsed records and renews the pages of open files, until ctx ends.
-// Mapped files cause no requests, so nothing else would extend their deadline.
-func (fileSystem *fileSystem) maintainCache(ctx context.Context, getOldestLookupTime func() time.Time) {
-	var renewals sync.WaitGroup
-	defer renewals.Wait()
-	var renewing sync.Map
-	slots := make(chan struct{}, maxParallelRenewals)
-	ticker := time.NewTicker(maintenanceInterval)
-	defer ticker.Stop()
+// runMaintenance removes lapsed records, renews the pages of open files and returns unused memory, until ctx ends.
+// It sleeps while there are no requests and no records.
+func (server *server) runMaintenance(ctx context.Context) {
+	fileSystem := server.fileSystem
+	renewer := pageRenewer{fileSystem: fileSystem, slots: make(chan struct{}, maxParallelRenewals)}
+	defer renewer.goroutines.Wait()
+	activeTime, trimTime := time.Now(), time.Time{}
 	for {
 		select {
-		case <-ticker.C:
+		case <-time.After(maintenanceInterval):
 		case <-ctx.Done():
 			return
 		}
-		fileSystem.cache.removeLapsedRecords()
-		fileSystem.names.removeLapsedNames(getOldestLookupTime())
-		for _, inode := range fileSystem.cache.getExpiringFiles(time.Now().Add(pageRenewalWindow)) {
-			if _, isRenewing := renewing.LoadOrStore(inode, nil); isRenewing {
-				continue
-			}
-			slots <- struct{}{}
-			renewals.Go(func() {
-				ctx, cancel := context.WithTimeout(ctx, volume.LeaseTerm)
-				defer cancel()
-				_ = fileSystem.renewPages(ctx, inode) // After an error the deadline stays, and the supervisor drops the pages.
-				renewing.Delete(inode)
-				<-slots
-			})
+		now := time.Now()
+		if server.isActive.Swap(false) {
+			activeTime = now
 		}
+		server.scaler.adjust(now)
+		recordCount := fileSystem.cache.removeLapsedRecords() + fileSystem.names.removeLapsedNames(server.getOldestLookupTime())
+		renewer.renewExpiringFiles(ctx)
+		if now.Sub(activeTime) < idleTime {
+			continue
+		}
+		if activeTime.After(trimTime) && now.Sub(trimTime) > trimInterval {
+			trimTime = now
+			go server.trimMemory()
+		}
+		if recordCount == 0 && !activeTime.After(trimTime) && len(server.getCalls()) == 0 {
+			select {
+			case <-server.activated:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// pageRenewer extends the deadlines of open files. Mapped files cause no requests, so nothing else would.
+type pageRenewer struct {
+	fileSystem *fileSystem
+	goroutines sync.WaitGroup
+	// renewing has a key for each inode whose renewal is in progress.
+	renewing sync.Map
+	slots    chan struct{}
+}
+
+func (renewer *pageRenewer) renewExpiringFiles(ctx context.Context) {
+	for _, inode := range renewer.fileSystem.cache.getExpiringFiles(time.Now().Add(pageRenewalWindow)) {
+		if _, isRenewing := renewer.renewing.LoadOrStore(inode, nil); isRenewing {
+			continue
+		}
+		renewer.slots <- struct{}{}
+		renewer.goroutines.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, volume.LeaseTerm)
+			defer cancel()
+			_ = renewer.fileSystem.renewPages(ctx, inode) // After an error the deadline stays, and the supervisor drops the pages.
+			renewer.renewing.Delete(inode)
+			<-renewer.slots
+		})
 	}
 }
 
@@ -63,27 +91,6 @@ func (fileSystem *fileSystem) renewPages(ctx context.Context, inode client.Inode
 		fileSystem.cache.beginRefresh(&renewal, inode, &attributes)
 	}
 	return err
-}
-
-// watchActivity trims the memory of an idle daemon, until ctx ends.
-func (server *server) watchActivity(ctx context.Context) {
-	ticker := time.NewTicker(maintenanceInterval)
-	defer ticker.Stop()
-	activeTime, trimTime := time.Now(), time.Time{}
-	for {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
-		if server.isActive.Swap(false) {
-			activeTime = time.Now()
-		}
-		if activeTime.After(trimTime) && time.Since(activeTime) > idleTime && time.Since(trimTime) > trimInterval {
-			trimTime = time.Now()
-			go server.trimMemory()
-		}
-	}
 }
 
 func (server *server) trimMemory() {

@@ -15,10 +15,11 @@ import (
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/supervisor"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 const (
-	// maxReaderCount bounds the workers that wait in read on the device.
+	// maxReaderCount bounds the workers that wait for a request.
 	maxReaderCount = 4
 	// workerIdleTimeout is the time after which a parked worker frees its buffers.
 	workerIdleTimeout = 5 * time.Second
@@ -40,8 +41,10 @@ type server struct {
 	// disconnected is closed when the kernel has ended the connection.
 	disconnected chan struct{}
 	disconnect   func()
-	// isActive is set by every request.
-	isActive atomic.Bool
+	// isActive is set by every request, and activated then delivers a value.
+	isActive  atomic.Bool
+	activated chan struct{}
+	scaler    *processorScaler
 
 	mutex       sync.Mutex
 	workers     map[*worker]struct{}
@@ -80,6 +83,8 @@ func newServer(device *device, timer *expiryTimer, fileSystem *fileSystem) *serv
 			// State may be inconsistent after a panic, and the supervisor restarts the daemon.
 			PanicHandler: func(value any) fuse.Status { panic(value) },
 		},
+		activated:    make(chan struct{}, 1),
+		scaler:       newProcessorScaler(),
 		disconnected: disconnected,
 		disconnect:   sync.OnceFunc(func() { close(disconnected) }),
 		workers:      make(map[*worker]struct{}),
@@ -205,11 +210,13 @@ func (server *server) serveRequest(worker *worker, header *fuse.InHeader, size i
 	}
 	if !server.isActive.Load() {
 		server.isActive.Store(true)
+		wait.Notify(server.activated)
 	}
 	operation := getOperation(header.Opcode)
 	call := newInterruptibleCall(worker.prefix, operation.class)
 	worker.call.Store(call)
 	worker.ctx = call.ctx
+	server.scaler.adjust(call.startTime)
 	worker.cache.beginReply(&worker.reply, call.opcode, call.startTime)
 
 	for isAnswered := false; !isAnswered; {

@@ -20,7 +20,8 @@ const (
 	FileSystemType = "fuse." + subtype
 	subtype        = "kivo"
 	// MaxTransferSize bounds the data of one READ or WRITE request, in bytes.
-	MaxTransferSize = 1 << 20
+	MaxTransferSize     = 1 << 20
+	unmountPollInterval = 5 * time.Second
 	// cloneRequest is FUSE_DEV_IOC_CLONE.
 	cloneRequest = 0x8004e500
 )
@@ -206,7 +207,7 @@ func (mount *kernelMount) watchUnmount() <-chan struct{} {
 	go func() {
 		defer close(unmounted)
 		for !mount.isDisconnected() {
-			time.Sleep(time.Second)
+			time.Sleep(unmountPollInterval)
 		}
 	}()
 	return unmounted

@@ -50,6 +50,9 @@ func Attach() (*Link, error) {
 		done:     make(chan struct{}),
 		results:  make(map[uint64]chan syscall.Errno),
 	}
+	table.requestScan = func() {
+		_ = sendMessage(socket, message{messageHeader: messageHeader{Kind: kindScan}}) // Fails only if the supervisor has exited.
+	}
 	go func() {
 		defer close(link.done)
 		receiveMessages(socket, link.deliverResult)

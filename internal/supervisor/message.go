@@ -27,6 +27,8 @@ const (
 	kindReady messageKind = iota + 1
 	// The daemon exits because of the error in text.
 	kindFailure
+	// The daemon has set a page deadline before the next scan.
+	kindScan
 	// The daemon asks for a notification. Text is the name of an entry.
 	kindDropPages
 	kindStoreByte

@@ -17,10 +17,9 @@ const maxBlockedNotifications = 256
 
 // daemonProcess is the supervisor's end of one daemon.
 type daemonProcess struct {
-	process  *os.Process
-	socket   *net.UnixConn
-	mount    *kernelMount
-	notifier *Notifier
+	process    *os.Process
+	socket     *net.UnixConn
+	supervisor *supervisor
 	// The limits are separate because a request that holds a directory lock may wait for a page drop,
 	// and a READ for a store.
 	entrySlots  chan struct{}
@@ -44,8 +43,8 @@ func restoreProcessName() {
 	_ = os.WriteFile("/proc/self/comm", []byte(subtype), 0) // Only process listings depend on it.
 }
 
-func startDaemon(arguments []string, mount *kernelMount, table *HandleTable, notifier *Notifier) (*daemonProcess, error) {
-	clone, err := cloneDevice(mount.device)
+func (supervisor *supervisor) startDaemon() (*daemonProcess, error) {
+	clone, err := cloneDevice(supervisor.mount.device)
 	if err != nil {
 		return nil, err
 	}
@@ -55,18 +54,17 @@ func startDaemon(arguments []string, mount *kernelMount, table *HandleTable, not
 		return nil, err
 	}
 	defer remoteSocket.Close()
-	command := newSelfCommand(arguments)
+	command := newSelfCommand(supervisor.options.DaemonArguments)
 	command.Dir = "/"
 	command.Stderr = os.Stderr
-	command.ExtraFiles = []*os.File{clone, table.file, remoteSocket}
+	command.ExtraFiles = []*os.File{clone, supervisor.table.file, remoteSocket}
 	if err := command.Start(); err != nil {
 		return nil, errors.Join(fmt.Errorf("start the mount daemon: %w", err), socket.Close())
 	}
 	daemon := &daemonProcess{
 		process:     command.Process,
 		socket:      socket,
-		mount:       mount,
-		notifier:    notifier,
+		supervisor:  supervisor,
 		entrySlots:  make(chan struct{}, maxBlockedNotifications),
 		pageSlots:   make(chan struct{}, maxBlockedNotifications),
 		storeSlots:  make(chan struct{}, MaxRequestCount),
@@ -92,21 +90,23 @@ func (daemon *daemonProcess) serveMessages() (failure error) {
 		switch request.Kind {
 		case kindReady:
 			daemon.ready <- struct{}{}
+		case kindScan:
+			daemon.supervisor.watchdog.wake()
 		case kindFailure:
 			failure = errors.New(request.text)
 		case kindDropPages:
 			go daemon.runNotification(request.ID, daemon.pageSlots, func() error {
-				return daemon.notifier.DropPages(request.NodeID, 0, 0)
+				return daemon.supervisor.notifier.DropPages(request.NodeID, 0, 0)
 			})
 		case kindStoreByte:
 			go daemon.runNotification(request.ID, daemon.storeSlots, func() error {
-				return daemon.notifier.StoreByte(request.NodeID, request.Offset, request.Value, func() { daemon.sendResult(request.ID, nil) })
+				return daemon.supervisor.notifier.StoreByte(request.NodeID, request.Offset, request.Value, func() { daemon.sendResult(request.ID, nil) })
 			})
 		case kindReloadPermissions:
-			go daemon.runNotification(request.ID, daemon.reloadSlots, func() error { return daemon.mount.reloadPermissions(request.NodeID) })
+			go daemon.runNotification(request.ID, daemon.reloadSlots, func() error { return daemon.supervisor.mount.reloadPermissions(request.NodeID) })
 		default:
 			go daemon.runNotification(request.ID, daemon.entrySlots, func() error {
-				return daemon.notifier.InvalidateEntry(request.NodeID, request.text, request.Kind == kindExpireEntry)
+				return daemon.supervisor.notifier.InvalidateEntry(request.NodeID, request.text, request.Kind == kindExpireEntry)
 			})
 		}
 	})

@@ -109,7 +109,7 @@ func (supervisor *supervisor) restartDaemons(ctx context.Context) error {
 
 // runDaemon returns when the daemon has exited.
 func (supervisor *supervisor) runDaemon(ctx context.Context, unmounted <-chan struct{}) error {
-	daemon, err := startDaemon(supervisor.options.DaemonArguments, supervisor.mount, supervisor.table, supervisor.notifier)
+	daemon, err := supervisor.startDaemon()
 	if err != nil {
 		return err
 	}

@@ -31,6 +31,8 @@ type HandleTable struct {
 	// Deadlines are readings of CLOCK_MONOTONIC, which was at least originReading at originTime.
 	originTime    time.Time
 	originReading time.Duration
+	// requestScan is called for a deadline that the watchdog would miss.
+	requestScan func()
 }
 
 type tableLayout struct {
@@ -41,9 +43,11 @@ type tableLayout struct {
 	capabilities atomic.Uint64
 	// rootInode is the inode of the mount's root, or 0 until the first daemon has resolved it.
 	rootInode atomic.Uint64
-	slots     [MaxHandleCount]Slot
-	nodes     nodeLayout
-	requests  requestLayout
+	// nextScan is when the watchdog reads the deadlines next, at the latest. It is 0 once the daemon has asked for a scan.
+	nextScan atomic.Int64
+	slots    [MaxHandleCount]Slot
+	nodes    nodeLayout
+	requests requestLayout
 }
 
 // Slot describes one open file.
@@ -83,7 +87,7 @@ func mapHandleTable(file *os.File) (*HandleTable, error) {
 	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC, &reading); err != nil {
 		return nil, errors.Join(fmt.Errorf("read the monotonic clock: %w", err), file.Close())
 	}
-	table := &HandleTable{file: file, originTime: time.Now(), originReading: time.Duration(reading.Nano())}
+	table := &HandleTable{file: file, originTime: time.Now(), originReading: time.Duration(reading.Nano()), requestScan: func() {}}
 	var err error
 	table.memory, err = unix.Mmap(int(file.Fd()), 0, int(unsafe.Sizeof(tableLayout{})), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
@@ -131,9 +135,15 @@ func (table *HandleTable) GetRootInode() uint64 { return table.layout.rootInode.
 // SetRootInode records the inode of the mount's root.
 func (table *HandleTable) SetRootInode(inode uint64) { table.layout.rootInode.Store(inode) }
 
-// SetPageDeadline has the supervisor drop the pages of the slot's node from deadline on.
+// SetPageDeadline has the supervisor drop the pages of the slot's node from deadline on. Calls must not be concurrent.
 func (table *HandleTable) SetPageDeadline(slot *Slot, deadline time.Time) {
-	slot.pageDeadline.Store(table.getReading(deadline))
+	reading := table.getReading(deadline)
+	if slot.pageDeadline.Swap(reading) == reading {
+		return
+	}
+	if nextScan := table.layout.nextScan.Load(); reading < nextScan && table.layout.nextScan.CompareAndSwap(nextScan, 0) {
+		table.requestScan()
+	}
 }
 
 // ClearPageDeadline records that the kernel has no pages of the slot's node.

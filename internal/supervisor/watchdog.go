@@ -12,7 +12,7 @@ import (
 
 const (
 	// scanInterval is the longest time between two scans of the handle table.
-	scanInterval = 200 * time.Millisecond
+	scanInterval = time.Second
 	// blockedDropTimeout is the time after which a drop is assumed to wait for a locked page.
 	blockedDropTimeout = 2 * time.Millisecond
 	// maxBlockedDrops is the number of the watchdog's threads in the kernel from which it splits no more ranges.
@@ -70,8 +70,11 @@ func startWatchdog(table *HandleTable, maxDropCount int32, dropPages func(nodeID
 func (watchdog *watchdog) expirePages() {
 	watchdog.table.forgetReads()
 	watchdog.table.expireDeadlines()
-	wait.Notify(watchdog.wakeup)
+	watchdog.wake()
 }
+
+// wake starts a scan now.
+func (watchdog *watchdog) wake() { wait.Notify(watchdog.wakeup) }
 
 // stop returns when the pages that are due have been dropped or are locked, and the table is no longer used.
 // Blocked drops end with the connection.
@@ -96,6 +99,8 @@ func (watchdog *watchdog) runScans() {
 func (watchdog *watchdog) scanTable() time.Duration {
 	now := watchdog.table.getReading(time.Now())
 	delay := scanInterval
+	// This precedes the scan, so the daemon reports every earlier deadline that the scan misses.
+	watchdog.table.layout.nextScan.Store(now + int64(delay))
 	slots := watchdog.table.GetSlots()
 	for index := range slots {
 		nodeID, deadline := slots[index].NodeID.Load(), slots[index].pageDeadline.Load()
@@ -107,7 +112,7 @@ func (watchdog *watchdog) scanTable() time.Duration {
 			watchdog.dropFile(pageExpiry{nodeID, deadline})
 		}
 	}
-	return delay
+	return delay - time.Duration(watchdog.table.getReading(time.Now())-now)
 }
 
 // dropFile returns when the pages are dropped or the drop has blocked.

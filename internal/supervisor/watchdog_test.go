@@ -55,6 +55,7 @@ func startTestWatchdog(t *testing.T, isLocked map[int64]bool, deadline time.Time
 	table.SetPageDeadline(slot, deadline)
 	cache := &fakePageCache{isLocked: isLocked, unlocked: make(chan struct{})}
 	instance := startWatchdog(table, testDropLimit, cache.dropPages)
+	table.requestScan = instance.wake
 	t.Cleanup(func() {
 		instance.stop()
 		close(cache.unlocked)
@@ -141,5 +142,16 @@ func TestWatchdogDropsPagesThatWereFilledBehindBlockedDrop(t *testing.T) {
 		instance.table.SetPageDeadline(slot, time.Now().Add(time.Second))
 		time.Sleep(time.Second + 50*time.Millisecond)
 		assert.Equal(t, []int64{0}, cache.getPages())
+	})
+}
+
+func TestWatchdogMeetsDeadlineBeforeItsNextScan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		instance, cache, slot := startTestWatchdog(t, map[int64]bool{0: false}, time.Now().Add(time.Hour))
+		synctest.Wait()
+		instance.table.SetPageDeadline(slot, time.Now().Add(time.Millisecond))
+		time.Sleep(time.Millisecond)
+		synctest.Wait()
+		assert.Empty(t, cache.getPages())
 	})
 }

@@ -1,0 +1,82 @@
+package mount
+
+import (
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxProcessorCount bounds GOMAXPROCS of a busy daemon.
+	maxProcessorCount = 8
+	// loadWindow is the shortest time over which the load is measured.
+	loadWindow = 50 * time.Millisecond
+	// A daemon gets more processors above highLoad, in cores, and returns to one after lowLoadTime below lowLoad.
+	highLoad    = 0.8
+	lowLoad     = 0.5
+	lowLoadTime = time.Second
+)
+
+// processorScaler runs the daemon on one processor until that is nearly saturated. With several,
+// every handover between goroutines wakes a thread, which costs more than most requests do.
+type processorScaler struct {
+	// getCPUTime and setProcessorCount refer to this process.
+	getCPUTime        func() time.Duration
+	setProcessorCount func(int) int
+	maxCount          int
+	// windowStart is nil if the user has set GOMAXPROCS.
+	windowStart atomic.Pointer[time.Time]
+
+	mutex    sync.Mutex
+	cpuTime  time.Duration
+	isScaled bool
+	// busyTime is the end of the last window above lowLoad.
+	busyTime time.Time
+}
+
+func newProcessorScaler() *processorScaler {
+	scaler := &processorScaler{getCPUTime: getProcessCPUTime, setProcessorCount: runtime.GOMAXPROCS, maxCount: min(runtime.NumCPU(), maxProcessorCount)}
+	if os.Getenv("GOMAXPROCS") == "" {
+		scaler.start(time.Now())
+	}
+	return scaler
+}
+
+func getProcessCPUTime() time.Duration {
+	var reading unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &reading) // Fails only for an unknown clock.
+	return time.Duration(reading.Nano())
+}
+
+func (scaler *processorScaler) start(now time.Time) {
+	scaler.setProcessorCount(1)
+	scaler.cpuTime = scaler.getCPUTime()
+	scaler.windowStart.Store(&now)
+}
+
+// adjust is called for each request and each round of maintenance.
+func (scaler *processorScaler) adjust(now time.Time) {
+	start := scaler.windowStart.Load()
+	if start == nil || now.Sub(*start) < loadWindow || !scaler.windowStart.CompareAndSwap(start, new(now)) {
+		return
+	}
+	scaler.mutex.Lock()
+	defer scaler.mutex.Unlock()
+	cpuTime := scaler.getCPUTime()
+	load := float64(cpuTime-scaler.cpuTime) / float64(now.Sub(*start))
+	scaler.cpuTime = cpuTime
+	if load > lowLoad {
+		scaler.busyTime = now
+	}
+	if !scaler.isScaled && load > highLoad {
+		scaler.isScaled = true
+		scaler.setProcessorCount(scaler.maxCount)
+	} else if scaler.isScaled && now.Sub(scaler.busyTime) > lowLoadTime {
+		scaler.isScaled = false
+		scaler.setProcessorCount(1)
+	}
+}
