@@ -47,19 +47,20 @@ func testProbedName(t *testing.T, cluster *testCluster) {
 // testMovedEntry renames cached names onto one that is too busy for a lease. The kernel moves their timeouts along.
 func testMovedEntry(t *testing.T, cluster *testCluster) {
 	const roundCount = 6
-	require.NoError(t, errors.Join(os.Mkdir(cluster.east+"/quiet", 0o755), os.Mkdir(cluster.east+"/busy", 0o755)))
+	require.NoError(t, os.Mkdir(cluster.east+"/busy", 0o755))
+	// Each source has its own directory, because a mount caches no names in one that it has just changed.
 	for round := range roundCount {
-		writeFile(t, fmt.Sprint(cluster.west, "/quiet/", round), []byte("old"))
+		require.NoError(t, os.Mkdir(fmt.Sprint(cluster.east, "/", round), 0o755))
+		writeFile(t, fmt.Sprint(cluster.east, "/", round, "/source"), []byte("old"))
 	}
-	waitUntilCached(t, cluster, fmt.Sprint(cluster.west, "/quiet/", roundCount-1))
 	// Other mutations keep the directory locked, which blocks entry notifications.
 	for thread := range 2 {
 		path := fmt.Sprint(cluster.west, "/busy/", thread)
 		defer repeatInBackground(t, func(int) error { return errors.Join(unix.Mkdir(path, 0o755), unix.Rmdir(path)) })()
 	}
 	for round := range roundCount {
-		source := fmt.Sprint(cluster.west, "/quiet/", round)
-		getStatus(t, source)
+		source := fmt.Sprint(cluster.west, "/", round, "/source")
+		waitUntilCached(t, cluster, source)
 		require.NoError(t, unix.Rename(source, cluster.west+"/busy/target"))
 		writeFile(t, cluster.east+"/busy/other", []byte("new"))
 		require.NoError(t, unix.Rename(cluster.east+"/busy/other", cluster.east+"/busy/target"))
