@@ -84,7 +84,7 @@ func FuzzFrameRoundTrip(f *testing.F) {
 	f.Add(make([]byte, 256))
 	f.Add(slices.Repeat([]byte{7, 200, 31}, 200))
 	f.Fuzz(rapid.MakeFuzz(func(t *rapid.T) {
-		sent := &chunkpb.UploadHeader{PlacementVersion: rapid.Uint64().Draw(t, "version")}
+		sent := &chunkpb.TransferHeader{PlacementVersion: rapid.Uint64().Draw(t, "version")}
 		payload := rapid.SliceOf(rapid.Byte()).Draw(t, "payload")
 		encoded, err := frameCodec{}.Marshal(&Frame{Message: sent, Payload: mem.BufferSlice{mem.SliceBuffer(payload)}})
 		require.NoError(t, err)
@@ -92,7 +92,7 @@ func FuzzFrameRoundTrip(f *testing.F) {
 		for piece := range slices.Chunk(encoded.Materialize(), rapid.IntRange(1, 16).Draw(t, "pieceSize")) {
 			pieces = append(pieces, mem.SliceBuffer(piece))
 		}
-		received := &chunkpb.UploadHeader{}
+		received := &chunkpb.TransferHeader{}
 		frame := Frame{Message: received}
 		require.NoError(t, frameCodec{}.Unmarshal(pieces, &frame))
 		require.Equal(t, sent.PlacementVersion, received.PlacementVersion)
@@ -105,7 +105,7 @@ func FuzzFrameDecoding(f *testing.F) {
 		f.Add([]byte(seed))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		frame := Frame{Message: &chunkpb.UploadHeader{}}
+		frame := Frame{Message: &chunkpb.TransferHeader{}}
 		if (frameCodec{}).Unmarshal(mem.BufferSlice{mem.SliceBuffer(data)}, &frame) == nil {
 			headSize := framePrefixSize + int(data[0]) + int(data[1])<<8
 			require.Equal(t, string(data[headSize:]), string(frame.Payload.Materialize()))

@@ -60,7 +60,7 @@ func (client *Client) fetchHealth(ctx context.Context, node volume.NodeID) error
 }
 
 // checkDigest refreshes the view if the node that sent results has another.
-func (client *Client) checkDigest(results *chunkpb.UploadResults) {
+func (client *Client) checkDigest(results *chunkpb.TransferResults) {
 	client.mu.Lock()
 	defer client.mu.Unlock()
 	if results.HealthDigest != client.mu.health.digest {

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"google.golang.org/grpc/mem"
-
 	"github.com/kivane/kivo/internal/chunklink"
 	"github.com/kivane/kivo/internal/clustermap"
 	"github.com/kivane/kivo/internal/pb/chunkpb"
@@ -19,19 +17,23 @@ const (
 	// probeInterval is how long calls may go unanswered before their node is probed.
 	probeInterval = 300 * time.Millisecond
 	probeTimeout  = 1500 * time.Millisecond
-	// streamIdleTimeout is how long an unused upload stream stays open.
+	// streamIdleTimeout is how long an unused stream stays open.
 	streamIdleTimeout = 5 * time.Minute
 )
+
+// connections end when their node is declared down, and are replaced when it is up again.
+type connections struct {
+	ctx            context.Context
+	cancel         context.CancelFunc
+	uploads, reads *chunklink.Link
+}
 
 // link detects the failure of one node. A slow call proves nothing, because the
 // node may be waiting for a disk or a peer, so the node is probed on another
 // connection. One failed probe cancels all calls to the node, and later calls
 // skip it until a probe succeeds. An idle link sends nothing.
 type link struct {
-	// ctx ends when the node is declared down. It and uploads are replaced when the node is up again.
-	ctx       context.Context
-	cancel    context.CancelFunc
-	uploads   *chunklink.Link
+	connections
 	callCount int
 	// isSuspect means that a call has failed since the last probe.
 	isSuspect   bool
@@ -45,58 +47,44 @@ func (client *Client) isDownLocked(node volume.NodeID) bool {
 	return link != nil && link.ctx.Err() != nil
 }
 
+// useLink runs use unless node is down, and has the node monitored meanwhile.
+func (client *Client) useLink(node volume.NodeID, use func(connections) error) error {
+	link, connections := client.beginCall(node)
+	if connections.ctx.Err() != nil {
+		client.endCall(link, nil)
+		return fmt.Errorf("%w: node %d does not answer", ErrUnavailable, node)
+	}
+	err := use(connections)
+	client.endCall(link, err)
+	if err != nil {
+		return fmt.Errorf("node %d: %w", node, err)
+	}
+	return nil
+}
+
 // callNode runs call with a context that also ends when node is declared down.
 func (client *Client) callNode(ctx context.Context, node volume.NodeID, call func(context.Context) error) error {
-	link, linkCtx, _ := client.beginCall(node)
-	if linkCtx.Err() != nil {
-		client.endCall(link, nil)
-		return makeDownError(node)
-	}
-	callCtx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(linkCtx, cancel)()
-	err := call(callCtx)
-	client.endCall(link, err)
-	if err != nil {
-		return fmt.Errorf("node %d: %w", node, err)
-	}
-	return nil
-}
-
-// sendChunk makes one attempt to upload a chunk through node.
-func (client *Client) sendChunk(ctx context.Context, node volume.NodeID, header *chunkpb.UploadHeader, data []byte) (err error) {
-	link, linkCtx, uploads := client.beginCall(node)
-	if linkCtx.Err() != nil {
-		client.endCall(link, nil)
-		return makeDownError(node)
-	}
-	result := make(chan error, 1)
-	uploads.Send(&chunklink.Request{Header: header, Data: mem.SliceBuffer(data), Abandoned: ctx.Done(), Done: func(err error) { result <- err }})
-	select {
-	case err = <-result:
-	case <-ctx.Done():
-		err = fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
-	}
-	client.endCall(link, err)
-	if err != nil {
-		return fmt.Errorf("node %d: %w", node, err)
-	}
-	return nil
-}
-
-func makeDownError(node volume.NodeID) error {
-	return fmt.Errorf("%w: node %d does not answer", ErrUnavailable, node)
+	return client.useLink(node, func(connections connections) error {
+		callCtx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(connections.ctx, cancel)()
+		return call(callCtx)
+	})
 }
 
 func (client *Client) openLinkLocked(node volume.NodeID, link *link) {
 	link.ctx, link.cancel = context.WithCancel(client.ctx)
-	link.uploads = chunklink.New(link.ctx, chunklink.Config{
-		Node: node, Pool: client.config.Pool, Method: chunkpb.Chunks_Upload_FullMethodName, IdleTimeout: streamIdleTimeout, OnResults: client.checkDigest,
-	})
-	client.startWorkerLocked(link.uploads.Wait)
+	open := func(method string, onResults func(*chunkpb.TransferResults)) *chunklink.Link {
+		opened := chunklink.New(link.ctx, chunklink.Config{
+			Node: node, Pool: client.config.Pool, Method: method, IdleTimeout: streamIdleTimeout, OnResults: onResults,
+		})
+		client.startWorkerLocked(opened.Wait)
+		return opened
+	}
+	link.uploads, link.reads = open(chunkpb.Chunks_Upload_FullMethodName, client.checkDigest), open(chunkpb.Chunks_Read_FullMethodName, nil)
 }
 
-func (client *Client) beginCall(node volume.NodeID) (*link, context.Context, *chunklink.Link) {
+func (client *Client) beginCall(node volume.NodeID) (*link, connections) {
 	client.mu.Lock()
 	defer client.mu.Unlock()
 	nodeLink := client.mu.links[node]
@@ -110,7 +98,7 @@ func (client *Client) beginCall(node volume.NodeID) (*link, context.Context, *ch
 		nodeLink.lastReply = time.Now()
 		nodeLink.isMonitored = client.startWorkerLocked(func() { client.monitorLink(node, nodeLink) })
 	}
-	return nodeLink, nodeLink.ctx, nodeLink.uploads
+	return nodeLink, nodeLink.connections
 }
 
 func (client *Client) endCall(link *link, err error) {

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/chunklink"
 	"github.com/kivane/kivo/internal/pb/chunkpb"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/transport"
@@ -48,11 +50,15 @@ func (client *Client) readFromAnyNode(ctx context.Context, reference chunk.Refer
 	}
 	var failures []error
 	for index, node := range client.orderNodes(placement) {
-		err := client.callNode(ctx, node, func(ctx context.Context) error {
-			content, err := chunk.ReadSpan(ctx, client.config.Pool.Get(node, chunk.GetSizeClass(span.Size()).GetTrafficClass()), reference, span, placement.Version())
-			if err == nil {
-				defer content.Free()
-				data, err = reference.Verify(span, content.Materialize())
+		var content []byte
+		request := chunklink.NewReadRequest(reference, span, placement.Version(), func(reply io.Reader) error {
+			content = make([]byte, chunk.TableSize(reference.Size)+span.Size())
+			_, err := io.ReadFull(reply, content)
+			return err
+		})
+		err := client.useLink(node, func(connections connections) (err error) {
+			if err = connections.reads.Call(ctx, request); err == nil {
+				data, err = reference.Verify(span, content)
 			}
 			return err
 		})

@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/grpc/mem"
+
 	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/chunklink"
 	"github.com/kivane/kivo/internal/pb/chunkpb"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
@@ -92,7 +95,7 @@ func (client *Client) storeChunk(ctx context.Context, token *metapb.SessionToken
 	if len(data) == 0 || len(data) > volume.MaxChunkSize {
 		return fmt.Errorf("%w: data has %d bytes, expected 1 to %d", ErrInvalid, len(data), volume.MaxChunkSize)
 	}
-	header := &chunkpb.UploadHeader{Reference: reference.ToMessage(), Token: token}
+	header := &chunkpb.TransferHeader{Reference: reference.ToMessage(), Token: token}
 	start := time.Now()
 	err := client.retry(ctx, chunk.UploadTimeout, func(ctx context.Context) error {
 		return client.filterNoSpace(client.sendToAnyNode(ctx, reference.Group, header, data), start)
@@ -107,14 +110,16 @@ func (client *Client) storeChunk(ctx context.Context, token *metapb.SessionToken
 	return nil
 }
 
-func (client *Client) sendToAnyNode(ctx context.Context, group chunk.GroupID, header *chunkpb.UploadHeader, data []byte) error {
+func (client *Client) sendToAnyNode(ctx context.Context, group chunk.GroupID, header *chunkpb.TransferHeader, data []byte) error {
 	placement, err := chunk.GetPlacement(client.config.ClusterMap(), group)
 	if err != nil {
 		return err
 	}
 	var failures []error
 	for _, node := range client.orderNodes(placement) {
-		err := client.sendChunk(ctx, node, header, data)
+		err := client.useLink(node, func(connections connections) error {
+			return connections.uploads.Call(ctx, &chunklink.Request{Header: header, Data: mem.SliceBuffer(data)})
+		})
 		if !errors.Is(err, ErrUnavailable) || ctx.Err() != nil {
 			return err
 		}

@@ -1,12 +1,13 @@
-// Package chunklink sends chunks to a node over long-lived streams, and returns the node's answer for each.
+// Package chunklink sends chunks to a node, and reads chunks from it, over long-lived streams.
 //
-// A stream carries batches of whole chunks one way and batches of results the other, so
+// A stream carries batches of requests one way and batches of results the other, so
 // under load a chunk costs a fraction of a message. Each size class has its own streams and window.
 package chunklink
 
 import (
 	"context"
 	"fmt"
+	"io"
 	"sync"
 	"time"
 
@@ -27,7 +28,7 @@ var maxStreamCounts = [chunk.SizeClassCount]int{1, 4, 8}
 type Config struct {
 	Node volume.NodeID
 	Pool chunk.Connections
-	// Method is the full name of Chunks.Upload or Replication.Put.
+	// Method is the full name of Chunks.Upload, Chunks.Read or Replication.Put.
 	Method string
 	// QueueTimeout, unless 0, fails a chunk that has waited this long for the window.
 	QueueTimeout time.Duration
@@ -36,14 +37,17 @@ type Config struct {
 	// NeedsWarmup makes a new stream open its congestion window with padding.
 	NeedsWarmup bool
 	// OnResults, unless nil, sees each message of results.
-	OnResults func(*chunkpb.UploadResults)
+	OnResults func(*chunkpb.TransferResults)
 }
 
-// Request is one attempt to send a chunk.
+// Request is one attempt to send or read a chunk.
 type Request struct {
-	Header *chunkpb.UploadHeader
-	// The link frees Data.
+	Header *chunkpb.TransferHeader
+	// Data is what an upload sends, and the link frees it.
 	Data mem.Buffer
+	// A read has no Data. Its result has ReplySize bytes, which are passed to ReadReply before Done gets its error.
+	ReplySize int
+	ReadReply func(io.Reader) error
 	// Abandoned, once closed, keeps a chunk that still waits for the window from being sent.
 	Abandoned <-chan struct{}
 	// Done is called once, with nil if the node acknowledged the chunk. It must not block.
@@ -51,6 +55,21 @@ type Request struct {
 
 	size                int
 	queueTime, sendTime time.Time
+}
+
+// NewReadRequest returns the request for the unverified table of a chunk, followed by the bytes of span.
+func NewReadRequest(reference chunk.Reference, span chunk.Span, placementVersion uint64, readReply func(io.Reader) error) *Request {
+	header := &chunkpb.TransferHeader{
+		Reference: reference.ToMessage(), Offset: uint32(span.Start), Length: uint32(span.Size()), PlacementVersion: placementVersion,
+	}
+	return &Request{Header: header, ReplySize: chunk.TableSize(reference.Size) + span.Size(), ReadReply: readReply}
+}
+
+func (request *Request) fail(err error) {
+	if request.Data != nil {
+		request.Data.Free()
+	}
+	request.Done(err)
 }
 
 func (request *Request) isAbandoned() bool {
@@ -108,7 +127,10 @@ func (link *Link) makeClosedError() error {
 
 // Send queues request without blocking. The caller bounds the backlog.
 func (link *Link) Send(request *Request) {
-	request.size, request.queueTime = request.Data.Len(), time.Now()
+	request.size, request.queueTime = int(request.Header.Length), time.Now()
+	if request.Data != nil {
+		request.size = request.Data.Len()
+	}
 	channel := &link.channels[chunk.GetSizeClass(request.size)]
 	channel.mu.Lock()
 	channel.queue = append(channel.queue, request)
@@ -116,6 +138,19 @@ func (link *Link) Send(request *Request) {
 	dropped := channel.dispatchLocked(request.queueTime)
 	channel.mu.Unlock()
 	link.failDropped(dropped)
+}
+
+// Call sends request, whose Done and Abandoned it sets, and waits for the result. If ctx ends first, ReadReply may still be called.
+func (link *Link) Call(ctx context.Context, request *Request) error {
+	result := make(chan error, 1)
+	request.Abandoned, request.Done = ctx.Done(), func(err error) { result <- err }
+	link.Send(request)
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return fmt.Errorf("%w: %w", chunk.ErrUnavailable, ctx.Err())
+	}
 }
 
 // Prepare opens a stream for each size class that has none, so that no chunk waits for handshakes or slow start.
@@ -205,22 +240,21 @@ func (channel *channel) failQueue(err error) {
 		channel.backlogSize -= chunk.GetMemoryWeight(request.size)
 	}
 	channel.mu.Unlock()
-	failUnsent(queue, err)
+	failRequests(queue, err)
 }
 
 func (link *Link) failDropped(requests []*Request) {
 	switch {
 	case len(requests) == 0:
 	case link.ctx.Err() != nil:
-		failUnsent(requests, link.makeClosedError())
+		failRequests(requests, link.makeClosedError())
 	default:
-		failUnsent(requests, fmt.Errorf("%w: the chunk waited too long to be sent to node %d", chunk.ErrUnavailable, link.config.Node))
+		failRequests(requests, fmt.Errorf("%w: the chunk waited too long to be sent to node %d", chunk.ErrUnavailable, link.config.Node))
 	}
 }
 
-func failUnsent(requests []*Request, err error) {
+func failRequests(requests []*Request, err error) {
 	for _, request := range requests {
-		request.Data.Free()
-		request.Done(err)
+		request.fail(err)
 	}
 }

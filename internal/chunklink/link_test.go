@@ -27,9 +27,10 @@ import (
 // testNode serves streams that deliver byteRate bytes per second, from a buffer without a limit.
 type testNode struct {
 	grpc.ClientConnInterface
-	byteRate int // 0 is unlimited.
-	handle   func(*Incoming, io.Reader)
-	workers  sync.WaitGroup
+	byteRate    int // 0 is unlimited.
+	handle      func(*Incoming, io.Reader)
+	servesReads bool
+	workers     sync.WaitGroup
 
 	mu           sync.Mutex
 	streamCount  int
@@ -67,6 +68,7 @@ func (node *testNode) NewStream(ctx context.Context, _ *grpc.StreamDesc, _ strin
 	batches, results := make(chan testMessage, 1<<12), make(chan testMessage, 1<<12)
 	node.workers.Go(func() {
 		_ = Serve(ctx, testServerStream{end: &testStream{ctx: ctx, node: node, incoming: batches, outgoing: results}}, &node.workers, Handler{
+			HasData:         !node.servesReads,
 			Handle:          func(_ context.Context, incoming *Incoming, data io.Reader) { node.handle(incoming, data) },
 			GetHealthDigest: func() uint64 { return 0 },
 		})
@@ -120,7 +122,7 @@ func runWithLink(t *testing.T, node *testNode, test func(t *testing.T, link *Lin
 // sendChunk returns the channel that receives the result.
 func sendChunk(link *Link, counter int, data []byte) <-chan error {
 	result := make(chan error, 1)
-	header := &chunkpb.UploadHeader{Reference: &metapb.ChunkReference{Counter: uint64(counter), Size: uint32(len(data))}}
+	header := &chunkpb.TransferHeader{Reference: &metapb.ChunkReference{Counter: uint64(counter), Size: uint32(len(data))}}
 	link.Send(&Request{Header: header, Data: mem.SliceBuffer(data), Done: func(err error) { result <- err }})
 	return result
 }
@@ -160,6 +162,35 @@ func TestResultsInAnyOrderReachTheirRequests(t *testing.T) {
 			}
 		}
 		require.Equal(t, 1, node.streamCount)
+	})
+}
+
+func TestEachReadGetsItsOwnPartOfABatch(t *testing.T) {
+	node := &testNode{servesReads: true, handle: func(incoming *Incoming, _ io.Reader) {
+		switch content := fmt.Appendf(nil, "table:  %04d", incoming.Reference.Counter); incoming.Reference.Counter % 4 {
+		case 0:
+			incoming.Answer(chunk.ErrNotFound)
+		case 1:
+			incoming.AnswerRead(mem.SliceBuffer(content[1:]))
+		default:
+			incoming.AnswerRead(mem.SliceBuffer(content))
+		}
+	}}
+	runWithLink(t, node, func(t *testing.T, link *Link, _ func()) {
+		var reads sync.WaitGroup
+		for counter := range uint64(2000) {
+			reads.Go(func() {
+				reference, content := chunk.Reference{ID: chunk.ID{Counter: counter}, Size: 4}, make([]byte, 12)
+				err := link.Call(t.Context(), NewReadRequest(reference, reference.FullSpan(), 1, func(reply io.Reader) error {
+					_, err := io.ReadFull(reply, content)
+					return err
+				}))
+				if assert.ErrorIs(t, err, []error{chunk.ErrNotFound, chunk.ErrCorrupt, nil, nil}[counter%4]) && err == nil {
+					assert.Equal(t, fmt.Sprintf("table:  %04d", counter), string(content))
+				}
+			})
+		}
+		reads.Wait()
 	})
 }
 
@@ -246,12 +277,12 @@ func FuzzBatchDecoding(f *testing.F) {
 	f.Add([]byte("\x0a\x04\x0a\x02\x20\x03"), []byte("abc"))
 	f.Add([]byte("\x0a\x04\x0a\x02\x20\x03\x0a\x00"), []byte("ab"))
 	f.Fuzz(func(t *testing.T, message, payload []byte) {
-		var batch chunkpb.UploadBatch
+		var batch chunkpb.TransferBatch
 		if batch.UnmarshalVT(message) != nil {
 			return
 		}
-		results := transport.NewSender(transport.SenderLimits{}, func(*chunkpb.UploadResult) int { return 0 })
-		receiver := &receiver{results: results, cancel: func(error) {}}
+		results := transport.NewSender(transport.SenderLimits{}, result.getWeight)
+		receiver := &receiver{handler: Handler{HasData: true}, results: results, cancel: func(error) {}}
 		receiver.handler.Handle = func(_ context.Context, incoming *Incoming, data io.Reader) {
 			offset := 0
 			for _, header := range batch.Headers[:incoming.sequence] {

@@ -17,16 +17,26 @@ import (
 )
 
 const (
-	// resultSize bounds an encoded result without its message, and maxMessageSize the message, in bytes.
-	resultSize     = 32
+	// maxMessageSize bounds the error message of a result, in bytes.
 	maxMessageSize = 1 << 10
-	// A stream ends if its sender leaves more than resultQueueSize bytes of results unread.
-	resultQueueSize = 8 << 20
+	// A stream ends if its sender leaves results unread whose weight exceeds what any window allows.
+	resultQueueSize = 2 * maxWindowSize
 )
 
-// Incoming is a received chunk.
+type result struct {
+	message *chunkpb.TransferResult
+	payload mem.Buffer // May be nil.
+}
+
+// getWeight scales the message so that a batch of maxBatchSize has a head well within the codec's limit.
+func (result result) getWeight() int {
+	const fieldSize, scale = 32, 2 * maxBatchSize / chunk.MaxFrameHeadSize
+	return scale*(fieldSize+len(result.message.Message)) + int(result.message.PayloadSize)
+}
+
+// Incoming is a received request.
 type Incoming struct {
-	Header    *chunkpb.UploadHeader
+	Header    *chunkpb.TransferHeader
 	Reference chunk.Reference
 
 	receiver     *receiver
@@ -39,31 +49,44 @@ func (incoming *Incoming) BeginService() { incoming.serviceStart = time.Now() }
 
 // Answer sends the result without blocking. A nil err acknowledges the chunk.
 func (incoming *Incoming) Answer(err error) {
-	result := &chunkpb.UploadResult{Sequence: incoming.sequence}
-	if !incoming.serviceStart.IsZero() {
-		result.ServiceMicroseconds = uint64(time.Since(incoming.serviceStart).Microseconds())
-	}
+	message := &chunkpb.TransferResult{}
 	if err != nil {
-		message := err.Error()
-		result.Code, result.Message = chunk.EncodeError(err), strings.ToValidUTF8(message[:min(len(message), maxMessageSize)], "?")
+		text := err.Error()
+		message.Code, message.Message = chunk.EncodeError(err), strings.ToValidUTF8(text[:min(len(text), maxMessageSize)], "?")
+	}
+	incoming.sendResult(result{message: message})
+}
+
+// AnswerRead is Answer for a successful read. It frees content.
+func (incoming *Incoming) AnswerRead(content mem.Buffer) {
+	incoming.sendResult(result{message: &chunkpb.TransferResult{PayloadSize: uint32(content.Len())}, payload: content})
+}
+
+// sendResult leaves the payloads of a failed stream to the garbage collector.
+func (incoming *Incoming) sendResult(result result) {
+	result.message.Sequence = incoming.sequence
+	if !incoming.serviceStart.IsZero() {
+		result.message.ServiceMicroseconds = uint64(time.Since(incoming.serviceStart).Microseconds())
 	}
 	if err := incoming.receiver.results.TrySend(result); err != nil {
 		incoming.receiver.cancel(err)
 	}
 }
 
-// Handler serves the chunks of one stream.
+// Handler serves the requests of one stream.
 type Handler struct {
-	// Handle is called for one chunk at a time, and holds up the stream while it blocks. It
-	// reads at most Reference.Size bytes from data, and has Answer called once, then or later.
+	// HasData means that the requests are uploads.
+	HasData bool
+	// Handle is called for one request at a time, and holds up the stream while it blocks. For an upload it
+	// reads at most Reference.Size bytes from data. It has the request answered once, then or later.
 	Handle func(ctx context.Context, incoming *Incoming, data io.Reader)
-	// GetHealthDigest returns the value for chunkpb.UploadResults.
+	// GetHealthDigest returns the value for chunkpb.TransferResults.
 	GetHealthDigest func() uint64
 }
 
 type receiver struct {
 	handler      Handler
-	results      *transport.Sender[*chunkpb.UploadResult]
+	results      *transport.Sender[result]
 	cancel       context.CancelCauseFunc
 	nextSequence uint64
 }
@@ -74,22 +97,31 @@ func Serve(ctx context.Context, call grpc.ServerStream, workers *sync.WaitGroup,
 	callCtx, cancel := context.WithCancelCause(call.Context())
 	defer cancel(nil)
 	defer context.AfterFunc(ctx, func() { cancel(context.Cause(ctx)) })()
-	limits := transport.SenderLimits{QueueSize: resultQueueSize, BatchSize: chunk.MaxFrameHeadSize / 2}
-	getSize := func(result *chunkpb.UploadResult) int { return resultSize + len(result.Message) }
-	receiver := &receiver{handler: handler, results: transport.NewSender(limits, getSize), cancel: cancel}
+	limits := transport.SenderLimits{QueueSize: resultQueueSize, BatchSize: maxBatchSize}
+	receiver := &receiver{handler: handler, results: transport.NewSender(limits, result.getWeight), cancel: cancel}
 	workers.Go(func() { cancel(receiver.receiveBatches(callCtx, call)) })
 	workers.Go(func() {
-		cancel(receiver.results.Run(callCtx, func(results []*chunkpb.UploadResult) error {
-			return call.SendMsg(&chunk.Frame{Message: &chunkpb.UploadResults{Results: results, HealthDigest: handler.GetHealthDigest()}})
-		}))
+		cancel(receiver.results.Run(callCtx, func(results []result) error { return sendResults(call, results, handler.GetHealthDigest()) }))
 	})
 	<-callCtx.Done()
 	return context.Cause(callCtx)
 }
 
+func sendResults(call grpc.ServerStream, results []result, healthDigest uint64) error {
+	message := &chunkpb.TransferResults{Results: make([]*chunkpb.TransferResult, len(results)), HealthDigest: healthDigest}
+	var payload mem.BufferSlice
+	for index, result := range results {
+		if message.Results[index] = result.message; result.payload != nil {
+			payload = append(payload, result.payload)
+		}
+	}
+	defer payload.Free()
+	return call.SendMsg(&chunk.Frame{Message: message, Payload: payload})
+}
+
 func (receiver *receiver) receiveBatches(ctx context.Context, call grpc.ServerStream) (err error) {
 	for err == nil && ctx.Err() == nil {
-		var batch chunkpb.UploadBatch
+		var batch chunkpb.TransferBatch
 		frame := chunk.Frame{Message: &batch}
 		if err = call.RecvMsg(&frame); err == nil {
 			err = receiver.handleBatch(ctx, &batch, frame.Payload)
@@ -99,7 +131,7 @@ func (receiver *receiver) receiveBatches(ctx context.Context, call grpc.ServerSt
 	return err
 }
 
-func (receiver *receiver) handleBatch(ctx context.Context, batch *chunkpb.UploadBatch, payload mem.BufferSlice) error {
+func (receiver *receiver) handleBatch(ctx context.Context, batch *chunkpb.TransferBatch, payload mem.BufferSlice) error {
 	data := payload.Reader()
 	defer data.Close()
 	for _, header := range batch.Headers {
@@ -110,7 +142,9 @@ func (receiver *receiver) handleBatch(ctx context.Context, batch *chunkpb.Upload
 			if incoming.Reference, err = chunk.ParseReference(header.Reference); err != nil {
 				return err
 			}
-			size = incoming.Reference.Size
+			if receiver.handler.HasData {
+				size = incoming.Reference.Size
+			}
 		}
 		sizeAfter := data.Remaining() - size
 		switch {
@@ -121,9 +155,7 @@ func (receiver *receiver) handleBatch(ctx context.Context, batch *chunkpb.Upload
 		default:
 			receiver.handler.Handle(ctx, incoming, data)
 		}
-		if _, err := data.Discard(data.Remaining() - sizeAfter); err != nil {
-			return err
-		}
+		skipTo(data, sizeAfter)
 	}
 	return nil
 }

@@ -92,7 +92,7 @@ func (stream *stream) warmUp(ctx context.Context) error {
 	for size := firstPaddingSize; size <= len(padding) && channel.link.config.NeedsWarmup; size *= 2 {
 		answered := make(chan struct{})
 		request := &Request{
-			Header: &chunkpb.UploadHeader{PaddingSize: uint32(size)}, Data: mem.SliceBuffer(padding[:size]), Done: func(error) { close(answered) },
+			Header: &chunkpb.TransferHeader{PaddingSize: uint32(size)}, Data: mem.SliceBuffer(padding[:size]), Done: func(error) { close(answered) },
 			size: size, queueTime: time.Now(),
 		}
 		channel.mu.Lock()
@@ -112,40 +112,66 @@ func (stream *stream) warmUp(ctx context.Context) error {
 }
 
 func sendBatch(call grpc.ClientStream, requests []*Request) error {
-	batch := &chunkpb.UploadBatch{Headers: make([]*chunkpb.UploadHeader, len(requests))}
-	payload := make(mem.BufferSlice, len(requests))
+	batch := &chunkpb.TransferBatch{Headers: make([]*chunkpb.TransferHeader, len(requests))}
+	payload := make(mem.BufferSlice, 0, len(requests))
 	for index, request := range requests {
-		batch.Headers[index], payload[index], request.Data = request.Header, request.Data, nil
+		if batch.Headers[index] = request.Header; request.Data != nil {
+			payload, request.Data = append(payload, request.Data), nil
+		}
 	}
 	defer payload.Free()
 	return call.SendMsg(&chunk.Frame{Message: batch, Payload: payload})
 }
 
-func (stream *stream) receiveResults(call grpc.ClientStream) error {
-	for {
-		var results chunkpb.UploadResults
+func (stream *stream) receiveResults(call grpc.ClientStream) (err error) {
+	for err == nil {
+		var results chunkpb.TransferResults
 		frame := chunk.Frame{Message: &results}
-		if err := call.RecvMsg(&frame); err != nil {
-			return chunk.FromStatus(err)
-		}
-		frame.Payload.Free()
-		link := stream.channel.link
-		if link.config.OnResults != nil {
-			link.config.OnResults(&results)
-		}
-		answered, dropped := stream.takeAnswered(results.Results)
-		for index, request := range answered {
-			request.Done(chunk.DecodeError(results.Results[index].Code, results.Results[index].Message))
-		}
-		link.failDropped(dropped)
-		if len(answered) < len(results.Results) {
-			return fmt.Errorf("%w: result for sequence %d, which is not in flight", chunk.ErrUnavailable, results.Results[len(answered)].Sequence)
+		if err = chunk.FromStatus(call.RecvMsg(&frame)); err == nil {
+			err = stream.handleResults(&results, frame.Payload)
+			frame.Payload.Free()
 		}
 	}
+	return err
+}
+
+func (stream *stream) handleResults(results *chunkpb.TransferResults, payload mem.BufferSlice) error {
+	link, data := stream.channel.link, payload.Reader()
+	defer data.Close()
+	if link.config.OnResults != nil {
+		link.config.OnResults(results)
+	}
+	answered, dropped := stream.takeAnswered(results.Results)
+	for index, request := range answered {
+		request.Done(request.readResult(results.Results[index], data))
+	}
+	link.failDropped(dropped)
+	if len(answered) < len(results.Results) {
+		return fmt.Errorf("%w: result for sequence %d, which is not in flight", chunk.ErrUnavailable, results.Results[len(answered)].Sequence)
+	}
+	return nil
+}
+
+// readResult returns the outcome of the request, and advances data past the result's payload.
+func (request *Request) readResult(result *chunkpb.TransferResult, data *mem.Reader) error {
+	size := min(int(result.PayloadSize), data.Remaining())
+	defer skipTo(data, data.Remaining()-size)
+	switch err := chunk.DecodeError(result.Code, result.Message); {
+	case err != nil || request.ReadReply == nil:
+		return err
+	case size != request.ReplySize:
+		return fmt.Errorf("%w: reply has %d bytes, expected %d", chunk.ErrCorrupt, size, request.ReplySize)
+	}
+	return request.ReadReply(data)
+}
+
+// skipTo discards bytes of data until remainingSize are left.
+func skipTo(data *mem.Reader, remainingSize int) {
+	_, _ = data.Discard(data.Remaining() - remainingSize) // Fails only beyond the end.
 }
 
 // takeAnswered removes the requests of results, up to the first unknown one, and refills the window.
-func (stream *stream) takeAnswered(results []*chunkpb.UploadResult) (answered, dropped []*Request) {
+func (stream *stream) takeAnswered(results []*chunkpb.TransferResult) (answered, dropped []*Request) {
 	channel, now := stream.channel, time.Now()
 	answered = make([]*Request, 0, len(results))
 	channel.mu.Lock()
@@ -213,11 +239,6 @@ func (stream *stream) close(cause error) {
 	if len(requests) == 0 {
 		return
 	}
-	for _, request := range requests {
-		if request.Data != nil {
-			request.Data.Free()
-		}
-		request.Done(cause)
-	}
+	failRequests(requests, cause)
 	channel.failQueue(cause)
 }

@@ -29,11 +29,11 @@ type peer struct {
 	checkInSignal, pullSignal, reportSignal chan struct{}
 
 	epoch uint64 // Of the peer's store, as last announced.
-	// linkCtx ends when the direct link goes down or epoch changes. It and link are replaced while the direct link is up.
-	linkCtx    context.Context
-	cancelLink context.CancelFunc
-	link       *chunklink.Link
-	isOut      bool
+	// linkCtx ends when the direct link goes down or epoch changes. It, puts and reads are replaced while the direct link is up.
+	linkCtx     context.Context
+	cancelLink  context.CancelFunc
+	puts, reads *chunklink.Link
+	isOut       bool
 	// silentSince is when the mesh began to report the direct link as down, or zero.
 	silentSince time.Time
 	// failingSince is when the exchanges with the peer began to fail, or zero.
@@ -77,11 +77,24 @@ func (replica *replica) adoptEpochLocked(peer *peer, epoch uint64) {
 func (replica *replica) replaceLinkLocked(peer *peer) {
 	peer.cancelLink()
 	peer.linkCtx, peer.cancelLink = context.WithCancel(peer.ctx)
-	peer.link = chunklink.New(peer.linkCtx, chunklink.Config{
+	peer.puts = chunklink.New(peer.linkCtx, chunklink.Config{
 		Node: peer.id, Pool: replica.config.Pool, Method: chunkpb.Replication_Put_FullMethodName, QueueTimeout: chunk.TransferTimeout,
 		NeedsWarmup: replica.config.NeedsWarmup,
 	})
-	replica.users.Go(peer.link.Wait)
+	peer.reads = chunklink.New(peer.linkCtx, chunklink.Config{
+		Node: peer.id, Pool: replica.config.Pool, Method: chunkpb.Chunks_Read_FullMethodName, IdleTimeout: chunk.TransferTimeout,
+	})
+	replica.users.Go(peer.puts.Wait)
+	replica.users.Go(peer.reads.Wait)
+}
+
+func (replica *replica) getReadLink(node volume.NodeID) (*chunklink.Link, error) {
+	replica.state.Lock()
+	defer replica.state.Unlock()
+	if peer := replica.state.peers[node]; peer != nil && peer.isDirect() {
+		return peer.reads, nil
+	}
+	return nil, makeNoLinkError(node)
 }
 
 func (peer *peer) wake() {

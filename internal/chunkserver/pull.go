@@ -92,7 +92,7 @@ func (replica *replica) prepareExchange(peer *peer, isCheckIn bool) *exchange {
 		})
 	}
 	if isPartner && peer.isDirect() {
-		peer.link.Prepare()
+		peer.puts.Prepare()
 	}
 	return exchange
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -12,9 +13,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/chunklink"
 	"github.com/kivane/kivo/internal/chunkstore"
 	"github.com/kivane/kivo/internal/pb/chunkpb"
-	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
 	"github.com/kivane/kivo/internal/wait"
 )
@@ -145,7 +146,7 @@ func (replica *replica) fetchChunk(ctx context.Context, reference chunk.Referenc
 	if err := replica.repairLimiter.WaitN(ctx, reference.Size); err != nil {
 		return err
 	}
-	return replica.callNode(ctx, source, func(ctx context.Context) error { return replica.copyChunk(ctx, reference, source) })
+	return replica.copyChunk(ctx, reference, source)
 }
 
 func (replica *replica) copyChunk(ctx context.Context, reference chunk.Reference, source volume.NodeID) error {
@@ -153,17 +154,19 @@ func (replica *replica) copyChunk(ctx context.Context, reference chunk.Reference
 	if err != nil {
 		return err
 	}
-	connection := replica.config.Pool.Get(source, transport.ClassBulk)
-	content, err := chunk.ReadSpan(ctx, connection, reference, reference.FullSpan(), current.placement.Version())
+	link, err := replica.getReadLink(source)
 	if err != nil {
 		return err
 	}
-	data := content.Reader()
-	content.Free()
-	_, _ = data.Discard(chunk.TableSize(reference.Size)) // ReadRecord reports a short reply.
-	record, err := chunkstore.ReadRecord(reference, data)
-	if err := errors.Join(err, data.Close()); err != nil {
+	var record *chunkstore.Record
+	err = link.Call(ctx, chunklink.NewReadRequest(reference, reference.FullSpan(), current.placement.Version(), func(reply io.Reader) (err error) {
+		if _, err = io.CopyN(io.Discard, reply, int64(chunk.TableSize(reference.Size))); err == nil {
+			record, err = chunkstore.ReadRecord(reference, reply)
+		}
 		return err
+	}))
+	if err != nil {
+		return fmt.Errorf("node %d: %w", source, err)
 	}
 	defer record.Free()
 	if err := replica.store.Put(record, chunkstore.PurposeRepair); err != nil {

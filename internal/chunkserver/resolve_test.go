@@ -13,9 +13,10 @@ import (
 
 	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/chunk/chunktest"
+	"github.com/kivane/kivo/internal/chunklink"
 	"github.com/kivane/kivo/internal/chunkstore"
+	"github.com/kivane/kivo/internal/pb/chunkpb"
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/transport"
 )
 
 // linkDetectionTime exceeds the time in which nodes notice a partition, and peerGrace.
@@ -234,9 +235,8 @@ func TestDenialsUnderDifferentPlacementsDoNotProveAbsence(t *testing.T) {
 		reference, err := chunk.ParseReference(client.makeReference(1))
 		require.NoError(t, err)
 		read := func(placementVersion uint64) error {
-			connection := client.pool.Get(cluster.nodes[europe].member.ID, transport.ClassSmallChunks)
-			_, err := chunk.ReadSpan(t.Context(), connection, reference, reference.FullSpan(), placementVersion)
-			return err
+			request := chunklink.NewReadRequest(reference, reference.FullSpan(), placementVersion, nil)
+			return client.callOnce(cluster.nodes[europe], chunkpb.Chunks_Read_FullMethodName, request)
 		}
 		require.ErrorIs(t, read(oldMap.Version), chunk.ErrUnavailable)
 		require.ErrorIs(t, read(cluster.clusterMap.Get().Version), chunk.ErrNotFound)

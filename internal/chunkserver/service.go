@@ -2,25 +2,34 @@ package chunkserver
 
 import (
 	"context"
-	"errors"
-	"time"
+	"io"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/mem"
 
 	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/chunklink"
 	"github.com/kivane/kivo/internal/chunkstore"
 	"github.com/kivane/kivo/internal/pb/chunkpb"
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// readArrivalTimeout is how long a read waits for a chunk that is being received, rather than go to another region.
-const readArrivalTimeout = 100 * time.Millisecond
-
 // serveCall runs a call on the replica and converts its error to a status.
 func serveCall[Reply any](server *Server, serve func(*replica) (Reply, error)) (Reply, error) {
 	reply, err := useReplica(server, serve)
 	return reply, chunk.ToStatus(err)
+}
+
+// serveStream passes each request of stream to start, which returns an error or has the request answered later.
+func (replica *replica) serveStream(stream grpc.ServerStream, hasData bool, start func(context.Context, *chunklink.Incoming, io.Reader) error) error {
+	return chunklink.Serve(replica.ctx, stream, &replica.users, chunklink.Handler{
+		HasData:         hasData,
+		GetHealthDigest: replica.healthDigest.Load,
+		Handle: func(ctx context.Context, incoming *chunklink.Incoming, data io.Reader) {
+			if err := start(ctx, incoming, data); err != nil {
+				incoming.Answer(replica.qualifyNoSpace(err))
+			}
+		},
+	})
 }
 
 type chunksService struct {
@@ -30,54 +39,14 @@ type chunksService struct {
 
 func (service chunksService) Upload(stream chunkpb.Chunks_UploadServer) error {
 	_, err := serveCall(service.server, func(replica *replica) (any, error) {
-		return nil, replica.serveChunks(stream, newUploader(stream.Context(), replica).startUpload)
+		return nil, replica.serveStream(stream, true, newUploader(stream.Context(), replica).startUpload)
 	})
 	return err
 }
 
 func (service chunksService) Read(stream chunkpb.Chunks_ReadServer) error {
-	var request chunkpb.ReadRequest
-	frame := chunk.Frame{Message: &request}
-	if err := stream.RecvMsg(&frame); err != nil {
-		return err
-	}
-	frame.Payload.Free()
-	_, err := serveCall(service.server, func(replica *replica) (any, error) { return nil, replica.serveRead(stream, &request) })
+	_, err := serveCall(service.server, func(replica *replica) (any, error) { return nil, replica.serveStream(stream, false, replica.startRead) })
 	return err
-}
-
-func (replica *replica) serveRead(stream grpc.ServerStream, request *chunkpb.ReadRequest) error {
-	reference, err := chunk.ParseReference(request.Reference)
-	if err != nil {
-		return err
-	}
-	span, err := reference.AlignRange(request.Offset, request.Length)
-	if err != nil {
-		return err
-	}
-	// The standing comes first: one gained after the lookup says nothing about its result.
-	current, err := replica.getStanding(reference.Group)
-	if err != nil {
-		return err
-	}
-	replica.arrivals.wait(stream.Context(), reference.ID, readArrivalTimeout)
-	if err := replica.readBudget.acquire(stream.Context(), span.Size()); err != nil {
-		return err
-	}
-	defer replica.readBudget.release(span.Size())
-	content, err := replica.store.Read(reference, span)
-	// Denials count only under one placement: a replaced node lacks what its successor acknowledged.
-	if errors.Is(err, chunk.ErrNotFound) && (!current.canDeny || current.placement.Version() != request.PlacementVersion) {
-		if state, _ := replica.store.GetState(reference.ID); state != chunkstore.StateDeleted {
-			return replica.makeUnknownError(reference.ID)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	defer content.Free()
-	replica.metrics.readBytes.Add(float64(span.Size()))
-	return stream.SendMsg(&chunk.Frame{Payload: mem.BufferSlice{content}})
 }
 
 func (service chunksService) Locate(_ context.Context, request *chunkpb.ReferenceList) (*chunkpb.LocateReply, error) {
@@ -112,7 +81,7 @@ type replicationService struct {
 }
 
 func (service replicationService) Put(stream chunkpb.Replication_PutServer) error {
-	_, err := serveCall(service.server, func(replica *replica) (any, error) { return nil, replica.serveChunks(stream, replica.startPut) })
+	_, err := serveCall(service.server, func(replica *replica) (any, error) { return nil, replica.serveStream(stream, true, replica.startPut) })
 	return err
 }
 

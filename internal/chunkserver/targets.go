@@ -84,7 +84,7 @@ func (replica *replica) listTargets(reference chunk.Reference) (copyPlan, error)
 		case peer == nil || !peer.isDirect():
 			continue
 		default:
-			plan.targets, freeBytes = append(plan.targets, copyTarget{node: node, link: peer.link, linkCtx: peer.linkCtx}), peer.getFreeBytes()
+			plan.targets, freeBytes = append(plan.targets, copyTarget{node: node, link: peer.puts, linkCtx: peer.linkCtx}), peer.getFreeBytes()
 		}
 		if freeBytes < uint64(reference.Size) {
 			return copyPlan{}, fmt.Errorf("%w: node %d has %d bytes free, and %v has %d", chunk.ErrNoSpace, node, freeBytes, reference.ID, reference.Size)

@@ -10,8 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/chunklink"
 	"github.com/kivane/kivo/internal/chunkstore"
@@ -24,18 +22,6 @@ import (
 
 // acknowledgementCount is the number of regions that must sync a chunk.
 const acknowledgementCount = 2
-
-// serveChunks passes each chunk of stream to start, which returns an error or has the chunk answered later.
-func (replica *replica) serveChunks(stream grpc.ServerStream, start func(context.Context, *chunklink.Incoming, io.Reader) error) error {
-	return chunklink.Serve(replica.ctx, stream, &replica.users, chunklink.Handler{
-		GetHealthDigest: replica.healthDigest.Load,
-		Handle: func(ctx context.Context, incoming *chunklink.Incoming, data io.Reader) {
-			if err := start(ctx, incoming, data); err != nil {
-				incoming.Answer(replica.qualifyNoSpace(err))
-			}
-		},
-	})
-}
 
 // admitChunk waits until budget has room for the chunk, and then copies and verifies it. The caller releases the budget unless it fails.
 func admitChunk(ctx context.Context, budget byteBudget, incoming *chunklink.Incoming, data io.Reader) (*chunkstore.Record, error) {
@@ -135,7 +121,7 @@ func (uploader *uploader) startUpload(ctx context.Context, incoming *chunklink.I
 		return err
 	}
 	quorum := &quorum{replica: replica, incoming: incoming, pendingCount: len(plan.targets)}
-	header := &chunkpb.UploadHeader{Reference: incoming.Header.Reference, PlacementVersion: plan.placementVersion}
+	header := &chunkpb.TransferHeader{Reference: incoming.Header.Reference, PlacementVersion: plan.placementVersion}
 	for _, target := range plan.targets {
 		done := func(err error) { quorum.recordResult(target, err) }
 		if target.link != nil {

@@ -27,14 +27,16 @@ import (
 
 // sendOnce makes one attempt to upload reference through node.
 func (client *testClient) sendOnce(node *testNode, reference *metapb.ChunkReference) error {
+	header := &chunkpb.TransferHeader{Reference: reference, Token: client.token}
+	return client.callOnce(node, chunkpb.Chunks_Upload_FullMethodName, &chunklink.Request{Header: header, Data: mem.SliceBuffer(getContent(reference))})
+}
+
+func (client *testClient) callOnce(node *testNode, method string, request *chunklink.Request) error {
 	ctx, cancel := context.WithCancel(client.t.Context())
-	link := chunklink.New(ctx, chunklink.Config{Node: node.member.ID, Pool: client.pool, Method: chunkpb.Chunks_Upload_FullMethodName})
+	link := chunklink.New(ctx, chunklink.Config{Node: node.member.ID, Pool: client.pool, Method: method})
 	defer link.Wait()
 	defer cancel()
-	result := make(chan error, 1)
-	header := &chunkpb.UploadHeader{Reference: reference, Token: client.token}
-	link.Send(&chunklink.Request{Header: header, Data: mem.SliceBuffer(getContent(reference)), Done: func(err error) { result <- err }})
-	return <-result
+	return link.Call(ctx, request)
 }
 
 // countRoundTrips returns how many times roundTrip fits in the virtual time that run takes.

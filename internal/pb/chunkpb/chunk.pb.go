@@ -22,28 +22,28 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// The payload of an UploadBatch is the data of its chunks, in order.
-type UploadBatch struct {
+// The payload of a TransferBatch is the data of its uploads, in order.
+type TransferBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Headers       []*UploadHeader        `protobuf:"bytes,1,rep,name=headers,proto3" json:"headers,omitempty"`
+	Headers       []*TransferHeader      `protobuf:"bytes,1,rep,name=headers,proto3" json:"headers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *UploadBatch) Reset() {
-	*x = UploadBatch{}
+func (x *TransferBatch) Reset() {
+	*x = TransferBatch{}
 	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *UploadBatch) String() string {
+func (x *TransferBatch) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*UploadBatch) ProtoMessage() {}
+func (*TransferBatch) ProtoMessage() {}
 
-func (x *UploadBatch) ProtoReflect() protoreflect.Message {
+func (x *TransferBatch) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -55,45 +55,49 @@ func (x *UploadBatch) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use UploadBatch.ProtoReflect.Descriptor instead.
-func (*UploadBatch) Descriptor() ([]byte, []int) {
+// Deprecated: Use TransferBatch.ProtoReflect.Descriptor instead.
+func (*TransferBatch) Descriptor() ([]byte, []int) {
 	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *UploadBatch) GetHeaders() []*UploadHeader {
+func (x *TransferBatch) GetHeaders() []*TransferHeader {
 	if x != nil {
 		return x.Headers
 	}
 	return nil
 }
 
-type UploadHeader struct {
+type TransferHeader struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Reference *metapb.ChunkReference `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
-	// Required from clients.
+	// Required for a client's upload.
 	Token *metapb.SessionToken `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
-	// For Put: the version of the group's placement that the sender uses.
+	// For Put and Read: the version of the group's placement that the sender uses.
+	// A node with another one never acknowledges, and never answers "absent".
 	PlacementVersion uint64 `protobuf:"varint,3,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
 	// Unless 0, the header stands for this many bytes of padding, which the node answers and ignores.
-	PaddingSize   uint32 `protobuf:"varint,4,opt,name=padding_size,json=paddingSize,proto3" json:"padding_size,omitempty"`
+	PaddingSize uint32 `protobuf:"varint,4,opt,name=padding_size,json=paddingSize,proto3" json:"padding_size,omitempty"`
+	// For Read: the range.
+	Offset        uint32 `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length        uint32 `protobuf:"varint,6,opt,name=length,proto3" json:"length,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *UploadHeader) Reset() {
-	*x = UploadHeader{}
+func (x *TransferHeader) Reset() {
+	*x = TransferHeader{}
 	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *UploadHeader) String() string {
+func (x *TransferHeader) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*UploadHeader) ProtoMessage() {}
+func (*TransferHeader) ProtoMessage() {}
 
-func (x *UploadHeader) ProtoReflect() protoreflect.Message {
+func (x *TransferHeader) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -105,63 +109,77 @@ func (x *UploadHeader) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use UploadHeader.ProtoReflect.Descriptor instead.
-func (*UploadHeader) Descriptor() ([]byte, []int) {
+// Deprecated: Use TransferHeader.ProtoReflect.Descriptor instead.
+func (*TransferHeader) Descriptor() ([]byte, []int) {
 	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *UploadHeader) GetReference() *metapb.ChunkReference {
+func (x *TransferHeader) GetReference() *metapb.ChunkReference {
 	if x != nil {
 		return x.Reference
 	}
 	return nil
 }
 
-func (x *UploadHeader) GetToken() *metapb.SessionToken {
+func (x *TransferHeader) GetToken() *metapb.SessionToken {
 	if x != nil {
 		return x.Token
 	}
 	return nil
 }
 
-func (x *UploadHeader) GetPlacementVersion() uint64 {
+func (x *TransferHeader) GetPlacementVersion() uint64 {
 	if x != nil {
 		return x.PlacementVersion
 	}
 	return 0
 }
 
-func (x *UploadHeader) GetPaddingSize() uint32 {
+func (x *TransferHeader) GetPaddingSize() uint32 {
 	if x != nil {
 		return x.PaddingSize
 	}
 	return 0
 }
 
-type UploadResults struct {
+func (x *TransferHeader) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *TransferHeader) GetLength() uint32 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+type TransferResults struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In any order.
-	Results []*UploadResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	Results []*TransferResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	// The digest of the node's Health, so that a client need not poll for changes.
 	HealthDigest  uint64 `protobuf:"fixed64,2,opt,name=health_digest,json=healthDigest,proto3" json:"health_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *UploadResults) Reset() {
-	*x = UploadResults{}
+func (x *TransferResults) Reset() {
+	*x = TransferResults{}
 	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *UploadResults) String() string {
+func (x *TransferResults) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*UploadResults) ProtoMessage() {}
+func (*TransferResults) ProtoMessage() {}
 
-func (x *UploadResults) ProtoReflect() protoreflect.Message {
+func (x *TransferResults) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -173,26 +191,26 @@ func (x *UploadResults) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use UploadResults.ProtoReflect.Descriptor instead.
-func (*UploadResults) Descriptor() ([]byte, []int) {
+// Deprecated: Use TransferResults.ProtoReflect.Descriptor instead.
+func (*TransferResults) Descriptor() ([]byte, []int) {
 	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *UploadResults) GetResults() []*UploadResult {
+func (x *TransferResults) GetResults() []*TransferResult {
 	if x != nil {
 		return x.Results
 	}
 	return nil
 }
 
-func (x *UploadResults) GetHealthDigest() uint64 {
+func (x *TransferResults) GetHealthDigest() uint64 {
 	if x != nil {
 		return x.HealthDigest
 	}
 	return 0
 }
 
-type UploadResult struct {
+type TransferResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number of chunks that the stream carried before this one.
 	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
@@ -201,24 +219,26 @@ type UploadResult struct {
 	Message string `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
 	// The time from the chunk's admission to this result.
 	ServiceMicroseconds uint64 `protobuf:"varint,4,opt,name=service_microseconds,json=serviceMicroseconds,proto3" json:"service_microseconds,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The bytes of the message's payload that belong to this result.
+	PayloadSize   uint32 `protobuf:"varint,5,opt,name=payload_size,json=payloadSize,proto3" json:"payload_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
-func (x *UploadResult) Reset() {
-	*x = UploadResult{}
+func (x *TransferResult) Reset() {
+	*x = TransferResult{}
 	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *UploadResult) String() string {
+func (x *TransferResult) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*UploadResult) ProtoMessage() {}
+func (*TransferResult) ProtoMessage() {}
 
-func (x *UploadResult) ProtoReflect() protoreflect.Message {
+func (x *TransferResult) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -230,142 +250,44 @@ func (x *UploadResult) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use UploadResult.ProtoReflect.Descriptor instead.
-func (*UploadResult) Descriptor() ([]byte, []int) {
+// Deprecated: Use TransferResult.ProtoReflect.Descriptor instead.
+func (*TransferResult) Descriptor() ([]byte, []int) {
 	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *UploadResult) GetSequence() uint64 {
+func (x *TransferResult) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
 	}
 	return 0
 }
 
-func (x *UploadResult) GetCode() uint32 {
+func (x *TransferResult) GetCode() uint32 {
 	if x != nil {
 		return x.Code
 	}
 	return 0
 }
 
-func (x *UploadResult) GetMessage() string {
+func (x *TransferResult) GetMessage() string {
 	if x != nil {
 		return x.Message
 	}
 	return ""
 }
 
-func (x *UploadResult) GetServiceMicroseconds() uint64 {
+func (x *TransferResult) GetServiceMicroseconds() uint64 {
 	if x != nil {
 		return x.ServiceMicroseconds
 	}
 	return 0
 }
 
-type ReadRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Reference *metapb.ChunkReference `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
-	Offset    uint32                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	Length    uint32                 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
-	// The version of the group's placement that the caller uses. A node with another one never answers "absent".
-	PlacementVersion uint64 `protobuf:"varint,4,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *ReadRequest) Reset() {
-	*x = ReadRequest{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReadRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReadRequest) ProtoMessage() {}
-
-func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[4]
+func (x *TransferResult) GetPayloadSize() uint32 {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
-func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *ReadRequest) GetReference() *metapb.ChunkReference {
-	if x != nil {
-		return x.Reference
-	}
-	return nil
-}
-
-func (x *ReadRequest) GetOffset() uint32 {
-	if x != nil {
-		return x.Offset
+		return x.PayloadSize
 	}
 	return 0
-}
-
-func (x *ReadRequest) GetLength() uint32 {
-	if x != nil {
-		return x.Length
-	}
-	return 0
-}
-
-func (x *ReadRequest) GetPlacementVersion() uint64 {
-	if x != nil {
-		return x.PlacementVersion
-	}
-	return 0
-}
-
-type ReadReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReadReply) Reset() {
-	*x = ReadReply{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReadReply) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReadReply) ProtoMessage() {}
-
-func (x *ReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReadReply.ProtoReflect.Descriptor instead.
-func (*ReadReply) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{5}
 }
 
 type ReferenceList struct {
@@ -377,7 +299,7 @@ type ReferenceList struct {
 
 func (x *ReferenceList) Reset() {
 	*x = ReferenceList{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[6]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +311,7 @@ func (x *ReferenceList) String() string {
 func (*ReferenceList) ProtoMessage() {}
 
 func (x *ReferenceList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[6]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +324,7 @@ func (x *ReferenceList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReferenceList.ProtoReflect.Descriptor instead.
 func (*ReferenceList) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReferenceList) GetReferences() []*metapb.ChunkReference {
@@ -422,7 +344,7 @@ type LocateReply struct {
 
 func (x *LocateReply) Reset() {
 	*x = LocateReply{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[7]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +356,7 @@ func (x *LocateReply) String() string {
 func (*LocateReply) ProtoMessage() {}
 
 func (x *LocateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[7]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +369,7 @@ func (x *LocateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateReply.ProtoReflect.Descriptor instead.
 func (*LocateReply) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LocateReply) GetIsPresent() []bool {
@@ -465,7 +387,7 @@ type HealthRequest struct {
 
 func (x *HealthRequest) Reset() {
 	*x = HealthRequest{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[8]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +399,7 @@ func (x *HealthRequest) String() string {
 func (*HealthRequest) ProtoMessage() {}
 
 func (x *HealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[8]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +412,7 @@ func (x *HealthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthRequest.ProtoReflect.Descriptor instead.
 func (*HealthRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{6}
 }
 
 // Health is one node's view of the chunk stores.
@@ -505,7 +427,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[9]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +439,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[9]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +452,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Health) GetNodes() []*NodeHealth {
@@ -560,7 +482,7 @@ type NodeHealth struct {
 
 func (x *NodeHealth) Reset() {
 	*x = NodeHealth{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[10]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +494,7 @@ func (x *NodeHealth) String() string {
 func (*NodeHealth) ProtoMessage() {}
 
 func (x *NodeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[10]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +507,7 @@ func (x *NodeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeHealth.ProtoReflect.Descriptor instead.
 func (*NodeHealth) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeHealth) GetNode() uint32 {
@@ -627,7 +549,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[11]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +561,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[11]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +574,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReportRequest) GetNode() uint32 {
@@ -688,7 +610,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[12]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +622,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[12]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +635,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeReport) GetCapacity() uint64 {
@@ -768,7 +690,7 @@ type RefuseRequest struct {
 
 func (x *RefuseRequest) Reset() {
 	*x = RefuseRequest{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[13]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +702,7 @@ func (x *RefuseRequest) String() string {
 func (*RefuseRequest) ProtoMessage() {}
 
 func (x *RefuseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[13]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +715,7 @@ func (x *RefuseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseRequest.ProtoReflect.Descriptor instead.
 func (*RefuseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RefuseRequest) GetReference() *metapb.ChunkReference {
@@ -822,7 +744,7 @@ type RefuseReply struct {
 
 func (x *RefuseReply) Reset() {
 	*x = RefuseReply{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[14]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +756,7 @@ func (x *RefuseReply) String() string {
 func (*RefuseReply) ProtoMessage() {}
 
 func (x *RefuseReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[14]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +769,7 @@ func (x *RefuseReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseReply.ProtoReflect.Descriptor instead.
 func (*RefuseReply) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RefuseReply) GetIsPresent() bool {
@@ -875,7 +797,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[15]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +809,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[15]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +822,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RestoreRequest) GetReference() *metapb.ChunkReference {
@@ -925,7 +847,7 @@ type RestoreReply struct {
 
 func (x *RestoreReply) Reset() {
 	*x = RestoreReply{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[16]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +859,7 @@ func (x *RestoreReply) String() string {
 func (*RestoreReply) ProtoMessage() {}
 
 func (x *RestoreReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[16]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +872,7 @@ func (x *RestoreReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreReply.ProtoReflect.Descriptor instead.
 func (*RestoreReply) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{14}
 }
 
 type DeleteReply struct {
@@ -961,7 +883,7 @@ type DeleteReply struct {
 
 func (x *DeleteReply) Reset() {
 	*x = DeleteReply{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[17]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +895,7 @@ func (x *DeleteReply) String() string {
 func (*DeleteReply) ProtoMessage() {}
 
 func (x *DeleteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[17]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +908,7 @@ func (x *DeleteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteReply.ProtoReflect.Descriptor instead.
 func (*DeleteReply) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{15}
 }
 
 // Cursor is a position in one store's change log.
@@ -1000,7 +922,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[18]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +934,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[18]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +947,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Cursor) GetEpoch() uint64 {
@@ -1056,7 +978,7 @@ type ChangesRequest struct {
 
 func (x *ChangesRequest) Reset() {
 	*x = ChangesRequest{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[19]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +990,7 @@ func (x *ChangesRequest) String() string {
 func (*ChangesRequest) ProtoMessage() {}
 
 func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[19]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1003,7 @@ func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesRequest.ProtoReflect.Descriptor instead.
 func (*ChangesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChangesRequest) GetNode() uint32 {
@@ -1124,7 +1046,7 @@ type GroupCursor struct {
 
 func (x *GroupCursor) Reset() {
 	*x = GroupCursor{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[20]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1058,7 @@ func (x *GroupCursor) String() string {
 func (*GroupCursor) ProtoMessage() {}
 
 func (x *GroupCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[20]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1071,7 @@ func (x *GroupCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupCursor.ProtoReflect.Descriptor instead.
 func (*GroupCursor) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GroupCursor) GetGroup() uint32 {
@@ -1187,7 +1109,7 @@ type ChangesReply struct {
 
 func (x *ChangesReply) Reset() {
 	*x = ChangesReply{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[21]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1121,7 @@ func (x *ChangesReply) String() string {
 func (*ChangesReply) ProtoMessage() {}
 
 func (x *ChangesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[21]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1134,7 @@ func (x *ChangesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesReply.ProtoReflect.Descriptor instead.
 func (*ChangesReply) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChangesReply) GetGroups() []*GroupChanges {
@@ -1254,7 +1176,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[22]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1188,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[22]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1201,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Refusal) GetGroup() uint32 {
@@ -1323,7 +1245,7 @@ type GroupChanges struct {
 
 func (x *GroupChanges) Reset() {
 	*x = GroupChanges{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[23]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1257,7 @@ func (x *GroupChanges) String() string {
 func (*GroupChanges) ProtoMessage() {}
 
 func (x *GroupChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[23]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1270,7 @@ func (x *GroupChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChanges.ProtoReflect.Descriptor instead.
 func (*GroupChanges) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GroupChanges) GetIsPlacementDifferent() bool {
@@ -1410,7 +1332,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[24]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1344,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[24]
+	mi := &file_internal_pb_chunkpb_chunk_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1357,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Change) GetReference() *metapb.ChunkReference {
@@ -1457,28 +1379,25 @@ var File_internal_pb_chunkpb_chunk_proto protoreflect.FileDescriptor
 const file_internal_pb_chunkpb_chunk_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/pb/chunkpb/chunk.proto\x12\n" +
-	"kivo.chunk\x1a!internal/pb/metapb/metadata.proto\x1a\"internal/pb/metapb/namespace.proto\"A\n" +
-	"\vUploadBatch\x122\n" +
-	"\aheaders\x18\x01 \x03(\v2\x18.kivo.chunk.UploadHeaderR\aheaders\"\xc6\x01\n" +
-	"\fUploadHeader\x127\n" +
+	"kivo.chunk\x1a!internal/pb/metapb/metadata.proto\x1a\"internal/pb/metapb/namespace.proto\"E\n" +
+	"\rTransferBatch\x124\n" +
+	"\aheaders\x18\x01 \x03(\v2\x1a.kivo.chunk.TransferHeaderR\aheaders\"\xf8\x01\n" +
+	"\x0eTransferHeader\x127\n" +
 	"\treference\x18\x01 \x01(\v2\x19.kivo.meta.ChunkReferenceR\treference\x12-\n" +
 	"\x05token\x18\x02 \x01(\v2\x17.kivo.meta.SessionTokenR\x05token\x12+\n" +
 	"\x11placement_version\x18\x03 \x01(\x04R\x10placementVersion\x12!\n" +
-	"\fpadding_size\x18\x04 \x01(\rR\vpaddingSize\"h\n" +
-	"\rUploadResults\x122\n" +
-	"\aresults\x18\x01 \x03(\v2\x18.kivo.chunk.UploadResultR\aresults\x12#\n" +
-	"\rhealth_digest\x18\x02 \x01(\x06R\fhealthDigest\"\x8b\x01\n" +
-	"\fUploadResult\x12\x1a\n" +
+	"\fpadding_size\x18\x04 \x01(\rR\vpaddingSize\x12\x16\n" +
+	"\x06offset\x18\x05 \x01(\rR\x06offset\x12\x16\n" +
+	"\x06length\x18\x06 \x01(\rR\x06length\"l\n" +
+	"\x0fTransferResults\x124\n" +
+	"\aresults\x18\x01 \x03(\v2\x1a.kivo.chunk.TransferResultR\aresults\x12#\n" +
+	"\rhealth_digest\x18\x02 \x01(\x06R\fhealthDigest\"\xb0\x01\n" +
+	"\x0eTransferResult\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x121\n" +
-	"\x14service_microseconds\x18\x04 \x01(\x04R\x13serviceMicroseconds\"\xa3\x01\n" +
-	"\vReadRequest\x127\n" +
-	"\treference\x18\x01 \x01(\v2\x19.kivo.meta.ChunkReferenceR\treference\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\rR\x06length\x12+\n" +
-	"\x11placement_version\x18\x04 \x01(\x04R\x10placementVersion\"\v\n" +
-	"\tReadReply\"J\n" +
+	"\x14service_microseconds\x18\x04 \x01(\x04R\x13serviceMicroseconds\x12!\n" +
+	"\fpayload_size\x18\x05 \x01(\rR\vpayloadSize\"J\n" +
 	"\rReferenceList\x129\n" +
 	"\n" +
 	"references\x18\x01 \x03(\v2\x19.kivo.meta.ChunkReferenceR\n" +
@@ -1554,14 +1473,14 @@ const file_internal_pb_chunkpb_chunk_proto_rawDesc = "" +
 	"\x06Change\x127\n" +
 	"\treference\x18\x01 \x01(\v2\x19.kivo.meta.ChunkReferenceR\treference\x12\x1f\n" +
 	"\vis_deletion\x18\x02 \x01(\bR\n" +
-	"isDeletion2\xfe\x01\n" +
-	"\x06Chunks\x12@\n" +
-	"\x06Upload\x12\x17.kivo.chunk.UploadBatch\x1a\x19.kivo.chunk.UploadResults(\x010\x01\x128\n" +
-	"\x04Read\x12\x17.kivo.chunk.ReadRequest\x1a\x15.kivo.chunk.ReadReply(\x01\x12<\n" +
+	"isDeletion2\x8c\x02\n" +
+	"\x06Chunks\x12D\n" +
+	"\x06Upload\x12\x19.kivo.chunk.TransferBatch\x1a\x1b.kivo.chunk.TransferResults(\x010\x01\x12B\n" +
+	"\x04Read\x12\x19.kivo.chunk.TransferBatch\x1a\x1b.kivo.chunk.TransferResults(\x010\x01\x12<\n" +
 	"\x06Locate\x12\x19.kivo.chunk.ReferenceList\x1a\x17.kivo.chunk.LocateReply\x12:\n" +
-	"\tGetHealth\x12\x19.kivo.chunk.HealthRequest\x1a\x12.kivo.chunk.Health2\x8e\x03\n" +
-	"\vReplication\x12=\n" +
-	"\x03Put\x12\x17.kivo.chunk.UploadBatch\x1a\x19.kivo.chunk.UploadResults(\x010\x01\x12<\n" +
+	"\tGetHealth\x12\x19.kivo.chunk.HealthRequest\x1a\x12.kivo.chunk.Health2\x92\x03\n" +
+	"\vReplication\x12A\n" +
+	"\x03Put\x12\x19.kivo.chunk.TransferBatch\x1a\x1b.kivo.chunk.TransferResults(\x010\x01\x12<\n" +
 	"\x06Refuse\x12\x19.kivo.chunk.RefuseRequest\x1a\x17.kivo.chunk.RefuseReply\x12?\n" +
 	"\aRestore\x12\x1a.kivo.chunk.RestoreRequest\x1a\x18.kivo.chunk.RestoreReply\x12<\n" +
 	"\x06Delete\x12\x19.kivo.chunk.ReferenceList\x1a\x17.kivo.chunk.DeleteReply\x12C\n" +
@@ -1580,81 +1499,78 @@ func file_internal_pb_chunkpb_chunk_proto_rawDescGZIP() []byte {
 	return file_internal_pb_chunkpb_chunk_proto_rawDescData
 }
 
-var file_internal_pb_chunkpb_chunk_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_pb_chunkpb_chunk_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_pb_chunkpb_chunk_proto_goTypes = []any{
-	(*UploadBatch)(nil),           // 0: kivo.chunk.UploadBatch
-	(*UploadHeader)(nil),          // 1: kivo.chunk.UploadHeader
-	(*UploadResults)(nil),         // 2: kivo.chunk.UploadResults
-	(*UploadResult)(nil),          // 3: kivo.chunk.UploadResult
-	(*ReadRequest)(nil),           // 4: kivo.chunk.ReadRequest
-	(*ReadReply)(nil),             // 5: kivo.chunk.ReadReply
-	(*ReferenceList)(nil),         // 6: kivo.chunk.ReferenceList
-	(*LocateReply)(nil),           // 7: kivo.chunk.LocateReply
-	(*HealthRequest)(nil),         // 8: kivo.chunk.HealthRequest
-	(*Health)(nil),                // 9: kivo.chunk.Health
-	(*NodeHealth)(nil),            // 10: kivo.chunk.NodeHealth
-	(*ReportRequest)(nil),         // 11: kivo.chunk.ReportRequest
-	(*NodeReport)(nil),            // 12: kivo.chunk.NodeReport
-	(*RefuseRequest)(nil),         // 13: kivo.chunk.RefuseRequest
-	(*RefuseReply)(nil),           // 14: kivo.chunk.RefuseReply
-	(*RestoreRequest)(nil),        // 15: kivo.chunk.RestoreRequest
-	(*RestoreReply)(nil),          // 16: kivo.chunk.RestoreReply
-	(*DeleteReply)(nil),           // 17: kivo.chunk.DeleteReply
-	(*Cursor)(nil),                // 18: kivo.chunk.Cursor
-	(*ChangesRequest)(nil),        // 19: kivo.chunk.ChangesRequest
-	(*GroupCursor)(nil),           // 20: kivo.chunk.GroupCursor
-	(*ChangesReply)(nil),          // 21: kivo.chunk.ChangesReply
-	(*Refusal)(nil),               // 22: kivo.chunk.Refusal
-	(*GroupChanges)(nil),          // 23: kivo.chunk.GroupChanges
-	(*Change)(nil),                // 24: kivo.chunk.Change
-	(*metapb.ChunkReference)(nil), // 25: kivo.meta.ChunkReference
-	(*metapb.SessionToken)(nil),   // 26: kivo.meta.SessionToken
+	(*TransferBatch)(nil),         // 0: kivo.chunk.TransferBatch
+	(*TransferHeader)(nil),        // 1: kivo.chunk.TransferHeader
+	(*TransferResults)(nil),       // 2: kivo.chunk.TransferResults
+	(*TransferResult)(nil),        // 3: kivo.chunk.TransferResult
+	(*ReferenceList)(nil),         // 4: kivo.chunk.ReferenceList
+	(*LocateReply)(nil),           // 5: kivo.chunk.LocateReply
+	(*HealthRequest)(nil),         // 6: kivo.chunk.HealthRequest
+	(*Health)(nil),                // 7: kivo.chunk.Health
+	(*NodeHealth)(nil),            // 8: kivo.chunk.NodeHealth
+	(*ReportRequest)(nil),         // 9: kivo.chunk.ReportRequest
+	(*NodeReport)(nil),            // 10: kivo.chunk.NodeReport
+	(*RefuseRequest)(nil),         // 11: kivo.chunk.RefuseRequest
+	(*RefuseReply)(nil),           // 12: kivo.chunk.RefuseReply
+	(*RestoreRequest)(nil),        // 13: kivo.chunk.RestoreRequest
+	(*RestoreReply)(nil),          // 14: kivo.chunk.RestoreReply
+	(*DeleteReply)(nil),           // 15: kivo.chunk.DeleteReply
+	(*Cursor)(nil),                // 16: kivo.chunk.Cursor
+	(*ChangesRequest)(nil),        // 17: kivo.chunk.ChangesRequest
+	(*GroupCursor)(nil),           // 18: kivo.chunk.GroupCursor
+	(*ChangesReply)(nil),          // 19: kivo.chunk.ChangesReply
+	(*Refusal)(nil),               // 20: kivo.chunk.Refusal
+	(*GroupChanges)(nil),          // 21: kivo.chunk.GroupChanges
+	(*Change)(nil),                // 22: kivo.chunk.Change
+	(*metapb.ChunkReference)(nil), // 23: kivo.meta.ChunkReference
+	(*metapb.SessionToken)(nil),   // 24: kivo.meta.SessionToken
 }
 var file_internal_pb_chunkpb_chunk_proto_depIdxs = []int32{
-	1,  // 0: kivo.chunk.UploadBatch.headers:type_name -> kivo.chunk.UploadHeader
-	25, // 1: kivo.chunk.UploadHeader.reference:type_name -> kivo.meta.ChunkReference
-	26, // 2: kivo.chunk.UploadHeader.token:type_name -> kivo.meta.SessionToken
-	3,  // 3: kivo.chunk.UploadResults.results:type_name -> kivo.chunk.UploadResult
-	25, // 4: kivo.chunk.ReadRequest.reference:type_name -> kivo.meta.ChunkReference
-	25, // 5: kivo.chunk.ReferenceList.references:type_name -> kivo.meta.ChunkReference
-	10, // 6: kivo.chunk.Health.nodes:type_name -> kivo.chunk.NodeHealth
-	12, // 7: kivo.chunk.NodeHealth.report:type_name -> kivo.chunk.NodeReport
-	25, // 8: kivo.chunk.RefuseRequest.reference:type_name -> kivo.meta.ChunkReference
-	25, // 9: kivo.chunk.RestoreRequest.reference:type_name -> kivo.meta.ChunkReference
-	20, // 10: kivo.chunk.ChangesRequest.groups:type_name -> kivo.chunk.GroupCursor
-	18, // 11: kivo.chunk.GroupCursor.cursor:type_name -> kivo.chunk.Cursor
-	23, // 12: kivo.chunk.ChangesReply.groups:type_name -> kivo.chunk.GroupChanges
-	22, // 13: kivo.chunk.ChangesReply.refusals:type_name -> kivo.chunk.Refusal
-	12, // 14: kivo.chunk.ChangesReply.report:type_name -> kivo.chunk.NodeReport
-	18, // 15: kivo.chunk.GroupChanges.requester_cursor:type_name -> kivo.chunk.Cursor
-	24, // 16: kivo.chunk.GroupChanges.changes:type_name -> kivo.chunk.Change
-	18, // 17: kivo.chunk.GroupChanges.next_cursor:type_name -> kivo.chunk.Cursor
-	25, // 18: kivo.chunk.Change.reference:type_name -> kivo.meta.ChunkReference
-	0,  // 19: kivo.chunk.Chunks.Upload:input_type -> kivo.chunk.UploadBatch
-	4,  // 20: kivo.chunk.Chunks.Read:input_type -> kivo.chunk.ReadRequest
-	6,  // 21: kivo.chunk.Chunks.Locate:input_type -> kivo.chunk.ReferenceList
-	8,  // 22: kivo.chunk.Chunks.GetHealth:input_type -> kivo.chunk.HealthRequest
-	0,  // 23: kivo.chunk.Replication.Put:input_type -> kivo.chunk.UploadBatch
-	13, // 24: kivo.chunk.Replication.Refuse:input_type -> kivo.chunk.RefuseRequest
-	15, // 25: kivo.chunk.Replication.Restore:input_type -> kivo.chunk.RestoreRequest
-	6,  // 26: kivo.chunk.Replication.Delete:input_type -> kivo.chunk.ReferenceList
-	19, // 27: kivo.chunk.Replication.ListChanges:input_type -> kivo.chunk.ChangesRequest
-	11, // 28: kivo.chunk.Replication.GetReport:input_type -> kivo.chunk.ReportRequest
-	2,  // 29: kivo.chunk.Chunks.Upload:output_type -> kivo.chunk.UploadResults
-	5,  // 30: kivo.chunk.Chunks.Read:output_type -> kivo.chunk.ReadReply
-	7,  // 31: kivo.chunk.Chunks.Locate:output_type -> kivo.chunk.LocateReply
-	9,  // 32: kivo.chunk.Chunks.GetHealth:output_type -> kivo.chunk.Health
-	2,  // 33: kivo.chunk.Replication.Put:output_type -> kivo.chunk.UploadResults
-	14, // 34: kivo.chunk.Replication.Refuse:output_type -> kivo.chunk.RefuseReply
-	16, // 35: kivo.chunk.Replication.Restore:output_type -> kivo.chunk.RestoreReply
-	17, // 36: kivo.chunk.Replication.Delete:output_type -> kivo.chunk.DeleteReply
-	21, // 37: kivo.chunk.Replication.ListChanges:output_type -> kivo.chunk.ChangesReply
-	12, // 38: kivo.chunk.Replication.GetReport:output_type -> kivo.chunk.NodeReport
-	29, // [29:39] is the sub-list for method output_type
-	19, // [19:29] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	1,  // 0: kivo.chunk.TransferBatch.headers:type_name -> kivo.chunk.TransferHeader
+	23, // 1: kivo.chunk.TransferHeader.reference:type_name -> kivo.meta.ChunkReference
+	24, // 2: kivo.chunk.TransferHeader.token:type_name -> kivo.meta.SessionToken
+	3,  // 3: kivo.chunk.TransferResults.results:type_name -> kivo.chunk.TransferResult
+	23, // 4: kivo.chunk.ReferenceList.references:type_name -> kivo.meta.ChunkReference
+	8,  // 5: kivo.chunk.Health.nodes:type_name -> kivo.chunk.NodeHealth
+	10, // 6: kivo.chunk.NodeHealth.report:type_name -> kivo.chunk.NodeReport
+	23, // 7: kivo.chunk.RefuseRequest.reference:type_name -> kivo.meta.ChunkReference
+	23, // 8: kivo.chunk.RestoreRequest.reference:type_name -> kivo.meta.ChunkReference
+	18, // 9: kivo.chunk.ChangesRequest.groups:type_name -> kivo.chunk.GroupCursor
+	16, // 10: kivo.chunk.GroupCursor.cursor:type_name -> kivo.chunk.Cursor
+	21, // 11: kivo.chunk.ChangesReply.groups:type_name -> kivo.chunk.GroupChanges
+	20, // 12: kivo.chunk.ChangesReply.refusals:type_name -> kivo.chunk.Refusal
+	10, // 13: kivo.chunk.ChangesReply.report:type_name -> kivo.chunk.NodeReport
+	16, // 14: kivo.chunk.GroupChanges.requester_cursor:type_name -> kivo.chunk.Cursor
+	22, // 15: kivo.chunk.GroupChanges.changes:type_name -> kivo.chunk.Change
+	16, // 16: kivo.chunk.GroupChanges.next_cursor:type_name -> kivo.chunk.Cursor
+	23, // 17: kivo.chunk.Change.reference:type_name -> kivo.meta.ChunkReference
+	0,  // 18: kivo.chunk.Chunks.Upload:input_type -> kivo.chunk.TransferBatch
+	0,  // 19: kivo.chunk.Chunks.Read:input_type -> kivo.chunk.TransferBatch
+	4,  // 20: kivo.chunk.Chunks.Locate:input_type -> kivo.chunk.ReferenceList
+	6,  // 21: kivo.chunk.Chunks.GetHealth:input_type -> kivo.chunk.HealthRequest
+	0,  // 22: kivo.chunk.Replication.Put:input_type -> kivo.chunk.TransferBatch
+	11, // 23: kivo.chunk.Replication.Refuse:input_type -> kivo.chunk.RefuseRequest
+	13, // 24: kivo.chunk.Replication.Restore:input_type -> kivo.chunk.RestoreRequest
+	4,  // 25: kivo.chunk.Replication.Delete:input_type -> kivo.chunk.ReferenceList
+	17, // 26: kivo.chunk.Replication.ListChanges:input_type -> kivo.chunk.ChangesRequest
+	9,  // 27: kivo.chunk.Replication.GetReport:input_type -> kivo.chunk.ReportRequest
+	2,  // 28: kivo.chunk.Chunks.Upload:output_type -> kivo.chunk.TransferResults
+	2,  // 29: kivo.chunk.Chunks.Read:output_type -> kivo.chunk.TransferResults
+	5,  // 30: kivo.chunk.Chunks.Locate:output_type -> kivo.chunk.LocateReply
+	7,  // 31: kivo.chunk.Chunks.GetHealth:output_type -> kivo.chunk.Health
+	2,  // 32: kivo.chunk.Replication.Put:output_type -> kivo.chunk.TransferResults
+	12, // 33: kivo.chunk.Replication.Refuse:output_type -> kivo.chunk.RefuseReply
+	14, // 34: kivo.chunk.Replication.Restore:output_type -> kivo.chunk.RestoreReply
+	15, // 35: kivo.chunk.Replication.Delete:output_type -> kivo.chunk.DeleteReply
+	19, // 36: kivo.chunk.Replication.ListChanges:output_type -> kivo.chunk.ChangesReply
+	10, // 37: kivo.chunk.Replication.GetReport:output_type -> kivo.chunk.NodeReport
+	28, // [28:38] is the sub-list for method output_type
+	18, // [18:28] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_chunkpb_chunk_proto_init() }
@@ -1668,7 +1584,7 @@ func file_internal_pb_chunkpb_chunk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_chunkpb_chunk_proto_rawDesc), len(file_internal_pb_chunkpb_chunk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

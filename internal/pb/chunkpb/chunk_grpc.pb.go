@@ -33,10 +33,9 @@ const (
 // codec of package chunk, which sends a payload after the message.
 type ChunksClient interface {
 	// The node forwards each chunk to the group's other nodes, and answers when two have synced it.
-	Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[UploadBatch, UploadResults], error)
-	// One request; it is declared as a stream so that the handler can receive frames.
-	// The payload of the reply is the chunk's checksum table followed by the blocks that overlap the range.
-	Read(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[ReadRequest, ReadReply], error)
+	Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[TransferBatch, TransferResults], error)
+	// The payload of each result is the chunk's checksum table followed by the blocks that overlap the range.
+	Read(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[TransferBatch, TransferResults], error)
 	Locate(ctx context.Context, in *ReferenceList, opts ...grpc.CallOption) (*LocateReply, error)
 	GetHealth(ctx context.Context, in *HealthRequest, opts ...grpc.CallOption) (*Health, error)
 }
@@ -49,31 +48,31 @@ func NewChunksClient(cc grpc.ClientConnInterface) ChunksClient {
 	return &chunksClient{cc}
 }
 
-func (c *chunksClient) Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[UploadBatch, UploadResults], error) {
+func (c *chunksClient) Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[TransferBatch, TransferResults], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Chunks_ServiceDesc.Streams[0], Chunks_Upload_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[UploadBatch, UploadResults]{ClientStream: stream}
+	x := &grpc.GenericClientStream[TransferBatch, TransferResults]{ClientStream: stream}
 	return x, nil
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Chunks_UploadClient = grpc.BidiStreamingClient[UploadBatch, UploadResults]
+type Chunks_UploadClient = grpc.BidiStreamingClient[TransferBatch, TransferResults]
 
-func (c *chunksClient) Read(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[ReadRequest, ReadReply], error) {
+func (c *chunksClient) Read(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[TransferBatch, TransferResults], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Chunks_ServiceDesc.Streams[1], Chunks_Read_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[ReadRequest, ReadReply]{ClientStream: stream}
+	x := &grpc.GenericClientStream[TransferBatch, TransferResults]{ClientStream: stream}
 	return x, nil
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Chunks_ReadClient = grpc.ClientStreamingClient[ReadRequest, ReadReply]
+type Chunks_ReadClient = grpc.BidiStreamingClient[TransferBatch, TransferResults]
 
 func (c *chunksClient) Locate(ctx context.Context, in *ReferenceList, opts ...grpc.CallOption) (*LocateReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -103,10 +102,9 @@ func (c *chunksClient) GetHealth(ctx context.Context, in *HealthRequest, opts ..
 // codec of package chunk, which sends a payload after the message.
 type ChunksServer interface {
 	// The node forwards each chunk to the group's other nodes, and answers when two have synced it.
-	Upload(grpc.BidiStreamingServer[UploadBatch, UploadResults]) error
-	// One request; it is declared as a stream so that the handler can receive frames.
-	// The payload of the reply is the chunk's checksum table followed by the blocks that overlap the range.
-	Read(grpc.ClientStreamingServer[ReadRequest, ReadReply]) error
+	Upload(grpc.BidiStreamingServer[TransferBatch, TransferResults]) error
+	// The payload of each result is the chunk's checksum table followed by the blocks that overlap the range.
+	Read(grpc.BidiStreamingServer[TransferBatch, TransferResults]) error
 	Locate(context.Context, *ReferenceList) (*LocateReply, error)
 	GetHealth(context.Context, *HealthRequest) (*Health, error)
 	mustEmbedUnimplementedChunksServer()
@@ -119,10 +117,10 @@ type ChunksServer interface {
 // pointer dereference when methods are called.
 type UnimplementedChunksServer struct{}
 
-func (UnimplementedChunksServer) Upload(grpc.BidiStreamingServer[UploadBatch, UploadResults]) error {
+func (UnimplementedChunksServer) Upload(grpc.BidiStreamingServer[TransferBatch, TransferResults]) error {
 	return status.Error(codes.Unimplemented, "method Upload not implemented")
 }
-func (UnimplementedChunksServer) Read(grpc.ClientStreamingServer[ReadRequest, ReadReply]) error {
+func (UnimplementedChunksServer) Read(grpc.BidiStreamingServer[TransferBatch, TransferResults]) error {
 	return status.Error(codes.Unimplemented, "method Read not implemented")
 }
 func (UnimplementedChunksServer) Locate(context.Context, *ReferenceList) (*LocateReply, error) {
@@ -153,18 +151,18 @@ func RegisterChunksServer(s grpc.ServiceRegistrar, srv ChunksServer) {
 }
 
 func _Chunks_Upload_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(ChunksServer).Upload(&grpc.GenericServerStream[UploadBatch, UploadResults]{ServerStream: stream})
+	return srv.(ChunksServer).Upload(&grpc.GenericServerStream[TransferBatch, TransferResults]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Chunks_UploadServer = grpc.BidiStreamingServer[UploadBatch, UploadResults]
+type Chunks_UploadServer = grpc.BidiStreamingServer[TransferBatch, TransferResults]
 
 func _Chunks_Read_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(ChunksServer).Read(&grpc.GenericServerStream[ReadRequest, ReadReply]{ServerStream: stream})
+	return srv.(ChunksServer).Read(&grpc.GenericServerStream[TransferBatch, TransferResults]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Chunks_ReadServer = grpc.ClientStreamingServer[ReadRequest, ReadReply]
+type Chunks_ReadServer = grpc.BidiStreamingServer[TransferBatch, TransferResults]
 
 func _Chunks_Locate_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReferenceList)
@@ -228,6 +226,7 @@ var Chunks_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Read",
 			Handler:       _Chunks_Read_Handler,
+			ServerStreams: true,
 			ClientStreams: true,
 		},
 	},
@@ -250,7 +249,7 @@ const (
 // Replication is the service between nodes.
 type ReplicationClient interface {
 	// Put is Upload without forwarding.
-	Put(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[UploadBatch, UploadResults], error)
+	Put(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[TransferBatch, TransferResults], error)
 	Refuse(ctx context.Context, in *RefuseRequest, opts ...grpc.CallOption) (*RefuseReply, error)
 	// Restore makes the node fetch a chunk that it lacks, even a refused one.
 	Restore(ctx context.Context, in *RestoreRequest, opts ...grpc.CallOption) (*RestoreReply, error)
@@ -267,18 +266,18 @@ func NewReplicationClient(cc grpc.ClientConnInterface) ReplicationClient {
 	return &replicationClient{cc}
 }
 
-func (c *replicationClient) Put(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[UploadBatch, UploadResults], error) {
+func (c *replicationClient) Put(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[TransferBatch, TransferResults], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Replication_ServiceDesc.Streams[0], Replication_Put_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[UploadBatch, UploadResults]{ClientStream: stream}
+	x := &grpc.GenericClientStream[TransferBatch, TransferResults]{ClientStream: stream}
 	return x, nil
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Replication_PutClient = grpc.BidiStreamingClient[UploadBatch, UploadResults]
+type Replication_PutClient = grpc.BidiStreamingClient[TransferBatch, TransferResults]
 
 func (c *replicationClient) Refuse(ctx context.Context, in *RefuseRequest, opts ...grpc.CallOption) (*RefuseReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -337,7 +336,7 @@ func (c *replicationClient) GetReport(ctx context.Context, in *ReportRequest, op
 // Replication is the service between nodes.
 type ReplicationServer interface {
 	// Put is Upload without forwarding.
-	Put(grpc.BidiStreamingServer[UploadBatch, UploadResults]) error
+	Put(grpc.BidiStreamingServer[TransferBatch, TransferResults]) error
 	Refuse(context.Context, *RefuseRequest) (*RefuseReply, error)
 	// Restore makes the node fetch a chunk that it lacks, even a refused one.
 	Restore(context.Context, *RestoreRequest) (*RestoreReply, error)
@@ -354,7 +353,7 @@ type ReplicationServer interface {
 // pointer dereference when methods are called.
 type UnimplementedReplicationServer struct{}
 
-func (UnimplementedReplicationServer) Put(grpc.BidiStreamingServer[UploadBatch, UploadResults]) error {
+func (UnimplementedReplicationServer) Put(grpc.BidiStreamingServer[TransferBatch, TransferResults]) error {
 	return status.Error(codes.Unimplemented, "method Put not implemented")
 }
 func (UnimplementedReplicationServer) Refuse(context.Context, *RefuseRequest) (*RefuseReply, error) {
@@ -394,11 +393,11 @@ func RegisterReplicationServer(s grpc.ServiceRegistrar, srv ReplicationServer) {
 }
 
 func _Replication_Put_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(ReplicationServer).Put(&grpc.GenericServerStream[UploadBatch, UploadResults]{ServerStream: stream})
+	return srv.(ReplicationServer).Put(&grpc.GenericServerStream[TransferBatch, TransferResults]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Replication_PutServer = grpc.BidiStreamingServer[UploadBatch, UploadResults]
+type Replication_PutServer = grpc.BidiStreamingServer[TransferBatch, TransferResults]
 
 func _Replication_Refuse_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RefuseRequest)

@@ -21,13 +21,13 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-func (m *UploadBatch) CloneVT() *UploadBatch {
+func (m *TransferBatch) CloneVT() *TransferBatch {
 	if m == nil {
-		return (*UploadBatch)(nil)
+		return (*TransferBatch)(nil)
 	}
-	r := new(UploadBatch)
+	r := new(TransferBatch)
 	if rhs := m.Headers; rhs != nil {
-		tmpContainer := make([]*UploadHeader, len(rhs))
+		tmpContainer := make([]*TransferHeader, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -40,17 +40,19 @@ func (m *UploadBatch) CloneVT() *UploadBatch {
 	return r
 }
 
-func (m *UploadBatch) CloneMessageVT() proto.Message {
+func (m *TransferBatch) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *UploadHeader) CloneVT() *UploadHeader {
+func (m *TransferHeader) CloneVT() *TransferHeader {
 	if m == nil {
-		return (*UploadHeader)(nil)
+		return (*TransferHeader)(nil)
 	}
-	r := new(UploadHeader)
+	r := new(TransferHeader)
 	r.PlacementVersion = m.PlacementVersion
 	r.PaddingSize = m.PaddingSize
+	r.Offset = m.Offset
+	r.Length = m.Length
 	if rhs := m.Reference; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *metapb.ChunkReference }); ok {
 			r.Reference = vtpb.CloneVT()
@@ -72,18 +74,18 @@ func (m *UploadHeader) CloneVT() *UploadHeader {
 	return r
 }
 
-func (m *UploadHeader) CloneMessageVT() proto.Message {
+func (m *TransferHeader) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *UploadResults) CloneVT() *UploadResults {
+func (m *TransferResults) CloneVT() *TransferResults {
 	if m == nil {
-		return (*UploadResults)(nil)
+		return (*TransferResults)(nil)
 	}
-	r := new(UploadResults)
+	r := new(TransferResults)
 	r.HealthDigest = m.HealthDigest
 	if rhs := m.Results; rhs != nil {
-		tmpContainer := make([]*UploadResult, len(rhs))
+		tmpContainer := make([]*TransferResult, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -96,19 +98,20 @@ func (m *UploadResults) CloneVT() *UploadResults {
 	return r
 }
 
-func (m *UploadResults) CloneMessageVT() proto.Message {
+func (m *TransferResults) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *UploadResult) CloneVT() *UploadResult {
+func (m *TransferResult) CloneVT() *TransferResult {
 	if m == nil {
-		return (*UploadResult)(nil)
+		return (*TransferResult)(nil)
 	}
-	r := new(UploadResult)
+	r := new(TransferResult)
 	r.Sequence = m.Sequence
 	r.Code = m.Code
 	r.Message = m.Message
 	r.ServiceMicroseconds = m.ServiceMicroseconds
+	r.PayloadSize = m.PayloadSize
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -116,49 +119,7 @@ func (m *UploadResult) CloneVT() *UploadResult {
 	return r
 }
 
-func (m *UploadResult) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *ReadRequest) CloneVT() *ReadRequest {
-	if m == nil {
-		return (*ReadRequest)(nil)
-	}
-	r := new(ReadRequest)
-	r.Offset = m.Offset
-	r.Length = m.Length
-	r.PlacementVersion = m.PlacementVersion
-	if rhs := m.Reference; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *metapb.ChunkReference }); ok {
-			r.Reference = vtpb.CloneVT()
-		} else {
-			r.Reference = proto.Clone(rhs).(*metapb.ChunkReference)
-		}
-	}
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *ReadRequest) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *ReadReply) CloneVT() *ReadReply {
-	if m == nil {
-		return (*ReadReply)(nil)
-	}
-	r := new(ReadReply)
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *ReadReply) CloneMessageVT() proto.Message {
+func (m *TransferResult) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -579,7 +540,7 @@ func (m *Change) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *UploadBatch) MarshalVT() (dAtA []byte, err error) {
+func (m *TransferBatch) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -592,12 +553,12 @@ func (m *UploadBatch) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *UploadBatch) MarshalToVT(dAtA []byte) (int, error) {
+func (m *TransferBatch) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *UploadBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *TransferBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -624,7 +585,7 @@ func (m *UploadBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *UploadHeader) MarshalVT() (dAtA []byte, err error) {
+func (m *TransferHeader) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -637,12 +598,12 @@ func (m *UploadHeader) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *UploadHeader) MarshalToVT(dAtA []byte) (int, error) {
+func (m *TransferHeader) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *UploadHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *TransferHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -653,6 +614,16 @@ func (m *UploadHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Length != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Length))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.Offset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Offset))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.PaddingSize != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PaddingSize))
@@ -711,7 +682,7 @@ func (m *UploadHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *UploadResults) MarshalVT() (dAtA []byte, err error) {
+func (m *TransferResults) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -724,12 +695,12 @@ func (m *UploadResults) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *UploadResults) MarshalToVT(dAtA []byte) (int, error) {
+func (m *TransferResults) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *UploadResults) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *TransferResults) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -762,7 +733,7 @@ func (m *UploadResults) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *UploadResult) MarshalVT() (dAtA []byte, err error) {
+func (m *TransferResult) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -775,12 +746,12 @@ func (m *UploadResult) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *UploadResult) MarshalToVT(dAtA []byte) (int, error) {
+func (m *TransferResult) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *UploadResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *TransferResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -791,6 +762,11 @@ func (m *UploadResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PayloadSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PayloadSize))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.ServiceMicroseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServiceMicroseconds))
@@ -813,109 +789,6 @@ func (m *UploadResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
 		i--
 		dAtA[i] = 0x8
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *ReadRequest) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *ReadRequest) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.PlacementVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PlacementVersion))
-		i--
-		dAtA[i] = 0x20
-	}
-	if m.Length != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Length))
-		i--
-		dAtA[i] = 0x18
-	}
-	if m.Offset != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Offset))
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.Reference != nil {
-		if vtmsg, ok := interface{}(m.Reference).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Reference)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
-		}
-		i--
-		dAtA[i] = 0xa
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *ReadReply) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *ReadReply) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *ReadReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
 	}
 	return len(dAtA) - i, nil
 }
@@ -1979,7 +1852,7 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *UploadBatch) SizeVT() (n int) {
+func (m *TransferBatch) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1995,7 +1868,7 @@ func (m *UploadBatch) SizeVT() (n int) {
 	return n
 }
 
-func (m *UploadHeader) SizeVT() (n int) {
+func (m *TransferHeader) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2027,11 +1900,17 @@ func (m *UploadHeader) SizeVT() (n int) {
 	if m.PaddingSize != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PaddingSize))
 	}
+	if m.Offset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Offset))
+	}
+	if m.Length != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Length))
+	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *UploadResults) SizeVT() (n int) {
+func (m *TransferResults) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2050,7 +1929,7 @@ func (m *UploadResults) SizeVT() (n int) {
 	return n
 }
 
-func (m *UploadResult) SizeVT() (n int) {
+func (m *TransferResult) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2069,45 +1948,9 @@ func (m *UploadResult) SizeVT() (n int) {
 	if m.ServiceMicroseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ServiceMicroseconds))
 	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *ReadRequest) SizeVT() (n int) {
-	if m == nil {
-		return 0
+	if m.PayloadSize != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PayloadSize))
 	}
-	var l int
-	_ = l
-	if m.Reference != nil {
-		if size, ok := interface{}(m.Reference).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Reference)
-		}
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Offset != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Offset))
-	}
-	if m.Length != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Length))
-	}
-	if m.PlacementVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.PlacementVersion))
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *ReadReply) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
 	n += len(m.unknownFields)
 	return n
 }
@@ -2497,11 +2340,11 @@ func (m *Change) SizeVT() (n int) {
 	return n
 }
 
-func (m *UploadBatch) UnmarshalVT(dAtA []byte) error {
+func (m *TransferBatch) UnmarshalVT(dAtA []byte) error {
 	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
 }
 
-func (m *UploadBatch) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+func (m *TransferBatch) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	dEpTh--
 	if dEpTh < 0 {
 		return protohelpers.ErrRecursionDepth
@@ -2528,10 +2371,10 @@ func (m *UploadBatch) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: UploadBatch: wiretype end group for non-group")
+			return fmt.Errorf("proto: TransferBatch: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: UploadBatch: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: TransferBatch: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2563,7 +2406,7 @@ func (m *UploadBatch) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Headers = append(m.Headers, &UploadHeader{})
+			m.Headers = append(m.Headers, &TransferHeader{})
 			if err := m.Headers[len(m.Headers)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
@@ -2590,11 +2433,11 @@ func (m *UploadBatch) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	}
 	return nil
 }
-func (m *UploadHeader) UnmarshalVT(dAtA []byte) error {
+func (m *TransferHeader) UnmarshalVT(dAtA []byte) error {
 	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
 }
 
-func (m *UploadHeader) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+func (m *TransferHeader) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	dEpTh--
 	if dEpTh < 0 {
 		return protohelpers.ErrRecursionDepth
@@ -2621,10 +2464,10 @@ func (m *UploadHeader) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: UploadHeader: wiretype end group for non-group")
+			return fmt.Errorf("proto: TransferHeader: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: UploadHeader: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: TransferHeader: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2753,6 +2596,44 @@ func (m *UploadHeader) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Offset", wireType)
+			}
+			m.Offset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Offset |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Length", wireType)
+			}
+			m.Length = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Length |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2775,11 +2656,11 @@ func (m *UploadHeader) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	}
 	return nil
 }
-func (m *UploadResults) UnmarshalVT(dAtA []byte) error {
+func (m *TransferResults) UnmarshalVT(dAtA []byte) error {
 	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
 }
 
-func (m *UploadResults) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+func (m *TransferResults) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	dEpTh--
 	if dEpTh < 0 {
 		return protohelpers.ErrRecursionDepth
@@ -2806,10 +2687,10 @@ func (m *UploadResults) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: UploadResults: wiretype end group for non-group")
+			return fmt.Errorf("proto: TransferResults: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: UploadResults: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: TransferResults: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2841,7 +2722,7 @@ func (m *UploadResults) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Results = append(m.Results, &UploadResult{})
+			m.Results = append(m.Results, &TransferResult{})
 			if err := m.Results[len(m.Results)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
@@ -2878,11 +2759,11 @@ func (m *UploadResults) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	}
 	return nil
 }
-func (m *UploadResult) UnmarshalVT(dAtA []byte) error {
+func (m *TransferResult) UnmarshalVT(dAtA []byte) error {
 	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
 }
 
-func (m *UploadResult) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+func (m *TransferResult) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	dEpTh--
 	if dEpTh < 0 {
 		return protohelpers.ErrRecursionDepth
@@ -2909,10 +2790,10 @@ func (m *UploadResult) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: UploadResult: wiretype end group for non-group")
+			return fmt.Errorf("proto: TransferResult: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: UploadResult: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: TransferResult: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3004,114 +2885,11 @@ func (m *UploadResult) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
-	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
-}
-
-func (m *ReadRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
-	dEpTh--
-	if dEpTh < 0 {
-		return protohelpers.ErrRecursionDepth
-	}
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: ReadRequest: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ReadRequest: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reference", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Reference == nil {
-				m.Reference = &metapb.ChunkReference{}
-			}
-			if unmarshal, ok := interface{}(m.Reference).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Reference); err != nil {
-					return err
-				}
-			}
-			iNdEx = postIndex
-		case 2:
+		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Offset", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PayloadSize", wireType)
 			}
-			m.Offset = 0
+			m.PayloadSize = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3121,108 +2899,11 @@ func (m *ReadRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Offset |= uint32(b&0x7F) << shift
+				m.PayloadSize |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Length", wireType)
-			}
-			m.Length = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Length |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PlacementVersion", wireType)
-			}
-			m.PlacementVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PlacementVersion |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *ReadReply) UnmarshalVT(dAtA []byte) error {
-	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
-}
-
-func (m *ReadReply) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
-	dEpTh--
-	if dEpTh < 0 {
-		return protohelpers.ErrRecursionDepth
-	}
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: ReadReply: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ReadReply: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
