@@ -64,3 +64,16 @@ among them can help. The fact that a volume exists has to be kept off their disk
 
 The record is written before any node is asked, and the permission lives only in the nodes' memory. One node with the
 permission is enough: the others found their replicas when an initialized peer has never seen them.
+
+## Nodes that fail without going away
+
+The controller replaced a node only after 5 minutes of being unreachable without a break. Reading it showed two nodes that would
+never be replaced: one that crashes and restarts in a loop, and one whose disk hangs while it answers pings. Downtime now
+accumulates until a node has been up for 10 s, and a node that has synced nothing for 30 s reports itself as down.
+Exiting on a hung disk was the other option. It would turn a disk that is merely overloaded into a crash.
+
+## Rolling restarts
+
+A graceful stop stalled saves for 3.3 s in one step of three. The node resigns its region leases so that nobody waits for them,
+but gave up if it saw no leader, and the leadership was moving back to the hub just then. With a wait of 1.5 s for a leader, the
+slowest save in 24 simulated rolling restarts was 0.64-0.85 s: the time in which a client moves to another region.

@@ -73,10 +73,12 @@ func newStatus(clusterID string, clusterMap *clusterpb.ClusterMap, results map[v
 			State: strings.ToLower(strings.TrimPrefix(member.GetState().String(), "NODE_STATE_")),
 		}
 		region.NodeCount++
+		isUsed := clustermap.CountMemberships(clustermap.GetPlacements(clusterMap), node.ID) > 0
 		if outcome.err != nil {
-			cluster.addUnreachableNode(clusterMap, member, outcome.err)
+			message := fmt.Sprintf("%s: unreachable: %s", node.Name, status.Convert(outcome.err).Message())
+			cluster.addProblems([]string{message}, volume.AllRegions.Without(volume.Region(member.GetRegion())), isUsed)
 		} else {
-			cluster.addReport(&node, region, outcome.report)
+			cluster.addReport(&node, region, outcome.report, isUsed || member.GetState() != clusterpb.NodeState_NODE_STATE_OUT)
 		}
 		cluster.Nodes = append(cluster.Nodes, node)
 	}
@@ -84,25 +86,27 @@ func newStatus(clusterID string, clusterMap *clusterpb.ClusterMap, results map[v
 	return cluster
 }
 
-// addUnreachableNode records a problem unless the node has no replica left.
-func (cluster *Status) addUnreachableNode(clusterMap *clusterpb.ClusterMap, member *clusterpb.Node, err error) {
-	message := fmt.Sprintf("%s: unreachable: %s", member.GetName(), status.Convert(err).Message())
-	for _, placement := range clustermap.GetPlacements(clusterMap) {
-		if clustermap.IsMember(placement, volume.NodeID(member.GetId())) {
-			cluster.Problems = append(cluster.Problems, message)
-			cluster.markCritical(volume.AllRegions.Without(volume.Region(member.GetRegion())))
-			return
-		}
+// addProblems records the problems of a node, and the regions that they make critical.
+// They are only warnings for a failed node that has been replaced, since nothing depends on it.
+func (cluster *Status) addProblems(problems []string, criticalRegions volume.RegionSet, isNeeded bool) {
+	if !isNeeded {
+		cluster.Warnings = append(cluster.Warnings, problems...)
+		return
 	}
-	cluster.Warnings = append(cluster.Warnings, message)
+	cluster.Problems = append(cluster.Problems, problems...)
+	for region := range criticalRegions.All() {
+		cluster.Regions[region].IsLossSurvivable = false
+	}
 }
 
-func (cluster *Status) addReport(node *Node, region *Region, report *statuspb.Report) {
+func (cluster *Status) addReport(node *Node, region *Region, report *statuspb.Report, isNeeded bool) {
+	var problems []string
+	var criticalRegions volume.RegionSet
 	region.ReachableNodeCount++
 	node.IsReachable, node.Version, node.Sections = true, report.GetVersion(), map[string]Section{}
 	node.UptimeSeconds = report.GetUptimeNanoseconds() / int64(time.Second)
 	if version := report.GetClusterMap().GetVersion(); version < cluster.MapVersion {
-		cluster.Problems = append(cluster.Problems, fmt.Sprintf("%s: has cluster map version %d of %d", node.Name, version, cluster.MapVersion))
+		problems = append(problems, fmt.Sprintf("%s: has cluster map version %d of %d", node.Name, version, cluster.MapVersion))
 	}
 	if hub := int(report.GetHub()); cluster.Hub == "" && hub < len(cluster.Regions) {
 		cluster.Hub = cluster.Regions[hub].Name
@@ -115,22 +119,15 @@ func (cluster *Status) addReport(node *Node, region *Region, report *statuspb.Re
 	for _, section := range report.GetSections() {
 		node.Sections[section.GetName()] = Section{section.GetSummary(), section.GetValues()}
 		for _, problem := range section.GetProblems() {
-			cluster.Problems = append(cluster.Problems, node.Name+": "+problem)
+			problems = append(problems, node.Name+": "+problem)
 		}
 		for _, warning := range section.GetWarnings() {
 			cluster.Warnings = append(cluster.Warnings, node.Name+": "+warning)
 		}
-		cluster.markCritical(volume.RegionSet(section.GetCriticalRegions()))
+		criticalRegions |= volume.RegionSet(section.GetCriticalRegions())
 		cluster.RepairBacklogBytes += section.GetRepairBacklogBytes()
 		// Nodes repair in parallel, so the slowest one decides.
 		cluster.RepairEstimateSeconds = max(cluster.RepairEstimateSeconds, time.Duration(section.GetRepairEstimateNanoseconds()).Seconds())
 	}
-}
-
-func (cluster *Status) markCritical(regions volume.RegionSet) {
-	for index := range cluster.Regions {
-		if regions.Has(volume.Region(index)) {
-			cluster.Regions[index].IsLossSurvivable = false
-		}
-	}
+	cluster.addProblems(problems, criticalRegions, isNeeded)
 }

@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/internal/clustermap"
@@ -151,6 +154,57 @@ func TestDeadNodeIsReplacedAndReturns(t *testing.T) {
 		waitForMap(t, cluster, func(clusterMap *clusterpb.ClusterMap) bool { return countItems(clusterMap, dead) > 0 })
 		time.Sleep(10 * time.Second)
 		load.verifyAfterLossOf("europe")
+	})
+}
+
+func TestNodeThatKeepsCrashingIsReplaced(t *testing.T) {
+	t.Parallel()
+	testcluster.Run(t, testcluster.Options{NodesPerRegion: 2}, func(t *testing.T, cluster *testcluster.Cluster) {
+		admin := connectAdmin(t, cluster)
+		require.NoError(t, admin.SetOutTimeout(t.Context(), membership.MinOutTimeout))
+		crashing, err := admin.FindNode("europe-node-1")
+		require.NoError(t, err)
+		for range 4 {
+			cluster.Kill(crashing.Name)
+			time.Sleep(membership.MinOutTimeout * 2 / 3)
+			cluster.Start(crashing.Name)
+			time.Sleep(2 * time.Second)
+		}
+		require.Equal(t, clusterpb.NodeState_NODE_STATE_OUT, clustermap.GetNodeByName(cluster.Node("west-node-0").ClusterMap.Get(), crashing.Name).State)
+	})
+}
+
+func TestNodeWithHungDiskIsReplacedAndReturns(t *testing.T) {
+	t.Parallel()
+	var hang atomic.Pointer[chan struct{}]
+	injector := errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		isSync := operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData
+		if resumed := hang.Load(); resumed != nil && isSync {
+			<-*resumed
+		}
+		return nil
+	})
+	options := testcluster.Options{NodesPerRegion: 2, WrapFS: func(name string, disk vfs.FS) vfs.FS {
+		if name != "europe-node-1" {
+			return disk
+		}
+		return errorfs.Wrap(disk, injector)
+	}}
+	testcluster.Run(t, options, func(t *testing.T, cluster *testcluster.Cluster) {
+		load, admin := startWorkload(t, cluster), connectAdmin(t, cluster)
+		require.NoError(t, admin.SetOutTimeout(t.Context(), membership.MinOutTimeout))
+		hung, err := admin.FindNode("europe-node-1")
+		require.NoError(t, err)
+		resumed := make(chan struct{})
+		resume := sync.OnceFunc(func() { close(resumed) })
+		defer resume()
+		hang.Store(&resumed)
+		waitForMap(t, cluster, func(clusterMap *clusterpb.ClusterMap) bool { return countItems(clusterMap, hung) == 0 })
+		cluster.WaitUntilHealthy()
+
+		resume()
+		waitForMap(t, cluster, func(clusterMap *clusterpb.ClusterMap) bool { return countItems(clusterMap, hung) > 0 })
+		load.verifyAfterLossOf("west")
 	})
 }
 

@@ -44,6 +44,8 @@ type observation struct {
 	report *membershippb.NodeReport
 	// duration is how long the node has answered, or has not answered while another node of its region did.
 	duration time.Duration
+	// earlierDowntime is what duration continues from if a node that has just returned fails again.
+	earlierDowntime time.Duration
 }
 
 // planner computes the next map. It does no I/O.

@@ -92,7 +92,7 @@ func (service *Service) fetchReport(ctx context.Context, node volume.NodeID) *me
 	return report
 }
 
-// fetchReports returns the report of each node that is up.
+// fetchReports returns the report of each node that is up and has a working disk.
 func (service *Service) fetchReports(ctx context.Context, clusterMap *clusterpb.ClusterMap) map[uint32]*membershippb.NodeReport {
 	var (
 		requests sync.WaitGroup
@@ -104,7 +104,7 @@ func (service *Service) fetchReports(ctx context.Context, clusterMap *clusterpb.
 			continue
 		}
 		requests.Go(func() {
-			if report := service.fetchReport(ctx, volume.NodeID(node.Id)); report != nil {
+			if report := service.fetchReport(ctx, volume.NodeID(node.Id)); report != nil && !report.HasDiskFailed {
 				mutex.Lock()
 				defer mutex.Unlock()
 				reports[node.Id] = report
@@ -143,7 +143,8 @@ func (service *Service) Run(ctx context.Context) {
 // updateObservations counts rounds and not elapsed time, so that a paused
 // controller does not find every node overdue. A node's downtime counts only
 // while another node of its region is up, so that the nodes of a returning
-// region get the whole timeout.
+// region get the whole timeout. It is forgotten only once the node has been up
+// for returnDelay, so that a node that keeps crashing is replaced too.
 func updateObservations(
 	previous map[uint32]observation, clusterMap *clusterpb.ClusterMap, reports map[uint32]*membershippb.NodeReport,
 ) map[uint32]observation {
@@ -156,9 +157,18 @@ func updateObservations(
 	observations := make(map[uint32]observation)
 	for _, node := range clusterMap.Nodes {
 		current := observation{report: reports[node.Id]}
-		last, isKnown := previous[node.Id]
-		if isKnown && (last.report == nil) == (current.report == nil) && upRegions.Has(volume.Region(node.Region)) {
+		switch last, isKnown := previous[node.Id]; {
+		case !isKnown || !upRegions.Has(volume.Region(node.Region)):
+		case current.report == nil && last.report == nil:
 			current.duration = last.duration + planInterval
+		case current.report == nil:
+			current.duration = last.earlierDowntime
+		case last.report == nil:
+			current.earlierDowntime = last.duration
+		default:
+			if current.duration = last.duration + planInterval; current.duration < returnDelay {
+				current.earlierDowntime = last.earlierDowntime
+			}
 		}
 		observations[node.Id] = current
 	}

@@ -29,6 +29,9 @@ func (node *Node) startMembership() {
 }
 
 func (node *Node) getMembershipReport() *membershippb.NodeReport {
+	if node.diskProbe.HasFailed() {
+		return &membershippb.NodeReport{HasDiskFailed: true} // The stores may not answer.
+	}
 	raftStatus := node.raftHost.GetStatus()
 	chunkStatus, err := node.chunks.GetRecentStatus()
 	report := &membershippb.NodeReport{

@@ -51,7 +51,7 @@ type Node struct {
 	chunksArea
 	shardsArea
 	maintenanceArea
-	spaceArea
+	diskArea
 	statusArea
 
 	// ctx ends when the node stops or fails.
@@ -69,7 +69,7 @@ func Start(options Options) (*Node, error) {
 	for _, start := range []func() error{
 		node.checkCertificate, node.openDataDirectory, node.startTransport,
 		node.startRaft, node.startControl, node.startChunks, node.startShards, node.startMaintenance, node.startStatus,
-		node.startSpaceChecks, node.startStoreMetrics, node.runRaft,
+		node.startDiskChecks, node.startStoreMetrics, node.runRaft,
 	} {
 		if err := start(); err != nil {
 			return nil, errors.Join(err, node.Stop())

@@ -61,6 +61,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.AssignedPlacementGroupCount = m.AssignedPlacementGroupCount
 	r.RefillingPlacementGroupCount = m.RefillingPlacementGroupCount
 	r.LeftoverPlacementGroupCount = m.LeftoverPlacementGroupCount
+	r.HasDiskFailed = m.HasDiskFailed
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaReport, len(rhs))
 		for k, v := range rhs {
@@ -314,6 +315,16 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasDiskFailed {
+		i--
+		if m.HasDiskFailed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.LeftoverPlacementGroupCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeftoverPlacementGroupCount))
@@ -751,6 +762,9 @@ func (m *NodeReport) SizeVT() (n int) {
 	if m.LeftoverPlacementGroupCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeftoverPlacementGroupCount))
 	}
+	if m.HasDiskFailed {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1156,6 +1170,26 @@ func (m *NodeReport) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDiskFailed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDiskFailed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -30,7 +30,10 @@ const (
 	urgentReclaimInterval = 10 * time.Second
 )
 
-type spaceArea struct {
+const diskProbeName = "probe"
+
+type diskArea struct {
+	diskProbe *disk.Probe
 	fullDisks struct {
 		sync.RWMutex
 		// reportTimes holds when each node, this one included, last reported a full disk.
@@ -38,7 +41,12 @@ type spaceArea struct {
 	}
 }
 
-func (node *Node) startSpaceChecks() error {
+func (node *Node) startDiskChecks() error {
+	node.diskProbe = &disk.Probe{FS: node.FS, Path: node.DataPath(diskProbeName)}
+	node.Go(func(ctx context.Context) error {
+		node.diskProbe.Run(ctx)
+		return nil
+	})
 	node.fullDisks.reportTimes = map[volume.NodeID]time.Time{}
 	node.Mesh.Handle(fullDiskChannel, func(source volume.NodeID, _ []byte) { node.recordFullDisk(source) })
 	node.AddStatus("disk", node.getDiskSection)
@@ -96,6 +104,12 @@ func (node *Node) isShardFull(id volume.ShardID) bool {
 }
 
 func (node *Node) getDiskSection(context.Context) *statuspb.Section {
+	if node.diskProbe.HasFailed() {
+		return &statuspb.Section{
+			Summary: "failed", Problems: []string{fmt.Sprintf("the disk has completed no write for %s", disk.FailureTimeout)},
+			CriticalRegions: uint32(volume.AllRegions.Without(node.Region)),
+		}
+	}
 	space := node.measureSpace()
 	section := &statuspb.Section{Summary: "size unknown"}
 	if space.IsKnown() {
