@@ -79,6 +79,18 @@ func TestOwnCreateEndsAbsenceThatListingProved(t *testing.T) {
 	})
 }
 
+func TestSavedFileIsReadBackWithoutRequest(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		east := connectClient(t, cluster, "east")
+		// The first save creates the file, and the others replace its content.
+		for _, size := range []int{100, 50_000, 200} {
+			data := generateData(fmt.Sprint(size), size)
+			east.save("file", data)
+			require.Zero(t, east.countRequests(func() { east.requireContent("file", data) }), size)
+		}
+	})
+}
+
 func TestLargeDirectoryIsNotFetchedForFewMisses(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		const lookupCount = 8

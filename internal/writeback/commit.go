@@ -133,9 +133,29 @@ func (file *File) submitLocked(submitted *commit, predecessor uint64) (err error
 	submitted.submitTime = stamp.Time
 	file.table.metrics.commits.Inc()
 	submitted.sequence, err = submitted.session.Submit(file.id.Shard(), operation, func(reply router.Reply) {
+		addWrittenExtents(write, reply.Response)
 		file.handleReply(submitted, stamp, reply)
 	})
 	return err
+}
+
+// addWrittenExtents completes the fact of a file whose whole content is that of write, so that reading it needs no request.
+func addWrittenExtents(write *metapb.Write, response *metapb.Response) {
+	result := response.GetResult()
+	isNew := write.GetCreate() != nil && result.GetNamespace().GetInode() == write.GetInode()
+	isReplaced := write.TruncateSize != nil && write.GetTruncateSize() == 0
+	if !isNew && !isReplaced || len(write.GetAppends()) > 0 || result.GetNamespace().GetErrno() != 0 {
+		return
+	}
+	for _, fact := range response.GetInodes() {
+		if attributes := fact.GetAttributes(); attributes.GetInode() == result.GetNamespace().GetInode() && attributes.GetContentVersion() == result.GetIndex() {
+			fact.ExtentsEnd = volume.MaxFileSize
+			for _, extent := range write.GetExtents() {
+				// Inline data would otherwise keep its whole pack in memory.
+				fact.Extents = append(fact.Extents, extent.CloneVT())
+			}
+		}
+	}
 }
 
 func newWriteOperation(write *metapb.Write) *metapb.Operation {
