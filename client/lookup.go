@@ -114,14 +114,15 @@ func (inodes *InodeClient) GetAttributes(ctx context.Context, inode Inode) (Attr
 	return attributes, convertError(err)
 }
 
-// GetLeasedPermissions returns attributes of a directory whose mode, owner and group are current, if a lease
-// says so. Its times and link count may be outdated, so ValidUntil is zero. It never waits.
+// GetLeasedPermissions returns the attributes of a directory for which GetAttributes would need a request only because
+// its times and link count may be outdated. A lease covers the mode, owner and group. ValidUntil is zero. It never waits.
 func (inodes *InodeClient) GetLeasedPermissions(directory Inode) (Attributes, bool) {
 	id := volume.InodeID(directory)
 	view, _ := inodes.cache.GetInode(id)
-	if !view.ArePermissionsLeased || inodes.writes.HasChangesBeyondChangeTime(id) || inodes.transactions.HasUnresolved(id) {
+	if view.IsLeased() || !view.ArePermissionsLeased || inodes.writes.HasChangesBeyondChangeTime(id) || inodes.transactions.HasUnresolved(id) {
 		return Attributes{}, false
 	}
+	inodes.metadata.RecordOutdatedUse(id)
 	return decodeAttributes(view.Attributes, time.Time{}), true
 }
 

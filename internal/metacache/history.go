@@ -22,6 +22,8 @@ type directoryHistory struct {
 	busyTime time.Time
 	// missCount counts the names that were fetched one by one.
 	missCount int
+	// outdatedUseCount counts the uses of the attributes without current times.
+	outdatedUseCount int
 }
 
 // isBusy reports whether the kernel should cache no name of the directory. While this client changes an entry, its kernel
@@ -62,10 +64,19 @@ func (cache *Cache) IsBeingChanged(directory volume.InodeID) bool {
 func (cache *Cache) RecordMiss(directory volume.InodeID, limit int) (isAtLimit bool) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	history := cache.useHistoryLocked(directory)
-	history.missCount++
-	if isAtLimit = history.missCount >= limit; isAtLimit {
-		history.missCount = 0
+	return countUpTo(&cache.useHistoryLocked(directory).missCount, limit)
+}
+
+// RecordOutdatedUse is RecordMiss for a use of the directory's attributes without current times.
+func (cache *Cache) RecordOutdatedUse(directory volume.InodeID, limit int) (isAtLimit bool) {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	return countUpTo(&cache.useHistoryLocked(directory).outdatedUseCount, limit)
+}
+
+func countUpTo(count *int, limit int) (isAtLimit bool) {
+	if *count++; *count >= limit {
+		*count = 0
 	}
-	return isAtLimit
+	return *count == 0
 }

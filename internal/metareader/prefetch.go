@@ -14,12 +14,22 @@ const (
 	// times and once for each entriesPerMiss entries, which bounds the leases that go unused.
 	minMissCount   = 2
 	entriesPerMiss = 16
+	// outdatedUsesPerRefresh is about the number of uncached permission checks that cost as much as one request.
+	outdatedUsesPerRefresh = 8
 )
 
 // PrefetchInode requests inode without waiting, unless it is cached with a grant.
 func (reader *Reader) PrefetchInode(inode volume.InodeID) {
 	if view, _ := reader.cache.GetInode(inode); !view.IsGranted {
 		reader.prefetch(volume.InodeKey(inode), (&Query{Inode: inode}).newRequest(), reader.install)
+	}
+}
+
+// RecordOutdatedUse follows a use of a directory's attributes without current times, which no
+// kernel may cache. It refreshes those of a directory in frequent use, without waiting.
+func (reader *Reader) RecordOutdatedUse(directory volume.InodeID) {
+	if reader.cache.RecordOutdatedUse(directory, outdatedUsesPerRefresh) {
+		reader.prefetch(volume.InodeKey(directory), (&Query{Inode: directory}).newRequest(), reader.install)
 	}
 }
 

@@ -52,7 +52,7 @@ func (handler *handler) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *f
 	}
 	inode := handler.cache.getIdentity(input.NodeId)
 	for {
-		attributes, err := handler.refreshFile(inode)
+		attributes, err := handler.getRequestedAttributes(inode, input.Pid)
 		if err != nil {
 			return getStatus(err)
 		}

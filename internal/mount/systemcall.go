@@ -39,7 +39,8 @@ func parseSystemCall(text string) (call systemCall) {
 	number, arguments, _ := strings.Cut(text, " ")
 	var err error
 	call.number, err = strconv.Atoi(number)
-	call.isKnown = err == nil
+	// A worker of io_uring shows the call that started it, with no stack pointer and no program counter.
+	call.isKnown = err == nil && !strings.HasSuffix(text, " 0x0 0x0\n")
 	for index := range call.arguments {
 		var argument string
 		argument, arguments, _ = strings.Cut(arguments, " ")
