@@ -11,6 +11,7 @@ import (
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/testcluster"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 // quietTime exceeds the time without writes after which a directory is quiet.
@@ -128,12 +129,17 @@ func TestSharedDirectoryStaysBusyDuringPause(t *testing.T) {
 			return !entry.NameValidUntil.IsZero()
 		}
 		other.save("first", nil)
-		writer.save("second", nil)
+		for index := range 4 {
+			time.Sleep(time.Second)
+			other.save(fmt.Sprint("other-", index), nil)
+			writer.save(fmt.Sprint("own-", index), nil)
+			reader.requireAbsent(fmt.Sprint("absent-", index))
+		}
 		require.False(t, mayCache(reader))
 		time.Sleep(quietTime)
 		require.True(t, mayCache(reader))
 		require.False(t, mayCache(writer))
-		time.Sleep(time.Minute)
+		time.Sleep(volume.SessionTerm)
 		require.True(t, mayCache(writer))
 	})
 }

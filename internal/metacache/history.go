@@ -9,6 +9,9 @@ import (
 const (
 	// busyDuration is how long a directory counts as busy after a fact said so. No invalidation ends that state.
 	busyDuration = time.Second
+	// A directory that was busy for sustainedBusyDuration is expected to be so again after a pause of up to maxPauseDuration.
+	sustainedBusyDuration = 2 * time.Second
+	maxPauseDuration      = volume.SessionTerm
 	// changeDuration is how long after a change of a directory's entries the client expects to make another.
 	changeDuration = time.Minute
 )
@@ -20,6 +23,8 @@ type directoryHistory struct {
 	// busyTime is when a fact last said that other clients do. It is the time of arrival: counting
 	// from the request would make the directory seem quiet exactly when responses are slow.
 	busyTime time.Time
+	// busyStartTime is the first busyTime since a pause of maxPauseDuration.
+	busyStartTime time.Time
 	// missCount counts the names that were fetched one by one.
 	missCount int
 	// outdatedUseCount counts the uses of the attributes without current times.
@@ -30,7 +35,15 @@ type directoryHistory struct {
 // holds the directory's lock, and a recall must wait for the timeout. So the pause of a failover does not make such a directory quiet.
 func (history *directoryHistory) isBusy(now time.Time) bool {
 	age := now.Sub(history.busyTime)
-	return age < busyDuration || age < changeDuration && now.Sub(history.changeTime) < changeDuration
+	isSustained := history.busyTime.Sub(history.busyStartTime) >= sustainedBusyDuration
+	return age < busyDuration || isSustained && age < maxPauseDuration && now.Sub(history.changeTime) < changeDuration
+}
+
+func (history *directoryHistory) recordBusy(now time.Time) {
+	if now.Sub(history.busyTime) >= maxPauseDuration {
+		history.busyStartTime = now
+	}
+	history.busyTime = now
 }
 
 // getHistoryKey returns a key that no fact has.

@@ -161,7 +161,7 @@ func (cache *Cache) installInodeLocked(fact *metapb.InodeFact, origin Origin) {
 		installed.recallCount = cached.recallCount
 	}
 	if fact.GetIsBusy() {
-		cache.useHistoryLocked(key.Inode).busyTime = time.Now()
+		cache.useHistoryLocked(key.Inode).recordBusy(time.Now())
 	}
 	cache.storeLocked(key, installed, installed.inode.getSize())
 }

@@ -40,7 +40,7 @@ func (cache *Cache) GetName(key volume.Key) (NameView, bool) {
 func (cache *Cache) installNameLocked(fact *metapb.NameFact, origin Origin) {
 	key := volume.NameKey(volume.InodeID(fact.GetDirectory()), string(fact.GetEntry().GetName()))
 	if fact.GetIsDirectoryBusy() {
-		cache.useHistoryLocked(key.Inode).busyTime = time.Now()
+		cache.useHistoryLocked(key.Inode).recordBusy(time.Now())
 	}
 	origin = origin.withGrant(fact.GetIsLeased())
 	nameTime := origin.Stamp.Time
