@@ -2,9 +2,12 @@ package client_test
 
 import (
 	"os"
+	"sync"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/client"
@@ -108,5 +111,27 @@ func TestCreateThatCannotBeBoundFailsAndChangesNothing(t *testing.T) {
 		}
 		west.requireContent("target", []byte("unchanged"))
 		west.requireContent("private", nil)
+	})
+}
+
+// The failure of a chained commit is answered at once, whereas that of its create waits until the winner is released.
+func TestCreateIsRelocatedIfChainedCommitIsAnsweredFirst(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		east, west, ctx := connectClient(t, cluster, "east"), connectClient(t, cluster, "west"), t.Context()
+		slow := connectClient(t, cluster, "east", funcObserver{invalidate: func(client.Invalidation) { time.Sleep(time.Second) }}.install)
+		west.stat("/")
+		slow.waitUntilWarm(func() { slow.requireAbsent("link") })
+		var calls sync.WaitGroup
+		calls.Go(func() { assert.NoError(t, east.Symlink(ctx, "target", "link")) })
+		time.Sleep(2 * westRoundTrip)
+
+		handle := createAfterLookup(t, west, "link", 0)
+		for offset, data := range []byte("abc") {
+			require.NoError(t, handle.WriteAt(ctx, []byte{data}, int64(offset)))
+			calls.Go(func() { assert.NoError(t, handle.Sync(ctx)) })
+			time.Sleep(2 * westRoundTrip)
+		}
+		calls.Wait()
+		east.requireContent("target", []byte("abc"))
 	})
 }

@@ -41,7 +41,9 @@ func (lost lostCreate) resolveTarget(ctx context.Context, entry *metapb.Director
 			if err == nil && !namespace.MayBind(lost.create, attributes) {
 				err = syscall.EACCES
 			}
-			return inode, err
+			if !errors.Is(err, syscall.ESTALE) {
+				return inode, err
+			}
 		case entry.GetType() == syscall.S_IFDIR:
 			return 0, syscall.EISDIR
 		case entry.GetType() != syscall.S_IFLNK:

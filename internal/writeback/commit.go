@@ -1,7 +1,6 @@
 package writeback
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"syscall"
@@ -50,6 +49,9 @@ type commit struct {
 	sequence uint64
 	// result is nil until the commit is answered.
 	result *metapb.OperationResult
+	// failure is the errno of result, until the earlier commits have finished. Responses arrive in any
+	// order, and this one may only repeat the errno of a create that will be relocated.
+	failure error
 
 	isFinished bool
 	done       chan struct{}
@@ -91,11 +93,17 @@ func (file *File) advanceLocked() {
 		file.committedIndex = file.commits[0].result.GetIndex()
 		file.finishFirstLocked()
 	}
+	if len(file.commits) > 0 && file.commits[0].failure != nil {
+		file.failLocked(0, file.commits[0].failure)
+	}
 	if file.isRolledBack && !file.restartCommitsLocked() {
 		return
 	}
 	var earlier pipeline
 	for index, next := range file.commits {
+		if next.failure != nil {
+			return
+		}
 		if next.sequence == 0 {
 			if !earlier.admits(next) {
 				return
@@ -179,14 +187,17 @@ func (file *File) handleReply(answered *commit, stamp metacache.Stamp, reply rou
 		file.startRelocationLocked(answered, winner)
 		return
 	}
-	if answered.followsUnconfirmed && syscall.Errno(result.GetNamespace().GetErrno()) == syscall.EIO {
-		answered.isRejected, answered.confirmation = true, confirmationDue
-	} else if err := cmp.Or(reply.Err, result.GetNamespace().GetError()); err != nil {
-		file.failLocked(slices.Index(file.commits, answered), wrapCreateError(answered.create, err))
+	if reply.Err != nil {
+		file.failLocked(slices.Index(file.commits, answered), reply.Err)
 		return
 	}
+	if answered.followsUnconfirmed && syscall.Errno(result.GetNamespace().GetErrno()) == syscall.EIO {
+		answered.isRejected, answered.confirmation = true, confirmationDue
+	} else if err := result.GetNamespace().GetError(); err != nil {
+		answered.failure = wrapCreateError(answered.create, err)
+	}
 	answered.result = result
-	if answered.create != nil && inode != file.id {
+	if answered.create != nil && answered.failure == nil && inode != file.id {
 		file.bindLocked(inode)
 	}
 	file.advanceLocked()

@@ -84,7 +84,7 @@ func (owner *commit) getUploadingSize() (size int) {
 
 // isDurableLocked reports whether the first commit can finish. It sends the confirmation if that is due.
 func (file *File) isDurableLocked(first *commit) bool {
-	if first.result == nil || len(first.uploads) > 0 || first.confirmation == confirmationAwaited {
+	if first.result == nil || first.failure != nil || len(first.uploads) > 0 || first.confirmation == confirmationAwaited {
 		return false
 	}
 	if first.confirmation == confirmationUnneeded {
@@ -184,7 +184,7 @@ func (file *File) restartCommitsLocked() bool {
 		packs := repeated.packs
 		repeated.uploads, repeated.packs, repeated.retainedPacks, repeated.result = nil, nil, nil, nil
 		repeated.sequence, repeated.confirmation, repeated.isRepeated = 0, confirmationUnneeded, true
-		repeated.isRefused, repeated.isRejected = false, false
+		repeated.isRefused, repeated.isRejected, repeated.failure = false, false, nil
 		for _, pack := range packs {
 			file.startUploadLocked(repeated, pack)
 		}
