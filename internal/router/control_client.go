@@ -39,7 +39,7 @@ func newControlClient(router *Router) *controlClient {
 	return client
 }
 
-func (client *controlClient) connect(cursor uint64) (controlpb.ControlClient, error) {
+func (client *controlClient) connect(cursor uint64) (service controlpb.ControlClient, nodeName string, err error) {
 	region := uint32((uint64(client.router.config.Region) + cursor) % volume.RegionCount)
 	var nodes []*clusterpb.Node
 	for _, node := range client.router.ClusterMap().GetNodes() {
@@ -48,13 +48,11 @@ func (client *controlClient) connect(cursor uint64) (controlpb.ControlClient, er
 		}
 	}
 	if len(nodes) == 0 {
-		return nil, status.Errorf(codes.Unavailable, "region %d has no nodes", region)
+		return nil, "", status.Errorf(codes.Unavailable, "region %d has no nodes", region)
 	}
-	connection, err := client.router.config.Connect(nodes[cursor/volume.RegionCount%uint64(len(nodes))])
-	if err != nil {
-		return nil, err
-	}
-	return controlpb.NewControlClient(connection), nil
+	node := nodes[cursor/volume.RegionCount%uint64(len(nodes))]
+	connection, err := client.router.config.Connect(node)
+	return controlpb.NewControlClient(connection), node.GetName(), err
 }
 
 type controlMethod[Request, Response any] func(controlpb.ControlClient, context.Context, Request, ...grpc.CallOption) (Response, error)
@@ -70,7 +68,8 @@ func callControl[Request, Response any](
 		cursor := client.cursor.Load()
 		sendTime = time.Now()
 		var service controlpb.ControlClient
-		if service, err = client.connect(cursor); err == nil {
+		var nodeName string
+		if service, nodeName, err = client.connect(cursor); err == nil {
 			attemptContext, cancel := context.WithTimeout(ctx, controlAttemptTimeout)
 			response, err = method(service, attemptContext, request)
 			cancel()
@@ -88,7 +87,7 @@ func callControl[Request, Response any](
 			refusalCount = 0
 		}
 		if ctx.Err() == nil || lastError == nil {
-			lastError = err
+			lastError = fmt.Errorf("attempt %d, on node %q: %w", attempt, nodeName, err)
 		}
 		if ctx.Err() == nil {
 			client.cursor.CompareAndSwap(cursor, cursor+1)
@@ -97,7 +96,7 @@ func callControl[Request, Response any](
 			}
 		}
 		if ctx.Err() != nil {
-			return response, sendTime, fmt.Errorf("%w; last attempt: %w", context.Cause(ctx), lastError)
+			return response, sendTime, fmt.Errorf("%w; last %w", context.Cause(ctx), lastError)
 		}
 	}
 }
