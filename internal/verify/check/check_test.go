@@ -289,6 +289,11 @@ func TestClockUncertaintyExcusesOnlyCloseOperations(t *testing.T) {
 	}
 }
 
+func TestEarlyAuditIsReported(t *testing.T) {
+	require.Empty(t, Run(&history.History{Operations: operations{newWrite(1, 2, 7), newAudit(history.Read, 7)}}).Doubts)
+	require.Len(t, Run(&history.History{Operations: operations{newAudit(history.Read, 7), newWrite(102, 103, 7)}}).Doubts, 1)
+}
+
 func TestTooLittleEvidenceIsInconclusive(t *testing.T) {
 	newSaves := func(options ...option) (all operations) {
 		for index := range minEvidenceCount {

@@ -53,6 +53,10 @@ func newReport(run *history.History) *Report {
 	if completedCount := report.OperationCount - report.UnknownCount; float64(completedCount) <= minCompletedShare*float64(report.OperationCount) {
 		report.Doubts = append(report.Doubts, fmt.Sprintf("only %d of %d operations completed", completedCount, report.OperationCount))
 	}
+	if first := slices.IndexFunc(run.Operations, func(o *operation) bool { return o.IsAudit }); first >= 0 &&
+		slices.ContainsFunc(run.Operations[first:], func(o *operation) bool { return !o.IsAudit }) {
+		report.Doubts = append(report.Doubts, "an audit started while workers were still running, so violations of the final state may be false")
+	}
 	return report
 }
 
