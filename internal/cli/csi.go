@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -33,7 +34,7 @@ detached mount, which keeps running when the plugin stops.`,
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&endpoint, "endpoint", "", "socket to listen on, as `unix://PATH`")
+	flags.StringVar(&endpoint, "endpoint", os.Getenv("CSI_ENDPOINT"), "socket to listen on, as `unix://PATH` (default: $CSI_ENDPOINT)")
 	flags.StringVar(&options.NodeID, "node-id", "", "`name` of this Kubernetes node")
 	flags.StringVar(&options.Region, "region", "", "`region` of this node (default: from the configuration)")
 	flags.StringVar(&options.StateDirectory, "state-dir", "", "`directory` for the records and the log of mounts (default: mounts, beside the socket)")

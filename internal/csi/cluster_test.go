@@ -118,6 +118,29 @@ func startPod(t *testing.T, directory string) (appendLine func(string), stop fun
 	}
 }
 
+// checkRefusals covers the error codes that the specification requires. The volume pvc-1 exists.
+func checkRefusals(t *testing.T, plugin *plugin, directory string) {
+	createVolume := func(capability *csi.VolumeCapability, parameters, mutableParameters map[string]string) error {
+		_, err := plugin.CreateVolume(t.Context(), &csi.CreateVolumeRequest{
+			Name: "pvc-1", VolumeCapabilities: []*csi.VolumeCapability{capability}, Parameters: parameters, MutableParameters: mutableParameters,
+		})
+		return err
+	}
+	require.NoError(t, createVolume(sharedWriteAccess, nil, nil))
+	assert.Equal(t, codes.AlreadyExists, status.Code(createVolume(sharedWriteAccess, map[string]string{"uid": "7"}, nil)))
+	assert.Equal(t, codes.InvalidArgument, status.Code(createVolume(sharedWriteAccess, nil, map[string]string{"uid": "7"})))
+	assert.Equal(t, codes.InvalidArgument, status.Code(createVolume(&csi.VolumeCapability{AccessType: sharedWriteAccess.AccessType}, nil, nil)))
+	err := createVolume(&csi.VolumeCapability{
+		AccessType: &csi.VolumeCapability_Mount{Mount: &csi.VolumeCapability_MountVolume{MountFlags: []string{"password=secret"}}},
+		AccessMode: sharedWriteAccess.AccessMode,
+	}, nil, nil)
+	assert.Equal(t, codes.InvalidArgument, status.Code(err))
+	assert.NotContains(t, fmt.Sprint(err), "secret")
+
+	_, err = plugin.NodePublishVolume(t.Context(), &csi.NodePublishVolumeRequest{VolumeId: "/absent", TargetPath: directory + "/absent", VolumeCapability: sharedWriteAccess})
+	assert.Equal(t, codes.NotFound, status.Code(err))
+}
+
 func TestPublishedVolumeOutlivesThePlugin(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("the node service needs root")
@@ -135,6 +158,8 @@ func TestPublishedVolumeOutlivesThePlugin(t *testing.T) {
 	publish := &csi.NodePublishVolumeRequest{VolumeId: id, TargetPath: target, VolumeCapability: sharedWriteAccess}
 	_, err = first.NodePublishVolume(ctx, publish)
 	require.NoError(t, err)
+
+	checkRefusals(t, first, directory)
 
 	appendLine, stopPod := startPod(t, target)
 	appendLine("before")

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"path"
 	"strconv"
 	"syscall"
@@ -20,6 +21,8 @@ const (
 	// capacityAttribute marks a directory that CreateVolume made, and holds the requested
 	// capacity in bytes. DeleteVolume refuses any other directory.
 	capacityAttribute = "trusted.kivo.csi.capacity"
+	// parametersAttribute holds the initial mode and owner, which pods may change.
+	parametersAttribute = "trusted.kivo.csi.parameters"
 	// stagingPrefix starts the name of a directory that is not marked yet.
 	stagingPrefix = ".creating-"
 	closeTimeout  = 2 * time.Second
@@ -38,18 +41,34 @@ func (*controllerService) ControllerGetCapabilities(context.Context, *csi.Contro
 	}, nil
 }
 
-// useSession runs use in a session of its own, since provisioning is rare, and converts errors to gRPC codes.
-func (service *controllerService) useSession(ctx context.Context, volumeID string, use func(*client.Client) error) error {
+// changeVolume is useSession for one change of a volume at a time.
+func (service *controllerService) changeVolume(ctx context.Context, volumeID string, use func(*client.Client) error) error {
 	end, err := service.operations.begin(volumeID)
 	if err != nil {
 		return err
 	}
 	defer end()
+	return useSession(ctx, service.options, use)
+}
+
+// findVolume fails with NotFound if no directory has the path volumeID.
+func findVolume(ctx context.Context, options Options, volumeID string) error {
+	return useSession(ctx, options, func(connection *client.Client) error {
+		entry, err := connection.Resolve(ctx, volumeID)
+		if err == nil && !entry.IsDirectory() {
+			return status.Errorf(codes.NotFound, "%s is not a directory", volumeID)
+		}
+		return err
+	})
+}
+
+// useSession runs use in a session of its own, since provisioning is rare, and converts errors to gRPC codes.
+func useSession(ctx context.Context, options Options, use func(*client.Client) error) error {
 	connection, err := client.Connect(ctx, client.Options{
-		ConfigPath: service.options.ConfigPath,
-		Region:     service.options.Region,
-		Name:       "csi:" + service.options.NodeID,
-		Logger:     service.options.Logger,
+		ConfigPath: options.ConfigPath,
+		Region:     options.Region,
+		Name:       "csi:" + options.NodeID,
+		Logger:     options.Logger,
 	})
 	if err != nil {
 		return status.Error(codes.Unavailable, err.Error())
@@ -63,7 +82,7 @@ func (service *controllerService) useSession(ctx context.Context, volumeID strin
 		return err
 	}
 	switch client.GetErrno(err) {
-	case syscall.ENOENT:
+	case syscall.ENOENT, syscall.ENOTDIR:
 		return status.Error(codes.NotFound, err.Error())
 	case syscall.ENOSPC:
 		return status.Error(codes.ResourceExhausted, err.Error())
@@ -79,6 +98,9 @@ func (service *controllerService) CreateVolume(ctx context.Context, request *csi
 	if request.GetVolumeContentSource() != nil {
 		return nil, status.Error(codes.InvalidArgument, "snapshots and clones are not supported")
 	}
+	if len(request.GetMutableParameters()) > 0 {
+		return nil, status.Error(codes.InvalidArgument, "mutable_parameters are not supported")
+	}
 	parameters, err := parseParameters(request.GetParameters())
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
@@ -88,7 +110,7 @@ func (service *controllerService) CreateVolume(ctx context.Context, request *csi
 		return nil, status.Errorf(codes.InvalidArgument, "capacity_range has required_bytes %d and limit_bytes %d", required, limit)
 	}
 	created := &csi.Volume{VolumeId: parameters.getVolumeID(request.GetName())}
-	err = service.useSession(ctx, created.VolumeId, func(connection *client.Client) (err error) {
+	err = service.changeVolume(ctx, created.VolumeId, func(connection *client.Client) (err error) {
 		created.CapacityBytes, err = getCapacity(ctx, connection, created.VolumeId)
 		if errors.Is(err, syscall.ENOENT) {
 			created.CapacityBytes = cmp.Or(required, limit)
@@ -100,6 +122,13 @@ func (service *controllerService) CreateVolume(ctx context.Context, request *csi
 		if err == nil && (created.CapacityBytes < required || limit > 0 && created.CapacityBytes > limit) {
 			return status.Errorf(codes.AlreadyExists, "%s exists with a capacity of %d bytes", created.VolumeId, created.CapacityBytes)
 		}
+		if err != nil {
+			return err
+		}
+		recorded, err := getAttribute(ctx, connection, created.VolumeId, parametersAttribute)
+		if err == nil && recorded != formatParameters(parameters.initial) {
+			return status.Errorf(codes.AlreadyExists, "%s exists with the parameters %s", created.VolumeId, recorded)
+		}
 		return err
 	})
 	if err != nil {
@@ -110,15 +139,24 @@ func (service *controllerService) CreateVolume(ctx context.Context, request *csi
 
 // getCapacity fails with ENODATA if the driver did not provision volumeID.
 func getCapacity(ctx context.Context, connection *client.Client, volumeID string) (int64, error) {
+	value, err := getAttribute(ctx, connection, volumeID, capacityAttribute)
+	if err != nil {
+		return 0, err
+	}
+	return strconv.ParseInt(value, 10, 64)
+}
+
+func getAttribute(ctx context.Context, connection *client.Client, volumeID, name string) (string, error) {
 	directory, err := connection.Resolve(ctx, volumeID)
 	if err != nil {
-		return 0, err
+		return "", err
 	}
-	value, err := connection.Inodes().GetXattr(ctx, directory.Inode, capacityAttribute)
-	if err != nil {
-		return 0, err
-	}
-	return strconv.ParseInt(string(value), 10, 64)
+	value, err := connection.Inodes().GetXattr(ctx, directory.Inode, name)
+	return string(value), err
+}
+
+func formatParameters(initial client.NewInode) string {
+	return fmt.Sprintf("mode=%o,uid=%d,gid=%d", initial.Mode, initial.UID, initial.GID)
 }
 
 // createDirectory marks the directory before it gets its name, so that a retry finds all of it or nothing.
@@ -136,6 +174,9 @@ func createDirectory(ctx context.Context, connection *client.Client, created *cs
 	if _, err := connection.Inodes().SetAttributes(ctx, directory.Inode, change); err != nil {
 		return err
 	}
+	if err := connection.Inodes().SetXattr(ctx, directory.Inode, parametersAttribute, []byte(formatParameters(initial)), 0); err != nil {
+		return err
+	}
 	if err := connection.Inodes().SetXattr(ctx, directory.Inode, capacityAttribute, strconv.AppendInt(nil, created.CapacityBytes, 10), 0); err != nil {
 		return err
 	}
@@ -147,13 +188,17 @@ func (service *controllerService) DeleteVolume(ctx context.Context, request *csi
 	id := request.GetVolumeId()
 	err := cmp.Or(requireField("volume_id", id), checkVolumeID(id))
 	if err == nil {
-		err = service.useSession(ctx, id, func(connection *client.Client) error {
+		err = service.changeVolume(ctx, id, func(connection *client.Client) error {
 			if _, err := getCapacity(ctx, connection, id); errors.Is(err, syscall.ENODATA) {
 				return status.Errorf(codes.FailedPrecondition, "%s was not provisioned by this driver, so it is not deleted", id)
 			} else if err != nil {
 				return err
 			}
-			return connection.RemoveAll(ctx, id)
+			// ENOENT from the middle of the tree does not mean that the volume is gone.
+			if err := connection.RemoveAll(ctx, id); err != nil {
+				return status.Error(codes.Internal, err.Error())
+			}
+			return nil
 		})
 	}
 	if err != nil && status.Code(err) != codes.NotFound {
@@ -170,11 +215,7 @@ func (service *controllerService) ValidateVolumeCapabilities(ctx context.Context
 	if err := cmp.Or(requireField("volume_id", id), checkVolumeID(id)); err != nil {
 		return nil, err
 	}
-	err := service.useSession(ctx, id, func(connection *client.Client) error {
-		_, err := connection.Resolve(ctx, id)
-		return err
-	})
-	if err != nil {
+	if err := findVolume(ctx, service.options, id); err != nil {
 		return nil, err
 	}
 	if err := checkCapabilities(capabilities...); err != nil {

@@ -147,6 +147,12 @@ func checkCapabilities(capabilities ...*csi.VolumeCapability) error {
 		if capability.GetMount() == nil {
 			return status.Error(codes.InvalidArgument, "a volume capability with access type mount is required; block volumes are not supported")
 		}
+		if capability.GetAccessMode().GetMode() == csi.VolumeCapability_AccessMode_UNKNOWN {
+			return status.Error(codes.InvalidArgument, "access_mode of a volume capability is required")
+		}
+		if _, err := translateMountFlags(capability.GetMount().GetMountFlags()); err != nil {
+			return err
+		}
 	}
 	return nil
 }

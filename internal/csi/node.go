@@ -63,7 +63,13 @@ func (service *nodeService) NodePublishVolume(ctx context.Context, request *csi.
 	if attributes := request.GetVolumeContext(); attributes[kubernetesPrefix+"pod.name"] != "" {
 		name = attributes[kubernetesPrefix+"pod.namespace"] + "/" + attributes[kubernetesPrefix+"pod.name"]
 	}
-	if err := newPublication(service.options, target).publish(ctx, name, flags); err != nil {
+	if err := newPublication(service.options, target).publish(ctx, name, flags); status.Code(err) == codes.Internal {
+		// The mount reports its failure only as text.
+		if findErr := findVolume(ctx, service.options, id); status.Code(findErr) == codes.NotFound {
+			return nil, findErr
+		}
+		return nil, err
+	} else if err != nil {
 		return nil, err
 	}
 	return &csi.NodePublishVolumeResponse{}, nil
@@ -71,21 +77,26 @@ func (service *nodeService) NodePublishVolume(ctx context.Context, request *csi.
 
 // getMountFlags returns the flags of kivo mount that the request determines.
 func getMountFlags(request *csi.NodePublishVolumeRequest) ([]string, error) {
-	flags := []string{"--subdir=" + request.GetVolumeId()}
-	isReadOnly := request.GetReadonly() || slices.Contains([]csi.VolumeCapability_AccessMode_Mode{
+	options := slices.Clone(request.GetVolumeCapability().GetMount().GetMountFlags())
+	if request.GetReadonly() || slices.Contains([]csi.VolumeCapability_AccessMode_Mode{
 		csi.VolumeCapability_AccessMode_SINGLE_NODE_READER_ONLY, csi.VolumeCapability_AccessMode_MULTI_NODE_READER_ONLY,
-	}, request.GetVolumeCapability().GetAccessMode().GetMode())
-	for _, option := range request.GetVolumeCapability().GetMount().GetMountFlags() {
-		switch key, _, hasValue := strings.Cut(option, "="); {
-		case option == "ro":
-			isReadOnly = true
-		case hasValue && (key == "cache-size" || key == "log-level"):
+	}, request.GetVolumeCapability().GetAccessMode().GetMode()) {
+		options = append(options, "ro")
+	}
+	flags, err := translateMountFlags(options)
+	return append([]string{"--subdir=" + request.GetVolumeId()}, flags...), err
+}
+
+// translateMountFlags returns the flags of kivo mount for options. Errors omit their values, which may be secret.
+func translateMountFlags(options []string) (flags []string, err error) {
+	for _, option := range options {
+		if key, _, hasValue := strings.Cut(option, "="); hasValue && (key == "cache-size" || key == "log-level") {
 			flags = append(flags, "--"+option)
-		case !slices.Contains([]string{"rw", "nosuid", "nodev", "noatime"}, option):
-			return nil, status.Errorf(codes.InvalidArgument, "mount option %q is not supported: expected ro, cache-size=SIZE or log-level=LEVEL", option)
+		} else if !slices.Contains([]string{"ro", "rw", "nosuid", "nodev", "noatime"}, option) {
+			return nil, status.Errorf(codes.InvalidArgument, "mount option %q is not supported: expected ro, cache-size=SIZE or log-level=LEVEL", key)
 		}
 	}
-	if isReadOnly {
+	if slices.Contains(options, "ro") {
 		flags = append(flags, "--read-only")
 	}
 	return flags, nil
