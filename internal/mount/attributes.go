@@ -74,9 +74,10 @@ func (handler *handler) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *f
 		return getStatus(err)
 	}
 	if handler.reply.isTruncation = input.Valid&fuse.FATTR_SIZE != 0; handler.reply.isTruncation {
+		handler.cache.noteTruncation(inode, attributes.Size)
 		// A drop would wait for write-back, which the kernel suspends during a truncation.
 		handler.cache.beginRefresh(&handler.reply, inode, &attributes)
-	} else if err := handler.refreshPages(inode, &attributes); err != nil {
+	} else if err := handler.refreshPages(inode, &attributes, handler.reply.fetchTime); err != nil {
 		return getStatus(err)
 	}
 	handler.fillAttributes(inode, &attributes, out)

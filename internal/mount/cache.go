@@ -38,7 +38,7 @@ const (
 // kernelNotifier is implemented by [supervisor.Link].
 type kernelNotifier interface {
 	InvalidateAttributes(nodeID uint64) error
-	StoreByte(nodeID, offset uint64, value byte) error
+	RaiseSize(nodeID, size uint64) error
 	DropPages(nodeID uint64) error
 	InvalidateEntry(directoryID uint64, name string, isExpireOnly bool) error
 	ReloadPermissions(nodeID uint64) error
@@ -139,7 +139,11 @@ type node struct {
 	permissions permissionState
 	// reloads is read-locked by each reload of the permissions. It is never taken under the cache's mutex.
 	reloads sync.RWMutex
-	pages   pageState
+	// resizes is read-locked while the kernel's size is raised, and guards truncationTime. It is never taken under the cache's mutex.
+	resizes sync.RWMutex
+	// truncationTime is when this mount last truncated the file.
+	truncationTime time.Time
+	pages          pageState
 }
 
 // reply records the grants of one reply, from the start of its request until it has been written.

@@ -50,8 +50,8 @@ func (kernel *fakeKernel) InvalidateAttributes(nodeID uint64) error {
 	return kernel.record(false, "attributes %d", nodeID)
 }
 
-func (kernel *fakeKernel) StoreByte(nodeID, offset uint64, _ byte) error {
-	return kernel.record(true, "store %d %d", nodeID, offset)
+func (kernel *fakeKernel) RaiseSize(nodeID, size uint64) error {
+	return kernel.record(true, "size %d %d", nodeID, size)
 }
 
 func (kernel *fakeKernel) ReloadPermissions(nodeID uint64) error {
@@ -456,5 +456,17 @@ func TestBlockedDirectoryGetsOneNotification(t *testing.T) {
 		fixture.Invalidate(recalled)
 		assert.Equal(t, maxKernelTimeout+replySlack, time.Since(startTime))
 		assert.Len(t, fixture.kernel.takeNotifications(), 1)
+	})
+}
+
+func TestSizeFromBeforeTruncationIsNotRaised(t *testing.T) {
+	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+		fixture.open(syscall.O_RDWR, 1)
+		fetchTime := time.Now()
+		time.Sleep(time.Millisecond)
+		fixture.noteTruncation(testInode, 1)
+		fixture.raiseSize(testInode, 9, fetchTime)
+		fixture.raiseSize(testInode, 5, time.Now())
+		assert.Equal(t, []string{"size 7 5"}, fixture.kernel.takeNotifications())
 	})
 }

@@ -74,8 +74,10 @@ func (handler *handler) registerFile(handle *client.Handle, inode client.Inode, 
 	file.hasClearedCapabilities.Store(isCreated)
 	out.Fh = file.number
 	out.OpenFlags = handler.cache.openFile(&handler.reply, file, attributes, isCreated)
-	if file.isReadable() {
-		handler.raiseKernelSize(inode, attributes)
+	if flags&syscall.O_TRUNC != 0 {
+		handler.cache.noteTruncation(inode, 0)
+	} else if file.isReadable() {
+		handler.cache.raiseSize(inode, attributes.Size, handler.reply.fetchTime)
 	}
 	return fuse.OK
 }

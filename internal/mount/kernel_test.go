@@ -2,6 +2,7 @@ package mount_test
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"testing"
 
@@ -16,7 +17,7 @@ func TestKernelAssumptions(t *testing.T) {
 		cluster.runInDirectory(t, "sendfile_after_appends", testSendfileAfterAppends)
 		cluster.runInDirectory(t, "sendfile_after_lock_on_another_file", testSendfileAfterLock)
 		cluster.runInDirectory(t, "append_flag_set_by_fcntl", testLateAppendFlag)
-		cluster.runInDirectory(t, "stat_keeps_writes_of_a_mapping", testStatKeepsMappedWrites)
+		cluster.runInDirectory(t, "raised_size_keeps_mapped_writes", testRaisedSizeKeepsMappedWrites)
 		cluster.runInDirectory(t, "write_removes_capabilities", testWriteRemovesCapabilities)
 		cluster.runInDirectory(t, "permissions_under_a_writer", testPermissionsUnderWriter)
 		writeFile(t, cluster.west+"/.go-fuse-epoll-hack", []byte("data"))
@@ -81,21 +82,33 @@ func testLateAppendFlag(t *testing.T, cluster *testCluster) {
 	assert.Equal(t, writeCount+1, cluster.countRequests(t, "write"))
 }
 
-func testStatKeepsMappedWrites(t *testing.T, cluster *testCluster) {
-	const size = 4096
-	file := openFile(t, cluster.west+"/file", os.O_CREATE|os.O_RDWR)
-	require.NoError(t, file.Truncate(size))
-	expected := bytes.Repeat([]byte{7}, size)
-	// The kernel writes the mapping, because a page fault in Go code would block the garbage collector.
+// writeMapping has the kernel write mapping, because a page fault in Go code would block the garbage collector.
+func writeMapping(t *testing.T, mapping, data []byte) {
 	source := openFile(t, t.TempDir()+"/source", os.O_CREATE|os.O_RDWR)
-	_, err := source.Write(expected)
+	_, err := source.Write(data)
 	require.NoError(t, err)
-	_, err = source.ReadAt(mapFile(t, file, size, unix.PROT_READ|unix.PROT_WRITE), 0)
+	_, err = source.ReadAt(mapping, 0)
 	require.NoError(t, err)
-	_, err = openFile(t, file.Name(), os.O_RDONLY).Stat()
-	require.NoError(t, err)
-	require.NoError(t, file.Sync())
-	requireContent(t, cluster.east+"/file", expected)
+}
+
+// An open, a stat and the first page read after an append each raise the kernel's size.
+func testRaisedSizeKeepsMappedWrites(t *testing.T, cluster *testCluster) {
+	const size = 1000
+	for round := range 50 {
+		name := fmt.Sprint("/", round)
+		file := openFile(t, cluster.west+name, os.O_CREATE|os.O_RDWR)
+		if round%2 == 0 {
+			require.NoError(t, file.Truncate(size))
+		} else {
+			appendData(t, file.Name(), make([]byte, size))
+		}
+		expected := bytes.Repeat([]byte{7}, size)
+		writeMapping(t, mapFile(t, file, size, unix.PROT_READ|unix.PROT_WRITE), expected)
+		_, err := openFile(t, file.Name(), os.O_RDONLY).Stat()
+		require.NoError(t, err)
+		require.NoError(t, file.Sync())
+		requireContent(t, cluster.east+name, expected)
+	}
 }
 
 func testWriteRemovesCapabilities(t *testing.T, cluster *testCluster) {

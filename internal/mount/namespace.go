@@ -35,7 +35,7 @@ func (handler *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name st
 		return fuse.OK
 	}
 	if err == nil {
-		err = handler.refreshPages(entry.Inode, &entry.Attributes)
+		err = handler.refreshPages(entry.Inode, &entry.Attributes, handler.reply.fetchTime)
 	}
 	if err != nil {
 		return getStatus(err)
@@ -129,7 +129,7 @@ func (handler *handler) Link(_ <-chan struct{}, input *fuse.LinkIn, name string,
 	return handler.createEntry(&input.InHeader, name, out, func(directory client.Inode) (client.Entry, error) {
 		entry, err := handler.inodes.Link(handler.withCaller(&input.InHeader), handler.getInode(input.Oldnodeid), directory, name)
 		if err == nil {
-			err = handler.refreshPages(entry.Inode, &entry.Attributes)
+			err = handler.refreshPages(entry.Inode, &entry.Attributes, handler.reply.fetchTime)
 		}
 		return entry, err
 	})

@@ -117,7 +117,7 @@ func (cache *kernelCache) beginRefresh(reply *reply, inode client.Inode, attribu
 	defer cache.mutex.Unlock()
 	node := cache.useNodeLocked(inode, time.Now())
 	cache.observeVersionLocked(reply, inode, node, attributes)
-	if !node.pages.hasKnownSize || reply.isTruncation || attributes.Size < node.pages.knownSize {
+	if !node.pages.hasKnownSize || attributes.Size < node.pages.knownSize {
 		node.pages.knownSize, node.pages.hasKnownSize = attributes.Size, true
 	}
 	return node.pages.dropped

@@ -14,78 +14,24 @@ import (
 // refreshPages returns when open files cannot read pages older than attributes, or stop at an older size.
 // It must precede a reply that raises the kernel's size, or readers would see
 // the zeros that pad the old last page.
-func (handler *handler) refreshPages(inode client.Inode, attributes *client.Attributes) error {
-	if err := handler.waitForDrop(handler.cache.beginRefresh(&handler.reply, inode, attributes)); err != nil {
-		return err
+func (handler *handler) refreshPages(inode client.Inode, attributes *client.Attributes, fetchTime time.Time) error {
+	if dropped := handler.cache.beginRefresh(&handler.reply, inode, attributes); dropped != nil {
+		select {
+		case <-dropped:
+		case <-handler.ctx.Done():
+			return syscall.EINTR
+		}
 	}
-	handler.raiseKernelSize(inode, attributes)
+	handler.cache.raiseSize(inode, attributes.Size, fetchTime)
 	return nil
-}
-
-// waitForDrop accepts nil.
-func (handler *handler) waitForDrop(dropped <-chan struct{}) error {
-	if dropped == nil {
-		return nil
-	}
-	select {
-	case <-dropped:
-		return nil
-	case <-handler.ctx.Done():
-		return syscall.EINTR
-	}
-}
-
-// raiseKernelSize is needed because the kernel may discard a reply, and neither sendfile nor a mapping asks again.
-func (handler *handler) raiseKernelSize(inode client.Inode, attributes *client.Attributes) {
-	if handler.waitForDrop(handler.cache.writeBackMappings(inode, attributes.Size)) == nil {
-		_ = handler.storeLastByte(inode, attributes) // After an error the page reads fail too.
-	}
-}
-
-// writeBackMappings starts a drop if a store of the last byte could overwrite what a shared mapping has written.
-func (cache *kernelCache) writeBackMappings(inode client.Inode, size uint64) <-chan struct{} {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	node := cache.nodes[inode]
-	if node == nil || node.pages.knownSize >= size {
-		return nil
-	}
-	mayHaveMapping := func(file *openFile) bool { return file.isReadable() && file.isWritable() && !file.isAppender() }
-	if !slices.ContainsFunc(node.pages.files, mayHaveMapping) {
-		return nil
-	}
-	if node.pages.hasPages {
-		cache.startDropLocked(inode, node)
-	}
-	return node.pages.dropped
-}
-
-// storeLastByte is the only way to raise the kernel's size outside a reply.
-func (handler *handler) storeLastByte(inode client.Inode, attributes *client.Attributes) (err error) {
-	for _, file := range handler.cache.getReadersBelow(inode, attributes.Size) {
-		var handle *client.Handle
-		if handle, err = file.getHandle(handler.ctx, handler.fileSystem); err != nil {
-			continue
-		}
-		var last [1]byte
-		var size int
-		if size, err = handle.ReadAt(handler.ctx, last[:], int64(attributes.Size-1)); err != nil {
-			continue
-		}
-		// Otherwise the file has been truncated since.
-		if size == 1 {
-			handler.cache.storeByte(inode, attributes, last[0])
-		}
-		break
-	}
-	return err
 }
 
 // refreshFile is refreshPages with the current attributes, which it returns.
 func (handler *handler) refreshFile(inode client.Inode) (client.Attributes, error) {
+	fetchTime := time.Now()
 	attributes, err := handler.getAttributes(handler.ctx, inode)
 	if err == nil {
-		err = handler.refreshPages(inode, &attributes)
+		err = handler.refreshPages(inode, &attributes, fetchTime)
 	}
 	return attributes, err
 }
@@ -108,14 +54,13 @@ func (handler *handler) refreshBeforeFill(file *openFile) error {
 	if !isSizeDoubtful {
 		return nil
 	}
+	fetchTime := time.Now()
 	attributes, err := handler.getAttributes(handler.ctx, file.inode)
 	if err != nil {
 		return err
 	}
 	handler.cache.beginRefresh(&handler.reply, file.inode, &attributes)
-	if err := handler.storeLastByte(file.inode, &attributes); err != nil {
-		return err
-	}
+	handler.cache.raiseSize(file.inode, attributes.Size, fetchTime)
 	handler.cache.mutex.Lock()
 	defer handler.cache.mutex.Unlock()
 	file.node.pages.checkedSizeSequence = max(file.node.pages.checkedSizeSequence, sequence)
@@ -209,30 +154,41 @@ func (cache *kernelCache) hasReaders(inode client.Inode) bool {
 	return node != nil && node.pages.readerCount > 0
 }
 
-// getReadersBelow returns the readers of inode if the kernel's size may be below size.
-func (cache *kernelCache) getReadersBelow(inode client.Inode, size uint64) []*openFile {
+// raiseSize makes the kernel's size at least size, which the file had at some time after fetchTime, if the file has
+// readers. The kernel may discard the reply with that size, and neither sendfile nor a mapping asks again.
+func (cache *kernelCache) raiseSize(inode client.Inode, size uint64, fetchTime time.Time) {
 	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
 	node := cache.nodes[inode]
-	if node == nil || node.pages.knownSize >= size {
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(node.pages.files), func(file *openFile) bool { return !file.isReadable() })
-}
-
-func (cache *kernelCache) storeByte(inode client.Inode, attributes *client.Attributes, value byte) {
-	cache.mutex.Lock()
-	node := cache.useNodeLocked(inode, time.Now())
-	// The byte may complete a page.
-	cache.addPagesLocked(node, attributes.ContentVersion)
+	isNeeded := node != nil && node.pages.readerCount > 0 && node.pages.knownSize < size
 	cache.mutex.Unlock()
-
+	if !isNeeded {
+		return
+	}
+	node.resizes.RLock()
+	defer node.resizes.RUnlock()
+	if node.truncationTime.After(fetchTime) {
+		return
+	}
 	cache.metrics.countNotification("size")
-	err := cache.kernel.StoreByte(cache.getNodeID(inode), attributes.Size-1, value)
+	err := cache.kernel.RaiseSize(cache.getNodeID(inode), size)
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	node.permissions.noteDiscard(time.Now())
 	if err == nil {
-		node.pages.knownSize = max(node.pages.knownSize, attributes.Size)
+		node.pages.knownSize = max(node.pages.knownSize, size)
 	}
+}
+
+// noteTruncation comes between a truncation and its reply, which sets the kernel's size. An older size
+// must not be raised afterwards, because the kernel would write back a mapping up to it.
+func (cache *kernelCache) noteTruncation(inode client.Inode, size uint64) {
+	cache.mutex.Lock()
+	node := cache.useNodeLocked(inode, time.Now())
+	cache.mutex.Unlock()
+	node.resizes.Lock()
+	defer node.resizes.Unlock()
+	node.truncationTime = time.Now()
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	node.pages.knownSize, node.pages.hasKnownSize = size, true
 }

@@ -78,9 +78,9 @@ func (link *Link) InvalidateAttributes(nodeID uint64) error {
 	return link.notifier.InvalidateAttributes(nodeID)
 }
 
-// StoreByte has the supervisor call [Notifier.StoreByte], and returns once the size is raised.
-func (link *Link) StoreByte(nodeID, offset uint64, value byte) error {
-	return link.callSupervisor(messageHeader{Kind: kindStoreByte, NodeID: nodeID, Offset: offset, Value: value}, "")
+// RaiseSize has the supervisor call [Notifier.RaiseSize], and returns once the size is raised.
+func (link *Link) RaiseSize(nodeID, size uint64) error {
+	return link.callSupervisor(messageHeader{Kind: kindRaiseSize, NodeID: nodeID, Size: size}, "")
 }
 
 // DropPages has the supervisor call [Notifier.DropPages] on the whole file.

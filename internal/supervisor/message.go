@@ -31,7 +31,7 @@ const (
 	kindScan
 	// The daemon asks for a notification. Text is the name of an entry.
 	kindDropPages
-	kindStoreByte
+	kindRaiseSize
 	kindRemoveEntry
 	kindExpireEntry
 	kindReloadPermissions
@@ -51,8 +51,7 @@ type messageHeader struct {
 	Errno  uint32
 	ID     uint64
 	NodeID uint64
-	Offset uint64
-	Value  byte
+	Size   uint64
 }
 
 func sendMessage(socket *net.UnixConn, outgoing message) error {

@@ -3,11 +3,13 @@ package supervisor
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
 	"runtime"
 	"sync"
 	"time"
+	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -29,13 +31,15 @@ func NewNotifier(device *os.File) *Notifier { return &Notifier{device: device} }
 
 // InvalidateAttributes expires the attributes of a node. It never blocks.
 func (notifier *Notifier) InvalidateAttributes(nodeID uint64) error {
-	return notifier.notify(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: nodeID, Off: -1}, nil)
+	return notifier.notify(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: nodeID, Off: -1}, unix.Iovec{})
 }
 
-// StoreByte writes one byte into the page cache, which raises the kernel's size of the file to at least offset+1.
-// The kernel does that first, and then waits for READ and WRITE requests on the page. onBlocked is called at most
-// once, if it has come to that.
-func (notifier *Notifier) StoreByte(nodeID, offset uint64, value byte, onBlocked func()) error {
+// RaiseSize raises the kernel's size of a file to at least size, which is positive, and changes no page.
+//
+// Only a store into the page cache sets the size, and its data could overwrite what a mapping has written. The kernel
+// raises the size, locks the page, and then copies the data, so this store has an invalid address. onBlocked is called
+// at most once, if the size is raised and the store waits for a READ or WRITE request on the page.
+func (notifier *Notifier) RaiseSize(nodeID, size uint64, onBlocked func()) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	threadID, done := unix.Gettid(), make(chan struct{})
@@ -50,19 +54,24 @@ func (notifier *Notifier) StoreByte(nodeID, offset uint64, value byte, onBlocked
 			}
 		}
 	})
-	return notifier.notify(fuse.NOTIFY_STORE_CACHE, fuse.NotifyStoreOut{Nodeid: nodeID, Offset: offset, Size: 1}, []byte{value})
+	invalidByte := unix.Iovec{Len: 1}
+	err := notifier.notify(fuse.NOTIFY_STORE_CACHE, fuse.NotifyStoreOut{Nodeid: nodeID, Offset: size - 1, Size: 1}, invalidByte)
+	if errors.Is(err, unix.EFAULT) {
+		return nil
+	}
+	return err
 }
 
 // isSleepingInWrite inspects a thread of this process. The kernel shows the call only while the thread sleeps.
 func isSleepingInWrite(threadID int) bool {
 	call, _ := os.ReadFile(fmt.Sprintf("/proc/self/task/%d/syscall", threadID))
-	return bytes.HasPrefix(call, fmt.Appendf(nil, "%d ", unix.SYS_WRITE))
+	return bytes.HasPrefix(call, fmt.Appendf(nil, "%d ", unix.SYS_WRITEV))
 }
 
 // DropPages expires the attributes of a node and drops its pages in a byte
 // range; length 0 extends to the end. It waits for READ and WRITE requests on those pages.
 func (notifier *Notifier) DropPages(nodeID uint64, offset, length int64) error {
-	return notifier.notify(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: nodeID, Off: offset, Length: length}, nil)
+	return notifier.notify(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: nodeID, Off: offset, Length: length}, unix.Iovec{})
 }
 
 // InvalidateEntry removes a name from the kernel's cache, or with isExpireOnly
@@ -72,12 +81,19 @@ func (notifier *Notifier) InvalidateEntry(directoryID uint64, name string, isExp
 	if isExpireOnly {
 		message.Flags = fuse.EXPIRE_ONLY
 	}
-	return notifier.notify(fuse.NOTIFY_INVAL_ENTRY, message, append([]byte(name), 0))
+	return notifier.notify(fuse.NOTIFY_INVAL_ENTRY, message, newVector(append([]byte(name), 0)))
 }
 
-func (notifier *Notifier) notify(code int32, message any, payload []byte) error {
+func newVector(data []byte) unix.Iovec {
+	vector := unix.Iovec{Base: &data[0]}
+	vector.SetLen(len(data))
+	return vector
+}
+
+// notify does not use device.Write, which serializes concurrent writers.
+func (notifier *Notifier) notify(code int32, message any, payload unix.Iovec) error {
 	header := fuse.OutHeader{Status: -code}
-	header.Length = uint32(binary.Size(header) + binary.Size(message) + len(payload))
+	header.Length = uint32(binary.Size(header)+binary.Size(message)) + uint32(payload.Len)
 	data, err := binary.Append(make([]byte, 0, header.Length), binary.NativeEndian, header)
 	if err != nil {
 		return err
@@ -85,18 +101,17 @@ func (notifier *Notifier) notify(code int32, message any, payload []byte) error 
 	if data, err = binary.Append(data, binary.NativeEndian, message); err != nil {
 		return err
 	}
-	return WriteDevice(notifier.device, append(data, payload...))
-}
-
-// WriteDevice writes one message to a FUSE device. Unlike device.Write, it does not serialize concurrent writers.
-func WriteDevice(device *os.File, message []byte) error {
-	connection, err := device.SyscallConn()
+	connection, err := notifier.device.SyscallConn()
 	if err != nil {
 		return err
 	}
-	var writeErr error
-	if err := connection.Control(func(descriptor uintptr) { _, writeErr = unix.Write(int(descriptor), message) }); err != nil {
-		return err
+	vectors := [...]unix.Iovec{newVector(data), payload}
+	var errno unix.Errno
+	err = connection.Control(func(descriptor uintptr) {
+		_, _, errno = unix.Syscall(unix.SYS_WRITEV, descriptor, uintptr(unsafe.Pointer(&vectors)), uintptr(len(vectors)))
+	})
+	if errno != 0 {
+		return errno
 	}
-	return writeErr
+	return err
 }

@@ -98,9 +98,9 @@ func (daemon *daemonProcess) serveMessages() (failure error) {
 			go daemon.runNotification(request.ID, daemon.pageSlots, func() error {
 				return daemon.supervisor.notifier.DropPages(request.NodeID, 0, 0)
 			})
-		case kindStoreByte:
+		case kindRaiseSize:
 			go daemon.runNotification(request.ID, daemon.storeSlots, func() error {
-				return daemon.supervisor.notifier.StoreByte(request.NodeID, request.Offset, request.Value, func() { daemon.sendResult(request.ID, nil) })
+				return daemon.supervisor.notifier.RaiseSize(request.NodeID, request.Size, func() { daemon.sendResult(request.ID, nil) })
 			})
 		case kindReloadPermissions:
 			go daemon.runNotification(request.ID, daemon.reloadSlots, func() error { return daemon.supervisor.mount.reloadPermissions(request.NodeID) })
