@@ -46,19 +46,24 @@ prevent that: an application's directories are created together, before any has 
 | D: the same, but only below directories that have never held a file; the first 3 siblings share a shard | Chosen. |
 
 A directory without files groups separate uses, while an unpacked tree has a file near its top. The shard of the first siblings
-is a hash of the parent, so that racing clients agree on it.
+is stored in the parent, so that racing clients agree on it.
 
 | Tree, created before it is filled | C | D |
 |---|---|---|
-| 8 applications with 5 directories each | 16 | 2.02 |
-| 32 such applications | not run | 1.49 |
-| 64 `siteN/tmp` | 4.0 | 1.98 |
+| 8 applications with 5 directories each | 16 | 2.02 (first version) |
+| 32 such applications | not run | 1.30 |
+| 64 `siteN/tmp` | 4.0 | 1.01 |
 
 With 40 directories on 16 shards, hash collisions decide the figure. Fibonacci hashing was tried against them and gave 2.4.
 The test uses 32 applications, because 8 sit at the limit of 2.
 
+D first covered 4 levels. With 1,008 mounts, three spools on the fifth level then shared one shard, which saturated. Needless
+spreading costs one round trip per directory when it is created, and one when a region first reads it; a shared shard costs for good. So
+the limit became 6, and numbered siblings now put their subdirectories in consecutive shards. `kivo import` creates a directory's
+files first, to keep trees together. `rsync` may not.
+
 Load is an input only to the rotation, which skips shards with a high rate of log entries. Busy directories beside a file, or
-more than 4 levels deep, still share their parent's shard.
+more than 6 levels deep, still share their parent's shard.
 
 ## What does not spread
 

@@ -101,7 +101,7 @@ func (i *importer) importPage(ctx context.Context, sourcePath string, directory 
 	}
 	var group sync.WaitGroup
 	defer group.Wait()
-	var batch []item
+	var batch, subdirectories []item
 	var batchSize int64
 	for _, name := range names {
 		if ctx.Err() != nil {
@@ -116,6 +116,8 @@ func (i *importer) importPage(ctx context.Context, sourcePath string, directory 
 		switch {
 		case err != nil:
 			i.report(ctx, source, err)
+		case source.getType() == syscall.S_IFDIR:
+			subdirectories = append(subdirectories, current)
 		case current.existing != nil || !isSmallFile(source) || source.isHardLinked():
 			i.spawn(&group, func() { i.report(ctx, source, i.importItem(ctx, current)) })
 		default:
@@ -127,6 +129,10 @@ func (i *importer) importPage(ctx context.Context, sourcePath string, directory 
 		}
 	}
 	i.importBatch(ctx, batch)
+	// Files go first, because the subdirectories of a directory without files are placed in other shards.
+	for _, current := range subdirectories {
+		i.spawn(&group, func() { i.report(ctx, current.sourceEntry, i.importItem(ctx, current)) })
+	}
 	return nil
 }
 

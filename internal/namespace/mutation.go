@@ -70,7 +70,7 @@ func (m *mutation) newInode(template *metapb.Attributes) *inodeRecord {
 		Inode: template.Inode, Mode: template.Mode & (syscall.S_IFMT | permissionBits), Uid: template.Uid, Gid: template.Gid,
 		Device: template.Device, SymlinkTarget: template.SymlinkTarget, Size: uint64(len(template.SymlinkTarget)),
 		AccessTime: m.now, ModifyTime: m.now, ChangeTime: m.now, Version: m.Index, ContentVersion: m.Index,
-		SpreadLevelCount: template.SpreadLevelCount,
+		SpreadLevelCount: template.SpreadLevelCount, GroupShard: template.GroupShard,
 	}
 	return record
 }

@@ -48,12 +48,7 @@ func (c *Coordinator) Create(ctx context.Context, name Name, inode NewInode) (*m
 		if c.placer.claimRefresh() {
 			c.background.Go(func() { c.placer.refreshUsage(c.ctx) })
 		}
-		levelCount := getSpreadLevelCount(parent)
-		if levelCount > 0 && !isGeneratedName(name.Name) {
-			template.SpreadLevelCount = levelCount - 1
-		}
-		// The link count may include the pending names, so a sum could separate the first siblings.
-		if shard = c.placer.chooseShard(name, max(int(parent.LinkCount)-2, pendingCount), levelCount > 0); inode.Shard != nil {
+		if shard = c.placer.placeDirectory(name, parent, template, pendingCount); inode.Shard != nil {
 			shard = *inode.Shard
 		}
 		// Only the parent's shard can read the parent at apply.

@@ -5,6 +5,8 @@ import (
 	"hash/crc32"
 	"math/rand/v2"
 	"regexp"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -24,7 +26,7 @@ const (
 	// A directory is a bucket if it has wideSiblingCount siblings, or its name is a date or a hash.
 	wideSiblingCount = 16
 	// rootSpreadLevelCount is the root's metapb.Attributes.SpreadLevelCount, whatever it contains.
-	rootSpreadLevelCount = 4
+	rootSpreadLevelCount = 6
 
 	// A shard is oversized above oversizeFactor times the mean inode count, plus oversizeMargin.
 	oversizeFactor = 1.25
@@ -59,7 +61,8 @@ type shardUsage struct {
 
 // placer chooses the shards of new directories.
 type placer struct {
-	backend Backend
+	backend    Backend
+	shardCount int
 
 	mu struct {
 		sync.Mutex
@@ -74,7 +77,7 @@ type placer struct {
 }
 
 func newPlacer(backend Backend, shardCount int) *placer {
-	p := &placer{backend: backend}
+	p := &placer{backend: backend, shardCount: shardCount}
 	p.mu.shards = make([]shardUsage, shardCount)
 	p.mu.pendingNames = map[volume.InodeID]map[string]int{}
 	p.mu.lastShard = -1
@@ -106,25 +109,32 @@ func (p *placer) finishMkdir(name Name) {
 	}
 }
 
-// getSpreadLevelCount returns the number of levels below parent that leave their parent's shard.
-func getSpreadLevelCount(parent *metapb.Attributes) uint32 {
-	if volume.InodeID(parent.Inode) == volume.RootInode {
-		return rootSpreadLevelCount
+// placeDirectory returns the shard of a new directory in parent, and sets the fields of
+// template that place its own subdirectories. pendingCount is the result of startMkdir.
+func (p *placer) placeDirectory(name Name, parent, template *metapb.Attributes, pendingCount int) volume.ShardID {
+	levelCount := parent.SpreadLevelCount
+	if name.Directory == volume.RootInode {
+		levelCount = rootSpreadLevelCount
 	}
-	return parent.SpreadLevelCount
+	firstShard := name.Directory.Shard()
+	if levelCount > 0 {
+		firstShard = volume.ShardID(int(parent.GroupShard) % p.shardCount)
+		if !isGeneratedName(name.Name) {
+			template.SpreadLevelCount, template.GroupShard = levelCount-1, uint32(hashToShard(name, p.shardCount))
+		}
+	}
+	// The link count may include the pending names, so a sum could separate the first siblings.
+	return p.chooseShard(name, max(int(parent.LinkCount)-2, pendingCount), firstShard, levelCount > 0)
 }
 
-// chooseShard returns the shard of a new directory. isSpread is set if the parent has spread levels left.
-func (p *placer) chooseShard(name Name, siblingCount int, isSpread bool) volume.ShardID {
+// chooseShard returns the shard of a new directory. The first siblings go to
+// firstShard. isSpread is set if the parent has spread levels left.
+func (p *placer) chooseShard(name Name, siblingCount int, firstShard volume.ShardID, isSpread bool) volume.ShardID {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	shards, parentShard := p.mu.shards, name.Directory.Shard()
-	isDate := dateName.MatchString(name.Name)
-	if siblingCount < groupedSiblingCount && !isDate {
-		if isSpread {
-			return getGroupShard(name.Directory, len(shards))
-		}
-		return parentShard
+	if siblingCount < groupedSiblingCount && !dateName.MatchString(name.Name) {
+		return firstShard
 	}
 	var meanCount, meanRate float64
 	for _, usage := range shards {
@@ -146,23 +156,20 @@ func (p *placer) chooseShard(name Name, siblingCount int, isSpread bool) volume.
 		p.mu.lastShard = (p.mu.lastShard + 1) % len(shards)
 		shard, usage := volume.ShardID(p.mu.lastShard), shards[p.mu.lastShard]
 		// The shard that has the first siblings already takes a turn only if it is well below the mean.
-		hasFirstSiblings := !isSpread && shard == parentShard || isSpread && shard == getGroupShard(name.Directory, len(shards))
 		if usage.inodeCount <= countLimit && usage.entryRate <= overloadFactor*meanRate+overloadMargin &&
-			(!hasFirstSiblings || usage.inodeCount*oversizeFactor < meanCount) {
+			(shard != firstShard || usage.inodeCount*oversizeFactor < meanCount) {
 			return shard
 		}
 	}
 	return parentShard
 }
 
-// getGroupShard returns a shard other than that of parent, if there is one. All clients agree on it.
-func getGroupShard(parent volume.InodeID, shardCount int) volume.ShardID {
-	offset := 1 + hashToShard(Name{Directory: parent}, max(shardCount-1, 1))
-	return volume.ShardID((int(parent.Shard()) + offset) % shardCount)
-}
-
+// hashToShard gives consecutive shards to siblings whose names differ by a consecutive final number.
 func hashToShard(name Name, shardCount int) int {
-	return int(rand.NewPCG(uint64(name.Directory), uint64(crc32.ChecksumIEEE([]byte(name.Name)))).Uint64() % uint64(shardCount))
+	stem := strings.TrimRight(name.Name, "0123456789")
+	number, _ := strconv.ParseUint(name.Name[len(stem):], 10, 64) // Any value serves if there is none.
+	hash := rand.NewPCG(uint64(name.Directory), uint64(crc32.ChecksumIEEE([]byte(stem)))).Uint64()
+	return int((hash>>1 + number) % uint64(shardCount))
 }
 
 // claimRefresh reports whether the usage is old. The caller must then call refreshUsage.

@@ -16,7 +16,7 @@ func TestBucketsSpreadWhenOnlyParentShardIsBelowMean(t *testing.T) {
 	p.mu.shards = append([]shardUsage{{inodeCount: 3000}}, slices.Repeat([]shardUsage{{inodeCount: 13_000}}, 15)...)
 	placedCounts := make([]int, 16)
 	for siblingCount := range 160 {
-		placedCounts[p.chooseShard(Name{Directory: volume.RootInode, Name: "01"}, siblingCount, false)]++
+		placedCounts[p.chooseShard(Name{Directory: volume.RootInode, Name: "01"}, siblingCount, 0, false)]++
 	}
 	require.Equal(t, slices.Repeat([]int{10}, 16), placedCounts)
 }
@@ -30,7 +30,7 @@ func TestOverloadedShardGetsNoBuckets(t *testing.T) {
 	}
 	placedCounts := make([]int, 4)
 	for siblingCount := range 20 {
-		placedCounts[p.chooseShard(Name{Directory: volume.RootInode, Name: "01"}, siblingCount, false)]++
+		placedCounts[p.chooseShard(Name{Directory: volume.RootInode, Name: "01"}, siblingCount, 0, false)]++
 	}
 	require.Equal(t, []int{0, 10, 0, 10}, placedCounts)
 }

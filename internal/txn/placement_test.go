@@ -147,6 +147,16 @@ func TestTemporaryDirectoriesOfManySitesSpread(t *testing.T) {
 
 func TestDeepLevelsStayTogether(t *testing.T) {
 	runBuilder(t, func(b *builder) {
-		require.Equal(b.t, b.makeAll("/src/main/java/org").Shard(), b.makeAll("/src/main/java/org/example/project").Shard())
+		require.Equal(b.t, b.makeAll("/srv/app/src/main/java/org").Shard(), b.makeAll("/srv/app/src/main/java/org/example/project").Shard())
+	})
+}
+
+func TestNumberedSpoolsGetDistinctShards(t *testing.T) {
+	runBuilder(t, func(b *builder) {
+		isUsed := map[volume.ShardID]bool{}
+		for spool := range volume.DefaultShardCount {
+			isUsed[b.makeAll(fmt.Sprintf("/volumes/shop/var/spool%d/new", spool)).Shard()] = true
+		}
+		require.Len(b.t, isUsed, volume.DefaultShardCount)
 	})
 }

@@ -166,8 +166,10 @@ type Attributes struct {
 	// The number of levels below a directory whose new directories leave their parent's
 	// shard. It becomes 0 when the directory gets an entry that is not a directory.
 	SpreadLevelCount uint32 `protobuf:"varint,17,opt,name=spread_level_count,json=spreadLevelCount,proto3" json:"spread_level_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The shard of a directory's first subdirectories, while spread_level_count is not 0.
+	GroupShard    uint32 `protobuf:"varint,18,opt,name=group_shard,json=groupShard,proto3" json:"group_shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Attributes) Reset() {
@@ -315,6 +317,13 @@ func (x *Attributes) GetXattrCount() uint32 {
 func (x *Attributes) GetSpreadLevelCount() uint32 {
 	if x != nil {
 		return x.SpreadLevelCount
+	}
+	return 0
+}
+
+func (x *Attributes) GetGroupShard() uint32 {
+	if x != nil {
+		return x.GroupShard
 	}
 	return 0
 }
@@ -1366,7 +1375,7 @@ type Transaction struct {
 	// At most two, on distinct names.
 	Entries []*EntryStep `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	// An inode to create, which exactly one entry step must link. Only inode,
-	// mode, uid, gid, device, symlink_target and spread_level_count are used.
+	// mode, uid, gid, device, symlink_target, spread_level_count and group_shard are used.
 	NewInode *Attributes `protobuf:"bytes,3,opt,name=new_inode,json=newInode,proto3" json:"new_inode,omitempty"`
 	// The ancestors that a directory move depends on to create no cycle.
 	ParentChecks  []*ParentCheck `protobuf:"bytes,4,rep,name=parent_checks,json=parentChecks,proto3" json:"parent_checks,omitempty"`
@@ -3221,7 +3230,7 @@ var File_internal_pb_metapb_namespace_proto protoreflect.FileDescriptor
 
 const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/pb/metapb/namespace.proto\x12\tkivo.meta\"\xc2\x04\n" +
+	"\"internal/pb/metapb/namespace.proto\x12\tkivo.meta\"\xe3\x04\n" +
 	"\n" +
 	"Attributes\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x12\n" +
@@ -3246,7 +3255,9 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x0esymlink_target\x18\x0f \x01(\fR\rsymlinkTarget\x12\x1f\n" +
 	"\vxattr_count\x18\x10 \x01(\rR\n" +
 	"xattrCount\x12,\n" +
-	"\x12spread_level_count\x18\x11 \x01(\rR\x10spreadLevelCount\"G\n" +
+	"\x12spread_level_count\x18\x11 \x01(\rR\x10spreadLevelCount\x12\x1f\n" +
+	"\vgroup_shard\x18\x12 \x01(\rR\n" +
+	"groupShard\"G\n" +
 	"\tTimestamp\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x12R\aseconds\x12 \n" +
 	"\vnanoseconds\x18\x02 \x01(\rR\vnanoseconds\"\xb3\x01\n" +

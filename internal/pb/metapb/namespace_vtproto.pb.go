@@ -41,6 +41,7 @@ func (m *Attributes) CloneVT() *Attributes {
 	r.ContentVersion = m.ContentVersion
 	r.XattrCount = m.XattrCount
 	r.SpreadLevelCount = m.SpreadLevelCount
+	r.GroupShard = m.GroupShard
 	if rhs := m.SymlinkTarget; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1174,6 +1175,13 @@ func (m *Attributes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GroupShard != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GroupShard))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.SpreadLevelCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpreadLevelCount))
@@ -4092,6 +4100,9 @@ func (m *Attributes) SizeVT() (n int) {
 	if m.SpreadLevelCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SpreadLevelCount))
 	}
+	if m.GroupShard != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GroupShard))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5595,6 +5606,25 @@ func (m *Attributes) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SpreadLevelCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GroupShard", wireType)
+			}
+			m.GroupShard = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GroupShard |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
