@@ -15,9 +15,8 @@ const (
 	maxSmallFileSize = 1 << 20
 	// maxBatchDataSize is the amount of data at which a batch is closed.
 	maxBatchDataSize = 8 << 20
-	// uploadCost is charged against maxBufferedSize for each chunk, which keeps fewer
-	// than 2048 uploads in progress. A chunk server refuses them at a few times that.
-	uploadCost = maxBufferedSize / 2048
+	// uploadCost is charged against maxBufferedSize for each chunk: its goroutine and buffers, in bytes.
+	uploadCost = 16 << 10
 	// blockSize is the unit in which large files are copied and compared.
 	blockSize = 4 << 20
 )
