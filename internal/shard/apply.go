@@ -41,6 +41,10 @@ func (entry *appliedEntry) mayDecide(key volume.Key) bool {
 
 // Apply implements raftgroup.StateMachine.
 func (replica *Replica) Apply(entries []raftgroup.Entry, batch raftgroup.Batch) {
+	decoded := make([]appliedEntry, len(entries))
+	for position, entry := range entries {
+		decoded[position] = appliedEntry{LogEntry: decodeEntry(entry), index: entry.Index, term: entry.Term}
+	}
 	replica.mutex.Lock()
 	defer replica.mutex.Unlock()
 	if replica.state == nil {
@@ -55,15 +59,14 @@ func (replica *Replica) Apply(entries []raftgroup.Entry, batch raftgroup.Batch) 
 		}
 	}()
 	replica.flush.isIncomplete = true
-	for _, entry := range entries {
+	for position, entry := range entries {
 		if entry.Term != replica.appliedTerm {
 			replica.regionLease.termStartTime = now
 		}
 		replica.appliedIndex, replica.appliedTerm = entry.Index, entry.Term
 		if len(entry.Data) > 0 {
-			decoded := decodeEntry(entry)
-			applied := &appliedEntry{LogEntry: decoded, index: entry.Index, term: entry.Term, now: now}
-			applied.Outcome = replica.state.Apply(replica.store, entry.Index, decoded)
+			applied := &decoded[position]
+			applied.now, applied.Outcome = now, replica.state.Apply(replica.store, entry.Index, applied.LogEntry)
 			replica.processOutcome(applied)
 			// A key that is written continuously is readable only between two entries.
 			replica.resumeReads(applied, now)

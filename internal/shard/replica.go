@@ -58,17 +58,18 @@ type Replica struct {
 	role         raftgroup.Role
 	isStopping   bool
 
-	proposals   proposalTable
-	regionLease regionLease
-	admission   admissionState
-	release     releaseState
-	progress    progressState
-	fences      fenceTable
-	parked      parkedRequests
-	subleases   *lease.Subleases
-	advisor     *lease.Advisor
-	attachments map[volume.SessionID][]*Attachment
-	migration   migrationState
+	proposals     proposalTable
+	regionLease   regionLease
+	admission     admissionState
+	release       releaseState
+	progress      progressState
+	fences        fenceTable
+	parked        parkedRequests
+	subleases     *lease.Subleases
+	advisor       *lease.Advisor
+	attachments   map[volume.SessionID][]*Attachment
+	migration     migrationState
+	lastQueuePage listingPage
 	// lastHandoffIndex is the last applied change of a record.
 	lastHandoffIndex uint64
 	report           reportState
