@@ -64,6 +64,22 @@ func TestSlowReplicaKeepsItsLeaseUnderOverload(t *testing.T) {
 	})
 }
 
+func TestReturningReplicaJoinsOnlyOnceItHasCaughtUp(t *testing.T) {
+	runSimulation(t, func(t *testing.T, sim *simulation) {
+		writer := sim.connectClient(west)
+		file := writer.createFile(root, "a")
+		sim.setIsolated(europe, true)
+		sim.waitUntil("europe has expired", func() bool { return sim.countEntries(isExpiry) > 0 })
+		sim.awaitIndexes(writer.startAppends(file, 5000))
+		sim.update(func() { sim.nodes[europe].maxBatchCount = 5 })
+		sim.setIsolated(europe, false)
+		sim.advanceTime(8 * time.Second)
+		state, _ := sim.loadState()
+		require.True(t, state.Regions.Get(europe).IsActive)
+		require.EqualValues(t, 2, state.Regions.Get(europe).Generation, "europe joined, expired and joined again")
+	})
+}
+
 func TestRequestsDoNotWaitForABusyReplica(t *testing.T) {
 	runSimulation(t, func(t *testing.T, sim *simulation) {
 		client := sim.connectClient(east)

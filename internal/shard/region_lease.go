@@ -14,6 +14,8 @@ const (
 	leaseResendTimeout = 500 * time.Millisecond
 	// electionGrace is the time that regions get to renew after an election, which may have kept them from it.
 	electionGrace = 400 * time.Millisecond
+	// maxJoinLag is the most by which a replica may be behind the log when it joins.
+	maxJoinLag = time.Second
 	// failbackDelay is the time for which a region holds its lease before its subtrees return to it.
 	failbackDelay = 5 * time.Second
 	// stallThreshold is the age of the last renewal at which clients are told to try another region.
@@ -27,7 +29,9 @@ type regionLease struct {
 	lastSendTime time.Time
 	// healthyTime is the start of the current period without a lapse.
 	healthyTime time.Time
-	// isProposing means that a join, renewal, failback or resignation is in flight. There is one at a time.
+	// caughtUpTime is a time such that the replica has applied every entry committed before it.
+	caughtUpTime time.Time
+	// isProposing means that a lag measurement, join, renewal, failback or resignation is in flight. There is one at a time.
 	isProposing bool
 	// renewalTimes holds when this process first saw each region's last renewal.
 	renewalTimes  [volume.RegionCount]time.Time
@@ -69,6 +73,9 @@ func (replica *Replica) maintainRegionLease(now time.Time) {
 	}
 	entry, isExtension := &metapb.LogEntry{}, false
 	switch {
+	case !own.IsActive && replica.isServing() && now.Sub(timers.caughtUpTime) >= maxJoinLag:
+		replica.measureLag(now)
+		return
 	case !own.IsActive && replica.isServing():
 		entry.Kind, isExtension = &metapb.LogEntry_Join{Join: &metapb.Join{Generation: own.Generation}}, true
 	case !replica.holdsGeneration():
@@ -96,6 +103,18 @@ func (replica *Replica) maintainRegionLease(now time.Time) {
 			}
 			timers.end = now.Add(volume.LeaseTerm)
 		}
+	}}, now)
+}
+
+// measureLag sends an empty entry through the log. A replica that joined while it was still catching up
+// would hold up the writes of the keys that it leased before, and then expire again.
+func (replica *Replica) measureLag(now time.Time) {
+	timers := &replica.regionLease
+	timers.isProposing = true
+	entry := &metapb.LogEntry{Kind: &metapb.LogEntry_Acquire{Acquire: &metapb.Acquire{}}}
+	replica.propose(entry, &proposal{timeout: leaseResendTimeout, onApplied: func(applied *appliedEntry) {
+		timers.isProposing, timers.caughtUpTime = false, now
+		replica.maintainRegionLease(applied.now)
 	}}, now)
 }
 
