@@ -64,7 +64,7 @@ func TestSlowReplicaKeepsItsLeaseUnderOverload(t *testing.T) {
 	})
 }
 
-func TestReturningReplicaJoinsOnlyOnceItHasCaughtUp(t *testing.T) {
+func TestRestartedReplicaJoinsOnlyOnceItHasCaughtUp(t *testing.T) {
 	runSimulation(t, func(t *testing.T, sim *simulation) {
 		writer := sim.connectClient(west)
 		file := writer.createFile(root, "a")
@@ -72,6 +72,7 @@ func TestReturningReplicaJoinsOnlyOnceItHasCaughtUp(t *testing.T) {
 		sim.waitUntil("europe has expired", func() bool { return sim.countEntries(isExpiry) > 0 })
 		sim.awaitIndexes(writer.startAppends(file, 5000))
 		sim.update(func() { sim.nodes[europe].maxBatchCount = 5 })
+		sim.restartNode(europe)
 		sim.setIsolated(europe, false)
 		sim.advanceTime(8 * time.Second)
 		state, _ := sim.loadState()
