@@ -11,7 +11,7 @@ Reasoned, not measured:
 
 - **One small check per promise, not one model of the file system.** Linearizability of a whole tree is exponential, and
   it is also the wrong specification: a write in place is visible on its own mount before it is saved. So renames,
-  attributes and names go through porcupine, one key at a time. Overwrites are checked as regular registers, and
+  attributes and names are checked for linearizability one key at a time. Overwrites are checked as regular registers, and
   appends, listings and locks have direct rules that yield counter-examples of two or three operations.
 - **Self-describing content.** Every 64-byte block names its write, that write's size and its offset. A reader needs no
   shared state to tell stale from torn from truncated.
@@ -38,8 +38,8 @@ All before the system first ran. Each is now a broken variant that must fail.
 
 ## What kivo verify found
 
-No run lost acknowledged data, granted a lock twice or accepted a write without a quorum. Eight bugs were found, and seven
-of them lay between the daemon and the kernel, where neither the models nor the clusters in virtual time look.
+With the first twelve workloads, no run lost acknowledged data, granted a lock twice or accepted a write without a quorum.
+They found these bugs. All but one lay between the daemon and the kernel, where neither the models nor the clusters in virtual time look.
 
 | Symptom | Frequency | Cause |
 |---|---|---|
@@ -62,6 +62,44 @@ when new seeds stay clean.
 The longest waits on a mount that no fault touched were not takeovers. A follower that reads a growing, unleased file to
 its end needs a trip per read, and took up to 15 s under 1% packet loss. Linux runs one cross-directory `rename` per
 mount at a time, so after a power loss in the hub the last of the queued ones took 9.7 s.
+
+## What wider workloads found
+
+After 12 million operations the first workloads had stopped finding anything. A list of every documented guarantee showed
+what they could not see: permissions, sizes set by `truncate`, `mmap` and `sendfile` anywhere but in a plain read, writes
+through a mapping, a writer's view of its own unsaved data, and a full volume. Each addition found a bug within minutes,
+most of them with no fault at all. The checks were written and run without reading the implementation.
+
+| Symptom | Frequency | Workload |
+|---|---|---|
+| An `open` was allowed, or denied, by a mode or owner that another mount had replaced 100 ms earlier | 17 in 337,000 | `permissions` |
+| `sendfile` ended in the middle of an appended record | 15 per minute | `append` |
+| Reading a mapping of a file that others append to gave `SIGBUS` | 5 per minute | `append` |
+| `sendfile` under a lock on another file returned old data, so a locked update was lost | About 1 in 1,000 updates | `lock` |
+| `stat` returned an old size while its own mount truncated the file; the first fix missed it | 3 in 317,000 | `attributes` |
+| **Saved data was wrong for good:** the last byte of an earlier size replaced a mapped write, or a truncated file grew again | 62 of 3,558 files | `edits` |
+| `sendfile` returned zeros at an earlier end of an appended file | Once in 4 minutes | `append` |
+| On a full volume, every `close` waited 60 to 80 s for its `ENOSPC` | Always | fault `full-volume` |
+
+The number of operations said little about coverage: new kinds of call found more than new seeds.
+
+## Deciding without a search
+
+Porcupine's search is exponential in the number of concurrent calls, and a stall makes all calls on a key concurrent.
+
+- **Registers** have unique values, so each read names its write. A write and its reads are consecutive in any valid
+  order, and a history is linearizable exactly if no two such groups must each precede the other. That takes a sort, and
+  gives a counter-example of at most four operations. A test compares it with porcupine on 5,000 random histories.
+- **Names** have four states and no unique values, so they still use porcupine. A read that contains the interval of
+  another read with the same result is dropped first.
+- **Shrinking** used to search for the shortest illegal prefix, which ran out of time on long histories and then printed
+  their last operations. It now tries short windows with an unknown initial state.
+
+Checking 1.9 million operations takes 20 s (measured).
+
+The dev cluster's test once had four results for `minority` and needed five, because every worker blocks within a few
+calls on a mount that is cut off. More workers only made that rarer. The `heartbeat` workload now starts calls at a fixed
+rate, and the test runs until every check has its evidence.
 
 ## Checking the checker
 
@@ -96,7 +134,10 @@ Other mistakes in the checker itself:
 - `ESTALE` from a directory move was excused as a limit of the kernel. It was a bug that the mount could fix.
 - No directory was left alone for long enough to be leased whole, and almost nothing crossed a shard boundary.
 - With 18 workers on one register and a mount stopping every 3 s, porcupine did not finish in 60 s. Such a run is
-  inconclusive. A register with unique values can be checked in polynomial time; that is not built.
+  inconclusive. See the next section.
+- One shard held 93% of a run's inodes, so a fault of any other node met little load. Workloads are now spread.
+- A `chown` to the present owner on a cut-off mount was counted as a write without a quorum. It changes only ctime.
+- One host's audit started while another host was still recording, which looked like diverging mounts. The report now says so.
 - `EDEADLK` was counted as a failure. Linux itself returns it to a process whose threads wait for POSIX locks.
 - Go's timers fired up to 1 ms late, which `kivo bench` counted as latency. It now sleeps the last part in the kernel.
 - A node exited once when it started on damaged tables, and the fault was relaxed to allow that. A review showed that the
