@@ -136,7 +136,7 @@ func (tables *tableWriter) addPair(key, value []byte) error {
 	}
 	if store, snapshot := tables.store, tables.snapshot; tables.table == nil {
 		path := store.getPath(stagingDirectoryName, fmt.Sprintf("%s-%d.sst", GroupID(snapshot.header.Group), len(snapshot.paths)))
-		file, err := store.config.FileSystem.Create(path, vfs.WriteCategoryUnspecified)
+		file, err := store.stateOptions.FS.Create(path, vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err
 		}

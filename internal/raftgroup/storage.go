@@ -87,7 +87,7 @@ func (store *storage) openDatabases() (err error) {
 
 func (store *storage) newOptions() *pebble.Options {
 	return &pebble.Options{
-		FS:                 store.config.FileSystem,
+		FS:                 disk.BufferTables(store.config.FileSystem),
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		Logger:             pebbleLogger{store},
 		MemTableSize:       store.config.Limits.MemTableSize,
