@@ -13,7 +13,7 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// The first byte of a key of the log database.
+// The first byte of a key of the log database. entryTag must stay the highest.
 const (
 	clusterMapTag    = 'c'
 	diskRecordTag    = 'd'

@@ -116,6 +116,13 @@ func (store *storage) newLogOptions() *pebble.Options {
 	options.FlushDelayDeleteRange = time.Minute
 	options.TargetFileSizes[0] = 16 << 20
 	options.Levels[0].BlockSize = 64 << 10
+	// A table with the new entries of only one group overlaps no older table, so it is moved and deleted without being rewritten.
+	options.Experimental.SpanPolicyFunc = func(key []byte) (pebble.SpanPolicy, []byte, error) {
+		if len(key) < 2 || key[0] != entryTag {
+			return pebble.SpanPolicy{}, []byte{entryTag, 0}, nil
+		}
+		return pebble.SpanPolicy{}, []byte{entryTag, key[1] + 1}, nil
+	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return options
 }
