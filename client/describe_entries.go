@@ -73,7 +73,7 @@ func (inodes *InodeClient) describePage(ctx context.Context, directory volume.In
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
 	if node, isFound := inodes.router.GetLocalNode(directory.Shard()); isFound {
-		response, _ := metapb.NewBulkReadClient(inodes.pool.Get(node, transport.ClassSmallChunks)).DescribeEntries(ctx, request)
+		response, _ := metapb.NewBulkReadClient(inodes.pool.Get(node, transport.ClassBulk)).DescribeEntries(ctx, request)
 		if len(response.GetDescriptions()) == len(names) {
 			return response.GetDescriptions()
 		}

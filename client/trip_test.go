@@ -13,7 +13,6 @@ import (
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/testcluster"
-	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -34,10 +33,8 @@ func TestCloseTakesOneTripAfterEarlierChunksAreStored(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		west, east := connectClient(t, cluster, "west"), connectClient(t, cluster, "east")
 		// These uploads open the connections, which the nodes of a test cluster do on first use.
-		for range transport.MediumConnectionCount {
-			west.save("first", generateData("first", 1<<20))
-		}
-		west.save("first", generateData("first", transport.BulkConnectionCount*volume.MaxChunkSize))
+		west.save("first", generateData("first", 1<<20))
+		west.save("first", generateData("first", 8*volume.MaxChunkSize))
 		// The last size exceeds what the buffer retains.
 		for _, save := range []struct{ size, tripCount int }{{1400 << 10, 1}, {5 << 20, 1}, {13 << 20, 1}, {37 << 20, 2}} {
 			name := fmt.Sprint(save.size)

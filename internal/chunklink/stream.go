@@ -68,7 +68,7 @@ func (stream *stream) run() error {
 	tasks.Go(func() error { return stream.watchTimeouts(ctx) })
 	tasks.Go(func() error {
 		description := &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
-		connection := config.Pool.Get(config.Node, transport.ClassSmallChunks)
+		connection := config.Pool.Get(config.Node, transport.ClassBulk)
 		call, err := connection.NewStream(ctx, description, config.Method, chunk.UseFrames(), transport.Dedicated{})
 		if err != nil {
 			return chunk.FromStatus(err)

@@ -43,7 +43,7 @@ type Endpoint struct {
 	Cluster     *config.Cluster
 	Credentials *pki.Credentials
 	Dial        Dialer
-	// NeedsWarmup makes a mesh open its wide-area connections, and their congestion windows, before their first use.
+	// NeedsWarmup makes new wide-area streams open their congestion windows with padding.
 	NeedsWarmup bool
 }
 

@@ -31,13 +31,14 @@ const (
 
 // fixture is three nodes that run only the mesh and an admin service, inside a synctest bubble.
 type fixture struct {
-	t           *testing.T
-	network     *memnet.Network
-	directory   *provision.Directory
-	clusterMap  *clusterpb.ClusterMap
-	needsWarmup bool
-	meshes      map[volume.NodeID]*Mesh
-	stops       map[volume.NodeID]func()
+	t          *testing.T
+	network    *memnet.Network
+	directory  *provision.Directory
+	clusterMap *clusterpb.ClusterMap
+	// configure, if set, changes the endpoint of each node that starts.
+	configure func(*Endpoint)
+	meshes    map[volume.NodeID]*Mesh
+	stops     map[volume.NodeID]func()
 }
 
 func createDirectory(t *testing.T) *provision.Directory {
@@ -75,7 +76,10 @@ func (nodes *fixture) startNode(node volume.NodeID) {
 	endpoint, err := NewEndpoint(settings.Connection)
 	require.NoError(nodes.t, err)
 	host := nodes.network.NewHost(member.Name, member.Region)
-	endpoint.Dial, endpoint.NeedsWarmup = host.Dial, nodes.needsWarmup
+	endpoint.Dial = host.Dial
+	if nodes.configure != nil {
+		nodes.configure(&endpoint)
+	}
 	server, pool, listener := NewServer(endpoint), NewPool(endpoint, nodes.getMap), host.Listen(member.Address)
 	statuspb.RegisterStatusServer(server.Allow(pki.RoleAdmin), identityService{})
 	mesh := NewMesh(server, pool, volume.Region(node-1), slog.New(slog.DiscardHandler), prometheus.NewRegistry())

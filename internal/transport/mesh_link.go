@@ -11,6 +11,10 @@ import (
 	"github.com/kivane/kivo/internal/pb/meshpb"
 )
 
+// A new normal link to another region opens its congestion window with padding. The
+// steps double, one per round trip as in slow start, so messages wait for at most one step.
+const firstPaddingSize, lastPaddingSize = 16 << 10, 512 << 10
+
 var linkLimits = SenderLimits{QueueSize: 32 << 20, BatchSize: 256 << 10}
 
 // meshLink is the outgoing stream of one urgency to one node.
@@ -48,6 +52,11 @@ func (link *meshLink) enqueue(message *meshpb.Message) bool {
 		link.peer.mesh.metrics.droppedMessages.Inc()
 	}
 	return err == nil
+}
+
+func (link *meshLink) needsWarmup() bool {
+	mesh := link.peer.mesh
+	return mesh.pool.endpoint.NeedsWarmup && link == link.peer.normal && link.peer.region != mesh.region
 }
 
 func (link *meshLink) run(ctx context.Context) {
@@ -89,7 +98,7 @@ func (link *meshLink) runStream(ctx context.Context) error {
 				return err
 			}
 			link.peer.recordPong(link, pong)
-			if link == link.peer.normal && link.peer.needsWarmup() && paddingSize <= minPaddingSize {
+			if link.needsWarmup() && paddingSize <= lastPaddingSize {
 				link.paddingSize.Store(int64(paddingSize))
 				link.enqueue(nil)
 				paddingSize *= 2

@@ -70,7 +70,6 @@ func (peer *meshPeer) start(ctx context.Context, links *sync.WaitGroup) {
 	ctx, peer.stop = context.WithCancel(ctx)
 	links.Go(func() { peer.urgent.run(ctx) })
 	links.Go(func() { peer.normal.run(ctx) })
-	peer.startWarmups(ctx, links)
 }
 
 func (peer *meshPeer) getLink(channel Channel) *meshLink {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -14,7 +13,6 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
-	"github.com/kivane/kivo/internal/clustermap"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -26,20 +24,11 @@ type Class uint8
 const (
 	ClassHeartbeat Class = iota
 	ClassMetadata
-	ClassSmallChunks
-	ClassMediumChunks
 	ClassBulk
 )
 
-// BulkConnectionCount is the number of ClassBulk connections to one node. The
-// socket buffer limits a single connection on a long link.
-const BulkConnectionCount = 8
-
 // idleTimeout closes a connection without calls. It also ends the attempts to reconnect to a removed node.
 const idleTimeout = 5 * time.Minute
-
-// MediumConnectionCount is the number of ClassMediumChunks connections to one node.
-const MediumConnectionCount = 4
 
 // reconnectBackoff stays below 500 ms, jitter included.
 var reconnectBackoff = backoff.Config{BaseDelay: 25 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 400 * time.Millisecond}
@@ -55,8 +44,6 @@ type Pool struct {
 	endpoint Endpoint
 	getMap   MapSource
 	headers  callHeaders
-	// The counts are indexed by node ID, so that alternating between nodes skips no connection.
-	bulkCounts, mediumCounts [clustermap.MaxNodeCount]atomic.Uint32
 	// ctx ends at Close. goroutines are those of the dedicated streams.
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -69,7 +56,6 @@ type Pool struct {
 type connectionKey struct {
 	node  volume.NodeID
 	class Class
-	index uint32
 }
 
 // NewPool returns a pool with no connections.
@@ -86,20 +72,9 @@ func NewPool(endpoint Endpoint, getMap MapSource) *Pool {
 }
 
 // Get returns a connection to node without blocking. Calls on it fail with
-// Unavailable while node is unknown or refuses connections. Successive calls
-// of Get for ClassMediumChunks and ClassBulk rotate through their connections.
+// Unavailable while node is unknown or refuses connections.
 func (pool *Pool) Get(node volume.NodeID, class Class) grpc.ClientConnInterface {
-	key := connectionKey{node: node, class: class}
-	switch class {
-	case ClassMediumChunks:
-		key.index = pool.mediumCounts[node%clustermap.MaxNodeCount].Add(1) % MediumConnectionCount
-	case ClassBulk:
-		key.index = pool.bulkCounts[node%clustermap.MaxNodeCount].Add(1) % BulkConnectionCount
-	}
-	return pool.getConnection(key)
-}
-
-func (pool *Pool) getConnection(key connectionKey) grpc.ClientConnInterface {
+	key := connectionKey{node, class}
 	pool.mu.RLock()
 	connection := pool.connections[key]
 	pool.mu.RUnlock()

@@ -191,14 +191,3 @@ func TestPoolStopsDialingANodeThatIsNoLongerCalled(t *testing.T) {
 		require.Zero(t, dialCount.Load())
 	})
 }
-
-func TestAlternatingBulkCallsUseEveryConnection(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, nodes *fixture) {
-		pool := nodes.newPool(nodes.loadAdminEndpoint())
-		for range BulkConnectionCount {
-			pool.Get(west, ClassBulk)
-			pool.Get(europe, ClassBulk)
-		}
-		require.Len(t, pool.connections, 2*BulkConnectionCount)
-	})
-}

@@ -1,14 +1,15 @@
 package transport
 
 import (
+	"context"
 	"io"
 	"net"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/connectivity"
 )
 
 func TestCongestionControlFollowsTrafficDensity(t *testing.T) {
@@ -36,20 +37,33 @@ func TestCongestionControlFollowsTrafficDensity(t *testing.T) {
 	})
 }
 
-func TestWarmupOpensEveryConnectionAndLosesNoMessage(t *testing.T) {
+// countingConnection adds the size of its writes to writtenSize.
+type countingConnection struct {
+	net.Conn
+	writtenSize *atomic.Int64
+}
+
+func (connection countingConnection) Write(data []byte) (int, error) {
+	connection.writtenSize.Add(int64(len(data)))
+	return connection.Conn.Write(data)
+}
+
+func TestWarmupPadsEachLinkOnceAndLosesNoMessage(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, nodes *fixture) {
+		var writtenSize atomic.Int64
 		nodes.stops[east]()
-		nodes.needsWarmup = true
+		nodes.configure = func(endpoint *Endpoint) {
+			dial := endpoint.Dial
+			endpoint.NeedsWarmup, endpoint.Dial = true, func(ctx context.Context, address string) (net.Conn, error) {
+				connection, err := dial(ctx, address)
+				return countingConnection{connection, &writtenSize}, err
+			}
+		}
 		nodes.startNode(east)
 		flow := newNumberedFlow(nodes, east, west, 1)
-		flow.sendFor(time.Second)
+		flow.sendFor(3 * time.Second)
 		require.Zero(t, flow.checkOrderAndCountLosses(t))
-		pool := nodes.meshes[east].pool
-		pool.mu.RLock()
-		defer pool.mu.RUnlock()
-		require.Len(t, pool.connections, 2*(len([]Class{ClassMetadata, ClassSmallChunks})+MediumConnectionCount+BulkConnectionCount))
-		for key, connection := range pool.connections {
-			require.Equal(t, connectivity.Ready, connection.GetState(), key)
-		}
+		const peerCount, paddingPerLink = 2, 2*lastPaddingSize - firstPaddingSize
+		require.InEpsilon(t, peerCount*paddingPerLink, writtenSize.Load(), 0.05)
 	})
 }
