@@ -47,4 +47,6 @@ func (table bufferedTable) SyncTo(length int64) (isFullSync bool, err error) {
 	return table.File.SyncTo(length)
 }
 
-func (table bufferedTable) Close() error { return errors.Join(table.buffer.Flush(), table.File.Close()) }
+func (table bufferedTable) Close() error {
+	return errors.Join(table.buffer.Flush(), table.File.Close())
+}

@@ -106,7 +106,7 @@ func TestStalledUrgentConnectionIsBypassedWithoutMarkingTheLinkDown(t *testing.T
 	})
 }
 
-func TestPingRateDoesNotGrowWithTheCluster(t *testing.T) {
+func TestNodesThatShareNoGroupShareAFixedPingRate(t *testing.T) {
 	for _, nodeCount := range []int{3, 60, 600} {
 		var members []*clusterpb.Node
 		for index := range uint32(nodeCount) {
@@ -116,12 +116,17 @@ func TestPingRateDoesNotGrowWithTheCluster(t *testing.T) {
 		require.NoError(t, err)
 		mesh := &Mesh{self: east}
 		mesh.peers.Store(&peerTable{})
-		pingsPerTick := 0.0
-		for _, peer := range mesh.updatePeers(clusterMap) {
-			pingsPerTick += 1 / float64(peer.pingPeriod)
+		otherPingRate := 0.0
+		for node, peer := range mesh.updatePeers(clusterMap) {
+			if slices.ContainsFunc(clustermap.GetPlacements(clusterMap), func(placement *clusterpb.Placement) bool {
+				return clustermap.IsMember(placement, east) && clustermap.IsMember(placement, node)
+			}) {
+				require.Equal(t, 1, peer.pingPeriod)
+			} else {
+				otherPingRate += 1 / float64(peer.pingPeriod)
+			}
 		}
-		require.LessOrEqual(t, pingsPerTick, 2.0+otherPingsPerTick)
-		require.Equal(t, 1, mesh.findPeer(west).pingPeriod)
+		require.LessOrEqual(t, otherPingRate, otherPingsPerTick+1e-9)
 	}
 }
 
