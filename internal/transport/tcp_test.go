@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestCongestionControlFollowsTrafficDensity(t *testing.T) {
@@ -35,6 +37,33 @@ func TestCongestionControlFollowsTrafficDensity(t *testing.T) {
 		writeEvery(idleGap / 2)
 		require.Equal(t, []string{"bbr", "cubic"}, switches)
 	})
+}
+
+func TestBothEndsBoundTheirRetransmissionTimeout(t *testing.T) {
+	listener, err := ListenTCP(t.Context(), "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	dialed, err := DialTCP(t.Context(), listener.Addr().String())
+	require.NoError(t, err)
+	defer dialed.Close()
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	defer accepted.Close()
+	for _, connection := range []net.Conn{dialed, accepted} {
+		if switching, isWrapped := connection.(*switchingConnection); isWrapped {
+			connection = switching.Conn
+		}
+		socket, err := connection.(*net.TCPConn).SyscallConn()
+		require.NoError(t, err)
+		var milliseconds int
+		require.NoError(t, socket.Control(func(descriptor uintptr) {
+			milliseconds, err = unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, optionMaxRetransmissionTimeout)
+		}))
+		if errors.Is(err, unix.ENOPROTOOPT) {
+			t.Skip("the kernel lacks TCP_RTO_MAX_MS")
+		}
+		require.EqualValues(t, maxRetransmissionTimeout.Milliseconds(), milliseconds)
+	}
 }
 
 // countingConnection adds the size of its writes to writtenSize.
