@@ -21,11 +21,9 @@ const (
 	idleGap = 200 * time.Millisecond
 	// busyPeriod is the time without an idleGap after which a connection returns to CUBIC.
 	busyPeriod = 2 * time.Second
-	// maxRetransmissionTimeout is the lowest that Linux accepts. Without it the timeout doubles
+	// maxRetransmissionTimeout is the lowest that Linux 6.15 accepts. Without it the timeout doubles
 	// during an outage, and a connection stays silent for as long again after the outage ends.
 	maxRetransmissionTimeout = time.Second
-	// optionMaxRetransmissionTimeout is TCP_RTO_MAX_MS, which Linux has had since 6.15.
-	optionMaxRetransmissionTimeout = 44
 
 	idleRestartSetting = "/proc/sys/net/ipv4/tcp_slow_start_after_idle"
 )
@@ -70,7 +68,7 @@ func configureSocket(_, _ string, socket syscall.RawConn) error {
 	return socket.Control(func(descriptor uintptr) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, socketBufferSize)
 		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, socketBufferSize)
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, optionMaxRetransmissionTimeout, int(maxRetransmissionTimeout.Milliseconds()))
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(maxRetransmissionTimeout.Milliseconds()))
 	})
 }
 

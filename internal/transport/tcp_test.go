@@ -57,7 +57,7 @@ func TestBothEndsBoundTheirRetransmissionTimeout(t *testing.T) {
 		require.NoError(t, err)
 		var milliseconds int
 		require.NoError(t, socket.Control(func(descriptor uintptr) {
-			milliseconds, err = unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, optionMaxRetransmissionTimeout)
+			milliseconds, err = unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS)
 		}))
 		if errors.Is(err, unix.ENOPROTOOPT) {
 			t.Skip("the kernel lacks TCP_RTO_MAX_MS")
