@@ -54,6 +54,10 @@ A listing waits for every unreleased change of a name in its directory. With 1,0
 name was always slow or killed, so listings took a second. No new entry of a directory that other clients consume is leased now. A test shows
 a claim behind a silent producer in under 100 ms; the effect at scale is in [scale.md](scale.md), together with the mounts' own fixes.
 
+The next limit was the listing itself. With a backlog, reading pages took 2.2 s of a 6 s profile, under the mutex, and slower claims made the
+backlog grow. Sharing the last page among listings helps only until the next change, about a millisecond. A listed queue's names now stay decoded in a
+sorted slice that is merged with the changed names, so a page is a subslice.
+
 ## Subleases
 
 300 mounts that bring 5,000 cached files each need 3 million subleases, and the table held 512,000. Each key is now stored once, and a client's

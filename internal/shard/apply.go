@@ -94,6 +94,7 @@ func (replica *Replica) processOutcome(entry *appliedEntry) {
 		replica.recallChanges(entry)
 		replica.trackChanges(entry)
 		replica.observeWrites(entry)
+		replica.queues.recordChanges(entry.Changes)
 	}
 	if len(entry.Changes) > 0 {
 		replica.countWrite(entry)

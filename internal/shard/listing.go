@@ -8,39 +8,13 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// pageQuery determines the entries of one page of a listing.
-type pageQuery struct {
-	directory      volume.InodeID
-	contentVersion uint64
-	afterName      string
-	limit          int
-}
-
-type listingPage struct {
-	query pageQuery
-	names []*metapb.NameFact
-	isEnd bool
-	errno syscall.Errno
-}
-
-func (replica *Replica) readPage(query pageQuery) listingPage {
-	entries, isEnd, errno := namespace.ReadDirectory(replica.store, query.directory, query.afterName, query.limit)
-	facts, names := make([]metapb.NameFact, len(entries)), make([]*metapb.NameFact, len(entries))
-	for position, entry := range entries {
-		names[position] = &facts[position]
-		names[position].Directory, names[position].Entry = uint64(query.directory), entry
+// readPage returns up to limit names that follow afterName.
+func (replica *Replica) readPage(directory volume.InodeID, afterName string, limit int) (names []*metapb.NameFact, isEnd bool, errno syscall.Errno) {
+	entries, isEnd, errno := namespace.ReadDirectory(replica.store, directory, afterName, limit)
+	for _, entry := range entries {
+		names = append(names, &metapb.NameFact{Directory: uint64(directory), Entry: entry})
 	}
-	return listingPage{query, names, isEnd, errno}
-}
-
-// readQueuePage is readPage for a directory that many clients list at once. They share its result, so it must not be modified.
-func (replica *Replica) readQueuePage(query pageQuery) listingPage {
-	if replica.lastQueuePage.query != query {
-		// The store would step over a tombstone for every job that has passed through.
-		replica.store.Retain(namespace.GetEntriesPrefix(query.directory))
-		replica.lastQueuePage = replica.readPage(query)
-	}
-	return replica.lastQueuePage
+	return names, isEnd, errno
 }
 
 func (attempt *readAttempt) readDirectory(request *metapb.ReadDirectory) syscall.Errno {
@@ -68,15 +42,15 @@ func (attempt *readAttempt) readDirectory(request *metapb.ReadDirectory) syscall
 	if request.Limit != 0 {
 		limit = min(limit, int(request.Limit))
 	}
-	query, readPage := pageQuery{directory, attributes.ContentVersion, string(request.AfterName), limit}, replica.readPage
+	readPage := replica.readPage
 	if isQueue {
 		readPage = replica.readQueuePage
 	}
-	page := readPage(query)
-	if page.errno != 0 {
-		return page.errno
+	names, isEnd, errno := readPage(directory, string(request.AfterName), limit)
+	if errno != 0 {
+		return errno
 	}
-	attempt.response.Names, attempt.response.IsEndOfDirectory = page.names, page.isEnd
+	attempt.response.Names, attempt.response.IsEndOfDirectory = names, isEnd
 	if fact := attempt.addInode(attributes); namespace.IsBlocked(replica.store, volume.InodeKey(directory)) {
 		// Only a later page gets here without waiting for the intent.
 		fact.IsLeased = false

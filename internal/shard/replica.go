@@ -58,18 +58,18 @@ type Replica struct {
 	role         raftgroup.Role
 	isStopping   bool
 
-	proposals     proposalTable
-	regionLease   regionLease
-	admission     admissionState
-	release       releaseState
-	progress      progressState
-	fences        fenceTable
-	parked        parkedRequests
-	subleases     *lease.Subleases
-	advisor       *lease.Advisor
-	attachments   map[volume.SessionID][]*Attachment
-	migration     migrationState
-	lastQueuePage listingPage
+	proposals   proposalTable
+	regionLease regionLease
+	admission   admissionState
+	release     releaseState
+	progress    progressState
+	fences      fenceTable
+	parked      parkedRequests
+	subleases   *lease.Subleases
+	advisor     *lease.Advisor
+	attachments map[volume.SessionID][]*Attachment
+	migration   migrationState
+	queues      queueListings
 	// lastHandoffIndex is the last applied change of a record.
 	lastHandoffIndex uint64
 	report           reportState
@@ -110,6 +110,7 @@ func (replica *Replica) Restore(stored kv.Reader, appliedIndex uint64) {
 	now := time.Now()
 	replica.release.restore(replica.getConfirmedIndex(), appliedIndex)
 	replica.state, replica.store, replica.appliedIndex = state, store, appliedIndex
+	replica.queues = queueListings{}
 	replica.refreshResidentRanges()
 	replica.regionLease.restartTimers(now)
 	// The snapshot does not say which keys changed.
@@ -191,6 +192,7 @@ func (replica *Replica) tick(tickCount int) {
 	if tickCount%ticksPerPrune == 0 {
 		replica.advisor.Prune(now)
 		replica.report.prune(now)
+		replica.queues.prune(replica.advisor)
 	}
 	if tickCount%ticksPerRelinquish == 0 {
 		replica.relinquishExcessLeases(now)
