@@ -37,11 +37,11 @@ type healthView struct {
 
 // fetchHealth asks node for its view, and adopts it unless a node of the client's region can provide one.
 func (client *Client) fetchHealth(ctx context.Context, node volume.NodeID) error {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, probeTimeout, errProbeTimeout)
 	defer cancel()
 	health, err := chunkpb.NewChunksClient(client.config.Pool.Get(node, transport.ClassHeartbeat)).GetHealth(ctx, &chunkpb.HealthRequest{})
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+		return fmt.Errorf("%w: %w", ErrUnavailable, cmp.Or(context.Cause(ctx), err))
 	}
 	nodes := make(map[volume.NodeID]*chunkpb.NodeHealth, len(health.Nodes))
 	for _, nodeHealth := range health.Nodes {

@@ -21,6 +21,8 @@ const (
 	streamIdleTimeout = 5 * time.Minute
 )
 
+var errProbeTimeout = fmt.Errorf("no reply within %v", probeTimeout)
+
 // connections end when their node is declared down, and are replaced when it is up again.
 type connections struct {
 	ctx            context.Context
@@ -136,16 +138,21 @@ func (client *Client) monitorLink(node volume.NodeID, link *link) {
 			return
 		}
 		if isInDoubt || isSilent {
-			client.recordProbe(node, link, client.fetchHealth(client.ctx, node))
+			client.probeLink(node, link)
 			// Bounds the probe rate when calls keep failing on a node that is up.
 			_ = wait.Sleep(client.ctx, minRetryDelay)
 		}
 	}
 }
 
-func (client *Client) recordProbe(node volume.NodeID, link *link, err error) {
+func (client *Client) probeLink(node volume.NodeID, link *link) {
+	err := client.fetchHealth(client.ctx, node)
 	client.mu.Lock()
 	defer client.mu.Unlock()
+	// A congested path can lose the probe and still deliver results.
+	if recent := time.Now().Add(-probeTimeout / 2); errors.Is(err, errProbeTimeout) && (link.uploads.HasResultSince(recent) || link.reads.HasResultSince(recent)) {
+		return
+	}
 	link.isSuspect = false
 	switch wasDown := link.ctx.Err() != nil; {
 	case client.ctx.Err() != nil || wasDown == (err != nil):

@@ -36,6 +36,8 @@ type Config struct {
 	IdleTimeout time.Duration
 	// NeedsWarmup makes a new stream open its congestion window with padding.
 	NeedsWarmup bool
+	// IsBackground makes the window shrink before those of other links do.
+	IsBackground bool
 	// OnResults, unless nil, sees each message of results.
 	OnResults func(*chunkpb.TransferResults)
 }
@@ -95,19 +97,20 @@ type channel struct {
 	class chunk.SizeClass
 
 	// mu also guards the requests of the streams.
-	mu           sync.Mutex
-	queue        []*Request // Wait for the window, oldest first.
-	streams      []*stream
-	window       window
-	inFlightSize int // Bytes sent and not answered.
-	backlogSize  int // chunk.GetMemoryWeight of the requests in queue and in flight.
+	mu             sync.Mutex
+	queue          []*Request // Wait for the window, oldest first.
+	streams        []*stream
+	window         window
+	inFlightSize   int // Bytes sent and not answered.
+	backlogSize    int // chunk.GetMemoryWeight of the requests in queue and in flight.
+	lastResultTime time.Time
 }
 
 // New returns a link with no open stream. The end of ctx fails all its requests, and all later ones.
 func New(ctx context.Context, config Config) *Link {
 	link := &Link{config: config, ctx: ctx}
 	for class := range chunk.SizeClassCount {
-		link.channels[class] = channel{link: link, class: class, window: newWindow(class)}
+		link.channels[class] = channel{link: link, class: class, window: newWindow(class, config.IsBackground)}
 	}
 	return link
 }
@@ -171,6 +174,17 @@ func (link *Link) GetBacklogSize(class chunk.SizeClass) int {
 	channel.mu.Lock()
 	defer channel.mu.Unlock()
 	return channel.backlogSize
+}
+
+// HasResultSince reports whether the node has answered any request since start.
+func (link *Link) HasResultSince(start time.Time) (hasResult bool) {
+	for class := range link.channels {
+		channel := &link.channels[class]
+		channel.mu.Lock()
+		hasResult = hasResult || channel.lastResultTime.After(start)
+		channel.mu.Unlock()
+	}
+	return hasResult
 }
 
 // GetDelay returns how much longer the oldest unanswered request has taken than it would on an idle link.

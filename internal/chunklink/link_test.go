@@ -209,6 +209,18 @@ func TestOverloadQueuesAtTheSenderAndKeepsThePathBusy(t *testing.T) {
 	})
 }
 
+func TestUnusedWindowFollowsDelayAtOnceAndRecovers(t *testing.T) {
+	const size = 300 << 10
+	window := newWindow(chunk.Medium, false)
+	window.recordTransit(size, time.Millisecond, size)
+	window.recordTransit(size, 4*targetQueueTime, 3*size)
+	require.Equal(t, 3*size-size/2, window.size)
+	for range 100 {
+		window.recordTransit(size, time.Millisecond, size)
+	}
+	require.InDelta(t, initialWindowSizes[chunk.Medium], window.size, size)
+}
+
 func TestWindowGrowsPastASlowDisk(t *testing.T) {
 	node := &testNode{handle: func(incoming *Incoming, _ io.Reader) {
 		incoming.BeginService()

@@ -176,6 +176,7 @@ func (stream *stream) takeAnswered(results []*chunkpb.TransferResult) (answered,
 	answered = make([]*Request, 0, len(results))
 	channel.mu.Lock()
 	defer channel.mu.Unlock()
+	channel.lastResultTime = now
 	for _, result := range results {
 		index := result.Sequence - stream.firstSequence
 		if index >= uint64(len(stream.requests)) || stream.requests[index] == nil {
@@ -183,9 +184,9 @@ func (stream *stream) takeAnswered(results []*chunkpb.TransferResult) (answered,
 		}
 		request := stream.requests[index]
 		answered, stream.requests[index] = append(answered, request), nil
-		stream.releaseLocked(request)
 		transitTime := now.Sub(request.sendTime) - time.Duration(result.ServiceMicroseconds)*time.Microsecond
-		channel.window.recordTransit(request.size, transitTime, len(channel.queue) > 0)
+		channel.window.recordTransit(request.size, transitTime, channel.backlogSize)
+		stream.releaseLocked(request)
 	}
 	for len(stream.requests) > 0 && stream.requests[0] == nil {
 		stream.requests, stream.firstSequence = stream.requests[1:], stream.firstSequence+1

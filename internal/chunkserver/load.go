@@ -14,12 +14,12 @@ const (
 	delaySmoothing = 0.4
 	// A link whose average is below idleDelay carries too little to tell anything.
 	idleDelay = 100 * time.Microsecond
-	// A node is overloaded if its delay exceeds delayTolerance plus delayFactor times its region's median.
+	// A node's excess is how far its delay is above its region's median, as a fraction of that median plus delayTolerance, within -1 and 1.
 	delayTolerance = 50 * time.Millisecond
-	delayFactor    = 1.25
-	// The share changes by these factors per second. Writers act on it about a second later, so a faster recovery would overshoot.
-	shareCut      = 0.75
-	shareRecovery = 1.06
+	// Each second the logarithm of the share changes by shareRecovery - shareGain*excess.
+	// Writers act on it about a second later, so larger values would oscillate.
+	shareRecovery = 0.05
+	shareGain     = 0.2
 	minShare      = 1.0 / 16
 	// The weight falls once less than a fifth of the capacity is free, and is 0 below minFreeBytes or a sixteenth.
 	minFreeBytes = 16 * volume.MaxChunkSize
@@ -54,11 +54,9 @@ func (load *loadState) update(sample loadSample, interval time.Duration) {
 	load.delay = max(findSmallestDelay(sample.outboundDelays), findSmallestDelay(sample.inboundDelays))
 	delays := append([]time.Duration{load.delay}, sample.regionDelays...)
 	slices.Sort(delays)
-	factor := shareRecovery
-	if median := delays[(len(delays)-1)/2]; load.delay > delayTolerance+time.Duration(delayFactor*float64(median)) {
-		factor = shareCut
-	}
-	load.share = min(max(load.share*math.Pow(factor, interval.Seconds()), minShare), 1)
+	median := delays[(len(delays)-1)/2]
+	excess := min(float64(load.delay-median)/float64(median+delayTolerance), 1)
+	load.share = min(max(load.share*math.Exp((shareRecovery-shareGain*excess)*interval.Seconds()), minShare), 1)
 }
 
 // computeWeight returns the weight of chunkpb.NodeReport.

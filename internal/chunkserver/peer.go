@@ -82,7 +82,7 @@ func (replica *replica) replaceLinkLocked(peer *peer) {
 		NeedsWarmup: replica.config.NeedsWarmup,
 	})
 	peer.reads = chunklink.New(peer.linkCtx, chunklink.Config{
-		Node: peer.id, Pool: replica.config.Pool, Method: chunkpb.Chunks_Read_FullMethodName, IdleTimeout: chunk.TransferTimeout,
+		Node: peer.id, Pool: replica.config.Pool, Method: chunkpb.Chunks_Read_FullMethodName, IdleTimeout: chunk.TransferTimeout, IsBackground: true,
 	})
 	replica.users.Go(peer.puts.Wait)
 	replica.users.Go(peer.reads.Wait)
@@ -121,7 +121,7 @@ func (replica *replica) adoptPeersLocked(clusterMap *clusterpb.ClusterMap) {
 	}
 }
 
-// followLinkLocked adopts the state of the direct link, but rides out a gap of less than linkGrace.
+// followLinkLocked adopts the state of the direct link, but rides out a gap in pings and results of less than linkGrace.
 func (replica *replica) followLinkLocked(peer *peer) {
 	switch _, isDirect := replica.config.Links.RoundTrip(peer.id); {
 	case isDirect:
@@ -133,7 +133,7 @@ func (replica *replica) followLinkLocked(peer *peer) {
 		}
 	case peer.silentSince.IsZero():
 		peer.silentSince = time.Now()
-	case time.Since(peer.silentSince) >= linkGrace:
+	case time.Since(peer.silentSince) >= linkGrace && peer.isDirect() && !peer.puts.HasResultSince(time.Now().Add(-linkGrace)):
 		peer.cancelLink()
 	}
 }

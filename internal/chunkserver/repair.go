@@ -59,8 +59,8 @@ func (replica *replica) applyChanges(peer *peer, changes []*chunkpb.Change, isRe
 	if err := replica.deleteLocally(deleted); err != nil || len(missing) == 0 {
 		return err
 	}
-	if isRecent {
-		if err := wait.Sleep(peer.ctx, replica.getForwardGrace()); err != nil {
+	for start := time.Now(); time.Since(start) < replica.getForwardGrace(isRecent); {
+		if err := wait.Sleep(peer.ctx, minForwardGrace); err != nil {
 			return err
 		}
 	}
@@ -73,16 +73,19 @@ func (replica *replica) applyChanges(peer *peer, changes []*chunkpb.Change, isRe
 	return fetches.wait()
 }
 
-// getForwardGrace returns how long repair waits for a recent chunk's forward before it fetches
+// getForwardGrace returns how long repair waits for a chunk's forward before it fetches
 // the chunk. Fetching what is only queued would add to the traffic of a link that is already behind.
-func (replica *replica) getForwardGrace() time.Duration {
+func (replica *replica) getForwardGrace(isRecent bool) time.Duration {
 	replica.state.Lock()
 	defer replica.state.Unlock()
 	var delay time.Duration
 	for _, peer := range replica.state.peers {
 		delay = max(delay, peer.inboundDelay)
 	}
-	return min(minForwardGrace+4*delay, maxForwardGrace)
+	if delay < minForwardGrace/4 && !isRecent {
+		return 0
+	}
+	return min(max(4*delay, minForwardGrace), maxForwardGrace)
 }
 
 func (replica *replica) repairFromSource(ctx context.Context, reference chunk.Reference, source volume.NodeID) error {

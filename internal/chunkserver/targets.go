@@ -5,10 +5,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/chunklink"
 	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 // A node whose backlog of a size class exceeds lagFactor times the budget for
@@ -17,6 +19,29 @@ const (
 	lagFactor    = 2
 	maxLagFactor = 3
 )
+
+// A peer whose backlog is older than maxPacingDelay is degraded, and no longer sets the pace of uploads.
+const (
+	maxPacingDelay = 4 * time.Second
+	pacingInterval = 10 * time.Millisecond
+)
+
+// waitForPeers slows medium and bulk uploads to the pace of the third copy. Otherwise an overload
+// would leave it to repair, whose backlog would grow without bound. A small upload never waits.
+func (replica *replica) waitForPeers(ctx context.Context, reference chunk.Reference) error {
+	class := chunk.GetSizeClass(reference.Size)
+	if class == chunk.Small {
+		return nil
+	}
+	plan, err := replica.listTargets(reference)
+	isBehind := func(target copyTarget) bool {
+		return target.link != nil && target.link.GetBacklogSize(class) >= budgetSizes[class] && target.link.GetDelay() < maxPacingDelay
+	}
+	for start := time.Now(); err == nil && slices.ContainsFunc(plan.targets, isBehind) && time.Since(start) < maxPacingDelay; {
+		err = wait.Sleep(ctx, pacingInterval)
+	}
+	return err
+}
 
 // copyTarget is a node that is sent a copy of an upload.
 type copyTarget struct {

@@ -110,6 +110,9 @@ func (uploader *uploader) startUpload(ctx context.Context, incoming *chunklink.I
 	if err := uploader.authorize(ctx, incoming.Header.Token, reference.ID); err != nil {
 		return err
 	}
+	if err := replica.waitForPeers(ctx, reference); err != nil {
+		return err
+	}
 	record, err := admitChunk(ctx, replica.uploadBudget, incoming, data)
 	if err != nil {
 		return err

@@ -18,6 +18,8 @@ const (
 	// Deletions come in runs. Unless space is short, a segment is copied only
 	// after this long without one, by when it is often dead altogether.
 	compactionDelay = 5 * time.Second
+	// liveCompactionDelay replaces it for a segment that is mostly live, and so costs more than it frees.
+	liveCompactionDelay = 30 * time.Second
 	// compactionRetryDelay follows a compaction that failed or met a damaged chunk.
 	compactionRetryDelay = 5 * time.Second
 	// compactionWindow bounds the bytes that are read and not yet synced.
@@ -82,7 +84,8 @@ func (store *Store) planCompaction() compactionPlan {
 			continue
 		}
 		deadFraction := float64(segment.size-segment.liveBytes) / float64(max(segment.size, 1))
-		isSettled := isShort || now.Sub(segment.lastRelease) >= compactionDelay
+		quietTime := now.Sub(segment.lastRelease)
+		isSettled := isShort || quietTime >= liveCompactionDelay || quietTime >= compactionDelay && deadFraction >= 0.5
 		if deadFraction > bestFraction && isSettled && now.After(segment.retryTime) {
 			plan.victim, bestFraction = id, deadFraction
 		}
