@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 
 	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/disk"
 )
 
 // The first byte of an index key. docs/storage.md lists the keys and values.
@@ -104,7 +105,7 @@ func makeLocationKey(at location) []byte {
 
 func (store *Store) openIndex() error {
 	options := &pebble.Options{
-		FS:                 store.config.FS,
+		FS:                 disk.BufferTables(store.config.FS),
 		CacheSize:          indexCacheSize,
 		MemTableSize:       indexMemTableSize,
 		FormatMajorVersion: pebble.FormatTableFormatV6,

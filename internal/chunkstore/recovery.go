@@ -36,6 +36,7 @@ func recoverStore(config Config) (*Store, error) {
 	store.ctx, store.cancel = context.WithCancelCause(context.Background())
 	store.mu.segments = map[segmentID]*segment{}
 	store.mu.groups = map[chunk.GroupID]*GroupSummary{}
+	store.mu.counterBounds = counterBounds{}
 	store.mu.damageSignal = make(chan struct{})
 	store.mu.refusals = map[chunk.ID]time.Time{}
 	if err := store.openIndex(); err != nil {

@@ -64,6 +64,7 @@ type Store struct {
 		lastSegment    segmentID
 		groups         map[chunk.GroupID]*GroupSummary
 		refusals       map[chunk.ID]time.Time
+		counterBounds  counterBounds
 		sequence       uint64 // Of the last change.
 		syncedSequence uint64
 		space          spaceAccount

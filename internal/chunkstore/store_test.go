@@ -124,6 +124,29 @@ func TestPutRejectsWrongContent(t *testing.T) {
 	requireConsistentCounters(t, store)
 }
 
+// A put that skipped its lookup wrongly would revive a deleted chunk or count one twice.
+func TestPutFindsEveryEarlierEntryAcrossRestarts(t *testing.T) {
+	disk, random, isDeleted := vfs.NewMem(), rand.New(rand.NewPCG(1, 0)), map[uint64]bool{}
+	for round := range uint64(10) {
+		store := openStore(t, disk)
+		for step := range uint64(40) {
+			counter := 8*round + step/5 + random.Uint64N(6)
+			reference, data := makeChunk(counter, 10)
+			switch {
+			case random.IntN(4) == 0:
+				isDeleted[counter] = true
+				require.NoError(t, store.Delete([]chunk.Reference{reference}))
+			case isDeleted[counter]:
+				require.ErrorIs(t, putData(store, reference, data, PurposeUpload), chunk.ErrRefused)
+			default:
+				putChunk(t, store, counter, 10)
+			}
+		}
+		requireConsistentCounters(t, store)
+		require.NoError(t, errors.Join(store.Sync(), store.Close()))
+	}
+}
+
 func TestPutCostsOneSync(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var syncCount atomic.Int32

@@ -108,6 +108,7 @@ func (update *indexUpdate) replaceEntry(previous, next entry) {
 	if next.state == StateDamaged {
 		update.setKey(makeIDKey(prefixDamaged, next.reference.ID), nil)
 	}
+	update.store.mu.counterBounds.raise(next.reference.ID)
 	update.setKey(makeChunkKey(next.reference.ID), next.encode())
 }
 
@@ -162,7 +163,11 @@ func (update *indexUpdate) modifyGroup(id chunk.GroupID) *GroupSummary {
 // addRecord indexes a synced record in place of any earlier copy. If it returns
 // a rejection, the record is dead. A copy made by compaction never adds a chunk.
 func (update *indexUpdate) addRecord(reference chunk.Reference, at location, purpose Purpose) (rejection, err error) {
-	previous, err := update.getEntry(reference.ID)
+	var previous entry
+	mayExist, err := update.store.mu.counterBounds.mayContain(update.batch, reference.ID)
+	if mayExist {
+		previous, err = update.getEntry(reference.ID)
+	}
 	if err != nil {
 		return nil, err
 	}
