@@ -93,7 +93,7 @@ func (c *checker) compareCount(name string, actual, expected uint64) {
 
 // scan visits the rows whose keys start with prefix.
 func (c *checker) scan(prefix []byte, visit func(key, value []byte)) {
-	c.store.Scan(prefix, makePrefixEnd(prefix), func(key, value []byte) bool {
+	c.store.Scan(prefix, kv.GetPrefixEnd(prefix), func(key, value []byte) bool {
 		visit(key, value)
 		return c.err == nil
 	})

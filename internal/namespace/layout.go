@@ -34,16 +34,6 @@ func makeKey(table byte, numbers ...uint64) []byte {
 	return key
 }
 
-// makePrefixEnd returns the lowest key above all keys that start with prefix.
-// The table byte is below 0xff, so there is one.
-func makePrefixEnd(prefix []byte) []byte {
-	length := len(prefix)
-	for prefix[length-1] == 0xff {
-		length--
-	}
-	return append(prefix[:length-1:length-1], prefix[length-1]+1)
-}
-
 func makeInodeKey(inode volume.InodeID) []byte { return makeKey(tableInodes, uint64(inode)) }
 
 func makeEntryKey(directory volume.InodeID, name string) []byte {
@@ -90,7 +80,7 @@ func saveNumber(store kv.Writer, key []byte, number uint64) {
 // deletePrefix deletes the keys that start with prefix. The caller bounds their number.
 func deletePrefix(store kv.Writer, prefix []byte) {
 	var keys [][]byte
-	store.Scan(prefix, makePrefixEnd(prefix), func(key, _ []byte) bool {
+	store.Scan(prefix, kv.GetPrefixEnd(prefix), func(key, _ []byte) bool {
 		keys = append(keys, append([]byte(nil), key...))
 		return true
 	})

@@ -64,7 +64,7 @@ func ReadDirectory(store kv.Reader, directory volume.InodeID, afterName string, 
 	}
 	prefix := makeEntryKey(directory, "")
 	isEnd = true
-	store.Scan(append(makeEntryKey(directory, afterName), 0), makePrefixEnd(prefix), func(key, value []byte) bool {
+	store.Scan(append(makeEntryKey(directory, afterName), 0), kv.GetPrefixEnd(prefix), func(key, value []byte) bool {
 		if len(entries) >= limit {
 			isEnd = false
 			return false
@@ -125,7 +125,7 @@ func readXattrs(store kv.Reader, record *inodeRecord) []*metapb.Xattr {
 	}
 	var xattrs []*metapb.Xattr
 	prefix := makeXattrKey(record.id(), nil)
-	store.Scan(prefix, makePrefixEnd(prefix), func(key, value []byte) bool {
+	store.Scan(prefix, kv.GetPrefixEnd(prefix), func(key, value []byte) bool {
 		xattrs = append(xattrs, &metapb.Xattr{Name: bytes.Clone(key[len(prefix):]), Value: bytes.Clone(value)})
 		return true
 	})
