@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sys/unix"
 )
 
 // drainTimeout is how long after the end of the run a request that was due may still start.
@@ -73,9 +72,28 @@ func (c *Config) getRoot() string { return path.Join("bench", c.RunID) }
 
 func (c *loadClient) getPath(name string) string { return "bench/" + c.config.RunID + "/" + name }
 
-// run issues requests with Poisson arrivals until the window ends or ctx does. It keeps its locks until stopped is closed.
+// run issues requests, waits for them, and keeps the client's locks until stopped is closed.
 func (c *loadClient) run(ctx context.Context, window window, stopped <-chan struct{}) error {
 	c.window = window
+	err := c.issueRequests(ctx)
+	c.requests.Wait()
+	<-stopped
+	c.releaseHeldLocks()
+	for len(c.idleFiles) > 0 {
+		err = errors.Join(err, (<-c.idleFiles).Close())
+	}
+	return errors.Join(err, c.volume.Close())
+}
+
+// issueRequests starts requests with Poisson arrivals until the window ends or ctx does.
+func (c *loadClient) issueRequests(ctx context.Context) error {
+	timer, err := newArrivalTimer()
+	if err != nil {
+		return err
+	}
+	defer timer.file.Close()
+	defer context.AfterFunc(ctx, timer.interrupt)()
+	window := c.window
 	random := rand.New(rand.NewPCG(c.config.Seed, xxh3.HashString(c.name)))
 	rate := c.config.Rate / float64(c.config.ClientCount)
 	regions := c.config.Network.listRegions()
@@ -86,43 +104,20 @@ func (c *loadClient) run(ctx context.Context, window window, stopped <-chan stru
 	for sequence := 0; ; sequence++ {
 		due = due.Add(time.Duration(random.ExpFloat64() / rate * float64(time.Second)))
 		if !due.Before(window.End) {
-			break
+			return nil
 		}
 		if c.config.Rotation > 0 && regions[int(due.Sub(window.RunStart)/c.config.Rotation)%len(regions)] != c.target.Region {
 			continue
 		}
-		if !sleepUntil(ctx, due) {
-			break
+		if err := timer.waitUntil(due); ctx.Err() != nil {
+			return nil
+		} else if err != nil {
+			return err
 		}
 		next := &request{loadClient: c, ctx: ctx, due: due, id: c.name + "-" + strconv.Itoa(sequence)}
 		next.random = rand.New(rand.NewPCG(random.Uint64(), random.Uint64()))
 		next.start(workloads[c.config.Workload].chooseRequest(random))
 	}
-	c.requests.Wait()
-	<-stopped
-	c.releaseHeldLocks()
-	var err error
-	for len(c.idleFiles) > 0 {
-		err = errors.Join(err, (<-c.idleFiles).Close())
-	}
-	return errors.Join(err, c.volume.Close())
-}
-
-// sleepUntil reports whether deadline arrived before ctx ended.
-func sleepUntil(ctx context.Context, deadline time.Time) bool {
-	// An idle Go runtime fires timers up to 1 ms late, which would count as latency.
-	const timerResolution = 1200 * time.Microsecond
-	if delay := time.Until(deadline) - timerResolution; delay > 0 {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
-	}
-	for delay := time.Until(deadline); delay > 0 && ctx.Err() == nil; delay = time.Until(deadline) {
-		remaining := unix.NsecToTimespec(delay.Nanoseconds())
-		_ = unix.Nanosleep(&remaining, nil) // After EINTR the loop sleeps again.
-	}
-	return ctx.Err() == nil
 }
 
 // request is one arrival. It runs one or more operations in series.
