@@ -52,6 +52,9 @@ func runBenchmark(t *testing.T, config *Config) *Result {
 
 func TestEveryWorkloadPassesOnALocalDirectory(t *testing.T) {
 	for _, name := range ListWorkloads() {
+		if name == "namespace" {
+			continue // It needs a populated volume: see TestPopulatedFilesAreCountedAndVerified.
+		}
 		t.Run(name, func(t *testing.T) {
 			result := runBenchmark(t, newTestConfig(t, name))
 			require.NoError(t, result.Err(), "%v", result)
