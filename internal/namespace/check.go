@@ -35,7 +35,8 @@ type checker struct {
 	part     *fsckpb.Findings
 	rowCount int
 	// tops caches getTop for the directories seen so far.
-	tops map[volume.InodeID]volume.InodeID
+	tops   map[volume.InodeID]volume.InodeID
+	inodes inodePage
 	// The sums over all inodes, to compare with the tables' sizes.
 	inodeCount, directoryCount, orphanCount, entryCount, xattrCount, undoCount, uploadLockCount uint64
 }

@@ -11,6 +11,34 @@ import (
 
 type chunkID struct{ session, counter uint64 }
 
+// inodePageSize is the number of inodes that one scan loads. A point read of a large store costs as much as dozens of rows of a scan.
+const inodePageSize = 256
+
+// inodePage serves loads of inodes in ascending order with few reads.
+type inodePage struct {
+	// records has every inode in [first, last].
+	first, last volume.InodeID
+	records     map[volume.InodeID]*inodeRecord
+}
+
+// loadInode returns nil if the shard has no such inode.
+func (page *inodePage) loadInode(store kv.Reader, inode volume.InodeID) *inodeRecord {
+	if page.records != nil && page.first <= inode && inode <= page.last {
+		return page.records[inode]
+	}
+	*page = inodePage{first: inode, last: inode, records: make(map[volume.InodeID]*inodeRecord, inodePageSize)}
+	store.Scan(makeInodeKey(inode), kv.GetPrefixEnd(makeKey(tableInodes)), func(key, value []byte) bool {
+		record := &inodeRecord{}
+		kv.Decode(key, value, record)
+		// checkInodes reports a record that describes another inode.
+		if page.last = volume.InodeID(getKeyNumber(key, 0)); record.Attributes.GetInode() == uint64(page.last) {
+			page.records[page.last] = record
+		}
+		return len(page.records) < inodePageSize
+	})
+	return page.records[inode]
+}
+
 // fileTally accumulates the stored extents of one inode.
 type fileTally struct {
 	inode volume.InodeID
@@ -61,7 +89,7 @@ func (c *checker) checkContent(usage *metapb.Usage, erasedRanges map[volume.Inod
 }
 
 func (c *checker) newFileTally(inode volume.InodeID, erasedRanges []*metapb.LayerRange) *fileTally {
-	tally := &fileTally{inode: inode, file: loadInode(c.store, inode), erasedRanges: erasedRanges, references: map[chunkID]uint64{}, isEmitted: map[chunkID]bool{}}
+	tally := &fileTally{inode: inode, file: c.inodes.loadInode(c.store, inode), erasedRanges: erasedRanges, references: map[chunkID]uint64{}, isEmitted: map[chunkID]bool{}}
 	if tally.file == nil {
 		return tally
 	}
