@@ -51,15 +51,8 @@ func (handler *handler) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *f
 		}
 	}
 	inode := handler.cache.getIdentity(input.NodeId)
-	for {
-		attributes, err := handler.getRequestedAttributes(inode, input.Pid)
-		if err != nil {
-			return getStatus(err)
-		}
-		if handler.fillAttributes(inode, &attributes, out) {
-			break
-		}
-		handler.reply.fetchTime = time.Now()
+	if err := handler.fillCurrentAttributes(inode, input.Pid, out); err != nil {
+		return getStatus(err)
 	}
 	if err := handler.cache.reloadPermissions(&handler.reply, inode, input.Uid); err != nil {
 		handler.logger.Warn("the kernel may check outdated permissions", "inode", inode, "error", err)
@@ -67,13 +60,37 @@ func (handler *handler) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *f
 	return fuse.OK
 }
 
+func (handler *handler) fillCurrentAttributes(inode client.Inode, threadID uint32, out *fuse.AttrOut) error {
+	hasWaited := false
+	for ; ; handler.reply.fetchTime = time.Now() {
+		attributes, err := handler.getRequestedAttributes(inode, threadID)
+		if err != nil {
+			return err
+		}
+		// If another truncation follows this one, the kernel's size is at least from the time of the call.
+		if !hasWaited {
+			if hasWaited, err = handler.cache.waitForTruncation(handler.ctx, inode, threadID); err != nil {
+				return err
+			} else if hasWaited {
+				continue
+			}
+		}
+		if handler.fillAttributes(inode, &attributes, out) {
+			return nil
+		}
+	}
+}
+
 func (handler *handler) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	inode := handler.cache.getIdentity(input.NodeId)
+	if input.Valid&fuse.FATTR_SIZE != 0 {
+		handler.cache.beginTruncation(&handler.reply, inode, input.Pid)
+	}
 	attributes, err := handler.changeAttributes(inode, input)
 	if err != nil {
 		return getStatus(err)
 	}
-	if handler.reply.isTruncation = input.Valid&fuse.FATTR_SIZE != 0; handler.reply.isTruncation {
+	if handler.reply.truncation != nil {
 		handler.cache.noteTruncation(inode, attributes.Size)
 		// A drop would wait for write-back, which the kernel suspends during a truncation.
 		handler.cache.beginRefresh(&handler.reply, inode, &attributes)

@@ -139,6 +139,10 @@ type node struct {
 	permissions permissionState
 	// reloads is read-locked by each reload of the permissions. It is never taken under the cache's mutex.
 	reloads sync.RWMutex
+	// sizeCheck serializes refreshBeforeFill. It is never taken under the cache's mutex.
+	sizeCheck sync.Mutex
+	// truncation is the latest one, until it is known to have returned.
+	truncation *truncation
 	// resizes is read-locked while the kernel's size is raised, and guards truncationTime. It is never taken under the cache's mutex.
 	resizes sync.RWMutex
 	// truncationTime is when this mount last truncated the file.
@@ -148,8 +152,9 @@ type node struct {
 
 // reply records the grants of one reply, from the start of its request until it has been written.
 type reply struct {
-	opcode        uint32
-	isTruncation  bool
+	opcode uint32
+	// truncation is nil for other requests.
+	truncation    *truncation
 	startTime     time.Time
 	startSequence uint64
 	// fetchTime is when the daemon began to read the attributes of the reply.
@@ -223,7 +228,7 @@ func (cache *kernelCache) useNodeLocked(inode client.Inode, now time.Time) *node
 }
 
 func (cache *kernelCache) beginReply(reply *reply, opcode uint32, startTime time.Time) {
-	reply.opcode, reply.isTruncation, reply.startTime = opcode, false, startTime
+	reply.opcode, reply.startTime = opcode, startTime
 	reply.startSequence, reply.fetchTime = cache.recallSequence.Load(), startTime
 }
 
@@ -273,7 +278,7 @@ func (cache *kernelCache) grantAttributes(reply *reply, inode client.Inode, attr
 	}
 	node.mode, node.parent = attributes.Mode, attributes.Parent
 	// A truncation's reply starts the timeout before it sets the size, and stat takes no lock.
-	if isUnchanged && !state.isPending && !reply.isTruncation && isLeasedAs(inode, attributes) {
+	if isUnchanged && !state.isPending && reply.truncation == nil && isLeasedAs(inode, attributes) {
 		timeout = cache.getTimeoutLocked(reply, client.Name{Directory: inode}, attributes.ValidUntil, now)
 	}
 	if timeout > 0 {
@@ -311,6 +316,10 @@ func (cache *kernelCache) suspendTimeoutsLocked(directory client.Inode, duration
 
 // finishReply is called after reply has been written.
 func (cache *kernelCache) finishReply(reply *reply) {
+	if reply.truncation != nil {
+		reply.truncation.finish()
+		reply.truncation = nil
+	}
 	if reply.answered != nil {
 		cache.mutex.Lock()
 		for _, name := range reply.mutatedNames {
@@ -371,7 +380,7 @@ func (cache *kernelCache) removeLapsedRecords() int {
 	maps.DeleteFunc(cache.refusedRenames, func(_ renameCall, deadline time.Time) bool { return now.After(deadline) })
 	maps.DeleteFunc(cache.nodes, func(inode client.Inode, node *node) bool {
 		pages := &node.pages
-		if len(pages.files) > 0 || pages.dropped != nil || node.attributes.isRetained(now) || now.Sub(node.lastUse) < retentionTime {
+		if len(pages.files) > 0 || pages.dropped != nil || node.truncation.isInProgress() || node.attributes.isRetained(now) || now.Sub(node.lastUse) < retentionTime {
 			return false
 		}
 		if !node.isForgotten {

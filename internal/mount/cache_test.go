@@ -470,3 +470,18 @@ func TestSizeFromBeforeTruncationIsNotRaised(t *testing.T) {
 		assert.Equal(t, []string{"size 7 5"}, fixture.kernel.takeNotifications())
 	})
 }
+
+func TestGetAttrWaitsUntilTruncationHasReturned(t *testing.T) {
+	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+		truncate, startTime := fixture.newReply(), time.Now()
+		fixture.beginTruncation(truncate, testInode, 0)
+		time.AfterFunc(time.Minute, func() {
+			fixture.removeLapsedRecords()
+			fixture.finishReply(truncate)
+		})
+		hasWaited, err := fixture.waitForTruncation(t.Context(), testInode, 0)
+		require.NoError(t, err)
+		assert.True(t, hasWaited)
+		assert.Equal(t, time.Minute+invisibleThreadDelay, time.Since(startTime))
+	})
+}

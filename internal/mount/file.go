@@ -77,7 +77,7 @@ func (handler *handler) registerFile(handle *client.Handle, inode client.Inode, 
 	if flags&syscall.O_TRUNC != 0 {
 		handler.cache.noteTruncation(inode, 0)
 	} else if file.isReadable() {
-		handler.cache.raiseSize(inode, attributes.Size, handler.reply.fetchTime)
+		handler.refreshAfterOpen(file, attributes.Size)
 	}
 	return fuse.OK
 }

@@ -61,7 +61,11 @@ func testSendfileAfterLock(t *testing.T, cluster *testCluster) {
 	for round := range 20 {
 		expected := generateData(byte(round), 1000+round/2*5000)
 		overwriteFile(t, cluster.east+"/data", expected)
-		require.NoError(t, unix.Flock(int(lock.Fd()), unix.LOCK_EX))
+		// A signal ends the wait for a lock, but must not end the refresh that follows it.
+		stopSignals := signalThread(unix.SIGURG)
+		err := unix.Flock(int(lock.Fd()), unix.LOCK_EX)
+		stopSignals()
+		require.NoError(t, err)
 		requireSendfile(t, data, expected)
 		require.NoError(t, unix.Flock(int(lock.Fd()), unix.LOCK_UN))
 	}

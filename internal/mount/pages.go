@@ -147,11 +147,13 @@ func (cache *kernelCache) startDropLocked(inode client.Inode, node *node) {
 	}()
 }
 
-// discardPages starts to drop pages that may hold writes that were lost.
-func (cache *kernelCache) discardPages(inode client.Inode) {
+// discardPages starts to drop pages that may hold writes that were lost. The result is closed when they are gone.
+func (cache *kernelCache) discardPages(inode client.Inode) <-chan struct{} {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	cache.startDropLocked(inode, cache.useNodeLocked(inode, time.Now()))
+	node := cache.useNodeLocked(inode, time.Now())
+	cache.startDropLocked(inode, node)
+	return node.pages.dropped
 }
 
 // recallPagesLocked starts to drop the pages of the open files among inodes, which another mount changes.

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"syscall"
@@ -26,6 +27,20 @@ func (handler *handler) refreshPages(inode client.Inode, attributes *client.Attr
 	return nil
 }
 
+// refreshAfterOpen raises the size for a new reader. The other readers must first lose the page at the old end of the file.
+func (handler *handler) refreshAfterOpen(file *openFile, size uint64) {
+	handler.cache.mutex.Lock()
+	dropped, isNeeded := file.node.pages.dropped, file.node.pages.knownSize < size
+	handler.cache.mutex.Unlock()
+	if !isNeeded {
+		return
+	}
+	if dropped != nil {
+		<-dropped
+	}
+	handler.cache.raiseSize(file.inode, size, handler.reply.fetchTime)
+}
+
 // refreshFile is refreshPages with the current attributes, which it returns.
 func (handler *handler) refreshFile(inode client.Inode) (client.Attributes, error) {
 	fetchTime := time.Now()
@@ -48,8 +63,14 @@ func (handler *handler) refreshAfterAppend(file *openFile) {
 }
 
 // refreshBeforeFill raises a size that is known to be doubtful when a READ shows that it limits a reader.
-// It cannot wait for a drop, which the READ itself blocks.
+// It cannot wait for a drop, which the READ itself blocks. So a size becomes doubtful only while the
+// file has no pages, and the other READ requests fill none until it has been raised.
 func (handler *handler) refreshBeforeFill(file *openFile) error {
+	if _, isSizeDoubtful := handler.cache.addCachedReader(file); !isSizeDoubtful {
+		return nil
+	}
+	file.node.sizeCheck.Lock()
+	defer file.node.sizeCheck.Unlock()
 	sequence, isSizeDoubtful := handler.cache.addCachedReader(file)
 	if !isSizeDoubtful {
 		return nil
@@ -59,8 +80,9 @@ func (handler *handler) refreshBeforeFill(file *openFile) error {
 	if err != nil {
 		return err
 	}
-	handler.cache.beginRefresh(&handler.reply, file.inode, &attributes)
-	handler.cache.raiseSize(file.inode, attributes.Size, fetchTime)
+	if handler.cache.beginRefresh(&handler.reply, file.inode, &attributes) == nil {
+		handler.cache.raiseSize(file.inode, attributes.Size, fetchTime)
+	}
 	handler.cache.mutex.Lock()
 	defer handler.cache.mutex.Unlock()
 	file.node.pages.checkedSizeSequence = max(file.node.pages.checkedSizeSequence, sequence)
@@ -71,9 +93,11 @@ func (handler *handler) refreshBeforeFill(file *openFile) error {
 // The kernel refreshes nothing when it gets a lock. If the attributes cannot be fetched, the pages are dropped,
 // and the next read reports the error.
 func (handler *handler) refreshAfterLock(file *openFile) {
+	// The lock is held, so a signal must not end this. It ends with the session at the latest.
+	handler.ctx = context.WithoutCancel(handler.ctx)
 	refresh := func(inode client.Inode) {
 		if attributes, err := handler.refreshFile(inode); err != nil {
-			handler.cache.discardPages(inode)
+			<-handler.cache.discardPages(inode)
 		} else {
 			handler.cache.noteRefresh(&handler.reply, inode, &attributes)
 		}
@@ -123,15 +147,16 @@ func (cache *kernelCache) willBeRecalledLocked(reply *reply, inode client.Inode,
 	return isLeasedAs(inode, attributes) && *cache.getLastRecallLocked(client.Name{Directory: inode}) <= reply.startSequence
 }
 
-// noteAppend reports whether the file has readers that the kernel's size is known to limit.
+// noteAppend reports whether the file has readers that may be using the page cache.
 func (cache *kernelCache) noteAppend(file *openFile) bool {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	pages := &file.node.pages
-	if pages.cachedReaderCount == 0 {
-		pages.sizeSequence++
+	if pages.cachedReaderCount > 0 || pages.readerCount > 0 && (pages.hasPages || pages.dropped != nil) {
+		return true
 	}
-	return pages.cachedReaderCount > 0
+	pages.sizeSequence++
+	return false
 }
 
 // addCachedReader notes that file fills pages, as sendfile and mappings do even with direct I/O.
@@ -177,18 +202,4 @@ func (cache *kernelCache) raiseSize(inode client.Inode, size uint64, fetchTime t
 	if err == nil {
 		node.pages.knownSize = max(node.pages.knownSize, size)
 	}
-}
-
-// noteTruncation comes between a truncation and its reply, which sets the kernel's size. An older size
-// must not be raised afterwards, because the kernel would write back a mapping up to it.
-func (cache *kernelCache) noteTruncation(inode client.Inode, size uint64) {
-	cache.mutex.Lock()
-	node := cache.useNodeLocked(inode, time.Now())
-	cache.mutex.Unlock()
-	node.resizes.Lock()
-	defer node.resizes.Unlock()
-	node.truncationTime = time.Now()
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	node.pages.knownSize, node.pages.hasKnownSize = size, true
 }

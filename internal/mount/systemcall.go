@@ -26,13 +26,18 @@ type systemCall struct {
 
 func readSystemCall(threadID uint32) systemCall {
 	for deadline := time.Now().Add(time.Second); time.Now().Before(deadline); time.Sleep(firstRetryDelay) {
-		content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", threadID))
 		// The thread may not have gone to sleep yet.
-		if string(content) != "running\n" {
-			return parseSystemCall(string(content))
+		if call, isRunning := peekSystemCall(threadID); !isRunning {
+			return call
 		}
 	}
 	return systemCall{}
+}
+
+// peekSystemCall returns the call in which a thread sleeps.
+func peekSystemCall(threadID uint32) (call systemCall, isRunning bool) {
+	content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", threadID))
+	return parseSystemCall(string(content)), string(content) == "running\n"
 }
 
 func parseSystemCall(text string) (call systemCall) {
