@@ -21,9 +21,6 @@ Warm reads from europe of 200 files at depth 6 that east wrote, p50, measured, a
 A mistake: the "other clients are changing this directory" flag was cached with the directory. Nothing invalidates it, so
 the kernel never cached names in a tree that had just been written, and a warm `stat` took 520 to 640 µs. It now lapses after 1 s.
 
-Absent names are not derived from a cached listing. A listing's invalidation does not name them, so the kernel could not
-have cached the answer.
-
 ## A mount's own recalls
 
 A request is exempt from its own mount's recalls, because the kernel holds directory locks that their notifications need.
@@ -49,8 +46,67 @@ open keeps the evidence fresh, and lists the inode in collection rounds meanwhil
 
 ## Revalidation
 
-After a failover, the first miss in a shard renews up to 8,192 of its facts in one request. Doing it when the lease ends
-would make idle mounts add to the load of a failover. A test bounds rereading 60 files at 10 requests; one by one it would be 120.
+At first, the first miss in a shard renewed up to 8,192 facts and waited for that. With 300 mounts of 10,000 facts each, that
+is three million facts under the shards' mutexes in the seconds of a takeover, when the new replica holds none of their keys and
+would log a lease for each (reasoned; a run with 924 mounts measured 800 ms per request in the server). Now no call waits for a batch.
+The full batch follows a miss after a random 4 to 8 s, when the takeover or failback is over. Before that, three shards may each renew 1,024
+facts, with subtree leases only, so that a hot code tree is not fetched file by file from another region. Idle mounts send nothing.
+
+With 16 shards that is at most 19 requests per move, and 9 per node with three nodes in a region. With one node per region it exceeds
+the goal of 10; one request for all shards of a node would fix the count and save no work.
+
+## Quiet directories are fetched whole
+
+With 1,008 mounts, 0.64 lookups per request reached the servers, most of them for code that each mount fetched name by name. A
+lookup's response now gives the size of a quiet directory of up to 512 names. After two misses, and one per 16 names, the client
+fetches one page with inodes and extents, and the leased listing answers absent names.
+
+The kernel cannot cache such an absence, because a listing's invalidation names nobody. Remembering the answered names and
+revoking them with the listing was rejected: a rename would then wait for notifications that its own lock blocks. A name that is
+probed twice within a second gets a lease of its own in the background.
+
+`8d948bd` against `3015e1a`, alternating, on an idle 32-core machine whose host delayed several runs. These commits also change the heartbeats
+and the leases of new names. The publisher had 48 mounts and 1,800 requests/s; one run of the old build ended without a result, for an unknown reason.
+
+| | Before | After |
+|---|---|---|
+| Cold `git status` of 4,940 files: requests (one local run) | 5,918 | 2,035 |
+| The same from west, s | 1.70, 1.67, 1.73 | 1.37, 1.32, 1.39 |
+| The same from europe, right after west's, s | 3.33, 3.20, 3.34 | 3.17, 3.11, 3.22 |
+| Publisher: lookups/s at the servers | 1,096, 1,095 | 740, 747, 743 |
+
+The guess that requests dominate `git status` was wrong for europe. A trace shows about 25 serial cross-region trips: a dozen for
+names in `.git`, which west had just written, and one for each level at which the tree crosses into another shard.
+
+## Failure: slow responses made a spool look quiet
+
+The kernel caches no name of a busy directory, since a recall of one can wait 1 s for a lock. "Busy" lasted 1 s from when the
+directory's *request* was sent. So once responses took a second, names got timeouts, recalls lapsed, and responses took longer. With 1,008
+mounts that collapsed the spool at 24,000 requests/s (4,423 lapsed recalls), and after a failover, whose pause also looks quiet, at 8,000.
+
+Every name now carries the flag, and it counts from arrival. A directory that the mount changes, and that was busy for 2 s, stays so for
+10 s. The first version kept it for a minute after a single foreign write; six mount tests then timed out waiting for a cached name.
+
+## Permissions of a busy directory
+
+The kernel asks for the attributes of each directory on a path, to check its mode. The times of a busy directory have no lease, so that
+was a request every 500 ms: a quarter of the requests of the publisher mix, each in series with the lookup. FUSE does not tell a permission
+check from `stat`, but `/proc/TID/syscall` does. For calls that return no attributes the mount answers from the lease on the
+mode, with a zero timeout. Every eighth such answer refreshes the times in the background, so a hot directory returns to the kernel's cache.
+
+## The target of a rename
+
+A claim from a shared spool is a lookup of the source, a lookup of the target and a commit, under the kernel's lock for all of the mount's
+renames between directories. The options (reasoned):
+
+| Option | Verdict |
+|---|---|
+| Answer the target as absent, and let the commit check it | A `LOOKUP` does not say that it is for the target; for a source the answer would be wrong |
+| Lease the likely target ahead | A killed mount would stall the next claim of that name, and every listing behind it, for a term |
+| Lease it to the region only | Each claim that europe loses would make east's wait for europe |
+| Look it up beside the source, for that system call only (chosen) | Needs a daemon that may read the caller's arguments; otherwise nothing changes |
+
+Claim p50 with 9 mounts, one run each at a load average near 30: west 101 ms before and 70 after (floor 60), europe 222 and 148 (floor 140).
 
 ## File data
 

@@ -53,6 +53,19 @@ Two other designs were rejected by reasoning. Referring to the stored chunks aga
 garbage for good. Sealing a stream every 32 MiB would give one trip at any size, but holds the buffer for two trips, which
 halves a stream's throughput on a long link.
 
+## What one save sends
+
+A save is a lookup, a commit and, above the inline limit, a chunk and its confirmation. Three things came on top:
+
+- The absent name was leased, so the create recalled it from its own mount: an invalidation and an acknowledgement. A client now declines that
+  lease in a directory that it changes. With fewer heartbeats, an inline save went from 6.5 to 4.2 packets (`TestPacketsOfIdleClientAndOfSave`).
+- The create of an open file was committed after 10 ms. On overloaded hosts a save then took 1.33 commits, which added load when it hurt most. The
+  delay is now 100 ms, which lengthens the race for the name and nothing that is promised.
+- Reading the file back fetched the extents that the client had just written: 6% of the reads of the publisher mix. They are now cached from the commit.
+
+The lookup stays: `open` must report `EACCES` or follow a link, and a lease on a whole shared directory would be recalled by every create. So do the
+two commits per file of `tar x`, because it creates with `O_EXCL`, which must be durable on return.
+
 ## Inline limit
 
 Saves through the Go API from east, measured, alternating. Server CPU is that of all three nodes, with 300 concurrent savers.
@@ -99,6 +112,10 @@ If the name has become a symbolic link, `close` at first failed with `EEXIST`, w
 
 In every other case (another link, a directory, a special file, no write permission, a removed parent) the serial order
 makes `open` fail or leaves the volume. The descriptor then fails with `EIO`, as for any unsynced write that is lost, and the log has the cause.
+
+A second fault hid here. Responses arrive when they are released, not in order. A commit chained to a create that lost its name
+fails with the create's `EEXIST` and waits for nothing, so it could be answered first and fail the descriptor just before the relocation.
+Racing calls on real mounts hit that now and then. Failures are now handled in the order of the commits.
 
 ## Failure: `chmod` by path joined buffered writes
 

@@ -34,5 +34,27 @@ which are no better, and void all caches. The router probes the other regions, a
 reports a stall *after* another was seen healthy. Silence is counted in ticks instead of by the clock, so that a client
 that was paused does not find every node dead when it resumes.
 
-Measured in virtual time, with scripted nodes and no network delay, from the fault to the answer from another region:
-0 ms for a closed connection, 600 ms for an absent or refusing replica, 800 ms for a stalled one, and 1 s for a silent one.
+The first limits were 600 ms of silence or refusals. An overloaded node reaches those, and its mounts then voided their caches and moved
+their load to the other regions. The haste bought nothing, since a failed replica's subtrees stay unwritable for 3 s. The limits are now
+1.4 to 1.8 s of silence, with the other replicas probed from 0.8 s on, and 5 s of refusals. A closed connection still moves at once.
+Refused requests back off with jitter. The first version of that counted the waiting time as refusal, and so moved after the overload had ended.
+
+## Heartbeats
+
+A mount sent a heartbeat to each of its nodes every 400 ms. A lease lasts 2.7 s and a kernel timeout needs 1.1 s of it, so one per second
+is enough, until a request is overdue or a lease is short. One that is nearly due shares the frame of a request. An idle mount of three
+nodes went from 17.2 to 8.2 packets per second (`TestPacketsOfIdleClientAndOfSave`). Stopping heartbeats on idle mounts was rejected: their
+mapped pages would be dropped, and mounts at peak load are not idle.
+
+## What a mount pays while its region's nodes are down
+
+`TestClientsOfDeadRegionKeepCachesAndLocks` kills a region's nodes for 10 s, in virtual time. Saves of that region's clients, in ms:
+
+| Nodes killed | Slowest | From 4 s on | Slowest after the restart |
+|---|---|---|---|
+| east | 3,177 | 140 | 239 |
+| west | 3,152 | 130 | 304 |
+
+That is a lookup at the nearest region (30) and a commit through it (30 + 80 or 30 + 70). Real mounts paid another 30 ms for the directory's
+attributes, which [they no longer need](client-cache.md#permissions-of-a-busy-directory). Clients return after 1.0 to 1.4 s instead of 2 s, so that their remote
+subleases have run out before the failback would recall them (reasoned; in virtual time the slowest saves did not improve).
