@@ -12,7 +12,6 @@ import (
 
 	"github.com/kivane/kivo/internal/config"
 	"github.com/kivane/kivo/internal/diagnostics"
-	"github.com/kivane/kivo/internal/gcpacer"
 	"github.com/kivane/kivo/internal/server"
 	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/version"
@@ -56,7 +55,6 @@ func runServer(ctx context.Context, settings *config.Node) error {
 		return err
 	}
 	endpoint.NeedsWarmup = true
-	go gcpacer.Run(ctx, 2*uint64(settings.CacheSize))
 	listener, err := transport.ListenTCP(ctx, settings.Listen)
 	if err != nil {
 		return err
