@@ -37,6 +37,10 @@ east / west / europe.
 Followers need no fence, because they commit on receipt. A lookup through the log costs `N`, which beats a trip to a
 distant owner; that is why the last row is under its nominal floor.
 
+A `mkdir` into another shard took 60 and 100 ms from the spokes. The new inode had no record yet, so the shard's default owner counted
+as its holder, and its listing is not among the keys that the leader can predict. An inode that does not exist now has no holders: 30 and
+70 ms. The first lookup in such a directory still waits one trip for the transaction's resolution.
+
 ## No write leases
 
 A write lease lets a client answer `open(O_CREAT)` alone. Here the create is optimistic instead: if another mount took

@@ -38,8 +38,12 @@ func (apply *application) BeforeChange(key volume.Key) {
 	}
 	apply.changedKeys[key] = struct{}{}
 
-	chain, _ := apply.GetChain(apply.store, key.Inode)
-	change := Change{Key: key, Chain: chain, Holders: apply.GetHolders(key, chain)}
+	chain, isFound := apply.GetChain(apply.store, key.Inode)
+	change := Change{Key: key, Chain: chain}
+	// Nobody holds the keys of an inode that does not exist yet: every read of them goes through the log.
+	if isFound {
+		change.Holders = apply.GetHolders(key, chain)
+	}
 	others := volume.AllRegions.Without(apply.origin)
 	switch {
 	case key.Kind == volume.KindSubtree:
