@@ -53,6 +53,7 @@ var definitions = []definition{
 	{name: "names", promises: []int{2, 6}, workload: history.Names, runKey: checkName},
 	{name: "spool", promises: []int{2, 6}, workload: history.Spool, runAll: checkSpool},
 	{name: "directory-moves", promises: []int{6}, workload: history.Moves, runAll: checkMoves},
+	{name: "directory-removals", promises: []int{1, 6}, workload: history.Removals, runKey: checkSavedFile},
 	{name: "exclusive-create", promises: []int{7}, workload: history.Exclusive, runKey: checkName},
 	{name: "append", promises: []int{2, 7}, workload: history.Append, runKey: checkAppends},
 	{name: "lock-exclusion", promises: []int{3}, workload: history.Lock, runAll: checkLockExclusion},

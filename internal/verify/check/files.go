@@ -7,8 +7,8 @@ import (
 	"github.com/kivane/kivo/internal/verify/history"
 )
 
-// checkSavedFile checks a name that is saved at most once. Until the save
-// returns, the file may be missing or partial. Afterwards it is complete.
+// checkSavedFile checks a name that is saved at most once. Unless the save
+// has succeeded, the file may be missing or partial. Afterwards it is complete.
 func checkSavedFile(finding *Finding, operations []*operation) {
 	var save *operation
 	if index := slices.IndexFunc(operations, isKind(history.Write)); index >= 0 {
@@ -25,7 +25,7 @@ func checkSavedFile(finding *Finding, operations []*operation) {
 			}
 		case slices.ContainsFunc(read.Result.Values, func(value history.Value) bool { return value != save.Value }):
 			finding.addViolation(example, "a file holds the data of another file")
-		case save.Precedes(read):
+		case save.IsSuccessful() && save.Precedes(read):
 			finding.EvidenceCount++
 			if !read.IsSuccessful() || read.Result.Damage != "" || read.Result.Size != save.Size {
 				finding.addViolation(example, "a saved file is missing or incomplete")

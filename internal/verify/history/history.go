@@ -32,6 +32,7 @@ type Workload string
 const (
 	Save        Workload = "save"
 	Edits       Workload = "edits"
+	Removals    Workload = "removals"
 	Replace     Workload = "replace"
 	Overwrite   Workload = "overwrite"
 	Relocated   Workload = "relocated"

@@ -16,7 +16,7 @@ import (
 )
 
 // The edits workload is the save workload with files that are built by many
-// overlapping writes, appends and truncations, and read back in between. A
+// overlapping writes, appends and truncations, renamed, and read back in between. A
 // file's name seeds its edits, so any reader can compute the final content.
 var editsDefinition = newSaveDefinition(editPeriod, writeEditedFile, readEditedFile)
 
@@ -33,6 +33,8 @@ const (
 	editMapping        editKind = "mmap"
 	editTruncate       editKind = "ftruncate"
 	editTruncateByPath editKind = "truncate"
+	editRename         editKind = "rename"
+	editRelink         editKind = "relink"
 	editSync           editKind = "fsync"
 	editSleep          editKind = "sleep"
 	editReadBack       editKind = "read"
@@ -67,7 +69,8 @@ func (e edit) applyToContent(content []byte) []byte {
 func drawEdits(key string) (edits []edit, content []byte) {
 	random := rand.New(rand.NewPCG(xxh3.HashString(key), 0))
 	scale := []int64{300, 6 << 10, 6 << 10, 80 << 10, 80 << 10, 400 << 10}[random.IntN(6)]
-	kinds := []editKind{editWrite, editWrite, editWrite, editAppend, editAppend, editMapping, editTruncate, editTruncateByPath, editSync, editSleep, editReadBack, editReadBack}
+	kinds := []editKind{editWrite, editWrite, editWrite, editAppend, editAppend, editMapping, editTruncate, editTruncateByPath,
+		editSync, editSleep, editReadBack, editReadBack, []editKind{editRename, editRelink}[random.IntN(2)]}
 	for range 1 + random.IntN(maxEditCount) {
 		next, size := edit{kind: kinds[random.IntN(len(kinds))]}, int64(len(content))
 		length := 1 + random.Int64N(scale)
@@ -142,12 +145,30 @@ func (c *client) applyToFile(e edit, file *os.File) (err error) {
 		err = file.Truncate(e.offset)
 	case editTruncateByPath:
 		err = os.Truncate(file.Name(), e.offset)
+	case editRename, editRelink:
+		err = moveAndReturn(e.kind, file.Name(), c.getPath(remoteDirectory, c.generateValue().String()))
 	case editSync:
 		err = file.Sync()
 	case editSleep:
 		c.sleepUpTo(1500 * time.Millisecond)
 	}
 	return err
+}
+
+// moveAndReturn leaves the file at name with its content, after it had only temporaryName for a moment.
+func moveAndReturn(kind editKind, name, temporaryName string) error {
+	for _, move := range [][2]string{{name, temporaryName}, {temporaryName, name}} {
+		var err error
+		if kind == editRename {
+			err = renamePath(move[0], move[1], 0)
+		} else if err = os.Link(move[0], move[1]); err == nil {
+			err = os.Remove(move[0])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // writeByMmap has the kernel copy data into a shared mapping, for the reason given at readMapping.

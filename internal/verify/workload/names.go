@@ -3,7 +3,6 @@ package workload
 import (
 	"os"
 	"path"
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -130,10 +129,6 @@ func observeName(c *client) {
 		return
 	}
 	c.call(history.Operation{Kind: history.List, Key: key}, func(result *history.Result) error {
-		names, err := listNames(c.getPath(path.Dir(key)))
-		if !slices.Contains(names, path.Base(key)) {
-			result.Errno = unix.ErrnoName(unix.ENOENT)
-		}
-		return err
+		return inspectListing(result, c.getPath(key))
 	})
 }

@@ -3,6 +3,7 @@ package workload
 import (
 	"os"
 	"path"
+	"slices"
 	"time"
 
 	"github.com/kivane/kivo/internal/verify/history"
@@ -23,13 +24,19 @@ const (
 // during and after the write, so missing names get cached.
 func newSaveDefinition(period time.Duration, write, read func(c *client, key string)) definition {
 	return definition{
-		newSteps: func() []func(*client) { return []func(*client){newSaveStep(period, write), newProbeStep(period, read)} },
+		directories: []string{remoteDirectory},
+		newSteps:    func() []func(*client) { return []func(*client){newSaveStep(period, write), newProbeStep(period, read)} },
 		audit: func(c *client) {
-			c.auditEach(c.findNames("."), func(c *client, directory string) {
+			c.auditEach(c.findWriterDirectories(), func(c *client, directory string) {
 				c.auditEach(c.findNames(directory), func(c *client, name string) { read(c, path.Join(directory, name)) })
 			})
 		},
 	}
+}
+
+// findWriterDirectories leaves out remoteDirectory, which is for temporary names.
+func (c *client) findWriterDirectories() []string {
+	return slices.DeleteFunc(c.findNames("."), func(name string) bool { return name == remoteDirectory })
 }
 
 func newSaveStep(period time.Duration, write func(c *client, key string)) func(*client) {
@@ -70,14 +77,22 @@ func newProbeStep(period time.Duration, read func(c *client, key string)) func(*
 	return func(c *client) {
 		c.sleepUpTo(100 * time.Millisecond)
 		if len(directories) == 0 || c.drawChance(0.1) {
-			directories = c.findNames(".")
+			directories = c.findWriterDirectories()
 			return
 		}
 		slot := c.getSlot(period) + 1 - c.random.Int64N(chooseOne[int64](c, 3, 3, 3, 200))
 		key := path.Join(chooseOne(c, directories...), formatSlot(slot))
-		if c.drawChance(0.3) {
+		switch percentile := c.random.IntN(100); {
+		case percentile < 4:
+			c.call(history.Operation{Kind: history.List, Key: key}, func(result *history.Result) error {
+				if err := inspectListing(result, c.getPath(key)); err != nil || result.Errno != "" {
+					return err
+				}
+				return inspectName(result, c.getPath(key)) // The listing has cached its attributes.
+			})
+		case percentile < 30:
 			c.statName(key)
-		} else {
+		default:
 			read(c, key)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -176,6 +177,15 @@ func listNames(path string) (names []string, err error) {
 		return err
 	})
 	return names, err
+}
+
+// inspectListing stores ENOENT in result if the listing of the parent of path lacks its name.
+func inspectListing(result *history.Result, path string) error {
+	names, err := listNames(filepath.Dir(path))
+	if !slices.Contains(names, filepath.Base(path)) {
+		result.Errno = unix.ErrnoName(unix.ENOENT)
+	}
+	return err
 }
 
 func getDescriptorPath(file *os.File) string { return fmt.Sprintf("/proc/self/fd/%d", file.Fd()) }

@@ -47,6 +47,7 @@ type definition struct {
 var definitions = map[history.Workload]definition{
 	history.Save:        saveDefinition,
 	history.Edits:       editsDefinition,
+	history.Removals:    removalsDefinition,
 	history.Replace:     replaceDefinition,
 	history.Overwrite:   overwriteDefinition,
 	history.Relocated:   relocatedDefinition,
