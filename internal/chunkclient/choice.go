@@ -9,6 +9,7 @@ import (
 	"github.com/kivane/kivo/internal/clustermap"
 	"github.com/kivane/kivo/internal/pb/chunkpb"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 // Penalties of a group, in increasing order of harm to an upload.
@@ -45,7 +46,7 @@ func (client *Client) chooseGroup(size int) chunk.GroupID {
 		view.choices = client.listChoicesLocked(clusterMap)
 	}
 	getBacklogSize := func(group chunk.GroupID) int {
-		if link := client.mu.links[chunk.ParsePlacement(clusterMap.PlacementGroups[group]).Nodes[client.config.Region]]; link != nil {
+		if link := client.getLocalLinkLocked(clusterMap, group); link != nil {
 			return link.uploads.GetBacklogSize(chunk.GetSizeClass(size))
 		}
 		return 0
@@ -56,6 +57,11 @@ func (client *Client) chooseGroup(size int) chunk.GroupID {
 		return second
 	}
 	return first
+}
+
+// getLocalLinkLocked returns the link to the node of group in the client's region, or nil if it has never been used.
+func (client *Client) getLocalLinkLocked(clusterMap *clusterpb.ClusterMap, group chunk.GroupID) *link {
+	return client.mu.links[volume.NodeID(clusterMap.PlacementGroups[group].Nodes[client.config.Region])]
 }
 
 func (client *Client) listChoicesLocked(clusterMap *clusterpb.ClusterMap) groupChoices {

@@ -57,6 +57,8 @@ type Client struct {
 	// waitingSince is when uploads began to meet chunk.ErrAwaitingCollection, or nil.
 	waitingSince  atomic.Pointer[time.Time]
 	spaceWarnings rate.Sometimes
+	// lastDelayTimes holds, by size class, when an upload last ended after more than delayThreshold.
+	lastDelayTimes [chunk.SizeClassCount]atomic.Pointer[time.Time]
 
 	ctx     context.Context
 	cancel  context.CancelCauseFunc

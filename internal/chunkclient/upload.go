@@ -19,15 +19,27 @@ import (
 // exceeds the time that collection waits for a client that was killed.
 const collectionTimeout = time.Minute
 
+// Uploads count as delayed while one is older than delayThreshold, and for delayMemory
+// after such a one. A shard recovers an unconfirmed upload after a second.
+const (
+	delayThreshold = 500 * time.Millisecond
+	delayMemory    = time.Second
+)
+
 // Upload is a chunk on its way to two regions.
 type Upload struct {
 	reference *metapb.ChunkReference
 	done      chan struct{}
 	err       error
+	isDelayed bool
 }
 
 // Reference returns the chunk's reference, which no retry changes. It must not be modified.
 func (upload *Upload) Reference() *metapb.ChunkReference { return upload.reference }
+
+// IsDelayed reports whether uploads of this size were queueing when this one began.
+// Its reference should then be committed only after it is durable.
+func (upload *Upload) IsDelayed() bool { return upload.isDelayed }
 
 // Done is closed when the chunk is durable or the upload has failed.
 func (upload *Upload) Done() <-chan struct{} { return upload.done }
@@ -60,6 +72,7 @@ func (client *Client) Upload(ctx context.Context, token *metapb.SessionToken, in
 	upload := &Upload{reference: reference.ToMessage(), done: make(chan struct{})}
 	client.mu.Lock()
 	defer client.mu.Unlock()
+	upload.isDelayed = client.isDelayedLocked(reference)
 	isStarted := client.startWorkerLocked(func() {
 		defer close(upload.done)
 		upload.err = client.storeChunk(ctx, token, reference, data)
@@ -69,6 +82,15 @@ func (client *Client) Upload(ctx context.Context, token *metapb.SessionToken, in
 		close(upload.done)
 	}
 	return upload
+}
+
+func (client *Client) isDelayedLocked(reference chunk.Reference) bool {
+	class := chunk.GetSizeClass(reference.Size)
+	if lastTime := client.lastDelayTimes[class].Load(); lastTime != nil && time.Since(*lastTime) < delayMemory {
+		return true
+	}
+	link := client.getLocalLinkLocked(client.config.ClusterMap(), reference.Group)
+	return link != nil && link.uploads.GetDelay(class) > delayThreshold
 }
 
 // UploadAs stores data under the given ID and returns once it is durable. It requires a node's credentials.
@@ -102,6 +124,9 @@ func (client *Client) storeChunk(ctx context.Context, token *metapb.SessionToken
 	})
 	if err != nil {
 		return fmt.Errorf("upload chunk %v: %w", reference.ID, err)
+	}
+	if time.Since(start) > delayThreshold {
+		client.lastDelayTimes[chunk.GetSizeClass(len(data))].Store(new(time.Now()))
 	}
 	if len(data) <= chunk.MaxSmallSize {
 		client.metrics.smallUploadSeconds.Observe(time.Since(start).Seconds())

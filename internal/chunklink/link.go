@@ -187,15 +187,17 @@ func (link *Link) HasResultSince(start time.Time) (hasResult bool) {
 	return hasResult
 }
 
-// GetDelay returns how much longer the oldest unanswered request has taken than it would on an idle link.
-func (link *Link) GetDelay() (delay time.Duration) {
-	for class := range link.channels {
-		delay = max(delay, link.channels[class].getDelay())
+// GetMaxDelay returns the largest GetDelay of any class.
+func (link *Link) GetMaxDelay() (delay time.Duration) {
+	for class := range chunk.SizeClassCount {
+		delay = max(delay, link.GetDelay(class))
 	}
 	return delay
 }
 
-func (channel *channel) getDelay() (delay time.Duration) {
+// GetDelay returns how much longer the oldest unanswered request of class has taken than it would on an idle link.
+func (link *Link) GetDelay(class chunk.SizeClass) (delay time.Duration) {
+	channel := &link.channels[class]
 	channel.mu.Lock()
 	defer channel.mu.Unlock()
 	// Requests leave the queue in order, and only wait while older ones are in flight.

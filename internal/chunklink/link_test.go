@@ -200,7 +200,7 @@ func TestOverloadQueuesAtTheSenderAndKeepsThePathBusy(t *testing.T) {
 	runWithLink(t, node, func(t *testing.T, link *Link, _ func()) {
 		start, results := time.Now(), sendChunks(link, count, size)
 		require.NoError(t, <-results[count/2])
-		require.InEpsilon(t, time.Since(start), link.GetDelay(), 0.1)
+		require.InEpsilon(t, time.Since(start), link.GetMaxDelay(), 0.1)
 		for _, result := range results[count/2+1:] {
 			require.NoError(t, <-result)
 		}

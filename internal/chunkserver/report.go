@@ -71,7 +71,7 @@ func (replica *replica) measureLoadLocked() {
 			peer.outboundDelay, peer.inboundDelay = 0, 0
 			continue
 		}
-		peer.outboundDelay = smoothDelay(peer.outboundDelay, peer.puts.GetDelay())
+		peer.outboundDelay = smoothDelay(peer.outboundDelay, peer.puts.GetMaxDelay())
 		sample.outboundDelays = append(sample.outboundDelays, peer.outboundDelay)
 		sample.inboundDelays = append(sample.inboundDelays, peer.inboundDelay)
 		if peer.region == replica.config.Region && peer.report != nil {

@@ -35,7 +35,7 @@ func (replica *replica) waitForPeers(ctx context.Context, reference chunk.Refere
 	}
 	plan, err := replica.listTargets(reference)
 	isBehind := func(target copyTarget) bool {
-		return target.link != nil && target.link.GetBacklogSize(class) >= budgetSizes[class] && target.link.GetDelay() < maxPacingDelay
+		return target.link != nil && target.link.GetBacklogSize(class) >= budgetSizes[class] && target.link.GetDelay(class) < maxPacingDelay
 	}
 	for start := time.Now(); err == nil && slices.ContainsFunc(plan.targets, isBehind) && time.Since(start) < maxPacingDelay; {
 		err = wait.Sleep(ctx, pacingInterval)

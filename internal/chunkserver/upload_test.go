@@ -335,3 +335,41 @@ func TestWritersAvoidGroupsThatCannotAcknowledge(t *testing.T) {
 		})
 	}
 }
+
+func TestUploadsReportThatTheyAreDelayedOnlyWhileOthersAreSlow(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 3, func(t *testing.T, cluster *testCluster) {
+		client, share := cluster.newClient(east), cluster.nodes[east].mu.replica.uploadBudget[chunk.Small]
+		require.True(t, share.TryAcquire(share.size))
+		require.False(t, client.startUpload(1, 100).IsDelayed())
+		time.Sleep(time.Second)
+		waiting := client.startUpload(1, 100)
+		require.True(t, waiting.IsDelayed())
+		require.False(t, client.startUpload(1, chunk.MaxSmallSize+1).IsDelayed())
+		share.Release(share.size)
+		require.NoError(t, waiting.Wait(t.Context()))
+		time.Sleep(2 * time.Second)
+		require.False(t, client.startUpload(1, 100).IsDelayed())
+	})
+}
+
+func TestMediumUploadsWaitForTheThirdCopyUntilItsNodeIsDegraded(t *testing.T) {
+	if testing.Short() {
+		t.Skip("sends hundreds of MiB")
+	}
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 3)
+		diskResumed := make(chan struct{})
+		defer close(diskResumed)
+		cluster.nodes[europe].wrapFS = delaySegmentSyncs(func() { <-diskResumed })
+		cluster.startAll()
+		client, start := cluster.newClient(east), time.Now()
+		client.uploadChunks(budgetSizes[chunk.Medium]/chunk.MaxMediumSize, chunk.MaxMediumSize)
+		require.Zero(t, countRoundTrips(time.Second, func() { client.uploadChunks(1, chunk.MaxSmallSize) }))
+		require.Less(t, time.Since(start), maxPacingDelay/2)
+		client.uploadChunks(1, chunk.MaxMediumSize)
+		require.GreaterOrEqual(t, time.Since(start), maxPacingDelay)
+		require.Zero(t, countRoundTrips(time.Second, func() { client.uploadChunks(1, chunk.MaxMediumSize) }))
+	})
+}

@@ -68,6 +68,10 @@ func (earlier *pipeline) admits(next *commit) bool {
 	if next.hasDroppedData || next.batch.HasAppends() || next.isRepeated {
 		return false
 	}
+	// Recovery would roll the commit back while its chunks wait, and the repetition would add to the overload.
+	if slices.ContainsFunc(next.uploads, func(upload *upload) bool { return upload.transfer.IsDelayed() }) {
+		return false
+	}
 	// Only a chained Write passes an unconfirmed one.
 	if earlier.unconfirmedCount > 0 && (earlier.predecessor == 0 || earlier.unconfirmedCount >= maxUnconfirmedCount) {
 		return false
