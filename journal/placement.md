@@ -62,6 +62,9 @@ spreading costs one round trip per directory when it is created, and one when a 
 the limit became 6, and numbered siblings now put their subdirectories in consecutive shards. `kivo import` creates a directory's
 files first, to keep trees together. `rsync` may not.
 
+Clients that start together all see an empty parent: 216 of them put 62% of their files in one shard. The sibling count behind
+a choice is now a precondition, and a client that loses the race chooses again, which costs it one more commit.
+
 Load is an input only to the rotation, which skips shards with a high rate of log entries. Busy directories beside a file, or
 more than 6 levels deep, still share their parent's shard.
 

@@ -253,6 +253,9 @@ func (s *stage) changeDirectories() syscall.Errno {
 		if isCheckOnly(step) {
 			continue
 		}
+		if s.exceedsSiblingLimit(directory) {
+			return syscall.EXDEV
+		}
 		if s.created != nil {
 			InheritGroup(directory.Attributes, s.created.Attributes)
 		}
@@ -260,6 +263,12 @@ func (s *stage) changeDirectories() syscall.Errno {
 		s.directories = append(s.directories, directory)
 	}
 	return 0
+}
+
+// exceedsSiblingLimit counts every intent on a name of parent as a subdirectory.
+func (s *stage) exceedsSiblingLimit(parent *inodeRecord) bool {
+	limit := int(s.transaction.SiblingLimit)
+	return limit != 0 && !s.isResolving && int(parent.Attributes.LinkCount)-2+len(loadHolders(s.store, volume.ListingKey(parent.id()))) >= limit
 }
 
 // checkAncestors refuses a cycle within the shard, which transactions that lack parent checks

@@ -37,31 +37,49 @@ func (c *Coordinator) Create(ctx context.Context, name Name, inode NewInode) (*m
 		return nil, err
 	}
 	template := &metapb.Attributes{Mode: inode.Mode, Uid: inode.UID, Gid: inode.GID, Device: inode.Device, SymlinkTarget: []byte(inode.SymlinkTarget)}
-	shard := name.Directory.Shard()
 	if inode.Mode&syscall.S_IFMT == syscall.S_IFDIR {
-		pendingCount := c.placer.startMkdir(name)
-		defer c.placer.finishMkdir(name)
-		parent, err := c.backend.GetAttributes(ctx, name.Directory)
-		if err != nil {
-			return nil, convertStale(err)
-		}
-		if c.placer.claimRefresh() {
-			c.background.Go(func() { c.placer.refreshUsage(c.ctx) })
-		}
-		if shard = c.placer.placeDirectory(name, parent, template, pendingCount); inode.Shard != nil {
-			shard = *inode.Shard
+		return c.makeDirectory(ctx, name, template, inode.Shard)
+	}
+	return c.createInode(ctx, name, template, placement{shard: name.Directory.Shard()})
+}
+
+// makeDirectory places the directory again if other clients' siblings have overtaken it. forcedShard may be nil.
+func (c *Coordinator) makeDirectory(ctx context.Context, name Name, template *metapb.Attributes, forcedShard *volume.ShardID) (*metapb.Attributes, error) {
+	pendingCount := c.placer.startMkdir(name)
+	defer c.placer.finishMkdir(name)
+	parent, err := c.backend.GetAttributes(ctx, name.Directory)
+	if err != nil {
+		return nil, convertStale(err)
+	}
+	if c.placer.claimRefresh() {
+		c.background.Go(func() { c.placer.refreshUsage(c.ctx) })
+	}
+	// The link count may include the pending names, so a sum could separate the first siblings.
+	for siblingCount := max(int(parent.LinkCount)-2, pendingCount); ; {
+		attempt := template.CloneVT()
+		chosen := c.placer.placeDirectory(name, parent, attempt, siblingCount)
+		if forcedShard != nil {
+			chosen = placement{shard: *forcedShard}
 		}
 		// Only the parent's shard can read the parent at apply.
-		if shard != name.Directory.Shard() {
-			namespace.InheritGroup(parent, template)
+		if chosen.shard != name.Directory.Shard() {
+			namespace.InheritGroup(parent, attempt)
 		}
+		created, err := c.createInode(ctx, name, attempt, chosen)
+		if chosen.siblingLimit == 0 || !errors.Is(err, syscall.EXDEV) {
+			return created, err
+		}
+		siblingCount = chosen.siblingLimit
 	}
-	id, err := c.backend.NewInode(ctx, shard)
+}
+
+func (c *Coordinator) createInode(ctx context.Context, name Name, template *metapb.Attributes, chosen placement) (*metapb.Attributes, error) {
+	id, err := c.backend.NewInode(ctx, chosen.shard)
 	if err != nil {
 		return nil, err
 	}
 	template.Inode = uint64(id)
-	return c.addEntry(ctx, name, fact{inode: id, fileType: inode.Mode & syscall.S_IFMT}, template)
+	return c.addEntry(ctx, name, fact{inode: id, fileType: template.Mode & syscall.S_IFMT}, template, chosen.siblingLimit)
 }
 
 // convertStale turns the error of reading a removed directory into that of changing one.
@@ -77,16 +95,17 @@ func (c *Coordinator) Link(ctx context.Context, inode volume.InodeID, fileType u
 	if err := checkNames(name); err != nil {
 		return nil, err
 	}
-	return c.addEntry(ctx, name, fact{inode: inode, fileType: fileType & syscall.S_IFMT}, nil)
+	return c.addEntry(ctx, name, fact{inode: inode, fileType: fileType & syscall.S_IFMT}, nil, 0)
 }
 
-func (c *Coordinator) addEntry(ctx context.Context, name Name, added fact, template *metapb.Attributes) (*metapb.Attributes, error) {
+func (c *Coordinator) addEntry(ctx context.Context, name Name, added fact, template *metapb.Attributes, siblingLimit int) (*metapb.Attributes, error) {
 	inodes, err := c.run(ctx, func(v *view) (plan, error) {
 		target := v.guess(name)
 		if target.isPresent() {
 			return planResult(syscall.EEXIST, target), nil
 		}
-		return plan{transaction: &metapb.Transaction{Entries: []*metapb.EntryStep{target.replaceBy(added)}, NewInode: template}}, nil
+		steps := []*metapb.EntryStep{target.replaceBy(added)}
+		return plan{transaction: &metapb.Transaction{Entries: steps, NewInode: template, SiblingLimit: uint32(siblingLimit)}}, nil
 	})
 	if err != nil {
 		return nil, err

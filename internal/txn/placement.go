@@ -109,9 +109,15 @@ func (p *placer) finishMkdir(name Name) {
 	}
 }
 
-// placeDirectory returns the shard of a new directory in parent, and sets the fields of
-// template that place its own subdirectories. pendingCount is the result of startMkdir.
-func (p *placer) placeDirectory(name Name, parent, template *metapb.Attributes, pendingCount int) volume.ShardID {
+// placement is the shard of a new inode.
+type placement struct {
+	shard volume.ShardID
+	// siblingLimit, if not 0, is the number of siblings at which the choice would have been another.
+	siblingLimit int
+}
+
+// placeDirectory places a new directory in parent, and sets the fields of template that place its own subdirectories.
+func (p *placer) placeDirectory(name Name, parent, template *metapb.Attributes, siblingCount int) placement {
 	levelCount := parent.SpreadLevelCount
 	if name.Directory == volume.RootInode {
 		levelCount = rootSpreadLevelCount
@@ -123,8 +129,15 @@ func (p *placer) placeDirectory(name Name, parent, template *metapb.Attributes, 
 			template.SpreadLevelCount, template.GroupShard = levelCount-1, uint32(hashToShard(name, p.shardCount))
 		}
 	}
-	// The link count may include the pending names, so a sum could separate the first siblings.
-	return p.chooseShard(name, max(int(parent.LinkCount)-2, pendingCount), firstShard, levelCount > 0)
+	limit := wideSiblingCount
+	if levelCount > 0 || isGeneratedName(name.Name) {
+		limit = groupedSiblingCount
+	}
+	chosen := placement{shard: p.chooseShard(name, siblingCount, firstShard, levelCount > 0)}
+	if siblingCount < limit && !dateName.MatchString(name.Name) {
+		chosen.siblingLimit = limit
+	}
+	return chosen
 }
 
 // chooseShard returns the shard of a new directory. The first siblings go to

@@ -160,3 +160,24 @@ func TestNumberedSpoolsGetDistinctShards(t *testing.T) {
 		require.Len(b.t, isUsed, volume.DefaultShardCount)
 	})
 }
+
+// TestSiblingsOfManyClientsSpread starts a fleet at once. Each client sees an empty parent.
+func TestSiblingsOfManyClientsSpread(t *testing.T) {
+	for _, fileCount := range []int{0, 1} {
+		runBuilder(t, func(b *builder) {
+			b.fill("/hosts", 0, fileCount)
+			parent := b.makeAll("/hosts")
+			var creators sync.WaitGroup
+			for host := range uint64(320) {
+				client := b.NewClient(host, 30*time.Millisecond)
+				creators.Go(func() {
+					_, err := client.Coordinator.Create(b.t.Context(), newName(parent, fmt.Sprint("host", host)), txn.NewInode{Mode: syscall.S_IFDIR})
+					assert.NoError(b.t, err)
+				})
+			}
+			creators.Wait()
+			b.WaitUntilEmpty(time.Second, metapb.Queue_QUEUE_INTENTS)
+			b.requireBalanced()
+		})
+	}
+}

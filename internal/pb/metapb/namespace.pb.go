@@ -1378,8 +1378,11 @@ type Transaction struct {
 	// mode, uid, gid, device, symlink_target, spread_level_count and group_shard are used.
 	NewInode *Attributes `protobuf:"bytes,3,opt,name=new_inode,json=newInode,proto3" json:"new_inode,omitempty"`
 	// The ancestors that a directory move depends on to create no cycle.
-	ParentChecks  []*ParentCheck `protobuf:"bytes,4,rep,name=parent_checks,json=parentChecks,proto3" json:"parent_checks,omitempty"`
-	Caller        *Caller        `protobuf:"bytes,5,opt,name=caller,proto3" json:"caller,omitempty"`
+	ParentChecks []*ParentCheck `protobuf:"bytes,4,rep,name=parent_checks,json=parentChecks,proto3" json:"parent_checks,omitempty"`
+	Caller       *Caller        `protobuf:"bytes,5,opt,name=caller,proto3" json:"caller,omitempty"`
+	// If not 0, the shard of new_inode was chosen for a parent with fewer subdirectories than this,
+	// undecided ones included. Otherwise the transaction fails with EXDEV, and the client chooses again.
+	SiblingLimit  uint32 `protobuf:"varint,6,opt,name=sibling_limit,json=siblingLimit,proto3" json:"sibling_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1447,6 +1450,13 @@ func (x *Transaction) GetCaller() *Caller {
 		return x.Caller
 	}
 	return nil
+}
+
+func (x *Transaction) GetSiblingLimit() uint32 {
+	if x != nil {
+		return x.SiblingLimit
+	}
+	return 0
 }
 
 type TransactionID struct {
@@ -3343,13 +3353,14 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x05flags\x18\x03 \x01(\rR\x05flags\x12\x1d\n" +
 	"\n" +
 	"is_removal\x18\x04 \x01(\bR\tisRemoval\x12)\n" +
-	"\x06caller\x18\x05 \x01(\v2\x11.kivo.meta.CallerR\x06caller\"\x83\x02\n" +
+	"\x06caller\x18\x05 \x01(\v2\x11.kivo.meta.CallerR\x06caller\"\xa8\x02\n" +
 	"\vTransaction\x12(\n" +
 	"\x02id\x18\x01 \x01(\v2\x18.kivo.meta.TransactionIDR\x02id\x12.\n" +
 	"\aentries\x18\x02 \x03(\v2\x14.kivo.meta.EntryStepR\aentries\x122\n" +
 	"\tnew_inode\x18\x03 \x01(\v2\x15.kivo.meta.AttributesR\bnewInode\x12;\n" +
 	"\rparent_checks\x18\x04 \x03(\v2\x16.kivo.meta.ParentCheckR\fparentChecks\x12)\n" +
-	"\x06caller\x18\x05 \x01(\v2\x11.kivo.meta.CallerR\x06caller\"A\n" +
+	"\x06caller\x18\x05 \x01(\v2\x11.kivo.meta.CallerR\x06caller\x12#\n" +
+	"\rsibling_limit\x18\x06 \x01(\rR\fsiblingLimit\"A\n" +
 	"\rTransactionID\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"\xf4\x01\n" +

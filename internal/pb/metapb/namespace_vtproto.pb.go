@@ -458,6 +458,7 @@ func (m *Transaction) CloneVT() *Transaction {
 	r.Id = m.Id.CloneVT()
 	r.NewInode = m.NewInode.CloneVT()
 	r.Caller = m.Caller.CloneVT()
+	r.SiblingLimit = m.SiblingLimit
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*EntryStep, len(rhs))
 		for k, v := range rhs {
@@ -2304,6 +2305,11 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SiblingLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SiblingLimit))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Caller != nil {
 		size, err := m.Caller.MarshalToSizedBufferVT(dAtA[:i])
@@ -4550,6 +4556,9 @@ func (m *Transaction) SizeVT() (n int) {
 	if m.Caller != nil {
 		l = m.Caller.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SiblingLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SiblingLimit))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8237,6 +8246,25 @@ func (m *Transaction) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SiblingLimit", wireType)
+			}
+			m.SiblingLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SiblingLimit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
