@@ -86,7 +86,7 @@ func TestLocalDirectoryPasses(t *testing.T) {
 func TestSeparateDirectoriesFail(t *testing.T) {
 	t.Parallel()
 	report := recordUntil(t, [3]string{t.TempDir(), t.TempDir(), t.TempDir()}, workload.ListWorkloads(), func(report *check.Report) bool {
-		return report.DurationSeconds > 3 && findCheck(report, "edits").ViolationCount > 0 && findCheck(report, "permissions").ViolationCount > 0 &&
+		return report.DurationSeconds > 3 && findCheck(report, "edits").EvidenceCount > 0 && findCheck(report, "permissions").ViolationCount > 0 &&
 			findCheck(report, "lock-exclusion").ViolationCount > 0 &&
 			findCheck(report, "names").ViolationCount > 0
 	})
