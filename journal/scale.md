@@ -1,74 +1,68 @@
-# Following the bottleneck on separate machines
+# Following the bottleneck at peak load
 
-**Result.** The targets were missed. No rate met a p99 of 1.3 times the floor, the publisher mix holds about a third of its target
-rate and collapses above it, and writes reached 1.4 of 3 GB/s. No completed run had a wrong answer.
+The current figures are in [benchmarks](../docs/benchmarks.md#scale). This entry records how they came about. Every figure below is
+one measured run unless it says otherwise. Triples are east / west / europe, in ms. Several changes landed between most runs, so a
+gain belongs to the group; the entries of each area give what a change gained by itself.
 
-**Method.** AMD EPYC virtual machines in three sites, with 30, 70 and 80 ms between them. Traffic went through software tunnels that
-use the machines' own cores and add up to about 3 ms within a site, and some machines lost a quarter of their CPU time to other
-guests. Each region had three 8-core nodes, and eight 8-core client hosts with 42 FUSE mounts each: 1,008 mounts, one process per mount.
-`kivo bench` ran with `--size 10KiB`, on a nearly empty volume. Every figure is one run, of 10 s unless stated. Latencies are p50/p99 in ms.
+**Method.** Virtual machines in three sites, three 8-core nodes per region, and 1,008 FUSE mounts on 12 to 24 client hosts of 8 cores.
+`kivo bench publisher --size 10KiB` unless stated. A separate probe times bare TCP round trips and `fsync` on the same machines during
+each run. Profiles come from pprof, and from `perf` for whole hosts.
 
-## Saves alone (e8518a4)
+## The machines set a floor above the goal
 
-| Saves/s | Server requests/s | Node CPU | east | west | europe |
-|---|---|---|---|---|---|
-| 1,000 | 5,000 | 27–50% | 44/64 | 44/59 | 84/96 |
-| 2,500 | 11,100 | 38–59% | 43/63 | 43/61 | 82/95 |
-| 5,000 | 15,800 | 56–72% | 51/120 | 53/157 | 89/209 |
-| 10,000 | 30,200 | 66–79% | 77/328 | 69/235 | 101/290 |
-| 15,000 | 44,700 | 69–84% | 253/2517 | 223/1500 | 180/582 |
+Idle, a round trip within a site takes 3 ms at p50 and 9 at p99, and east–west takes 31 and 43. The goal for a save's p99 is 39. A save
+is one trip between sites and at least two within one, so no software can meet the goal here. What can be learned is the capacity, and the
+distance from the probe. Tunnels also take up to 2 cores of each node, and limit it to about 140 to 170 MB/s.
 
-Goodput held and no lease lapsed. CPU grows far more slowly than the rate, so the cost is per message and per sync, and batching
-absorbs it as queues form. The profile at 15,000/s is flat: applying 21%, system calls 18%, Pebble point reads 16%, chunk writes 12%,
-allocation 9% (these overlap). Even at 1,000/s a save is 14 ms above its floor, while 10,000 fsyncs/s take 38/75, 38/81 and 77/99.
-A save adds a lookup and a chunk upload within the site; how much of the gap is the tunnel was not separated.
+## The generator was wrong in four ways
 
-## The publisher mix
+| Fault | Effect | Change |
+|---|---|---|
+| Churn replaced the load process, but not its mount | no session ever ended, and no cache was ever cold | a mount per process |
+| A process read only its own images | nearly all image reads were cache hits | each image is announced to three other processes |
+| A consumer claimed from a listing up to 10 s old, with one attempt | lost races outnumber the spare claims until the backlog reaches about 28,000 jobs, even on an ideal volume (computed) | a listing for every job, and up to three attempts; 15 times more listings |
+| An overloaded run ended with an error | "no result" for every interesting case | it reports what it measured |
 
-| Commit | Requests/s | Server requests/s | Durable/s | Save: east | west | europe |
-|---|---|---|---|---|---|---|
-| e8518a4 | 8,000 | 11,900 | 1,350 | 2904/19235 | 1684/18252 | 611/15516 |
-| 170e220 | 4,000 | 8,900 | 960 | 53/80 | 51/69 | 93/143 |
-| 170e220 | 8,000 | 13,500 | 1,910 | 54/78 | 49/70 | 96/139 |
-| 170e220 | 16,000 | 21,000 | 3,820 | 55/99 | 51/79 | 100/163 |
-| 170e220 | 32,000 with churn; 48,000 | no result: not drained 30 s after the load ended | | | | |
+The load processes also took 2.3 of a host's 8 cores. A `timerfd` in place of a timer and `nanosleep`, and no idle processors for the Go
+runtime to poll for, halved that. Peak runs use three spools, so that each has 336 mounts in three regions; one spool is a separate case.
 
-**First collapse.** A rehearsal with 6 mounts had shown nothing. With 1,008, each listing of the shared spool leased every entry to
-its lister, so each claim recalled many mounts, and every acknowledgement rescanned all waiting operations. That saturated the mutex
-of shard 0, which also held the code and the session files, so everything waited. Two renames failed with `ESTALE`. Not leasing young
-entries of a busy listing, and coalescing acknowledgements, went in together and cut the p99 at 8,000/s from 19 s to 78 ms.
+## Steps
 
-**Second collapse, still present in 170e220.** At 48,000/s, leasing listed entries again took 3.0 s of a 5 s profile. The likely
-cause is a feedback loop: once the spool has a backlog its entries are no longer young, listings get slower, and the backlog grows.
-The 48,000/s run inherited the backlog of the one before. Killing the hub at 16,000/s also gave no result within 30 s; no profile was taken.
+| Commit | Offered requests/s | Outcome | Bottleneck |
+|---|---|---|---|
+| e8518a4 | 8,000 | save p99 19 s | listings leased every spool entry to every lister, and each acknowledgement rescanned all waiting operations |
+| 170e220 | 16,000; 32,000 | p99 99 / 79 / 163; no result | the same, once a backlog made the entries old |
+| c8912d5 | 24,000 | p99 3,766 / 305 / 2,707, with nodes at 3.4 of 8 cores | recalls that lapsed (below) |
+| 187695d | 15,000 saves | 11,800/s done; 5 elections without a fault | point reads at apply; a goroutine per upload, 22,000 on one node; 262 ms per chunk write |
+| 3015e1a | 15,000 saves | all done; p99 240 / 145 / 196 | |
+| 3015e1a | 40,000 | p99 1,523 / 672 / 820 | one shard had the upload directory and all three spools; 3 shards were empty |
+| e80d594 | 65,000 | 13,900 durable/s; p99 916 / 318 / 671; spool p50 2 to 10 s | scans of a backlogged queue under the shard's mutex; three serial trips per claim |
+| 3e72421 | 65,000 | 15,250 durable/s; p99 191 / 266 / 227 | none in the nodes' profile |
+| 3e72421 | 100,000 | 18,300 durable/s; p99 3 to 12 s | the kernel runs one cross-directory rename per mount at a time |
 
-A spool by itself, at 300 jobs/s from all mounts, delivered in 45/70, 80/139 and 166/320.
+**Lapsed recalls.** A mount whose rename holds a directory's lock cannot invalidate a name in it, so the recall waits 1 s for the
+kernel's timeout. Shared directories are meant to get no timeouts, but the evidence that a directory was busy aged from when the request
+was sent. A slow response thus arrived looking quiet, got a timeout, and made the next response slow. Killing the hub started this loop at
+only 8,000 requests/s: all three regions fell to a p50 of 20 to 40 s and stayed there after the hub had returned, with 28,270 lapsed
+recalls and nodes at 1.8 cores. Fifteen mounts on one machine did not reproduce it. With the evidence counted from arrival, and no leases
+on the names of a queue, the same failure at 16,000/s stalled saves for 3.6 s.
 
-A later commit leases no entries of a directory from which names are being removed. It has a test, and was not run at this scale.
+**Client hosts.** A mount daemon cost 2 to 4 ms of CPU per request, mostly wake-ups: the Go runtime's monitor thread alone was 17 to 21%
+of a host. pprof showed about 60% of the daemon's real CPU time, and `perf` the rest. Waiting for FUSE in the runtime's poller, on one
+processor, took daemons from about 2.2 to 0.9 ms per request.
 
-## Losing the hub (e8518a4)
+**Serial trips.** With 3 ms per local trip, each lookup or `getattr` before the commit shows. Answering permission checks of directories
+from leases cut the nodes' inode reads at peak from 21,500 to 3,900 per second. Looking up a rename's target beside its source took a claim
+from europe from 236 to 173 ms.
 
-East's nodes were killed for 17 s during 45 s of 5,000 saves/s ([plot](../docs/region-failure.svg)). No call failed, and all 244,599
-acknowledged changes were read back. The worst second had a p99 of 3.8 s. After 5 s, west and europe had a p50 near 100 ms against a new
-floor of 80 ms, and east's mounts, served remotely, near 180 ms. The p99 stayed at 110 to 600 ms, so the goal of 1.3 times the new floor
-was missed. Failback caused two more spikes of up to 1.5 s for east. A run with a partition was void, because the fault ended before the load began.
+**A 6 s cut ended sessions.** Six of a spoke's 336 sessions ended, and the region resumed 7.8 s after the cut began. TCP's retransmission
+backoff (0.3, 0.8, 1.9, 4.1, 8.4 s) was the inferred cause, and is now capped at 1 s.
 
-## Bandwidth
+**A restarted hub was expired again** in four shards, because it joined while it was still catching up. It now joins afterwards.
 
-Files of 267 KB through the Go API, on separate clusters of 6-core nodes. The 60-node runs deleted 90% of the files after 10 s.
+## Wrong guesses
 
-| Nodes | Offered MB/s | Written MB/s | Duration | east | west | europe |
-|---|---|---|---|---|---|---|
-| 3 | 120 | 119 | 10 s | 92/1225 | 96/458 | 189/446 |
-| 15 | 600 | 528 | 10 s | 135/749 | 1047/5808 | 161/570 |
-| 60 | 1,000 | 1,003 | 15 s | 52/109 | 52/108 | 92/169 |
-| 60 | 1,400 | 1,398 | 20 s | 60/197 | 57/143 | 94/170 |
-| 60 | 2,000 | 936 | 12 s | 129/29114 | 336/29000 | 1130/27165 |
-
-Plain TCP between the same 60 machines, all sending at once, delivered a median of 138 MB/s to each, and 64 to the slowest. Their
-disks wrote a median of 411 MB/s, and 96 at worst. Data is spread evenly, so 2 GB/s needs 100 MB/s at every node, which the slowest could not
-take. **Goodput fell by a third past that limit**, and pings timed out behind the data: writers do not steer away from a slow node soon enough (inferred).
-
-## Not run
-
-150 million inodes, twice the target rate, the target rate with a region down, the publisher's real file sizes, and revalidation counts.
+- That the nodes' CPU would be the limit. No collapse had a node above 4.5 cores of 8; each was a queue behind one mutex, lock or timeout.
+- That the control log would suffer from 1,000 renewing and churning sessions. It never appeared in a profile, and no session of a
+  connected client expired, also under overload. Neither it nor the lock tables were changed.
+- That a small rehearsal finds the collapses. None of them showed with fewer than several hundred mounts.
