@@ -46,6 +46,7 @@ func newProcessorScaler() *processorScaler {
 	return scaler
 }
 
+// getProcessCPUTime also wakes the runtime's monitor thread, which polls the network while requests leave no idle time.
 func getProcessCPUTime() time.Duration {
 	var reading unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &reading) // Fails only for an unknown clock.

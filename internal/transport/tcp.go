@@ -78,7 +78,7 @@ func setCongestionControl(socket syscall.RawConn, algorithm string) {
 	})
 }
 
-// adaptToPath returns a switchingConnection for a wide-area path on a system that restarts slow start after idle.
+// adaptToPath returns a nonblockingConnection, inside a switchingConnection for a wide-area path on a system that restarts slow start after idle.
 func adaptToPath(connection *net.TCPConn) net.Conn {
 	socket, err := connection.SyscallConn()
 	if err != nil {
@@ -87,18 +87,18 @@ func adaptToPath(connection *net.TCPConn) net.Conn {
 	isWideArea := false
 	_ = socket.Control(func(descriptor uintptr) {
 		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-		if isWideArea = err == nil && time.Duration(info.Rtt)*time.Microsecond >= minWideAreaRoundTrip; isWideArea {
-			// gRPC sets this only on an unwrapped *net.TCPConn.
-			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(keepaliveTimeout.Milliseconds()))
-		}
+		isWideArea = err == nil && time.Duration(info.Rtt)*time.Microsecond >= minWideAreaRoundTrip
+		// gRPC sets this only on an unwrapped *net.TCPConn.
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(keepaliveTimeout.Milliseconds()))
 	})
+	wrapped := nonblockingConnection{connection, socket}
 	if !isWideArea {
-		return connection
+		return wrapped
 	}
 	if setting, err := os.ReadFile(idleRestartSetting); err == nil && strings.TrimSpace(string(setting)) == "0" {
-		return connection
+		return wrapped
 	}
-	return &switchingConnection{Conn: connection, setAlgorithm: func(algorithm string) { setCongestionControl(socket, algorithm) }, lastWriteTime: time.Now()}
+	return &switchingConnection{Conn: wrapped, setAlgorithm: func(algorithm string) { setCongestionControl(socket, algorithm) }, lastWriteTime: time.Now()}
 }
 
 // switchingConnection uses BBR while traffic is sparse and CUBIC while it is

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -53,7 +54,7 @@ func TestBothEndsBoundTheirRetransmissionTimeout(t *testing.T) {
 		if switching, isWrapped := connection.(*switchingConnection); isWrapped {
 			connection = switching.Conn
 		}
-		socket, err := connection.(*net.TCPConn).SyscallConn()
+		socket, err := connection.(syscall.Conn).SyscallConn()
 		require.NoError(t, err)
 		var milliseconds int
 		require.NoError(t, socket.Control(func(descriptor uintptr) {
