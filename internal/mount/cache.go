@@ -371,7 +371,8 @@ func (cache *kernelCache) getModeAndParent(inode client.Inode) (uint32, client.I
 }
 
 // removeLapsedRecords bounds the records by the open files and the requests of the last seconds. It returns the count of the rest.
-func (cache *kernelCache) removeLapsedRecords() int {
+// It keeps the nodes with events that requests which started at oldestStartTime or later must know.
+func (cache *kernelCache) removeLapsedRecords(oldestStartTime time.Time) int {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	now := time.Now()
@@ -380,7 +381,7 @@ func (cache *kernelCache) removeLapsedRecords() int {
 	maps.DeleteFunc(cache.refusedRenames, func(_ renameCall, deadline time.Time) bool { return now.After(deadline) })
 	maps.DeleteFunc(cache.nodes, func(inode client.Inode, node *node) bool {
 		pages := &node.pages
-		if len(pages.files) > 0 || pages.dropped != nil || node.truncation.isInProgress() || node.attributes.isRetained(now) || now.Sub(node.lastUse) < retentionTime {
+		if len(pages.files) > 0 || pages.dropped != nil || node.truncation.isInProgress() || node.attributes.isRetained(now) || oldestStartTime.Sub(node.lastUse) < retentionTime {
 			return false
 		}
 		if !node.isForgotten {

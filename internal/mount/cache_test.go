@@ -190,7 +190,7 @@ func TestRecallNotifiesOnlyWhatTheKernelHolds(t *testing.T) {
 		fixture.recall()
 		assert.Empty(t, fixture.kernel.takeNotifications(), "lapsed")
 		time.Sleep(retentionTime)
-		fixture.removeLapsedRecords()
+		fixture.removeLapsedRecords(time.Now())
 		assert.Empty(t, fixture.entries)
 		assert.Empty(t, fixture.nodes)
 	})
@@ -296,7 +296,7 @@ func TestLateReplyIsRevokedUnlessItsLeaseCoversIt(t *testing.T) {
 			fixture.grantEntry(late, testName, entry)
 			fixture.grantAttributes(late, testInode, &entry.Attributes, 1)
 			time.Sleep(delay)
-			fixture.removeLapsedRecords()
+			fixture.removeLapsedRecords(time.Now())
 			fixture.finishReply(late)
 			assert.Equal(t, expected, fixture.kernel.takeNotifications())
 			if expected == nil {
@@ -316,7 +316,7 @@ func TestPagesAreKeptOnlyForTheSameVersion(t *testing.T) {
 		fixture.closeFile(first)
 		fixture.closeFile(second)
 		time.Sleep(time.Minute)
-		fixture.removeLapsedRecords()
+		fixture.removeLapsedRecords(time.Now())
 
 		file, flags := fixture.open(syscall.O_RDONLY, 1)
 		assert.EqualValues(t, fuse.FOPEN_KEEP_CACHE, flags)
@@ -382,7 +382,7 @@ func TestRestartedDaemonDoesNotRefuseRetriedRename(t *testing.T) {
 
 		// The retry of this one waits for the kernel's rename lock.
 		time.Sleep(3 * volume.SessionTerm)
-		fixture.removeLapsedRecords()
+		fixture.removeLapsedRecords(time.Now())
 		assert.False(t, isRefused())
 	})
 }
@@ -476,7 +476,7 @@ func TestGetAttrWaitsUntilTruncationHasReturned(t *testing.T) {
 		truncate, startTime := fixture.newReply(), time.Now()
 		fixture.beginTruncation(truncate, testInode, 0)
 		time.AfterFunc(time.Minute, func() {
-			fixture.removeLapsedRecords()
+			fixture.removeLapsedRecords(time.Now())
 			fixture.finishReply(truncate)
 		})
 		hasWaited, err := fixture.waitForTruncation(t.Context(), testInode, 0)

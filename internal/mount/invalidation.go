@@ -266,10 +266,8 @@ func (cache *kernelCache) tryRevokeAttributes(inode client.Inode) bool {
 
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if now := time.Now(); now.After(revoked.expiry) {
-		// The lease may have ended, so a change may have completed before this notification.
-		node.permissions.noteDiscard(now)
-	}
+	node.lastUse = time.Now()
+	node.permissions.noteDiscard(node.lastUse)
 	if errors.Is(err, syscall.ENOENT) && node.lookupCount > 0 && revoked.isInTransit(time.Now()) {
 		return false
 	}

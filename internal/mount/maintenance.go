@@ -40,7 +40,8 @@ func (server *server) runMaintenance(ctx context.Context) {
 			activeTime = now
 		}
 		server.scaler.adjust(now)
-		recordCount := fileSystem.cache.removeLapsedRecords() + fileSystem.names.removeLapsedNames(server.getOldestLookupTime())
+		oldestStartTime := server.getOldestQueryTime()
+		recordCount := fileSystem.cache.removeLapsedRecords(oldestStartTime) + fileSystem.names.removeLapsedNames(oldestStartTime)
 		renewer.renewExpiringFiles(ctx)
 		if now.Sub(activeTime) < idleTime {
 			continue

@@ -75,6 +75,10 @@ type pageDrop struct {
 // observeVersionLocked notes attributes that were current during the request of reply, and starts to drop older pages of an open file.
 func (cache *kernelCache) observeVersionLocked(reply *reply, inode client.Inode, node *node, attributes *client.Attributes) {
 	node.pages.latestVersion = max(node.pages.latestVersion, attributes.ContentVersion)
+	if now := time.Now(); node.pages.readerCount > 0 && node.pages.hasPages && node.pages.deadline.Before(now) {
+		// The supervisor is dropping the pages.
+		node.permissions.noteDiscard(now)
+	}
 	// The drop comes first, because the new deadline does not cover the older pages.
 	if node.pages.readerCount > 0 && node.pages.isStale() {
 		cache.startDropLocked(inode, node)

@@ -27,12 +27,12 @@ func (fixture *cacheFixture) answerGetAttr(started *reply, uid uint32, isLeased 
 }
 
 func TestChangedPermissionsAreNotCachedUntilTheKernelHasThem(t *testing.T) {
-	for _, idleTime := range []time.Duration{0, time.Minute} {
+	for _, idleTime := range []time.Duration{2 * replySlack, time.Minute} {
 		runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
 			fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFDIR, 1))
 			fixture.recall()
 			time.Sleep(idleTime)
-			fixture.removeLapsedRecords()
+			fixture.removeLapsedRecords(time.Now())
 			timeout, isReloaded := fixture.answerGetAttr(fixture.newReply(), 1, true)
 			assert.Zero(t, timeout, "a notification would make the kernel discard this reply")
 			assert.False(t, isReloaded)
@@ -79,4 +79,16 @@ func TestSystemCallClasses(t *testing.T) {
 	assert.False(t, open.mayBeRename())
 	assert.True(t, parseSystemCall(fmt.Sprintf("%d 0x3 0x0 0x1000 0x0", unix.SYS_UTIMENSAT)).isDescriptorChange())
 	assert.False(t, parseSystemCall(fmt.Sprintf("%d 0x3 0x1000 0x1000 0x0", unix.SYS_UTIMENSAT)).isDescriptorChange())
+}
+
+func TestStalledRequestRemembersTheNotificationThatOverlappedIt(t *testing.T) {
+	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+		fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFDIR, 1))
+		stalled := fixture.newReply()
+		fixture.recall()
+		time.Sleep(time.Minute)
+		fixture.removeLapsedRecords(stalled.startTime)
+		_, isReloaded := fixture.answerGetAttr(stalled, 1, true)
+		assert.True(t, isReloaded)
+	})
 }

@@ -317,11 +317,11 @@ func (server *server) getCalls() []*interruptibleCall {
 	return calls
 }
 
-// getOldestLookupTime returns the start of the oldest LOOKUP in progress, or the current time.
-func (server *server) getOldestLookupTime() time.Time {
+// getOldestQueryTime returns the start of the oldest LOOKUP or GETATTR in progress, or the current time.
+func (server *server) getOldestQueryTime() time.Time {
 	oldest := time.Now()
 	for _, call := range server.getCalls() {
-		if call.opcode == opcodeLookup && call.startTime.Before(oldest) {
+		if (call.opcode == opcodeLookup || call.opcode == opcodeGetAttr) && call.startTime.Before(oldest) {
 			oldest = call.startTime
 		}
 	}
