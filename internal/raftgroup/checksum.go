@@ -82,8 +82,10 @@ func (host *Host) startChecksum(handle *groupHandle) {
 	host.startGoroutine(func() {
 		defer handle.isScanning.Store(false)
 		defer view.Close()
-		sum, isComplete := host.hashView(view)
-		if !isComplete {
+		sum, err := view.scanInParts(checksumScanStep, func(pairs []byte) error {
+			return host.checksumLimiter.WaitN(host.ctx, min(len(pairs), checksumScanStep))
+		})
+		if err != nil {
 			return
 		}
 		checksum := &raftgrouppb.StateChecksum{Group: uint32(handle.id), Replica: view.applied.Replica, Index: view.applied.Index, Sum: sum}
@@ -93,19 +95,6 @@ func (host *Host) startChecksum(handle *groupHandle) {
 			}
 		})
 	})
-}
-
-func (host *Host) hashView(view *stateView) (sum uint64, isComplete bool) {
-	var hasher pairHasher
-	size, isComplete := 0, true
-	view.Scan(nil, nil, func(key, value []byte) bool {
-		hasher.addPair(key, value)
-		if size += len(key) + len(value); size >= checksumScanStep {
-			size, isComplete = 0, host.checksumLimiter.WaitN(host.ctx, checksumScanStep) == nil
-		}
-		return isComplete
-	})
-	return hasher.getSum(), isComplete
 }
 
 func newChecksumLimiter() *rate.Limiter { return rate.NewLimiter(checksumScanRate, checksumScanStep) }

@@ -1,6 +1,8 @@
 package raftgroup
 
 import (
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kivane/kivo/internal/pb/raftgrouppb"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 // runOnLeader passes the replica of shard 0 in east to function, on its event loop, and waits for it.
@@ -103,5 +106,52 @@ func TestSupersededSnapshotTransferIsNotReportedAsFailed(t *testing.T) {
 		require.Same(t, second, last)
 		<-host.snapshotSenders
 		cluster.verifyReplicas()
+	})
+}
+
+// A restarted follower applies its log again from its last flush, which may be below the start of the leader's log.
+func TestFollowerThatReplaysItsLogGetsNoSnapshot(t *testing.T) {
+	keepStateUnflushed := func(config *Config) {
+		if config.Node == europe {
+			config.Limits.FlushInterval = time.Hour
+		}
+	}
+	var isReplaySlow atomic.Bool
+	newMachine := func(boot *testBoot, group Group) StateMachine {
+		machine := newTestMachine(boot, group)
+		if boot.node == europe && isReplaySlow.Load() {
+			machine.onApply.Store(new(sync.OnceFunc(func() { time.Sleep(5 * time.Second) })))
+		}
+		return machine
+	}
+	runCluster(t, clusterOptions{configure: keepStateUnflushed, newMachine: newMachine}, func(t *testing.T, cluster *testCluster) {
+		cluster.write(east, 0, 100, 100)
+		time.Sleep(2 * stateFlushInterval)
+		cluster.losePower(0, east, west, europe)
+		isReplaySlow.Store(true)
+		// The heartbeat's response then overtakes that of the first append.
+		cluster.links[[2]volume.NodeID{east, europe}].congestion.Store(int64(time.Second))
+		cluster.startAll()
+		time.Sleep(10 * time.Second)
+		require.Zero(t, testutil.ToFloat64(cluster.getHost(east).metrics.startedSnapshots))
+		cluster.heal()
+		cluster.verifyReplicas()
+	})
+}
+
+// A follower answers a message of an earlier term with an acknowledgement of index 0, to depose its sender.
+func TestAcknowledgementOfIndexZeroStartsNoSnapshot(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
+		cluster.isolate(europe)
+		cluster.losePower(0, east)
+		cluster.start(east)
+		cluster.waitUntil("east leads again", func() bool { return cluster.getStatus(east, 0).Leader == east })
+		cluster.runOnLeader(func(leader *replica) {
+			leader.receiveMessage(&raftgrouppb.RaftMessage{
+				Type: int32(raftpb.MsgAppResp), From: getFoundingReplicaID(europe), To: leader.id, Term: leader.record.Term,
+			})
+		})
+		time.Sleep(time.Second)
+		require.Zero(t, testutil.ToFloat64(cluster.getHost(east).metrics.startedSnapshots))
 	})
 }

@@ -95,9 +95,9 @@ type Host struct {
 	status    atomic.Pointer[Status]
 
 	// snapshotSenders is a semaphore. A group receives one snapshot at a time.
-	snapshotSenders   chan struct{}
-	snapshotReceivers [ControlGroup + 1]atomic.Bool
-	checksumLimiter   *rate.Limiter
+	snapshotSenders                  chan struct{}
+	snapshotReceivers                [ControlGroup + 1]atomic.Bool
+	snapshotLimiter, checksumLimiter *rate.Limiter
 
 	loopState
 }
@@ -117,7 +117,7 @@ func Open(config Config) (*Host, error) {
 	host := &Host{
 		config: &config, store: store, events: newQueue[func()](), logWrites: newQueue[logWrite](),
 		snapshotSenders: make(chan struct{}, maxSnapshotSenderCount), checksumLimiter: newChecksumLimiter(),
-		loopState: newLoopState(config.ClusterMap.Get()),
+		snapshotLimiter: rate.NewLimiter(snapshotScanRate, snapshotPartSize), loopState: newLoopState(config.ClusterMap.Get()),
 	}
 	if failure := runUntilFailure(func() { err = host.loadDisk() }); failure != nil || err != nil {
 		return nil, errors.Join(failure, err, store.close())

@@ -73,11 +73,20 @@ func (replica *replica) observeResponse(message *raftgrouppb.RaftMessage) {
 		return
 	}
 	follower.appliedIndex = message.AppliedIndex
-	if !follower.isCaughtUp && message.AppliedIndex > follower.matchIndex {
+	if !follower.isCaughtUp && message.AppliedIndex >= replica.truncatedIndex && replica.needsSnapshot(message.From) {
 		// What a follower has applied is durable there and matches this log. Saying
 		// so spares it a second snapshot when the acknowledgement of the first was lost.
+		// Any other follower may have far more in its log, which Raft would send again.
 		replica.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &message.From, Term: &message.Term, Index: &message.AppliedIndex})
 	}
+}
+
+// needsSnapshot reports whether Raft is sending follower a snapshot, or would.
+func (replica *replica) needsSnapshot(follower uint64) (isNeeded bool) {
+	replica.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		isNeeded = isNeeded || id == follower && (progress.State == tracker.StateSnapshot || progress.Next <= replica.truncatedIndex)
+	})
+	return isNeeded
 }
 
 func (leadership *leadership) cancelSnapshot(follower uint64) {
@@ -134,7 +143,7 @@ func (replica *replica) updateFollowers() {
 	})
 	leadership.followers = followers
 	for id := range leadership.snapshotTransfers {
-		if followers[id] == nil {
+		if followers[id] == nil || followers[id].isCaughtUp {
 			leadership.cancelSnapshot(id)
 		}
 	}

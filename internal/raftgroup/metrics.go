@@ -10,7 +10,7 @@ import (
 
 type metrics struct {
 	appliedEntries, droppedProposals, electionWins, sentEnvelopes, droppedEnvelopes prometheus.Counter
-	sentSnapshots, retiredReplicas, checksumMismatches                              prometheus.Counter
+	startedSnapshots, sentSnapshots, retiredReplicas, checksumMismatches            prometheus.Counter
 	syncDuration, applyDuration                                                     prometheus.Histogram
 	// invalidEnvelopeLog limits the messages about a misconfigured peer.
 	invalidEnvelopeLog rate.Sometimes
@@ -56,6 +56,7 @@ func newMetrics(host *Host, registerer prometheus.Registerer) *metrics {
 		electionWins:       newCounter("kivo_raft_election_wins_total", "Times that a replica on this node became leader."),
 		sentEnvelopes:      newCounter("kivo_raft_sent_envelopes_total", "Batches of Raft messages sent."),
 		droppedEnvelopes:   newCounter("kivo_raft_dropped_envelopes_total", "Received batches that were invalid or exceeded the queue limit."),
+		startedSnapshots:   newCounter("kivo_raft_started_snapshots_total", "Snapshot transfers that this node began."),
 		sentSnapshots:      newCounter("kivo_raft_sent_snapshots_total", "Snapshots sent completely."),
 		retiredReplicas:    newCounter("kivo_raft_retired_replicas_total", "Replicas stopped because they were removed, damaged or divergent."),
 		checksumMismatches: newCounter("kivo_raft_checksum_mismatches_total", "Comparisons in which the replicas of a group differed."),

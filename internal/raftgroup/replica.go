@@ -165,6 +165,10 @@ func (replica *replica) receiveMessage(wire *raftgrouppb.RaftMessage) {
 		// Forwarding it again could reorder it behind its proposer's later proposals.
 		return
 	}
+	if messageType == raftpb.MsgAppResp && wire.Index == 0 && wire.Term <= replica.node.BasicStatus().GetTerm() {
+		// This answers a message of an earlier term, to depose its sender. A leader would take it for an empty log.
+		return
+	}
 	if wire.Term >= replica.record.Term {
 		replica.election.observeMessage(messageType, wire.From)
 		if messageType == raftpb.MsgHeartbeat {

@@ -8,6 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/klauspost/compress/zstd"
+	"github.com/zeebo/xxh3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -93,19 +95,25 @@ func (host *Host) stageSnapshot(
 	if err := tables.addPair(getAppliedStateKey(group), mustMarshal(snapshot.applied)); err != nil {
 		return err
 	}
-	var hasher pairHasher
+	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxSnapshotPartSize))
+	if err != nil {
+		return err
+	}
+	defer decoder.Close()
+	var hasher xxh3.Hasher
+	var pairs []byte
 	storedKey := host.store.getMachineKeyspace(group).Prefix
 	prefixSize := len(storedKey)
 	for {
-		if len(part.Keys) != len(part.Values) {
-			return status.Errorf(codes.InvalidArgument, "snapshot part has %d keys and %d values", len(part.Keys), len(part.Values))
+		if pairs, err = decoder.DecodeAll(part.Pairs, pairs[:0]); err != nil {
+			return status.Errorf(codes.InvalidArgument, "decompress snapshot part: %v", err)
 		}
-		for offset, key := range part.Keys {
-			hasher.addPair(key, part.Values[offset])
+		_, _ = hasher.Write(pairs) // A hash never fails.
+		if err := visitPairs(pairs, func(key, value []byte) error {
 			storedKey = append(storedKey[:prefixSize], key...)
-			if err := tables.addPair(storedKey, part.Values[offset]); err != nil {
-				return err
-			}
+			return tables.addPair(storedKey, value)
+		}); err != nil {
+			return err
 		}
 		if part.Trailer != nil {
 			break
@@ -114,8 +122,8 @@ func (host *Host) stageSnapshot(
 			return fmt.Errorf("snapshot ended before its trailer: %w", err)
 		}
 	}
-	if hasher.getSum() != part.Trailer.Sum {
-		return status.Errorf(codes.DataLoss, "snapshot has checksum %x, expected %x", hasher.getSum(), part.Trailer.Sum)
+	if hasher.Sum64() != part.Trailer.Sum {
+		return status.Errorf(codes.DataLoss, "snapshot has checksum %x, expected %x", hasher.Sum64(), part.Trailer.Sum)
 	}
 	return nil
 }

@@ -1,14 +1,13 @@
 package raftgroup
 
 import (
+	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"io"
-	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
+	"github.com/klauspost/compress/zstd"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -17,25 +16,15 @@ import (
 
 const (
 	maxSnapshotSenderCount = 4
-	snapshotPartSize       = 1 << 20
+	// A part is closed at snapshotPartSize bytes before compression. Its last pair may take it to maxSnapshotPartSize.
+	snapshotPartSize    = 1 << 20
+	maxSnapshotPartSize = 15 << 20
+	// snapshotScanRate limits the state that a node reads and compresses for snapshots, in bytes per second.
+	snapshotScanRate = 256 << 20
 	// snapshotIdleTimeout ends a transfer that makes no progress.
 	snapshotIdleTimeout = 30 * time.Second
 	snapshotRetryDelay  = time.Second
 )
-
-// pairHasher hashes a sequence of keys and values.
-type pairHasher struct {
-	hasher xxh3.Hasher
-	buffer []byte
-}
-
-func (hasher *pairHasher) addPair(key, value []byte) {
-	hasher.buffer = binary.AppendUvarint(binary.AppendUvarint(hasher.buffer[:0], uint64(len(key))), uint64(len(value)))
-	hasher.buffer = append(append(hasher.buffer, key...), value...)
-	_, _ = hasher.hasher.Write(hasher.buffer) // A hash never fails.
-}
-
-func (hasher *pairHasher) getSum() uint64 { return hasher.hasher.Sum64() }
 
 // snapshotTransfer identifies one attempt to send a snapshot.
 type snapshotTransfer struct{ cancel context.CancelFunc }
@@ -53,6 +42,7 @@ func (host *Host) startSnapshotSender(replica *replica, message *raftpb.Message)
 		return
 	}
 	leadership.cancelSnapshot(header.To)
+	host.metrics.startedSnapshots.Inc()
 	transfer := &snapshotTransfer{cancel}
 	leadership.snapshotTransfers[header.To] = transfer
 	host.startGoroutine(func() {
@@ -100,23 +90,20 @@ func (host *Host) sendSnapshot(ctx context.Context, header *raftgrouppb.Snapshot
 		return errors.New("the replica is no longer the leader")
 	}
 
-	var hasher pairHasher
-	part, buffer := &raftgrouppb.SnapshotPart{Header: header}, make([]byte, 0, snapshotPartSize)
-	view.Scan(nil, nil, func(key, value []byte) bool {
-		if len(buffer)+len(key)+len(value) > cap(buffer) {
-			idleTimer.Reset(snapshotIdleTimeout)
-			err = stream.Send(part)
-			part, buffer = &raftgrouppb.SnapshotPart{}, make([]byte, 0, max(snapshotPartSize, len(key)+len(value)))
-		}
-		hasher.addPair(key, value)
-		start := len(buffer)
-		buffer = append(append(buffer, key...), value...)
-		part.Keys = append(part.Keys, slices.Clip(buffer[start:start+len(key)]))
-		part.Values = append(part.Values, slices.Clip(buffer[start+len(key):]))
-		return err == nil
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(snapshotPartSize))
+	if err != nil {
+		return err
+	}
+	part := &raftgrouppb.SnapshotPart{Header: header}
+	sum, err := view.scanInParts(snapshotPartSize, func(pairs []byte) error {
+		idleTimer.Reset(snapshotIdleTimeout)
+		part.Pairs = encoder.EncodeAll(pairs, nil)
+		err := cmp.Or(host.snapshotLimiter.WaitN(ctx, min(len(pairs), snapshotPartSize)), stream.Send(part))
+		part = &raftgrouppb.SnapshotPart{}
+		return err
 	})
 	if err == nil {
-		part.Trailer = &raftgrouppb.SnapshotTrailer{Sum: hasher.getSum()}
+		part.Trailer = &raftgrouppb.SnapshotTrailer{Sum: sum}
 		err = stream.Send(part)
 	}
 	// Send reports the receiver's error as io.EOF.

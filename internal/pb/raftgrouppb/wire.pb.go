@@ -732,11 +732,11 @@ func (x *StateChecksum) GetSum() uint64 {
 
 // SnapshotPart is the header, then runs of pairs in key order, then the trailer.
 type SnapshotPart struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Header        *SnapshotHeader        `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	Keys          [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
-	Values        [][]byte               `protobuf:"bytes,3,rep,name=values,proto3" json:"values,omitempty"`
-	Trailer       *SnapshotTrailer       `protobuf:"bytes,4,opt,name=trailer,proto3" json:"trailer,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Header *SnapshotHeader        `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	// A zstd frame. Each pair in it is the sizes of its key and value, as uvarints, and then both.
+	Pairs         []byte           `protobuf:"bytes,2,opt,name=pairs,proto3" json:"pairs,omitempty"`
+	Trailer       *SnapshotTrailer `protobuf:"bytes,3,opt,name=trailer,proto3" json:"trailer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -778,16 +778,9 @@ func (x *SnapshotPart) GetHeader() *SnapshotHeader {
 	return nil
 }
 
-func (x *SnapshotPart) GetKeys() [][]byte {
+func (x *SnapshotPart) GetPairs() []byte {
 	if x != nil {
-		return x.Keys
-	}
-	return nil
-}
-
-func (x *SnapshotPart) GetValues() [][]byte {
-	if x != nil {
-		return x.Values
+		return x.Pairs
 	}
 	return nil
 }
@@ -1032,12 +1025,11 @@ const file_internal_pb_raftgrouppb_wire_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x06R\areplica\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x10\n" +
-	"\x03sum\x18\x04 \x01(\x06R\x03sum\"\xad\x01\n" +
+	"\x03sum\x18\x04 \x01(\x06R\x03sum\"\x97\x01\n" +
 	"\fSnapshotPart\x126\n" +
-	"\x06header\x18\x01 \x01(\v2\x1e.kivo.raftgroup.SnapshotHeaderR\x06header\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
-	"\x06values\x18\x03 \x03(\fR\x06values\x129\n" +
-	"\atrailer\x18\x04 \x01(\v2\x1f.kivo.raftgroup.SnapshotTrailerR\atrailer\"\xb0\x01\n" +
+	"\x06header\x18\x01 \x01(\v2\x1e.kivo.raftgroup.SnapshotHeaderR\x06header\x12\x14\n" +
+	"\x05pairs\x18\x02 \x01(\fR\x05pairs\x129\n" +
+	"\atrailer\x18\x03 \x01(\v2\x1f.kivo.raftgroup.SnapshotTrailerR\atrailer\"\xb0\x01\n" +
 	"\x0eSnapshotHeader\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x12\n" +
