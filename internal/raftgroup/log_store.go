@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/time/rate"
 
 	"github.com/kivane/kivo/internal/pb/raftgrouppb"
 	"github.com/kivane/kivo/internal/volume"
@@ -108,15 +109,23 @@ type logWrite struct {
 	isBookkeeping bool
 }
 
+// A busy node syncs at most maxSyncRate times per second, which saves CPU time
+// and disk operations without a measurable delay. See journal/message-cost.md.
+const maxSyncRate, syncBurstCount = 1000, 4
+
 // runLogWriter commits all queued writes of all groups with one sync, while
 // the next ones accumulate. An idle node therefore never waits for a timer.
 func (host *Host) runLogWriter(ctx context.Context, syncCount uint64) {
 	var writes []logWrite
+	limiter := rate.NewLimiter(maxSyncRate, syncBurstCount)
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-host.logWrites.ready:
+		}
+		if limiter.Wait(ctx) != nil {
+			return
 		}
 		if writes = host.logWrites.takeAll(writes); len(writes) == 0 {
 			continue
