@@ -14,6 +14,9 @@ deletes as fast as it writes should be slowed, not failed.
 | Wait 10-15 s | Rejected, by reasoning: that is less than collection takes, so churn would fail. |
 | Wait only if the garbage covers the deficit and 1/32 of the node's data | Chosen. The size is estimated from the oldest 256 unlinked inodes of each shard. |
 
+With that rule, churn through a 768 MiB volume under failovers failed 5 writes. Each had reached a node in its first second,
+whose shards knew of no garbage yet. A store now assumes garbage for 8 s after it opens.
+
 ## Metadata
 
 Files of up to 4 KiB, names and extended attributes live in Pebble, and nothing limited them. A review found this; no test had.

@@ -13,6 +13,10 @@ import (
 // garbageMemory covers the time from a deletion until every node has heard of the space that it freed.
 const garbageMemory = 3 * pullInterval
 
+// startupGarbagePeriod is how long a store that has just opened assumes pending garbage. Its node's
+// shards cannot tell yet, and it may have missed deletions that would make room.
+const startupGarbagePeriod = 8 * time.Second
+
 // awaitedGarbageDivisor is the fraction of the live bytes from which garbage is worth waiting for. A volume
 // that is full of live files always has some garbage under load, and must fail uploads at once all the same.
 const awaitedGarbageDivisor = 32
@@ -45,7 +49,8 @@ func (replica *replica) hasLocalGarbage(maxAge time.Duration) bool {
 		return hasGarbage
 	}
 	usage := replica.store.GetUsage()
-	hasGarbage = replica.config.HasPendingGarbage(usage.DeficitBytes + max(usage.LiveBytes/awaitedGarbageDivisor, 1))
+	hasGarbage = time.Since(replica.startTime) < startupGarbagePeriod ||
+		replica.config.HasPendingGarbage(usage.DeficitBytes + max(usage.LiveBytes/awaitedGarbageDivisor, 1))
 	state.Lock()
 	defer state.Unlock()
 	state.hasLocalGarbage, state.localGarbageTime = hasGarbage, time.Now()

@@ -39,6 +39,7 @@ func TestVolumeFullOfLiveFilesFailsUploadsWithoutWaiting(t *testing.T) {
 	options := testcluster.Options{Node: config.Node{Capacity: chunkstore.MinCapacity}}
 	testcluster.Run(t, options, func(t *testing.T, cluster *testcluster.Cluster) {
 		ctx, writer, content := t.Context(), testclient.Connect(t, cluster, "east"), make([]byte, 3<<20)
+		time.Sleep(15 * time.Second) // Nodes that have just started assume garbage.
 		// An unlinked file that stays open is garbage that never goes.
 		require.NoError(t, writer.WriteFile(ctx, "open", content[:100<<10], 0o644))
 		file, err := writer.OpenFile(ctx, "open", os.O_RDONLY, 0)
@@ -56,6 +57,26 @@ func TestVolumeFullOfLiveFilesFailsUploadsWithoutWaiting(t *testing.T) {
 			require.NoError(t, writer.Remove(ctx, strconv.Itoa(index)))
 		}
 		require.NoError(t, writer.WriteFile(ctx, "last", content, 0o644), "the upload did not wait for collection")
+	})
+}
+
+func TestRestartedNodeLetsUploadsWaitForCollection(t *testing.T) {
+	t.Parallel()
+	options := testcluster.Options{Node: config.Node{Capacity: chunkstore.MinCapacity}}
+	testcluster.Run(t, options, func(t *testing.T, cluster *testcluster.Cluster) {
+		ctx, writer, content := t.Context(), testclient.Connect(t, cluster, "europe"), make([]byte, 3<<20)
+		for index := 0; writer.WriteFile(ctx, strconv.Itoa(index), content, 0o644) == nil; {
+			index++
+		}
+		cluster.Kill("europe")
+		for index := range 3 {
+			require.NoError(t, writer.Remove(ctx, strconv.Itoa(index)))
+		}
+		time.Sleep(30 * time.Second) // The shards finish the collection, which europe's store misses.
+		cluster.Start("europe")
+		for range 3 {
+			require.NoError(t, writer.WriteFile(ctx, "last", content[:2<<20], 0o644))
+		}
 	})
 }
 
