@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,6 +15,21 @@ const (
 	hubRelativeMarginPercent = 5
 	hubChangeDelay           = 2 * time.Second
 )
+
+// windowedMinimum tracks the smallest sample of the last one to two roundTripWindows.
+type windowedMinimum struct {
+	windowEnd         time.Duration
+	current, previous time.Duration
+}
+
+// add records sample at time now, and returns the minimum.
+func (minimum *windowedMinimum) add(now, sample time.Duration) time.Duration {
+	if now >= minimum.windowEnd {
+		minimum.windowEnd, minimum.previous, minimum.current = now+roundTripWindow, cmp.Or(minimum.current, sample), sample
+	}
+	minimum.current = min(minimum.current, sample)
+	return min(minimum.current, minimum.previous)
+}
 
 // linkRoundTrips has the round-trip time of each link between two regions,
 // indexed by the third region. 0 means that the link is down or unmeasured.

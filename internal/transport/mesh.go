@@ -127,7 +127,7 @@ func (mesh *Mesh) IsReachable(node volume.NodeID) bool {
 	return mesh.IsDirect(node) || (peer != nil && peer.urgent.relay.Load() != nil)
 }
 
-// RoundTrip returns the smallest recent round-trip time of the direct link to node, if that link works.
+// RoundTrip returns the round-trip time of the direct link to node without queueing, if that link works.
 func (mesh *Mesh) RoundTrip(node volume.NodeID) (roundTrip time.Duration, isDirect bool) {
 	if peer := mesh.findPeer(node); peer != nil {
 		return time.Duration(peer.roundTrip.Load()), peer.isDirect.Load()

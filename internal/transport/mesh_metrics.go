@@ -16,7 +16,7 @@ func newMeshMetrics(mesh *Mesh, registerer prometheus.Registerer) *meshMetrics {
 	for index, name := range mesh.pool.endpoint.Cluster.Regions {
 		region, labels := volume.Region(index), prometheus.Labels{"peer_region": name}
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "kivo_mesh_round_trip_seconds", Help: "Round-trip time to the nearest node of a region; 0 if no direct link works.", ConstLabels: labels,
+			Name: "kivo_mesh_round_trip_seconds", Help: "Lowest recent round-trip time to a node of a region; 0 if no direct link works.", ConstLabels: labels,
 		}, func() float64 { return mesh.RegionRoundTrip(region).Seconds() })
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "kivo_mesh_links_down", Help: "Nodes of a region to which the direct link is down.", ConstLabels: labels,

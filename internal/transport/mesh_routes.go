@@ -29,8 +29,9 @@ const (
 	otherPingsPerTick = 4
 	// startupPeriod is the time that a new mesh allows its links to connect before it uses relays.
 	startupPeriod = time.Second
-	// roundTripSampleCount is the window of the minimum that removes queueing delay from round-trip times.
-	roundTripSampleCount = 32
+	// roundTripWindow is the period of the minimum that removes queueing delay from round-trip
+	// times. A rebuild keeps a link's queue full for minutes, which must not move the hub.
+	roundTripWindow = 10 * time.Minute
 )
 
 var errNoPong = errors.New("no reply to pings")
@@ -48,7 +49,7 @@ type meshPeer struct {
 	view      atomic.Pointer[meshpb.Pong] // The last pong, or nil.
 
 	// Used only by the receiver of the urgent link.
-	samples []time.Duration
+	samples windowedMinimum
 
 	// Used only by Mesh.Run.
 	stop         context.CancelFunc
@@ -138,11 +139,7 @@ func (peer *meshPeer) sendPings(tickCount int) {
 func (peer *meshPeer) recordPong(link *meshLink, pong *meshpb.Pong) {
 	now := peer.mesh.readClock()
 	if link == peer.urgent {
-		if len(peer.samples) == roundTripSampleCount {
-			peer.samples = slices.Delete(peer.samples, 0, 1)
-		}
-		peer.samples = append(peer.samples, now-time.Duration(pong.GetPingTime()))
-		peer.roundTrip.Store(max(int64(slices.Min(peer.samples)), 1))
+		peer.roundTrip.Store(max(int64(peer.samples.add(now, now-time.Duration(pong.GetPingTime()))), 1))
 	}
 	peer.view.Store(pong)
 	link.lastPongTime.Store(int64(now))

@@ -203,6 +203,24 @@ func TestNearestRegionIsKnownWhileARegionIsDown(t *testing.T) {
 	})
 }
 
+func TestRoundTripIgnoresMinutesOfQueueingAndFollowsALongerRoute(t *testing.T) {
+	const base, longer = 70 * time.Millisecond, 105 * time.Millisecond
+	var minimum windowedMinimum
+	changeTime := roundTripWindow - time.Second
+	for now := time.Second; now < 4*roundTripWindow; now += time.Second {
+		switch {
+		case now < changeTime:
+			require.Equal(t, base, minimum.add(now, base))
+		case now < changeTime+roundTripWindow:
+			require.Equal(t, base, minimum.add(now, longer))
+		case now > changeTime+2*roundTripWindow:
+			require.Equal(t, longer, minimum.add(now, longer))
+		default:
+			minimum.add(now, longer)
+		}
+	}
+}
+
 func TestHubIgnoresShortSpikes(t *testing.T) {
 	var selector hubSelector
 	for now := time.Duration(0); now < time.Minute; now += pingInterval {
