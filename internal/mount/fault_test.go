@@ -140,10 +140,10 @@ func TestPausedDaemonServesNothingPastItsLease(t *testing.T) {
 		// This returns when the lease of the paused mount has ended.
 		overwriteFile(t, cluster.east+"/file", expected)
 		assert.Zero(t, file.countResidentPages(t))
-		assert.Regexp(t, `mount "west-0"\) never acknowledged the recall of "/file"`, cluster.Run("status"))
 
 		results := file.startReads()
 		cluster.Fault(devcluster.Resume, "west-0")
+		assert.Regexp(t, `mount "west-0"\) never acknowledged the recall of "/file"`, cluster.Run("status"))
 		for method, result := range results {
 			actual := <-result
 			require.NoError(t, actual.err, method)
