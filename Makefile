@@ -18,8 +18,9 @@ test:
 test-short:
 	$(TEST) -short ./...
 
+# Go 1.26 gives all timers of a synctest bubble one race context. Two threads that run them at once crash the detector.
 test-race:
-	$(TEST) -short -race ./...
+	GOMAXPROCS=1 $(TEST) -p $(shell nproc) -short -race ./...
 
 demo: build
 	bin/kivo dev demo
