@@ -75,6 +75,7 @@ func (replica *replica) adoptEpochLocked(peer *peer, epoch uint64) {
 }
 
 func (replica *replica) replaceLinkLocked(peer *peer) {
+	replica.state.lastGarbageTime = time.Now() // Either side may have missed deletions.
 	peer.cancelLink()
 	peer.linkCtx, peer.cancelLink = context.WithCancel(peer.ctx)
 	peer.puts = chunklink.New(peer.linkCtx, chunklink.Config{

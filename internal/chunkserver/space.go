@@ -50,7 +50,7 @@ func (replica *replica) hasLocalGarbage(maxAge time.Duration) bool {
 	}
 	usage := replica.store.GetUsage()
 	hasGarbage = time.Since(replica.startTime) < startupGarbagePeriod ||
-		replica.config.HasPendingGarbage(usage.DeficitBytes + max(usage.LiveBytes/awaitedGarbageDivisor, 1))
+		replica.config.HasPendingGarbage(usage.DeficitBytes+max(usage.LiveBytes/awaitedGarbageDivisor, 1))
 	state.Lock()
 	defer state.Unlock()
 	state.hasLocalGarbage, state.localGarbageTime = hasGarbage, time.Now()
