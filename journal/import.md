@@ -45,5 +45,25 @@ Each needs a chunk, with its own streams to three stores. 40,000 files of 10 KB 
 26,000 uploads in flight against a server queue of 4,096. Limiting them to 2,048 gave 6,000 a second. That is about 1.2 ms of
 CPU per file over the importer and three nodes, so 20,000 a second would take about 24 cores (extrapolated).
 
-Packing many files into one chunk would remove most of that cost, and the reference counts would allow it. It was not built:
+## On a quiet machine
+
+A dev cluster alone on 32 cores, with verification; three alternating runs of each commit, each on a new volume.
+
+| Tree | db86b20 | 74f7f54 |
+|---|---|---|
+| 200,000 files of up to 1 KB, through west | 28,800 to 30,000/s | 48,700 to 52,300/s |
+| The same, through europe | 26,100 to 27,300/s | 45,400 to 48,700/s |
+| 100,000 files of 10 KB, through west | 7,400 to 8,000/s | 21,300 to 23,000/s |
+
+So the earlier misses with small files came from the loaded machine. The steps between the two commits were timed only on that
+machine, once each, with 10 KB files:
+
+| Step | Files/s |
+|---|---|
+| The [shard cache](shard-cache.md) | 5,900 |
+| Chunks uploaded in batches; a batch read back concurrently, with memory of its own | 8,700 and 10,300 |
+| 8,192 uploads in flight instead of 2,048 | 10,300: no gain shown, because each read still opened a stream |
+| Chunks read in batches | see above |
+
+Packing many files into one chunk would remove most of the cost per chunk, and the reference counts would allow it. It was not built:
 one surviving file would keep a whole pack on disk, and space could no longer be promised to return.
