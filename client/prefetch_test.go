@@ -143,3 +143,22 @@ func TestSharedDirectoryStaysBusyDuringPause(t *testing.T) {
 		require.True(t, mayCache(writer))
 	})
 }
+
+func TestSlowMissStartsNoRevalidation(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		const fileCount = 8
+		west := connectClient(t, cluster, "west")
+		for index := range fileCount {
+			west.save(fmt.Sprint(index), nil)
+			west.waitUntilWarm(func() { west.stat(fmt.Sprint(index)) })
+		}
+		cluster.Kill("west")
+		time.Sleep(volume.SessionTerm)
+		cluster.Partition(west.host.Name)
+		time.AfterFunc(500*time.Millisecond, func() { cluster.Heal(west.host.Name) })
+		west.stat("0")
+		require.Zero(t, west.getMetric("kivo_client_revalidations_total"))
+		west.stat("1")
+		require.EqualValues(t, 1, west.getMetric("kivo_client_revalidations_total"))
+	})
+}

@@ -52,6 +52,10 @@ would log a lease for each (reasoned; a run with 924 mounts measured 800 ms per 
 The full batch follows a miss after a random 4 to 8 s, when the takeover or failback is over. Before that, three shards may each renew 1,024
 facts, with subtree leases only, so that a hot code tree is not fetched file by file from another region. Idle mounts send nothing.
 
+At peak load with the hub killed, revalidation was still 13% of a saturated node 8 to 14 s after the kill. So a miss that took over 250 ms
+now starts no batch, and an overloaded shard gets only the reads that calls are waiting for (not measured by itself). One check per directory
+instead of per fact would need a version that covers a directory's files, and subleases per directory; neither exists.
+
 With 16 shards that is at most 19 requests per move, and 9 per node with three nodes in a region. With one node per region it exceeds
 the goal of 10; one request for all shards of a node would fix the count and save no work.
 

@@ -197,7 +197,7 @@ func (reader *Reader) load(ctx context.Context, key volume.Key, peek func() (met
 	validity, isUsable := peek()
 	if !isUsable && validity.NeedsRevalidation {
 		// The batch follows this call's own request, which would otherwise wait for it in the replica.
-		defer reader.revalidator.handleMiss(reader.getSession(), key.Inode.Shard())
+		defer reader.revalidator.handleMiss(reader.getSession(), key.Inode.Shard(), time.Now())
 	}
 	if !isUsable && (validity.IsGranted || validity.Stamp.Tick == 0) {
 		endFlight, err := reader.joinFlight(ctx, key)

@@ -21,6 +21,8 @@ const (
 	// A shard's lease is settled at a random age from minSettledAge to twice that. The takeover or
 	// failback that goes with a change of replica is then over, so the new replica holds the keys.
 	minSettledAge = volume.LeaseTerm + time.Second
+	// A miss that takes longer than maxMissDuration, which covers three cross-region round trips, shows an overloaded shard.
+	maxMissDuration = 250 * time.Millisecond
 
 	// Until then, earlyMissCount misses in a shard cause one request for its earlyFactCount most recent facts.
 	earlyMissCount = 3
@@ -31,7 +33,7 @@ const (
 
 // revalidator renews, in batches, the cached facts whose lease is void. All mounts of a failed node
 // lose their leases at once, when the remaining replicas are busiest. So nothing is sent before a
-// miss, no call waits for a batch, and the large batches are spread over the seconds after the takeover.
+// fast miss, no call waits for a batch, and the large batches are spread over the seconds after the takeover.
 type revalidator struct {
 	cache           *metacache.Cache
 	requests, facts prometheus.Counter
@@ -43,10 +45,11 @@ type revalidator struct {
 
 // shardRevalidation is the progress of one shard under one lease.
 type shardRevalidation struct {
-	lease      *router.Lease
-	settledAge time.Duration
-	missCount  int
-	isInFlight bool
+	lease         *router.Lease
+	settledAge    time.Duration
+	missCount     int
+	hasEarlyBatch bool
+	isInFlight    bool
 }
 
 func newRevalidator(cache *metacache.Cache, registerer prometheus.Registerer) *revalidator {
@@ -61,8 +64,11 @@ func newRevalidator(cache *metacache.Cache, registerer prometheus.Registerer) *r
 	}
 }
 
-// handleMiss follows a read that met a fact of shard with a void lease. It sends a batch if one is due, without waiting.
-func (revalidator *revalidator) handleMiss(session *router.Session, shard volume.ShardID) {
+// handleMiss follows a read since startTime that met a fact of shard with a void lease. It sends a batch if one is due, without waiting.
+func (revalidator *revalidator) handleMiss(session *router.Session, shard volume.ShardID, startTime time.Time) {
+	if time.Since(startTime) > maxMissDuration {
+		return
+	}
 	state, isFinal := revalidator.startBatch(session.Lease(shard))
 	if state == nil {
 		return
@@ -101,10 +107,10 @@ func (revalidator *revalidator) startBatch(lease *router.Lease) (state *shardRev
 	}
 	state.missCount++
 	isFinal = lease.Age() >= state.settledAge
-	if state.isInFlight || !isFinal && (state.missCount != earlyMissCount || !revalidator.earlyLimiter.Allow()) {
+	if state.isInFlight || !isFinal && (state.hasEarlyBatch || state.missCount < earlyMissCount || !revalidator.earlyLimiter.Allow()) {
 		return nil, false
 	}
-	state.isInFlight = true
+	state.isInFlight, state.hasEarlyBatch = true, true
 	return state, isFinal
 }
 
