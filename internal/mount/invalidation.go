@@ -187,7 +187,8 @@ func (cache *kernelCache) revokeEntry(name client.Name, isOwn bool, blocked <-ch
 	if waitUntilClosed(notified, now.Add(max(entry.expiry.Sub(now), blockedNotificationTimeout))) {
 		return nil
 	}
-	if entry.expiry.After(now) {
+	// A timeout that was about to lapse anyway says nothing about the lock.
+	if entry.expiry.Sub(now) > 2*replySlack {
 		cache.metrics.lapsedRecalls.Inc()
 		cache.mutex.Lock()
 		defer cache.mutex.Unlock()
