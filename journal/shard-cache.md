@@ -62,3 +62,8 @@ sorted slice that is merged with the changed names, so a page is a subslice.
 
 300 mounts that bring 5,000 cached files each need 3 million subleases, and the table held 512,000. Each key is now stored once, and a client's
 subleases are a map of integers. The limit is 4 million per shard, on 131,072 keys. Not timed alone.
+
+After a hub failure at peak, revalidation still took 3.5 s of a 6 s profile on the node that the mounts moved to, and one request held the
+mutex for its whole length. It now runs in steps of 64 facts with 0.5 ms per turn. A value that one client has revalidated is remembered with the
+key's subleases, so the next mount's copy of that fact needs no read. One version per directory would need fewer facts, but a file's changes do
+not reach its directory's record, and a sublease would have to cover a directory's inodes; that was not built.

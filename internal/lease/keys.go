@@ -14,6 +14,8 @@ type slot struct {
 	key     volume.Key
 	scope   volume.InodeID
 	holders []holderID
+	// releasedValue is 0 if it is unknown.
+	releasedValue uint64
 }
 
 // keyTable stores each subleased key once, however many clients hold it.

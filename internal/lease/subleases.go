@@ -89,6 +89,20 @@ func (table *Subleases) GetGrant(holder *Holder, key volume.Key) GrantID {
 	return holder.grants[table.keys.byKey[key]]
 }
 
+// SetReleasedValue remembers a value of key that its holders may use, if it has any. Whatever
+// changes the key or ends the region's hold on it recalls all of them, and the value is then forgotten.
+func (table *Subleases) SetReleasedValue(key volume.Key, value uint64) {
+	if index := table.keys.byKey[key]; index != 0 {
+		table.keys.slots[index].releasedValue = value
+	}
+}
+
+// GetReleasedValue returns the value that SetReleasedValue remembered, or 0, and the scope of key.
+func (table *Subleases) GetReleasedValue(key volume.Key) (value uint64, scope volume.InodeID) {
+	entry := &table.keys.slots[table.keys.byKey[key]]
+	return entry.releasedValue, entry.scope
+}
+
 // Connect adds a holder with no subleases.
 func (table *Subleases) Connect(client Client) *Holder {
 	for table.lastHolder++; table.holders[table.lastHolder] != nil; {

@@ -18,6 +18,8 @@ type answer struct {
 	response  *metapb.Response
 	condition lease.Condition
 	offers    []offer
+	// grantedCount is the number of offers that are registered as subleases.
+	grantedCount int
 	// chainInode is the inode of the chain that was computed last.
 	chainInode   volume.InodeID
 	chain        shardstate.Chain
@@ -29,6 +31,8 @@ type offer struct {
 	key   volume.Key
 	scope volume.InodeID
 	grant lease.GrantID
+	// releasedValue, if not 0, is a value of the key that no other region or client can contradict.
+	releasedValue uint64
 	// isLeased is the field of the response that announces the sublease. Several offers may share one.
 	isLeased *bool
 }
@@ -110,13 +114,22 @@ func (reply *answer) addListingDependencies(directory volume.InodeID) {
 	reply.addDependencies(getAnyNameKey(directory))
 }
 
+// grantOffers registers the offered subleases. It must run in the state in which they were offered.
+func (reply *answer) grantOffers() {
+	subleases, holder := reply.replica.subleases, reply.attachment.holder
+	for ; reply.grantedCount < len(reply.offers); reply.grantedCount++ {
+		offered := &reply.offers[reply.grantedCount]
+		offered.grant = subleases.Grant(holder, offered.key, offered.scope, reply.now)
+		if offered.releasedValue != 0 {
+			subleases.SetReleasedValue(offered.key, offered.releasedValue)
+		}
+	}
+}
+
 // send registers the offered subleases, and responds once the facts are released.
 func (reply *answer) send() {
 	replica, holder := reply.replica, reply.attachment.holder
-	for position := range reply.offers {
-		offered := &reply.offers[position]
-		offered.grant = replica.subleases.Grant(holder, offered.key, offered.scope, reply.now)
-	}
+	reply.grantOffers()
 	if len(reply.condition) > 0 {
 		reply.hold(reply.response.SizeVT())
 	}

@@ -137,6 +137,8 @@ func (replica *Replica) startCall(current *call, now time.Time) {
 		current.respond(&metapb.Response{Status: metapb.Status_STATUS_FENCED})
 	case request.GetOperation() != nil:
 		replica.startOperation(current, now)
+	case request.GetRevalidate() != nil:
+		replica.startRevalidation(&read{call: current}, now)
 	default:
 		replica.attemptRead(&read{call: current, arrivalFence: replica.fences.last}, now)
 	}

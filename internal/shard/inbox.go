@@ -23,7 +23,7 @@ type inbox struct {
 	appended         []raftgroup.Entry
 	progress         [volume.RegionCount]*metapb.Progress
 	acknowledgements []acknowledgement
-	// scans holds listings and revalidations. They can cost a thousand times as much as other calls, so they queue apart.
+	// scans holds listings. They can cost a thousand times as much as other calls, so they queue apart.
 	calls, scans callQueue
 	signal       chan struct{}
 }
@@ -55,7 +55,7 @@ func (box *inbox) addAcknowledgement(received acknowledgement) {
 
 func (box *inbox) addCall(current *call) (isAdded bool) {
 	queue := &box.calls
-	if current.GetReadDirectory() != nil || current.GetRevalidate() != nil {
+	if current.GetReadDirectory() != nil {
 		queue = &box.scans
 	}
 	box.update(func() {
@@ -131,6 +131,7 @@ func (replica *Replica) processInbox() {
 	}
 	replica.serveTurn(&box.calls)
 	replica.serveTurn(&box.scans)
+	replica.continueRevalidations()
 }
 
 func (replica *Replica) serveTurn(queue *callQueue) {

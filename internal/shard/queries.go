@@ -31,8 +31,6 @@ func (attempt *readAttempt) execute() syscall.Errno {
 		return attempt.getXattrs(volume.InodeID(kind.GetXattrs.Inode))
 	case *metapb.Request_ReadDirectory:
 		return attempt.readDirectory(kind.ReadDirectory)
-	case *metapb.Request_Revalidate:
-		attempt.revalidate(kind.Revalidate)
 	case *metapb.Request_GetUsage:
 		attempt.response.Usage = namespace.GetUsage(attempt.replica.store)
 	}
@@ -116,39 +114,4 @@ func (attempt *readAttempt) getXattrs(inode volume.InodeID) (errno syscall.Errno
 		attempt.response.Xattrs, errno = namespace.GetXattrs(attempt.replica.store, inode)
 	}
 	return errno
-}
-
-// revalidate leases the facts again that have not changed. It vouches for nothing else, so it needs no recent state.
-func (attempt *readAttempt) revalidate(request *metapb.Revalidate) {
-	store := attempt.replica.store
-	results := make([]bool, len(request.Names)+len(request.Inodes))
-	attempt.response.IsRevalidated = results
-	hasBlockedKeys := namespace.HasBlockedKeys(store)
-	lease := func(key volume.Key, result *bool) bool {
-		if !request.IsEarly {
-			attempt.acquireLease(key)
-		} else if !attempt.read.isOrdered && !attempt.isHeld(key) {
-			attempt.acquireSubtree(key)
-		}
-		if (hasBlockedKeys && namespace.IsBlocked(store, key)) || !attempt.offerLease(key, result) {
-			return false
-		}
-		attempt.addDependencies(key)
-		return true
-	}
-	for position, fact := range request.Names {
-		key := volume.NameKey(volume.InodeID(fact.Directory), string(fact.Entry.GetName()))
-		if entry, errno := namespace.Lookup(store, key.Inode, key.Name); errno == 0 && entry.Inode == fact.Entry.GetInode() {
-			lease(key, &results[position])
-		}
-	}
-	for position, fact := range request.Inodes {
-		inode, result := volume.InodeID(fact.Inode), &results[len(request.Names)+position]
-		attributes, isFound := namespace.GetAttributes(store, inode)
-		if !isFound || attributes.Version != fact.Version || (fact.ContentVersion != 0 && attributes.ContentVersion != fact.ContentVersion) {
-			continue
-		}
-		isInodeLeased := lease(volume.InodeKey(inode), result)
-		*result = (fact.ContentVersion == 0 || lease(volume.ListingKey(inode), result)) && isInodeLeased
-	}
 }

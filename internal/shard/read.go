@@ -51,8 +51,7 @@ func (replica *Replica) attemptRead(current *read, now time.Time) {
 	attempt.response.Errno = uint32(attempt.execute())
 	switch {
 	case attempt.acquire != nil:
-		acquire := attempt.acquire
-		replica.admit(current.call, func(now time.Time) { replica.orderRead(current, acquire, now) }, now)
+		replica.orderRead(current, attempt.acquire, replica.attemptRead, now)
 	case attempt.isParked:
 		if current.freshIndex == 0 && current.awaitedFence.index == 0 {
 			current.freshIndex = replica.appliedIndex
@@ -63,14 +62,17 @@ func (replica *Replica) attemptRead(current *read, now time.Time) {
 	}
 }
 
-func (replica *Replica) orderRead(current *read, acquire *metapb.Acquire, now time.Time) {
-	replica.Metrics.orderedReads.Inc()
-	replica.propose(&metapb.LogEntry{Kind: &metapb.LogEntry_Acquire{Acquire: acquire}}, &proposal{
-		isAbandoned: current.attachment.isAbandoned,
-		onApplied: func(entry *appliedEntry) {
-			current.isOrdered = true
-			replica.attemptRead(current, entry.now)
-		},
+// orderRead sends acquire through the log, and calls restart in the state right after it.
+func (replica *Replica) orderRead(current *read, acquire *metapb.Acquire, restart func(*read, time.Time), now time.Time) {
+	replica.admit(current.call, func(now time.Time) {
+		replica.Metrics.orderedReads.Inc()
+		replica.propose(&metapb.LogEntry{Kind: &metapb.LogEntry_Acquire{Acquire: acquire}}, &proposal{
+			isAbandoned: current.attachment.isAbandoned,
+			onApplied: func(entry *appliedEntry) {
+				current.isOrdered = true
+				restart(current, entry.now)
+			},
+		}, now)
 	}, now)
 }
 

@@ -58,18 +58,19 @@ type Replica struct {
 	role         raftgroup.Role
 	isStopping   bool
 
-	proposals   proposalTable
-	regionLease regionLease
-	admission   admissionState
-	release     releaseState
-	progress    progressState
-	fences      fenceTable
-	parked      parkedRequests
-	subleases   *lease.Subleases
-	advisor     *lease.Advisor
-	attachments map[volume.SessionID][]*Attachment
-	migration   migrationState
-	queues      queueListings
+	proposals     proposalTable
+	regionLease   regionLease
+	admission     admissionState
+	release       releaseState
+	progress      progressState
+	fences        fenceTable
+	parked        parkedRequests
+	subleases     *lease.Subleases
+	advisor       *lease.Advisor
+	attachments   map[volume.SessionID][]*Attachment
+	migration     migrationState
+	revalidations []*revalidation
+	queues        queueListings
 	// lastHandoffIndex is the last applied change of a record.
 	lastHandoffIndex uint64
 	report           reportState
@@ -117,6 +118,7 @@ func (replica *Replica) Restore(stored kv.Reader, appliedIndex uint64) {
 	replica.subleases.RecallAll(lease.Cause{Index: appliedIndex}, now)
 	replica.resendProposals(now)
 	replica.maintainRegionLease(now)
+	replica.inbox.wake()
 }
 
 // Suspend implements raftgroup.StateMachine.
