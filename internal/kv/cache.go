@@ -1,6 +1,8 @@
 package kv
 
 import (
+	"math"
+
 	"github.com/tidwall/btree"
 )
 
@@ -14,8 +16,10 @@ const recordOverhead = 144
 type Cache struct {
 	base    Reader
 	records map[string]*record
-	// pinned holds the records that a scan cannot take from the base.
-	pinned btree.Map[string, *record]
+	// A record is pinned if a scan cannot take it from the base. It enters ordered only when its
+	// table is scanned, which most never are. Until then it is in unordered, under its key's first byte.
+	ordered   btree.Map[string, *record]
+	unordered [math.MaxUint8 + 1][]*record
 	// ranges is sorted, and no prefix starts with another.
 	ranges  []*residentRange
 	cursors []*cursor
@@ -41,6 +45,8 @@ type record struct {
 	// mayBeStored is false if the base lacks the key once the flush in progress has finished.
 	mayBeStored                           bool
 	isDirty, isFlushing, isPinned, isUsed bool
+	// These say whether the record is in Cache.ordered and Cache.unordered. The latter may hold unpinned ones.
+	isOrdered, isUnordered bool
 }
 
 func (current *record) getSize() int { return recordOverhead + len(current.key) + len(current.value) }
@@ -98,12 +104,13 @@ func (cache *Cache) write(key, value []byte) {
 // updateResidence pins current, makes it evictable or drops it, as its state requires.
 func (cache *Cache) updateResidence(current *record) {
 	differsFromBase := current.isFlushing || (current.isDirty && (current.value != nil || current.mayBeStored))
-	if isPinned := differsFromBase || (current.resident != nil && current.value != nil); isPinned != current.isPinned {
-		if current.isPinned = isPinned; isPinned {
-			cache.pinned.Set(current.key, current)
-		} else {
-			cache.pinned.Delete(current.key)
-		}
+	current.isPinned = differsFromBase || (current.resident != nil && current.value != nil)
+	if current.isPinned && !current.isOrdered && !current.isUnordered {
+		table := getTable(current.key)
+		current.isUnordered, cache.unordered[table] = true, append(cache.unordered[table], current)
+	} else if !current.isPinned && current.isOrdered {
+		current.isOrdered = false
+		cache.ordered.Delete(current.key)
 	}
 	switch {
 	case current.isPinned:

@@ -21,6 +21,7 @@ func (cache *Cache) GetDirtySize() int { return cache.dirtySize }
 // The cache stays usable while they are stored.
 func (cache *Cache) StartFlush() Flush {
 	cache.FinishFlush()
+	cache.pruneUnordered()
 	flush := Flush{pairs: make([]pair, 0, len(cache.dirty))}
 	for _, current := range cache.dirty {
 		if current.isDirty && (current.value != nil || current.mayBeStored) {

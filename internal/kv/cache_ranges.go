@@ -108,7 +108,8 @@ func (cache *Cache) loadRange(resident *residentRange) {
 func (cache *Cache) unloadRange(resident *residentRange) {
 	resident.isLoaded = false
 	var released []*record
-	cache.pinned.Ascend(string(resident.prefix), func(_ string, current *record) bool {
+	cache.orderRecords(resident.prefix, resident.end)
+	cache.ordered.Ascend(string(resident.prefix), func(_ string, current *record) bool {
 		if current.resident == resident {
 			released = append(released, current)
 		}

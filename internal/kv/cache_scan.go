@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/tidwall/btree"
 )
@@ -44,9 +45,45 @@ func (cache *Cache) detachCursors() {
 	}
 }
 
+// getTable returns the first byte of key, or 0.
+func getTable[Key string | []byte](key Key) int {
+	if len(key) == 0 {
+		return 0
+	}
+	return int(key[0])
+}
+
+// orderRecords makes Cache.ordered contain every pinned record of [start, end).
+func (cache *Cache) orderRecords(start, end []byte) {
+	lastTable := len(cache.unordered) - 1
+	if end != nil {
+		lastTable = getTable(end)
+	}
+	for table := getTable(start); table <= lastTable; table++ {
+		for _, current := range cache.unordered[table] {
+			if current.isOrdered, current.isUnordered = current.isPinned, false; current.isPinned {
+				cache.detachCursors()
+				cache.ordered.Set(current.key, current)
+			}
+		}
+		cache.unordered[table] = nil
+	}
+}
+
+// pruneUnordered removes the records that are no longer pinned.
+func (cache *Cache) pruneUnordered() {
+	for table, records := range cache.unordered {
+		cache.unordered[table] = slices.DeleteFunc(records, func(current *record) bool {
+			current.isUnordered = current.isPinned
+			return !current.isPinned
+		})
+	}
+}
+
 // Scan implements Reader. visit may call Get, Set and Delete.
 func (cache *Cache) Scan(start, end []byte, visit func(key, value []byte) bool) {
-	scan := &cursor{iterator: cache.pinned.Iter(), end: end}
+	cache.orderRecords(start, end)
+	scan := &cursor{iterator: cache.ordered.Iter(), end: end}
 	scan.load(scan.iterator.Seek(string(start)))
 	cache.cursors = append(cache.cursors, scan)
 	defer func() { cache.cursors = cache.cursors[:len(cache.cursors)-1] }()

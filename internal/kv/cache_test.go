@@ -120,6 +120,7 @@ func TestCacheMemoryIsBounded(t *testing.T) {
 	cache.ReleaseUnusedRanges()
 	cache.Retain([]byte{1})
 	require.LessOrEqual(t, len(cache.records), sizeTarget/recordOverhead)
-	require.Zero(t, cache.pinned.Len())
+	cache.StartFlush()
+	require.Zero(t, cache.ordered.Len()+len(cache.unordered[1]))
 	require.Len(t, collectPairs(cache.Scan, nil, nil, 2*keyCount), keyCount)
 }

@@ -26,12 +26,14 @@ const (
 // and by the time it has joined again it has applied every change that it missed.
 type Table struct {
 	holders map[volume.Key]volume.RegionSet
-	counts  [volume.RegionCount]int
+	// subtrees repeats the few subtree leases, which every request looks up for each ancestor.
+	subtrees map[volume.InodeID]volume.RegionSet
+	counts   [volume.RegionCount]int
 }
 
 // LoadTable reads all leases from store.
 func LoadTable(store kv.Reader) *Table {
-	table := &Table{holders: map[volume.Key]volume.RegionSet{}}
+	table := &Table{holders: map[volume.Key]volume.RegionSet{}, subtrees: map[volume.InodeID]volume.RegionSet{}}
 	store.Scan([]byte{tablePrefix}, []byte{tablePrefix + 1}, func(key, value []byte) bool {
 		table.update(volume.Key{
 			Inode: volume.InodeID(binary.BigEndian.Uint64(key[1:])),
@@ -44,7 +46,12 @@ func LoadTable(store kv.Reader) *Table {
 }
 
 // Get returns the regions that lease exactly key.
-func (table *Table) Get(key volume.Key) volume.RegionSet { return table.holders[key] }
+func (table *Table) Get(key volume.Key) volume.RegionSet {
+	if key.Kind == volume.KindSubtree {
+		return table.subtrees[key.Inode]
+	}
+	return table.holders[key]
+}
 
 // Count returns the number of keys that region leases.
 func (table *Table) Count(region volume.Region) int { return table.counts[region] }
@@ -58,7 +65,7 @@ func (table *Table) Grant(store kv.Writer, key volume.Key, region volume.Region)
 
 // Revoke ends the leases that regions have on key, and returns the regions that had one.
 func (table *Table) Revoke(store kv.Writer, key volume.Key, regions volume.RegionSet) volume.RegionSet {
-	holders := table.holders[key]
+	holders := table.Get(key)
 	if holders&regions != 0 {
 		table.save(store, key, holders&^regions)
 	}
@@ -94,9 +101,16 @@ func (table *Table) update(key volume.Key, holders volume.RegionSet) {
 	for region := range holders.All() {
 		table.counts[region]++
 	}
+	setHolders(table.holders, key, holders)
+	if key.Kind == volume.KindSubtree {
+		setHolders(table.subtrees, key.Inode, holders)
+	}
+}
+
+func setHolders[K comparable](index map[K]volume.RegionSet, key K, holders volume.RegionSet) {
 	if holders == 0 {
-		delete(table.holders, key)
+		delete(index, key)
 	} else {
-		table.holders[key] = holders
+		index[key] = holders
 	}
 }
