@@ -49,7 +49,7 @@ on the names of a queue, the same failure at 16,000/s stalled saves for 3.6 s.
 
 **Client hosts.** A mount daemon cost 2 to 4 ms of CPU per request, mostly wake-ups: the Go runtime's monitor thread alone was 17 to 21%
 of a host. pprof showed about 60% of the daemon's real CPU time, and `perf` the rest. Waiting for FUSE in the runtime's poller, on one
-processor, took daemons from about 2.2 to 0.9 ms per request.
+processor, took daemons from 1.5 ms per request at 40,000/s to 1.0 at 32,000/s; lower rates otherwise cost more per request.
 
 **Serial trips.** With 3 ms per local trip, each lookup or `getattr` before the commit shows. Answering permission checks of directories
 from leases cut the nodes' inode reads at peak from 21,500 to 3,900 per second. Looking up a rename's target beside its source took a claim

@@ -171,8 +171,7 @@ func (a *auditor) checkSpools(volume fileSystem, spoolCount int, deliveries, cla
 		}
 		return err
 	}
-	for index := range spoolCount {
-		current := getSpool(index)
+	for current := range spool(spoolCount) {
 		if err := errors.Join(addJobs(current.getQueueDirectory(), isQueued), addJobs(current.getClaimedDirectory(), isClaimed)); err != nil {
 			return err
 		}

@@ -35,7 +35,7 @@ func newTestConfig(t *testing.T, workload string) *Config {
 	require.NoError(t, err)
 	directory := t.TempDir()
 	config := &Config{
-		Workload: workload, RunID: "run", Host: "host", Rate: 100, ClientCount: 2, ProcessCount: 1, Concurrency: 16, SpoolCount: 2,
+		Workload: workload, RunID: "run", Host: "host", Rate: 100, ClientCount: 2, ProcessCount: 1, Concurrency: 16, SpoolCount: 3, UploadDirectoryCount: 2,
 		Duration: 500 * time.Millisecond, FileSize: 5000, Network: network, Seed: 1,
 	}
 	for _, region := range network.listRegions() {

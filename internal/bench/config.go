@@ -59,8 +59,8 @@ type Config struct {
 	Rotation time.Duration
 	// Lifetime, if not 0, is the mean time after which a client process is replaced.
 	Lifetime time.Duration
-	// SpoolCount spools share the clients. Each client uses one.
-	SpoolCount int
+	// SpoolCount spools share the clients. Each client uses one, and one of the upload directories.
+	SpoolCount, UploadDirectoryCount int
 	// MountDirectory, if set, gives each client process a mount of its own below it, from the ConfigPath of its target.
 	MountDirectory string
 	// MountCommand is "kivo mount", without the flags that differ between mounts.
@@ -100,6 +100,8 @@ func (c *Config) Validate() error {
 	require(c.DeleteShare >= 0 && c.DeleteShare <= 1, "delete share is %v: expected 0 to 1", c.DeleteShare)
 	require(c.CachedFileCount >= 0 && c.CachedFileCount <= MaxCachedFileCount, "%d cached files: expected 0 to %d", c.CachedFileCount, MaxCachedFileCount)
 	require(c.SpoolCount > 0 && c.SpoolCount <= MaxSpoolCount, "%d spools: expected 1 to %d", c.SpoolCount, MaxSpoolCount)
+	require(c.UploadDirectoryCount > 0 && c.UploadDirectoryCount <= c.SpoolCount,
+		"%d upload directories: expected 1 to the spool count, %d", c.UploadDirectoryCount, c.SpoolCount)
 	require(c.HeldLockCount >= 0 && c.HeldLockCount <= MaxHeldLockCount, "%d held locks: expected 0 to %d", c.HeldLockCount, MaxHeldLockCount)
 	for _, name := range []string{c.RunID, c.Host} {
 		require(name != "" && !strings.ContainsAny(name, "/+") && name[0] != '.', "run ID or host is %q: expected a file name without '+' or a leading '.'", name)

@@ -87,7 +87,7 @@ func Run(ctx context.Context, config *Config, command []string) (*Result, error)
 
 func prepareRegion(volume fileSystem, config *Config, region string) error {
 	err := createDirectories(volume, config.getRoot(),
-		append(listSpoolDirectories(config), path.Join(region, "clients"), uploadDirectory, path.Dir(sharedAppendFile)))
+		append(listSpoolDirectories(config), path.Join(region, "clients"), path.Dir(sharedAppendFile)))
 	if prepare := workloads[config.Workload].prepare; err == nil && prepare != nil {
 		err = prepare(volume, config.getRoot(), region)
 	}

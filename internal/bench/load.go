@@ -52,7 +52,7 @@ func newLoadClient(ctx context.Context, config *Config, name string, target Targ
 		config: config, name: name, target: target, volume: volume, reporter: reporter, images: images,
 		ownDirectory: getOwnDirectory(target.Region, name),
 		idleFiles:    make(chan *openFile, config.Concurrency),
-		spool:        getSpool(int(xxh3.HashString(name) % uint64(config.SpoolCount))),
+		spool:        spool(xxh3.HashString(name) % uint64(config.SpoolCount)),
 		slots:        make(chan struct{}, config.Concurrency),
 	}
 	if err = volume.MkdirAll(client.getPath(client.ownDirectory)); err == nil {

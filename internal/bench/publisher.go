@@ -182,7 +182,7 @@ func publishUpload(r *request) {
 func consumeUpload(r *request) {
 	if job, isClaimed := claimJob(r); isClaimed {
 		upload, _, _ := strings.Cut(job, "+")
-		if name := path.Join(uploadDirectory, upload); r.read(readUploadOperation, name) {
+		if name := path.Join(getUploadDirectory(r.config, r.spool), upload); r.read(readUploadOperation, name) {
 			r.images.addImage(name)
 		}
 	}

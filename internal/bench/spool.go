@@ -14,19 +14,18 @@ const (
 	maxClaimAttempts = 3
 )
 
-// spool is a maildir below the run's directory, which all regions write.
-type spool string
+// spool is the index of a maildir below the run's directory, which all regions write.
+type spool int
 
-func getSpool(index int) spool { return spool(fmt.Sprintf("shared/spool%d", index)) }
+func (s spool) getTemporaryDirectory() string { return fmt.Sprintf("shared/spool%d/tmp", s) }
+func (s spool) getQueueDirectory() string     { return fmt.Sprintf("shared/spool%d/new", s) }
+func (s spool) getClaimedDirectory() string   { return fmt.Sprintf("shared/spool%d/cur", s) }
 
-func (s spool) getTemporaryDirectory() string { return string(s) + "/tmp" }
-func (s spool) getQueueDirectory() string     { return string(s) + "/new" }
-func (s spool) getClaimedDirectory() string   { return string(s) + "/cur" }
-
+// listSpoolDirectories includes the upload directories.
 func listSpoolDirectories(config *Config) (directories []string) {
-	for index := range config.SpoolCount {
-		current := getSpool(index)
-		directories = append(directories, current.getTemporaryDirectory(), current.getQueueDirectory(), current.getClaimedDirectory())
+	for current := range spool(config.SpoolCount) {
+		directories = append(directories, current.getTemporaryDirectory(), current.getQueueDirectory(), current.getClaimedDirectory(),
+			getUploadDirectory(config, current))
 	}
 	return directories
 }

@@ -55,11 +55,13 @@ const (
 	deleteDelay     = 10 * time.Second
 )
 
-// Directories and files below the run's directory that all regions write.
-const (
-	uploadDirectory  = "shared/uploads/2027/01"
-	sharedAppendFile = "shared/log/records"
-)
+// sharedAppendFile is below the run's directory. All regions write it.
+const sharedAppendFile = "shared/log/records"
+
+// getUploadDirectory returns the directory, written by all regions, of the uploads that a spool announces.
+func getUploadDirectory(config *Config, announcer spool) string {
+	return fmt.Sprintf("shared/uploads%d/2027/01", int(announcer)%config.UploadDirectoryCount)
+}
 
 type weightedRequest struct {
 	weight float64
@@ -147,7 +149,7 @@ func saveBulkFile(r *request) {
 
 // saveUpload returns the name of the new file, and whether it stays.
 func saveUpload(r *request) (string, bool) {
-	name := path.Join(uploadDirectory, r.generateName(drawFileSize(r.random)))
+	name := path.Join(getUploadDirectory(r.config, r.spool), r.generateName(drawFileSize(r.random)))
 	return name, r.saveAndKeep(saveSharedOperation, name)
 }
 
