@@ -99,6 +99,7 @@ func (replica *replica) describeGroups(request *chunkpb.ChangesRequest, sequence
 		}
 		if !page.IsPlacementDifferent {
 			page.IsNew = group.refilledVersion == 0
+			page.IsPredecessor = group.isPredecessor && group.placement.Nodes[replica.config.Region] == follower
 			group.followerSequences[follower] = sequences[index]
 		}
 		reply.Groups = append(reply.Groups, page)

@@ -28,6 +28,11 @@ type groupState struct {
 	// refilledVersion is the since-version of the assignment for which a refill
 	// last finished, or 0. It is persisted.
 	refilledVersion uint64
+	// importedVersion is the since-version of the assignment for which the store
+	// last got all refusals of its region, or 0. It is persisted.
+	importedVersion uint64
+	// isPredecessor means that this node could acknowledge until the region's current assignment directly followed its own.
+	isPredecessor bool
 	// term increases whenever earlier answers of peers stop counting.
 	term    uint64
 	sources map[volume.NodeID]*sourceProgress
@@ -44,8 +49,8 @@ type sourceProgress struct {
 	cursor chunkstore.Cursor // Persisted.
 	// checkInTime is zero, or when in this term the peer's refusals were
 	// imported and its cursor was checked for a rollback of this store.
-	checkInTime time.Time
-	isNew       bool
+	checkInTime          time.Time
+	isNew, isPredecessor bool // As in chunkpb.GroupChanges.
 	// drainTime is zero, or a time in this term before which all of the peer's changes have been applied.
 	drainTime   time.Time
 	storedBytes int64
@@ -62,10 +67,6 @@ func (group *groupState) getSource(node volume.NodeID) *sourceProgress {
 		group.sources[node] = &sourceProgress{}
 	}
 	return group.sources[node]
-}
-
-func (group *groupState) isRefilled(region volume.Region) bool {
-	return group.refilledVersion == group.placement.SinceVersions[region]
 }
 
 // startTerm withdraws the node's standing. Cursors stay, because they describe this disk whatever its age.
@@ -85,11 +86,16 @@ func (group *groupState) startTerm() {
 // that may have lost either gets them all back from the two other regions
 // together. One region is enough after a restart, provided that it has not seen the disk go back.
 //
+// The node that had the group until this assignment can supply the refusals by
+// itself. So a move does not make uploads depend on both other regions.
+//
 // Only a listing that began after the last check-in counts. Until its check-in,
 // a peer may complete an upload with an acknowledgement from this node's previous disk.
 func (group *groupState) evaluate(region volume.Region, expectedPeers []volume.NodeID) {
 	var lastCheckIn time.Time
+	hasPredecessor := false
 	for _, source := range group.sources {
+		hasPredecessor = hasPredecessor || source.isPredecessor
 		if source.checkInTime.After(lastCheckIn) {
 			lastCheckIn = source.checkInTime
 		}
@@ -115,17 +121,21 @@ func (group *groupState) evaluate(region volume.Region, expectedPeers []volume.N
 			}
 		}
 	}
-	requiredCount := volume.RegionCount - 1
-	if group.isRefilled(region) {
-		requiredCount = 1
+	sinceVersion := group.placement.SinceVersions[region]
+	getRequiredCount := func(isComplete bool) int {
+		if isComplete {
+			return 1
+		}
+		return volume.RegionCount - 1
+	}
+	if checkedInCount >= getRequiredCount(group.importedVersion == sinceVersion || hasPredecessor) {
+		group.canAcknowledge, group.importedVersion = true, sinceVersion
 	}
 	// Two new stores of a group that has never moved are a cluster whose third region
 	// has not started yet. Neither can have refused anything, and they have no predecessors.
-	isFounding := isPartnerNew && group.placement.IsInitial()
-	group.canAcknowledge = group.canAcknowledge || checkedInCount >= requiredCount || isFounding
-	if areAllDrained && drainedCount >= requiredCount {
-		group.canDeny = true
-		group.refilledVersion = group.placement.SinceVersions[region]
+	group.canAcknowledge = group.canAcknowledge || isPartnerNew && group.placement.IsInitial()
+	if areAllDrained && drainedCount >= getRequiredCount(group.refilledVersion == sinceVersion) {
+		group.canDeny, group.refilledVersion = true, sinceVersion
 	}
 }
 
@@ -150,8 +160,12 @@ func (group *groupState) getFollowedSequence(self volume.NodeID) uint64 {
 	return sequence
 }
 
-// A metadata key is a group and a source node. Node 0 holds the group's refilledVersion.
-const scrubPositionKey = math.MaxUint64
+// A metadata key is a group and a source node. Two IDs that no node has hold the group's versions.
+const (
+	refilledVersionSource volume.NodeID = 0
+	importedVersionSource volume.NodeID = math.MaxUint32
+	scrubPositionKey                    = math.MaxUint64
+)
 
 func makeMetadataKey(group chunk.GroupID, source volume.NodeID) uint64 {
 	return uint64(group)<<32 | uint64(source)
@@ -172,8 +186,10 @@ func loadGroups(metadata map[uint64][]byte, groupCount int) []*groupState {
 	for key, value := range metadata {
 		switch index, source := key>>32, volume.NodeID(uint32(key)); {
 		case index >= uint64(groupCount):
-		case source == 0:
+		case source == refilledVersionSource:
 			groups[index].refilledVersion = binary.BigEndian.Uint64(value)
+		case source == importedVersionSource:
+			groups[index].importedVersion = binary.BigEndian.Uint64(value)
 		default:
 			groups[index].getSource(source).cursor = chunkstore.Cursor{
 				Epoch: binary.BigEndian.Uint64(value), Sequence: binary.BigEndian.Uint64(value[8:]),

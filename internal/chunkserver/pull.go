@@ -161,7 +161,7 @@ func (replica *replica) checkIn(peer *peer) error {
 		return err
 	}
 	err := replica.recordExchange(exchange, func(_ *groupState, source *sourceProgress, page *chunkpb.GroupChanges) {
-		source.checkInTime, source.isNew = time.Now(), page.IsNew
+		source.checkInTime, source.isNew, source.isPredecessor = time.Now(), page.IsNew, page.IsPredecessor
 	})
 	replica.state.Lock()
 	defer replica.state.Unlock()

@@ -99,11 +99,11 @@ func (replica *replica) adoptTopology() {
 	replica.state.Lock()
 	defer replica.state.Unlock()
 	clusterMap := replica.config.ClusterMap.Get()
-	replica.state.mapVersion = clusterMap.Version
 	replica.adoptPeersLocked(clusterMap)
 	for index, group := range replica.state.groups {
 		replica.adoptPlacementLocked(group, chunk.ParsePlacement(clusterMap.PlacementGroups[index]))
 	}
+	replica.state.mapVersion = clusterMap.Version
 }
 
 // getGroupLocked returns ErrInvalid if there is no such group.

@@ -242,3 +242,50 @@ func TestDenialsUnderDifferentPlacementsDoNotProveAbsence(t *testing.T) {
 		require.ErrorIs(t, read(cluster.clusterMap.Get().Version), chunk.ErrNotFound)
 	})
 }
+
+// East and west refuse. The group then moves within east while west is down, and both east nodes restart.
+func TestSuccessorAcknowledgesWithoutTheLostRegionAndKeepsTheRefusals(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 4, func(t *testing.T, cluster *testCluster) {
+		client, successor := cluster.newClient(east), cluster.nodes[3]
+		refused := client.makeReference(100)
+		cluster.partition("europe")
+		time.Sleep(linkDetectionTime)
+		cluster.nodes[west].requireDecision(refused, false)
+		cluster.nodes[west].kill()
+		cluster.heal()
+		time.Sleep(linkDetectionTime)
+
+		cluster.moveGroups(east, successor)
+		for counter := range uint64(2) {
+			time.Sleep(linkDetectionTime)
+			require.NoError(t, client.sendOnce(successor, client.makeReference(counter)))
+			require.ErrorIs(t, client.sendOnce(successor, refused), chunk.ErrRefused)
+			cluster.nodes[east].kill()
+			successor.kill()
+			successor.start()
+		}
+	})
+}
+
+// The first east node misses the assignment in which the second refuses, and so cannot vouch for its region.
+func TestNodeThatSkippedAnAssignmentIsNoPredecessor(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 7, func(t *testing.T, cluster *testCluster) {
+		client, first, second, third := cluster.newClient(east), cluster.nodes[east], cluster.nodes[3], cluster.nodes[6]
+		reference := client.makeReference(100)
+		cluster.partition(first.member.Name)
+		cluster.moveGroups(east, second, first)
+		time.Sleep(2 * linkDetectionTime)
+		cluster.partition("europe")
+		time.Sleep(linkDetectionTime)
+		cluster.nodes[west].requireDecision(reference, false)
+
+		cluster.nodes[west].kill()
+		second.kill()
+		cluster.heal()
+		cluster.moveGroups(east, third)
+		time.Sleep(2 * linkDetectionTime)
+		require.ErrorIs(t, client.sendOnce(third, reference), chunk.ErrUnavailable)
+	})
+}

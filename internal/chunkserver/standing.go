@@ -19,6 +19,8 @@ func (replica *replica) adoptPlacementLocked(group *groupState, placement chunk.
 	group.placement = placement
 	group.followerSequences = map[volume.NodeID]uint64{}
 	if placement.SinceVersions[region] != previous.SinceVersions[region] {
+		// If this node skipped a version of the map, another may have had the group in between.
+		group.isPredecessor = group.canAcknowledge && placement.SinceVersions[region] == replica.state.mapVersion+1
 		group.startTerm()
 	}
 	if !placement.IsAssigned(self) {
@@ -54,10 +56,13 @@ func (replica *replica) evaluateGroupsLocked() {
 		if group.canDeny || !group.placement.IsAssigned(replica.config.Node) {
 			continue
 		}
-		previousVersion := group.refilledVersion
+		refilledVersion, importedVersion := group.refilledVersion, group.importedVersion
 		group.evaluate(replica.config.Region, expectedPeers)
-		if group.refilledVersion != previousVersion {
-			replica.saveMetadata(makeMetadataKey(group.id, 0), encodeIntegers(group.refilledVersion))
+		if group.importedVersion != importedVersion {
+			replica.saveMetadata(makeMetadataKey(group.id, importedVersionSource), encodeIntegers(group.importedVersion))
+		}
+		if group.refilledVersion != refilledVersion {
+			replica.saveMetadata(makeMetadataKey(group.id, refilledVersionSource), encodeIntegers(group.refilledVersion))
 		}
 	}
 }
@@ -70,8 +75,9 @@ func (replica *replica) recordLostState(witness volume.NodeID) {
 		replica.state.Lock()
 		for _, group := range replica.state.groups {
 			group.startTerm()
-			group.refilledVersion = 0
-			replica.saveMetadata(makeMetadataKey(group.id, 0), nil)
+			group.refilledVersion, group.importedVersion, group.isPredecessor = 0, 0, false
+			replica.saveMetadata(makeMetadataKey(group.id, importedVersionSource), nil)
+			replica.saveMetadata(makeMetadataKey(group.id, refilledVersionSource), nil)
 		}
 		for _, peer := range replica.state.peers {
 			peer.wake()

@@ -327,6 +327,8 @@ func TestWritersAvoidGroupsThatCannotAcknowledge(t *testing.T) {
 				cluster.nodes[3].restartOn(vfs.NewCrashableMem())
 				time.Sleep(15 * time.Second)
 			} else {
+				// A move that skips a map version has no predecessor.
+				cluster.moveFirstGroups(0, east, cluster.nodes[3], cluster.nodes[east])
 				cluster.moveFirstGroups(2, east, cluster.nodes[3])
 			}
 			for _, client := range clients {

@@ -1238,7 +1238,9 @@ type GroupChanges struct {
 	NextCursor *Cursor `protobuf:"bytes,5,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
 	HasMore    bool    `protobuf:"varint,6,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	// Bytes of chunk data that the node holds in the group.
-	StoredBytes   uint64 `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	StoredBytes uint64 `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	// The requester succeeded the node directly in the group, and the node has every refusal of their region.
+	IsPredecessor bool `protobuf:"varint,8,opt,name=is_predecessor,json=isPredecessor,proto3" json:"is_predecessor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1320,6 +1322,13 @@ func (x *GroupChanges) GetStoredBytes() uint64 {
 		return x.StoredBytes
 	}
 	return 0
+}
+
+func (x *GroupChanges) GetIsPredecessor() bool {
+	if x != nil {
+		return x.IsPredecessor
+	}
+	return false
 }
 
 type Change struct {
@@ -1460,7 +1469,7 @@ const file_internal_pb_chunkpb_chunk_proto_rawDesc = "" +
 	"\aRefusal\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x18\n" +
-	"\acounter\x18\x03 \x01(\x04R\acounter\"\xbb\x02\n" +
+	"\acounter\x18\x03 \x01(\x04R\acounter\"\xe2\x02\n" +
 	"\fGroupChanges\x124\n" +
 	"\x16is_placement_different\x18\x01 \x01(\bR\x14isPlacementDifferent\x12\x15\n" +
 	"\x06is_new\x18\x02 \x01(\bR\x05isNew\x12=\n" +
@@ -1469,7 +1478,8 @@ const file_internal_pb_chunkpb_chunk_proto_rawDesc = "" +
 	"\vnext_cursor\x18\x05 \x01(\v2\x12.kivo.chunk.CursorR\n" +
 	"nextCursor\x12\x19\n" +
 	"\bhas_more\x18\x06 \x01(\bR\ahasMore\x12!\n" +
-	"\fstored_bytes\x18\a \x01(\x04R\vstoredBytes\"b\n" +
+	"\fstored_bytes\x18\a \x01(\x04R\vstoredBytes\x12%\n" +
+	"\x0eis_predecessor\x18\b \x01(\bR\risPredecessor\"b\n" +
 	"\x06Change\x127\n" +
 	"\treference\x18\x01 \x01(\v2\x19.kivo.meta.ChunkReferenceR\treference\x12\x1f\n" +
 	"\vis_deletion\x18\x02 \x01(\bR\n" +

@@ -498,6 +498,7 @@ func (m *GroupChanges) CloneVT() *GroupChanges {
 	r.NextCursor = m.NextCursor.CloneVT()
 	r.HasMore = m.HasMore
 	r.StoredBytes = m.StoredBytes
+	r.IsPredecessor = m.IsPredecessor
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*Change, len(rhs))
 		for k, v := range rhs {
@@ -1717,6 +1718,16 @@ func (m *GroupChanges) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsPredecessor {
+		i--
+		if m.IsPredecessor {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.StoredBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoredBytes))
 		i--
@@ -2312,6 +2323,9 @@ func (m *GroupChanges) SizeVT() (n int) {
 	}
 	if m.StoredBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoredBytes))
+	}
+	if m.IsPredecessor {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5133,6 +5147,26 @@ func (m *GroupChanges) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPredecessor", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPredecessor = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
