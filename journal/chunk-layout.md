@@ -58,7 +58,8 @@ Writing a whole chunk at once delayed the small syncs beside it. In the mixed be
 
 The price is that the first read of a large chunk comes from the disk.
 
-## Not adopted
+## Not adopted at first
 
 Overwriting a zeroed segment spares the sync a size change: p50 0.39–0.45 ms against 0.73–0.93 ms for an append, in a
 throwaway program. That is about 1% of the shortest floor, and it would write every small chunk twice.
+[Later measurements](chunk-bandwidth.md#small-writes) reversed this, and moved small chunks to direct I/O too.

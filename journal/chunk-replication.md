@@ -38,6 +38,11 @@ took longer than recovery waits. It is simpler, but it moves the rule into every
 A test found that the end of a refill was not synced. After a power loss the store needed both other regions again, so it
 could not restart while one was down.
 
+A fault run found that a save waited 35 s for a lost region. Its group had just moved, and the new node needed both other regions, even
+after a restart, until its refill had finished. Choosing another group cannot help an upload whose reference may be logged. But the rule
+needs only the refusals of the node's own region, and the previous node has them all. It now hands them over, provided that it saw no
+gap in the map's versions, and the successor records that apart from the refill. Denials still need both regions. This is tested, and not in the model.
+
 ## Size classes
 
 **Wrong guess:** two classes, split at 256 KiB, would do. By the size distribution about 6% of saves are larger, so they set the p99, and
@@ -52,6 +57,7 @@ limited to 400 Mbit/s with a 10 ms FIFO, and a 64 MiB file every 4.5 s; three al
 
 What remains is the link's own queue, and TCP's equal share per connection while a bulk file saturates the link. Small
 saves therefore do not keep their idle latency beside bursts of bulk data; that needs pacing of bulk connections, or priority in the network.
+[Streams with windows](chunk-bandwidth.md#small-saves-beside-bulk-data) later removed most of the delay.
 
 ## Full disks
 
