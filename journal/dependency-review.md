@@ -11,6 +11,8 @@ Each part was read by a model that had not written the code, beside the source o
 | Before a campaign, Raft scans the log from the applied index that it was told. That index moves once per apply message, but the log was truncated to the flushed state, which can be further. | A replica that applies a backlog **panics** when its leader dies, which is when it is needed. | Truncation stops at Raft's applied index. | `TestReplicaCampaignsWhileItAppliesABacklog` |
 | `ReportSnapshot` names a follower, not a transfer. A cancelled transfer reported its failure after its successor had begun. | Each transfer would cancel the one before, and none would finish. | Only the latest transfer reports. | `TestSupersededSnapshotTransferIsNotReportedAsFailed` |
 | A leader that had stepped down, with its `Ready` still pending, passed a proposal to Raft, which forwards it under the original sender. | The receiver dropped the whole envelope, with the messages of other groups. | The check reads Raft's state. | `TestFormerLeaderDoesNotForwardProposals` |
+| An acknowledgement moves a probed follower's next index to just after it. The leader made one up from a restarted follower's applied index, which is far behind its log. Raft also answers a message of an earlier term with an acknowledgement of index 0. | After a restart, whole snapshots went to followers that had every entry. This review missed it; a restart with 150 million files showed it. | The applied index counts only for a follower that would get a snapshot, and index 0 is dropped. | `TestFollowerThatReplaysItsLogGetsNoSnapshot`, `TestAcknowledgementOfIndexZeroStartsNoSnapshot` |
+| A leader counts entries against its uncommitted limit until it has applied them. | A leader with a hung disk would commit through its followers, and then drop every proposal after 64 MiB (reasoned). | It transfers the leadership after 2 s of lag. | Written with the fix: `TestLeaderWithAHungDiskTransfersItsLeadership` |
 
 What held:
 
@@ -81,3 +83,29 @@ What held:
   only garbage, which gets a new sequence and is swept again. A leftover group goes only after three assigned nodes have applied all of it.
 
 Left as it is: an upload that chose its group just before that group lost its quorum waits for a region to return, because its reference may be logged.
+
+## The changes for peak load (`kv.Cache`, `shard`, `chunkstore`, `chunklink`)
+
+A second reading covered the code that was written for speed, against the contracts above and the release rule.
+
+| Fault | Consequence | Fix |
+|---|---|---|
+| With deferred writes, the stored state lags the applied index. Raft was told the applied index for a snapshot, and the log is kept only from there. | A large snapshot could be too old for the log when it arrived, again and again (reasoned). | Raft is told the stored index. |
+
+No loss or wrong answer was found. What held:
+
+- **Record cache.** A key stays pinned until its flush is in the store, so a scan that overlaps a flush sees one value of it. A write
+  during a scan detaches the scan first. A flush is one batch with its applied index, and a partly applied batch is never flushed.
+  Checksums, configuration changes, snapshots and `Close` flush first.
+- **Derived caches.** Every write of a name, of a parent and of a new inode or chunk key passes the hook that updates the queue
+  listings, the parent cache and the presence filter. Resolving an intent does too. A restored state starts with new ones.
+- **Queued calls.** A read takes its fence when it starts, which is no earlier than its arrival. A queued acknowledgement can only
+  shorten a lease. A remembered released value dies with the key's last sublease, and each change, fence or loss recalls all of them.
+- **Direct I/O.** Addresses, offsets and sizes are aligned, and every batch ends in `fdatasync`. Filling with zeros starts after the
+  appended bytes. A segment takes no write after an error. Recovery replays only verified records, whose checksums include their location.
+- **Chunk streams.** Requests are numbered under the lock that orders their sending, each is completed once, and an acknowledgement
+  follows the sync. The two acknowledgements of an upload come from different regions.
+
+Two assumptions remain. The last partial block of a segment is written again with the next batch, so a power cut must not damage a
+sector that is being rewritten with the same bytes. And Linux must drop cached pages after a direct write (known behaviour; its source
+was not read). If either fails, a checksum catches it and the copy is repaired.
