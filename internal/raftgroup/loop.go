@@ -64,7 +64,6 @@ func (host *Host) runLoop(ctx context.Context) {
 	mapChanged := host.loadClusterMap()
 	host.runMaintenance()
 	var events []func()
-	limiter := rate.NewLimiter(rate.Every(time.Millisecond), 4)
 	for {
 		for _, slot := range host.slots {
 			if slot.replica != nil {
@@ -82,9 +81,6 @@ func (host *Host) runLoop(ctx context.Context) {
 		case <-ticker.C:
 			host.tick()
 		case <-host.events.ready:
-		}
-		if limiter.Wait(ctx) != nil {
-			return
 		}
 		events = host.events.takeAll(events)
 		for _, event := range events {
