@@ -91,3 +91,20 @@ func TestRequestsDoNotWaitForABusyReplica(t *testing.T) {
 		require.True(t, slices.IsSorted(sim.awaitIndexes(calls)))
 	})
 }
+
+func TestAcknowledgementReachesABusyReplica(t *testing.T) {
+	runSimulation(t, func(t *testing.T, sim *simulation) {
+		reader, writer := sim.connectSlowClient(east), sim.connectClient(west)
+		file := writer.createFile(root, "a")
+		reader.cacheInode(file)
+		write := writer.startRequest(newAppend(file))
+		sim.advanceTime(slowAcknowledgement / 4)
+		require.Nil(t, write.response)
+
+		// The invalidation has the last ID of the reader's stream.
+		sim.update(func() { reader.retained = nil })
+		require.NoError(t, sim.nodes[east].replica.View(func(kv.Reader) { reader.attachment.Acknowledge([]uint64{reader.lastID}) }))
+		sim.awaitResponse(write)
+		require.Less(t, write.duration, maxUndelayedDuration)
+	})
+}
