@@ -19,7 +19,7 @@ The hub's node on VMs, per second, before the changes below and before the shard
 | 5,100 | 10,290 | 260 | 2,410 | 8,200 | 18,250 | 21,000 | 5.4; 6.9 |
 
 Of the 890 entries, 192 are lease renewals, which are the idle load. Seventeen times the saves made no more envelopes and fewer
-syncs. In a profile at the higher rate, the event loop, the log store and the mesh together took 7.7% of the process, and Pebble's
+syncs. In a profile at the higher rate, taken with the dedicated connections below, the event loop, the log store and the mesh together took 7.7% of the process, and Pebble's
 memtable for the log 0.6%. Applying took 24% and chunk writes 12%. **The log was not the bottleneck**, so a purpose-made log was not built.
 It would also have to rewrite old segments, because one group's lagging follower would pin the entries of all.
 
@@ -29,7 +29,7 @@ The loop took 5.8% of its CPU time, the WAL's writes and syncs 2.5%, and the mes
 **Where the time goes.** A trace at 3,000 saves/s, with six of eight cores busy, showed each wake-up waiting for a processor: 10 to 390 µs
 at p50 and 1 to 4 ms at p99. Later, at 3,600 saves/s, a sync took under 0.8 ms at p50 and under 3.2 to 6.4 ms at p99, and an apply batch under 0.2 and 1.6 ms.
 The rest of the VMs' p99 of about 75 ms was not separated. Bare TCP there takes 3 and 9 ms within a site, a save makes two such trips,
-and whenever west stalls, east commits through europe. On the host, 4,500 saves/s of 1 KiB took 33.4 to 33.7 ms at p50 and 37.5 to 42.6 at p99 in
+and whenever west stalls, east commits through europe. On the host, 4,500 saves/s of 1 KiB took 33.4 to 34.1 ms at p50 and 37.5 to 42.6 at p99 in
 east and west, in the three runs with little steal.
 
 ## What each change gained
