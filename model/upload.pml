@@ -7,8 +7,13 @@
  *
  * One store may lose its disk. It then imports the refusals of both others
  * before it acknowledges, and their chunks before it refuses. First it checks in
- * with the node that forwards the upload, which voids its earlier acknowledgement. Messages may be
- * delayed and repeated without bound. Sets of stores are bit masks.
+ * with the node that forwards the upload, which voids its earlier acknowledgement.
+ *
+ * Instead, the group may move to another node of that region. The new node may
+ * take the refusals from its predecessor alone, once that one has learned of
+ * the move and so has stopped refusing.
+ *
+ * Messages may be delayed and repeated without bound. Sets of stores are bit masks.
  */
 #define STORE_COUNT 3
 #define HAS_TWO(set) ((set) == 3 || (set) >= 5)
@@ -19,6 +24,10 @@ mtype entry = ABSENT;
 
 /* The stores. */
 byte copies, refusals, wiped, lacks_refusals, lacks_chunks;
+
+/* The predecessor of a moved store. It refuses as long as it has the old map. */
+byte moved, predecessor_refusals, predecessor_first_refusals;
+bool has_predecessor_old_map, has_predecessor_copy;
 
 /* The forwarding node counts the acknowledgements of one attempt. */
 byte acknowledgements;
@@ -77,7 +86,26 @@ end:
   :: d_step { wiped == 0 ->
        wiped = SELF; lacks_refusals = SELF; lacks_chunks = SELF;
        copies = copies & ~SELF; refusals = refusals & ~SELF; first_refusals = first_refusals & ~SELF }
-  :: d_step { lacks_refusals & SELF -> lacks_refusals = 0; if :: refusals != 0 -> refusals = refusals | SELF :: else fi }
+  :: d_step { wiped == 0 ->
+       wiped = SELF; moved = SELF; lacks_refusals = SELF; lacks_chunks = SELF; has_predecessor_old_map = true;
+       has_predecessor_copy = (copies & SELF) != 0; predecessor_refusals = refusals & SELF; predecessor_first_refusals = first_refusals & SELF;
+       copies = copies & ~SELF; refusals = refusals & ~SELF; first_refusals = first_refusals & ~SELF }
+  :: d_step { (moved & SELF) && has_predecessor_old_map && !has_predecessor_copy && entry != ABSENT ->
+       predecessor_refusals = SELF;
+       if
+       :: is_second_round -> second_refusals = second_refusals | predecessor_first_refusals
+       :: else -> predecessor_first_refusals = SELF
+       fi }
+  :: d_step { (moved & SELF) -> has_predecessor_old_map = false }
+#ifdef BREAK_PREDECESSOR_LEARNS_OF_THE_MOVE_FIRST
+  :: d_step { (moved & lacks_refusals & SELF) ->
+#else
+  :: d_step { (moved & lacks_refusals & SELF) && !has_predecessor_old_map ->
+#endif
+       lacks_refusals = 0; refusals = refusals | predecessor_refusals }
+  /* Importing from both other regions gives them the new map, so refusals under the old one no longer add up. */
+  :: d_step { lacks_refusals & SELF ->
+       lacks_refusals = 0; has_predecessor_old_map = false; if :: refusals != 0 -> refusals = refusals | SELF :: else fi }
   :: d_step { (wiped & SELF) && !has_checked_in ->
        has_checked_in = true;
 #ifndef BREAK_CHECK_IN_VOIDS_ACKNOWLEDGEMENTS
