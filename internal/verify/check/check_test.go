@@ -37,6 +37,10 @@ func withPrevious(v history.Value) option  { return func(o *operation) { o.Previ
 func withType(t history.FileType) option   { return func(o *operation) { o.Type = t } }
 func withResult(v ...history.Value) option { return func(o *operation) { o.Result.Values = v } }
 
+func withStepEnd(seconds float64) option {
+	return func(o *operation) { o.Result.StepEnds = []history.Time{getTime(seconds)} }
+}
+
 // withLock runs the operation under the lock that was requested at start.
 func withLock(start float64) option {
 	return func(o *operation) { o.LockID = history.Value(getTime(start)) }
@@ -243,6 +247,9 @@ func listPromiseCases() []promiseCase {
 		{"availability", "slow takeover", eastCut,
 			operations{newWrite(12, 45, 7, markWest)},
 			operations{newWrite(12, 40, 7, markWest), newWrite(12, 65, 8)}},
+		{"availability", "one slow step", nil,
+			operations{newWrite(1, 41, 7, withStepEnd(5))},
+			operations{newWrite(1, 41, 7, withStepEnd(20))}},
 		{"availability", "call hangs", eastCut,
 			operations{newWrite(12, 0, 7, markPending)},
 			operations{newWrite(12, 13, 7, markFailed)}},

@@ -115,17 +115,21 @@ func checkAvailability(finding *Finding, run *history.History) {
 	}
 }
 
-// measureStall returns the longest time for which o waited while no fault began and none impaired its mount.
+// measureStall returns the longest time for which one step of o waited while no fault began and none impaired its mount.
 func measureStall(faults []*history.Fault, o *operation) (longest time.Duration) {
-	since := o.Start
-	for _, fault := range faults {
-		if fault.Start > o.End {
-			break
+	start := o.Start
+	for _, end := range append(slices.Clone(o.Result.StepEnds), o.End) {
+		since := start
+		for _, fault := range faults {
+			if fault.Start > end {
+				break
+			}
+			longest, since = max(longest, fault.Start.Sub(since)), max(since, fault.Start)
+			if fault.Impairs(o) {
+				since = max(since, fault.End)
+			}
 		}
-		longest, since = max(longest, fault.Start.Sub(since)), max(since, fault.Start)
-		if fault.Impairs(o) {
-			since = max(since, fault.End)
-		}
+		longest, start = max(longest, end.Sub(since)), end
 	}
-	return max(longest, o.End.Sub(since))
+	return longest
 }

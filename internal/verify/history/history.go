@@ -119,6 +119,8 @@ type Result struct {
 	Type   FileType `json:"type,omitempty"`
 	// Damage describes data that is not the whole content of one write.
 	Damage string `json:"damage,omitempty"`
+	// StepEnds split a long sequence of system calls, so that each is timed by itself. They are kept if it fails.
+	StepEnds []Time `json:"step_ends,omitempty"`
 	// IsUnlinked reports that the file of a Hold had no name left.
 	IsUnlinked bool `json:"unlinked,omitempty"`
 }

@@ -75,6 +75,7 @@ func (c *client) callOnce(operation history.Operation, run func(*history.Result)
 		operation.Outcome, operation.Result = history.Completed, result
 	} else {
 		operation.Outcome, operation.Error = history.Failed, err.Error()
+		operation.Result.StepEnds = result.StepEnds
 	}
 	c.record(&operation)
 	if err != nil {

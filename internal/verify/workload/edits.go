@@ -110,8 +110,10 @@ func writeEditedFile(c *client, key string) {
 	edits, final := drawEdits(c.getEditSeed(key))
 	c.call(history.Operation{Kind: history.Write, Key: key, Method: fmt.Sprint(edits), Size: int64(len(final))}, func(result *history.Result) error {
 		return useFile(c.getPath(key), os.O_RDWR|os.O_CREATE, func(file *os.File) error {
+			defer func() { result.StepEnds = append(result.StepEnds, c.Clock.Now()) }()
 			var content []byte
 			for index, next := range edits {
+				result.StepEnds = append(result.StepEnds, c.Clock.Now())
 				content = next.applyToContent(content)
 				if err := c.applyToFile(next, file); err != nil {
 					return fmt.Errorf("edit %d: %w", index, err)
