@@ -109,3 +109,41 @@ No loss or wrong answer was found. What held:
 Two assumptions remain. The last partial block of a segment is written again with the next batch, so a power cut must not damage a
 sector that is being rewritten with the same bytes. And Linux must drop cached pages after a direct write (known behaviour; its source
 was not read). If either fails, a checksum catches it and the copy is repaired.
+
+## Linux FUSE and go-fuse 2.12.1 (`mount`, `supervisor`)
+
+Read against `fs/fuse`, `fs/aio.c` and `mm/truncate.c` of Linux 6.12, and `notify.c` and `fuse_dev_do_write` of a later mainline tree. The
+source of the tested kernel, 7.3, was not available; it differs from 6.12 at least in `sendfile` on direct descriptors and in `stat` during a truncation.
+The tests were written with their fixes, and not all were run without them. [Discarded replies](discarded-replies.md) has the faults that this reading missed.
+
+| Fault | Consequence | Fix | Test |
+|---|---|---|---|
+| A store notification overwrites a dirty page. | **A write through a mapping lost its last byte.** | The store carries no data. | `raised_size_keeps_mapped_writes` |
+| A late `READ` reply fills pages that later readers use. | Stale data after a pause. | [Late replies](late-replies.md) | `TestLateReplyFillsNoPage` |
+| `fcntl` can set `O_APPEND` on a cached descriptor, whose writes the kernel splits at pages. | Torn appends. | `O_RDWR` descriptors use direct I/O, so their reads cost a request. | `append_flag_set_by_fcntl` |
+| With `HANDLE_KILLPRIV_V2`, a direct write leaves `security.capability` to the daemon. | A changed program kept its capabilities. | The first write removes them. | `write_removes_capabilities` |
+| A drop waits at a locked page, and nothing drops pages at an abort. | Pages outlived their lease in five ways. | [The supervisor](mount-supervisor.md) | `TestMountWithoutSupervisorServesNoStalePages`, `TestWatchdog*` |
+| go-fuse answers one name in the root itself. | That file could not exist. | Requests reach go-fuse with another ID for the root. | `TestKernelAssumptions` |
+| Closing any descriptor releases the process's POSIX locks. | One from before a daemon restart did not. | It releases them through the others. | `TestKilledDaemonIsRestarted` |
+
+What held:
+
+- Buffers exceed the kernel's minimum for a read and the largest reply. Error replies have no body. No handler returns `ENOSYS` for `FSYNC` or `FLUSH`.
+- Closing a cloned descriptor fails only the requests that it has read. `EAGAIN` to an interrupt requeues it, and is ignored once the request is answered.
+- A notification that overtakes a `GETATTR`, `SETATTR` or `LOOKUP` of a known inode cancels its timeout. A zero timeout is always expired.
+- Only direct reads and writes name a lock owner. A lock wait that returns `EINTR` is restarted by the kernel.
+- Each worker has its own `ProtocolServer`, and none but the first sees `INIT`. On Linux no request size depends on the flags that are negotiated. ID-mapped mounts stay off.
+
+## CSI 1.14 (`csi`)
+
+| Fault | Fix |
+|---|---|
+| Publishing an absent volume gave `INTERNAL`. | `NOT_FOUND` |
+| `CreateVolume` with another mode or owner succeeded. | They are recorded: `ALREADY_EXISTS`. |
+| A missing access mode, unsupported mount options and `mutable_parameters` were accepted until the mount. | `INVALID_ARGUMENT` |
+| An error repeated the value of a mount option, which may be secret. | It names the key. |
+| `ENOENT` in the middle of a deletion counted as success (no test). | It fails, and the retry continues. |
+| `CSI_ENDPOINT` was ignored (no test). | It is the default of `--endpoint`. |
+
+`checkRefusals` tests the first four. Two departures remain. A single-node volume can be published twice, which pods that share a claim on
+one node need. And one name under two `parent` parameters gives two volumes, because nothing indexes names.

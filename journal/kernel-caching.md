@@ -45,11 +45,23 @@ The fix for the double rename first relied on `/proc/PID/syscall` to tell a rena
 and assumed "no rename" if that was unreadable. Now an unreadable caller counts as renaming. For hard links that alone would split
 one file into two page caches, so they get another node ID only if their earlier name no longer resolves to the file.
 
+[Late replies](late-replies.md) and [discarded replies](discarded-replies.md) continue this list.
+
+## Blocked notifications
+
+An entry notification waits for the directory's lock, whose holder may wait for the recall. With 924 mounts a hub failure caused
+28,270 such waits of 1 s, and the cluster did not recover. Besides the client's changes, files now get no entry timeout for 2 s after a
+local mutation in their directory, and for a minute after such a wait. A blocked directory also takes one notification at a time:
+before, each name took 5 ms and one of the supervisor's 256 threads. The gain of each change by itself was not measured.
+
+At first every timeout that lapsed during its notification counted as such a wait, even with 1 ms left. That switched entry timeouts
+off in the middle of `ls -l` of 200,000 files: 26.6 s with 171,000 lookups, against 8.5 s with 4,700 (measured once each).
+
+Not built: acknowledging at once, and holding the directory's `GETATTR` until the notification is through. The lock's next holder sends
+that `GETATTR` too, so the stall would only move to this mount.
+
 ## Not done (reasoned)
 
-- **A late reply.** A pause between the last check of the lease and `write` lets the kernel start an outdated timeout. Another
-  check only moves the window, and the protocol has no absolute expiry. Replies in shared memory, which the supervisor would
-  rewrite, would not cover a frozen cgroup or machine. Only zero timeouts close it, at tens of microseconds per path component.
 - **`FOPEN_NOFLUSH`** on read-only descriptors would save one of the two waits in open, read, close. But `FLUSH` is the only notice
   that a process has closed a descriptor and must lose its POSIX locks.
 - **Listings in the kernel** (`FOPEN_CACHE_DIR`). A warm listing of 100 names takes five requests and, measured at a load of 230,

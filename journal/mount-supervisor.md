@@ -33,7 +33,16 @@ The table holds a deadline per open file, which the daemon keeps extending. The 
 that a `READ` has locked, so the supervisor splits a blocked range 16 ways until only locked pages remain.
 
 The first version killed the daemon when 4,096 drops were blocked. Review showed that eight streaming readers reach that in an
-ordinary failover, so it now kills only a daemon whose heartbeat has stopped.
+ordinary failover, so the second killed only a daemon whose heartbeat had stopped, and let a running one's pages outlive their lease.
+Now the shared table holds the range of each `READ` in progress, and the supervisor drops only the gaps between them, with one
+blocked thread per file. Only requests that the daemon does not read can still exhaust the threads, so it is killed then, and the heartbeat is gone.
+
+Three more ways for pages to outlive their lease were found by reading. A renewal extended the deadline while the drop of the
+older pages was blocked. A blocked drop suppressed all later ones of its file. And a deadline that fell before the next scan was
+missed by up to 200 ms; the daemon now reports it, which also let the scan slow down to once a second.
+
+A daemon whose supervisor has died drops the pages itself before it exits. After `umount -f` nothing can: the kernel refuses
+notifications on an aborted connection, `POSIX_FADV_DONTNEED` skips mapped pages, and no descriptor can be opened for it.
 
 ## Signals
 

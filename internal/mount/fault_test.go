@@ -72,6 +72,7 @@ func (file cachedFile) countResidentPages(t *testing.T) int {
 func TestKilledDaemonIsRestarted(t *testing.T) {
 	runOnCluster(t, func(cluster *testCluster) {
 		clean := newCachedFile(t, cluster, "clean")
+		unused := openFile(t, cluster.west+"/clean", os.O_RDONLY)
 		writeFile(t, cluster.west+"/dirty", []byte("saved"))
 		dirty := openFile(t, cluster.west+"/dirty", os.O_RDWR)
 
@@ -107,6 +108,13 @@ func TestKilledDaemonIsRestarted(t *testing.T) {
 		actual, err := readFromStart(clean.File)
 		require.NoError(t, err)
 		requireEqualData(t, expected, actual, "old descriptor")
+
+		// Closing a descriptor of the previous daemon releases the POSIX locks of the process.
+		holder, remoteHolder := openFile(t, cluster.west+"/clean", os.O_RDWR), openFile(t, cluster.east+"/clean", os.O_RDWR)
+		require.NoError(t, unix.FcntlFlock(holder.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}))
+		require.NoError(t, unused.Close())
+		require.NoError(t, unix.FcntlFlock(remoteHolder.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}))
+		require.NoError(t, holder.Close())
 
 		// A directory that another mount moves while it is open gets an alias, which outlives the daemon.
 		require.NoError(t, os.MkdirAll(cluster.east+"/parent/moved", 0o755))

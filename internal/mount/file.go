@@ -134,6 +134,9 @@ func (handler *handler) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Statu
 	} else if handle != nil {
 		err = cmp.Or(handler.saveFile(file, handle.Flush), handler.releaseOwnerLocks(file, handle, input.LockOwner))
 	}
+	if handle == nil {
+		err = cmp.Or(err, handler.releaseSiblingLocks(file, input.LockOwner))
+	}
 	if err != nil {
 		// Shells and many programs ignore the result of close.
 		handler.metrics.failedCloses.Inc()

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"math"
+	"slices"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -90,6 +91,19 @@ func (handler *handler) setLock(number uint64, lock client.Lock, isBlocking bool
 func (handler *handler) releaseOwnerLocks(file *openFile, handle *client.Handle, owner uint64) error {
 	defer handler.recordLocks(file)
 	return handle.ReleaseOwnerLocks(handler.ctx, owner)
+}
+
+// releaseSiblingLocks is releaseOwnerLocks for a file that a previous daemon opened, and that has no handle.
+func (handler *handler) releaseSiblingLocks(file *openFile, owner uint64) error {
+	handler.cache.mutex.Lock()
+	siblings := slices.Clone(file.node.pages.files)
+	handler.cache.mutex.Unlock()
+	for _, sibling := range siblings {
+		if handle := sibling.handle.Load(); handle != nil && handle.HoldsLocks() {
+			return handle.ReleaseOwnerLocks(handler.ctx, owner)
+		}
+	}
+	return nil
 }
 
 // recordLocks tells the next daemon whether file holds a lock. It precedes the reply that grants one.
