@@ -19,11 +19,12 @@ const maxPartCount = 3
 type device struct {
 	connection syscall.RawConn
 	descriptor uintptr
+	poller     requestPoller
 }
 
 func newDevice(file *os.File) (*device, error) {
 	connection, err := file.SyscallConn()
-	opened := &device{connection: connection}
+	opened := &device{connection: connection, poller: requestPoller{hasIdleProcessors: hasIdleProcessors}}
 	if err == nil {
 		err = connection.Control(func(descriptor uintptr) { opened.descriptor = descriptor })
 	}
@@ -50,13 +51,14 @@ func (device *device) transfer(call uintptr, parts [][]byte) (int, error) {
 func (device *device) newReader(parts ...[]byte) func() (size int, err error) {
 	var size int
 	var err error
-	tryRead := func(uintptr) bool {
+	tryRead := func() bool {
 		size, err = device.transfer(unix.SYS_READV, parts)
 		return err != unix.EAGAIN //nolint:errorlint // transfer does not wrap.
 	}
+	pollRead := func(uintptr) bool { return device.poller.pollRequest(tryRead) }
 	return func() (int, error) {
 		// The poller reports the end of the connection as an error of its own, and a read names the cause.
-		if pollErr := device.connection.Read(tryRead); pollErr != nil && !tryRead(0) {
+		if pollErr := device.connection.Read(pollRead); pollErr != nil && !tryRead() {
 			return 0, pollErr
 		}
 		return size, err

@@ -38,8 +38,9 @@ type processorScaler struct {
 	busyTime time.Time
 }
 
-func newProcessorScaler() *processorScaler {
-	scaler := &processorScaler{getCPUTime: getProcessCPUTime, setProcessorCount: runtime.GOMAXPROCS, maxCount: min(runtime.NumCPU(), maxProcessorCount)}
+func newProcessorScaler(poller *requestPoller) *processorScaler {
+	getCPUTime := func() time.Duration { return getProcessCPUTime() - time.Duration(poller.polledTime.Load()) }
+	scaler := &processorScaler{getCPUTime: getCPUTime, setProcessorCount: runtime.GOMAXPROCS, maxCount: min(runtime.NumCPU(), maxProcessorCount)}
 	if os.Getenv("GOMAXPROCS") == "" {
 		scaler.start(time.Now())
 	}

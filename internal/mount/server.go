@@ -84,7 +84,7 @@ func newServer(device *device, timer *expiryTimer, fileSystem *fileSystem) *serv
 			PanicHandler: func(value any) fuse.Status { panic(value) },
 		},
 		activated:    make(chan struct{}, 1),
-		scaler:       newProcessorScaler(),
+		scaler:       newProcessorScaler(&device.poller),
 		disconnected: disconnected,
 		disconnect:   sync.OnceFunc(func() { close(disconnected) }),
 		workers:      make(map[*worker]struct{}),
