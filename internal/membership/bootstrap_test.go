@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/membership"
 	"github.com/kivane/kivo/internal/testcluster"
 	"github.com/kivane/kivo/internal/testcluster/testclient"
@@ -36,6 +37,10 @@ func TestWipedFoundersCreateNoSecondVolume(t *testing.T) {
 	testcluster.Run(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
 		// The test cluster was founded without Bootstrap, so it now equals a new one.
 		wipeAndStartAll(t, cluster)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		_, err := client.Connect(ctx, testclient.GetOptions(cluster, cluster.NewClient("east")))
+		require.ErrorContains(t, err, "`kivo bootstrap`")
 		cluster.Kill("west")
 		require.ErrorContains(t, runBootstrap(t, cluster), `every founding node must be running: node "west-node-0"`)
 		cluster.Start("west")

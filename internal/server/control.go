@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/kivane/kivo/internal/control"
 	"github.com/kivane/kivo/internal/kv"
@@ -29,7 +31,7 @@ func (node *Node) startControl() error {
 		Logger:  node.Logger, Registerer: node.Metrics,
 	})
 	node.raftHost.RegisterControlFactory(node.control.NewStateMachine)
-	controlpb.RegisterControlServer(node.Services.Allow(pki.RoleClient, pki.RoleAdmin), node.control.NewClientServer())
+	controlpb.RegisterControlServer(node.Services.Allow(pki.RoleClient, pki.RoleAdmin), bootstrapGuard{node.control.NewClientServer(), node})
 	node.Services.LimitCallRate(controlpb.Control_ServiceDesc.ServiceName, maxControlCallRate)
 	controlpb.RegisterControlPeerServer(node.Services.Allow(pki.RoleNode), node.control.NewPeerServer())
 	controlpb.RegisterSessionAdminServer(node.Services.Allow(pki.RoleAdmin), node.control.NewAdminServer())
@@ -40,6 +42,19 @@ func (node *Node) startControl() error {
 		return nil
 	})
 	return nil
+}
+
+// bootstrapGuard tells a client why a new cluster opens no session, instead of letting its calls time out.
+type bootstrapGuard struct {
+	controlpb.ControlServer
+	node *Node
+}
+
+func (guard bootstrapGuard) OpenSession(ctx context.Context, request *controlpb.OpenSessionRequest) (*controlpb.OpenSessionResponse, error) {
+	if !guard.node.raftHost.GetStatus().IsCheckedIn {
+		return nil, status.Error(codes.Unavailable, "the node is "+checkInProblem)
+	}
+	return guard.ControlServer.OpenSession(ctx, request)
 }
 
 // GetControl returns the node's access to the control log.
