@@ -98,6 +98,9 @@ was a request every 500 ms: a quarter of the requests of the publisher mix, each
 check from `stat`, but `/proc/TID/syscall` does. For calls that return no attributes the mount answers from the lease on the
 mode, with a zero timeout. Every eighth such answer refreshes the times in the background, so a hot directory returns to the kernel's cache.
 
+In the publisher mix with 9 mounts and 570 requests/s, reads of inodes and extents at the servers fell from 147/s (one run) to 29 and 28/s. A count by
+kind attributes four fifths of the old ones to directories, and one fifth to [files that the mount had just saved](client-writes.md#what-one-save-sends).
+
 ## The target of a rename
 
 A claim from a shared spool is a lookup of the source, a lookup of the target and a commit, under the kernel's lock for all of the mount's

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
 )
@@ -111,6 +112,12 @@ func (handler *handler) startTargetLookup(threadID uint32, source client.Name, d
 	call := readRenamePaths(threadID)
 	target := client.Name{Directory: directory, Name: path.Base(call.target)}
 	if call.source == "" || path.Base(call.source) != source.Name || target == source {
+		return nil
+	}
+	// The kernel may not look up a leased target, and a repetition of the call could then get this
+	// answer. Only an exchange, which needs its target, would fail because of an outdated absence.
+	isExchange := call.number == unix.SYS_RENAMEAT2 && call.arguments[4]&unix.RENAME_EXCHANGE != 0
+	if isExchange || handler.inodes.IsNameLeased(target.Directory, target.Name) {
 		return nil
 	}
 	started, inodes, ctx := &targetLookup{call: call, name: target, done: make(chan struct{})}, handler.inodes, handler.ctx

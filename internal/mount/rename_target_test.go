@@ -41,6 +41,11 @@ func TestTargetOfRenameIsLookedUpBesideItsSource(t *testing.T) {
 		waitUntil(t, "a lookup is overlapped", func() bool { return claim("/cur", 0, false, nil) == 1 })
 		require.Zero(t, claim("/cur", 0, true, nil))
 		require.Zero(t, claim("/cur", unix.RENAME_NOREPLACE, true, unix.EEXIST))
+		writeFile(t, cluster.east+"/new/exchanged", nil)
+		before := cluster.sumMetric(t, "kivo_mount_overlapped_lookups_total")
+		err := unix.Renameat2(unix.AT_FDCWD, cluster.west+"/new/exchanged", unix.AT_FDCWD, cluster.west+"/cur/exchanged", unix.RENAME_EXCHANGE)
+		require.ErrorIs(t, err, unix.ENOENT)
+		require.Equal(t, before, cluster.sumMetric(t, "kivo_mount_overlapped_lookups_total"))
 		require.Zero(t, claim("/other", 0, false, nil))
 
 		// The answer that was fetched for the wrong directory must not reach a later call.

@@ -24,7 +24,7 @@ type systemCall struct {
 	// isKnown is false if the daemon cannot see or may not trace the thread.
 	isKnown   bool
 	number    int
-	arguments [4]uint64
+	arguments [5]uint64
 }
 
 func readSystemCall(threadID uint32) systemCall {
