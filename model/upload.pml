@@ -11,7 +11,8 @@
  *
  * Instead, the group may move to another node of that region. The new node may
  * take the refusals from its predecessor alone, once that one has learned of
- * the move and so has stopped refusing.
+ * the move and so has stopped refusing. If the new node then loses its disk, the
+ * predecessor is no longer enough: it lacks the refusals made since.
  *
  * Messages may be delayed and repeated without bound. Sets of stores are bit masks.
  */
@@ -27,7 +28,7 @@ byte copies, refusals, wiped, lacks_refusals, lacks_chunks;
 
 /* The predecessor of a moved store. It refuses as long as it has the old map. */
 byte moved, predecessor_refusals, predecessor_first_refusals;
-bool has_predecessor_old_map, has_predecessor_copy;
+bool has_predecessor_old_map, has_predecessor_copy, is_successor_wiped;
 
 /* The forwarding node counts the acknowledgements of one attempt. */
 byte acknowledgements;
@@ -97,11 +98,17 @@ end:
        :: else -> predecessor_first_refusals = SELF
        fi }
   :: d_step { (moved & SELF) -> has_predecessor_old_map = false }
-#ifdef BREAK_PREDECESSOR_LEARNS_OF_THE_MOVE_FIRST
-  :: d_step { (moved & lacks_refusals & SELF) ->
-#else
-  :: d_step { (moved & lacks_refusals & SELF) && !has_predecessor_old_map ->
+  :: d_step { (moved & SELF) && !is_successor_wiped ->
+       is_successor_wiped = true; has_checked_in = false; lacks_refusals = SELF; lacks_chunks = SELF;
+       copies = copies & ~SELF; refusals = refusals & ~SELF; first_refusals = first_refusals & ~SELF }
+  :: d_step { (moved & lacks_refusals & SELF) &&
+#ifndef BREAK_PREDECESSOR_LEARNS_OF_THE_MOVE_FIRST
+       !has_predecessor_old_map &&
 #endif
+#ifndef BREAK_WIPED_SUCCESSOR_IGNORES_ITS_PREDECESSOR
+       !is_successor_wiped &&
+#endif
+       true ->
        lacks_refusals = 0; refusals = refusals | predecessor_refusals }
   /* Importing from both other regions gives them the new map, so refusals under the old one no longer add up. */
   :: d_step { lacks_refusals & SELF ->
