@@ -81,7 +81,9 @@ func FuzzVisitPairs(f *testing.F) {
 			})
 			return result, err
 		}
+		// encoded is arbitrary input, and also the key and the value of a valid pair.
 		canonical, _ := reencode(encoded)
+		canonical = appendPair(canonical, encoded, encoded)
 		again, err := reencode(canonical)
 		require.NoError(t, err)
 		require.Equal(t, canonical, again)
