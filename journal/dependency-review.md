@@ -54,6 +54,7 @@ No fault was found. What held:
   Decoding copies out of pooled buffers; the chunk codec takes its own references.
 - The client's keepalive interval (10 s) is above the server's minimum (5 s), and static windows turn off the other source of pings.
 - A custom dialer turns off the proxy variables of the environment. `TCP_USER_TIMEOUT` is set by gRPC on plain connections and by Kivo on wrapped ones.
+  Linux also applies it to a closed receive window, which reset a chunk stream whose server waited 5 s for memory. Those streams now allow 30 s.
 - A connection's window is returned on receipt, so a stream that is not read cannot block the others. It can hold 32 MiB.
 - A keepalive ping waits behind its connection's socket buffer. A connection whose backlog takes over 5 s to drain, and on which
   the peer sends nothing meanwhile, is closed; its calls are retried.

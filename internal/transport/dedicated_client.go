@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"io"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -11,11 +12,14 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/kivane/kivo/internal/pb/streampb"
-	"github.com/kivane/kivo/internal/volume"
 )
 
 // dedicatedProtocol is the ALPN name of connections that carry one stream.
 const dedicatedProtocol = "kivo-stream/1"
+
+// bulkSendTimeout is how long the server of a dedicated stream of ClassBulk may stop reading, as it does
+// while it waits for memory. Keepalive frames detect a dead server sooner.
+const bulkSendTimeout = 30 * time.Second
 
 // Dedicated is a call option that gives a stream its own connection, without
 // HTTP/2. A message is then one system call in the goroutine that sends or
@@ -33,7 +37,7 @@ var errNoMetadata = status.Error(codes.Unimplemented, "a dedicated stream has no
 type pooledConnection struct {
 	*grpc.ClientConn
 	pool *Pool
-	node volume.NodeID
+	key  connectionKey
 }
 
 func (connection *pooledConnection) NewStream(
@@ -54,7 +58,7 @@ func (connection *pooledConnection) NewStream(
 	if !description.ServerStreams {
 		return nil, status.Errorf(codes.Unimplemented, "method %s has a single reply, which a dedicated stream does not support", method)
 	}
-	frames, err := connection.pool.dialDedicated(ctx, connection.node)
+	frames, err := connection.pool.dialDedicated(ctx, connection.key)
 	if err != nil {
 		return nil, toStatusError(err)
 	}
@@ -64,15 +68,18 @@ func (connection *pooledConnection) NewStream(
 }
 
 // dialDedicated returns a connection that closes with ctx or the pool.
-func (pool *Pool) dialDedicated(ctx context.Context, node volume.NodeID) (*frameConnection, error) {
+func (pool *Pool) dialDedicated(ctx context.Context, key connectionKey) (*frameConnection, error) {
 	dialCtx, cancelDial := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancelDial()
 	defer context.AfterFunc(pool.ctx, cancelDial)()
-	socket, err := pool.dialNode(dialCtx, node)
+	socket, err := pool.dialNode(dialCtx, key.node)
 	if err != nil {
 		return nil, pool.describeDialError(ctx, err)
 	}
-	secured, _, err := rotatingTLS{pool.endpoint.Credentials, node, dedicatedProtocol}.ClientHandshake(dialCtx, "", socket)
+	if key.class == ClassBulk {
+		setSendTimeout(socket, bulkSendTimeout)
+	}
+	secured, _, err := rotatingTLS{pool.endpoint.Credentials, key.node, dedicatedProtocol}.ClientHandshake(dialCtx, "", socket)
 	if err != nil {
 		socket.Close()
 		return nil, pool.describeDialError(ctx, err)

@@ -155,3 +155,24 @@ func FuzzReadFrame(f *testing.F) {
 		}
 	})
 }
+
+// This needs the kernel's TCP, which counts a closed receive window against TCP_USER_TIMEOUT.
+func TestBulkStreamOutlastsAServerThatStopsReading(t *testing.T) {
+	if testing.Short() {
+		t.Skip("waits longer than keepaliveTimeout")
+	}
+	t.Parallel()
+	stream := openLoopbackStream(t, func(server *Server, _ *Pool) {
+		meshpb.RegisterMeshServer(server.Allow(pki.RoleNode), scriptedService{handle: func(stream meshpb.Mesh_LinkServer) error {
+			time.Sleep(keepaliveTimeout + 3*time.Second)
+			return answerPings(stream)
+		}})
+	}, Dedicated{})
+	// The kernel doubles the buffer of each end.
+	batch := &meshpb.Batch{Padding: make([]byte, 1<<20)}
+	for range 5 * socketBufferSize / len(batch.Padding) {
+		require.NoError(t, stream.Send(batch))
+	}
+	_, err := stream.Recv()
+	require.NoError(t, err)
+}

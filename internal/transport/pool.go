@@ -126,7 +126,7 @@ func (pool *Pool) addConnection(key connectionKey) (*pooledConnection, error) {
 	if err != nil {
 		return nil, err
 	}
-	pool.connections[key] = &pooledConnection{connection, pool, key.node}
+	pool.connections[key] = &pooledConnection{connection, pool, key}
 	return pool.connections[key], nil
 }
 

@@ -88,10 +88,10 @@ func adaptToPath(connection *net.TCPConn) net.Conn {
 	_ = socket.Control(func(descriptor uintptr) {
 		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
 		isWideArea = err == nil && time.Duration(info.Rtt)*time.Microsecond >= minWideAreaRoundTrip
-		// gRPC sets this only on an unwrapped *net.TCPConn.
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(keepaliveTimeout.Milliseconds()))
 	})
 	wrapped := nonblockingConnection{connection, socket}
+	// gRPC sets this only on an unwrapped *net.TCPConn.
+	setSendTimeout(wrapped, keepaliveTimeout)
 	if !isWideArea {
 		return wrapped
 	}
@@ -99,6 +99,19 @@ func adaptToPath(connection *net.TCPConn) net.Conn {
 		return wrapped
 	}
 	return &switchingConnection{Conn: wrapped, setAlgorithm: func(algorithm string) { setCongestionControl(socket, algorithm) }, lastWriteTime: time.Now()}
+}
+
+// setSendTimeout sets TCP_USER_TIMEOUT on a result of adaptToPath, and ignores other connections. Linux closes the
+// connection when data stays unacknowledged for timeout, and also when the peer's receive window stays closed that long.
+func setSendTimeout(connection net.Conn, timeout time.Duration) {
+	switch connection := connection.(type) {
+	case *switchingConnection:
+		setSendTimeout(connection.Conn, timeout)
+	case nonblockingConnection:
+		_ = connection.socket.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+		})
+	}
 }
 
 // switchingConnection uses BBR while traffic is sparse and CUBIC while it is

@@ -15,24 +15,24 @@ import (
 	"github.com/kivane/kivo/internal/provision"
 )
 
-// openLoopbackStream calls the mesh service of a server in this process.
-func openLoopbackStream(b *testing.B, options []grpc.CallOption) meshpb.Mesh_LinkClient {
+// openLoopbackStream calls the mesh service that register adds to a server in this process.
+func openLoopbackStream(tb testing.TB, register func(*Server, *Pool), options ...grpc.CallOption) meshpb.Mesh_LinkClient {
 	cluster := provision.NewCluster([]string{"east"})
 	authority, err := pki.NewAuthority(cluster.ID)
-	require.NoError(b, err)
+	require.NoError(tb, err)
 	credentials, err := authority.IssueCredentials(pki.Identity{ClusterID: cluster.ID, Role: pki.RoleNode, Node: east})
-	require.NoError(b, err)
-	listener, err := ListenTCP(b.Context(), "127.0.0.1:0")
-	require.NoError(b, err)
+	require.NoError(tb, err)
+	listener, err := ListenTCP(tb.Context(), "127.0.0.1:0")
+	require.NoError(tb, err)
 	provision.AddFounder(cluster, "east", listener.Addr().String())
 	endpoint := Endpoint{Cluster: cluster, Credentials: credentials, Dial: DialTCP}
 	server, pool := NewServer(endpoint), NewPool(endpoint, func() *clusterpb.ClusterMap { return nil })
-	NewMesh(server, pool, 0, slog.Default(), prometheus.NewRegistry())
+	register(server, pool)
 	go server.Serve(listener) //nolint:errcheck // Serve ends with Stop.
-	b.Cleanup(server.Stop)
-	b.Cleanup(pool.Close)
-	stream, err := meshpb.NewMeshClient(pool.Get(east, ClassBulk)).Link(b.Context(), options...)
-	require.NoError(b, err)
+	tb.Cleanup(server.Stop)
+	tb.Cleanup(pool.Close)
+	stream, err := meshpb.NewMeshClient(pool.Get(east, ClassBulk)).Link(tb.Context(), options...)
+	require.NoError(tb, err)
 	return stream
 }
 
@@ -40,7 +40,9 @@ func openLoopbackStream(b *testing.B, options []grpc.CallOption) meshpb.Mesh_Lin
 func runStreamBenchmark(b *testing.B, step func(meshpb.Mesh_LinkClient) error) {
 	for name, options := range map[string][]grpc.CallOption{"http2": nil, "dedicated": {Dedicated{}}} {
 		b.Run(name, func(b *testing.B) {
-			stream := openLoopbackStream(b, options)
+			stream := openLoopbackStream(b, func(server *Server, pool *Pool) {
+				NewMesh(server, pool, 0, slog.Default(), prometheus.NewRegistry())
+			}, options...)
 			startSeconds := getCPUSeconds(b)
 			for b.Loop() {
 				require.NoError(b, step(stream))
