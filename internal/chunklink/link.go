@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -100,6 +101,7 @@ type channel struct {
 	mu             sync.Mutex
 	queue          []*Request // Wait for the window, oldest first.
 	streams        []*stream
+	preparedCount  int // Streams to keep open without demand.
 	window         window
 	inFlightSize   int // Bytes sent and not answered.
 	backlogSize    int // chunk.GetMemoryWeight of the requests in queue and in flight.
@@ -156,15 +158,23 @@ func (link *Link) Call(ctx context.Context, request *Request) error {
 	}
 }
 
-// Prepare opens a stream for each size class that has none, so that no chunk waits for handshakes or slow start.
-func (link *Link) Prepare() {
+// Prepare opens streams ahead, so that no chunk waits for handshakes or slow start. The caller spreads its
+// chunks over linkCount links, and each gets at least one stream per class and its share of the most that two links use.
+func (link *Link) Prepare(linkCount int) {
 	for class := range link.channels {
 		channel := &link.channels[class]
 		channel.mu.Lock()
-		if len(channel.streams) == 0 && link.ctx.Err() == nil {
-			channel.startStreamLocked()
-		}
+		channel.preparedCount = min(max(2*maxStreamCounts[class]/linkCount, 1), maxStreamCounts[class])
+		channel.addStreamLocked(channel.preparedCount)
 		channel.mu.Unlock()
+	}
+}
+
+// addStreamLocked starts a stream if there are fewer than count. They open one at a time, so that their warm-ups do not add up.
+func (channel *channel) addStreamLocked(count int) {
+	isOpening := slices.ContainsFunc(channel.streams, func(stream *stream) bool { return !stream.isReady })
+	if len(channel.streams) < count && !isOpening && channel.link.ctx.Err() == nil {
+		channel.startStreamLocked()
 	}
 }
 
@@ -231,20 +241,17 @@ func (channel *channel) chooseStreamLocked() *stream {
 	if len(channel.streams) == 0 {
 		return channel.startStreamLocked()
 	}
-	leastBusy, areAllReady := channel.streams[0], true
+	leastBusy := channel.streams[0]
 	for _, stream := range channel.streams {
 		switch {
 		case !stream.isReady:
-			areAllReady = false
 		case stream.inFlightSize < streamShare:
 			return stream
 		case stream.inFlightSize < leastBusy.inFlightSize:
 			leastBusy = stream
 		}
 	}
-	if areAllReady && len(channel.streams) < maxStreamCounts[channel.class] {
-		channel.startStreamLocked()
-	}
+	channel.addStreamLocked(maxStreamCounts[channel.class])
 	return leastBusy
 }
 

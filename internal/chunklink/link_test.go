@@ -273,14 +273,15 @@ func TestWarmupSendsOnlyPaddingAndLetsChunksThrough(t *testing.T) {
 	}}
 	runWithLink(t, node, func(t *testing.T, link *Link, _ func()) {
 		link.config.NeedsWarmup = true
-		link.Prepare()
+		link.Prepare(6)
 		synctest.Wait()
 		start := time.Now()
 		require.NoError(t, <-sendChunk(link, 0, []byte("data")))
 		require.Less(t, time.Since(start), 10*time.Millisecond)
 		require.Positive(t, link.GetBacklogSize(chunk.Bulk))
-		time.Sleep(2 * time.Second)
+		time.Sleep(3 * time.Second)
 		require.Zero(t, link.GetBacklogSize(chunk.Bulk))
+		require.Equal(t, 1+1+2, node.streamCount)
 		require.EqualValues(t, 1, handledCount.Load())
 	})
 }

@@ -108,6 +108,7 @@ func (stream *stream) warmUp(ctx context.Context) error {
 	channel.mu.Lock()
 	defer channel.mu.Unlock()
 	stream.isReady = true
+	channel.addStreamLocked(channel.preparedCount)
 	return nil
 }
 

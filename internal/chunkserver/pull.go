@@ -76,12 +76,14 @@ func (replica *replica) prepareExchange(peer *peer, isCheckIn bool) *exchange {
 		startTime: time.Now(),
 		request:   &chunkpb.ChangesRequest{Node: uint32(replica.config.Node), Epoch: replica.store.Epoch(), IsCheckIn: isCheckIn},
 	}
-	isPartner := false
+	partners := map[volume.NodeID]bool{}
 	for _, group := range replica.state.groups {
 		if !group.placement.IsAssigned(replica.config.Node) || group.isDropping && !isCheckIn {
 			continue
 		}
-		isPartner = isPartner || group.placement.IsAssigned(peer.id)
+		for _, node := range group.placement.Nodes {
+			partners[node] = true
+		}
 		source := group.getSource(peer.id)
 		if source.isCheckedIn() && isCheckIn {
 			continue
@@ -91,8 +93,8 @@ func (replica *replica) prepareExchange(peer *peer, isCheckIn bool) *exchange {
 			Group: uint32(group.id), PlacementVersion: group.placement.Version(), Cursor: encodeCursor(source.cursor),
 		})
 	}
-	if isPartner && peer.isDirect() {
-		peer.puts.Prepare()
+	if partners[peer.id] && peer.isDirect() {
+		peer.puts.Prepare(len(partners) - 1) // One of them is this node.
 	}
 	return exchange
 }
