@@ -41,7 +41,11 @@ could not restart while one was down.
 A fault run found that a save waited 35 s for a lost region. Its group had just moved, and the new node needed both other regions, even
 after a restart, until its refill had finished. Choosing another group cannot help an upload whose reference may be logged. But the rule
 needs only the refusals of the node's own region, and the previous node has them all. It now hands them over, provided that it saw no
-gap in the map's versions, and the successor records that apart from the refill. Denials still need both regions. This is tested, and not in the model.
+gap in the map's versions, and the successor records that apart from the refill. Denials still need both regions.
+
+**That first version had a hole**, which a review found and the model confirmed ten minutes later: the previous node also vouched to a successor that had refused
+a chunk and then lost its disk. Binding it to the successor's epoch fails if the previous node learns of the move late. Instead the successor must have been running while
+a partner did not know the move yet, since any earlier run needed both partners before it could refuse.
 
 ## Size classes
 

@@ -50,7 +50,8 @@ type sourceProgress struct {
 	// checkInTime is zero, or when in this term the peer's refusals were
 	// imported and its cursor was checked for a rollback of this store.
 	checkInTime          time.Time
-	isNew, isPredecessor bool // As in chunkpb.GroupChanges.
+	isNew, isPredecessor bool   // As in chunkpb.GroupChanges.
+	firstMapVersion      uint64 // As in peer.
 	// drainTime is zero, or a time in this term before which all of the peer's changes have been applied.
 	drainTime   time.Time
 	storedBytes int64
@@ -87,7 +88,10 @@ func (group *groupState) startTerm() {
 // together. One region is enough after a restart, provided that it has not seen the disk go back.
 //
 // The node that had the group until this assignment can supply the refusals by
-// itself. So a move does not make uploads depend on both other regions.
+// itself, so that a move does not make uploads depend on both other regions. That
+// holds only if no earlier run of this node refused anything under the assignment.
+// To refuse, it needed both partners to know the assignment. So the proof is a
+// partner, assigned since before, that did not know it yet when it first answered this run.
 //
 // Only a listing that began after the last check-in counts. Until its check-in,
 // a peer may complete an upload with an acknowledgement from this node's previous disk.
@@ -108,7 +112,8 @@ func (group *groupState) evaluate(region volume.Region, expectedPeers []volume.N
 		}
 		areAllDrained = areAllDrained && source.isDrainedSince(lastCheckIn)
 	}
-	checkedInCount, drainedCount, isPartnerNew := 0, 0, false
+	sinceVersion := group.placement.SinceVersions[region]
+	checkedInCount, drainedCount, isPartnerNew, isFirstRun := 0, 0, false, false
 	for partnerRegion, node := range group.placement.Nodes {
 		if volume.Region(partnerRegion) == region {
 			continue
@@ -116,19 +121,19 @@ func (group *groupState) evaluate(region volume.Region, expectedPeers []volume.N
 		if source := group.getSource(node); source.isCheckedIn() {
 			checkedInCount++
 			isPartnerNew = isPartnerNew || source.isNew
+			isFirstRun = isFirstRun || max(source.firstMapVersion, group.placement.SinceVersions[partnerRegion]) < sinceVersion
 			if source.isDrainedSince(lastCheckIn) {
 				drainedCount++
 			}
 		}
 	}
-	sinceVersion := group.placement.SinceVersions[region]
 	getRequiredCount := func(isComplete bool) int {
 		if isComplete {
 			return 1
 		}
 		return volume.RegionCount - 1
 	}
-	if checkedInCount >= getRequiredCount(group.importedVersion == sinceVersion || hasPredecessor) {
+	if checkedInCount >= getRequiredCount(group.importedVersion == sinceVersion || hasPredecessor && isFirstRun) {
 		group.canAcknowledge, group.importedVersion = true, sinceVersion
 	}
 	// Two new stores of a group that has never moved are a cluster whose third region

@@ -36,6 +36,8 @@ type peer struct {
 	isOut       bool
 	// silentSince is when the mesh began to report the direct link as down, or zero.
 	silentSince time.Time
+	// firstMapVersion is the version of the cluster map in the first reply that this store got from the peer, or 0.
+	firstMapVersion uint64
 	// failingSince is when the exchanges with the peer began to fail, or zero.
 	failingSince time.Time
 	report       *chunkpb.NodeReport // nil until the peer has answered. It is never modified.

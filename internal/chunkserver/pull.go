@@ -1,6 +1,7 @@
 package chunkserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -120,6 +121,7 @@ func (replica *replica) sendExchange(exchange *exchange) error {
 	}
 	if err == nil {
 		peer.report, peer.failingSince = exchange.reply.Report, time.Time{}
+		peer.firstMapVersion = cmp.Or(peer.firstMapVersion, peer.report.GetMapVersion())
 	} else if peer.failingSince.IsZero() {
 		peer.failingSince = time.Now()
 	}
@@ -164,6 +166,7 @@ func (replica *replica) checkIn(peer *peer) error {
 	}
 	err := replica.recordExchange(exchange, func(_ *groupState, source *sourceProgress, page *chunkpb.GroupChanges) {
 		source.checkInTime, source.isNew, source.isPredecessor = time.Now(), page.IsNew, page.IsPredecessor
+		source.firstMapVersion = peer.firstMapVersion
 	})
 	replica.state.Lock()
 	defer replica.state.Unlock()

@@ -289,3 +289,28 @@ func TestNodeThatSkippedAnAssignmentIsNoPredecessor(t *testing.T) {
 		require.ErrorIs(t, client.sendOnce(third, reference), chunk.ErrUnavailable)
 	})
 }
+
+// The successor and west refuse. The predecessor does not know that, and so cannot restore what the successor loses.
+func TestSuccessorThatLostItsDiskIgnoresItsPredecessor(t *testing.T) {
+	t.Parallel()
+	for _, isWiped := range []bool{true, false} {
+		runCluster(t, 4, func(t *testing.T, cluster *testCluster) {
+			client, successor := cluster.newClient(east), cluster.nodes[3]
+			reference, disk := client.makeReference(100), chunktest.CloneDisk(successor.disk, 100, 0)
+			if isWiped {
+				disk = vfs.NewCrashableMem()
+			}
+			cluster.moveGroups(east, successor)
+			cluster.waitUntilHealthy()
+			cluster.partition("europe")
+			time.Sleep(linkDetectionTime)
+			cluster.nodes[west].requireDecision(reference, false)
+
+			cluster.nodes[west].kill()
+			cluster.heal()
+			successor.restartOn(disk)
+			time.Sleep(2 * linkDetectionTime)
+			require.ErrorIs(t, client.sendOnce(successor, reference), chunk.ErrUnavailable)
+		})
+	}
+}
