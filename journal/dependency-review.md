@@ -122,6 +122,7 @@ The tests were written with their fixes, and not all were run without them. [Dis
 | A store notification overwrites a dirty page. | **A write through a mapping lost its last byte.** | The store carries no data. | `raised_size_keeps_mapped_writes` |
 | A late `READ` reply fills pages that later readers use. | Stale data after a pause. | [Late replies](late-replies.md) | `TestLateReplyFillsNoPage` |
 | `fcntl` can set `O_APPEND` on a cached descriptor, whose writes the kernel splits at pages. | Torn appends. | `O_RDWR` descriptors use direct I/O, so their reads cost a request. | `append_flag_set_by_fcntl` |
+| A direct write is split after 256 pages or segments (found by a second reading). | **Torn appends**: an unaligned MiB, a long `writev`. | The first part appends the whole call from the caller's memory. Holding it back instead would hide acknowledged data if the rest never came. | `split_appends` |
 | With `HANDLE_KILLPRIV_V2`, a direct write leaves `security.capability` to the daemon. | A changed program kept its capabilities. | The first write removes them. | `write_removes_capabilities` |
 | A drop waits at a locked page, and nothing drops pages at an abort. | Pages outlived their lease in five ways. | [The supervisor](mount-supervisor.md) | `TestMountWithoutSupervisorServesNoStalePages`, `TestWatchdog*` |
 | go-fuse answers one name in the root itself. | That file could not exist. | Requests reach go-fuse with another ID for the root. | `TestKernelAssumptions` |

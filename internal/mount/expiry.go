@@ -85,6 +85,11 @@ func newExpiryTimer(period time.Duration) (*expiryTimer, error) {
 	}
 	timer.events = unsafe.Slice((*aioEvent)(unsafe.Add(unsafe.Pointer(timer.ring), timer.ring.headerSize)), timer.ring.eventCount)
 	timer.userCounts = make([]atomic.Int32, len(timer.events))
+	flag, err := timer.acquireFlag()
+	if err != nil {
+		return nil, errors.Join(err, timer.close())
+	}
+	flag.release()
 	return timer, nil
 }
 

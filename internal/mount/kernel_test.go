@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -16,6 +18,7 @@ func TestKernelAssumptions(t *testing.T) {
 	runOnCluster(t, func(cluster *testCluster) {
 		cluster.runInDirectory(t, "sendfile_after_appends", testSendfileAfterAppends)
 		cluster.runInDirectory(t, "sendfile_after_lock_on_another_file", testSendfileAfterLock)
+		cluster.runInDirectory(t, "split_appends", testSplitAppends)
 		cluster.runInDirectory(t, "append_flag_set_by_fcntl", testLateAppendFlag)
 		cluster.runInDirectory(t, "raised_size_keeps_mapped_writes", testRaisedSizeKeepsMappedWrites)
 		cluster.runInDirectory(t, "write_removes_capabilities", testWriteRemovesCapabilities)
@@ -153,5 +156,45 @@ func testPermissionsUnderWriter(t *testing.T, cluster *testCluster) {
 		} else {
 			require.ErrorIs(t, err, unix.EACCES, "round %d", round)
 		}
+	}
+}
+
+// The kernel splits these calls into several requests, and O_DSYNC would commit each.
+func testSplitAppends(t *testing.T, cluster *testCluster) {
+	const recordCount = 8
+	for size, write := range map[int]func(descriptor int, record []byte) (int, error){
+		1 << 20: func(descriptor int, record []byte) (int, error) {
+			return unix.Write(descriptor, append([]byte{0}, record...)[1:])
+		},
+		60_000: func(descriptor int, record []byte) (int, error) {
+			return unix.Writev(descriptor, slices.Collect(slices.Chunk(record, 100)))
+		},
+	} {
+		name := fmt.Sprint("/", size)
+		writeFile(t, cluster.east+name, nil)
+		var writers sync.WaitGroup
+		var expected []byte
+		for writer, directory := range []string{cluster.east, cluster.west, cluster.europe} {
+			file := openFile(t, directory+name, os.O_WRONLY|os.O_APPEND|unix.O_DSYNC)
+			for index := range recordCount {
+				expected = append(expected, byte(writer*recordCount+index))
+			}
+			writers.Go(func() {
+				for index := range recordCount {
+					count, err := write(int(file.Fd()), bytes.Repeat([]byte{byte(writer*recordCount + index)}, size))
+					assert.NoError(t, err)
+					assert.Equal(t, size, count)
+				}
+			})
+		}
+		writers.Wait()
+		content, err := os.ReadFile(cluster.east + name)
+		require.NoError(t, err)
+		var actual []byte
+		for record := range slices.Chunk(content, size) {
+			require.Equal(t, size, bytes.Count(record, record[:1]), "record %d of %d bytes is torn", len(actual), size)
+			actual = append(actual, record[0])
+		}
+		assert.ElementsMatch(t, expected, actual)
 	}
 }

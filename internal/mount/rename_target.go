@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 const (
@@ -122,6 +123,9 @@ func (handler *handler) startTargetLookup(threadID uint32, source client.Name, d
 	}
 	started, inodes, ctx := &targetLookup{call: call, name: target, done: make(chan struct{})}, handler.inodes, handler.ctx
 	go func() {
+		// The request of the source ends first.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), volume.LeaseTerm)
+		defer cancel()
 		defer close(started.done)
 		_, err := inodes.LookupName(ctx, target.Directory, target.Name)
 		started.isAbsent = errors.Is(err, syscall.ENOENT)

@@ -2,7 +2,6 @@ package mount
 
 import (
 	"bytes"
-	"fmt"
 	"os"
 	"runtime"
 	"slices"
@@ -39,8 +38,8 @@ func readSystemCall(threadID uint32) systemCall {
 
 // peekSystemCall returns the call in which a thread sleeps.
 func peekSystemCall(threadID uint32) (call systemCall, isRunning bool) {
-	content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", threadID))
-	return parseSystemCall(string(content)), string(content) == "running\n"
+	content := readThreadFile(threadID, "syscall")
+	return parseSystemCall(content), content == "running\n"
 }
 
 func parseSystemCall(text string) (call systemCall) {
@@ -84,22 +83,17 @@ func readRenamePaths(threadID uint32) renamePaths {
 	case call.number != unix.SYS_RENAMEAT && call.number != unix.SYS_RENAMEAT2:
 		return renamePaths{}
 	}
-	memory, err := os.Open(fmt.Sprintf("/proc/%d/mem", threadID))
-	if err != nil {
-		return renamePaths{}
-	}
-	defer memory.Close()
-	return renamePaths{call, readPath(memory, source), readPath(memory, target)}
+	return renamePaths{call, readPath(threadID, source), readPath(threadID, target)}
 }
 
 // readPath returns the string at address, or "" if it is unreadable. The kernel has just read it, so it is in memory.
-func readPath(memory *os.File, address uint64) string {
+func readPath(threadID uint32, address uint64) string {
 	var content []byte
 	// Reading no page beyond the string avoids a fault on a mapped file of this mount.
 	for pageSize := uint64(os.Getpagesize()); len(content) < unix.PathMax; {
 		position := address + uint64(len(content))
 		part := make([]byte, pageSize-position%pageSize)
-		if _, err := memory.ReadAt(part, int64(position)); err != nil {
+		if !readMemory(threadID, part, unix.RemoteIovec{Base: uintptr(position), Len: len(part)}) {
 			break
 		}
 		content = append(content, part...)
@@ -108,4 +102,12 @@ func readPath(memory *os.File, address uint64) string {
 		}
 	}
 	return ""
+}
+
+// readMemory reports whether it has filled output from the buffers of a thread.
+func readMemory(threadID uint32, output []byte, buffers ...unix.RemoteIovec) bool {
+	local := unix.Iovec{Base: &output[0]}
+	local.SetLen(len(output))
+	size, err := unix.ProcessVMReadv(int(threadID), []unix.Iovec{local}, buffers, 0)
+	return err == nil && size == len(output)
 }

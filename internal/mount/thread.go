@@ -5,6 +5,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync"
 )
 
 // threadStatus is the content of /proc/PID/status, for what FUSE requests do not say about their caller.
@@ -12,8 +13,22 @@ type threadStatus string
 
 // readThreadStatus returns an empty status for a thread outside the daemon's PID namespace.
 func readThreadStatus(threadID uint32) threadStatus {
-	content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", threadID))
-	return threadStatus(content)
+	return threadStatus(readThreadFile(threadID, "status"))
+}
+
+// isProcOwn reports whether /proc belongs to the daemon's PID namespace. Otherwise its numbers name other threads.
+var isProcOwn = sync.OnceValue(func() bool {
+	self, _ := os.Readlink("/proc/self")
+	return self == strconv.Itoa(os.Getpid())
+})
+
+// readThreadFile returns "" if the file cannot be read.
+func readThreadFile(threadID uint32, name string) string {
+	if threadID == 0 || !isProcOwn() {
+		return ""
+	}
+	content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", threadID, name))
+	return string(content)
 }
 
 // getField is not misled by the name of the thread, in which the kernel escapes newlines.

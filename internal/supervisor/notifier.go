@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"os"
 	"runtime"
 	"sync"
@@ -15,7 +14,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const blockedStorePollInterval = 200 * time.Microsecond
+const (
+	blockedStorePollInterval = 200 * time.Microsecond
+	// assumedBlockedTime is the time after which a store counts as blocked if /proc does not tell.
+	assumedBlockedTime = 20 * time.Millisecond
+)
 
 // Notifier writes cache notifications to a FUSE device. Its methods fail with
 // ENOENT if the kernel does not hold the node or the name.
@@ -42,13 +45,15 @@ func (notifier *Notifier) InvalidateAttributes(nodeID uint64) error {
 func (notifier *Notifier) RaiseSize(nodeID, size uint64, onBlocked func()) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	threadID, done := unix.Gettid(), make(chan struct{})
+	// This link is right in any PID namespace. The thread's files are readable without privileges.
+	thread, _ := os.Readlink("/proc/thread-self")
+	done, startTime := make(chan struct{}), time.Now()
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	defer close(done)
 	watcher.Go(func() {
 		for !waitForNotification(done, blockedStorePollInterval) {
-			if isSleepingInWrite(threadID) {
+			if isBlocked, isKnown := isThreadBlocked(thread); isBlocked || !isKnown && time.Since(startTime) > assumedBlockedTime {
 				onBlocked()
 				return
 			}
@@ -62,10 +67,10 @@ func (notifier *Notifier) RaiseSize(nodeID, size uint64, onBlocked func()) error
 	return err
 }
 
-// isSleepingInWrite inspects a thread of this process. The kernel shows the call only while the thread sleeps.
-func isSleepingInWrite(threadID int) bool {
-	call, _ := os.ReadFile(fmt.Sprintf("/proc/self/task/%d/syscall", threadID))
-	return bytes.HasPrefix(call, fmt.Appendf(nil, "%d ", unix.SYS_WRITEV))
+// isThreadBlocked reports whether the thread at a path in /proc sleeps uninterruptibly, as it does for a page lock.
+func isThreadBlocked(thread string) (isBlocked, isKnown bool) {
+	status, err := os.ReadFile("/proc/" + thread + "/status")
+	return bytes.Contains(status, []byte("\nState:\tD")), err == nil
 }
 
 // DropPages expires the attributes of a node and drops its pages in a byte
