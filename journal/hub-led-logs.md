@@ -21,7 +21,7 @@ The prototype ran three replicas in one process without TLS, at 15,000 entries/s
 | One log per shard, 8 groups | 31.3/31.3/71.3 | 33/33/73 | 276–290 µs |
 
 The hub is the nearest neighbour of both other regions, and the leader plus any follower is a quorum. The price is that losing the
-hub pauses all writes for one election. In the prototype, a hand-written WAL saved no CPU over Pebble, so the log stayed in Pebble.
+hub pauses all writes for one election. In the prototype, a custom WAL saved no CPU over Pebble, so the log stayed in Pebble.
 
 ## Early commit by itself
 
