@@ -1,6 +1,7 @@
 package chunkserver
 
 import (
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -87,4 +88,9 @@ func (collector statusCollector) Collect(samples chan<- prometheus.Metric) {
 	for _, metric := range collector.metrics {
 		samples <- prometheus.MustNewConstMetric(metric.description, metric.valueType, metric.getValue(status))
 	}
+}
+
+// GetIndexMetrics returns Pebble's metrics of the chunk index. It fails while the store is closed.
+func (server *Server) GetIndexMetrics() (*pebble.Metrics, error) {
+	return useReplica(server, func(replica *replica) (*pebble.Metrics, error) { return replica.store.GetIndexMetrics(), nil })
 }

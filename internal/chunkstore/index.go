@@ -209,3 +209,6 @@ func (adapter pebbleLogger) Errorf(format string, arguments ...any) {
 func (adapter pebbleLogger) Fatalf(format string, arguments ...any) {
 	panic(fmt.Sprintf("chunk index: "+format, arguments...))
 }
+
+// GetIndexMetrics returns Pebble's metrics of the index.
+func (store *Store) GetIndexMetrics() *pebble.Metrics { return store.index.Metrics() }

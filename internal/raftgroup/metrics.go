@@ -3,6 +3,7 @@ package raftgroup
 import (
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
@@ -64,4 +65,9 @@ func newMetrics(host *Host, registerer prometheus.Registerer) *metrics {
 		applyDuration:      newHistogram("kivo_raft_apply_seconds", "Duration of applying one batch of entries."),
 		invalidEnvelopeLog: rate.Sometimes{Interval: 10 * time.Second},
 	}
+}
+
+// GetStoreMetrics returns Pebble's metrics of both databases. It must not overlap or follow Close.
+func (host *Host) GetStoreMetrics() (log, state *pebble.Metrics) {
+	return host.store.log.Metrics(), host.store.state.Metrics()
 }
