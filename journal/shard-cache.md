@@ -8,6 +8,7 @@ busy. Each pair of commits ran alternately three times; the ranges are those run
 |---|---|---|---|
 | Write-back cache (`da5519b`) | 2,430–2,750 | 4,280–4,590 | apply 129–142 → 93–96 µs per entry |
 | Queues and fewer progress reports (`d52dde1`) | 3,430–4,600 | 3,780–5,790 | recalls that timed out on healthy clients: 508–1,909 → 0 |
+| Ordering only scanned tables, and a map for subtree leases (`ff33e1e`); 10,500/s offered | 5,840–6,880 | 9,050–9,540 | apply 63–71 → 52–55 µs |
 
 ## The cache
 
@@ -24,8 +25,8 @@ was the skiplist's cache misses: 3 to 15 µs per read on these machines. Most ke
   deleted before a flush leaves no tombstone. So are the entries of a queue directory while it is listed: each job that had passed
   through left a tombstone for every listing to step over. That gain was reasoned, not timed.
 
-What is left is still cache misses, now in Go maps. Inserting into the ordered tree only when a scan needs it would save about
-a tenth of the shard's time by the profile, and was not built.
+What is left is still cache misses, now in Go maps. The profile suggested that inserting into the ordered tree only when a scan needs it
+would save a tenth, so it was put off at first. Together with a small map for subtree leases it raised the saturated rate by 45%.
 
 ## Overload
 
