@@ -1,7 +1,9 @@
 package workload
 
 import (
+	"io"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -14,6 +16,9 @@ const (
 	longAppendPeriod  = 15 * time.Second
 	shortAppendPeriod = time.Second
 )
+
+// maxSegmentCount is IOV_MAX.
+const maxSegmentCount = 1024
 
 // In the append workload all workers append records to one file, which they
 // race to create, and follow it from where their last read ended.
@@ -42,10 +47,29 @@ func (c *client) appendRecord(slot int64) {
 		Kind: history.Write, Key: formatSlot(slot), Value: c.generateValue(), Size: c.generateSize(),
 		Method: chooseOne(c, methodClose, methodFsync),
 	}
-	c.writeFile(operation, operation.Key, os.O_CREATE|os.O_APPEND, func(file *os.File) error {
+	// With O_DSYNC, a call that the kernel splits into several requests is committed between them.
+	flags := os.O_CREATE | os.O_APPEND | chooseOne(c, 0, 0, unix.O_DSYNC)
+	c.writeFile(operation, operation.Key, flags, func(file *os.File) error {
 		c.sleepUpTo(10 * time.Millisecond) // Others open the file while its create is buffered.
-		return writeContent(file, generateContent(operation.Value, operation.Size))
+		// Go aligns large buffers to pages, and other languages do not.
+		content := append([]byte{0}, generateContent(operation.Value, operation.Size)...)[1:]
+		if c.drawChance(0.8) {
+			return writeContent(file, content)
+		}
+		return writeSegments(file, content, 1+c.random.IntN(maxSegmentCount))
 	})
+}
+
+// writeSegments writes content with one writev call of at most segmentCount segments.
+func writeSegments(file *os.File, content []byte, segmentCount int) error {
+	segments := slices.Collect(slices.Chunk(content, (len(content)+segmentCount-1)/segmentCount))
+	return os.NewSyscallError("writev", retryInterrupted(func() error {
+		byteCount, err := unix.Writev(int(file.Fd()), segments)
+		if err == nil && byteCount < len(content) {
+			return io.ErrShortWrite
+		}
+		return err
+	}))
 }
 
 // follower is a position in an appended file, at a record boundary.
