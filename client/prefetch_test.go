@@ -128,6 +128,8 @@ func TestSharedDirectoryStaysBusyDuringPause(t *testing.T) {
 			require.NoError(t, err)
 			return !entry.NameValidUntil.IsZero()
 		}
+		// A single change does not make the reader one of the writers.
+		reader.save("earlier", nil)
 		other.save("first", nil)
 		for index := range 4 {
 			time.Sleep(time.Second)

@@ -88,8 +88,9 @@ The kernel caches no name of a busy directory, since a recall of one can wait 1 
 directory's *request* was sent. So once responses took a second, names got timeouts, recalls lapsed, and responses took longer. With 1,008
 mounts that collapsed the spool at 24,000 requests/s (4,423 lapsed recalls), and after a failover, whose pause also looks quiet, at 8,000.
 
-Every name now carries the flag, and it counts from arrival. A directory that the mount changes, and that was busy for 2 s, stays so for
+Every name now carries the flag, and it counts from arrival. A directory that the mount has changed four times while it was busy stays so for
 10 s. The first version kept it for a minute after a single foreign write; six mount tests then timed out waiting for a cached name.
+The second needed one own change and two busy reports 2 s apart; `BenchmarkWarmRead` met that by accident, and gave 40 µs for a `stat` instead of 3.
 
 ## Permissions of a busy directory
 

@@ -9,9 +9,10 @@ import (
 const (
 	// busyDuration is how long a directory counts as busy after a fact said so. No invalidation ends that state.
 	busyDuration = time.Second
-	// A directory that was busy for sustainedBusyDuration is expected to be so again after a pause of up to maxPauseDuration.
-	sustainedBusyDuration = 2 * time.Second
-	maxPauseDuration      = volume.SessionTerm
+	// A directory that this client has changed minContendedChangeCount times while
+	// it was busy is expected to be so again after a pause of up to maxPauseDuration.
+	minContendedChangeCount = 4
+	maxPauseDuration        = volume.SessionTerm
 	// changeDuration is how long after a change of a directory's entries the client expects to make another.
 	changeDuration = time.Minute
 )
@@ -23,8 +24,8 @@ type directoryHistory struct {
 	// busyTime is when a fact last said that other clients do. It is the time of arrival: counting
 	// from the request would make the directory seem quiet exactly when responses are slow.
 	busyTime time.Time
-	// busyStartTime is the first busyTime since a pause of maxPauseDuration.
-	busyStartTime time.Time
+	// contendedChangeCount counts this client's changes while the directory was busy, since the last pause of maxPauseDuration.
+	contendedChangeCount int
 	// missCount counts the names that were fetched one by one.
 	missCount int
 	// outdatedUseCount counts the uses of the attributes without current times.
@@ -35,13 +36,13 @@ type directoryHistory struct {
 // holds the directory's lock, and a recall must wait for the timeout. So the pause of a failover does not make such a directory quiet.
 func (history *directoryHistory) isBusy(now time.Time) bool {
 	age := now.Sub(history.busyTime)
-	isSustained := history.busyTime.Sub(history.busyStartTime) >= sustainedBusyDuration
-	return age < busyDuration || isSustained && age < maxPauseDuration && now.Sub(history.changeTime) < changeDuration
+	isCoWriter := history.contendedChangeCount >= minContendedChangeCount && now.Sub(history.changeTime) < changeDuration
+	return age < busyDuration || isCoWriter && age < maxPauseDuration
 }
 
 func (history *directoryHistory) recordBusy(now time.Time) {
 	if now.Sub(history.busyTime) >= maxPauseDuration {
-		history.busyStartTime = now
+		history.contendedChangeCount = 0
 	}
 	history.busyTime = now
 }
@@ -62,7 +63,11 @@ func (cache *Cache) useHistoryLocked(directory volume.InodeID) *directoryHistory
 func (cache *Cache) RecordChange(directory volume.InodeID) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	cache.useHistoryLocked(directory).changeTime = time.Now()
+	history := cache.useHistoryLocked(directory)
+	history.changeTime = time.Now()
+	if history.changeTime.Sub(history.busyTime) < busyDuration {
+		history.contendedChangeCount++
+	}
 }
 
 // IsBeingChanged reports whether this client has changed an entry of directory within changeDuration.

@@ -63,15 +63,15 @@ func (reader *Reader) fetchName(ctx context.Context, key volume.Key, start metac
 	if err != nil {
 		return metacache.NameView{}, err
 	}
-	if entryCount := int(response.GetQuietEntryCount()); entryCount > 0 && !isBeingChanged {
+	if len(response.GetNames()) == 0 {
+		return metacache.NameView{}, errMissingFact
+	}
+	entry := response.GetNames()[0].GetEntry()
+	if entryCount := int(response.GetQuietEntryCount()); entryCount > 0 && (entry.GetInode() != 0 || !isBeingChanged) {
 		reader.recordMiss(key.Inode, entryCount)
 	}
 	if view, _ := reader.cache.GetName(key); view.IsTrueAfter(start) {
 		return view, nil
 	}
-	if len(response.GetNames()) == 0 {
-		return metacache.NameView{}, errMissingFact
-	}
-	entry := response.GetNames()[0].GetEntry()
 	return metacache.NameView{Validity: metacache.Validity{Stamp: stamp}, Inode: volume.InodeID(entry.GetInode()), Type: entry.GetType()}, nil
 }
