@@ -136,6 +136,26 @@ What held:
 - Only direct reads and writes name a lock owner. A lock wait that returns `EINTR` is restarted by the kernel.
 - Each worker has its own `ProtocolServer`, and none but the first sees `INIT`. On Linux no request size depends on the flags that are negotiated. ID-mapped mounts stay off.
 
+### A second reading of the mount
+
+It covered late replies, page fills, size changes, permissions, truncation, renames and the supervisor, against `fs/fuse` and `fs/aio.c` of
+Debian's Linux 6.12, and `notify.c` and `file.c` of later mainline trees. go-fuse was not read again. Only Linux 7.3 was run.
+
+| Fault | Consequence | Outcome |
+|---|---|---|
+| The split direct write, above. Go aligns large buffers, so no test had sent one. | With `O_DSYNC` on three mounts, 22 of 45 unaligned 1 MiB records were torn, and 36 of 45 of 300 segments. | None of 90 after the fix. An append of 256 bytes or more now reads `/proc`: its median went from 25 to 54-73 µs on a loaded machine. |
+| A blocked size change was detected through `/proc/self/task/TID/syscall`. | Under another PID namespace's `/proc`, `sendfile` after an append **hung** on its own locked page (reproduced). | It reads the thread's state through `/proc/thread-self`, and has a timeout. No test keeps this. |
+| `io_submit` was first called for a reply. | Where it always fails, a `READ` would be repeated forever (reasoned). | The daemon calls it at start. |
+| The lookup of a rename's target ended with the request of its source. | A slightly later answer cost another round trip (reasoned). | It has its own timeout. |
+| Not every kernel drops pages after a direct write. | Read-ahead can leave a mapping with the page from before its own mount's `write` (reasoned). | A documented limit. |
+
+What held: the AIO ring's events are used in the kernel's order, and a timerfd completes a poll in its interrupt. A reply with a positive
+error field is refused before its request is looked up. A store raises the size before it copies, and a failed copy leaves the page as it was.
+A `GETATTR` of the supervisor never waits for a reload, so reloads, size changes and direct writes form no cycle.
+
+Two cases of the append fix remain, both reasoned. A call that `RLIMIT_FSIZE` shortens exactly at the end of a page or segment is appended whole.
+And if a split append's buffer maps a file of the same mount, the daemon can wait for its own reply, which would block its exit if it were killed just then.
+
 ## CSI 1.14 (`csi`)
 
 | Fault | Fix |
