@@ -85,7 +85,7 @@ func (inodes *InodeClient) createFile(ctx context.Context, directory Inode, name
 	}
 	inodes.cache.RecordChange(key.Inode)
 	create := &metapb.Create{
-		Directory: uint64(directory), Name: []byte(name), IsExclusive: isExclusive, Access: getAccess(flags),
+		Directory: uint64(directory), Name: []byte(name), IsExclusive: isExclusive, Access: namespace.GetOpenAccess(flags),
 		Mode: initial.Mode & permissionBits, Uid: initial.UID, Gid: initial.GID, Groups: slices.Clone(initial.Groups),
 	}
 	descriptor, attributes, err := inodes.writes.Create(ctx, create, writeback.CreateOptions{
@@ -108,17 +108,6 @@ func (inodes *InodeClient) createFile(ctx context.Context, directory Inode, name
 		entry = leased
 	}
 	return handle, entry, nil
-}
-
-// getAccess returns the permission bits that an open of an existing file with flags needs.
-func getAccess(flags int) (access uint32) {
-	if flags&syscall.O_ACCMODE != syscall.O_WRONLY {
-		access |= namespace.AccessRead
-	}
-	if flags&(syscall.O_ACCMODE|syscall.O_TRUNC) != syscall.O_RDONLY {
-		access |= namespace.AccessWrite
-	}
-	return access
 }
 
 // Open opens a regular file with the access mode and O_TRUNC, O_SYNC and O_DSYNC in flags.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 // evictionTimeout bounds the wait for the lock of a moved directory's old parent. Its holder may wait for the lookup.
@@ -68,8 +69,8 @@ func (handler *handler) placeDirectory(directory client.Inode, name client.Name)
 		defer close(evicted)
 		cache.notifyEntry(old.name, entryGrant{}, false)
 	}()
-	if waitUntilClosed(evicted, deadline) && !cache.isInKernel(directory) {
-		waitUntilClosed(old.forgotten, deadline)
+	if wait.UntilClosed(evicted, time.Until(deadline)) && !cache.isInKernel(directory) {
+		wait.UntilClosed(old.forgotten, time.Until(deadline))
 	}
 	_, isClaimed = handler.tree.claimPosition(directory, name)
 	return isClaimed

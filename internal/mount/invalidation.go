@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 const (
@@ -162,11 +163,11 @@ func (cache *kernelCache) revokeEntry(name client.Name, isOwn bool, blocked <-ch
 	entry, answered, isGranted := cache.getEntry(name)
 	if isGranted && isOwn && answered != nil {
 		// The reply to the mutation usually expires the name.
-		waitUntilClosed(answered, entry.expiry)
+		wait.UntilClosed(answered, time.Until(entry.expiry))
 		entry, _, isGranted = cache.getEntry(name)
 	}
 	// A second notification would only take another thread of the supervisor.
-	if !isGranted || blocked != nil && !waitUntilClosed(blocked, entry.expiry) {
+	if !isGranted || blocked != nil && !wait.UntilClosed(blocked, time.Until(entry.expiry)) {
 		return blocked
 	}
 	now := time.Now()
@@ -184,7 +185,7 @@ func (cache *kernelCache) revokeEntry(name client.Name, isOwn bool, blocked <-ch
 		cache.removeEntry(name, entry)
 		close(notified)
 	}()
-	if waitUntilClosed(notified, now.Add(max(entry.expiry.Sub(now), blockedNotificationTimeout))) {
+	if wait.UntilClosed(notified, max(time.Until(entry.expiry), blockedNotificationTimeout-time.Since(now))) {
 		return nil
 	}
 	// A timeout that was about to lapse anyway says nothing about the lock.
@@ -276,16 +277,6 @@ func (cache *kernelCache) tryRevokeAttributes(inode client.Inode) bool {
 		node.attributes = grant{}
 	}
 	return true
-}
-
-// waitUntilClosed reports whether done was closed before deadline.
-func waitUntilClosed(done <-chan struct{}, deadline time.Time) bool {
-	select {
-	case <-done:
-		return true
-	case <-time.After(time.Until(deadline)):
-		return false
-	}
 }
 
 // replaceMode follows a change of the mode that no reply reports.

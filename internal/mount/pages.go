@@ -9,6 +9,7 @@ import (
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 // quietTime is how long after a change by another mount a file is opened for direct I/O.
@@ -185,7 +186,7 @@ func (cache *kernelCache) recallPagesLocked(inodes []client.Inode) []pageDrop {
 // the next refresh waits for it.
 func (cache *kernelCache) waitForRecalledPages(drop pageDrop) {
 	deadline := time.Now().Add(maxKernelTimeout)
-	for !waitUntilClosed(drop.dropped, time.Now().Add(blockedNotificationTimeout)) {
+	for !wait.UntilClosed(drop.dropped, blockedNotificationTimeout) {
 		cache.mutex.Lock()
 		isBlocked := drop.node.pages.transferCount > 0
 		cache.mutex.Unlock()

@@ -120,14 +120,11 @@ func (handler *handler) checkOpen(input *fuse.OpenIn, inode client.Inode) error 
 	if !isRestricted || len(caller.ApprovedInodes) > 0 {
 		return nil
 	}
-	var access uint32
+	access := namespace.GetOpenAccess(int(input.Flags))
 	if input.Flags&openExecuteFlag != 0 {
-		access = namespace.AccessExecute
-	} else if input.Flags&syscall.O_ACCMODE != syscall.O_WRONLY && !readThreadStatus(input.Pid).hasCapability(unix.CAP_DAC_READ_SEARCH) {
-		access = namespace.AccessRead
-	}
-	if input.Flags&(syscall.O_ACCMODE|syscall.O_TRUNC) != syscall.O_RDONLY {
-		access |= namespace.AccessWrite
+		access = access&^namespace.AccessRead | namespace.AccessExecute
+	} else if access&namespace.AccessRead != 0 && readThreadStatus(input.Pid).hasCapability(unix.CAP_DAC_READ_SEARCH) {
+		access &^= namespace.AccessRead
 	}
 	if !namespace.HasAccess(&metapb.Attributes{Mode: latest.mode, Uid: latest.uid}, caller.UID, slices.Contains(caller.Groups, latest.gid), access) {
 		return syscall.EACCES

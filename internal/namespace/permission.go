@@ -20,6 +20,17 @@ const (
 	AccessExecute = 1
 )
 
+// GetOpenAccess returns the permission bits that an open of an existing file with flags needs.
+func GetOpenAccess(flags int) (access uint32) {
+	if flags&syscall.O_ACCMODE != syscall.O_WRONLY {
+		access |= AccessRead
+	}
+	if flags&(syscall.O_ACCMODE|syscall.O_TRUNC) != syscall.O_RDONLY {
+		access |= AccessWrite
+	}
+	return access
+}
+
 // HasAccess reports whether the mode of inode grants all bits of access to the user.
 func HasAccess(inode *metapb.Attributes, uid uint32, isGroupMember bool, access uint32) bool {
 	switch {

@@ -12,6 +12,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/kivane/kivo/internal/wait"
 )
 
 const (
@@ -52,7 +54,7 @@ func (notifier *Notifier) RaiseSize(nodeID, size uint64, onBlocked func()) error
 	defer watcher.Wait()
 	defer close(done)
 	watcher.Go(func() {
-		for !waitForNotification(done, blockedStorePollInterval) {
+		for !wait.UntilClosed(done, blockedStorePollInterval) {
 			if isBlocked, isKnown := isThreadBlocked(thread); isBlocked || !isKnown && time.Since(startTime) > assumedBlockedTime {
 				onBlocked()
 				return

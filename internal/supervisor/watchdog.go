@@ -133,7 +133,7 @@ func (watchdog *watchdog) dropFile(expiry pageExpiry) {
 		defer watchdog.mutex.Unlock()
 		delete(watchdog.expiries, expiry)
 	}()
-	if !waitForNotification(done, blockedDropTimeout) {
+	if !wait.UntilClosed(done, blockedDropTimeout) {
 		watchdog.goroutines.Go(func() { watchdog.dropParts(expiry.nodeID, wholeFile, done) })
 	}
 }
@@ -154,7 +154,7 @@ func (watchdog *watchdog) startDrop(nodeID uint64, dropped byteRange) <-chan str
 // dropParts returns when only locked pages remain in a range whose drop has blocked. done ends that drop.
 func (watchdog *watchdog) dropParts(nodeID uint64, blocked byteRange, done <-chan struct{}) {
 	parts, isReserved := watchdog.reserveParts(nodeID, blocked)
-	if !isReserved && !waitForNotification(done, stuckTimeout) {
+	if !isReserved && !wait.UntilClosed(done, stuckTimeout) {
 		if parts, isReserved = watchdog.reserveParts(nodeID, blocked); !isReserved {
 			wait.Notify(watchdog.stuck)
 		}
@@ -162,7 +162,7 @@ func (watchdog *watchdog) dropParts(nodeID uint64, blocked byteRange, done <-cha
 	var group sync.WaitGroup
 	for _, part := range parts {
 		group.Go(func() {
-			if done := watchdog.startDrop(nodeID, part); !waitForNotification(done, blockedDropTimeout) {
+			if done := watchdog.startDrop(nodeID, part); !wait.UntilClosed(done, blockedDropTimeout) {
 				watchdog.dropParts(nodeID, part, done)
 			}
 		})
@@ -178,14 +178,4 @@ func (watchdog *watchdog) reserveParts(nodeID uint64, blocked byteRange) ([]byte
 		return nil, false
 	}
 	return parts, true
-}
-
-// waitForNotification reports whether done was closed within timeout.
-func waitForNotification(done <-chan struct{}, timeout time.Duration) bool {
-	select {
-	case <-done:
-		return true
-	case <-time.After(timeout):
-		return false
-	}
 }

@@ -25,3 +25,13 @@ func Notify(signal chan<- struct{}) {
 	default:
 	}
 }
+
+// UntilClosed reports whether done was closed within timeout.
+func UntilClosed(done <-chan struct{}, timeout time.Duration) bool {
+	select {
+	case <-done:
+		return true
+	case <-time.After(timeout):
+		return false
+	}
+}
