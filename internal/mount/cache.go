@@ -2,8 +2,6 @@ package mount
 
 import (
 	"hash/maphash"
-	"maps"
-	"math"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -89,14 +87,6 @@ type kernelCache struct {
 	unleasedFiles map[client.Inode]struct{}
 }
 
-// retiredNode is what the kernel keeps of an inode after its timeouts.
-type retiredNode struct {
-	// permissions has an impossible mode if the kernel's are unknown.
-	permissions permissions
-	hasPages    bool
-	pageVersion uint64
-}
-
 // grant is a timeout that the kernel has been given.
 type grant struct {
 	grantTime time.Time
@@ -121,33 +111,6 @@ func (grant *grant) extend(now time.Time, timeout time.Duration) {
 type entryGrant struct {
 	grant
 	isDirectory bool
-}
-
-// node is the kernel's view of an inode.
-type node struct {
-	attributes grant
-	// lookupCount is a lower bound of the kernel's count, which predates the node.
-	lookupCount uint64
-	lastUse     time.Time
-	// saveTime is the last close or fsync of the descriptor that created the file.
-	saveTime time.Time
-	// mode and parent are from the last attributes seen.
-	mode   uint32
-	parent client.Inode
-	// isForgotten is set if the last news of the inode was a FORGET.
-	isForgotten bool
-	permissions permissionState
-	// reloads is read-locked by each reload of the permissions. It is never taken under the cache's mutex.
-	reloads sync.RWMutex
-	// sizeCheck serializes refreshBeforeFill. It is never taken under the cache's mutex.
-	sizeCheck sync.Mutex
-	// truncation is the latest one, until it is known to have returned.
-	truncation *truncation
-	// resizes is read-locked while the kernel's size is raised, and guards truncationTime. It is never taken under the cache's mutex.
-	resizes sync.RWMutex
-	// truncationTime is when this mount last truncated the file.
-	truncationTime time.Time
-	pages          pageState
 }
 
 // reply records the grants of one reply, from the start of its request until it has been written.
@@ -209,22 +172,6 @@ func (cache *kernelCache) getNodeID(inode client.Inode) uint64 {
 // getLastRecallLocked returns the bucket of a name, or of an inode if key.Name is empty.
 func (cache *kernelCache) getLastRecallLocked(key client.Name) *uint64 {
 	return &cache.lastRecalls[maphash.Comparable(cache.seed, key)%recallBucketCount]
-}
-
-func (cache *kernelCache) useNodeLocked(inode client.Inode, now time.Time) *node {
-	used := cache.nodes[inode]
-	if used == nil {
-		used = &node{}
-		retired := cache.retiredNodes[inode]
-		delete(cache.retiredNodes, inode)
-		used.permissions.latest = retired.permissions
-		if retired.hasPages {
-			used.pages = pageState{isTracked: true, hasPages: true, oldestVersion: retired.pageVersion, latestVersion: retired.pageVersion}
-		}
-		cache.nodes[inode] = used
-	}
-	used.lastUse, used.isForgotten = now, false
-	return used
 }
 
 func (cache *kernelCache) beginReply(reply *reply, opcode uint32, startTime time.Time) {
@@ -348,61 +295,4 @@ func (cache *kernelCache) forgetEntry(name client.Name) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	delete(cache.entries, name)
-}
-
-func (cache *kernelCache) forgetNode(inode client.Inode, lookupCount uint64) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	delete(cache.retiredNodes, inode)
-	if node := cache.nodes[inode]; node != nil {
-		node.lookupCount -= min(lookupCount, node.lookupCount)
-		node.isForgotten = node.lookupCount == 0
-	}
-}
-
-// getModeAndParent returns zeros if the inode is neither open nor recently used.
-func (cache *kernelCache) getModeAndParent(inode client.Inode) (uint32, client.Inode) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	if node := cache.nodes[inode]; node != nil {
-		return node.mode, node.parent
-	}
-	return 0, 0
-}
-
-// removeLapsedRecords bounds the records by the open files and the requests of the last seconds. It returns the count of the rest.
-// It keeps the nodes with events that requests which started at oldestStartTime or later must know.
-func (cache *kernelCache) removeLapsedRecords(oldestStartTime time.Time) int {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	now := time.Now()
-	maps.DeleteFunc(cache.entries, func(_ client.Name, entry entryGrant) bool { return !entry.isRetained(now) })
-	maps.DeleteFunc(cache.renameSources, func(_ client.Name, deadline time.Time) bool { return now.After(deadline) })
-	maps.DeleteFunc(cache.refusedRenames, func(_ renameCall, deadline time.Time) bool { return now.After(deadline) })
-	maps.DeleteFunc(cache.nodes, func(inode client.Inode, node *node) bool {
-		pages := &node.pages
-		if len(pages.files) > 0 || pages.dropped != nil || node.truncation.isInProgress() || node.attributes.isRetained(now) || oldestStartTime.Sub(node.lastUse) < retentionTime {
-			return false
-		}
-		if !node.isForgotten {
-			cache.retireNodeLocked(inode, node, now)
-		}
-		return true
-	})
-	maps.DeleteFunc(cache.busyDirectories, func(_ client.Inode, deadline time.Time) bool { return now.After(deadline) })
-	return len(cache.nodes) + len(cache.entries) + len(cache.renameSources) + len(cache.busyDirectories)
-}
-
-func (cache *kernelCache) retireNodeLocked(inode client.Inode, node *node, now time.Time) {
-	if len(cache.retiredNodes) == maxRetiredNodeCount {
-		for evicted := range cache.retiredNodes {
-			delete(cache.retiredNodes, evicted)
-			break
-		}
-	}
-	retired := retiredNode{node.permissions.latest, node.pages.hasPages && node.pages.isReusable(), node.pages.oldestVersion}
-	if node.permissions.updatePending(now); node.permissions.isPending {
-		retired.permissions.mode = math.MaxUint32
-	}
-	cache.retiredNodes[inode] = retired
 }

@@ -53,6 +53,10 @@ func testMovedEntry(t *testing.T, cluster *testCluster) {
 		require.NoError(t, os.Mkdir(fmt.Sprint(cluster.east, "/", round), 0o755))
 		writeFile(t, fmt.Sprint(cluster.east, "/", round, "/source"), []byte("old"))
 	}
+	// This counts the mount's requests, so it precedes the other mutations.
+	for round := range roundCount {
+		waitUntilCached(t, cluster, fmt.Sprint(cluster.west, "/", round, "/source"))
+	}
 	// Other mutations keep the directory locked, which blocks entry notifications.
 	for thread := range 2 {
 		path := fmt.Sprint(cluster.west, "/busy/", thread)
@@ -60,7 +64,7 @@ func testMovedEntry(t *testing.T, cluster *testCluster) {
 	}
 	for round := range roundCount {
 		source := fmt.Sprint(cluster.west, "/", round, "/source")
-		waitUntilCached(t, cluster, source)
+		getStatus(t, source)
 		require.NoError(t, unix.Rename(source, cluster.west+"/busy/target"))
 		writeFile(t, cluster.east+"/busy/other", []byte("new"))
 		require.NoError(t, unix.Rename(cluster.east+"/busy/other", cluster.east+"/busy/target"))
