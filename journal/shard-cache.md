@@ -34,6 +34,10 @@ Each stream's goroutine took the replica's mutex for each request. Behind 300 of
 waited for one busy shard delivered no acknowledgement or heartbeat to any other. That is what timed out the recalls above. A request now
 runs at once if the mutex is free, and otherwise joins a queue that gets 1 ms between batches of apply. Listings have a queue of their own.
 
+A saturated shard is still unfair to the hub, whose clients wait seconds while the others' proposals are applied. A turn of half the last
+batch's time (`64d348b`) gave 4,550–5,770 saves/s against 5,070–7,250 on a host that took away a fifth of the CPU time, and the hub still
+waited longest. With no gain shown, it was removed.
+
 Refusing requests at 8,192 proposals only brought them back as retries. They now wait in turn behind a window of 2,048.
 
 The window does not protect the third replica, because the other two commit without it. In simulation, one that applies 1,000

@@ -78,7 +78,6 @@ func (replica *Replica) Apply(entries []raftgroup.Entry, batch raftgroup.Batch) 
 	replica.finishReleased()
 	replica.retryBlockedOperations(now)
 	replica.admitWaiting(now)
-	replica.lastApplyDuration = time.Since(now)
 	replica.flushIfDue(now)
 }
 

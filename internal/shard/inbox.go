@@ -13,7 +13,7 @@ import (
 const (
 	// Requests past these limits of one callQueue are shed.
 	maxQueuedCount, maxQueuedSize = 32 << 10, 32 << 20
-	// turnDuration is the least time for which one callQueue is served before apply gets the mutex.
+	// turnDuration is the time for which one callQueue is served before apply gets the mutex.
 	turnDuration = time.Millisecond
 )
 
@@ -129,15 +129,14 @@ func (replica *Replica) processInbox() {
 		replica.sendDueProgress(now)
 		replica.finishReleased()
 	}
-	// Other regions can keep apply busy. With a fixed turn, this region's calls would get what little is left.
-	replica.serveTurn(&box.calls, max(turnDuration, replica.lastApplyDuration/2))
-	replica.serveTurn(&box.scans, turnDuration)
+	replica.serveTurn(&box.calls)
+	replica.serveTurn(&box.scans)
 	replica.continueRevalidations()
 }
 
-func (replica *Replica) serveTurn(queue *callQueue, duration time.Duration) {
+func (replica *Replica) serveTurn(queue *callQueue) {
 	start := time.Now()
-	for now := start; now.Sub(start) < duration; now = time.Now() {
+	for now := start; now.Sub(start) < turnDuration; now = time.Now() {
 		current := replica.inbox.takeCall(queue)
 		if current == nil {
 			return

@@ -57,8 +57,6 @@ type Replica struct {
 	appliedTerm  uint64
 	role         raftgroup.Role
 	isStopping   bool
-	// lastApplyDuration is the time for which the last batch held the mutex.
-	lastApplyDuration time.Duration
 
 	proposals     proposalTable
 	regionLease   regionLease
