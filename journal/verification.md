@@ -79,9 +79,17 @@ most of them with no fault at all. The checks were written and run without readi
 | `stat` returned an old size while its own mount truncated the file; the first fix missed it | 3 in 317,000 | `attributes` |
 | **Saved data was wrong for good:** the last byte of an earlier size replaced a mapped write, or a truncated file grew again | 62 of 3,558 files | `edits` |
 | `sendfile` returned zeros at an earlier end of an appended file | Once in 4 minutes | `append` |
+| An `open` was denied by an old owner, after three opens had waited out an outage together | Once in 600,000 | `permissions` |
+| Saves waited 35 s for a dead region, although the other two were up; their placement groups had just moved | Once | faults `drain-crash`, then `restart-survivor` |
 | On a full volume, every `close` waited 60 to 80 s for its `ENOSPC` | Always | fault `full-volume` |
 
-The number of operations said little about coverage: new kinds of call found more than new seeds.
+The number of operations said little about coverage: new kinds of call found more than new seeds. One bug escaped all of
+them and was found by reading the kernel's source. Linux splits an append that spans more than 256 pages, and the parts could
+land apart; Go aligns large buffers, so no worker made such a call. With unaligned buffers and `writev`, the old build has 587
+violations in 20 s and the fixed one none.
+
+The first fix of the 35 s stall let a moved store take its refusals from its predecessor. A review found that a wiped
+successor could then acknowledge a rolled-back upload. `upload.pml` had no moves; it now shows that failure as a broken variant.
 
 ## Deciding without a search
 
@@ -138,6 +146,7 @@ Other mistakes in the checker itself:
 - One shard held 93% of a run's inodes, so a fault of any other node met little load. Workloads are now spread.
 - A `chown` to the present owner on a cut-off mount was counted as a write without a quorum. It changes only ctime.
 - One host's audit started while another host was still recording, which looked like diverging mounts. The report now says so.
+- Up to 16 edits of one file were timed as one call, and came within 4 s of the recovery limit. Each is now timed by itself.
 - `EDEADLK` was counted as a failure. Linux itself returns it to a process whose threads wait for POSIX locks.
 - Go's timers fired up to 1 ms late, which `kivo bench` counted as latency. It now sleeps the last part in the kernel.
 - A node exited once when it started on damaged tables, and the fault was relaxed to allow that. A review showed that the
