@@ -17,6 +17,9 @@ Each chunk was a gRPC call on each of three hops, with headers, trailers, gorout
 | Streams that interleave pieces of chunks | Not built: it would keep forwarding as data arrives, but reimplements HTTP/2, and a reader that waits for memory can deadlock. |
 | **Streams of whole chunks, for every size** | A node forwards a chunk once it has all of it. That adds its transfer time within the region (reasoned: 3 ms for 4 MiB at 10 Gbit/s), and removed partial records, stall timers and the admission handshake. |
 
+The first version warmed up one stream per class, and opened more on demand. A 256 MiB file then took half a second on one connection: 295–339 MB/s from
+east and 262–282 from europe. Opening all of them ahead gave 423–465 and 386–438 (three alternating runs on a busy host, where calls gave 408–580 and 176–392).
+
 ## Small writes
 
 On these disks an appended and synced 12 KiB took 1.2 to 8 ms, and an overwrite 0.3 to 1.6 ms. [The first layout](chunk-layout.md) had
@@ -48,6 +51,8 @@ Nine nodes, offered 1,080 MB/s of 267 KB files. Goodput is the bytes stored, div
 | Both fixed; repair yields; a 60 ms target; results count as pings | 822 | 0.8 GB | The links. This run also had a third of the requests in flight, so the gain is not the code's alone. |
 | The same at 1,680 MB/s, with four times as many in flight | 738 | 2.2 GB | Commits were logged while their chunks queued, and recovery rolled back a tenth of the saves. |
 | Slow uploads are stored before their commit (1,150 MB/s offered) | 808 | 0.2 GB | The links: a median of 97% of each node's plain TCP rate. |
+
+The last state gave 704 MB/s, a median of 71%, on nine other machines. The difference was not traced.
 
 **Wrong guesses.** The earlier runs blamed the lack of steering. With steering, goodput still fell until work stopped being done twice; steering was not measured by itself. Weights that
 were cut by a quarter per second above a threshold drifted down on every node and oscillated. The first windows never limited a light client,
