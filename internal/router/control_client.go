@@ -2,8 +2,10 @@ package router
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,15 +16,18 @@ import (
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/controlpb"
 	"github.com/kivane/kivo/internal/volume"
-	"github.com/kivane/kivo/internal/wait"
 )
 
 const (
-	// controlAttemptTimeout leaves room for several nodes within one session term.
-	controlAttemptTimeout = 1500 * time.Millisecond
+	// controlHedgeDelay is how long an attempt runs alone. It leaves room for several nodes within one session term.
+	controlHedgeDelay = 1500 * time.Millisecond
+	// controlAttemptTimeout is the longest round trip at which successive renewals keep a session alive.
+	controlAttemptTimeout = volume.SessionTerm / 2
 	// controlRetryInterval is the mean delay after every region has failed once.
 	controlRetryInterval = 200 * time.Millisecond
 )
+
+var errNoAnswer = errors.New("no node answered")
 
 // controlClient chooses the node for calls of the Control service. It stays
 // with a node until a call fails there, and then moves to the next region.
@@ -57,46 +62,86 @@ func (client *controlClient) connect(cursor uint64) (service controlpb.ControlCl
 
 type controlMethod[Request, Response any] func(controlpb.ControlClient, context.Context, Request, ...grpc.CallOption) (Response, error)
 
-// callControl retries method until it succeeds, is refused in every region, or ctx
-// ends. sendTime is when the successful attempt started.
+// controlAttempt is one call to one node.
+type controlAttempt[Response any] struct {
+	number   int
+	cursor   uint64
+	nodeName string
+	sendTime time.Time
+	response Response
+	err      error
+}
+
+// callControl retries method, which must be idempotent, until it succeeds, is refused in every region, or
+// ctx ends. sendTime is when the successful attempt started. A slow attempt continues beside the next
+// one: if the delay is this host's own, cancelling it would let no attempt finish.
 func callControl[Request, Response any](
 	ctx context.Context, client *controlClient, method controlMethod[Request, Response], request Request,
 ) (response Response, sendTime time.Time, err error) {
-	var lastError error
-	refusalCount := 0
-	for attempt := 1; ; attempt++ {
-		cursor := client.cursor.Load()
-		sendTime = time.Now()
+	var attempts sync.WaitGroup
+	defer attempts.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	finished := make(chan controlAttempt[Response])
+	var latest controlAttempt[Response]
+	startAttempt := func() {
+		latest = controlAttempt[Response]{number: latest.number + 1, cursor: client.cursor.Load(), sendTime: time.Now()}
 		var service controlpb.ControlClient
-		var nodeName string
-		if service, nodeName, err = client.connect(cursor); err == nil {
+		service, latest.nodeName, latest.err = client.connect(latest.cursor)
+		attempt := latest
+		attempts.Go(func() {
 			attemptContext, cancel := context.WithTimeout(ctx, controlAttemptTimeout)
-			response, err = method(service, attemptContext, request)
-			cancel()
-		}
-		switch status.Code(err) {
-		case codes.OK:
-			return response, sendTime, nil
-		case codes.NotFound:
-			return response, sendTime, fmt.Errorf("%w: %s", ErrSessionEnded, status.Convert(err).Message())
-		case codes.InvalidArgument, codes.FailedPrecondition, codes.PermissionDenied, codes.Unauthenticated:
-			if refusalCount++; refusalCount == volume.RegionCount {
-				return response, sendTime, err
+			defer cancel()
+			if attempt.err == nil {
+				attempt.response, attempt.err = method(service, attemptContext, request)
 			}
-		default:
-			refusalCount = 0
-		}
-		if ctx.Err() == nil || lastError == nil {
-			lastError = fmt.Errorf("attempt %d, on node %q: %w", attempt, nodeName, err)
-		}
-		if ctx.Err() == nil {
-			client.cursor.CompareAndSwap(cursor, cursor+1)
-			if attempt%volume.RegionCount == 0 {
-				_ = wait.Sleep(ctx, controlRetryInterval/2+rand.N(controlRetryInterval))
+			select {
+			case finished <- attempt:
+			case <-ctx.Done():
 			}
-		}
-		if ctx.Err() != nil {
-			return response, sendTime, fmt.Errorf("%w; last %w", context.Cause(ctx), lastError)
+		})
+	}
+
+	startAttempt()
+	nextAttempt := time.NewTimer(controlHedgeDelay)
+	defer nextAttempt.Stop()
+	lastError, refusalCount := errNoAnswer, 0
+	for {
+		select {
+		case <-ctx.Done():
+			return response, sendTime, fmt.Errorf("%w after %d attempts; last error: %w", context.Cause(ctx), latest.number, lastError)
+		case <-nextAttempt.C:
+			client.cursor.CompareAndSwap(latest.cursor, latest.cursor+1)
+			startAttempt()
+			nextAttempt.Reset(controlHedgeDelay)
+		case attempt := <-finished:
+			switch status.Code(attempt.err) {
+			case codes.OK:
+				client.cursor.CompareAndSwap(latest.cursor, attempt.cursor)
+				return attempt.response, attempt.sendTime, nil
+			case codes.NotFound:
+				return response, sendTime, fmt.Errorf("%w: %s", ErrSessionEnded, status.Convert(attempt.err).Message())
+			case codes.InvalidArgument, codes.FailedPrecondition, codes.PermissionDenied, codes.Unauthenticated:
+				if refusalCount++; refusalCount == volume.RegionCount {
+					return response, sendTime, attempt.err
+				}
+			default:
+				refusalCount = 0
+			}
+			if ctx.Err() == nil {
+				lastError = fmt.Errorf("node %q: %w", attempt.nodeName, attempt.err)
+			}
+			if attempt.number == latest.number {
+				nextAttempt.Reset(getControlRetryDelay(attempt.number))
+			}
 		}
 	}
+}
+
+// getControlRetryDelay returns the time between the failure of the attempt with this number and the next attempt.
+func getControlRetryDelay(attemptNumber int) time.Duration {
+	if attemptNumber%volume.RegionCount != 0 {
+		return 0
+	}
+	return controlRetryInterval/2 + rand.N(controlRetryInterval)
 }

@@ -54,6 +54,8 @@ type fixture struct {
 	// events records the listener's calls, except renewals.
 	events       []string
 	acknowledges []func()
+	// controlDelay precedes every call of the Control service.
+	controlDelay time.Duration
 }
 
 type fakeNode struct {
@@ -173,6 +175,11 @@ func (node *fakeNode) waitUntilResponsive(ctx context.Context) error {
 }
 
 func (node *fakeNode) interceptCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (response any, err error) {
+	var delay time.Duration
+	node.fixture.locked(func() { delay = node.fixture.controlDelay })
+	if err := wait.Sleep(ctx, delay); err != nil {
+		return nil, err
+	}
 	if err = node.waitUntilResponsive(ctx); err == nil {
 		node.fixture.locked(func() { response, err = handler(ctx, request) })
 	}
@@ -181,8 +188,12 @@ func (node *fakeNode) interceptCall(ctx context.Context, request any, _ *grpc.Un
 
 func (node *fakeNode) OpenSession(_ context.Context, request *controlpb.OpenSessionRequest) (*controlpb.OpenSessionResponse, error) {
 	f := node.fixture
-	f.openRequests = append(f.openRequests, request)
-	return &controlpb.OpenSessionResponse{Token: &metapb.SessionToken{Session: uint64(len(f.openRequests))}, InodeRange: 5}, nil
+	// As in the control log, a nonce opens one session however often it is sent.
+	index := slices.IndexFunc(f.openRequests, func(earlier *controlpb.OpenSessionRequest) bool { return earlier.GetNonce() == request.GetNonce() })
+	if index < 0 {
+		index, f.openRequests = len(f.openRequests), append(f.openRequests, request)
+	}
+	return &controlpb.OpenSessionResponse{Token: &metapb.SessionToken{Session: uint64(index + 1)}, InodeRange: 5}, nil
 }
 
 func (node *fakeNode) RenewSession(_ context.Context, request *controlpb.RenewSessionRequest) (*controlpb.RenewSessionResponse, error) {

@@ -7,6 +7,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
+
+	"github.com/kivane/kivo/internal/volume"
 )
 
 func TestSlowOrRefusingReplicaKeepsItsClients(t *testing.T) {
@@ -43,5 +45,15 @@ func TestUnansweredRequestIsNotResentWhileHeartbeatsAreAnswered(t *testing.T) {
 		require.True(t, lease.IsValid())
 		require.Zero(t, testutil.ToFloat64(f.router.metrics.resends))
 		f.locked(func() { require.Zero(t, f.nodes[1].streamCount+f.nodes[2].streamCount) })
+	})
+}
+
+func TestSessionOutlivesRenewalsThatAreSlowOnEveryNode(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		session := f.router.Session()
+		f.locked(func() { f.controlDelay = 3 * controlHedgeDelay })
+		time.Sleep(10 * volume.SessionTerm)
+		require.NoError(t, session.Err())
+		f.locked(func() { f.controlDelay = 0 })
 	})
 }

@@ -167,7 +167,7 @@ func (session *Session) unlockAndNotify() {
 func (session *Session) renewPeriodically() {
 	router := session.router
 	var report *controlpb.OpenInodeReport
-	for report != nil || wait.Sleep(session.ctx, renewalInterval) == nil {
+	for lastSendTime := session.origin; report != nil || wait.Sleep(session.ctx, renewalInterval-time.Since(lastSendTime)) == nil; {
 		request := &controlpb.RenewSessionRequest{Token: session.token, ClusterMapVersion: router.ClusterMap().GetVersion(), Report: report}
 		response, sendTime, err := callControl(session.ctx, router.control, controlpb.ControlClient.RenewSession, request)
 		if err != nil {
@@ -176,6 +176,7 @@ func (session *Session) renewPeriodically() {
 		if session.Err() != nil {
 			return
 		}
+		lastSendTime = sendTime
 		session.deadline.Store(int64(sendTime.Sub(session.origin) + volume.SessionTerm))
 		router.installClusterMap(response.GetClusterMap())
 
