@@ -112,12 +112,11 @@ func (r *Recorder) Record(ctx context.Context, duration time.Duration, injector 
 
 // hasEnoughEvidence looks at the history so far. Its verdict is ignored, because calls are still in progress.
 func (r *Recorder) hasEnoughEvidence(injector *fault.Injector) bool {
-	report, err := Check([]string{r.Template.OutputDirectory}, 0)
-	if err != nil { // A worker is in the middle of a line.
+	if injector != nil && !injector.HasInjectedEveryKind() {
 		return false
 	}
-	return !report.NeedsEvidence() && (injector == nil ||
-		!slices.ContainsFunc(injector.Schedule.GetKinds(), func(kind string) bool { return report.Faults[kind].Count == 0 }))
+	report, err := Check([]string{r.Template.OutputDirectory}, 0)
+	return err == nil && !report.NeedsEvidence() // It fails if a worker is in the middle of a line.
 }
 
 // Audit reads the final state through every mount. All workers, on all hosts, must have stopped.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kivane/kivo/internal/verify/history"
@@ -38,6 +39,12 @@ type Injector struct {
 	clock      history.Clock
 	writer     *history.Writer
 	background sync.WaitGroup
+	planCount  atomic.Int64
+}
+
+// HasInjectedEveryKind may be called during Run.
+func (i *Injector) HasInjectedEveryKind() bool {
+	return i.planCount.Load() >= int64(len(i.Schedule.kinds))
 }
 
 // Run injects plans until ctx ends or an action fails, and leaves no fault in
@@ -57,6 +64,7 @@ func (i *Injector) Run(ctx context.Context, clock history.Clock, outputDirectory
 		if err := i.runPlan(ctx, plan); err != nil {
 			return err
 		}
+		i.planCount.Add(1)
 	}
 }
 

@@ -154,9 +154,6 @@ func NewSchedule(topology Topology, kinds []string, seed uint64, maxDuration tim
 	return &Schedule{topology: topology, kinds: kinds, maxDuration: maxDuration, random: rand.New(rand.NewPCG(seed, 0))}, nil
 }
 
-// GetKinds returns the kinds of fault that s draws.
-func (s *Schedule) GetKinds() []string { return s.kinds }
-
 // DrawPlan returns the next plan.
 func (s *Schedule) DrawPlan() Plan {
 	if len(s.upcoming) == 0 {
