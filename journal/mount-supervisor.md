@@ -60,4 +60,5 @@ One idle mount, supervisor and daemon together, with a 49 MB binary:
 | The daemon does so once it is idle | 25 MiB | 11 MiB |
 
 The change frees no private memory. It stops counting, and keeping active, the parts of the shared binary that only package
-initialization touched.
+initialization touched. It fails if the page cache holds the binary in 2 MiB pages, since one access then maps them all: 56 to 64 MiB for
+a binary that the external linker had just written, and 30 MiB for a copy of it. `MADV_NOHUGEPAGE` changed little, and was dropped.
