@@ -2,6 +2,7 @@ package verify_test
 
 import (
 	"encoding/json"
+	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -16,7 +17,9 @@ import (
 func TestDevClusterKeepsEveryPromiseUnderFaults(t *testing.T) {
 	cluster := devtest.Start(t, "--shards", "4")
 	kinds := []string{"partition-region", "kill-region", "pause-mount", "handoff"}
-	command := exec.CommandContext(t.Context(), cluster.Executable, "verify", "--json", "--dir", cluster.Directory, "--output", t.TempDir(),
+	historyDirectory, err := os.MkdirTemp("", "kivo-verify-") //nolint:usetesting // The history of a failed run must outlive the test.
+	require.NoError(t, err)
+	command := exec.CommandContext(t.Context(), cluster.Executable, "verify", "--json", "--dir", cluster.Directory, "--output", historyDirectory,
 		"--seed", "1", "--duration", "45s", "--max-extension", "4m", "--workers", "2", "--max-fault-duration", "6s",
 		"--faults", strings.Join(kinds, ","))
 	command.Stderr = t.Output()
@@ -27,4 +30,5 @@ func TestDevClusterKeepsEveryPromiseUnderFaults(t *testing.T) {
 	for _, kind := range kinds {
 		require.Positive(t, report.Faults[kind].Count, kind)
 	}
+	require.NoError(t, os.RemoveAll(historyDirectory))
 }
