@@ -198,3 +198,25 @@ func testSplitAppends(t *testing.T, cluster *testCluster) {
 		assert.ElementsMatch(t, expected, actual)
 	}
 }
+
+// The first READ raises the size while it locks the last page. The supervisor must
+// notice that its store is blocked, although /proc belongs to another PID namespace.
+func TestSendfileAfterAppendUnderForeignProc(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("a PID namespace needs root")
+	}
+	runOnCluster(t, func(cluster *testCluster) {
+		log := openFile(t, cluster.addMountInPIDNamespace(t, "west")+"/log", os.O_CREATE|os.O_RDWR|os.O_APPEND)
+		expected := generateData(1, 100)
+		_, err := log.Write(expected)
+		require.NoError(t, err)
+		var actual []byte
+		read := startCall(func() (err error) {
+			actual, err = readWithSendfile(log)
+			return err
+		})
+		waitUntil(t, "sendfile has returned", func() bool { return len(read.result) > 0 })
+		require.NoError(t, <-read.result)
+		requireEqualData(t, expected, actual, "sendfile")
+	})
+}
