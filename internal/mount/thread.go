@@ -31,6 +31,20 @@ func readThreadFile(threadID uint32, name string) string {
 	return string(content)
 }
 
+// readCPUTicks returns the user and system time of one thread, in ticks of 10 ms.
+func readCPUTicks(threadID uint32) (ticks uint64, isKnown bool) {
+	// Fields 14 and 15 of proc_pid_stat(5), counted from the one after the thread's name.
+	const userTimeIndex, systemTimeIndex = 11, 12
+	content := readThreadFile(threadID, fmt.Sprintf("task/%d/stat", threadID))
+	fields := strings.Fields(content[strings.LastIndexByte(content, ')')+1:])
+	if len(fields) <= systemTimeIndex {
+		return 0, false
+	}
+	userTicks, userErr := strconv.ParseUint(fields[userTimeIndex], 10, 64)
+	systemTicks, systemErr := strconv.ParseUint(fields[systemTimeIndex], 10, 64)
+	return userTicks + systemTicks, userErr == nil && systemErr == nil
+}
+
 // getField is not misled by the name of the thread, in which the kernel escapes newlines.
 func (status threadStatus) getField(name string) string {
 	_, rest, _ := strings.Cut(string(status), "\n"+name+":\t")

@@ -9,13 +9,31 @@ import (
 	"github.com/kivane/kivo/client"
 )
 
-// invisibleThreadDelay is how long a thread that the daemon cannot inspect is given to process a reply.
-const invisibleThreadDelay = time.Millisecond
+const (
+	// invisibleThreadDelay is how long a thread that the daemon cannot inspect is given to process a reply.
+	invisibleThreadDelay = time.Millisecond
+	// replyTickCount is an advance of a thread's CPU ticks that is far above the cost of processing a reply.
+	replyTickCount = 3
+)
+
+// callerThread observes the thread that made a request.
+type callerThread interface {
+	peekSystemCall() (call systemCall, isRunning bool)
+	readCPUTicks() (ticks uint64, isKnown bool)
+}
+
+// procThread is a callerThread that reads /proc.
+type procThread uint32
+
+func (thread procThread) peekSystemCall() (systemCall, bool) { return peekSystemCall(uint32(thread)) }
+func (thread procThread) readCPUTicks() (uint64, bool)       { return readCPUTicks(uint32(thread)) }
 
 // truncation is a SETATTR of the size. Until its caller has processed the reply, Linux 7.3
 // answers stat with its old size instead of that in the reply to the GETATTR.
 type truncation struct {
 	threadID uint32
+	// startTicks is the CPU time of the thread while it waits for the reply.
+	startTicks uint64
 	// answered is closed once answerTime is set.
 	answered   chan struct{}
 	answerTime time.Time
@@ -24,6 +42,7 @@ type truncation struct {
 // beginTruncation records a truncation until reply has been written. The kernel sends one per inode at a time.
 func (cache *kernelCache) beginTruncation(reply *reply, inode client.Inode, threadID uint32) {
 	reply.truncation = &truncation{threadID: threadID, answered: make(chan struct{})}
+	reply.truncation.startTicks, _ = readCPUTicks(threadID)
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	cache.useNodeLocked(inode, time.Now()).truncation = reply.truncation
@@ -63,7 +82,10 @@ func (cache *kernelCache) waitForTruncation(ctx context.Context, inode client.In
 		return true, unix.EINTR
 	}
 	if threadID == 0 || threadID != latest.threadID {
-		hasWaited = latest.waitForCaller() || hasWaited
+		hasSlept, err := latest.waitForCaller(ctx, procThread(latest.threadID))
+		if hasWaited = hasWaited || hasSlept; err != nil {
+			return true, err
+		}
 	}
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
@@ -73,21 +95,27 @@ func (cache *kernelCache) waitForTruncation(ctx context.Context, inode client.In
 	return hasWaited, nil
 }
 
-// waitForCaller returns when the caller sleeps in another system call or has exited, or after replySlack. It reports whether it slept.
-func (truncation *truncation) waitForCaller() (hasSlept bool) {
-	for delay := firstRetryDelay; time.Since(truncation.answerTime) < replySlack; delay = min(2*delay, time.Millisecond) {
-		call, isRunning := peekSystemCall(truncation.threadID)
-		if !isRunning && !call.isKnown {
+// waitForCaller returns when the caller has processed the reply. It reports whether it slept.
+//
+// A runnable caller is judged by its CPU time, because an overloaded host can keep it waiting for any
+// duration. One that still sleeps in a truncation after replySlack has been woken, and has set the size.
+func (truncation *truncation) waitForCaller(ctx context.Context, caller callerThread) (hasSlept bool, err error) {
+	for delay := firstRetryDelay; ctx.Err() == nil; delay = min(2*delay, time.Millisecond) {
+		switch call, isRunning := caller.peekSystemCall(); {
+		case isRunning:
+			if ticks, isKnown := caller.readCPUTicks(); !isKnown || ticks-truncation.startTicks >= replyTickCount {
+				return hasSlept, nil
+			}
+		case !call.isKnown:
 			time.Sleep(time.Until(truncation.answerTime.Add(invisibleThreadDelay)))
-			return hasSlept
-		}
-		if !isRunning && call.number != unix.SYS_TRUNCATE && call.number != unix.SYS_FTRUNCATE {
-			return hasSlept
+			return hasSlept, nil
+		case call.number != unix.SYS_TRUNCATE && call.number != unix.SYS_FTRUNCATE, time.Since(truncation.answerTime) >= replySlack:
+			return hasSlept, nil
 		}
 		time.Sleep(delay)
 		hasSlept = true
 	}
-	return hasSlept
+	return hasSlept, unix.EINTR
 }
 
 // noteTruncation comes between a truncation and its reply, which sets the kernel's size. An older size
