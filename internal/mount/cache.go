@@ -85,6 +85,9 @@ type kernelCache struct {
 	retiredNodes map[client.Inode]retiredNode
 	// unleasedFiles holds the inodes that are open for reading, and whose pages or size may be outdated.
 	unleasedFiles map[client.Inode]struct{}
+	// recipients holds the last timeouts that each thread was sent, until it is known to have processed them.
+	recipients     map[uint32]*recipient
+	readScheduling func(threadID uint32) schedulingState
 }
 
 // grant is a timeout that the kernel has been given.
@@ -115,7 +118,7 @@ type entryGrant struct {
 
 // reply records the grants of one reply, from the start of its request until it has been written.
 type reply struct {
-	opcode uint32
+	opcode, threadID uint32
 	// truncation is nil for other requests.
 	truncation    *truncation
 	startTime     time.Time
@@ -149,6 +152,8 @@ func newKernelCache(kernel kernelNotifier, table *supervisor.HandleTable, metric
 		unleasedFiles:   make(map[client.Inode]struct{}),
 
 		refusedRenames: make(map[renameCall]time.Time),
+		recipients:     make(map[uint32]*recipient),
+		readScheduling: readSchedulingState,
 	}
 	cache.root.Store(uint64(client.RootInode))
 	return cache
@@ -189,6 +194,7 @@ func (cache *kernelCache) getTimeoutLocked(reply *reply, key client.Name, validU
 	} else if validUntil.Before(reply.leaseEnd) {
 		reply.leaseEnd = validUntil
 	}
+	cache.recordRecipientLocked(reply, key)
 	return min(validUntil.Sub(now)-replySlack, maxKernelTimeout)
 }
 

@@ -174,9 +174,11 @@ func (cache *kernelCache) revokeEntry(name client.Name, isOwn bool, blocked <-ch
 	if !entry.isRetained(now) {
 		return nil
 	}
+	isInTransit := cache.checkTransit(name, &entry.grant)
+	now = time.Now()
 	// Removing a directory's entry detaches the mounts below it and breaks getcwd, so it is
 	// only expired, unless a reply in transit could renew a name that another mount changed.
-	isExpireOnly := entry.isDirectory && (isOwn || !entry.isInTransit(now))
+	isExpireOnly := entry.isDirectory && (isOwn || !isInTransit)
 	notified := make(chan struct{})
 	go func() {
 		if !cache.notifyEntry(name, entry, isExpireOnly) {
@@ -202,7 +204,7 @@ func (cache *kernelCache) revokeEntry(name client.Name, isOwn bool, blocked <-ch
 // wait for the directory lock, so ENOENT proves nothing while a lookup is about to add the name.
 func (cache *kernelCache) notifyEntry(name client.Name, entry entryGrant, isExpireOnly bool) bool {
 	for delay := firstRetryDelay; ; delay *= 2 {
-		isInTransit := entry.isInTransit(time.Now())
+		isInTransit := cache.checkTransit(name, &entry.grant)
 		cache.metrics.countNotification("entry")
 		err := cache.kernel.InvalidateEntry(cache.getNodeID(name.Directory), name.Name, isExpireOnly)
 		if !isInTransit || !errors.Is(err, syscall.ENOENT) {
@@ -232,7 +234,7 @@ func (cache *kernelCache) getEntry(name client.Name) (entry entryGrant, answered
 func (cache *kernelCache) removeEntry(name client.Name, revoked entryGrant) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if cache.entries[name] == revoked {
+	if cache.entries[name].grantTime.Equal(revoked.grantTime) {
 		delete(cache.entries, name)
 	}
 }
@@ -260,6 +262,7 @@ func (cache *kernelCache) tryRevokeAttributes(inode client.Inode) bool {
 	}
 	cache.mutex.Unlock()
 
+	isInTransit := cache.checkTransit(client.Name{Directory: inode}, &revoked)
 	cache.metrics.countNotification("attributes")
 	err := cache.kernel.InvalidateAttributes(cache.getNodeID(inode))
 	if !isNotified(err) {
@@ -270,10 +273,10 @@ func (cache *kernelCache) tryRevokeAttributes(inode client.Inode) bool {
 	defer cache.mutex.Unlock()
 	node.lastUse = time.Now()
 	node.permissions.noteDiscard(node.lastUse)
-	if errors.Is(err, syscall.ENOENT) && node.lookupCount > 0 && revoked.isInTransit(time.Now()) {
+	if errors.Is(err, syscall.ENOENT) && node.lookupCount > 0 && isInTransit {
 		return false
 	}
-	if node.attributes == revoked {
+	if node.attributes.grantTime.Equal(revoked.grantTime) {
 		node.attributes = grant{}
 	}
 	return true

@@ -100,7 +100,8 @@ func (cache *kernelCache) removeLapsedRecords(oldestStartTime time.Time) int {
 		return true
 	})
 	maps.DeleteFunc(cache.busyDirectories, func(_ client.Inode, deadline time.Time) bool { return now.After(deadline) })
-	return len(cache.nodes) + len(cache.entries) + len(cache.renameSources) + len(cache.busyDirectories)
+	cache.pruneRecipientsLocked(now)
+	return len(cache.nodes) + len(cache.recipients) + len(cache.entries) + len(cache.renameSources) + len(cache.busyDirectories)
 }
 
 func (cache *kernelCache) retireNodeLocked(inode client.Inode, node *node, now time.Time) {

@@ -218,6 +218,7 @@ func (server *server) serveRequest(worker *worker, header *fuse.InHeader, size i
 	worker.ctx = call.ctx
 	server.scaler.adjust(call.startTime)
 	worker.cache.beginReply(&worker.reply, call.opcode, call.startTime)
+	worker.reply.threadID = call.threadID
 
 	for isAnswered := false; !isAnswered; {
 		var replySize int

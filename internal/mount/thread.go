@@ -31,18 +31,25 @@ func readThreadFile(threadID uint32, name string) string {
 	return string(content)
 }
 
-// readCPUTicks returns the user and system time of one thread, in ticks of 10 ms.
-func readCPUTicks(threadID uint32) (ticks uint64, isKnown bool) {
-	// Fields 14 and 15 of proc_pid_stat(5), counted from the one after the thread's name.
-	const userTimeIndex, systemTimeIndex = 11, 12
+// schedulingState is what the scheduler says of one thread. It is the zero value for one that the daemon cannot see.
+type schedulingState struct {
+	isRunnable bool
+	// cpuTicks is its user and system time, in ticks of 10 ms.
+	cpuTicks uint64
+}
+
+func readSchedulingState(threadID uint32) schedulingState {
+	// Fields 3, 14 and 15 of proc_pid_stat(5), counted from the one after the thread's name.
+	const stateIndex, userTimeIndex, systemTimeIndex = 0, 11, 12
 	content := readThreadFile(threadID, fmt.Sprintf("task/%d/stat", threadID))
 	fields := strings.Fields(content[strings.LastIndexByte(content, ')')+1:])
 	if len(fields) <= systemTimeIndex {
-		return 0, false
+		return schedulingState{}
 	}
-	userTicks, userErr := strconv.ParseUint(fields[userTimeIndex], 10, 64)
-	systemTicks, systemErr := strconv.ParseUint(fields[systemTimeIndex], 10, 64)
-	return userTicks + systemTicks, userErr == nil && systemErr == nil
+	// The kernel prints both as decimal numbers.
+	userTicks, _ := strconv.ParseUint(fields[userTimeIndex], 10, 64)
+	systemTicks, _ := strconv.ParseUint(fields[systemTimeIndex], 10, 64)
+	return schedulingState{isRunnable: fields[stateIndex] == "R", cpuTicks: userTicks + systemTicks}
 }
 
 // getField is not misled by the name of the thread, in which the kernel escapes newlines.

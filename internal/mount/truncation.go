@@ -9,24 +9,8 @@ import (
 	"github.com/kivane/kivo/client"
 )
 
-const (
-	// invisibleThreadDelay is how long a thread that the daemon cannot inspect is given to process a reply.
-	invisibleThreadDelay = time.Millisecond
-	// replyTickCount is an advance of a thread's CPU ticks that is far above the cost of processing a reply.
-	replyTickCount = 3
-)
-
-// callerThread observes the thread that made a request.
-type callerThread interface {
-	peekSystemCall() (call systemCall, isRunning bool)
-	readCPUTicks() (ticks uint64, isKnown bool)
-}
-
-// procThread is a callerThread that reads /proc.
-type procThread uint32
-
-func (thread procThread) peekSystemCall() (systemCall, bool) { return peekSystemCall(uint32(thread)) }
-func (thread procThread) readCPUTicks() (uint64, bool)       { return readCPUTicks(uint32(thread)) }
+// invisibleThreadDelay is how long a thread that the daemon cannot inspect is given to process a reply.
+const invisibleThreadDelay = time.Millisecond
 
 // truncation is a SETATTR of the size. Until its caller has processed the reply, Linux 7.3
 // answers stat with its old size instead of that in the reply to the GETATTR.
@@ -42,7 +26,7 @@ type truncation struct {
 // beginTruncation records a truncation until reply has been written. The kernel sends one per inode at a time.
 func (cache *kernelCache) beginTruncation(reply *reply, inode client.Inode, threadID uint32) {
 	reply.truncation = &truncation{threadID: threadID, answered: make(chan struct{})}
-	reply.truncation.startTicks, _ = readCPUTicks(threadID)
+	reply.truncation.startTicks = cache.readScheduling(threadID).cpuTicks
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	cache.useNodeLocked(inode, time.Now()).truncation = reply.truncation
@@ -82,7 +66,7 @@ func (cache *kernelCache) waitForTruncation(ctx context.Context, inode client.In
 		return true, unix.EINTR
 	}
 	if threadID == 0 || threadID != latest.threadID {
-		hasSlept, err := latest.waitForCaller(ctx, procThread(latest.threadID))
+		hasSlept, err := cache.waitForTruncatingThread(ctx, latest)
 		if hasWaited = hasWaited || hasSlept; err != nil {
 			return true, err
 		}
@@ -95,22 +79,22 @@ func (cache *kernelCache) waitForTruncation(ctx context.Context, inode client.In
 	return hasWaited, nil
 }
 
-// waitForCaller returns when the caller has processed the reply. It reports whether it slept.
-//
-// A runnable caller is judged by its CPU time, because an overloaded host can keep it waiting for any
-// duration. One that still sleeps in a truncation after replySlack has been woken, and has set the size.
-func (truncation *truncation) waitForCaller(ctx context.Context, caller callerThread) (hasSlept bool, err error) {
+// waitForTruncatingThread returns when the caller has processed the reply. It reports whether it slept.
+// A caller that still sleeps in a truncation after replySlack has been woken, and has set the size.
+func (cache *kernelCache) waitForTruncatingThread(ctx context.Context, latest *truncation) (hasSlept bool, err error) {
 	for delay := firstRetryDelay; ctx.Err() == nil; delay = min(2*delay, time.Millisecond) {
-		switch call, isRunning := caller.peekSystemCall(); {
-		case isRunning:
-			if ticks, isKnown := caller.readCPUTicks(); !isKnown || ticks-truncation.startTicks >= replyTickCount {
+		if state := cache.readScheduling(latest.threadID); state.isRunnable {
+			if state.cpuTicks-latest.startTicks >= replyTickCount {
 				return hasSlept, nil
 			}
-		case !call.isKnown:
-			time.Sleep(time.Until(truncation.answerTime.Add(invisibleThreadDelay)))
-			return hasSlept, nil
-		case call.number != unix.SYS_TRUNCATE && call.number != unix.SYS_FTRUNCATE, time.Since(truncation.answerTime) >= replySlack:
-			return hasSlept, nil
+		} else if call, isRunning := peekSystemCall(latest.threadID); !isRunning {
+			if !call.isKnown {
+				time.Sleep(time.Until(latest.answerTime.Add(invisibleThreadDelay)))
+				return hasSlept, nil
+			}
+			if (call.number != unix.SYS_TRUNCATE && call.number != unix.SYS_FTRUNCATE) || time.Since(latest.answerTime) >= replySlack {
+				return hasSlept, nil
+			}
 		}
 		time.Sleep(delay)
 		hasSlept = true

@@ -1,0 +1,83 @@
+package mount
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kivane/kivo/client"
+)
+
+// replyTickCount is an advance of a thread's CPU ticks that is far above the cost of processing a reply.
+const replyTickCount = 3
+
+// recipient is the last reply with timeouts that one thread was sent. The thread itself starts them when it
+// wakes, which an overloaded host can delay far beyond replySlack. A notification before then would be undone.
+type recipient struct {
+	grantTime time.Time
+	// keys are names, and inodes with an empty name.
+	keys []client.Name
+}
+
+func (cache *kernelCache) recordRecipientLocked(reply *reply, key client.Name) {
+	if reply.threadID == 0 {
+		return
+	}
+	// A thread that makes a request has processed its previous reply.
+	last := cache.recipients[reply.threadID]
+	if last == nil || !last.grantTime.Equal(reply.firstGrantTime) {
+		last = &recipient{grantTime: reply.firstGrantTime}
+		cache.recipients[reply.threadID] = last
+	}
+	last.keys = append(last.keys, key)
+}
+
+// pruneRecipientsLocked forgets the replies whose grants are no longer notified.
+func (cache *kernelCache) pruneRecipientsLocked(now time.Time) {
+	maps.DeleteFunc(cache.recipients, func(_ uint32, last *recipient) bool {
+		return now.Sub(last.grantTime) > maxKernelTimeout+replySlack+retentionTime
+	})
+}
+
+// checkTransit precedes a notification of key, and reports whether a reply with granted may still be on its way.
+// Before it reports false, it waits for the recipients of key, and moves granted.expiry past their timeouts.
+func (cache *kernelCache) checkTransit(key client.Name, granted *grant) bool {
+	if granted.isInTransit(time.Now()) {
+		return true
+	}
+	unconfirmed := map[uint32]*recipient{}
+	cache.mutex.Lock()
+	for threadID, last := range cache.recipients {
+		if !last.grantTime.After(granted.grantTime) && slices.Contains(last.keys, key) {
+			unconfirmed[threadID] = last
+		}
+	}
+	cache.mutex.Unlock()
+	for threadID, last := range unconfirmed {
+		if cache.waitForRecipient(threadID, last) {
+			granted.expiry = time.Now().Add(maxKernelTimeout)
+		}
+	}
+	return false
+}
+
+// waitForRecipient returns when a thread, whose reply has been written, has slept, exited, made
+// another request or used enough CPU time. It reports whether the thread was runnable at first.
+func (cache *kernelCache) waitForRecipient(threadID uint32, last *recipient) bool {
+	isPending := func() bool {
+		cache.mutex.Lock()
+		defer cache.mutex.Unlock()
+		return cache.recipients[threadID] == last
+	}
+	first := cache.readScheduling(threadID)
+	for state, delay := first, firstRetryDelay; state.isRunnable && state.cpuTicks-first.cpuTicks < replyTickCount && isPending(); {
+		time.Sleep(delay)
+		state, delay = cache.readScheduling(threadID), min(2*delay, time.Millisecond)
+	}
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if cache.recipients[threadID] == last {
+		delete(cache.recipients, threadID)
+	}
+	return first.isRunnable
+}

@@ -1,0 +1,61 @@
+package mount
+
+import (
+	"runtime"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+const starvationTime = 5 * replySlack
+
+// starveThreads makes every thread runnable, with no CPU time for starvationTime. It returns when that ends.
+func (fixture *cacheFixture) starveThreads() (scheduleTime time.Time) {
+	scheduleTime = time.Now().Add(starvationTime)
+	fixture.readScheduling = func(uint32) schedulingState {
+		return schedulingState{isRunnable: true, cpuTicks: uint64(max(0, time.Since(scheduleTime)) / (10 * time.Millisecond))}
+	}
+	return scheduleTime
+}
+
+func TestGetAttrWaitsForATruncatingThreadThatGetsNoProcessor(t *testing.T) {
+	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+		scheduleTime, truncate := fixture.starveThreads(), fixture.newReply()
+		fixture.beginTruncation(truncate, testInode, 1)
+		fixture.finishReply(truncate)
+		hasWaited, err := fixture.waitForTruncation(t.Context(), testInode, 2)
+		require.NoError(t, err)
+		require.True(t, hasWaited)
+		require.WithinRange(t, time.Now(), scheduleTime, scheduleTime.Add(replySlack))
+	})
+}
+
+func TestNotificationWaitsForARecipientThatGetsNoProcessor(t *testing.T) {
+	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+		scheduleTime, lookup := fixture.starveThreads(), fixture.newReply()
+		lookup.threadID = 1
+		fixture.answerLookup(lookup, newLeasedEntry(syscall.S_IFDIR, 1))
+		time.Sleep(2 * replySlack)
+		recalled := make(chan time.Duration)
+		go func() { recalled <- fixture.recall() }()
+		time.Sleep(time.Until(scheduleTime))
+		require.Empty(t, fixture.kernel.takeNotifications(), "the thread would start the timeouts after the notification")
+		require.Less(t, <-recalled, starvationTime)
+		require.Equal(t, []string{"entry a expire_only=true", "attributes 7"}, fixture.kernel.takeNotifications())
+	})
+}
+
+func TestSchedulingStateIsThatOfTheThread(t *testing.T) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var usage unix.Rusage
+	for usage.Utime.Nano()+usage.Stime.Nano() < int64(100*time.Millisecond) {
+		require.NoError(t, unix.Getrusage(unix.RUSAGE_THREAD, &usage))
+	}
+	state := readSchedulingState(uint32(unix.Gettid()))
+	require.True(t, state.isRunnable)
+	require.InDelta(t, (usage.Utime.Nano()+usage.Stime.Nano())/int64(10*time.Millisecond), state.cpuTicks, replyTickCount)
+}
