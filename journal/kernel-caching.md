@@ -60,6 +60,19 @@ off in the middle of `ls -l` of 200,000 files: 26.6 s with 171,000 lookups, agai
 Not built: acknowledging at once, and holding the directory's `GETATTR` until the notification is through. The lock's next holder sends
 that `GETATTR` too, so the stall would only move to this mount.
 
+## Callers that get no processor
+
+The caller of a request, not the daemon, stores the reply in the kernel's caches. The daemon allowed it 100 ms for that. `kivo verify` on two
+overloaded cores broke the assumption twice.
+
+- **A `stat` beside a local truncation** returned the old size 15 times in 290,000 calls: the wait for the truncating thread ended after 100 ms
+  although it had not run. The wait now ends when that thread sleeps or has used 30 ms of CPU time. The same test then failed once in 320,000.
+  That call took 80 ms, which fits a truncation that starts after the reply is written. The daemon cannot see that one in time.
+- **An `open` read a directory that had been exchanged 340 ms earlier**, once in about 40 runs. It was right again 0.5 s later, and an earlier `open`
+  had overlapped the recall and taken 455 ms. The inferred cause is that its thread renewed the name's timeout after the notification had expired it.
+  A workload aimed at this did not reproduce it, so only a unit test shows the fix: a recall first waits for each runnable thread
+  that was last sent a timeout for the key. A longer constant was rejected, since no constant bounds a run queue.
+
 ## Not done (reasoned)
 
 - **`FOPEN_NOFLUSH`** on read-only descriptors would save one of the two waits in open, read, close. But `FLUSH` is the only notice
