@@ -18,6 +18,7 @@ func TestKernelAssumptions(t *testing.T) {
 	runOnCluster(t, func(cluster *testCluster) {
 		cluster.runInDirectory(t, "sendfile_after_appends", testSendfileAfterAppends)
 		cluster.runInDirectory(t, "sendfile_after_lock_on_another_file", testSendfileAfterLock)
+		cluster.runInDirectory(t, "sendfile_of_an_empty_log_after_lock", testSendfileOfEmptyLogAfterLock)
 		cluster.runInDirectory(t, "split_appends", testSplitAppends)
 		cluster.runInDirectory(t, "append_flag_set_by_fcntl", testLateAppendFlag)
 		cluster.runInDirectory(t, "raised_size_keeps_mapped_writes", testRaisedSizeKeepsMappedWrites)
@@ -55,6 +56,16 @@ func testSendfileAfterAppends(t *testing.T, cluster *testCluster) {
 		expected = bytes.Join([][]byte{expected, remote, local}, nil)
 		requireSendfile(t, log, expected)
 	}
+}
+
+// At the size that the kernel last saw, sendfile sends no request.
+func testSendfileOfEmptyLogAfterLock(t *testing.T, cluster *testCluster) {
+	writeFile(t, cluster.east+"/log", nil)
+	log, lock := openFile(t, cluster.west+"/log", os.O_RDWR|os.O_APPEND), openFile(t, cluster.west+"/lock", os.O_CREATE|os.O_RDWR)
+	expected := generateData(1, 1000)
+	overwriteFile(t, cluster.east+"/log", expected)
+	require.NoError(t, unix.Flock(int(lock.Fd()), unix.LOCK_EX))
+	requireSendfile(t, log, expected)
 }
 
 // The rounds make the file change too often to be leased.

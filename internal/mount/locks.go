@@ -83,7 +83,7 @@ func (handler *handler) setLock(number uint64, lock client.Lock, isBlocking bool
 	if err := handle.SetLock(handler.ctx, lock, isBlocking); err != nil || isUnlock {
 		return err
 	}
-	handler.refreshAfterLock(file)
+	handler.refreshAfterLock()
 	return nil
 }
 

@@ -30,11 +30,11 @@ type pageState struct {
 	// files holds the open files.
 	files []*openFile
 	// readerCount counts the files that can fill pages, cachedReaderCount those of them
-	// that have done so or are not opened for direct I/O, and readingAppenderCount those of them with O_APPEND.
-	readerCount, cachedReaderCount, readingAppenderCount int
+	// that have done so or are not opened for direct I/O.
+	readerCount, cachedReaderCount int
 	// appenderCount counts the files that are opened with O_APPEND.
 	appenderCount int
-	// sizeSequence counts the appends and locks that left the kernel's size unchecked, for lack of
+	// sizeSequence counts the appends that left the kernel's size unchecked, for lack of
 	// a reader that it limits. checkedSizeSequence is its value at the last check.
 	sizeSequence, checkedSizeSequence uint64
 	// knownSize is a lower bound of the kernel's size. The kernel discards a reply that overlaps
@@ -266,9 +266,6 @@ func (pages *pageState) countFile(file *openFile, change int) {
 	}
 	if file.isAppender() {
 		pages.appenderCount += change
-	}
-	if file.isAppender() && file.isReadable() {
-		pages.readingAppenderCount += change
 	}
 }
 

@@ -92,7 +92,7 @@ func (handler *handler) refreshBeforeFill(file *openFile) error {
 // refreshAfterLock makes reads see what earlier holders wrote, in any open file, since a lock often guards another one.
 // The kernel refreshes nothing when it gets a lock. If the attributes cannot be fetched, the pages are dropped,
 // and the next read reports the error.
-func (handler *handler) refreshAfterLock(file *openFile) {
+func (handler *handler) refreshAfterLock() {
 	// The lock is held, so a signal must not end this. It ends with the session at the latest.
 	handler.ctx = context.WithoutCancel(handler.ctx)
 	refresh := func(inode client.Inode) {
@@ -102,7 +102,7 @@ func (handler *handler) refreshAfterLock(file *openFile) {
 			handler.cache.noteRefresh(&handler.reply, inode, &attributes)
 		}
 	}
-	inodes := handler.cache.getUnleasedFiles(file)
+	inodes := handler.cache.getUnleasedFiles()
 	if len(inodes) == 1 {
 		refresh(inodes[0])
 		return
@@ -118,19 +118,12 @@ func (handler *handler) refreshAfterLock(file *openFile) {
 	_ = group.Wait()
 }
 
-// getUnleasedFiles returns the open files that the lock of locked must refresh. It leaves out logs that
-// are open only for appending and have no pages, because a refresh would commit them; their first READ does it.
-func (cache *kernelCache) getUnleasedFiles(locked *openFile) []client.Inode {
+// getUnleasedFiles returns the files that are open for reading, and that a lock must refresh. Logs that are also open
+// for appending are included although that commits them: sendfile at the old end would send no request.
+func (cache *kernelCache) getUnleasedFiles() []client.Inode {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	return slices.DeleteFunc(slices.Collect(maps.Keys(cache.unleasedFiles)), func(inode client.Inode) bool {
-		pages := &cache.nodes[inode].pages
-		if inode == locked.inode || pages.hasPages || pages.dropped != nil || pages.cachedReaderCount > 0 || pages.readerCount > pages.readingAppenderCount {
-			return false
-		}
-		pages.sizeSequence++
-		return true
-	})
+	return slices.Collect(maps.Keys(cache.unleasedFiles))
 }
 
 // noteRefresh follows refreshPages.
