@@ -4,14 +4,14 @@ The current figures are in [benchmarks](../docs/benchmarks.md#scale). This entry
 one measured run unless it says otherwise. Triples are east / west / europe, in ms. Several changes landed between most runs, so a
 gain belongs to the group; the entries of each area give what a change gained by itself.
 
-**Method.** Virtual machines in three sites, three 8-core nodes per region, and 1,008 FUSE mounts on 12 to 24 client hosts of 8 cores.
+**Method.** Virtual machines in three sites, three 8-core nodes per region, and 1,008 FUSE mounts on 12 to 42 client hosts of 8 cores.
 `kivo bench publisher --size 10KiB` unless stated. A separate probe times bare TCP round trips and `fsync` on the same machines during
 each run. Profiles come from pprof, and from `perf` for whole hosts.
 
 ## The machines set a floor above the goal
 
 Idle, a round trip within a site takes 3 ms at p50 and 9 at p99, and east–west takes 31 and 43. The goal for a save's p99 is 39. A save
-is one trip between sites and at least two within one, so no software can meet the goal here. What can be learned is the capacity, and the
+is one trip between sites and at least two within one, so no software can meet the goal here. A quieter hour gave 6 and 33, which still adds up to more. What can be learned is the capacity, and the
 distance from the probe. Tunnels also take up to 2 cores of each node, and limit it to about 140 to 170 MB/s.
 
 ## The generator was wrong in four ways
@@ -24,7 +24,8 @@ distance from the probe. Tunnels also take up to 2 cores of each node, and limit
 | An overloaded run ended with an error | "no result" for every interesting case | it reports what it measured |
 
 The load processes also took 2.3 of a host's 8 cores. A `timerfd` in place of a timer and `nanosleep`, and no idle processors for the Go
-runtime to poll for, halved that. Peak runs use three spools, so that each has 336 mounts in three regions; one spool is a separate case.
+runtime to poll for, halved that. Runs up to c684e22 allowed 64 requests in progress per client, so queued renames also held up that client's saves; later
+runs use the default of 256. Peak runs use three spools, so that each has 336 mounts in three regions; one spool is a separate case.
 
 ## Steps
 
@@ -39,6 +40,9 @@ runtime to poll for, halved that. Peak runs use three spools, so that each has 3
 | e80d594 | 65,000 | 13,900 durable/s; p99 916 / 318 / 671; spool p50 2 to 10 s | scans of a backlogged queue under the shard's mutex; three serial trips per claim |
 | 3e72421 | 65,000 | 15,250 durable/s; p99 191 / 266 / 227 | none in the nodes' profile |
 | 3e72421 | 100,000 | 18,300 durable/s; p99 3 to 12 s | the kernel runs one cross-directory rename per mount at a time |
+| c684e22 | 66,000, on other machines | p99 311 / 275 / 325 | |
+| 0a503b7 | 132,000 | 9 mounts lost their sessions | cancelled renewals (below) |
+| 0eb41e2 | 132,000 | 23,700 durable/s; no session lost | client hosts' CPU, and renames |
 
 **Lapsed recalls.** A mount whose rename holds a directory's lock cannot invalidate a name in it, so the recall waits 1 s for the
 kernel's timeout. Shared directories are meant to get no timeouts, but the evidence that a directory was busy aged from when the request
@@ -60,9 +64,27 @@ backoff (0.3, 0.8, 1.9, 4.1, 8.4 s) was the inferred cause, and is now capped at
 
 **A restarted hub was expired again** in four shards, because it joined while it was still catching up. It now joins afterwards.
 
+**Cancelled renewals.** The cap was not enough: 15 and 8 sessions still ended in two cuts, 9 under overload, and 2 when the hub was killed.
+The last two groups were on the busiest client hosts, and the nodes logged no expiry. A client cancelled each call of the control
+service after 1.5 s and tried the next node, so a daemon that was itself the slow party never finished one (inferred; a unit test
+reproduces it). A slow attempt now continues for 5 s beside the next. One more run of each of the three cases lost no session.
+
+## What is left
+
+- **Losing the hub on 24 cores** varies from run to run: four storms completed 9,150 to 14,000 durable operations/s. All of east's mounts move to
+  west. In the worst run one node there took 2.2 s per inode read and served ten times as many as its neighbours. The likely loop is that a saturated shard
+  lets client leases end, so cached reads come back to it; that run was not profiled. Not tried: sending some of the
+  mounts to the third region, and serving reads outside the shard's mutex.
+- **Revalidation** checks every cached fact, 6 to 11 million per storm. One check per directory would need a version that covers its files.
+- **Log entries.** Ordered reads and upload confirmations are 40% of the entries at peak.
+- **Handoffs.** 22 to 759 subtrees changed owner during a storm. Why was not examined.
+- **Placement.** Busy directories meet in one shard by chance, which may explain why two upload directories did worse than one.
+- One mount in about 15,000 could not open its first session for 20 s on a healthy cluster (3015e1a). The cause is unknown, and it did not recur.
+- No cluster met the latency goal. On a network without tunnels, a lightly loaded one does; peak load has not been run on one.
+
 ## Wrong guesses
 
 - That the nodes' CPU would be the limit. No collapse had a node above 4.5 cores of 8; each was a queue behind one mutex, lock or timeout.
-- That the control log would suffer from 1,000 renewing and churning sessions. It never appeared in a profile, and no session of a
-  connected client expired, also under overload. Neither it nor the lock tables were changed.
+- That the control log would suffer from 1,000 renewing and churning sessions. It never appeared in a profile; the sessions were lost
+  on the client's side. Neither it nor the lock tables were changed.
 - That a small rehearsal finds the collapses. None of them showed with fewer than several hundred mounts.
