@@ -11,7 +11,7 @@ each run. Profiles come from pprof, and from `perf` for whole hosts.
 ## The machines set a floor above the goal
 
 Idle, a round trip within a site takes 3 ms at p50 and 9 at p99, and east–west takes 31 and 43. The goal for a save's p99 is 39. A save
-is one trip between sites and at least two within one, so no software can meet the goal here. A quieter hour gave 6 and 33, which still adds up to more. What can be learned is the capacity, and the
+is one trip between sites and at least two within one, so the goal is out of reach here. A quieter hour gave p99s of 6 and 33 at idle, and 19 and 48 at peak. What can be learned is the capacity, and the
 distance from the probe. Tunnels also take up to 2 cores of each node, and limit it to about 140 to 170 MB/s.
 
 ## The generator was wrong in four ways
@@ -67,7 +67,7 @@ backoff (0.3, 0.8, 1.9, 4.1, 8.4 s) was the inferred cause, and is now capped at
 **Cancelled renewals.** The cap was not enough: 15 and 8 sessions still ended in two cuts, 9 under overload, and 2 when the hub was killed.
 The last two groups were on the busiest client hosts, and the nodes logged no expiry. A client cancelled each call of the control
 service after 1.5 s and tried the next node, so a daemon that was itself the slow party never finished one (inferred; a unit test
-reproduces it). A slow attempt now continues for 5 s beside the next. One more run of each of the three cases lost no session.
+reproduces it). A slow attempt now continues for 5 s beside the next. One more run of each of the three cases lost no session; the cuts were repeated without `--cached-files`.
 
 ## What is left
 
