@@ -47,3 +47,30 @@ fill. `kivo bench publisher` ran on those mounts, and through the Go API with ch
 
 A mount's memory is flat once its cache is full. A node's still is not shown to be: RSS rose by about 70 MiB from minute 10
 to 25 while the heap did not. Pebble's memtables and caches are outside the Go heap and are the likely cause; that was not checked.
+
+## Accounting for the memory
+
+The nodes now export the size of each Pebble database's memtables and block cache. Four more runs of the same kind, each
+alone on a 4-core VM, all passed `kivo verify` and `kivo fsck`. Figures are in MiB, as medians over the nodes and five minutes.
+
+| Run | Measure | Minute 5 | 10 | 15 | 20 | 30 | Last |
+|---|---|---|---|---|---|---|---|
+| cgo build, 35 min | memtables | 94 | 136 | 168 | 168 | 168 | 168 |
+| | Go heap | 27 | 33 | 34 | 47 | 51 | 54 |
+| | resident | 159 | 192 | 226 | 267 | 296 | 299 |
+| static build, 35 min | resident | 245 | 464 | 476 | 506 | 498 | 513 |
+| static, 45 min, mounts restarted too | resident | 255 | 492 | 570 | 558 | 599 | 599 |
+| static, 55 min, the same on later code | resident | 291 | 479 | 588 | 564 | 574 | 600 |
+| | heap without Pebble's share | 37 | 71 | 92 | 51 | 62 | 76 |
+
+- **The guess was right for most of it.** Memtables double from 256 KiB to their configured size, and Pebble keeps one more for reuse.
+  That takes 9 to 15 minutes at this load, and ends at 168 MiB. With cgo the pages become resident only as they are written,
+  so the resident size went on rising after the allocation had stopped. The block caches mostly stayed below 10 MiB.
+- **The static build holds all that on the Go heap**, where the collector's margin doubles it.
+- **The rest is 0.7 MiB a minute.** In the first two runs the largest part was subleases, because mounts that never restart
+  cached ever more new files. Between minutes 20 and 50 of the last run, a heap profile gave 18 MiB: record caches 8, logged
+  leases 5, the cache of parents 4 and presence filters 3. Each has a limit in the code. No run was long enough to reach
+  them, so that this growth ends is reasoned, not measured.
+- **Pooled chunk buffers** move a node's heap by up to 60 MiB between samples. The last run collected twice before each one.
+
+Restarting mounts kept the subleases between 5,000 and 8,500 per node. Goroutines and descriptors level off within 25 minutes.
