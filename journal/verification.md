@@ -81,6 +81,9 @@ most of them with no fault at all. The checks were written and run without readi
 | `sendfile` returned zeros at an earlier end of an appended file | Once in 4 minutes | `append` |
 | An `open` was denied by an old owner, after three opens had waited out an outage together | Once in 600,000 | `permissions` |
 | Saves waited 35 s for a dead region, although the other two were up; their placement groups had just moved | Once | faults `drain-crash`, then `restart-survivor` |
+| `stat` beside a local truncation again, on two overloaded cores | 3 in 156,000 | `attributes` |
+| An `open` read a directory that had been exchanged 340 ms earlier, on two overloaded cores | Once in 40 runs | `replace` |
+| An `open` on a mount with an uncommitted create of that name read an empty file, after another mount had saved to it | Once, during a one-way cut on separate machines | `append` |
 | On a full volume, every `close` waited 60 to 80 s for its `ENOSPC` | Always | fault `full-volume` |
 
 The number of operations said little about coverage: new kinds of call found more than new seeds. One bug escaped all of
@@ -90,6 +93,12 @@ violations in 20 s and the fixed one none.
 
 The first fix of the 35 s stall let a moved store take its refusals from its predecessor. A review found that a wiped
 successor could then acknowledge a rolled-back upload. `upload.pml` had no moves; it now shows that failure as a broken variant.
+
+Overload is a fault of its own. Some 45 runs on four to eight cores were clean when the first run on two cores failed. Its
+counter-example was lost, because the test deleted its history; the test now keeps it. Further runs on two cores found the two
+stale reads above, and either may have been that one. [Kernel caching](kernel-caching.md#callers-that-get-no-processor) has the fixes.
+With 16 workers per mount on two cores, queued cross-directory renames also waited up to 45 s, which `availability` reports.
+That is not fixed.
 
 ## Deciding without a search
 
@@ -147,6 +156,8 @@ Other mistakes in the checker itself:
 - A `chown` to the present owner on a cut-off mount was counted as a write without a quorum. It changes only ctime.
 - One host's audit started while another host was still recording, which looked like diverging mounts. The report now says so.
 - Up to 16 edits of one file were timed as one call, and came within 4 s of the recovery limit. Each is now timed by itself.
+- A partition on separate machines was recorded at its scheduled time, about 60 ms before it took effect, so one append seemed
+  to be saved without a quorum. Both other regions had read it during the partition. The measured times are now recorded.
 - `EDEADLK` was counted as a failure. Linux itself returns it to a process whose threads wait for POSIX locks.
 - Go's timers fired up to 1 ms late, which `kivo bench` counted as latency. It now sleeps the last part in the kernel.
 - A node exited once when it started on damaged tables, and the fault was relaxed to allow that. A review showed that the
