@@ -135,3 +135,16 @@ func TestCreateIsRelocatedIfChainedCommitIsAnsweredFirst(t *testing.T) {
 		east.requireContent("target", []byte("abc"))
 	})
 }
+
+func TestLookupOfABufferedCreateSeesAnotherClientsSave(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		west, east, ctx := connectClient(t, cluster, "west"), connectClient(t, cluster, "east"), t.Context()
+		east.save("log", []byte("saved"))
+		handle := createAfterLookup(t, west, "log", 0)
+		entry, err := west.Inodes().Lookup(ctx, client.RootInode, "log")
+		require.NoError(t, err)
+		require.EqualValues(t, len("saved"), entry.Size)
+		west.requireContent("log", []byte("saved"))
+		require.NoError(t, handle.Flush(ctx))
+	})
+}

@@ -65,7 +65,14 @@ func (inodes *InodeClient) IsNameLeased(directory Inode, name string) bool {
 // lookupKey returns a state that the name in key had after start, with this client's buffered creates.
 func (inodes *InodeClient) lookupKey(ctx context.Context, key volume.Key, start metacache.Tick) (metacache.NameView, error) {
 	if inode := inodes.writes.FindPendingName(key); inode != 0 {
-		return metacache.NameView{Validity: metacache.Validity{Stamp: inodes.cache.NewStamp()}, Inode: inode, Type: syscall.S_IFREG}, nil
+		stamp := inodes.cache.NewStamp()
+		if view, _ := inodes.cache.GetName(key); view.IsLeased() && view.Inode == 0 {
+			return metacache.NameView{Validity: metacache.Validity{Stamp: stamp}, Inode: inode, Type: syscall.S_IFREG}, nil
+		}
+		// Without a lease on its absence, another client may have saved a file under the name.
+		if err := inodes.writes.CommitName(ctx, key); err != nil {
+			return metacache.NameView{}, err
+		}
 	}
 	view, err := inodes.metadata.Lookup(ctx, key, start)
 	if err == nil && view.Type == syscall.S_IFREG && time.Since(view.GetTrueTime()) > maxUnlinkedAge-stallTime {
