@@ -122,3 +122,10 @@ Racing calls on real mounts hit that now and then. Failures are now handled in t
 To give `tar` and `cp -p` one commit per file, every attribute change of a file with buffered writes committed with those
 writes. A review found that this included calls by path from unrelated processes, which must be durable and visible on return;
 a test even asserted it. Only changes through a descriptor are buffered now.
+
+## A lookup of a buffered create
+
+A client answered lookups of a name from its own buffered create. If another mount had meanwhile created and saved that name, a new `open`
+here read an empty file. `kivo verify` saw it twice in 2.1 million operations, during a one-way cut that delayed the commit. The local answer is
+now given only under a lease on the name's absence, which another mount's create must recall first. Otherwise the lookup waits for the commit.
+That costs one trip for a program that opens or stats a file by name between creating and closing it, and nothing for a plain save.
