@@ -83,7 +83,7 @@ most of them with no fault at all. The checks were written and run without readi
 | Saves waited 35 s for a dead region, although the other two were up; their placement groups had just moved | Once | faults `drain-crash`, then `restart-survivor` |
 | `stat` beside a local truncation again, on two overloaded cores | 3 in 156,000 | `attributes` |
 | An `open` read a directory that had been exchanged 340 ms earlier, on two overloaded cores | Once in 40 runs | `replace` |
-| An `open` on a mount with an uncommitted create of that name read an empty file, after another mount had saved to it | Once, during a one-way cut on separate machines | `append` |
+| An `open` on a mount with an uncommitted create of that name read an empty file, after another mount had saved to it | Twice; and once `ESTALE` on a full volume, probably from the same cause | `append` |
 | On a full volume, every `close` waited 60 to 80 s for its `ENOSPC` | Always | fault `full-volume` |
 
 The number of operations said little about coverage: new kinds of call found more than new seeds. One bug escaped all of
@@ -99,6 +99,10 @@ counter-example was lost, because the test deleted its history; the test now kee
 stale reads above, and either may have been that one. [Kernel caching](kernel-caching.md#callers-that-get-no-processor) has the fixes.
 With 16 workers per mount on two cores, queued cross-directory renames also waited up to 45 s, which `availability` reports.
 That is not fixed.
+
+Six runs on separate machines each made about two million operations. One of them passed, and the last did not: it had one
+more stale size beside a local truncation, in 321,000 results. It is not fixed. That `stat` began 50 ms after the `truncate` call, so it
+fits the known race in the kernel only if the truncation was still waiting for its lookup, which the history does not show.
 
 ## Deciding without a search
 
