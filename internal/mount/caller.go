@@ -2,7 +2,6 @@ package mount
 
 import (
 	"context"
-	"strconv"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -29,7 +28,7 @@ func (handler *handler) getCaller(header *fuse.InHeader, names ...client.Name) (
 	}
 	status := readThreadStatus(header.Pid)
 	caller := client.Caller{UID: header.Uid, Groups: append(status.getGroups(), header.Gid)}
-	switch capabilities, err := strconv.ParseUint(status.getField("CapEff"), 16, 64); {
+	switch capabilities, err := status.getCapabilities(); {
 	case err != nil:
 		// The groups and capabilities are unknown, so the kernel's decision stands for the inodes that it has seen.
 		caller.ApprovedInodes = []client.Inode{handler.getInode(header.NodeId)}

@@ -9,6 +9,7 @@ import (
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/supervisor"
 	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 const (
@@ -29,12 +30,7 @@ func (server *server) runMaintenance(ctx context.Context) {
 	renewer := pageRenewer{fileSystem: fileSystem, slots: make(chan struct{}, maxParallelRenewals)}
 	defer renewer.goroutines.Wait()
 	activeTime, trimTime := time.Now(), time.Time{}
-	for {
-		select {
-		case <-time.After(maintenanceInterval):
-		case <-ctx.Done():
-			return
-		}
+	for wait.Sleep(ctx, maintenanceInterval) == nil {
 		now := time.Now()
 		if server.isActive.Swap(false) {
 			activeTime = now

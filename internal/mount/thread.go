@@ -83,7 +83,12 @@ func (status threadStatus) getGroups() []uint32 {
 	return groups
 }
 
+// getCapabilities returns the effective capabilities.
+func (status threadStatus) getCapabilities() (uint64, error) {
+	return strconv.ParseUint(status.getField("CapEff"), 16, 64)
+}
+
 func (status threadStatus) hasCapability(capability uint) bool {
-	capabilities, _ := strconv.ParseUint(status.getField("CapEff"), 16, 64)
+	capabilities, _ := status.getCapabilities()
 	return capabilities&(1<<capability) != 0
 }

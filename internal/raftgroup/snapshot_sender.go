@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kivane/kivo/internal/pb/raftgrouppb"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 const (
@@ -51,10 +52,7 @@ func (host *Host) startSnapshotSender(replica *replica, message *raftpb.Message)
 		if err := host.sendSnapshot(ctx, header); err != nil {
 			outcome = raft.SnapshotFailure
 			replica.logger.Warn("snapshot transfer failed", "peer_id", getReplicaNode(header.To), "error", err)
-			select {
-			case <-ctx.Done():
-			case <-time.After(snapshotRetryDelay):
-			}
+			_ = wait.Sleep(ctx, snapshotRetryDelay) // The outcome is reported even if ctx ends.
 		} else {
 			host.metrics.sentSnapshots.Inc()
 			replica.logger.Info("sent snapshot", "peer_id", getReplicaNode(header.To), "index", header.Applied.Index, "duration", time.Since(start))

@@ -50,15 +50,14 @@ func (replica *Replica) Apply(entries []raftgroup.Entry, batch raftgroup.Batch) 
 	if replica.state == nil {
 		return // Restore refused the state, and the node is stopping.
 	}
-	now := time.Now()
+	now, isComplete := time.Now(), false
 	replica.flush.checkpoint = nil
 	defer func() {
-		if replica.flush.isIncomplete {
+		if !isComplete {
 			// A storage failure has left part of an entry in the cache.
 			replica.state, replica.store = nil, nil
 		}
 	}()
-	replica.flush.isIncomplete = true
 	for position, entry := range entries {
 		if entry.Term != replica.appliedTerm {
 			replica.regionLease.termStartTime = now
@@ -72,7 +71,7 @@ func (replica *Replica) Apply(entries []raftgroup.Entry, batch raftgroup.Batch) 
 			replica.resumeReads(applied, now)
 		}
 	}
-	replica.flush.checkpoint, replica.flush.isIncomplete = batch.Defer(), false
+	replica.flush.checkpoint, isComplete = batch.Defer(), true
 	replica.sendDueProgress(now)
 	replica.resumeReads(nil, now)
 	replica.finishReleased()

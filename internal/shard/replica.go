@@ -123,12 +123,10 @@ func (replica *Replica) Restore(stored kv.Reader, appliedIndex uint64) {
 
 // Suspend implements raftgroup.StateMachine.
 func (replica *Replica) Suspend() {
+	replica.Flush()
 	replica.mutex.Lock()
-	replica.startFlush()
+	defer replica.mutex.Unlock()
 	replica.state, replica.store = nil, nil
-	done := replica.flush.done
-	replica.mutex.Unlock()
-	<-done
 }
 
 // OnRoleChange implements raftgroup.StateMachine.

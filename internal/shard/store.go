@@ -21,9 +21,7 @@ const (
 type flushState struct {
 	// checkpoint is that of the last batch, or nil if its flush has started.
 	checkpoint raftgroup.Checkpoint
-	// isIncomplete means that the cache holds part of a batch.
-	isIncomplete bool
-	startTime    time.Time
+	startTime  time.Time
 	// done is closed when the last flush has reached the store.
 	done chan struct{}
 }

@@ -4,11 +4,11 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kivane/kivo/internal/pb/meshpb"
+	"github.com/kivane/kivo/internal/wait"
 )
 
 // A new normal link to another region opens its congestion window with padding. The
@@ -68,12 +68,10 @@ func (link *meshLink) run(ctx context.Context) {
 		if link.lastPongTime.Load() != lastPongTime {
 			delay = reconnectBackoff.BaseDelay
 		}
-		select {
-		case <-time.After(delay):
-			link.resetQueue()
-		case <-ctx.Done():
+		if wait.Sleep(ctx, delay) != nil {
 			return
 		}
+		link.resetQueue()
 	}
 }
 
