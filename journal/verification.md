@@ -166,3 +166,8 @@ Other mistakes in the checker itself:
 - Go's timers fired up to 1 ms late, which `kivo bench` counted as latency. It now sleeps the last part in the kernel.
 - A node exited once when it started on damaged tables, and the fault was relaxed to allow that. A review showed that the
   test had been right: the chunk store checked only part of its index when it opened. The store was fixed and the fault restored.
+
+## Two checks that had become weaker
+
+A later reading found that the workloads no longer recorded the `close` after an `fsync`, and that the `minority` check exempted every `chmod` and
+`chown` within the lease, where only one that changes nothing needs no quorum. Both are strict again. The last runs on separate machines had the weaker forms.

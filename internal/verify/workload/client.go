@@ -179,7 +179,8 @@ func (c *client) writeFile(operation history.Operation, name string, flags int, 
 	})
 	if file != nil {
 		c.sleepUpTo(400 * time.Millisecond)
-		_ = file.Close() // Nothing is left to save.
+		// Nothing is left to save, so only the availability check judges this call.
+		c.callOnce(history.Operation{Kind: history.Browse, Key: operation.Key, Method: "close"}, func(*history.Result) error { return file.Close() })
 	}
 }
 
