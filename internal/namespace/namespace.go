@@ -51,6 +51,8 @@ type Observer interface {
 type Context struct {
 	Shard volume.ShardID
 	Index uint64
+	// Version selects the rules by which the entry applies.
+	Version volume.ClusterVersion
 	// Time is the wall clock time that the proposer recorded in the entry.
 	Time time.Time
 	// Session and Sequence identify an operation. They are 0 for a command.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 const (
@@ -54,6 +55,7 @@ func (replica *Replica) propose(entry *metapb.LogEntry, pending *proposal, now t
 	table.counter++
 	entry.Region, entry.Incarnation = uint32(replica.Region), replica.incarnation
 	entry.Proposal, entry.UnixNanoseconds = table.counter, now.UnixNano()
+	entry.ClusterVersion = uint32(volume.LatestClusterVersion)
 	// Encoding fails only for a message that holds invalid unknown fields.
 	pending.data, _ = entry.MarshalVT()
 	if pending.timeout == 0 {

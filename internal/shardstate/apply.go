@@ -61,6 +61,7 @@ type application struct {
 // Apply executes the entry at index.
 func (state *State) Apply(store kv.Writer, index uint64, entry *metapb.LogEntry) Outcome {
 	state.initialize(store)
+	state.raiseVersion(store, volume.ClusterVersion(entry.ClusterVersion))
 	apply := &application{State: state, store: store, index: index, entry: entry, origin: volume.Region(entry.Region)}
 	isAccepted := true
 	switch kind := entry.Kind.(type) {
@@ -161,6 +162,7 @@ func (apply *application) newNamespaceContext() *namespace.Context {
 	return &namespace.Context{
 		Shard:    apply.shard,
 		Index:    apply.index,
+		Version:  apply.Version,
 		Time:     time.Unix(0, apply.entry.UnixNanoseconds),
 		IsFenced: apply.IsFenced,
 		Observer: apply,

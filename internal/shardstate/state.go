@@ -20,6 +20,7 @@ const (
 	floorPrefix
 	resultPrefix
 	fencedPrefix
+	versionPrefix
 )
 
 const (
@@ -34,6 +35,7 @@ type State struct {
 	Regions *ownership.Regions
 	Records *ownership.Records
 	Leases  *lease.Table
+	Version volume.ClusterVersion
 
 	shard         volume.ShardID
 	isInitialized bool
@@ -58,6 +60,7 @@ func Load(shard volume.ShardID, store kv.Reader) (*State, error) {
 		Regions:       ownership.LoadRegions(store),
 		Records:       ownership.LoadRecords(store),
 		Leases:        lease.LoadTable(store),
+		Version:       loadVersion(store),
 		shard:         shard,
 		isInitialized: isInitialized,
 		sessions:      map[volume.SessionID]*sessionResults{},

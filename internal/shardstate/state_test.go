@@ -44,6 +44,7 @@ func (f *fixture) reloadState() {
 }
 
 func (f *fixture) apply(entry *metapb.LogEntry) shardstate.Outcome {
+	entry.ClusterVersion = uint32(volume.LatestClusterVersion)
 	f.index++
 	return f.state.Apply(f.store, f.index, entry.CloneVT())
 }

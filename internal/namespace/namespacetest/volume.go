@@ -4,6 +4,7 @@
 package namespacetest
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -87,6 +88,7 @@ func (w *countingWriter) Scan(start, end []byte, visit func(key, value []byte) b
 
 // applyEntry gives ctx its index and observer, and runs apply under the volume's mutex.
 func (v *Volume) applyEntry(ctx *namespace.Context, apply func(store *countingWriter)) {
+	ctx.Version = cmp.Or(ctx.Version, volume.LatestClusterVersion)
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	shard := v.shards[ctx.Shard]

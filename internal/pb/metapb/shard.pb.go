@@ -93,6 +93,8 @@ type LogEntry struct {
 	Proposal uint64 `protobuf:"varint,3,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	// The proposer's wall clock, for file times and reports. Safety never depends on it.
 	UnixNanoseconds int64 `protobuf:"fixed64,4,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
+	// The shard's volume.ClusterVersion rises to this one before the entry applies.
+	ClusterVersion uint32 `protobuf:"varint,15,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*LogEntry_Operation
@@ -162,6 +164,13 @@ func (x *LogEntry) GetProposal() uint64 {
 func (x *LogEntry) GetUnixNanoseconds() int64 {
 	if x != nil {
 		return x.UnixNanoseconds
+	}
+	return 0
+}
+
+func (x *LogEntry) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -2003,12 +2012,13 @@ var File_internal_pb_metapb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/pb/metapb/shard.proto\x12\tkivo.meta\x1a!internal/pb/metapb/metadata.proto\x1a\"internal/pb/metapb/namespace.proto\"\x93\x04\n" +
+	"\x1einternal/pb/metapb/shard.proto\x12\tkivo.meta\x1a!internal/pb/metapb/metadata.proto\x1a\"internal/pb/metapb/namespace.proto\"\xbc\x04\n" +
 	"\bLogEntry\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bproposal\x18\x03 \x01(\x04R\bproposal\x12)\n" +
-	"\x10unix_nanoseconds\x18\x04 \x01(\x10R\x0funixNanoseconds\x124\n" +
+	"\x10unix_nanoseconds\x18\x04 \x01(\x10R\x0funixNanoseconds\x12'\n" +
+	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x124\n" +
 	"\toperation\x18\x05 \x01(\v2\x14.kivo.meta.OperationH\x00R\toperation\x12.\n" +
 	"\acommand\x18\x06 \x01(\v2\x12.kivo.meta.CommandH\x00R\acommand\x12.\n" +
 	"\aacquire\x18\a \x01(\v2\x12.kivo.meta.AcquireH\x00R\aacquire\x127\n" +

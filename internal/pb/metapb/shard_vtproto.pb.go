@@ -30,6 +30,7 @@ func (m *LogEntry) CloneVT() *LogEntry {
 	r.Incarnation = m.Incarnation
 	r.Proposal = m.Proposal
 	r.UnixNanoseconds = m.UnixNanoseconds
+	r.ClusterVersion = m.ClusterVersion
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isLogEntry_Kind }).CloneVT()
 	}
@@ -788,6 +789,11 @@ func (m *LogEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.ClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.UnixNanoseconds != 0 {
 		i -= 8
@@ -2586,6 +2592,9 @@ func (m *LogEntry) SizeVT() (n int) {
 	if vtmsg, ok := m.Kind.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	if m.ClusterVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3723,6 +3732,25 @@ func (m *LogEntry) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Kind = &LogEntry_Failback{Failback: v}
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
+			}
+			m.ClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
