@@ -56,12 +56,6 @@ func (inodes *InodeClient) LookupCached(directory Inode, name string) (Entry, bo
 	return Entry{decodeAttributes(inodeView.Attributes, inodeView.ValidUntil), getNameExpiry(nameView)}, true
 }
 
-// IsNameLeased reports whether a lease covers name, present or absent. It never waits.
-func (inodes *InodeClient) IsNameLeased(directory Inode, name string) bool {
-	view, _ := inodes.cache.GetName(volume.NameKey(volume.InodeID(directory), name))
-	return view.IsLeased()
-}
-
 // lookupKey returns a state that the name in key had after start, with this client's buffered creates.
 func (inodes *InodeClient) lookupKey(ctx context.Context, key volume.Key, start metacache.Tick) (metacache.NameView, error) {
 	if inode := inodes.writes.FindPendingName(key); inode != 0 {

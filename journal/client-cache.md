@@ -112,9 +112,11 @@ renames between directories. The options (reasoned):
 | Answer the target as absent, and let the commit check it | A `LOOKUP` does not say that it is for the target; for a source the answer would be wrong |
 | Lease the likely target ahead | A killed mount would stall the next claim of that name, and every listing behind it, for a term |
 | Lease it to the region only | Each claim that europe loses would make east's wait for europe |
-| Look it up beside the source, for that system call only (chosen) | Needs a daemon that may read the caller's arguments; otherwise nothing changes |
+| Look it up beside the source, for that system call only (built, then removed) | Needs a daemon that may read the caller's arguments; otherwise nothing changes |
 
 Claim p50 with 9 mounts, one run each at a load average near 30: west 101 ms before and 70 after (floor 60), europe 222 and 148 (floor 140).
+That gain was given up: the mount takes data and names only from FUSE requests, since reading callers' memory
+[lost appends](dependency-review.md). Commit 4b00084 has the code.
 
 ## File data
 

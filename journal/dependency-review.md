@@ -153,8 +153,9 @@ What held: the AIO ring's events are used in the kernel's order, and a timerfd c
 error field is refused before its request is looked up. A store raises the size before it copies, and a failed copy leaves the page as it was.
 A `GETATTR` of the supervisor never waits for a reload, so reloads, size changes and direct writes form no cycle.
 
-Two cases of the append fix remain, both reasoned. A call that `RLIMIT_FSIZE` shortens exactly at the end of a page or segment is appended whole.
-And if a split append's buffer maps a file of the same mount, the daemon can wait for its own reply, which would block its exit if it were killed just then.
+The append fix was wrong, and is removed. A call that `RLIMIT_FSIZE` shortens at the end of a page or segment looks like the first part of a
+split one. The daemon appended the whole buffer, and then acknowledged the next `write` as the second part without storing it.
+Promise 7 now ends where one request does, and `short_appends` keeps the case.
 
 ## CSI 1.14 (`csi`)
 

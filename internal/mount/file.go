@@ -102,7 +102,7 @@ func (handler *handler) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byt
 	isAppend := input.Flags&syscall.O_APPEND != 0 && input.WriteFlags&fuse.WRITE_CACHE == 0
 	handler.cache.beginWrite(file, !isDirect)
 	if isAppend {
-		err = handler.appendData(file, handle, input, data)
+		err = file.bufferChange(func() error { return handle.Append(handler.ctx, data) })
 		handler.cache.endTransfer(file, true, 0)
 	} else {
 		err = file.bufferChange(func() error { return handle.WriteAt(handler.ctx, data, int64(input.Offset)) })

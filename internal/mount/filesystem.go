@@ -14,17 +14,16 @@ import (
 
 // fileSystem is the state that all requests share.
 type fileSystem struct {
-	options       Options
-	logger        *slog.Logger
-	metrics       *metrics
-	table         *supervisor.HandleTable
-	cache         *kernelCache
-	names         *nameHistory
-	aliases       *aliasTable
-	tree          *directoryTree
-	files         *fileTable
-	directories   *directoryTable
-	renameTargets *renameTargets
+	options     Options
+	logger      *slog.Logger
+	metrics     *metrics
+	table       *supervisor.HandleTable
+	cache       *kernelCache
+	names       *nameHistory
+	aliases     *aliasTable
+	tree        *directoryTree
+	files       *fileTable
+	directories *directoryTable
 	// lockWaiters has one element for each blocking lock request in progress.
 	lockWaiters chan struct{}
 	startTime   time.Time
@@ -39,21 +38,20 @@ type fileSystem struct {
 func newFileSystem(kernel kernelNotifier, table *supervisor.HandleTable, options Options) *fileSystem {
 	metrics := newMetrics(options.Client.Registerer)
 	return &fileSystem{
-		options:       options,
-		logger:        options.Client.Logger,
-		metrics:       metrics,
-		table:         table,
-		cache:         newKernelCache(kernel, table, metrics),
-		names:         newNameHistory(),
-		aliases:       newAliasTable(table),
-		tree:          newDirectoryTree(table),
-		files:         newFileTable(table),
-		directories:   newDirectoryTable(),
-		renameTargets: newRenameTargets(),
-		lockWaiters:   make(chan struct{}, maxLockWaiterCount),
-		isRestart:     table.GetCapabilities() != 0,
-		startTime:     time.Now(),
-		attached:      make(chan struct{}),
+		options:     options,
+		logger:      options.Client.Logger,
+		metrics:     metrics,
+		table:       table,
+		cache:       newKernelCache(kernel, table, metrics),
+		names:       newNameHistory(),
+		aliases:     newAliasTable(table),
+		tree:        newDirectoryTree(table),
+		files:       newFileTable(table),
+		directories: newDirectoryTable(),
+		lockWaiters: make(chan struct{}, maxLockWaiterCount),
+		isRestart:   table.GetCapabilities() != 0,
+		startTime:   time.Now(),
+		attached:    make(chan struct{}),
 	}
 }
 

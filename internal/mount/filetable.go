@@ -35,8 +35,6 @@ type openFile struct {
 	refreshesReads bool
 	// handle is nil until a file of a previous daemon is used again.
 	handle atomic.Pointer[client.Handle]
-	// appendRest is nil unless the kernel is in the middle of a split append.
-	appendRest atomic.Pointer[appendRest]
 	// hasClearedCapabilities is set once the file is known to have no security.capability.
 	hasClearedCapabilities atomic.Bool
 

@@ -2,6 +2,7 @@ package mount_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -19,7 +20,8 @@ func TestKernelAssumptions(t *testing.T) {
 		cluster.runInDirectory(t, "sendfile_after_appends", testSendfileAfterAppends)
 		cluster.runInDirectory(t, "sendfile_after_lock_on_another_file", testSendfileAfterLock)
 		cluster.runInDirectory(t, "sendfile_of_an_empty_log_after_lock", testSendfileOfEmptyLogAfterLock)
-		cluster.runInDirectory(t, "split_appends", testSplitAppends)
+		cluster.runInDirectory(t, "largest_appends", testLargestAppends)
+		cluster.runInDirectory(t, "short_appends", testShortAppends)
 		cluster.runInDirectory(t, "append_flag_set_by_fcntl", testLateAppendFlag)
 		cluster.runInDirectory(t, "raised_size_keeps_mapped_writes", testRaisedSizeKeepsMappedWrites)
 		cluster.runInDirectory(t, "write_removes_capabilities", testWriteRemovesCapabilities)
@@ -170,15 +172,35 @@ func testPermissionsUnderWriter(t *testing.T, cluster *testCluster) {
 	}
 }
 
-// The kernel splits these calls into several requests, and O_DSYNC would commit each.
-func testSplitAppends(t *testing.T, cluster *testCluster) {
+// RLIMIT_FSIZE ends these calls where the kernel could also have split them.
+func testShortAppends(t *testing.T, cluster *testCluster) {
+	const sizeLimit = 8192
+	data, next := generateData(1, 64<<10), generateData(2, 100)
+	var original unix.Rlimit
+	require.NoError(t, unix.Getrlimit(unix.RLIMIT_FSIZE, &original))
+	for index, segments := range [][][]byte{{data}, {data[:sizeLimit], data[sizeLimit:]}} {
+		name := fmt.Sprint("/", index)
+		file := openFile(t, cluster.west+name, os.O_CREATE|os.O_WRONLY|os.O_APPEND)
+		require.NoError(t, unix.Setrlimit(unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: sizeLimit, Max: original.Max}))
+		size, err := unix.Writev(int(file.Fd()), segments)
+		require.NoError(t, errors.Join(err, unix.Setrlimit(unix.RLIMIT_FSIZE, &original)))
+		require.Equal(t, sizeLimit, size)
+		_, err = file.Write(next)
+		require.NoError(t, errors.Join(err, file.Close()))
+		requireContent(t, cluster.east+name, slices.Concat(data[:sizeLimit], next))
+	}
+}
+
+// Each call fills one request. If the kernel split it, O_DSYNC would commit each part.
+func testLargestAppends(t *testing.T, cluster *testCluster) {
 	const recordCount = 8
 	for size, write := range map[int]func(descriptor int, record []byte) (int, error){
-		1 << 20: func(descriptor int, record []byte) (int, error) {
+		1020 << 10: func(descriptor int, record []byte) (int, error) {
 			return unix.Write(descriptor, append([]byte{0}, record...)[1:])
 		},
-		60_000: func(descriptor int, record []byte) (int, error) {
-			return unix.Writev(descriptor, slices.Collect(slices.Chunk(record, 100)))
+		// Go aligns a buffer of this size to a page, so no segment touches two.
+		256 * 256: func(descriptor int, record []byte) (int, error) {
+			return unix.Writev(descriptor, slices.Collect(slices.Chunk(record, 256)))
 		},
 	} {
 		name := fmt.Sprint("/", size)

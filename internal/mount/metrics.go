@@ -11,12 +11,11 @@ import (
 
 type metrics struct {
 	// getDuration is indexed by opcode. A series exists from the first request on.
-	getDuration       [len(operations)]func() prometheus.Observer
-	ioErrors          *prometheus.CounterVec
-	failedCloses      prometheus.Counter
-	notifications     *prometheus.CounterVec
-	lapsedRecalls     prometheus.Counter
-	overlappedLookups prometheus.Counter
+	getDuration   [len(operations)]func() prometheus.Observer
+	ioErrors      *prometheus.CounterVec
+	failedCloses  prometheus.Counter
+	notifications *prometheus.CounterVec
+	lapsedRecalls prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -39,10 +38,6 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "kivo_mount_notifications_total",
 			Help: "Invalidations sent to the kernel.",
 		}, []string{"kind"}),
-		overlappedLookups: factory.NewCounter(prometheus.CounterOpts{
-			Name: "kivo_mount_overlapped_lookups_total",
-			Help: "Targets of renames that were looked up beside their source.",
-		}),
 		lapsedRecalls: factory.NewCounter(prometheus.CounterOpts{
 			Name: "kivo_mount_lapsed_recalls_total",
 			Help: "Recalled names whose notification was blocked until their kernel timeout lapsed.",

@@ -24,7 +24,7 @@ func (handler *handler) fillEntry(identity client.Inode, entry *client.Entry, ou
 
 func (handler *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	key, directory := handler.getName(header.NodeId, name), handler.getInode(header.NodeId)
-	entry, err := handler.lookupName(header.Pid, client.Name{Directory: directory, Name: name})
+	entry, err := handler.inodes.LookupName(handler.ctx, directory, name)
 	if err == nil && entry.ValidUntil.IsZero() && handler.cache.hasReaders(entry.Inode) {
 		// Unleased attributes may be outdated, and the reply sets the size that open files read with.
 		entry, err = handler.inodes.Lookup(handler.ctx, directory, name)

@@ -23,7 +23,6 @@ type renameCall struct {
 
 func (handler *handler) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName, newName string) fuse.Status {
 	source, target := handler.getName(input.NodeId, oldName), handler.getName(input.Newdir, newName)
-	handler.renameTargets.recordRename(input.Pid, handler.getInode(input.NodeId), handler.getInode(input.Newdir))
 	var flags client.RenameFlags
 	movedNames := []client.Name{source}
 	switch input.Flags {

@@ -1,8 +1,6 @@
 package mount
 
 import (
-	"bytes"
-	"os"
 	"runtime"
 	"slices"
 	"strconv"
@@ -12,11 +10,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const amd64Rename = 82
-
 // renameCalls holds, by architecture, the numbers of renames other than the native renameat and renameat2:
 // the native rename if there is one, and rename, renameat and renameat2 of 32-bit programs.
-var renameCalls = map[string][]int{"amd64": {amd64Rename, 38, 302, 353}, "arm64": {38, 329, 382}}
+var renameCalls = map[string][]int{"amd64": {82, 38, 302, 353}, "arm64": {38, 329, 382}}
 
 // systemCall is the call in which a thread waits for a reply.
 type systemCall struct {
@@ -63,51 +59,4 @@ func (call systemCall) mayBeRename() bool {
 // isDescriptorChange reports whether the call is known to change attributes through a descriptor.
 func (call systemCall) isDescriptorChange() bool {
 	return call.isKnown && (call.number == unix.SYS_FCHMOD || call.number == unix.SYS_FCHOWN || call.number == unix.SYS_UTIMENSAT && call.arguments[1] == 0)
-}
-
-// renamePaths is a rename with the paths that its arguments point to.
-type renamePaths struct {
-	systemCall
-	source, target string
-}
-
-// readRenamePaths returns the zero value unless the thread is known to be in a native rename.
-func readRenamePaths(threadID uint32) renamePaths {
-	call := readSystemCall(threadID)
-	source, target := call.arguments[1], call.arguments[3]
-	switch {
-	case !call.isKnown:
-		return renamePaths{}
-	case runtime.GOARCH == "amd64" && call.number == amd64Rename:
-		source, target = call.arguments[0], call.arguments[1]
-	case call.number != unix.SYS_RENAMEAT && call.number != unix.SYS_RENAMEAT2:
-		return renamePaths{}
-	}
-	return renamePaths{call, readPath(threadID, source), readPath(threadID, target)}
-}
-
-// readPath returns the string at address, or "" if it is unreadable. The kernel has just read it, so it is in memory.
-func readPath(threadID uint32, address uint64) string {
-	var content []byte
-	// Reading no page beyond the string avoids a fault on a mapped file of this mount.
-	for pageSize := uint64(os.Getpagesize()); len(content) < unix.PathMax; {
-		position := address + uint64(len(content))
-		part := make([]byte, pageSize-position%pageSize)
-		if !readMemory(threadID, part, unix.RemoteIovec{Base: uintptr(position), Len: len(part)}) {
-			break
-		}
-		content = append(content, part...)
-		if text, _, isComplete := bytes.Cut(content, []byte{0}); isComplete {
-			return string(text)
-		}
-	}
-	return ""
-}
-
-// readMemory reports whether it has filled output from the buffers of a thread.
-func readMemory(threadID uint32, output []byte, buffers ...unix.RemoteIovec) bool {
-	local := unix.Iovec{Base: &output[0]}
-	local.SetLen(len(output))
-	size, err := unix.ProcessVMReadv(int(threadID), []unix.Iovec{local}, buffers, 0)
-	return err == nil && size == len(output)
 }

@@ -17,8 +17,11 @@ const (
 	shortAppendPeriod = time.Second
 )
 
-// maxSegmentCount is IOV_MAX.
-const maxSegmentCount = 1024
+// The limits of promise 7. A segment counts once for each page that it touches.
+const (
+	maxAppendSize   = 1020 << 10
+	maxSegmentCount = 256
+)
 
 // In the append workload all workers append records to one file, which they
 // race to create, and follow it from where their last read ended.
@@ -44,7 +47,7 @@ var appendDefinition = definition{
 
 func (c *client) appendRecord(slot int64) {
 	operation := history.Operation{
-		Kind: history.Write, Key: formatSlot(slot), Value: c.generateValue(), Size: c.generateSize(),
+		Kind: history.Write, Key: formatSlot(slot), Value: c.generateValue(), Size: min(c.generateSize(), maxAppendSize),
 		Method: chooseOne(c, methodClose, methodFsync),
 	}
 	// With O_DSYNC, a call that the kernel splits into several requests is committed between them.
@@ -56,7 +59,9 @@ func (c *client) appendRecord(slot int64) {
 		if c.drawChance(0.8) {
 			return writeContent(file, content)
 		}
-		return writeSegments(file, content, 1+c.random.IntN(maxSegmentCount))
+		// content touches at most 1+pageCount pages, and each further segment adds at most one.
+		pageCount := (len(content) + os.Getpagesize() - 1) / os.Getpagesize()
+		return writeSegments(file, content, 1+c.random.IntN(maxSegmentCount-pageCount))
 	})
 }
 
