@@ -83,6 +83,9 @@ func printStatus(output io.Writer, status *health.Status) error {
 	} else {
 		fmt.Fprintf(table, "Cluster %s is DEGRADED.\n", status.ClusterID)
 	}
+	if status.ClusterVersion > 0 {
+		fmt.Fprintf(table, "Cluster version %d.\n", status.ClusterVersion)
+	}
 	if status.RepairBacklogBytes > 0 {
 		estimate := "no estimate yet"
 		if status.RepairEstimateSeconds > 0 {

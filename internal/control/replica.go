@@ -7,6 +7,7 @@ import (
 	"github.com/kivane/kivo/internal/kv"
 	"github.com/kivane/kivo/internal/pb/controlpb"
 	"github.com/kivane/kivo/internal/raftgroup"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 // replica is this node's copy of the control log.
@@ -50,6 +51,7 @@ func (replica *replica) Apply(entries []raftgroup.Entry, batch raftgroup.Batch) 
 	isChanged := false
 	for index, entry := range entries {
 		if len(entry.Data) > 0 {
+			entries[index].IsStarted = true
 			command := &controlpb.Command{}
 			kv.Decode(nil, entry.Data, command)
 			entries[index].Result = replica.mu.state.applyCommand(batch, entry.Term, command)
@@ -118,7 +120,7 @@ func (replica *replica) waitForState(ctx context.Context, isReady func(*state) b
 }
 
 func (replica *replica) commitCommand(ctx context.Context, command *controlpb.Command) (*controlpb.CommandResult, error) {
-	data, err := command.MarshalVT()
+	data, err := (&controlpb.Command{ClusterVersion: uint32(volume.LatestClusterVersion), Kind: command.GetKind()}).MarshalVT()
 	if err != nil {
 		return nil, err
 	}

@@ -68,6 +68,9 @@ func loadState(store kv.Reader) *state {
 	if version := loaded.shared.GetFormatVersion(); version != formatVersion {
 		panic(fmt.Errorf("%w: control state has format version %d, expected %d", kv.ErrStorage, version, formatVersion))
 	}
+	if err := loaded.getVersion().CheckSupported(); err != nil {
+		panic(err)
+	}
 	kv.GetMessage(store, []byte{clusterMapKey}, loaded.clusterMap)
 	store.Scan([]byte{sessionPrefix}, []byte{sessionPrefix + 1}, func(key, value []byte) bool {
 		record := &controlpb.SessionRecord{}
@@ -78,8 +81,17 @@ func loadState(store kv.Reader) *state {
 	return loaded
 }
 
+// getVersion returns the version by whose rules commands apply.
+func (state *state) getVersion() volume.ClusterVersion {
+	return max(volume.ClusterVersion(state.shared.ClusterVersion), volume.ClusterVersion1)
+}
+
 // applyCommand executes command, which is an entry of the given Raft term.
 func (state *state) applyCommand(store kv.Writer, term uint64, command *controlpb.Command) *controlpb.CommandResult {
+	if err := volume.ClusterVersion(command.GetClusterVersion()).CheckSupported(); err != nil {
+		panic(err) // A replica cannot skip an entry.
+	}
+	state.shared.ClusterVersion = max(state.shared.ClusterVersion, command.GetClusterVersion())
 	result := &controlpb.CommandResult{}
 	switch kind := command.GetKind().(type) {
 	case *controlpb.Command_InitializeTokenKey:

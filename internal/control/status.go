@@ -88,5 +88,6 @@ func (service *Service) GetStatus() *statuspb.Section {
 	}
 	section.Summary = fmt.Sprintf("%d sessions, %d late, %d ending", len(sessions), lateCount, endingCount)
 	section.Values = map[string]int64{"sessions": int64(len(sessions)), "late_sessions": lateCount, "ending_sessions": endingCount}
+	section.ClusterVersion = uint32(leader.replica.mu.state.getVersion())
 	return section
 }

@@ -16,6 +16,8 @@ import (
 // Status is the output of `kivo status --json`.
 type Status struct {
 	ClusterID string `json:"cluster_id"`
+	// ClusterVersion is the lowest version of any log, or 0 if no node knows one.
+	ClusterVersion volume.ClusterVersion `json:"cluster_version"`
 	// IsHealthy means that there are no problems: everything has three current copies.
 	IsHealthy             bool     `json:"healthy"`
 	MapVersion            uint64   `json:"map_version"`
@@ -124,6 +126,7 @@ func (cluster *Status) addReport(node *Node, region *Region, report *statuspb.Re
 		for _, warning := range section.GetWarnings() {
 			cluster.Warnings = append(cluster.Warnings, node.Name+": "+warning)
 		}
+		cluster.ClusterVersion = cluster.ClusterVersion.GetLower(volume.ClusterVersion(section.GetClusterVersion()))
 		criticalRegions |= volume.RegionSet(section.GetCriticalRegions())
 		cluster.RepairBacklogBytes += section.GetRepairBacklogBytes()
 		// Nodes repair in parallel, so the slowest one decides.

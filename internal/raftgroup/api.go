@@ -45,6 +45,8 @@ type Entry struct {
 	Data []byte
 	// Result may be set by Apply (entries[i].Result). Group.Execute returns it.
 	Result any
+	// IsStarted may be set by Apply when it reaches the entry, so that a panic is reported with this index.
+	IsStarted bool
 }
 
 // Batch collects the writes of one Apply call.

@@ -11,8 +11,12 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// formatVersion stamps envelopes, snapshot streams and the stores.
-const formatVersion = 1
+const (
+	// formatVersion stamps the stores.
+	formatVersion = 1
+	// wireVersion stamps envelopes and snapshot streams, so that no entry or state reaches a build that cannot apply it.
+	wireVersion = uint32(volume.LatestClusterVersion)
+)
 
 // A replica ID holds the node ID in its high 32 bits. The low bits are 1 in a
 // founding replica and random in every later one, so that a replica that has
@@ -93,8 +97,8 @@ func decodeEnvelope(sender volume.NodeID, encoded []byte) (*raftgrouppb.Envelope
 	if err := envelope.UnmarshalVT(encoded); err != nil {
 		return nil, err
 	}
-	if envelope.Version != formatVersion {
-		return nil, fmt.Errorf("protocol version %d is not supported, expected %d", envelope.Version, formatVersion)
+	if envelope.Version != wireVersion {
+		return nil, fmt.Errorf("protocol version %d is not supported, expected %d", envelope.Version, wireVersion)
 	}
 	for _, message := range envelope.Messages {
 		if err := validateMessage(sender, message); err != nil {

@@ -12,7 +12,7 @@ import (
 
 func newAppendEnvelope() *raftgrouppb.Envelope {
 	frame := entryFrame{kind: entryKindCall, call: callID{1, 2}, data: []byte("data")}
-	return &raftgrouppb.Envelope{Version: formatVersion, Messages: []*raftgrouppb.RaftMessage{{
+	return &raftgrouppb.Envelope{Version: wireVersion, Messages: []*raftgrouppb.RaftMessage{{
 		Type: int32(raftpb.MsgApp), From: getFoundingReplicaID(east), To: getFoundingReplicaID(west), Term: 2, Index: 4,
 		Entries: []*raftgrouppb.RaftEntry{{Index: 5, Term: 2, Data: frame.encode()}},
 	}}}
@@ -20,7 +20,7 @@ func newAppendEnvelope() *raftgrouppb.Envelope {
 
 func TestDecodeEnvelopeNamesTheCause(t *testing.T) {
 	for expectedMessage, damage := range map[string]func(*raftgrouppb.Envelope){
-		"version 2":           func(envelope *raftgrouppb.Envelope) { envelope.Version = 2 },
+		"version 1":           func(envelope *raftgrouppb.Envelope) { envelope.Version = 1 },
 		"invalid for node 1":  func(envelope *raftgrouppb.Envelope) { envelope.Messages[0].From = getFoundingReplicaID(europe) },
 		"group 200":           func(envelope *raftgrouppb.Envelope) { envelope.Messages[0].Group = 200 },
 		"type 7 is not":       func(envelope *raftgrouppb.Envelope) { envelope.Messages[0].Type = int32(raftpb.MsgSnap) },

@@ -58,7 +58,7 @@ func (host *Host) getPeer(id volume.NodeID) *peer {
 
 func (host *Host) getEnvelope(outbox *outbox) *raftgrouppb.Envelope {
 	if outbox.envelope == nil {
-		outbox.envelope = &raftgrouppb.Envelope{Version: formatVersion}
+		outbox.envelope = &raftgrouppb.Envelope{Version: wireVersion}
 		host.pendingOutboxes = append(host.pendingOutboxes, outbox)
 	}
 	return outbox.envelope

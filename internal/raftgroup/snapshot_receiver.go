@@ -53,9 +53,11 @@ func (service snapshotService) SendSnapshot(stream raftgrouppb.SnapshotTransfer_
 		return err
 	}
 	header := part.Header
-	if header.GetVersion() != formatVersion || header.Group > uint32(ControlGroup) || header.Applied.GetIndex() == 0 ||
+	if header.GetVersion() != wireVersion || header.Group > uint32(ControlGroup) || header.Applied.GetIndex() == 0 ||
 		header.Applied.Term == 0 || header.Applied.Term > header.Term || len(header.Applied.Configuration.GetVoters()) == 0 {
-		return status.Errorf(codes.InvalidArgument, "invalid snapshot header {%v}, expected version %d", header, formatVersion)
+		err := status.Errorf(codes.InvalidArgument, "invalid snapshot header {%v}, expected version %d", header, wireVersion)
+		host.metrics.invalidEnvelopeLog.Do(func() { host.config.Logger.Error("refused a snapshot", "error", err) })
+		return err
 	}
 	isReceiving := &host.snapshotReceivers[header.Group]
 	if isReceiving.Swap(true) {

@@ -33,7 +33,7 @@ type snapshotTransfer struct{ cancel context.CancelFunc }
 // startSnapshotSender streams the state to the replica that message addresses, and tells Raft the outcome.
 func (host *Host) startSnapshotSender(replica *replica, message *raftpb.Message) {
 	header := &raftgrouppb.SnapshotHeader{
-		Version: formatVersion, Group: uint32(replica.group), From: replica.id, To: message.GetTo(), Term: message.GetTerm(),
+		Version: wireVersion, Group: uint32(replica.group), From: replica.id, To: message.GetTo(), Term: message.GetTerm(),
 	}
 	// A transfer is useless once this leader's term has ended or the follower is removed.
 	ctx, cancel := context.WithCancel(host.ctx)

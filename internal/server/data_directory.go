@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	dataFormatVersion     = 1
+	// A directory of an older format is raised to dataFormatVersion before any store is opened, so that older builds refuse it.
+	dataFormatVersion     = 2
 	identityFileName      = "identity.json"
 	temporaryIdentityName = identityFileName + ".tmp"
 	lockFileName          = "LOCK"
@@ -71,7 +72,9 @@ func claimDirectory(filesystem vfs.FS, directory string, expected directoryIdent
 	if errors.Is(err, fs.ErrNotExist) {
 		err = writeIdentity(filesystem, directory, expected)
 	} else if err == nil {
-		err = checkIdentity(actual, expected)
+		if err = checkIdentity(actual, expected); err == nil && actual != expected {
+			err = writeIdentity(filesystem, directory, expected)
+		}
 	}
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
@@ -80,9 +83,11 @@ func claimDirectory(filesystem vfs.FS, directory string, expected directoryIdent
 }
 
 func checkIdentity(actual, expected directoryIdentity) error {
+	if actual.FormatVersion < 1 || actual.FormatVersion > expected.FormatVersion {
+		return fmt.Errorf("has format version %d, but this build supports versions 1 to %d", actual.FormatVersion, expected.FormatVersion)
+	}
+	actual.FormatVersion = expected.FormatVersion
 	switch {
-	case actual.FormatVersion != expected.FormatVersion:
-		return fmt.Errorf("has format version %d, but this build supports version %d", actual.FormatVersion, expected.FormatVersion)
 	case actual.ClusterID != expected.ClusterID:
 		return fmt.Errorf("belongs to cluster %s, not to cluster %s", actual.ClusterID, expected.ClusterID)
 	case actual.ClusterFingerprint != expected.ClusterFingerprint:

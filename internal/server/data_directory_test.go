@@ -38,3 +38,22 @@ func TestClaimDirectoryRefusesForeignDirectories(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"kivo"}, names)
 }
+
+func TestClaimDirectoryRaisesAnOlderFormat(t *testing.T) {
+	const directory = "/var/lib/kivo"
+	older := directoryIdentity{FormatVersion: 1, ClusterID: "a", NodeID: 1}
+	newer, foreign := older, older
+	newer.FormatVersion = dataFormatVersion
+	foreign.FormatVersion, foreign.NodeID = dataFormatVersion, 2
+	disk := vfs.NewCrashableMem()
+	claimAndCrash := func(identity directoryIdentity) error {
+		_, err := claimDirectory(disk, directory, identity)
+		disk = disk.CrashClone(vfs.CrashCloneCfg{})
+		return err
+	}
+	require.NoError(t, claimAndCrash(older))
+	require.ErrorContains(t, claimAndCrash(foreign), "belongs to node")
+	require.NoError(t, claimAndCrash(older), "a refused directory keeps its format")
+	require.NoError(t, claimAndCrash(newer))
+	require.ErrorContains(t, claimAndCrash(older), "has format version 2")
+}

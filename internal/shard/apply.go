@@ -54,7 +54,7 @@ func (replica *Replica) Apply(entries []raftgroup.Entry, batch raftgroup.Batch) 
 	replica.flush.checkpoint = nil
 	defer func() {
 		if !isComplete {
-			// A storage failure has left part of an entry in the cache.
+			// A panic has left part of an entry in the cache.
 			replica.state, replica.store = nil, nil
 		}
 	}()
@@ -64,6 +64,7 @@ func (replica *Replica) Apply(entries []raftgroup.Entry, batch raftgroup.Batch) 
 		}
 		replica.appliedIndex, replica.appliedTerm = entry.Index, entry.Term
 		if len(entry.Data) > 0 {
+			entries[position].IsStarted = true
 			applied := &decoded[position]
 			applied.now, applied.Outcome = now, replica.state.Apply(replica.store, entry.Index, applied.LogEntry)
 			replica.processOutcome(applied)

@@ -23,6 +23,7 @@ const (
 type Report struct {
 	// HasLease means that the replica holds its region lease.
 	HasLease bool
+	Version  volume.ClusterVersion
 	// ActiveRegions have an unexpired generation. AwayRegions are homes whose subtrees another region owns.
 	ActiveRegions, AwayRegions                   volume.RegionSet
 	RecordCount, RegionLeaseCount, SubleaseCount int
@@ -62,6 +63,7 @@ func (replica *Replica) GetReport() (report Report, err error) {
 		replica.report.prune(now)
 		report = Report{
 			HasLease:         replica.hasLease(now),
+			Version:          replica.state.Version,
 			ActiveRegions:    replica.state.Regions.GetActive(),
 			RecordCount:      replica.state.Records.Len(),
 			RegionLeaseCount: replica.state.Leases.Count(replica.Region),

@@ -52,6 +52,10 @@ func Load(shard volume.ShardID, store kv.Reader) (*State, error) {
 	if isInitialized && (len(version) != 1 || version[0] != formatVersion) {
 		return nil, fmt.Errorf("shard %d has format version %v, and this release reads only version %d", shard, version, formatVersion)
 	}
+	clusterVersion := loadVersion(store)
+	if err := clusterVersion.CheckSupported(); err != nil {
+		return nil, fmt.Errorf("shard %d: %w", shard, err)
+	}
 	parents, err := simplelru.NewLRU[volume.InodeID, volume.InodeID](parentCacheSize, nil)
 	if err != nil {
 		return nil, err
@@ -60,7 +64,7 @@ func Load(shard volume.ShardID, store kv.Reader) (*State, error) {
 		Regions:       ownership.LoadRegions(store),
 		Records:       ownership.LoadRecords(store),
 		Leases:        lease.LoadTable(store),
-		Version:       loadVersion(store),
+		Version:       clusterVersion,
 		shard:         shard,
 		isInitialized: isInitialized,
 		sessions:      map[volume.SessionID]*sessionResults{},

@@ -14,7 +14,11 @@ func loadVersion(store kv.Reader) volume.ClusterVersion {
 	return volume.ClusterVersion1
 }
 
+// raiseVersion panics if this build does not support version, because a replica cannot skip an entry.
 func (state *State) raiseVersion(store kv.Writer, version volume.ClusterVersion) {
+	if err := version.CheckSupported(); err != nil {
+		panic(err)
+	}
 	if version > state.Version {
 		state.Version = version
 		store.Set([]byte{versionPrefix}, binary.BigEndian.AppendUint32(nil, uint32(version)))

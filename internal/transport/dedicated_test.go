@@ -126,14 +126,14 @@ func TestDedicatedStreamEndsOnBothSides(t *testing.T) {
 
 func TestDedicatedStreamIsAuthorizedLikeAnyCall(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, nodes *fixture) {
-		newerProtocol := nodes.newPool(nodes.meshes[east].pool.endpoint)
-		newerProtocol.headers[protocolHeader] = "2"
+		olderProtocol := nodes.newPool(nodes.meshes[east].pool.endpoint)
+		olderProtocol.headers[protocolHeader] = "1"
 		for _, testCase := range []struct {
 			pool             *Pool
 			method, expected string
 		}{
 			{nodes.newPool(nodes.loadAdminEndpoint()), meshpb.Mesh_Link_FullMethodName, "requires a role in [node]"},
-			{newerProtocol, meshpb.Mesh_Link_FullMethodName, `protocol version "2"`},
+			{olderProtocol, meshpb.Mesh_Link_FullMethodName, `protocol version "1"`},
 			{nodes.meshes[east].pool, "/kivo.mesh.Mesh/Other", "is unknown"},
 		} {
 			stream, err := testCase.pool.Get(west, ClassMetadata).NewStream(t.Context(), &grpc.StreamDesc{ServerStreams: true}, testCase.method, Dedicated{})

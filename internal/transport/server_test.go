@@ -50,8 +50,8 @@ func TestServicesAcceptOnlyTheirRoles(t *testing.T) {
 
 func TestMismatchedCallersGetTheCause(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, nodes *fixture) {
-		newerProtocol := nodes.newPool(nodes.loadAdminEndpoint())
-		newerProtocol.headers[protocolHeader] = "2"
+		olderProtocol := nodes.newPool(nodes.loadAdminEndpoint())
+		olderProtocol.headers[protocolHeader] = "1"
 
 		editedFile := nodes.loadAdminEndpoint()
 		editedFile.Cluster.ShardCount++
@@ -69,7 +69,7 @@ func TestMismatchedCallersGetTheCause(t *testing.T) {
 		otherNode.Dial = func(ctx context.Context, _ string) (net.Conn, error) { return dial(ctx, "europe:7400") }
 
 		for expected, pool := range map[string]*Pool{
-			`protocol version "2"`:                  newerProtocol,
+			`protocol version "1"`:                  olderProtocol,
 			"cluster file":                          nodes.newPool(editedFile),
 			"not node-2." + otherCluster.Cluster.ID: nodes.newPool(otherCluster),
 			"signed by unknown authority":           nodes.newPool(otherAuthority),

@@ -1,5 +1,10 @@
 package volume
 
+import (
+	"cmp"
+	"fmt"
+)
+
 // ClusterVersion selects the rules by which a log entry applies. Each log stores its own, and only an entry of that
 // log raises it. So every replica applies an entry by the same rules, whichever build applies it and however late.
 type ClusterVersion uint32
@@ -9,6 +14,20 @@ const (
 	ClusterVersion1 ClusterVersion = 1
 	// ClusterVersion2 adds write leases and the checks that docs/formats.md lists.
 	ClusterVersion2 ClusterVersion = 2
-	// LatestClusterVersion is the highest version that this build can apply.
+	// LatestClusterVersion is the highest version that this build can apply. Proposers always name it, which is
+	// safe because nodes exchange Raft messages only if they have the same one.
 	LatestClusterVersion = ClusterVersion2
 )
+
+// CheckSupported returns an error if only a newer build knows the rules of version.
+func (version ClusterVersion) CheckSupported() error {
+	if version > LatestClusterVersion {
+		return fmt.Errorf("cluster version %d needs a newer build: this one supports versions up to %d", version, LatestClusterVersion)
+	}
+	return nil
+}
+
+// GetLower returns the lower of two versions, of which 0 is unknown and ignored.
+func (version ClusterVersion) GetLower(other ClusterVersion) ClusterVersion {
+	return min(cmp.Or(version, other), cmp.Or(other, version))
+}

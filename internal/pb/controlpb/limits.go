@@ -3,7 +3,7 @@ package controlpb
 
 const (
 	// ProtocolVersion is the version of the session protocol.
-	ProtocolVersion = 1
+	ProtocolVersion = 2
 	// MaxNameSize bounds the host name and the mount name of a ClientIdentity, in bytes.
 	MaxNameSize = 255
 	// MaxReportedInodeCount bounds one OpenInodeReport.

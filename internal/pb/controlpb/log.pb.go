@@ -136,6 +136,8 @@ func (SessionState) EnumDescriptor() ([]byte, []int) {
 // Command is one entry of the control log. Applying it twice is harmless.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// The log's volume.ClusterVersion rises to this one before the command applies.
+	ClusterVersion uint32 `protobuf:"varint,15,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_InitializeTokenKey
@@ -181,6 +183,13 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
 	return file_internal_pb_controlpb_log_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Command) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -661,8 +670,10 @@ type ControlState struct {
 	MoveQueue []*MoveTicket `protobuf:"bytes,5,rep,name=move_queue,json=moveQueue,proto3" json:"move_queue,omitempty"`
 	// The most recently evicted sessions.
 	EvictedSessions []uint64 `protobuf:"varint,6,rep,packed,name=evicted_sessions,json=evictedSessions,proto3" json:"evicted_sessions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The log's volume.ClusterVersion, or 0 for version 1.
+	ClusterVersion uint32 `protobuf:"varint,7,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ControlState) Reset() {
@@ -735,6 +746,13 @@ func (x *ControlState) GetEvictedSessions() []uint64 {
 		return x.EvictedSessions
 	}
 	return nil
+}
+
+func (x *ControlState) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 type SessionRecord struct {
@@ -818,8 +836,9 @@ var File_internal_pb_controlpb_log_proto protoreflect.FileDescriptor
 
 const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/pb/controlpb/log.proto\x12\fkivo.control\x1a'internal/pb/clusterpb/cluster_map.proto\x1a#internal/pb/controlpb/control.proto\"\x9d\x04\n" +
-	"\aCommand\x122\n" +
+	"\x1finternal/pb/controlpb/log.proto\x12\fkivo.control\x1a'internal/pb/clusterpb/cluster_map.proto\x1a#internal/pb/controlpb/control.proto\"\xc6\x04\n" +
+	"\aCommand\x12'\n" +
+	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x122\n" +
 	"\x14initialize_token_key\x18\x01 \x01(\fH\x00R\x12initializeTokenKey\x12/\n" +
 	"\x04open\x18\x02 \x01(\v2\x19.kivo.control.OpenCommandH\x00R\x04open\x12%\n" +
 	"\rclose_session\x18\x03 \x01(\x04H\x00R\fcloseSession\x12%\n" +
@@ -855,7 +874,7 @@ const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\vinode_range\x18\x04 \x01(\rR\n" +
 	"inodeRange\x120\n" +
 	"\x14was_previous_evicted\x18\x05 \x01(\bR\x12wasPreviousEvicted\x12(\n" +
-	"\x10was_already_open\x18\x06 \x01(\bR\x0ewasAlreadyOpen\"\x83\x02\n" +
+	"\x10was_already_open\x18\x06 \x01(\bR\x0ewasAlreadyOpen\"\xac\x02\n" +
 	"\fControlState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1b\n" +
 	"\ttoken_key\x18\x02 \x01(\fR\btokenKey\x12!\n" +
@@ -863,7 +882,8 @@ const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\x10last_inode_range\x18\x04 \x01(\rR\x0elastInodeRange\x127\n" +
 	"\n" +
 	"move_queue\x18\x05 \x03(\v2\x18.kivo.control.MoveTicketR\tmoveQueue\x12)\n" +
-	"\x10evicted_sessions\x18\x06 \x03(\x04R\x0fevictedSessions\"\xe2\x01\n" +
+	"\x10evicted_sessions\x18\x06 \x03(\x04R\x0fevictedSessions\x12'\n" +
+	"\x0fcluster_version\x18\a \x01(\rR\x0eclusterVersion\"\xe2\x01\n" +
 	"\rSessionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.kivo.control.SessionStateR\x05state\x123\n" +

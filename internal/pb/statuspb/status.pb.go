@@ -159,9 +159,11 @@ type Section struct {
 	RepairBacklogBytes        uint64 `protobuf:"varint,6,opt,name=repair_backlog_bytes,json=repairBacklogBytes,proto3" json:"repair_backlog_bytes,omitempty"`
 	RepairEstimateNanoseconds int64  `protobuf:"varint,7,opt,name=repair_estimate_nanoseconds,json=repairEstimateNanoseconds,proto3" json:"repair_estimate_nanoseconds,omitempty"`
 	// Numbers for `kivo status --json`, with snake_case names.
-	Values        map[string]int64 `protobuf:"bytes,8,rep,name=values,proto3" json:"values,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Values map[string]int64 `protobuf:"bytes,8,rep,name=values,proto3" json:"values,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The lowest volume.ClusterVersion of the subsystem's logs, or 0 if it knows none.
+	ClusterVersion uint32 `protobuf:"varint,9,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Section) Reset() {
@@ -250,6 +252,13 @@ func (x *Section) GetValues() map[string]int64 {
 	return nil
 }
 
+func (x *Section) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 var File_internal_pb_statuspb_status_proto protoreflect.FileDescriptor
 
 const file_internal_pb_statuspb_status_proto_rawDesc = "" +
@@ -263,7 +272,7 @@ const file_internal_pb_statuspb_status_proto_rawDesc = "" +
 	"clusterMap\x12\x10\n" +
 	"\x03hub\x18\x04 \x01(\rR\x03hub\x12,\n" +
 	"\x12region_round_trips\x18\x05 \x03(\x03R\x10regionRoundTrips\x120\n" +
-	"\bsections\x18\x06 \x03(\v2\x14.kivo.status.SectionR\bsections\"\x81\x03\n" +
+	"\bsections\x18\x06 \x03(\v2\x14.kivo.status.SectionR\bsections\"\xaa\x03\n" +
 	"\aSection\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asummary\x18\x02 \x01(\tR\asummary\x12\x1a\n" +
@@ -272,7 +281,8 @@ const file_internal_pb_statuspb_status_proto_rawDesc = "" +
 	"\x10critical_regions\x18\x05 \x01(\rR\x0fcriticalRegions\x120\n" +
 	"\x14repair_backlog_bytes\x18\x06 \x01(\x04R\x12repairBacklogBytes\x12>\n" +
 	"\x1brepair_estimate_nanoseconds\x18\a \x01(\x03R\x19repairEstimateNanoseconds\x128\n" +
-	"\x06values\x18\b \x03(\v2 .kivo.status.Section.ValuesEntryR\x06values\x1a9\n" +
+	"\x06values\x18\b \x03(\v2 .kivo.status.Section.ValuesEntryR\x06values\x12'\n" +
+	"\x0fcluster_version\x18\t \x01(\rR\x0eclusterVersion\x1a9\n" +
 	"\vValuesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x012F\n" +
