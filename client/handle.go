@@ -25,6 +25,8 @@ type Handle struct {
 	flags      int
 	isReleased atomic.Bool
 	readahead  readahead
+	// mappingOwner is the owner ID of the handle's mapping lock, or 0 before the first LockMapping.
+	mappingOwner atomic.Uint64
 }
 
 // Create creates and opens a regular file, after a lookup found name absent. Without O_EXCL

@@ -77,21 +77,16 @@ func (handle *Handle) SetLock(ctx context.Context, lock Lock, isBlocking bool) e
 		return err
 	}
 	if lock.Mode == LockModeUnlock {
-		return convertLockError(handle.unlockRange(ctx, lock, bytes))
+		return handle.convertLockError(handle.unlockRange(ctx, lock, bytes))
 	}
-	return convertLockError(handle.lockRange(ctx, lock, bytes, isBlocking))
+	return handle.convertLockError(handle.lockRange(ctx, lock, bytes, isBlocking))
 }
 
 func (handle *Handle) lockRange(ctx context.Context, lock Lock, bytes lockrange.Range, isBlocking bool) error {
 	if !handle.isAccessModeSufficient(lock) {
 		return syscall.EBADF
 	}
-	// The create may bind to another inode, and the lock must be on that one. Usually
-	// it does not, and a lock that was requested beside the create saves a round trip.
-	if overlay, err := handle.inodes.writes.GetBaseOverlay(ctx, handle.descriptor.ID()); err == nil && overlay.Initial != nil {
-		handle.getLockManager().Prefetch(handle.getLockSession(), handle.getLockTarget(lock.Kind), handle.getLockOwner(lock), bytes)
-	}
-	if _, err := handle.commitCreate(ctx); err != nil {
+	if err := handle.commitCreateForLock(ctx, lock, bytes); err != nil {
 		return err
 	}
 	locks, target := handle.getLockManager(), handle.getLockTarget(lock.Kind)
@@ -108,6 +103,21 @@ func (handle *Handle) lockRange(ctx context.Context, lock Lock, bytes lockrange.
 			return err
 		}
 	}
+	return handle.acquireLock(ctx, lock, bytes, isBlocking)
+}
+
+// commitCreateForLock commits a buffered create, because the shard locks only inodes that exist, and the create may
+// bind to another one. Usually it does not, and a request that follows it without waiting saves a round trip.
+func (handle *Handle) commitCreateForLock(ctx context.Context, lock Lock, bytes lockrange.Range) error {
+	if handle.inodes.writes.StartCreate(handle.descriptor.ID()) {
+		handle.getLockManager().Prefetch(handle.getLockSession(), handle.getLockTarget(lock.Kind), handle.getLockOwner(lock), bytes)
+	}
+	_, err := handle.commitCreate(ctx)
+	return err
+}
+
+func (handle *Handle) acquireLock(ctx context.Context, lock Lock, bytes lockrange.Range, isBlocking bool) error {
+	locks, target := handle.getLockManager(), handle.getLockTarget(lock.Kind)
 	if err := locks.Acquire(ctx, handle.getLockSession(), target, handle.getLockOwner(lock), bytes, isBlocking); err != nil {
 		return err
 	}
@@ -149,11 +159,11 @@ func (handle *Handle) GetLock(ctx context.Context, lock Lock) (Lock, error) {
 		return Lock{Kind: lock.Kind}, err
 	}
 	if _, err := handle.commitCreate(ctx); err != nil {
-		return Lock{}, convertLockError(err)
+		return Lock{}, handle.convertLockError(err)
 	}
 	conflict, _, err := handle.getLockManager().FindConflict(ctx, handle.getLockSession(), handle.getLockTarget(lock.Kind), handle.getLockOwner(lock), bytes)
 	found := Lock{Kind: lock.Kind, Mode: LockMode(conflict.Range.Mode), Start: conflict.Range.Start, End: conflict.Range.End, PID: conflict.PID}
-	return found, convertLockError(err)
+	return found, handle.convertLockError(err)
 }
 
 // ReleaseOwnerLocks releases all record locks of owner on the file, through
@@ -185,16 +195,18 @@ func (handle *Handle) releaseLocks() {
 	}
 }
 
-func convertLockError(err error) error {
+func (handle *Handle) convertLockError(err error) error {
 	switch {
+	case errors.Is(err, lockclient.ErrInodeMissing) && handle.descriptor.Err() != nil:
+		return &causeError{syscall.EIO, fmt.Errorf("%w: %w", err, handle.descriptor.Err())}
+	case errors.Is(err, lockclient.ErrInodeMissing):
+		return &causeError{syscall.ESTALE, err}
 	case errors.Is(err, lockclient.ErrConflict):
 		return syscall.EAGAIN
 	case errors.Is(err, lockclient.ErrLimit):
-		return fmt.Errorf("%w: %w", err, syscall.ENOLCK)
-	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
-		return fmt.Errorf("%w: %w", err, syscall.EINTR)
+		return &causeError{syscall.ENOLCK, err}
 	default:
-		return err
+		return convertError(err)
 	}
 }
 

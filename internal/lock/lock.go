@@ -23,12 +23,23 @@ const (
 	maxAbandonedHolderCount = 1024
 )
 
+// Kinds lists the lock tables of an inode.
+var Kinds = [...]metapb.LockKind{metapb.LockKind_LOCK_KIND_FLOCK, metapb.LockKind_LOCK_KIND_RECORD, metapb.LockKind_LOCK_KIND_MAPPING}
+
 // Notify delivers an event to a session, if it is attached to this replica.
 type Notify func(session volume.SessionID, event *metapb.LockEvent)
 
+// Context holds the inputs of Apply that are outside the lock tables.
+type Context struct {
+	Version volume.ClusterVersion
+	// HasInode reports whether the shard stores the inode, with or without a link.
+	HasInode func(volume.InodeID) bool
+	Notify   Notify
+}
+
 // Apply executes operation for session, which has not been fenced.
-func Apply(store kv.Writer, session volume.SessionID, operation *metapb.LockOperation, notify Notify) *metapb.LockResult {
-	if err := validateOperation(operation); err != nil {
+func Apply(ctx Context, store kv.Writer, session volume.SessionID, operation *metapb.LockOperation) *metapb.LockResult {
+	if err := validateOperation(operation, ctx.Version); err != nil {
 		return &metapb.LockResult{Error: err.Error()}
 	}
 	table := loadTable(store, tableID{volume.InodeID(operation.GetInode()), operation.GetKind()})
@@ -45,13 +56,21 @@ func Apply(store kv.Writer, session volume.SessionID, operation *metapb.LockOper
 	for _, refusal := range operation.GetRefusals() {
 		table.refuseNonblocking(actor, refusal)
 	}
-	table.replaceRequests(session, operation.GetRequests())
+	requests := operation.GetRequests()
+	if ctx.Version >= volume.ClusterVersion2 && len(requests) > 0 && !ctx.HasInode(table.id.inode) {
+		// The lock would exclude nobody: other clients reach another inode, or none, through the file's name.
+		for _, request := range requests {
+			actor.refusals = append(actor.refusals, &metapb.LockRefusal{Session: uint64(session), RequestId: request.GetId(), IsInodeMissing: true})
+		}
+		requests = nil
+	}
+	table.replaceRequests(session, requests)
 	table.grantWaiters()
 	// Repeating a request repeats the recall, which recovers from a lost event.
 	table.markBlockersChanged(session)
 
 	version := saveTable(store, table)
-	table.notifyChanged(version, session, notify)
+	table.notifyChanged(version, session, ctx.Notify)
 	return &metapb.LockResult{View: table.buildView(actor, version)}
 }
 
@@ -72,7 +91,7 @@ func PurgeSession(store kv.Writer, session volume.SessionID, notify Notify) {
 
 // RemoveInode deletes the locks of an inode that no session has open.
 func RemoveInode(store kv.Writer, inode volume.InodeID) {
-	for _, kind := range []metapb.LockKind{metapb.LockKind_LOCK_KIND_FLOCK, metapb.LockKind_LOCK_KIND_RECORD} {
+	for _, kind := range Kinds {
 		if table := loadTable(store, tableID{inode, kind}); len(table.holders) > 0 {
 			table.holders, table.waiters = nil, nil
 			saveTable(store, table)
@@ -104,9 +123,10 @@ func List(store kv.Reader, maxSize int) (listing []*metapb.InodeLocks, isTruncat
 	return listing, isTruncated
 }
 
-func validateOperation(operation *metapb.LockOperation) error {
-	if _, isKnown := metapb.LockKind_name[int32(operation.GetKind())]; !isKnown {
-		return fmt.Errorf("unknown lock kind %d", operation.GetKind())
+func validateOperation(operation *metapb.LockOperation, version volume.ClusterVersion) error {
+	kind := operation.GetKind()
+	if !slices.Contains(Kinds[:], kind) || kind == metapb.LockKind_LOCK_KIND_MAPPING && version < volume.ClusterVersion2 {
+		return fmt.Errorf("unknown lock kind %d", kind)
 	}
 	ranges := slices.Concat(operation.GetReclaims(), operation.GetDowngrades())
 	if len(ranges) > MaxRangeCount {

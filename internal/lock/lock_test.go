@@ -22,12 +22,15 @@ var (
 // fixture records the last view that each session received, in a result or an event.
 type fixture struct {
 	t     *testing.T
+	ctx   Context
 	store *kv.Memory
 	views map[volume.SessionID]*metapb.LockView
 }
 
 func newFixture(t *testing.T) *fixture {
-	return &fixture{t: t, store: kv.NewMemory(), views: make(map[volume.SessionID]*metapb.LockView)}
+	f := &fixture{t: t, store: kv.NewMemory(), views: make(map[volume.SessionID]*metapb.LockView)}
+	f.ctx = Context{Version: volume.LatestClusterVersion, HasInode: func(volume.InodeID) bool { return true }, Notify: f.notify}
+	return f
 }
 
 func (f *fixture) notify(session volume.SessionID, event *metapb.LockEvent) {
@@ -37,7 +40,7 @@ func (f *fixture) notify(session volume.SessionID, event *metapb.LockEvent) {
 // apply gives sessions 1, 11, 21 and so on the same client.
 func (f *fixture) apply(session volume.SessionID, operation *metapb.LockOperation) {
 	operation.Inode, operation.ClientId = testInode, uint64(session%10)
-	result := Apply(f.store, session, operation, f.notify)
+	result := Apply(f.ctx, f.store, session, operation)
 	require.Empty(f.t, result.GetError())
 	f.views[session] = result.GetView()
 }
@@ -196,7 +199,7 @@ func TestPurgeGrantsWaitersAndCancelsRequests(t *testing.T) {
 func TestAbandonedHoldersAreBounded(t *testing.T) {
 	f := newFixture(t)
 	for inode := range uint64(maxAbandonedCount + 10) {
-		Apply(f.store, 1, &metapb.LockOperation{Inode: inode, Requests: []*metapb.LockRequest{{Range: shared.Encode()}}}, f.notify)
+		Apply(f.ctx, f.store, 1, &metapb.LockOperation{Inode: inode, Requests: []*metapb.LockRequest{{Range: shared.Encode()}}})
 	}
 	listing, isTruncated := List(f.store, 1000)
 	require.True(t, isTruncated)
@@ -247,7 +250,7 @@ func FuzzApplyKeepsHoldersExclusive(f *testing.F) {
 		for index, data := range [][]byte{first, second, second, first} {
 			if operation := (&metapb.LockOperation{}); operation.UnmarshalVT(data) == nil {
 				operation.Inode = testInode
-				Apply(fixture.store, volume.SessionID(1+index%3), operation, fixture.notify)
+				Apply(fixture.ctx, fixture.store, volume.SessionID(1+index%3), operation)
 			}
 		}
 		listing, _ := List(fixture.store, 1<<20)
@@ -262,4 +265,29 @@ func FuzzApplyKeepsHoldersExclusive(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestMissingInodeIsLockedOnlyAtVersion1(t *testing.T) {
+	f := newFixture(t)
+	f.ctx.HasInode = func(volume.InodeID) bool { return false }
+	f.lock(1, exclusive)
+	f.requireHeld(1)
+	require.True(t, f.views[1].GetRefusals()[0].GetIsInodeMissing())
+	require.Zero(t, countKeys(f.store, tablePrefix))
+
+	f.ctx.Version = volume.ClusterVersion1
+	f.lock(1, exclusive)
+	f.requireHeld(1, exclusive)
+}
+
+func TestMappingKindNeedsVersion2(t *testing.T) {
+	f := newFixture(t)
+	operation := &metapb.LockOperation{Kind: metapb.LockKind_LOCK_KIND_MAPPING, Requests: []*metapb.LockRequest{{Id: 1, Range: exclusive.Encode()}}}
+	f.apply(1, operation)
+	f.requireHeld(1, exclusive)
+	RemoveInode(f.store, testInode)
+	require.Zero(t, countKeys(f.store, tablePrefix))
+
+	f.ctx.Version = volume.ClusterVersion1
+	require.Equal(t, "unknown lock kind 2", Apply(f.ctx, f.store, 1, operation).GetError())
 }

@@ -112,7 +112,9 @@ func (session *fakeSession) Submit(_ volume.ShardID, operation *metapb.Operation
 		shard.isApplied[operation.GetSequence()] = true
 		reply := router.Reply{Err: session.Err()}
 		if reply.Err == nil {
-			result := lock.Apply(shard.store, session.id, operation.GetLock(), shard.notifyLocked)
+			result := lock.Apply(lock.Context{
+				Version: volume.LatestClusterVersion, HasInode: func(volume.InodeID) bool { return true }, Notify: shard.notifyLocked,
+			}, shard.store, session.id, operation.GetLock())
 			reply.Response = &metapb.Response{Result: &metapb.OperationResult{Lock: result}}
 		}
 		shard.deliverLocked(func() { callback(reply) })

@@ -35,6 +35,8 @@ var (
 	ErrConflict = errors.New("another owner holds a conflicting lock")
 	// ErrLimit is returned past a limit on locked files, ranges or waiters.
 	ErrLimit = errors.New("too many locks")
+	// ErrInodeMissing ends a request for an inode whose create did not commit, or that has been collected.
+	ErrInodeMissing = errors.New("the inode to lock does not exist")
 	// ErrLockLost is wrapped by the error of CheckWritable, and returned to the owner of a lost lock.
 	ErrLockLost = errors.New("a lock was lost with its session")
 )
@@ -194,7 +196,7 @@ func (manager *Manager) addRequest(session Session, target Target, request *requ
 		manager.mu.tables[target] = locks
 		manager.tableCount.Add(1)
 	}
-	if owner := locks.owners[request.owner.ID]; owner != nil && owner.isLost {
+	if locks.isLostFor(request.owner.ID) {
 		return nil, ErrLockLost
 	}
 	if len(locks.requests) >= lock.MaxWaiterCount || (!request.isTest && locks.countRanges() >= MaxRangeCount) {
@@ -274,7 +276,7 @@ func (manager *Manager) visitTables(inode volume.InodeID, visit func(*table)) {
 	}
 	manager.mu.Lock()
 	defer manager.mu.Unlock()
-	for _, kind := range [...]metapb.LockKind{metapb.LockKind_LOCK_KIND_FLOCK, metapb.LockKind_LOCK_KIND_RECORD} {
+	for _, kind := range lock.Kinds {
 		if table := manager.mu.tables[Target{inode, kind}]; table != nil {
 			visit(table)
 		}

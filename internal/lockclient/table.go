@@ -100,6 +100,29 @@ func (table *table) findConflict(target lockrange.Range, exempt *owner) (Conflic
 	return Conflict{}, false
 }
 
+// isMapping reports whether the table's owners share their lock, as the mappings of one mount share its page cache.
+func (table *table) isMapping() bool { return table.target.Kind == metapb.LockKind_LOCK_KIND_MAPPING }
+
+// findLocalConflict returns a lock of another local owner that blocks request.
+func (table *table) findLocalConflict(request *request) (Conflict, bool) {
+	if table.isMapping() {
+		return Conflict{}, false
+	}
+	return table.findConflict(request.target, table.owners[request.owner.ID])
+}
+
+// isLostFor reports whether a request of the owner would extend a lost lock.
+func (table *table) isLostFor(ownerID uint64) bool {
+	if table.isMapping() {
+		for _, owner := range table.owners {
+			if owner.isLost {
+				return true
+			}
+		}
+	}
+	return table.owners[ownerID] != nil && table.owners[ownerID].isLost
+}
+
 func (table *table) finishRequest(finished *request, conflict Conflict, err error) {
 	table.requests = slices.DeleteFunc(table.requests, func(other *request) bool { return other == finished })
 	finished.conflict, finished.err = conflict, err
@@ -110,9 +133,13 @@ func (table *table) finishRequest(finished *request, conflict Conflict, err erro
 func (table *table) acceptView(view *metapb.LockView) {
 	for _, refusal := range view.GetRefusals() {
 		index := slices.IndexFunc(table.requests, func(request *request) bool { return request.id == refusal.GetRequestId() })
-		if index >= 0 && refusal.GetConflict() == nil {
+		switch {
+		case index < 0:
+		case refusal.GetIsInodeMissing():
+			table.finishRequest(table.requests[index], Conflict{}, ErrInodeMissing)
+		case refusal.GetConflict() == nil:
 			table.finishRequest(table.requests[index], Conflict{}, ErrLimit)
-		} else if index >= 0 {
+		default:
 			table.finishRequest(table.requests[index], Conflict{Range: lockrange.Decode(refusal.GetConflict())}, ErrConflict)
 		}
 	}
@@ -127,7 +154,7 @@ func (table *table) mayOvertake(request *request, now time.Time) bool {
 // isBlockedLocally reports whether the request at index waits for another process of this client.
 func (table *table) isBlockedLocally(index int, now time.Time) bool {
 	waiting := table.requests[index]
-	if _, isFound := table.findConflict(waiting.target, table.owners[waiting.owner.ID]); isFound {
+	if _, isFound := table.findLocalConflict(waiting); isFound {
 		return true
 	}
 	return !table.mayOvertake(waiting, now) && slices.ContainsFunc(table.requests[:index], func(earlier *request) bool {
@@ -215,7 +242,7 @@ func (table *table) refuseNonblockingRequests(now time.Time) {
 		}
 		// The timeout counts answered polls, so that an election does not cause a refusal.
 		isOverdue := !request.queueTime.IsZero() && len(table.log.inFlight) == 0 && table.log.sendTime.Sub(request.queueTime) >= nonblockingTimeout
-		if conflict, isFound := table.findConflict(request.target, table.owners[request.owner.ID]); isFound {
+		if conflict, isFound := table.findLocalConflict(request); isFound {
 			table.finishRequest(request, conflict, ErrConflict)
 		} else if isOverdue {
 			unknown := lockrange.Range{Start: request.target.Start, End: request.target.End, Mode: lockrange.Exclusive}

@@ -116,7 +116,7 @@ func (apply *application) applyOperation(operation *metapb.Operation) Dispositio
 	result := &metapb.OperationResult{Index: apply.index}
 	switch kind := operation.Kind.(type) {
 	case *metapb.Operation_Lock:
-		result.Lock = lock.Apply(apply.store, session, kind.Lock, apply.notifyLockEvent)
+		result.Lock = lock.Apply(lock.Context{Version: apply.Version, HasInode: apply.hasInode, Notify: apply.notifyLockEvent}, apply.store, session, kind.Lock)
 	case *metapb.Operation_Namespace:
 		context := apply.newNamespaceContext()
 		context.Session, context.Sequence, context.Predecessor = session, operation.Sequence, predecessor.GetNamespace()
@@ -168,6 +168,11 @@ func (apply *application) newNamespaceContext() *namespace.Context {
 		Observer: apply,
 		Presence: apply.presence,
 	}
+}
+
+func (apply *application) hasInode(inode volume.InodeID) bool {
+	_, isFound := namespace.GetAttributes(apply.store, inode)
+	return isFound
 }
 
 func (apply *application) notifyLockEvent(session volume.SessionID, event *metapb.LockEvent) {

@@ -29,6 +29,8 @@ const (
 	LockKind_LOCK_KIND_FLOCK LockKind = 0
 	// POSIX and OFD locks.
 	LockKind_LOCK_KIND_RECORD LockKind = 1
+	// The right of one client to map the file shared and writable. Since cluster version 2.
+	LockKind_LOCK_KIND_MAPPING LockKind = 2
 )
 
 // Enum value maps for LockKind.
@@ -36,10 +38,12 @@ var (
 	LockKind_name = map[int32]string{
 		0: "LOCK_KIND_FLOCK",
 		1: "LOCK_KIND_RECORD",
+		2: "LOCK_KIND_MAPPING",
 	}
 	LockKind_value = map[string]int32{
-		"LOCK_KIND_FLOCK":  0,
-		"LOCK_KIND_RECORD": 1,
+		"LOCK_KIND_FLOCK":   0,
+		"LOCK_KIND_RECORD":  1,
+		"LOCK_KIND_MAPPING": 2,
 	}
 )
 
@@ -309,10 +313,12 @@ type LockRefusal struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Session   uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
 	RequestId uint64                 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// A lock that a process held while the request waited. Unset if the table is full.
-	Conflict      *LockRange `protobuf:"bytes,3,opt,name=conflict,proto3" json:"conflict,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A lock that a process held while the request waited. Unset if the table is full or the inode is missing.
+	Conflict *LockRange `protobuf:"bytes,3,opt,name=conflict,proto3" json:"conflict,omitempty"`
+	// The inode was never created, or has been collected. Since cluster version 2.
+	IsInodeMissing bool `protobuf:"varint,4,opt,name=is_inode_missing,json=isInodeMissing,proto3" json:"is_inode_missing,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LockRefusal) Reset() {
@@ -364,6 +370,13 @@ func (x *LockRefusal) GetConflict() *LockRange {
 		return x.Conflict
 	}
 	return nil
+}
+
+func (x *LockRefusal) GetIsInodeMissing() bool {
+	if x != nil {
+		return x.IsInodeMissing
+	}
+	return false
 }
 
 // LockOperation changes a session's part of one lock table. Its parts apply in field order.
@@ -862,12 +875,13 @@ const file_internal_pb_metapb_lock_proto_rawDesc = "" +
 	"\n" +
 	"LockWaiter\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x120\n" +
-	"\arequest\x18\x02 \x01(\v2\x16.kivo.meta.LockRequestR\arequest\"x\n" +
+	"\arequest\x18\x02 \x01(\v2\x16.kivo.meta.LockRequestR\arequest\"\xa2\x01\n" +
 	"\vLockRefusal\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\x04R\trequestId\x120\n" +
-	"\bconflict\x18\x03 \x01(\v2\x14.kivo.meta.LockRangeR\bconflict\"\xbb\x02\n" +
+	"\bconflict\x18\x03 \x01(\v2\x14.kivo.meta.LockRangeR\bconflict\x12(\n" +
+	"\x10is_inode_missing\x18\x04 \x01(\bR\x0eisInodeMissing\"\xbb\x02\n" +
 	"\rLockOperation\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12'\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x13.kivo.meta.LockKindR\x04kind\x12\x1b\n" +
@@ -907,10 +921,11 @@ const file_internal_pb_metapb_lock_proto_rawDesc = "" +
 	"InodeLocks\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12'\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x13.kivo.meta.LockKindR\x04kind\x12*\n" +
-	"\x05table\x18\x03 \x01(\v2\x14.kivo.meta.LockTableR\x05table*5\n" +
+	"\x05table\x18\x03 \x01(\v2\x14.kivo.meta.LockTableR\x05table*L\n" +
 	"\bLockKind\x12\x13\n" +
 	"\x0fLOCK_KIND_FLOCK\x10\x00\x12\x14\n" +
-	"\x10LOCK_KIND_RECORD\x10\x01*M\n" +
+	"\x10LOCK_KIND_RECORD\x10\x01\x12\x15\n" +
+	"\x11LOCK_KIND_MAPPING\x10\x02*M\n" +
 	"\bLockMode\x12\x12\n" +
 	"\x0eLOCK_MODE_NONE\x10\x00\x12\x14\n" +
 	"\x10LOCK_MODE_SHARED\x10\x01\x12\x17\n" +

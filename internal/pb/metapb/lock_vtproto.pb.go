@@ -85,6 +85,7 @@ func (m *LockRefusal) CloneVT() *LockRefusal {
 	r.Session = m.Session
 	r.RequestId = m.RequestId
 	r.Conflict = m.Conflict.CloneVT()
+	r.IsInodeMissing = m.IsInodeMissing
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -491,6 +492,16 @@ func (m *LockRefusal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsInodeMissing {
+		i--
+		if m.IsInodeMissing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Conflict != nil {
 		size, err := m.Conflict.MarshalToSizedBufferVT(dAtA[:i])
@@ -1060,6 +1071,9 @@ func (m *LockRefusal) SizeVT() (n int) {
 	if m.Conflict != nil {
 		l = m.Conflict.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsInodeMissing {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1746,6 +1760,26 @@ func (m *LockRefusal) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsInodeMissing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsInodeMissing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
