@@ -92,11 +92,14 @@ func (attempt *readAttempt) requireInode(inode volume.InodeID) (*metapb.Attribut
 	return attributes, 0
 }
 
-// requireDirectoryTimes makes a directory's times and link count exact, unless it is under frequent writes.
+// requireDirectoryTimes makes a directory's times and link count current, if the request needs that or the directory is quiet.
 func (attempt *readAttempt) requireDirectoryTimes(directory volume.InodeID) {
 	replica, key := attempt.replica, volume.ListingKey(directory)
-	switch {
-	case replica.advisor.IsBusy(directory, attempt.now) || replica.advisor.IsCoolingDown(key, attempt.now):
+	switch isBusy := replica.advisor.IsBusy(directory, attempt.now); {
+	case attempt.GetGetInode().GetNeedsTimes():
+		attempt.require(key, !isBusy)
+		attempt.addDependencies(key)
+	case isBusy || replica.advisor.IsCoolingDown(key, attempt.now):
 	case attempt.acquire == nil && replica.advisor.IsRecalledRepeatedly(key) && !attempt.isHeld(key):
 		// Paths through a directory that is written again and again must not stall whenever its cool-down ends.
 		if !replica.proposals.isFull() {

@@ -1108,8 +1108,10 @@ func (x *Lookup) GetIsAbsenceUncached() bool {
 
 // GetInode yields an InodeFact, or ESTALE.
 type GetInode struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Inode         uint64                 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Inode uint64                 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	// The times and link count of a directory must be current, even if that takes a trip through the log.
+	NeedsTimes    bool `protobuf:"varint,2,opt,name=needs_times,json=needsTimes,proto3" json:"needs_times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1149,6 +1151,13 @@ func (x *GetInode) GetInode() uint64 {
 		return x.Inode
 	}
 	return 0
+}
+
+func (x *GetInode) GetNeedsTimes() bool {
+	if x != nil {
+		return x.NeedsTimes
+	}
+	return false
 }
 
 // ReadDirectory yields the directory's InodeFact, and NameFacts in byte order of their names.
@@ -1730,7 +1739,7 @@ type InodeFact struct {
 	Attributes *Attributes            `protobuf:"bytes,1,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	IsLeased   bool                   `protobuf:"varint,2,opt,name=is_leased,json=isLeased,proto3" json:"is_leased,omitempty"`
 	// A grant of the directory's listing key. Without it, a directory's times,
-	// link count and content_version may lag, and are usable for at most 500 ms.
+	// link count and content_version may be outdated, unless the request has needs_times.
 	IsListingLeased bool `protobuf:"varint,3,opt,name=is_listing_leased,json=isListingLeased,proto3" json:"is_listing_leased,omitempty"`
 	// All extents of a regular file that overlap [extents_start, extents_end).
 	// Lookup and GetInode include the first ones.
@@ -1899,9 +1908,11 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\x06Lookup\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12.\n" +
-	"\x13is_absence_uncached\x18\x03 \x01(\bR\x11isAbsenceUncached\" \n" +
+	"\x13is_absence_uncached\x18\x03 \x01(\bR\x11isAbsenceUncached\"A\n" +
 	"\bGetInode\x12\x14\n" +
-	"\x05inode\x18\x01 \x01(\x06R\x05inode\"\xc7\x01\n" +
+	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x1f\n" +
+	"\vneeds_times\x18\x02 \x01(\bR\n" +
+	"needsTimes\"\xc7\x01\n" +
 	"\rReadDirectory\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x1d\n" +
 	"\n" +

@@ -443,6 +443,7 @@ func (m *GetInode) CloneVT() *GetInode {
 	}
 	r := new(GetInode)
 	r.Inode = m.Inode
+	r.NeedsTimes = m.NeedsTimes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1751,6 +1752,16 @@ func (m *GetInode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NeedsTimes {
+		i--
+		if m.NeedsTimes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.Inode != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Inode))
@@ -2849,6 +2860,9 @@ func (m *GetInode) SizeVT() (n int) {
 	_ = l
 	if m.Inode != 0 {
 		n += 9
+	}
+	if m.NeedsTimes {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5338,6 +5352,26 @@ func (m *GetInode) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Inode = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsTimes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsTimes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
