@@ -34,6 +34,9 @@ func (m *mutation) editUsage() *metapb.Usage {
 func (m *mutation) saveUsage() {
 	if m.isUsageChanged {
 		m.usage.Index = m.Index
+		if m.Version < volume.ClusterVersion2 {
+			m.usage.QueueLengths = m.usage.QueueLengths[:metapb.Queue_QUEUE_REWRITES] // Version 1 stores no later queue.
+		}
 		kv.SetMessage(m.store, makeKey(tableUsage), m.usage)
 	}
 }

@@ -603,7 +603,9 @@ type NodeReport struct {
 	// The queueing delay that is the node's own fault.
 	DelayNanoseconds int64 `protobuf:"varint,5,opt,name=delay_nanoseconds,json=delayNanoseconds,proto3" json:"delay_nanoseconds,omitempty"`
 	// The share of new chunks that the node asks for, up to chunk.MaxWeight. 0 means that it is full.
-	Weight        uint32 `protobuf:"varint,6,opt,name=weight,proto3" json:"weight,omitempty"`
+	Weight uint32 `protobuf:"varint,6,opt,name=weight,proto3" json:"weight,omitempty"`
+	// An access to the store's disk does not return.
+	IsDiskHung    bool `protobuf:"varint,7,opt,name=is_disk_hung,json=isDiskHung,proto3" json:"is_disk_hung,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -678,6 +680,13 @@ func (x *NodeReport) GetWeight() uint32 {
 		return x.Weight
 	}
 	return 0
+}
+
+func (x *NodeReport) GetIsDiskHung() bool {
+	if x != nil {
+		return x.IsDiskHung
+	}
+	return false
 }
 
 type RefuseRequest struct {
@@ -1426,7 +1435,7 @@ const file_internal_pb_chunkpb_chunk_proto_rawDesc = "" +
 	"\x06report\x18\x04 \x01(\v2\x16.kivo.chunk.NodeReportR\x06report\"P\n" +
 	"\rReportRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12+\n" +
-	"\x11delay_nanoseconds\x18\x02 \x01(\x03R\x10delayNanoseconds\"\xc9\x01\n" +
+	"\x11delay_nanoseconds\x18\x02 \x01(\x03R\x10delayNanoseconds\"\xeb\x01\n" +
 	"\n" +
 	"NodeReport\x12\x1a\n" +
 	"\bcapacity\x18\x01 \x01(\x04R\bcapacity\x12\x12\n" +
@@ -1435,7 +1444,9 @@ const file_internal_pb_chunkpb_chunk_proto_rawDesc = "" +
 	"mapVersion\x12%\n" +
 	"\x0eunready_groups\x18\x04 \x03(\rR\runreadyGroups\x12+\n" +
 	"\x11delay_nanoseconds\x18\x05 \x01(\x03R\x10delayNanoseconds\x12\x16\n" +
-	"\x06weight\x18\x06 \x01(\rR\x06weight\"u\n" +
+	"\x06weight\x18\x06 \x01(\rR\x06weight\x12 \n" +
+	"\fis_disk_hung\x18\a \x01(\bR\n" +
+	"isDiskHung\"u\n" +
 	"\rRefuseRequest\x127\n" +
 	"\treference\x18\x01 \x01(\v2\x19.kivo.meta.ChunkReferenceR\treference\x12+\n" +
 	"\x11placement_version\x18\x02 \x01(\x04R\x10placementVersion\"B\n" +

@@ -39,6 +39,10 @@ const (
 	Queue_QUEUE_GARBAGE Queue = 5
 	// Ranges that grew by many small extents. Items have an inode and a range.
 	Queue_QUEUE_MERGES Queue = 6
+	// Files that may refer to mostly dead chunks. Items have an inode and a dead_size.
+	Queue_QUEUE_REWRITES Queue = 7
+	// The search for such files among those of cluster version 1. The item has the first inode that is left.
+	Queue_QUEUE_SURVEYS Queue = 8
 )
 
 // Enum value maps for Queue.
@@ -51,6 +55,8 @@ var (
 		4: "QUEUE_ERASED_RANGES",
 		5: "QUEUE_GARBAGE",
 		6: "QUEUE_MERGES",
+		7: "QUEUE_REWRITES",
+		8: "QUEUE_SURVEYS",
 	}
 	Queue_value = map[string]int32{
 		"QUEUE_INTENTS":       0,
@@ -60,6 +66,8 @@ var (
 		"QUEUE_ERASED_RANGES": 4,
 		"QUEUE_GARBAGE":       5,
 		"QUEUE_MERGES":        6,
+		"QUEUE_REWRITES":      7,
+		"QUEUE_SURVEYS":       8,
 	}
 )
 
@@ -2118,7 +2126,7 @@ type Usage struct {
 	QueueLengths []uint64 `protobuf:"varint,4,rep,packed,name=queue_lengths,json=queueLengths,proto3" json:"queue_lengths,omitempty"`
 	// The chunk stores have deleted the chunks of QUEUE_GARBAGE below this log index.
 	DeletedGarbageIndex uint64 `protobuf:"varint,5,opt,name=deleted_garbage_index,json=deletedGarbageIndex,proto3" json:"deleted_garbage_index,omitempty"`
-	// The last chunk counter reserved for merged extents.
+	// The last chunk counter reserved for merges and rewrites.
 	MergeCounter  uint64 `protobuf:"varint,6,opt,name=merge_counter,json=mergeCounter,proto3" json:"merge_counter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2200,13 +2208,15 @@ type QueueItem struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Queue Queue                  `protobuf:"varint,1,opt,name=queue,proto3,enum=kivo.meta.Queue" json:"queue,omitempty"`
 	// The log index of the entry that added the item.
-	Index         uint64            `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	Inode         uint64            `protobuf:"fixed64,3,opt,name=inode,proto3" json:"inode,omitempty"`
-	Sequence      uint64            `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Transaction   *TransactionID    `protobuf:"bytes,5,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	Participants  []uint32          `protobuf:"varint,6,rep,packed,name=participants,proto3" json:"participants,omitempty"`
-	Chunks        []*ChunkReference `protobuf:"bytes,7,rep,name=chunks,proto3" json:"chunks,omitempty"`
-	Range         *LayerRange       `protobuf:"bytes,8,opt,name=range,proto3" json:"range,omitempty"`
+	Index        uint64            `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Inode        uint64            `protobuf:"fixed64,3,opt,name=inode,proto3" json:"inode,omitempty"`
+	Sequence     uint64            `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Transaction  *TransactionID    `protobuf:"bytes,5,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Participants []uint32          `protobuf:"varint,6,rep,packed,name=participants,proto3" json:"participants,omitempty"`
+	Chunks       []*ChunkReference `protobuf:"bytes,7,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	Range        *LayerRange       `protobuf:"bytes,8,opt,name=range,proto3" json:"range,omitempty"`
+	// An estimate of the bytes that rewriting frees.
+	DeadSize      uint64 `protobuf:"varint,9,opt,name=dead_size,json=deadSize,proto3" json:"dead_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2297,6 +2307,13 @@ func (x *QueueItem) GetRange() *LayerRange {
 	return nil
 }
 
+func (x *QueueItem) GetDeadSize() uint64 {
+	if x != nil {
+		return x.DeadSize
+	}
+	return 0
+}
+
 // LayerRange is the byte range [start, end) of one layer of a file's extents.
 type LayerRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2373,9 +2390,11 @@ type NamespaceCommand struct {
 	// Yields whether each chunk is referenced. One that is not can never be
 	// referenced afterwards, nor can unreferenced chunks of its session with lower counters.
 	Sweeps []*ChunkReference `protobuf:"bytes,6,rep,name=sweeps,proto3" json:"sweeps,omitempty"`
-	// Reserves this many chunk counters for merges.
+	// Reserves this many chunk counters for merges and rewrites.
 	MergeCounterCount uint32   `protobuf:"varint,7,opt,name=merge_counter_count,json=mergeCounterCount,proto3" json:"merge_counter_count,omitempty"`
 	Merges            []*Merge `protobuf:"bytes,8,rep,name=merges,proto3" json:"merges,omitempty"`
+	Rewrite           *Rewrite `protobuf:"bytes,9,opt,name=rewrite,proto3" json:"rewrite,omitempty"`
+	Survey            *Survey  `protobuf:"bytes,10,opt,name=survey,proto3" json:"survey,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -2462,6 +2481,20 @@ func (x *NamespaceCommand) GetMergeCounterCount() uint32 {
 func (x *NamespaceCommand) GetMerges() []*Merge {
 	if x != nil {
 		return x.Merges
+	}
+	return nil
+}
+
+func (x *NamespaceCommand) GetRewrite() *Rewrite {
+	if x != nil {
+		return x.Rewrite
+	}
+	return nil
+}
+
+func (x *NamespaceCommand) GetSurvey() *Survey {
+	if x != nil {
+		return x.Survey
 	}
 	return nil
 }
@@ -2590,6 +2623,131 @@ func (x *Merge) GetDigest() []byte {
 	return nil
 }
 
+// Rewrite makes a file refer to a new chunk wherever it still has the bytes of sources.
+type Rewrite struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Inode uint64                 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	// It holds the bytes of sources, back to back.
+	Chunk         *ChunkReference `protobuf:"bytes,2,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	Sources       []*Extent       `protobuf:"bytes,3,rep,name=sources,proto3" json:"sources,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rewrite) Reset() {
+	*x = Rewrite{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rewrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rewrite) ProtoMessage() {}
+
+func (x *Rewrite) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rewrite.ProtoReflect.Descriptor instead.
+func (*Rewrite) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Rewrite) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *Rewrite) GetChunk() *ChunkReference {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
+}
+
+func (x *Rewrite) GetSources() []*Extent {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
+// Survey advances the item of QUEUE_SURVEYS.
+type Survey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Item  *QueueItem             `protobuf:"bytes,1,opt,name=item,proto3" json:"item,omitempty"`
+	// The items for QUEUE_REWRITES that the examined files need.
+	Findings []*QueueItem `protobuf:"bytes,2,rep,name=findings,proto3" json:"findings,omitempty"`
+	// The first inode that is left, or 0 at the end of the shard.
+	NextInode     uint64 `protobuf:"fixed64,3,opt,name=next_inode,json=nextInode,proto3" json:"next_inode,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Survey) Reset() {
+	*x = Survey{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Survey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Survey) ProtoMessage() {}
+
+func (x *Survey) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Survey.ProtoReflect.Descriptor instead.
+func (*Survey) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *Survey) GetItem() *QueueItem {
+	if x != nil {
+		return x.Item
+	}
+	return nil
+}
+
+func (x *Survey) GetFindings() []*QueueItem {
+	if x != nil {
+		return x.Findings
+	}
+	return nil
+}
+
+func (x *Survey) GetNextInode() uint64 {
+	if x != nil {
+		return x.NextInode
+	}
+	return 0
+}
+
 type NamespaceCommandResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each query.
@@ -2603,7 +2761,7 @@ type NamespaceCommandResult struct {
 
 func (x *NamespaceCommandResult) Reset() {
 	*x = NamespaceCommandResult{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2615,7 +2773,7 @@ func (x *NamespaceCommandResult) String() string {
 func (*NamespaceCommandResult) ProtoMessage() {}
 
 func (x *NamespaceCommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2628,7 +2786,7 @@ func (x *NamespaceCommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommandResult.ProtoReflect.Descriptor instead.
 func (*NamespaceCommandResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{31}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *NamespaceCommandResult) GetStates() []TransactionState {
@@ -2671,13 +2829,15 @@ type InodeRecord struct {
 	UnmergedOffset uint64 `protobuf:"varint,9,opt,name=unmerged_offset,json=unmergedOffset,proto3" json:"unmerged_offset,omitempty"`
 	// The number of entries for the inode in directories of other shards.
 	RemoteLinkCount uint32 `protobuf:"varint,10,opt,name=remote_link_count,json=remoteLinkCount,proto3" json:"remote_link_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The bytes that have died in surviving chunks since the last QUEUE_REWRITES item.
+	DeadSize      uint64 `protobuf:"varint,15,opt,name=dead_size,json=deadSize,proto3" json:"dead_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InodeRecord) Reset() {
 	*x = InodeRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2689,7 +2849,7 @@ func (x *InodeRecord) String() string {
 func (*InodeRecord) ProtoMessage() {}
 
 func (x *InodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2702,7 +2862,7 @@ func (x *InodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeRecord.ProtoReflect.Descriptor instead.
 func (*InodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{32}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *InodeRecord) GetAttributes() *Attributes {
@@ -2775,6 +2935,13 @@ func (x *InodeRecord) GetRemoteLinkCount() uint32 {
 	return 0
 }
 
+func (x *InodeRecord) GetDeadSize() uint64 {
+	if x != nil {
+		return x.DeadSize
+	}
+	return 0
+}
+
 type PendingWrite struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Index                uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -2786,7 +2953,7 @@ type PendingWrite struct {
 
 func (x *PendingWrite) Reset() {
 	*x = PendingWrite{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2798,7 +2965,7 @@ func (x *PendingWrite) String() string {
 func (*PendingWrite) ProtoMessage() {}
 
 func (x *PendingWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2811,7 +2978,7 @@ func (x *PendingWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
 func (*PendingWrite) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{33}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PendingWrite) GetIndex() uint64 {
@@ -2851,7 +3018,7 @@ type UndoRecord struct {
 
 func (x *UndoRecord) Reset() {
 	*x = UndoRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2863,7 +3030,7 @@ func (x *UndoRecord) String() string {
 func (*UndoRecord) ProtoMessage() {}
 
 func (x *UndoRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2876,7 +3043,7 @@ func (x *UndoRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoRecord.ProtoReflect.Descriptor instead.
 func (*UndoRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{34}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *UndoRecord) GetSize() uint64 {
@@ -2926,7 +3093,7 @@ type ExtentChange struct {
 
 func (x *ExtentChange) Reset() {
 	*x = ExtentChange{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2938,7 +3105,7 @@ func (x *ExtentChange) String() string {
 func (*ExtentChange) ProtoMessage() {}
 
 func (x *ExtentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2951,7 +3118,7 @@ func (x *ExtentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentChange.ProtoReflect.Descriptor instead.
 func (*ExtentChange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{35}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ExtentChange) GetLayer() uint64 {
@@ -2990,7 +3157,7 @@ type TransactionRecord struct {
 
 func (x *TransactionRecord) Reset() {
 	*x = TransactionRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3002,7 +3169,7 @@ func (x *TransactionRecord) String() string {
 func (*TransactionRecord) ProtoMessage() {}
 
 func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3015,7 +3182,7 @@ func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRecord.ProtoReflect.Descriptor instead.
 func (*TransactionRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{36}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *TransactionRecord) GetState() TransactionState {
@@ -3066,7 +3233,7 @@ type KeyClaim struct {
 
 func (x *KeyClaim) Reset() {
 	*x = KeyClaim{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3078,7 +3245,7 @@ func (x *KeyClaim) String() string {
 func (*KeyClaim) ProtoMessage() {}
 
 func (x *KeyClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3091,7 +3258,7 @@ func (x *KeyClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyClaim.ProtoReflect.Descriptor instead.
 func (*KeyClaim) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{37}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *KeyClaim) GetInode() uint64 {
@@ -3132,7 +3299,7 @@ type KeyLock struct {
 
 func (x *KeyLock) Reset() {
 	*x = KeyLock{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3144,7 +3311,7 @@ func (x *KeyLock) String() string {
 func (*KeyLock) ProtoMessage() {}
 
 func (x *KeyLock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3157,7 +3324,7 @@ func (x *KeyLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyLock.ProtoReflect.Descriptor instead.
 func (*KeyLock) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{38}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *KeyLock) GetHolders() []*KeyHolder {
@@ -3180,7 +3347,7 @@ type KeyHolder struct {
 
 func (x *KeyHolder) Reset() {
 	*x = KeyHolder{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3192,7 +3359,7 @@ func (x *KeyHolder) String() string {
 func (*KeyHolder) ProtoMessage() {}
 
 func (x *KeyHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3205,7 +3372,7 @@ func (x *KeyHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHolder.ProtoReflect.Descriptor instead.
 func (*KeyHolder) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{39}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *KeyHolder) GetTransaction() *TransactionID {
@@ -3416,7 +3583,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12#\n" +
 	"\rqueue_lengths\x18\x04 \x03(\x04R\fqueueLengths\x122\n" +
 	"\x15deleted_garbage_index\x18\x05 \x01(\x04R\x13deletedGarbageIndex\x12#\n" +
-	"\rmerge_counter\x18\x06 \x01(\x04R\fmergeCounter\"\xbb\x02\n" +
+	"\rmerge_counter\x18\x06 \x01(\x04R\fmergeCounter\"\xd8\x02\n" +
 	"\tQueueItem\x12&\n" +
 	"\x05queue\x18\x01 \x01(\x0e2\x10.kivo.meta.QueueR\x05queue\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
@@ -3425,12 +3592,13 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\vtransaction\x18\x05 \x01(\v2\x18.kivo.meta.TransactionIDR\vtransaction\x12\"\n" +
 	"\fparticipants\x18\x06 \x03(\rR\fparticipants\x121\n" +
 	"\x06chunks\x18\a \x03(\v2\x19.kivo.meta.ChunkReferenceR\x06chunks\x12+\n" +
-	"\x05range\x18\b \x01(\v2\x15.kivo.meta.LayerRangeR\x05range\"J\n" +
+	"\x05range\x18\b \x01(\v2\x15.kivo.meta.LayerRangeR\x05range\x12\x1b\n" +
+	"\tdead_size\x18\t \x01(\x04R\bdeadSize\"J\n" +
 	"\n" +
 	"LayerRange\x12\x14\n" +
 	"\x05layer\x18\x01 \x01(\x04R\x05layer\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x04R\x03end\"\xbe\x03\n" +
+	"\x03end\x18\x03 \x01(\x04R\x03end\"\x97\x04\n" +
 	"\x10NamespaceCommand\x122\n" +
 	"\aqueries\x18\x01 \x03(\v2\x18.kivo.meta.TransactionIDR\aqueries\x127\n" +
 	"\vresolutions\x18\x02 \x03(\v2\x15.kivo.meta.ResolutionR\vresolutions\x12D\n" +
@@ -3439,7 +3607,10 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x15deleted_garbage_index\x18\x05 \x01(\x04R\x13deletedGarbageIndex\x121\n" +
 	"\x06sweeps\x18\x06 \x03(\v2\x19.kivo.meta.ChunkReferenceR\x06sweeps\x12.\n" +
 	"\x13merge_counter_count\x18\a \x01(\rR\x11mergeCounterCount\x12(\n" +
-	"\x06merges\x18\b \x03(\v2\x10.kivo.meta.MergeR\x06merges\"a\n" +
+	"\x06merges\x18\b \x03(\v2\x10.kivo.meta.MergeR\x06merges\x12,\n" +
+	"\arewrite\x18\t \x01(\v2\x12.kivo.meta.RewriteR\arewrite\x12)\n" +
+	"\x06survey\x18\n" +
+	" \x01(\v2\x11.kivo.meta.SurveyR\x06survey\"a\n" +
 	"\x0eUploadDecision\x12,\n" +
 	"\x06upload\x18\x01 \x01(\v2\x14.kivo.meta.QueueItemR\x06upload\x12!\n" +
 	"\fis_confirmed\x18\x02 \x01(\bR\visConfirmed\"~\n" +
@@ -3447,11 +3618,20 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12/\n" +
 	"\x05chunk\x18\x03 \x01(\v2\x19.kivo.meta.ChunkReferenceR\x05chunk\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\fR\x06digest\"\xa2\x01\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\"}\n" +
+	"\aRewrite\x12\x14\n" +
+	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12/\n" +
+	"\x05chunk\x18\x02 \x01(\v2\x19.kivo.meta.ChunkReferenceR\x05chunk\x12+\n" +
+	"\asources\x18\x03 \x03(\v2\x11.kivo.meta.ExtentR\asources\"\x83\x01\n" +
+	"\x06Survey\x12(\n" +
+	"\x04item\x18\x01 \x01(\v2\x14.kivo.meta.QueueItemR\x04item\x120\n" +
+	"\bfindings\x18\x02 \x03(\v2\x14.kivo.meta.QueueItemR\bfindings\x12\x1d\n" +
+	"\n" +
+	"next_inode\x18\x03 \x01(\x06R\tnextInode\"\xa2\x01\n" +
 	"\x16NamespaceCommandResult\x123\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x1b.kivo.meta.TransactionStateR\x06states\x12#\n" +
 	"\ris_referenced\x18\x02 \x03(\bR\fisReferenced\x12.\n" +
-	"\x13first_merge_counter\x18\x03 \x01(\x04R\x11firstMergeCounter\"\xaa\x03\n" +
+	"\x13first_merge_counter\x18\x03 \x01(\x04R\x11firstMergeCounter\"\xc7\x03\n" +
 	"\vInodeRecord\x125\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x15.kivo.meta.AttributesR\n" +
@@ -3468,7 +3648,8 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\runmerged_size\x18\b \x01(\rR\funmergedSize\x12'\n" +
 	"\x0funmerged_offset\x18\t \x01(\x04R\x0eunmergedOffset\x12*\n" +
 	"\x11remote_link_count\x18\n" +
-	" \x01(\rR\x0fremoteLinkCount\"v\n" +
+	" \x01(\rR\x0fremoteLinkCount\x12\x1b\n" +
+	"\tdead_size\x18\x0f \x01(\x04R\bdeadSize\"v\n" +
 	"\fPendingWrite\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x124\n" +
@@ -3504,7 +3685,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1b\n" +
 	"\tis_shared\x18\x03 \x01(\bR\bisShared\x12\x1d\n" +
 	"\n" +
-	"is_changed\x18\x04 \x01(\bR\tisChanged*\x92\x01\n" +
+	"is_changed\x18\x04 \x01(\bR\tisChanged*\xb9\x01\n" +
 	"\x05Queue\x12\x11\n" +
 	"\rQUEUE_INTENTS\x10\x00\x12\x12\n" +
 	"\x0eQUEUE_OUTCOMES\x10\x01\x12\x11\n" +
@@ -3512,7 +3693,9 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\rQUEUE_ORPHANS\x10\x03\x12\x17\n" +
 	"\x13QUEUE_ERASED_RANGES\x10\x04\x12\x11\n" +
 	"\rQUEUE_GARBAGE\x10\x05\x12\x10\n" +
-	"\fQUEUE_MERGES\x10\x06*r\n" +
+	"\fQUEUE_MERGES\x10\x06\x12\x12\n" +
+	"\x0eQUEUE_REWRITES\x10\a\x12\x11\n" +
+	"\rQUEUE_SURVEYS\x10\b*r\n" +
 	"\x10TransactionState\x12\x1d\n" +
 	"\x19TRANSACTION_STATE_ABORTED\x10\x00\x12\x1e\n" +
 	"\x1aTRANSACTION_STATE_PREPARED\x10\x01\x12\x1f\n" +
@@ -3533,7 +3716,7 @@ func file_internal_pb_metapb_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_metapb_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_pb_metapb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_internal_pb_metapb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_internal_pb_metapb_namespace_proto_goTypes = []any{
 	(Queue)(0),                     // 0: kivo.meta.Queue
 	(TransactionState)(0),          // 1: kivo.meta.TransactionState
@@ -3568,15 +3751,17 @@ var file_internal_pb_metapb_namespace_proto_goTypes = []any{
 	(*NamespaceCommand)(nil),       // 30: kivo.meta.NamespaceCommand
 	(*UploadDecision)(nil),         // 31: kivo.meta.UploadDecision
 	(*Merge)(nil),                  // 32: kivo.meta.Merge
-	(*NamespaceCommandResult)(nil), // 33: kivo.meta.NamespaceCommandResult
-	(*InodeRecord)(nil),            // 34: kivo.meta.InodeRecord
-	(*PendingWrite)(nil),           // 35: kivo.meta.PendingWrite
-	(*UndoRecord)(nil),             // 36: kivo.meta.UndoRecord
-	(*ExtentChange)(nil),           // 37: kivo.meta.ExtentChange
-	(*TransactionRecord)(nil),      // 38: kivo.meta.TransactionRecord
-	(*KeyClaim)(nil),               // 39: kivo.meta.KeyClaim
-	(*KeyLock)(nil),                // 40: kivo.meta.KeyLock
-	(*KeyHolder)(nil),              // 41: kivo.meta.KeyHolder
+	(*Rewrite)(nil),                // 33: kivo.meta.Rewrite
+	(*Survey)(nil),                 // 34: kivo.meta.Survey
+	(*NamespaceCommandResult)(nil), // 35: kivo.meta.NamespaceCommandResult
+	(*InodeRecord)(nil),            // 36: kivo.meta.InodeRecord
+	(*PendingWrite)(nil),           // 37: kivo.meta.PendingWrite
+	(*UndoRecord)(nil),             // 38: kivo.meta.UndoRecord
+	(*ExtentChange)(nil),           // 39: kivo.meta.ExtentChange
+	(*TransactionRecord)(nil),      // 40: kivo.meta.TransactionRecord
+	(*KeyClaim)(nil),               // 41: kivo.meta.KeyClaim
+	(*KeyLock)(nil),                // 42: kivo.meta.KeyLock
+	(*KeyHolder)(nil),              // 43: kivo.meta.KeyHolder
 }
 var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	3,  // 0: kivo.meta.Attributes.access_time:type_name -> kivo.meta.Timestamp
@@ -3625,30 +3810,36 @@ var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	28, // 43: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
 	4,  // 44: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
 	32, // 45: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
-	28, // 46: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
-	4,  // 47: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
-	1,  // 48: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
-	2,  // 49: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
-	29, // 50: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
-	35, // 51: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
-	3,  // 52: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
-	29, // 53: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
-	37, // 54: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
-	29, // 55: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
-	5,  // 56: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
-	1,  // 57: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
-	16, // 58: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
-	3,  // 59: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
-	39, // 60: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
-	41, // 61: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
-	17, // 62: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
-	25, // 63: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
-	24, // 64: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
-	64, // [64:65] is the sub-list for method output_type
-	63, // [63:64] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	33, // 46: kivo.meta.NamespaceCommand.rewrite:type_name -> kivo.meta.Rewrite
+	34, // 47: kivo.meta.NamespaceCommand.survey:type_name -> kivo.meta.Survey
+	28, // 48: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
+	4,  // 49: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
+	4,  // 50: kivo.meta.Rewrite.chunk:type_name -> kivo.meta.ChunkReference
+	5,  // 51: kivo.meta.Rewrite.sources:type_name -> kivo.meta.Extent
+	28, // 52: kivo.meta.Survey.item:type_name -> kivo.meta.QueueItem
+	28, // 53: kivo.meta.Survey.findings:type_name -> kivo.meta.QueueItem
+	1,  // 54: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
+	2,  // 55: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
+	29, // 56: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
+	37, // 57: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
+	3,  // 58: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
+	29, // 59: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
+	39, // 60: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
+	29, // 61: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
+	5,  // 62: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
+	1,  // 63: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
+	16, // 64: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
+	3,  // 65: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
+	41, // 66: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
+	43, // 67: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
+	17, // 68: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
+	25, // 69: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
+	24, // 70: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
+	70, // [70:71] is the sub-list for method output_type
+	69, // [69:70] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_namespace_proto_init() }
@@ -3673,7 +3864,7 @@ func file_internal_pb_metapb_namespace_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_metapb_namespace_proto_rawDesc), len(file_internal_pb_metapb_namespace_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   40,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
