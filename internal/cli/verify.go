@@ -66,7 +66,7 @@ On separate machines, run "verify record" and then "verify audit" on each, and "
 	flags.DurationVar(&options.maxFaultDuration, "max-fault-duration", 36*time.Second, "longest time for which one fault is held")
 	flags.DurationVar(&options.maxExtension, "max-extension", 0, "run up to this much longer, until every kind of fault was injected and every check has evidence")
 	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
-	command.AddCommand(options.newRecordCommand(), options.newAuditCommand(), options.newCheckCommand(), &cobra.Command{
+	command.AddCommand(options.newRecordCommand(), options.newAuditCommand(), options.newCheckCommand(), options.newCompareCommand(), &cobra.Command{
 		Use: "worker", Hidden: true, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return verify.RunWorker(command.Context(), os.Stdin) },
 	})
@@ -142,9 +142,8 @@ func (options *verifyOptions) newCheckCommand() *cobra.Command {
 
 // newRecorder returns a recorder for the mounts of layout, if that is not nil, and of --mount.
 func (options *verifyOptions) newRecorder(layout *devcluster.Layout) (*verify.Recorder, error) {
-	host, hostErr := os.Hostname()
 	executable, err := os.Executable()
-	if err := errors.Join(hostErr, err); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	options.runID, options.seed = cmp.Or(options.runID, generateRunID()), cmp.Or(options.seed, rand.Uint64N(1e9)+1)
@@ -162,28 +161,40 @@ func (options *verifyOptions) newRecorder(layout *devcluster.Layout) (*verify.Re
 	if len(options.workloads) == 0 {
 		recorder.Template.Workloads = workload.ListWorkloads()
 	}
-	var mounts []devcluster.Member
+	if recorder.Mounts, err = options.listMounts(layout); err != nil {
+		return nil, err
+	}
+	if err := recorder.Validate(); err != nil {
+		return nil, usageError{err}
+	}
+	return recorder, os.MkdirAll(options.outputDirectory, 0o755)
+}
+
+// listMounts returns the mounts of layout, if that is not nil, and of --mount.
+func (options *verifyOptions) listMounts(layout *devcluster.Layout) (mounts []workload.Mount, err error) {
+	host, err := os.Hostname()
+	if err != nil {
+		return nil, err
+	}
+	var members []devcluster.Member
 	if layout != nil {
-		mounts = layout.Mounts
+		members = layout.Mounts
 	}
 	for index, value := range options.mounts {
 		region, mountPath, err := parseMount(value)
 		if err != nil {
 			return nil, err
 		}
-		mounts = append(mounts, devcluster.Member{Name: fmt.Sprintf("%s-%d", cmp.Or(options.host, host), index), Region: region, Path: mountPath})
+		members = append(members, devcluster.Member{Name: fmt.Sprintf("%s-%d", cmp.Or(options.host, host), index), Region: region, Path: mountPath})
 	}
-	for _, member := range mounts {
+	for _, member := range members {
 		mount, err := workload.NewMount(member.Name, member.Region, member.Path)
 		if err != nil {
 			return nil, err
 		}
-		recorder.Mounts = append(recorder.Mounts, mount)
+		mounts = append(mounts, mount)
 	}
-	if err := recorder.Validate(); err != nil {
-		return nil, usageError{err}
-	}
-	return recorder, os.MkdirAll(options.outputDirectory, 0o755)
+	return mounts, nil
 }
 
 func (options *verifyOptions) runAllSteps(command *cobra.Command) (err error) {

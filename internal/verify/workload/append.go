@@ -110,7 +110,7 @@ func (f *follower) readRecords(c *client) {
 			if err != nil {
 				return err
 			}
-			data, err := readContent(file, method, f.offset)
+			data, err := ReadContent(file, method, f.offset)
 			if info.Size() < f.offset {
 				result.Damage = "the file has become shorter"
 			} else {

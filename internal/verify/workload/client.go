@@ -48,7 +48,7 @@ func (c *client) runStep(step func(*client)) {
 		c.callOnce(history.Operation{Kind: history.Browse, Key: "."}, func(*history.Result) error { return err })
 		return
 	}
-	c.directory = filepath.Join(getDescriptorPath(root), c.RunDirectory, string(c.workload))
+	c.directory = filepath.Join(GetDescriptorPath(root), c.RunDirectory, string(c.workload))
 	step(c)
 }
 
@@ -111,7 +111,7 @@ func (c *client) drawChance(probability float64) bool { return c.random.Float64(
 func chooseOne[T any](c *client, options ...T) T { return options[c.random.IntN(len(options))] }
 
 func (c *client) chooseReadMethod() string {
-	return chooseOne(c, methodRead, methodRead, methodMmap, methodSendfile)
+	return chooseOne(c, MethodRead, MethodRead, MethodMmap, MethodSendfile)
 }
 
 func (c *client) sleep(duration time.Duration) {

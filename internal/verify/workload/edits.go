@@ -122,7 +122,7 @@ func writeEditedFile(c *client, key string) {
 					continue
 				}
 				method := c.chooseReadMethod()
-				actual, err := readContent(file, method, 0)
+				actual, err := ReadContent(file, method, 0)
 				if err != nil {
 					return fmt.Errorf("edit %d: %w", index, err)
 				}
@@ -194,10 +194,10 @@ func writeByMmap(file *os.File, data []byte, offset int64) error {
 
 func readEditedFile(c *client, key string) {
 	// A concurrent truncation makes an access to a mapping fail on any file system.
-	method := chooseOne(c, methodRead, methodSendfile)
+	method := chooseOne(c, MethodRead, MethodSendfile)
 	c.call(history.Operation{Kind: history.Read, Key: key, Method: method}, func(result *history.Result) error {
 		return expectErrno(result, useFile(c.getPath(key), os.O_RDONLY, func(file *os.File) error {
-			actual, err := readContent(file, method, 0)
+			actual, err := ReadContent(file, method, 0)
 			_, expected := drawEdits(c.getEditSeed(key))
 			result.Size, result.Damage = int64(len(actual)), describeDifference(actual, expected)
 			return err

@@ -151,7 +151,7 @@ func (s *criticalSection) acquire(method string, lockType int16, shouldWait bool
 func (s *criticalSection) read() *history.Operation {
 	method := s.chooseReadMethod()
 	return s.call(history.Operation{Kind: history.Read, Key: s.key, Method: method, LockID: s.acquisition.ID}, func(result *history.Result) error {
-		data, err := readContent(s.data, method, 0)
+		data, err := ReadContent(s.data, method, 0)
 		*result = inspectContent(data)
 		return err
 	})

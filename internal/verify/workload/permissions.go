@@ -169,6 +169,18 @@ func openAsUser(directory, name string, userID int) error {
 		return hideErrno(err)
 	}
 	defer parent.Close()
+	open := func() error {
+		descriptor, err := unix.Openat(int(parent.Fd()), name, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return err
+		}
+		return unix.Close(descriptor)
+	}
+	return os.NewSyscallError("openat", RunAsUser(userID, func() error { return retryInterrupted(open) }))
+}
+
+// RunAsUser calls run. If the process is root, the calls of run have the file system user and group ID userID.
+func RunAsUser(userID int, run func() error) error {
 	if isRoot {
 		// These IDs belong to the thread, and Go starts no thread from a locked one.
 		runtime.LockOSThread()
@@ -178,13 +190,7 @@ func openAsUser(directory, name string, userID int) error {
 			return err
 		}
 	}
-	return os.NewSyscallError("openat", retryInterrupted(func() error {
-		descriptor, err := unix.Openat(int(parent.Fd()), name, unix.O_RDONLY|unix.O_CLOEXEC, 0)
-		if err != nil {
-			return err
-		}
-		return unix.Close(descriptor)
-	}))
+	return run()
 }
 
 func setFileSystemIDs(userID, groupID int) error {

@@ -58,7 +58,7 @@ func readRange(c *client, key string) {
 	method := c.chooseReadMethod()
 	c.call(history.Operation{Kind: history.Read, Key: key, Method: method}, func(result *history.Result) error {
 		return expectErrno(result, useFile(c.getPath(name), os.O_RDONLY, func(file *os.File) error {
-			data, err := readContent(file, method, offset)
+			data, err := ReadContent(file, method, offset)
 			*result = inspectContent(data[:min(len(data), int(size))])
 			return err
 		}), unix.ENOENT)

@@ -79,7 +79,7 @@ var (
 	}
 )
 
-func auditFile(c *client, key string) { c.readFile(key, methodRead) }
+func auditFile(c *client, key string) { c.readFile(key, MethodRead) }
 
 func readReplacedFile(c *client, key string) {
 	if c.drawChance(0.3) {
@@ -158,7 +158,7 @@ func readOverwrittenFile(c *client, key string) {
 	case c.drawChance(0.3):
 		c.statName(key)
 	default: // A concurrent truncation makes an access to a mapping fail on any file system.
-		c.readFile(key, chooseOne(c, methodRead, methodSendfile))
+		c.readFile(key, chooseOne(c, MethodRead, MethodSendfile))
 	}
 }
 

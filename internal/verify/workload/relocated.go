@@ -58,7 +58,7 @@ func runInTree(step func(*client)) func(*client) {
 				return expectErrno(result, err, unix.ENOENT)
 			}).IsSuccessful() {
 				inside := *c
-				inside.directory = getDescriptorPath(tree)
+				inside.directory = GetDescriptorPath(tree)
 				step(&inside)
 				_ = tree.Close() // Nothing is written through an O_PATH descriptor.
 				return

@@ -68,5 +68,5 @@ func removeDirectory(c *client) {
 		return expectErrno(result, renamePath(source, target, 0), unix.ENOTEMPTY)
 	})
 	c.sleepUpTo(removalPeriod / 2)
-	c.readFile(path.Join(directory, "file"), methodRead)
+	c.readFile(path.Join(directory, "file"), MethodRead)
 }

@@ -81,17 +81,17 @@ func getFileType(mode fs.FileMode) history.FileType {
 
 // The three ways to read a file. Each goes through a different kernel path.
 const (
-	methodRead     = "read"
-	methodMmap     = "mmap"
-	methodSendfile = "sendfile"
+	MethodRead     = "read"
+	MethodMmap     = "mmap"
+	MethodSendfile = "sendfile"
 )
 
-// readContent returns the data of an open file from offset to its end.
-func readContent(file *os.File, method string, offset int64) ([]byte, error) {
+// ReadContent returns the data of an open file from offset to its end.
+func ReadContent(file *os.File, method string, offset int64) ([]byte, error) {
 	switch method {
-	case methodMmap:
+	case MethodMmap:
 		return readByMmap(file, offset)
-	case methodSendfile:
+	case MethodSendfile:
 		return readThroughKernel(func(buffer *os.File) error { return copyBySendfile(buffer, file, offset) })
 	default:
 		return io.ReadAll(io.NewSectionReader(file, offset, 1<<62))
@@ -113,7 +113,7 @@ func readThroughKernel(fill func(buffer *os.File) error) (data []byte, err error
 		if err := fill(buffer); err != nil {
 			return err
 		}
-		data, err = readContent(buffer, methodRead, 0)
+		data, err = ReadContent(buffer, MethodRead, 0)
 		return err
 	})
 	return data, err
@@ -155,7 +155,7 @@ func copyBySendfile(destination, source *os.File, offset int64) error {
 // inspectFile reads path into result. ENOENT is an answer.
 func inspectFile(result *history.Result, path, method string) error {
 	return expectErrno(result, useFile(path, os.O_RDONLY, func(file *os.File) error {
-		data, err := readContent(file, method, 0)
+		data, err := ReadContent(file, method, 0)
 		*result = inspectContent(data)
 		return err
 	}), unix.ENOENT)
@@ -188,7 +188,8 @@ func inspectListing(result *history.Result, path string) error {
 	return err
 }
 
-func getDescriptorPath(file *os.File) string { return fmt.Sprintf("/proc/self/fd/%d", file.Fd()) }
+// GetDescriptorPath returns a path that resolves to file, whatever its name is now.
+func GetDescriptorPath(file *os.File) string { return fmt.Sprintf("/proc/self/fd/%d", file.Fd()) }
 
 func isMountRoot(descriptor int) (bool, error) {
 	var status unix.Statx_t

@@ -22,7 +22,7 @@ var unlinkedKeys = []string{"a", "b", "c"}
 // In the unlinked workload workers keep files open while others unlink or replace them.
 var unlinkedDefinition = definition{
 	files:    mapToSize(append([]string{staticKey}, unlinkedKeys...), unlinkedFileSize),
-	newSteps: listSteps(replaceOrUnlinkFile, holdFile, newRereadStep(methodRead), newRereadStep(methodMmap), newRereadStep(methodSendfile)),
+	newSteps: listSteps(replaceOrUnlinkFile, holdFile, newRereadStep(MethodRead), newRereadStep(MethodMmap), newRereadStep(MethodSendfile)),
 	audit:    func(*client) {},
 }
 
@@ -63,8 +63,8 @@ func newRereadStep(method string) func(*client) {
 		var mapping []byte
 		defer func() { _ = unix.Munmap(mapping) }()
 		read := func() (data []byte, err error) {
-			if method != methodMmap {
-				return readContent(file, method, 0)
+			if method != MethodMmap {
+				return ReadContent(file, method, 0)
 			}
 			if mapping == nil {
 				if mapping, err = mapFile(file, unlinkedFileSize); err != nil {
