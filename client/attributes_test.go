@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"fmt"
+	"io/fs"
 	"os"
 	"testing"
 	"time"
@@ -34,22 +36,46 @@ func TestAttributeChangeByPathIsDurableDespiteBufferedWrites(t *testing.T) {
 	})
 }
 
-func TestPermissionsOfBusyDirectoryStayLeasedUntilTheyChange(t *testing.T) {
+func TestBusyDirectoryHasCurrentTimesAndLeasedPermissions(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
-		writer, reader, ctx := connectClient(t, cluster, "east"), connectClient(t, cluster, "east"), t.Context()
+		writer, ctx := connectClient(t, cluster, "east"), t.Context()
 		require.NoError(t, writer.Mkdir(ctx, "directory", 0o755))
-		writer.save("directory/first", nil)
-		writer.save("directory/second", nil)
-		directory := reader.stat("directory").Inode
-		time.Sleep(time.Second)
-		writer.save("directory/third", nil)
+		for _, region := range []string{"east", "west", "europe"} {
+			reader := connectClient(t, cluster, region)
+			previous := reader.stat("directory")
+			for index := range 5 {
+				writer.save(fmt.Sprint("directory/file-", region, index), nil)
+				saved := reader.stat("directory")
+				require.True(t, saved.ModifyTime.After(previous.ModifyTime) && saved.ChangeTime.After(previous.ChangeTime), region)
+				require.NoError(t, writer.Mkdir(ctx, fmt.Sprint("directory/", region, index), 0o755))
+				previous = reader.stat("directory")
+				require.Equal(t, saved.LinkCount+1, previous.LinkCount, region)
+			}
 
-		attributes, isLeased := reader.Inodes().GetLeasedPermissions(directory)
-		require.True(t, isLeased)
-		require.EqualValues(t, 0o755, attributes.Mode&0o777)
-		require.Zero(t, attributes.ValidUntil)
-		require.NoError(t, writer.Chmod(ctx, "directory", 0o700))
-		_, isLeased = reader.Inodes().GetLeasedPermissions(directory)
-		require.False(t, isLeased)
+			writer.save("directory/last-"+region, nil)
+			getMode := func() uint32 {
+				attributes, err := reader.Inodes().GetPermissions(ctx, previous.Inode)
+				require.NoError(t, err)
+				return attributes.Mode & 0o777
+			}
+			require.Zero(t, reader.countRequests(func() { getMode() }), region)
+			require.NoError(t, writer.Chmod(ctx, "directory", fs.FileMode(previous.Mode&0o777^0o5)))
+			require.Equal(t, previous.Mode&0o777^0o5, getMode(), region)
+
+			waitUntil(t, "stat of the quiet directory needs no request", func() bool {
+				return reader.countRequests(func() { reader.stat("directory") }) == 0
+			})
+		}
+	})
+}
+
+func TestBufferedCreateHidesNoLaterChangeOfItsDirectory(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		east, west := connectClient(t, cluster, "east"), connectClient(t, cluster, "west")
+		file := west.open("buffered", os.O_CREATE|os.O_WRONLY)
+		before := west.stat(".")
+		east.save("saved", nil)
+		require.True(t, west.stat(".").ModifyTime.After(before.ModifyTime))
+		require.NoError(t, file.Close())
 	})
 }

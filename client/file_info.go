@@ -6,8 +6,6 @@ import (
 	"path"
 	"syscall"
 	"time"
-
-	"github.com/kivane/kivo/internal/volume"
 )
 
 // specialModeBits pairs the bits of st_mode above the permissions with those of fs.FileMode.
@@ -81,7 +79,7 @@ func (entry *directoryEntry) Type() fs.FileMode { return decodeMode(entry.entry.
 func (entry *directoryEntry) String() string    { return fs.FormatDirEntry(entry) }
 
 func (entry *directoryEntry) Info() (fs.FileInfo, error) {
-	attributes, err := entry.inodes.getAttributes(entry.ctx, entry.inodes.newCurrentQuery(volume.InodeID(entry.entry.Inode)))
+	attributes, err := entry.inodes.GetAttributes(entry.ctx, entry.entry.Inode)
 	if GetErrno(err) == syscall.ESTALE || err == nil && attributes.LinkCount == 0 {
 		err = syscall.ENOENT
 	}

@@ -30,13 +30,18 @@ func newNameKey(directory Inode, name string) (volume.Key, error) {
 
 // Lookup returns the entry of name. It fails with ENOENT for an absent name; Entry.NameValidUntil is then still set.
 func (inodes *InodeClient) Lookup(ctx context.Context, directory Inode, name string) (Entry, error) {
-	return inodes.lookupEntry(ctx, directory, name, false)
+	return inodes.lookupEntry(ctx, directory, name, metareader.Query{NeedsTimes: true})
 }
 
-// LookupName is Lookup, but attributes whose ValidUntil is zero may be outdated.
+// LookupName is Lookup, but attributes whose ValidUntil is zero may be outdated; see also Entry.IsOutdated.
 // It saves a round trip for a caller that calls GetAttributes next in that case.
 func (inodes *InodeClient) LookupName(ctx context.Context, directory Inode, name string) (Entry, error) {
-	return inodes.lookupEntry(ctx, directory, name, true)
+	return inodes.lookupEntry(ctx, directory, name, metareader.Query{AcceptsOutdated: true})
+}
+
+// LookupPermissions is Lookup with the attributes of GetPermissions.
+func (inodes *InodeClient) LookupPermissions(ctx context.Context, directory Inode, name string) (Entry, error) {
+	return inodes.lookupEntry(ctx, directory, name, metareader.Query{})
 }
 
 // LookupCached returns the entry if name and inode are both leased and have no buffered changes. It never waits.
@@ -53,7 +58,7 @@ func (inodes *InodeClient) LookupCached(directory Inode, name string) (Entry, bo
 	if !inodeView.IsLeased() {
 		return Entry{}, false
 	}
-	return Entry{decodeAttributes(inodeView.Attributes, inodeView.ValidUntil), getNameExpiry(nameView)}, true
+	return Entry{Attributes: decodeLeasedAttributes(inodeView.Attributes, inodeView), NameValidUntil: getNameExpiry(nameView)}, true
 }
 
 // lookupKey returns a state that the name in key had after start, with this client's buffered creates.
@@ -76,7 +81,8 @@ func (inodes *InodeClient) lookupKey(ctx context.Context, key volume.Key, start 
 	return view, err
 }
 
-func (inodes *InodeClient) lookupEntry(ctx context.Context, directory Inode, name string, acceptsOutdated bool) (Entry, error) {
+// lookupEntry sets the Inode and After fields of query.
+func (inodes *InodeClient) lookupEntry(ctx context.Context, directory Inode, name string, query metareader.Query) (Entry, error) {
 	key, err := newNameKey(directory, name)
 	if err != nil {
 		return Entry{}, err
@@ -94,7 +100,11 @@ func (inodes *InodeClient) lookupEntry(ctx context.Context, directory Inode, nam
 		if view.Type == syscall.S_IFREG {
 			inodes.recentLinks.add(view.Inode, view.GetTrueTime())
 		}
-		entry.Attributes, err = inodes.getAttributes(ctx, metareader.Query{Inode: view.Inode, After: start, AcceptsOutdated: acceptsOutdated})
+		if query.Inode, query.After = view.Inode, start; query.AcceptsOutdated {
+			cached, isCached := inodes.cache.GetInode(view.Inode)
+			entry.IsOutdated = isCached && !cached.IsTrueAfter(start)
+		}
+		entry.Attributes, err = inodes.getAttributes(ctx, query)
 		if isUnlinked := errors.Is(err, syscall.ESTALE) || err == nil && entry.LinkCount == 0; !isUnlinked {
 			return entry, convertError(err)
 		}
@@ -117,20 +127,26 @@ func getNameExpiry(view metacache.NameView) time.Time {
 
 // GetAttributes returns the current attributes of inode.
 func (inodes *InodeClient) GetAttributes(ctx context.Context, inode Inode) (Attributes, error) {
-	attributes, err := inodes.getAttributes(ctx, inodes.newCurrentQuery(volume.InodeID(inode)))
+	query := inodes.newCurrentQuery(volume.InodeID(inode))
+	query.NeedsTimes = true
+	attributes, err := inodes.getAttributes(ctx, query)
 	return attributes, convertError(err)
 }
 
-// GetLeasedPermissions returns the attributes of a directory for which GetAttributes would need a request only because
-// its times and link count may be outdated. A lease covers the mode, owner and group. ValidUntil is zero. It never waits.
-func (inodes *InodeClient) GetLeasedPermissions(directory Inode) (Attributes, bool) {
-	id := volume.InodeID(directory)
-	view, _ := inodes.cache.GetInode(id)
-	if view.IsLeased() || !view.ArePermissionsLeased || inodes.writes.HasChangesBeyondChangeTime(id) || inodes.transactions.HasUnresolved(id) {
-		return Attributes{}, false
+// GetPermissions is GetAttributes, but the times and link count of a directory may be outdated if ValidUntil is zero.
+// It needs no request while other clients change only the directory's entries.
+func (inodes *InodeClient) GetPermissions(ctx context.Context, inode Inode) (Attributes, error) {
+	attributes, err := inodes.getAttributes(ctx, inodes.newCurrentQuery(volume.InodeID(inode)))
+	if err == nil && attributes.IsDirectory() && attributes.ValidUntil.IsZero() {
+		inodes.metadata.RecordOutdatedUse(volume.InodeID(inode))
 	}
-	inodes.metadata.RecordOutdatedUse(id)
-	return decodeAttributes(view.Attributes, time.Time{}), true
+	return attributes, convertError(err)
+}
+
+// LacksTimes reports whether inode is known to be a directory whose times and link count no lease covers. It never waits.
+func (inodes *InodeClient) LacksTimes(inode Inode) bool {
+	view, _ := inodes.cache.GetInode(volume.InodeID(inode))
+	return view.LacksTimes()
 }
 
 // ReadLink returns the target of a symbolic link.
@@ -190,15 +206,25 @@ func (inodes *InodeClient) getAttributes(ctx context.Context, query metareader.Q
 	if err != nil {
 		return Attributes{}, err
 	}
-	attributes := decodeAttributes(overlay.Apply(base.Attributes), base.ValidUntil)
+	attributes := decodeLeasedAttributes(overlay.Apply(base.Attributes), base)
 	if overlay.Inode != query.Inode {
-		attributes.ValidUntil = time.Time{}
+		attributes.ValidUntil, attributes.PermissionsValidUntil = time.Time{}, time.Time{}
 	}
 	if overlay.EntryChangeTime != nil {
-		attributes.ModifyTime = decodeTime(overlay.EntryChangeTime)
-		attributes.ChangeTime, attributes.ValidUntil = attributes.ModifyTime, time.Time{}
+		attributes.ValidUntil = time.Time{}
+		// A buffered create must not hide a change that has committed since.
+		if createTime := decodeTime(overlay.EntryChangeTime); createTime.After(attributes.ChangeTime) {
+			attributes.ModifyTime, attributes.ChangeTime = createTime, createTime
+		}
 	}
 	return attributes, nil
+}
+
+// decodeLeasedAttributes is decodeAttributes with the leases of view.
+func decodeLeasedAttributes(stored *metapb.Attributes, view metacache.InodeView) Attributes {
+	attributes := decodeAttributes(stored, view.TimesValidUntil)
+	attributes.PermissionsValidUntil = view.ValidUntil
+	return attributes
 }
 
 func decodeAttributes(stored *metapb.Attributes, validUntil time.Time) Attributes {

@@ -34,6 +34,8 @@ type Attributes struct {
 	// ValidUntil is the end of the lease. Until then the attributes may be
 	// cached, unless [CacheObserver] cancels them. It is zero without a lease.
 	ValidUntil time.Time
+	// PermissionsValidUntil is ValidUntil for Mode, UID and GID, which stay leased while a directory's entries change.
+	PermissionsValidUntil time.Time
 }
 
 // IsDirectory reports whether the inode is a directory.
@@ -47,6 +49,8 @@ type Entry struct {
 	// NameValidUntil is the end of the lease on the name, present or absent.
 	// It is zero without a lease, and in a directory that other clients are changing.
 	NameValidUntil time.Time
+	// IsOutdated is set if LookupName has returned permissions and a size from before the call.
+	IsOutdated bool
 }
 
 // DirectoryEntry is one name of a [Listing].

@@ -130,7 +130,7 @@ func (cache *Cache) BeginRecall(keys []volume.Key) {
 			}
 		case volume.KindListing:
 			if cached, isCached := cache.entries.Peek(volume.InodeKey(key.Inode)); isCached {
-				cached.listingLease, cached.origin.Stamp = nil, Stamp{}
+				cached.listingLease = nil
 			}
 		default:
 			cache.entries.Remove(key)

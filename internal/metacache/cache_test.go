@@ -102,14 +102,15 @@ func TestWindowsOfOneVersionAccumulate(t *testing.T) {
 	require.Equal(t, []bool{false, true, false}, []bool{isKnown(0), isKnown(100), isKnown(200)})
 }
 
-func TestDirectoryTimesLagAtMostTheLimit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		cache := New(1 << 20)
-		cache.Install(newDirectoryResponse(1, false), cache.NewStamp(), &fakeLease{remaining: time.Hour})
-		require.Equal(t, time.Now().Add(MaxDirectoryLag), getInode(t, cache).ValidUntil)
-		time.Sleep(MaxDirectoryLag)
-		require.False(t, getInode(t, cache).IsLeased())
-	})
+func TestDirectoryTimesNeedTheListingLease(t *testing.T) {
+	cache, lease := New(1<<20), &fakeLease{remaining: time.Hour}
+	cache.Install(newDirectoryResponse(1, false), cache.NewStamp(), lease)
+	require.True(t, getInode(t, cache).LacksTimes())
+	cache.Install(newDirectoryResponse(1, true), cache.NewStamp(), lease)
+	require.False(t, getInode(t, cache).LacksTimes())
+	cache.BeginRecall([]volume.Key{volume.ListingKey(testInode)})
+	require.True(t, getInode(t, cache).LacksTimes())
+	require.True(t, getInode(t, cache).IsLeased())
 }
 
 func TestListingNeedsLeaseOfItsVersion(t *testing.T) {

@@ -30,6 +30,8 @@ type directoryHistory struct {
 	missCount int
 	// outdatedUseCount counts the uses of the attributes without current times.
 	outdatedUseCount int
+	// refreshTime is when that count last reached its limit.
+	refreshTime time.Time
 }
 
 // isBusy reports whether the kernel should cache no name of the directory. While this client changes an entry, its kernel
@@ -86,10 +88,15 @@ func (cache *Cache) RecordMiss(directory volume.InodeID, limit int) (isAtLimit b
 }
 
 // RecordOutdatedUse is RecordMiss for a use of the directory's attributes without current times.
+// It counts none for busyDuration after it has reported true.
 func (cache *Cache) RecordOutdatedUse(directory volume.InodeID, limit int) (isAtLimit bool) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	return countUpTo(&cache.useHistoryLocked(directory).outdatedUseCount, limit)
+	history := cache.useHistoryLocked(directory)
+	if isAtLimit = time.Since(history.refreshTime) >= busyDuration && countUpTo(&history.outdatedUseCount, limit); isAtLimit {
+		history.refreshTime = time.Now()
+	}
+	return isAtLimit
 }
 
 func countUpTo(count *int, limit int) (isAtLimit bool) {

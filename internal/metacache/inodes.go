@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// MaxDirectoryLag bounds the age of a directory's times and link count without a listing lease.
-	MaxDirectoryLag = 500 * time.Millisecond
 	// maxWindowCount bounds the extent windows of one inode. The oldest is dropped first.
 	maxWindowCount = 256
 	// extentOverhead estimates a decoded extent with its chunk reference, in bytes.
@@ -70,7 +68,8 @@ func (inode *Inode) WithXattrs(xattrs []*metapb.Xattr) *Inode {
 	return &extended
 }
 
-func (inode *Inode) isDirectory() bool {
+// IsDirectory reports whether the inode is a directory.
+func (inode *Inode) IsDirectory() bool {
 	return inode.Attributes.GetMode()&syscall.S_IFMT == syscall.S_IFDIR
 }
 
@@ -108,8 +107,13 @@ type InodeView struct {
 	Index uint64
 	// IsRecalled is set while the snapshot's successor waits for this client's acknowledgement.
 	IsRecalled bool
-	// ArePermissionsLeased is set for a directory with a valid lease, even if its times are too old for Validity.
-	ArePermissionsLeased bool
+	// TimesValidUntil is ValidUntil for the times and the link count. Those of a directory also need the lease on its listing.
+	TimesValidUntil time.Time
+}
+
+// LacksTimes reports whether the view is of a directory whose times and link count no lease covers.
+func (view InodeView) LacksTimes() bool {
+	return view.Inode != nil && view.IsDirectory() && view.TimesValidUntil.IsZero()
 }
 
 // GetInode returns the cached snapshot of inode, however old.
@@ -126,12 +130,10 @@ func (cache *Cache) GetInode(inode volume.InodeID) (InodeView, bool) {
 		Index:      cached.origin.Index,
 		IsRecalled: !getExpiry(cached.recalledLease).IsZero(),
 	}
-	view.ArePermissionsLeased = cached.inode.isDirectory() && view.IsLeased()
-	if view.ArePermissionsLeased && getExpiry(cached.listingLease).IsZero() {
-		if limit := view.Stamp.Time.Add(MaxDirectoryLag); !limit.After(time.Now()) {
-			view.ValidUntil = time.Time{}
-		} else if limit.Before(view.ValidUntil) {
-			view.ValidUntil = limit
+	view.TimesValidUntil = view.ValidUntil
+	if cached.inode.IsDirectory() {
+		if listingExpiry := getExpiry(cached.listingLease); listingExpiry.Before(view.ValidUntil) {
+			view.TimesValidUntil = listingExpiry
 		}
 	}
 	return view, true

@@ -77,7 +77,7 @@ func (cache *Cache) InstallRevalidation(request *metapb.Revalidate, response *me
 		cached.origin.Lease = lease
 		if contentVersion := version.GetContentVersion(); contentVersion != 0 && contentVersion == cached.inode.Attributes.GetContentVersion() {
 			cached.listingLease = lease
-		} else if cached.inode.isDirectory() {
+		} else if cached.inode.IsDirectory() {
 			// The response says nothing about the directory's times.
 			continue
 		}

@@ -26,7 +26,7 @@ func (reader *Reader) PrefetchInode(inode volume.InodeID) {
 }
 
 // RecordOutdatedUse follows a use of a directory's attributes without current times, which no
-// kernel may cache. It refreshes those of a directory in frequent use, without waiting.
+// kernel may cache. It asks for a lease on those of a directory in frequent use, without waiting.
 func (reader *Reader) RecordOutdatedUse(directory volume.InodeID) {
 	if reader.cache.RecordOutdatedUse(directory, outdatedUsesPerRefresh) {
 		reader.prefetch(volume.InodeKey(directory), (&Query{Inode: directory}).newRequest(), reader.install)

@@ -114,12 +114,14 @@ type Query struct {
 	MaxAge time.Duration
 	// AcceptsRecalled admits a snapshot whose recall this client has not acknowledged yet.
 	AcceptsRecalled bool
+	// NeedsTimes asks for the current times and link count of a directory. It excludes a Part.
+	NeedsTimes bool
 	// AcceptsOutdated admits any snapshot that reflects MinimumIndex.
 	AcceptsOutdated bool
 }
 
 func (query *Query) isAnsweredBy(view metacache.InodeView) bool {
-	if view.Index < query.MinimumIndex || !query.hasPart(view.Inode) {
+	if view.Index < query.MinimumIndex || !query.hasPart(view.Inode) || query.NeedsTimes && view.LacksTimes() {
 		return false
 	}
 	if view.IsLeased() || query.AcceptsOutdated || query.AcceptsRecalled && view.IsRecalled {
@@ -148,7 +150,7 @@ func (query *Query) newRequest() *metapb.Request {
 	case PartXattrs:
 		return &metapb.Request{Kind: &metapb.Request_GetXattrs{GetXattrs: &metapb.GetXattrs{Inode: inode}}}
 	default:
-		return &metapb.Request{Kind: &metapb.Request_GetInode{GetInode: &metapb.GetInode{Inode: inode}}}
+		return &metapb.Request{Kind: &metapb.Request_GetInode{GetInode: &metapb.GetInode{Inode: inode, NeedsTimes: query.NeedsTimes}}}
 	}
 }
 
@@ -156,7 +158,12 @@ func (query *Query) newRequest() *metapb.Request {
 func (reader *Reader) GetInode(ctx context.Context, query Query) (view metacache.InodeView, err error) {
 	peek := func() (validity metacache.Validity, isCached bool) {
 		view, isCached = reader.cache.GetInode(query.Inode)
-		return view.Validity, isCached && query.isAnsweredBy(view)
+		validity = view.Validity
+		if query.NeedsTimes && view.LacksTimes() {
+			// Another caller's request is unlikely to yield the missing lease.
+			validity.IsGranted = false
+		}
+		return validity, isCached && query.isAnsweredBy(view)
 	}
 	err = reader.load(ctx, volume.InodeKey(query.Inode), peek, func() (err error) {
 		view, err = reader.fetchInode(ctx, query)

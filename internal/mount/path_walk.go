@@ -2,6 +2,7 @@ package mount
 
 import (
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -17,10 +18,21 @@ var timelessCalls = []int{
 // getRequestedAttributes answers a thread's GETATTR. The times of a directory under frequent writes have
 // no lease, so every path through it would cost a request, although a walk reads only its permissions.
 func (handler *handler) getRequestedAttributes(identity client.Inode, threadID uint32) (client.Attributes, error) {
-	if attributes, isLeased := handler.inodes.GetLeasedPermissions(identity); isLeased {
-		if call := readSystemCall(threadID); call.isKnown && slices.Contains(timelessCalls, call.number) {
-			return attributes, nil
-		}
+	if inode := handler.aliases.getInode(identity); handler.inodes.LacksTimes(inode) && isCheckingPermissions(threadID) {
+		return handler.inodes.GetPermissions(handler.ctx, inode)
 	}
 	return handler.refreshFile(identity)
+}
+
+// isCheckingPermissions reports whether a thread is known to wait for a directory's GETATTR that returns no attributes
+// to the program. The request does not say so, and in a stat call only the kernel stack tells the walk from its end.
+func isCheckingPermissions(threadID uint32) bool {
+	// This also waits until the thread sleeps. The stack of a running thread is unreliable.
+	call := readSystemCall(threadID)
+	return call.isKnown && (slices.Contains(timelessCalls, call.number) || isPermissionStack(readThreadFile(threadID, "stack")))
+}
+
+// isPermissionStack interprets /proc/PID/stack, which needs CAP_SYS_ADMIN. The kernel calls both functions through pointers, so neither is inlined.
+func isPermissionStack(stack string) bool {
+	return strings.Contains(stack, " fuse_permission+") && !strings.Contains(stack, " fuse_getattr+")
 }

@@ -5,11 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/kivane/kivo/internal/metacache"
 )
 
 func TestWalkThroughBusyDirectoryNeedsNoRequestAndStatStaysCurrent(t *testing.T) {
@@ -17,20 +14,40 @@ func TestWalkThroughBusyDirectoryNeedsNoRequestAndStatStaysCurrent(t *testing.T)
 		east, west := filepath.Join(cluster.east, "busy"), filepath.Join(cluster.west, "busy")
 		require.NoError(t, os.Mkdir(east, 0o755))
 		writeFile(t, filepath.Join(east, "file"), nil)
-		stop := repeatInBackground(t, func(number int) error { return os.WriteFile(filepath.Join(east, fmt.Sprint(number)), nil, 0o644) })
-		defer stop()
-		countRequests := func() int {
-			// The cached times expire, whereas the permissions stay leased.
-			time.Sleep(metacache.MaxDirectoryLag)
-			before := cluster.sumMetric(t, "kivo_client_metadata_requests_total")
-			requireContent(t, filepath.Join(west, "file"), nil)
-			return cluster.sumMetric(t, "kivo_client_metadata_requests_total") - before
+		createCount := 0
+		createEntry := func() {
+			createCount++
+			require.NoError(t, os.Mkdir(filepath.Join(east, fmt.Sprint(createCount)), 0o755))
 		}
-		waitUntil(t, "an open needs no request", func() bool { return countRequests() == 0 })
+		for range 30 {
+			before := getStatus(t, west)
+			createEntry()
+			// A walk stores outdated times in the kernel.
+			getStatus(t, west+"/file")
+			after := getStatus(t, west)
+			require.NotEqual(t, before.Mtim, after.Mtim)
+			require.NotEqual(t, before.Ctim, after.Ctim)
+			require.Equal(t, before.Nlink+1, after.Nlink)
+		}
 
-		before := getStatus(t, west)
-		time.Sleep(3 * metacache.MaxDirectoryLag)
-		requireContent(t, filepath.Join(west, "file"), nil)
-		require.NotEqual(t, before.Mtim, getStatus(t, west).Mtim)
+		walks := []func(){func() { requireContent(t, west+"/file", nil) }}
+		if _, err := os.ReadFile("/proc/self/stack"); err == nil {
+			walks = append(walks, func() { getStatus(t, west+"/file") })
+		}
+		for _, walk := range walks {
+			waitUntil(t, "walks beside creates need no request", func() bool {
+				before := cluster.sumMetric(t, "kivo_client_metadata_requests_total")
+				for range 3 {
+					createEntry()
+					walk()
+				}
+				return cluster.sumMetric(t, "kivo_client_metadata_requests_total") == before
+			})
+		}
+		waitUntil(t, "the kernel caches the quiet directory", func() bool {
+			before := cluster.countRequests(t, "getattr")
+			getStatus(t, west)
+			return cluster.countRequests(t, "getattr") == before
+		})
 	})
 }
