@@ -5,8 +5,10 @@ BUILD = CGO_ENABLED=0 go build -trimpath
 LDFLAGS = -X github.com/kivane/kivo/internal/version.linked=$(VERSION)
 # Tests that start the kivo binary have inputs that the test cache does not track.
 TEST = go test -count=1 -timeout 30m
+# Each guest and its cluster keep about three cores busy.
+GUEST_COUNT ?= $(shell echo $$((($$(nproc) + 3) / 4)))
 
-.PHONY: build test test-short test-race demo install lint generate dist clean
+.PHONY: build test test-short test-race test-guest demo install lint generate dist clean
 
 build:
 	$(BUILD) -ldflags='$(LDFLAGS)' -o bin/kivo ./cmd/kivo
@@ -21,6 +23,10 @@ test-short:
 # Go 1.26 gives all timers of a synctest bubble one race context. Two threads that run them at once crash the detector.
 test-race:
 	GOMAXPROCS=1 $(TEST) -p $(shell nproc) -short -race ./...
+
+# Runs the mount tests that match RUN with their mounts in Debian's kernel, under emulation. See scripts/guest/run.sh.
+test-guest:
+	GUEST_SCRIPT=$(CURDIR)/scripts/guest/run.sh $(TEST) -timeout 80m -parallel $(GUEST_COUNT) -run '$(RUN)' $(FLAGS) ./internal/mount
 
 demo: build
 	bin/kivo dev demo

@@ -32,7 +32,7 @@ func newDevCommand(*globalOptions) *cobra.Command {
 		Example: "  kivo dev up --detach\n  kivo dev fault partition east\n  kivo dev down",
 	}
 	command.PersistentFlags().StringVar(&dev.directory, "dir", ".kivo", "`directory` of the dev cluster")
-	command.AddCommand(dev.newUpCommand(), dev.newDownCommand(), dev.newFaultCommand(), dev.newListCommand(), newDemoCommand())
+	command.AddCommand(dev.newUpCommand(), dev.newDownCommand(), dev.newFaultCommand(), dev.newListCommand(), dev.newAttachCommand(), newDemoCommand())
 	return command
 }
 

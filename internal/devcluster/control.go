@@ -40,8 +40,12 @@ func Revive(ctx context.Context, directory string) (*Layout, error) {
 
 // Fault applies action to target in the running cluster in directory, and returns once it has taken effect.
 func Fault(ctx context.Context, directory string, action Action, target string) error {
-	_, err := callController(ctx, directory, http.MethodPost, "/fault?"+url.Values{"action": {string(action)}, "target": {target}}.Encode())
+	_, err := callController(ctx, directory, http.MethodPost, formatFaultPath(action, target))
 	return err
+}
+
+func formatFaultPath(action Action, target string) string {
+	return "/fault?" + url.Values{"action": {string(action)}, "target": {target}}.Encode()
 }
 
 // Down unmounts and stops the cluster in directory, in whatever state it is, and keeps its data.
@@ -92,10 +96,17 @@ func withSocketPath(directory string, use func(socketPath string) error) error {
 	return use(fmt.Sprintf("/proc/self/fd/%d/%s", parent.Fd(), socketName))
 }
 
+// controlHandler executes the requests of the control socket.
+type controlHandler interface {
+	getLayout() *Layout
+	startAll(ctx context.Context) error
+	injectFault(ctx context.Context, action Action, target string) error
+}
+
 // serveControl serves the control socket. stop returns once all requests, which end with ctx, have returned.
-func (cluster *controller) serveControl(ctx context.Context, requestStop func()) (stop func(), err error) {
+func serveControl(ctx context.Context, directory string, cluster controlHandler, requestStop func()) (stop func(), err error) {
 	var listener *net.UnixListener
-	if err := withSocketPath(cluster.directory.Path, func(socketPath string) (err error) {
+	if err := withSocketPath(directory, func(socketPath string) (err error) {
 		listener, err = net.ListenUnix("unix", &net.UnixAddr{Name: socketPath})
 		return cmp.Or(err, os.Chmod(socketPath, 0o600))
 	}); err != nil {

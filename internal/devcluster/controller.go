@@ -67,7 +67,7 @@ func Run(ctx context.Context, directory, executable string, onReady func(*Layout
 
 	ctx, requestStop := context.WithCancel(ctx)
 	defer requestStop()
-	stopControl, err := cluster.serveControl(ctx, requestStop)
+	stopControl, err := serveControl(ctx, cluster.directory.Path, cluster, requestStop)
 	if err != nil {
 		return err
 	}

@@ -48,8 +48,9 @@ type testCluster struct {
 // would hand every test's descriptors to the children of the others, which flush them on exec.
 func runOnCluster(t *testing.T, test func(*testCluster)) {
 	if os.Getenv(isolatedVariable) != "" {
-		cluster := devtest.Start(t, "--shards", "4", "--rtt", "east-west=3ms,east-europe=7ms,west-europe=8ms")
-		test(&testCluster{cluster, cluster.GetMountPath("east-0"), cluster.GetMountPath("west-0"), cluster.GetMountPath("europe-0")})
+		devtest.Run(t, func(cluster *devtest.Cluster) {
+			test(&testCluster{cluster, cluster.GetMountPath("east-0"), cluster.GetMountPath("west-0"), cluster.GetMountPath("europe-0")})
+		}, "--shards", "4", "--rtt", "east-west=3ms,east-europe=7ms,west-europe=8ms")
 		return
 	}
 	if testing.Short() {

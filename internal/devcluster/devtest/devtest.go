@@ -28,6 +28,9 @@ const (
 	RequireToolsVariable = "KIVO_REQUIRE_TOOLS"
 )
 
+// ExecutableVariable names a kivo binary that tests use instead of building one.
+const ExecutableVariable = "KIVO_TEST_EXECUTABLE"
+
 const (
 	commandTimeout = 3 * time.Minute
 	logTailSize    = 4 << 10
@@ -35,6 +38,9 @@ const (
 
 // buildExecutable returns the path of kivo in the build cache, which all test binaries share.
 var buildExecutable = sync.OnceValues(func() (string, error) {
+	if path := os.Getenv(ExecutableVariable); path != "" {
+		return path, nil
+	}
 	command := exec.Command("go", "tool", "-n", "kivo")
 	command.Stderr = os.Stderr
 	// After a build, the first call prints a temporary path that no longer exists.
@@ -96,9 +102,7 @@ func Start(t testing.TB, flags ...string) *Cluster {
 	cluster := &Cluster{Layout: &devcluster.Layout{Directory: directory}, Executable: GetExecutable(t), t: t}
 	t.Cleanup(func() {
 		assert.NoError(t, devcluster.Down(context.WithoutCancel(t.Context()), directory))
-		if t.Failed() {
-			cluster.printLogs()
-		}
+		cluster.printLogsOnFailure()
 	})
 	cluster.Up(flags...)
 	return cluster
@@ -143,7 +147,10 @@ func (cluster *Cluster) Run(arguments ...string) string {
 	return string(output)
 }
 
-func (cluster *Cluster) printLogs() {
+func (cluster *Cluster) printLogsOnFailure() {
+	if !cluster.t.Failed() {
+		return
+	}
 	paths, _ := filepath.Glob(devcluster.GetLogPath(cluster.Directory, "*"))
 	for _, path := range paths {
 		if content, err := os.ReadFile(path); err == nil {
