@@ -1,0 +1,30 @@
+package router
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A replica times a sublease from when it receives the heartbeat, so a client may count on no later start than its send time.
+func TestLeaseIsCountedFromTheSendTimeOfItsHeartbeat(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const grantedDuration, replyDelay = 2 * time.Second, 2 * tickInterval
+		_, lease := f.read()
+		time.Sleep(time.Second)
+		f.setFault(faultSilent, 0)
+		time.Sleep(maxHeartbeatTickCount * tickInterval)
+		synctest.Wait()
+		lastSendTime, unrenewedExpiry := time.Now(), time.Now().Add(lease.Remaining())
+		time.Sleep(replyDelay)
+
+		// The node answers the outstanding heartbeat only, because the next follows on a later tick.
+		f.setFault(faultNone, 0)
+		time.Sleep(tickInterval / 4)
+		expiry := time.Now().Add(lease.Remaining())
+		require.True(t, expiry.After(unrenewedExpiry), "the late reply renews the lease")
+		require.LessOrEqual(t, expiry.Sub(lastSendTime), grantedDuration)
+	})
+}
