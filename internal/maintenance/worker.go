@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// recoveryAge is how long a client has to resolve a transaction or confirm an upload.
-	recoveryAge = time.Second
 	// orphanAge lets a client open an inode, with no request, on recent evidence that it was linked.
 	orphanAge = volume.SessionTerm
 	// garbageAge lets most reads that began before an overwrite finish with the old chunks.
@@ -42,9 +40,9 @@ type task struct {
 
 func (s *service) listTasks() []task {
 	return []task{
-		{name: "recover_intents", queue: metapb.Queue_QUEUE_INTENTS, minAge: recoveryAge, batchSize: 512, process: s.recoverIntents},
-		{name: "recover_uploads", queue: metapb.Queue_QUEUE_UPLOADS, minAge: recoveryAge, batchSize: 512, process: s.recoverUploads},
-		{name: "forget_outcomes", queue: metapb.Queue_QUEUE_OUTCOMES, minAge: recoveryAge, batchSize: 512, process: s.forgetOutcomes},
+		{name: "recover_intents", queue: metapb.Queue_QUEUE_INTENTS, minAge: volume.RecoveryAge, batchSize: 512, process: s.recoverIntents},
+		{name: "recover_uploads", queue: metapb.Queue_QUEUE_UPLOADS, minAge: volume.RecoveryAge, batchSize: 512, process: s.recoverUploads},
+		{name: "forget_outcomes", queue: metapb.Queue_QUEUE_OUTCOMES, minAge: volume.RecoveryAge, batchSize: 512, process: s.forgetOutcomes},
 		{name: "collect_orphans", queue: metapb.Queue_QUEUE_ORPHANS, minAge: orphanAge, batchSize: 65536, process: s.collectOrphans},
 		{name: "reclaim_ranges", queue: metapb.Queue_QUEUE_ERASED_RANGES, batchSize: 16, process: s.completeItems},
 		{name: "merge_extents", queue: metapb.Queue_QUEUE_MERGES, batchSize: 32, process: s.mergeExtents},

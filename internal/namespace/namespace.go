@@ -19,8 +19,6 @@ import (
 const (
 	// MaxWriteExtentCount bounds the extents and appends of one Write together.
 	MaxWriteExtentCount = 4096
-	// MaxPendingWriteCount bounds the Writes of one inode that can be rolled back. Further ones are blocked.
-	MaxPendingWriteCount = 1024
 	// MaxBatchOperationCount bounds the operations of one Batch.
 	MaxBatchOperationCount = 1024
 	// MaxDirectoryDepth bounds the ancestors that a directory move checks.

@@ -11,9 +11,9 @@ import (
 
 // A Write with unconfirmed chunks takes effect at once, locks its inode key and
 // stores an undo record. So does each chained Write that follows it while the
-// lock is held. Confirmation drops undo records from the front of the inode's
-// pending Writes, and a rollback applies them from the back. The first pending
-// Write always has unconfirmed chunks.
+// lock is held. A Write is final once it and all earlier ones are confirmed, which
+// drops undo records from the front of the inode's pending Writes. A rollback
+// applies them from the back. The first pending Write always has unconfirmed chunks.
 
 func makeUndoKey(file *inodeRecord, pending *metapb.PendingWrite) []byte {
 	return makeKey(tableUndo, uint64(file.id()), pending.Sequence)
@@ -72,6 +72,20 @@ func (m *mutation) confirmWrites(file *inodeRecord, sequence uint64) {
 	}
 }
 
+// confirmOneWrite confirms the chunks of the Write with this sequence, and of no other.
+func (m *mutation) confirmOneWrite(file *inodeRecord, sequence uint64) {
+	position := slices.IndexFunc(file.PendingWrites, func(pending *metapb.PendingWrite) bool {
+		return pending.Sequence == sequence && pending.HasUnconfirmedChunks
+	})
+	if position == 0 {
+		m.confirmWrites(file, sequence)
+	} else if position > 0 {
+		m.dequeue(newUploadItem(file, file.PendingWrites[position]))
+		file.PendingWrites[position].HasUnconfirmedChunks = false
+		m.saveInode(file)
+	}
+}
+
 // isRolledBack reports whether recovery has undone the session's Write of file with this sequence. file may be nil.
 func (m *mutation) isRolledBack(file *inodeRecord, sequence uint64) bool {
 	isPending := file != nil && file.Uploader == uint64(m.Session) &&
@@ -94,7 +108,11 @@ func (m *mutation) applyConfirmUpload(confirm *metapb.ConfirmUpload, result *met
 	if m.isRolledBack(file, confirm.Sequence) {
 		return syscall.EIO
 	}
-	if file != nil && file.Uploader == uint64(m.Session) {
+	switch {
+	case file == nil || file.Uploader != uint64(m.Session):
+	case m.Version >= volume.ClusterVersion2:
+		m.confirmOneWrite(file, confirm.Sequence)
+	default:
 		m.confirmWrites(file, confirm.Sequence)
 	}
 	return 0

@@ -222,7 +222,11 @@ func (m *mutation) checkWriteLocks(file *inodeRecord, claims []claim) syscall.Er
 	}
 	last := file.PendingWrites[len(file.PendingWrites)-1]
 	isChained := m.Predecessor != nil && file.Uploader == uint64(m.Session) && m.Sequence > last.Sequence
-	if !isChained || len(file.PendingWrites) >= MaxPendingWriteCount {
+	if m.Version >= volume.ClusterVersion2 {
+		// A Write that passed one outside its own chain would be rolled back with it, without its client knowing.
+		isChained = isChained && m.Predecessor.GetPendingSequence() == last.Sequence
+	}
+	if !isChained || len(file.PendingWrites) >= volume.MaxPendingWriteCount {
 		return errBlocked
 	}
 	return 0

@@ -12,10 +12,10 @@ import (
 // newAttributeChange sets size, which may be nil, and then attributes, which may be nil too.
 func newAttributeChange(size *uint64, attributes *metapb.AttributeChange, isBuffered bool) change {
 	return change{
+		isAtomic:   !isBuffered,
 		isAccepted: func(batch *writebuffer.Batch) bool { return size == nil || batch.AcceptsTruncate(*size) },
 		apply: func(changed *commit) (int, *writebuffer.Pack) {
-			changed.isBuffered = changed.isBuffered || isBuffered
-			changed.isAtomic = changed.isAtomic || !isBuffered
+			changed.IsBuffered = changed.IsBuffered || isBuffered
 			if size != nil {
 				changed.batch.Truncate(*size)
 				changed.batch.MarkModified(time.Now())
@@ -35,16 +35,12 @@ func (table *Table) SetAttributes(ctx context.Context, inode volume.InodeID, siz
 	defer table.releaseFile(file)
 	file.mu.Lock()
 	unsealed := file.getUnsealedLocked()
-	isBuffered := isBufferable && file.writerCount > 0 && unsealed != nil && unsealed.isBuffered
+	isBuffered := isBufferable && file.writerCount > 0 && unsealed != nil && unsealed.IsBuffered
 	file.mu.Unlock()
 
 	changed, err := table.applyChange(ctx, inode, newAttributeChange(size, attributes, isBuffered))
 	if err != nil || isBuffered {
 		return err
-	}
-	file.startSync()
-	if target := file.binding.Load().getTarget(); target != nil {
-		target.startSync()
 	}
 	return changed.wait(ctx)
 }

@@ -91,7 +91,7 @@ func (table *Table) bufferCreate(ctx context.Context, create *metapb.Create, opt
 		AccessTime: now, ModifyTime: now, ChangeTime: now, Parent: create.GetDirectory(),
 	}
 	first := file.addCommitLocked(session, createDelay)
-	first.create, first.isBuffered = create, !create.GetIsExclusive()
+	first.create, first.IsBuffered = create, !create.GetIsExclusive()
 	first.batch.SetAttributes(getInitialTimes(file.initial))
 	if options.IsTruncating {
 		// The truncate matters if the create is bound to an existing file.
@@ -133,15 +133,11 @@ func (descriptor *Descriptor) Inode() volume.InodeID { return descriptor.file.ge
 
 // Err returns the cause if buffered changes of the file were lost since the open.
 func (descriptor *Descriptor) Err() error {
-	if latest := descriptor.file.loss.Load(); latest != descriptor.knownLoss {
-		return latest.err
+	err := descriptor.file.getLossSince(descriptor.knownLoss)
+	if binding := descriptor.file.binding.Load(); err == nil && binding != nil {
+		return binding.target.getLossSince(binding.knownLoss)
 	}
-	if binding := descriptor.file.binding.Load(); binding != nil {
-		if latest := binding.target.loss.Load(); latest != binding.knownLoss {
-			return latest.err
-		}
-	}
-	return nil
+	return err
 }
 
 // Write buffers a copy of data at offset.
@@ -166,7 +162,7 @@ func (descriptor *Descriptor) bufferData(ctx context.Context, data []byte, isAcc
 		_, err := descriptor.file.table.applyChange(ctx, descriptor.file.id, change{
 			size: len(part), isAccepted: isAccepted, descriptor: descriptor,
 			apply: func(changed *commit) (int, *writebuffer.Pack) {
-				changed.isBuffered = true
+				changed.IsBuffered = true
 				changed.batch.MarkModified(time.Now())
 				return add(&changed.batch, part)
 			},

@@ -2,11 +2,11 @@ package writeback
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/kivane/kivo/internal/commitqueue"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/router"
 	"github.com/kivane/kivo/internal/volume"
@@ -34,16 +34,14 @@ type File struct {
 	loss atomic.Pointer[loss]
 
 	mu sync.Mutex
-	// commits are in order and of one session. Only the last may be unsealed.
-	commits []*commit
+	// queue holds the commits, which are of one session. Only the last may be unsealed.
+	queue commitqueue.Queue[*commit]
 	// initial holds the attributes of a file whose create is unanswered.
 	initial *metapb.Attributes
 	// committedIndex is the log index of the last finished commit.
 	committedIndex uint64
-	// isRolledBack is set while submitted commits must be repeated, because recovery may have undone them.
-	isRolledBack bool
-	// isRelocating is set once the create has met an entry that its shard cannot bind it to.
-	isRelocating bool
+	// conflictingEntry is set once the create has met an entry that its shard cannot bind it to.
+	conflictingEntry *metapb.DirectoryEntry
 	// openCount counts descriptors whose inode was validated, and writerCount those that may write.
 	openCount, writerCount int
 }
@@ -72,8 +70,15 @@ type change struct {
 	isAccepted func(*writebuffer.Batch) bool
 	// apply runs with File.mu held, and returns as writebuffer.Batch.Write does.
 	apply func(*commit) (addedSize int, filled *writebuffer.Pack)
+	// isAtomic is set if the call waits for the commit. That holds no buffered changes, so its failure loses none.
+	isAtomic bool
 	// descriptor, if set, makes the change. It is refused after the descriptor has lost writes.
 	descriptor *Descriptor
+}
+
+// fits reports whether the change may join unsealed.
+func (requested *change) fits(unsealed *commit) bool {
+	return (!requested.isAtomic || !unsealed.IsBuffered) && (requested.isAccepted == nil || requested.isAccepted(&unsealed.batch))
 }
 
 // resolve returns the File that takes the changes of file's inode number. After a binding, it waits for file's own commits.
@@ -117,10 +122,10 @@ func (file *File) tryChange(requested change) (changed *commit, usedSize int64, 
 	if err != nil {
 		return nil, 0, err
 	}
-	if len(file.commits) > 0 && file.commits[0].session != session {
-		file.failLocked(0, file.commits[0].session.Err())
+	if first := file.getFirstLocked(); first != nil && first.session != session {
+		file.abortSessionLocked(first.session)
 	}
-	if changed = file.getUnsealedLocked(); changed != nil && requested.isAccepted != nil && !requested.isAccepted(&changed.batch) {
+	if changed = file.getUnsealedLocked(); changed != nil && !requested.fits(changed) {
 		file.sealLocked()
 		changed = nil
 	}
@@ -141,6 +146,10 @@ func (file *File) tryChange(requested change) (changed *commit, usedSize int64, 
 		file.addUnsealedSizeLocked(changed, -int64(len(filled.Data)))
 		file.startUploadLocked(changed, filled)
 	}
+	if requested.isAtomic {
+		changed.isAtomic = true
+		file.startSyncLocked()
+	}
 	return changed, usedSize, nil
 }
 
@@ -155,15 +164,13 @@ func (file *File) addUnsealedSizeLocked(unsealed *commit, size int64) {
 	file.table.unsealedSize.Add(size)
 }
 
-func (file *File) newCommit(session *router.Session) *commit {
-	file.table.acquireFile(file.id)
-	return &commit{session: session, done: make(chan struct{})}
-}
-
 func (file *File) addCommitLocked(session *router.Session, delay time.Duration) *commit {
 	added := file.newCommit(session)
 	added.timer = time.AfterFunc(delay, func() { file.handleTimer(added) })
-	file.commits = append(file.commits, added)
+	if file.getFirstLocked() == nil {
+		file.table.setDirty(file, true)
+	}
+	file.queue.Append(added)
 	return added
 }
 
@@ -180,19 +187,43 @@ func (file *File) handleTimer(expired *commit) {
 		return
 	}
 	first := file.newCommit(expired.session)
-	first.create, first.isSealed, first.isBuffered = expired.create, true, true
+	first.create, first.startTime, first.IsBuffered = expired.create, expired.startTime, true
 	first.batch.SetAttributes(getInitialTimes(file.initial))
 	expired.create = nil
-	file.commits = slices.Insert(file.commits, 0, first)
+	file.queue.Prepend(first)
 	expired.timer.Reset(dataDelay - createDelay)
 	file.advanceLocked()
 }
 
-func (file *File) getUnsealedLocked() *commit {
-	if last := len(file.commits) - 1; last >= 0 && !file.commits[last].isSealed {
-		return file.commits[last]
+// getFirstLocked returns the oldest commit, or nil.
+func (file *File) getFirstLocked() *commit {
+	if commits := file.queue.Commits(); len(commits) > 0 {
+		return commits[0]
 	}
 	return nil
+}
+
+// getLastLocked returns the newest commit, or nil.
+func (file *File) getLastLocked() *commit {
+	if commits := file.queue.Commits(); len(commits) > 0 {
+		return commits[len(commits)-1]
+	}
+	return nil
+}
+
+func (file *File) getUnsealedLocked() *commit {
+	if last := file.getLastLocked(); last != nil && last.State() == commitqueue.Unsealed {
+		return last
+	}
+	return nil
+}
+
+// endUnsealedLocked releases what only an unsealed commit needs. It is idempotent.
+func (file *File) endUnsealedLocked(owner *commit) {
+	if owner.timer != nil {
+		owner.timer.Stop()
+	}
+	file.addUnsealedSizeLocked(owner, -owner.unsealedSize)
 }
 
 func (file *File) sealLocked() {
@@ -200,9 +231,9 @@ func (file *File) sealLocked() {
 	if sealed == nil {
 		return
 	}
-	sealed.timer.Stop()
-	file.addUnsealedSizeLocked(sealed, -sealed.unsealedSize)
-	sealed.isSealed = true
+	file.endUnsealedLocked(sealed)
+	sealed.IsSingleUse = sealed.IsSingleUse || sealed.batch.HasAppends()
+	sealed.Seal()
 	if pack := sealed.batch.Seal(); pack != nil {
 		file.startUploadLocked(sealed, pack)
 	}
@@ -223,10 +254,9 @@ func (file *File) startSync() *commit {
 	return file.startSyncLocked()
 }
 
-func (file *File) startSyncLocked() (last *commit) {
-	for _, last = range file.commits {
-		last.isAwaited = true
-	}
+func (file *File) startSyncLocked() *commit {
+	last := file.getLastLocked()
+	file.queue.Await()
 	file.sealLocked()
 	file.advanceLocked()
 	return last
@@ -236,21 +266,51 @@ func (file *File) startSyncLocked() (last *commit) {
 func (file *File) startCreate() *commit {
 	file.mu.Lock()
 	defer file.mu.Unlock()
-	if len(file.commits) == 0 || file.commits[0].create == nil {
+	first := file.getFirstLocked()
+	if first == nil || first.create == nil {
 		return nil
 	}
-	first := file.commits[0]
-	if !first.isSealed {
+	if first.State() == commitqueue.Unsealed {
 		file.startSyncLocked()
 	}
 	return first
 }
 
+// pendingSync is a sync that has started.
+type pendingSync struct {
+	file      *File
+	knownLoss *loss
+	last      *commit
+}
+
+func (file *File) newPendingSync() pendingSync {
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	knownLoss := file.loss.Load()
+	return pendingSync{file: file, knownLoss: knownLoss, last: file.startSyncLocked()}
+}
+
+// wait fails if ctx ends or buffered changes were lost. The failure of another caller's atomic change is not a loss.
+func (pending pendingSync) wait(ctx context.Context) error {
+	if err := pending.last.waitForEnd(ctx); err != nil {
+		return err
+	}
+	return pending.file.getLossSince(pending.knownLoss)
+}
+
+// getLossSince returns the cause of the latest loss, or nil if that is known.
+func (file *File) getLossSince(known *loss) error {
+	if latest := file.loss.Load(); latest != known {
+		return latest.err
+	}
+	return nil
+}
+
 // sync waits for the changes made so far, through this inode number and through the one it was bound to.
 func (file *File) sync(ctx context.Context) error {
 	target := file.binding.Load().getTarget()
-	if err := file.startSync().wait(ctx); err != nil || target == nil {
+	if err := file.newPendingSync().wait(ctx); err != nil || target == nil {
 		return err
 	}
-	return target.startSync().wait(ctx)
+	return target.newPendingSync().wait(ctx)
 }

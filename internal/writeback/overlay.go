@@ -71,7 +71,7 @@ func (table *Table) hasCommit(inode volume.InodeID, isMatch func(*commit) bool) 
 	}
 	file.mu.Lock()
 	defer file.mu.Unlock()
-	return slices.ContainsFunc(file.commits, isMatch)
+	return slices.ContainsFunc(file.queue.Commits(), isMatch)
 }
 
 // GetOverlay returns the unfinished changes of inode. If read is not nil, it also fills the ranges that they cover.
@@ -107,15 +107,15 @@ func (file *File) captureOverlay(read *writebuffer.Read) (overlay Overlay, isCap
 	file.mu.Lock()
 	defer file.mu.Unlock()
 	isHidden := func(unfinished *commit) bool { return unfinished.isAtomic || unfinished.batch.HasAppends() }
-	if file.binding.Load() != nil || slices.ContainsFunc(file.commits, isHidden) {
+	if file.binding.Load() != nil || slices.ContainsFunc(file.queue.Commits(), isHidden) {
 		return Overlay{}, false
 	}
 	overlay = file.getBaseOverlayLocked()
-	for _, unfinished := range file.commits {
+	for _, unfinished := range file.queue.Commits() {
 		overlay.Add(&unfinished.batch)
 	}
 	if read != nil {
-		for _, unfinished := range slices.Backward(file.commits) {
+		for _, unfinished := range slices.Backward(file.queue.Commits()) {
 			read.Overlay(&unfinished.batch)
 		}
 	}

@@ -2,8 +2,8 @@
 //
 // Each inode with an open descriptor or an unfinished change has a File, which
 // holds a queue of commits. The last commit accepts changes until it is sealed,
-// by a sync, a timer or memory pressure. Sealed commits are submitted in order
-// and chained by Operation.predecessor, so none waits for the answer to another.
+// by a sync, a timer or memory pressure. Package commitqueue decides what happens
+// to each commit, and this package does the I/O.
 //
 // The lock order is File.mu, then Table.mu.
 package writeback
@@ -70,6 +70,8 @@ type Table struct {
 
 	mu    sync.RWMutex
 	files map[volume.InodeID]*File
+	// dirtyFiles are the files that have commits.
+	dirtyFiles map[*File]struct{}
 	// directories holds the non-exclusive creates that have not been answered.
 	directories map[volume.InodeID]*pendingDirectory
 }
@@ -87,6 +89,7 @@ func NewTable(config Config) *Table {
 		budget:         semaphore.NewWeighted(config.BufferSize),
 		commitOverhead: max(minCommitOverhead, config.BufferSize/maxCommitCount),
 		files:          make(map[volume.InodeID]*File),
+		dirtyFiles:     make(map[*File]struct{}),
 		directories:    make(map[volume.InodeID]*pendingDirectory),
 	}
 }
@@ -167,8 +170,8 @@ func (table *Table) SyncInode(ctx context.Context, inode volume.InodeID) error {
 // SyncAll makes all buffered changes durable, and waits until other clients can read them.
 func (table *Table) SyncAll(ctx context.Context) error {
 	var failures []error
-	for _, started := range startAll(table.listFiles(), (*File).startSync) {
-		if err := started.waitForEnd(ctx); err != nil {
+	for _, started := range startAll(table.listDirtyFiles(), (*File).newPendingSync) {
+		if err := started.last.waitForEnd(ctx); err != nil {
 			return err
 		}
 		failures = append(failures, started.wait(ctx))
@@ -184,19 +187,17 @@ func (table *Table) SyncAll(ctx context.Context) error {
 func (table *Table) FailSession(session *router.Session) {
 	for _, file := range table.listFiles() {
 		file.mu.Lock()
-		if len(file.commits) > 0 && file.commits[0].session == session {
-			file.failLocked(0, session.Err())
-		}
+		file.abortSessionLocked(session)
 		file.mu.Unlock()
 	}
 }
 
-func startAll(files []*File, start func(*File) *commit) []*commit {
-	commits := make([]*commit, len(files))
+func startAll[T any](files []*File, start func(*File) T) []T {
+	started := make([]T, len(files))
 	for index, file := range files {
-		commits[index] = start(file)
+		started[index] = start(file)
 	}
-	return commits
+	return started
 }
 
 // reserve takes size bytes of the budget. If it must wait while most of the budget is unsealed, it seals all files.
@@ -206,7 +207,7 @@ func (table *Table) reserve(ctx context.Context, size int64) error {
 	}
 	table.metrics.stalls.Inc()
 	if table.unsealedSize.Load() > table.config.BufferSize/2 {
-		for _, file := range table.listFiles() {
+		for _, file := range table.listDirtyFiles() {
 			file.seal()
 		}
 	}
@@ -217,6 +218,22 @@ func (table *Table) listFiles() []*File {
 	table.mu.RLock()
 	defer table.mu.RUnlock()
 	return slices.Collect(maps.Values(table.files))
+}
+
+func (table *Table) listDirtyFiles() []*File {
+	table.mu.RLock()
+	defer table.mu.RUnlock()
+	return slices.Collect(maps.Keys(table.dirtyFiles))
+}
+
+func (table *Table) setDirty(file *File, isDirty bool) {
+	table.mu.Lock()
+	defer table.mu.Unlock()
+	if isDirty {
+		table.dirtyFiles[file] = struct{}{}
+	} else {
+		delete(table.dirtyFiles, file)
+	}
 }
 
 // findFile takes no reference, so the File may leave the table once it has no commits.

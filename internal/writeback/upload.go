@@ -3,28 +3,28 @@ package writeback
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
-	"github.com/kivane/kivo/internal/chunkclient"
+	"github.com/kivane/kivo/internal/commitqueue"
 	"github.com/kivane/kivo/internal/volume"
 	"github.com/kivane/kivo/internal/writebuffer"
 )
 
 // upload is a pack on its way to two regions.
 type upload struct {
-	pack     *writebuffer.Pack
-	transfer *chunkclient.Upload
-	cancel   context.CancelFunc
+	commitqueue.Upload
+	pack   *writebuffer.Pack
+	cancel context.CancelFunc
 }
 
 // startUploadLocked stores pack as a new chunk of owner.
 func (file *File) startUploadLocked(owner *commit, pack *writebuffer.Pack) {
 	ctx, cancel := context.WithCancel(owner.session.Context())
-	transfer := file.table.config.Chunks.Upload(ctx, owner.session.Token(), file.id, pack.Data)
+	transfer := file.table.config.Chunks.Upload(ctx, owner.session.Token(), file.getInode(), pack.Data)
 	pack.Chunk = transfer.Reference()
-	started := &upload{pack: pack, transfer: transfer, cancel: cancel}
+	started := &upload{Upload: commitqueue.Upload{Size: len(pack.Data), IsDelayed: transfer.IsDelayed()}, pack: pack, cancel: cancel}
 	owner.uploads, owner.packs = append(owner.uploads, started), append(owner.packs, pack)
+	owner.StartUpload(started.Upload)
 	file.table.goroutines.Go(func() {
 		defer cancel()
 		<-transfer.Done()
@@ -32,22 +32,28 @@ func (file *File) startUploadLocked(owner *commit, pack *writebuffer.Pack) {
 	})
 }
 
+// cancelUploads abandons the running uploads. Their outcomes are ignored.
+func (owner *commit) cancelUploads() {
+	for _, upload := range owner.uploads {
+		upload.cancel()
+	}
+	owner.uploads = nil
+}
+
 func (file *File) handleUploadEnd(owner *commit, ended *upload, err error) {
 	file.mu.Lock()
 	defer file.mu.Unlock()
 	index := slices.Index(owner.uploads, ended)
-	if owner.isFinished || index < 0 {
+	if index < 0 {
 		return
 	}
-	switch {
-	case err == nil:
-		owner.uploads = slices.Delete(owner.uploads, index, index+1)
+	owner.uploads = slices.Delete(owner.uploads, index, index+1)
+	if err == nil {
 		file.handleStoredLocked(owner, ended.pack)
-	case errors.Is(err, chunkclient.ErrRefused) && owner.confirmation != confirmationUnneeded && !file.isRelocating:
-		owner.uploads, owner.isRefused = slices.Delete(owner.uploads, index, index+1), true
-	default:
-		file.failLocked(slices.Index(file.commits, owner), cmp.Or(owner.session.Err(), err))
+	} else {
+		err = cmp.Or(owner.session.Err(), err)
 	}
+	owner.EndUpload(ended.Upload, err)
 	file.advanceLocked()
 }
 
@@ -57,12 +63,12 @@ func (file *File) handleStoredLocked(owner *commit, pack *writebuffer.Pack) {
 	switch {
 	case len(pack.Data) < volume.MaxChunkSize:
 		file.table.config.Data.StoreChunk(pack.Chunk, pack.Data)
-	case owner.sequence != 0:
+	case owner.Sequence() != 0:
 	case !file.mayRetainLocked(owner):
 		file.dropStoredPacksLocked(owner, pack)
 	default:
 		owner.retainedPacks = append(owner.retainedPacks, pack)
-		if !owner.isSealed {
+		if owner.State() == commitqueue.Unsealed {
 			file.addUnsealedSizeLocked(owner, volume.MaxChunkSize)
 		}
 	}
@@ -71,13 +77,13 @@ func (file *File) handleStoredLocked(owner *commit, pack *writebuffer.Pack) {
 // mayRetainLocked reports whether owner may keep one more stored pack. Retained packs use at most a quarter of the buffer.
 func (file *File) mayRetainLocked(owner *commit) bool {
 	limit := file.table.config.BufferSize / 4
-	return !owner.hasDroppedData && !owner.batch.HasAppends() && owner.reservedSize <= limit &&
-		(owner.isSealed || file.table.unsealedSize.Load()+volume.MaxChunkSize <= limit)
+	return !owner.IsSingleUse && !owner.batch.HasAppends() && owner.reservedSize <= limit &&
+		(owner.State() != commitqueue.Unsealed || file.table.unsealedSize.Load()+volume.MaxChunkSize <= limit)
 }
 
 // dropStoredPacksLocked frees stored, and the retained packs of owner, which are useless without it.
 func (file *File) dropStoredPacksLocked(owner *commit, stored *writebuffer.Pack) {
-	if !owner.isSealed {
+	if owner.State() == commitqueue.Unsealed {
 		file.addUnsealedSizeLocked(owner, -int64(len(owner.retainedPacks))*volume.MaxChunkSize)
 	}
 	for _, pack := range append(owner.retainedPacks, stored) {
@@ -85,5 +91,5 @@ func (file *File) dropStoredPacksLocked(owner *commit, stored *writebuffer.Pack)
 		owner.reservedSize -= volume.MaxChunkSize
 		file.table.budget.Release(volume.MaxChunkSize)
 	}
-	owner.retainedPacks, owner.hasDroppedData = nil, true
+	owner.retainedPacks, owner.IsSingleUse = nil, true
 }

@@ -126,8 +126,8 @@ func (fs FileSystem) Edit(inode uint64, edits []fsmodel.Edit) error {
 		writes = append(writes, lost...)
 	}
 	sequence, err := client.ApplyChain(writes)
-	if err == nil && variant > 1 {
-		_, err = client.Execute(volume.InodeID(inode).Shard(), WrapConfirmation(inode, sequence))
+	for offset := uint64(0); err == nil && variant > 1 && offset < uint64(len(writes)); offset++ {
+		_, err = client.Execute(volume.InodeID(inode).Shard(), WrapConfirmation(inode, sequence-offset))
 	}
 	return err
 }

@@ -1240,8 +1240,8 @@ func (x *AttributeChange) GetClearsPrivileges() bool {
 }
 
 // ConfirmUpload states that two regions have synced the unconfirmed chunks of
-// the session's Write with this sequence, and of its earlier Writes of the inode.
-// It fails with EIO if the Write with this sequence was rolled back.
+// the session's Write with this sequence. It fails with EIO if that Write was rolled
+// back. In cluster version 1 it also confirms the earlier Writes of the inode.
 type ConfirmUpload struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Inode         uint64                 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`

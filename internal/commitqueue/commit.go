@@ -1,0 +1,162 @@
+package commitqueue
+
+import (
+	"slices"
+	"time"
+)
+
+// State is the position of a commit in the protocol.
+type State uint8
+
+// The usual path is Unsealed, Sealed, Submitted, Applied, Durable, Finished.
+const (
+	// Unsealed accepts changes.
+	Unsealed State = iota
+	// Sealed waits for its submission.
+	Sealed
+	// Submitted waits for the answer to its Write.
+	Submitted
+	// Applied waits for its uploads and for the earlier commits.
+	Applied
+	// Recovering has a failed upload, and waits until recovery has confirmed it or rolled it back.
+	Recovering
+	// Recovered must ask for the decision of recovery.
+	Recovered
+	// Confirming waits for the answer to its ConfirmUpload, which tells whether it was rolled back.
+	Confirming
+	// Durable can no longer be rolled back.
+	Durable
+	// RolledBack was undone by recovery, together with all later commits.
+	RolledBack
+	// Rejected had no effect. Its error may only repeat that of an earlier commit.
+	Rejected
+	// Retrying was rolled back or rejected, and is about to become Sealed again.
+	Retrying
+	// Conflicted holds a create whose name belongs to a file that its shard cannot bind it to.
+	Conflicted
+	// Relocating waits until the chunks of all commits are copied to the shard of that file.
+	Relocating
+	// Failed will finish with its error.
+	Failed
+	// Finished has left the queue.
+	Finished
+)
+
+// Upload describes a chunk on its way to two regions.
+type Upload struct {
+	Size int
+	// IsDelayed is set if uploads were queueing when this one began.
+	IsDelayed bool
+}
+
+// Commit is the protocol state of one Write operation. The caller embeds it in the type that holds the changes.
+type Commit struct {
+	// IsBuffered is set if a call has reported one of the changes as accepted, so that a failure is a loss.
+	// Only such a commit may have uploads.
+	IsBuffered bool
+	// IsSingleUse is set if the commit must never be rolled back, because its data is
+	// no longer in memory or applying it twice differs from applying it once.
+	IsSingleUse bool
+
+	state State
+	// err is the cause of Rejected or Failed.
+	err error
+	// uploads have not ended yet.
+	uploads []Upload
+	// isAwaited is set if a caller waits for the commit, which may then be submitted before its chunks are stored.
+	isAwaited bool
+	// isRepeated is set after the first submission was void. The chunks are then stored first.
+	isRepeated bool
+	attempt    attempt
+}
+
+// attempt describes the current submission of a commit.
+type attempt struct {
+	sequence uint64
+	time     time.Time
+	// hasUnconfirmedChunks is set if uploads were running at the submission.
+	hasUnconfirmedChunks bool
+	// isRevocable is set if the commit or an unfinished earlier one had unconfirmed chunks.
+	isRevocable     bool
+	hasFailedUpload bool
+}
+
+// Item is a pointer to a type that embeds Commit.
+type Item interface{ getCommit() *Commit }
+
+func (commit *Commit) getCommit() *Commit { return commit }
+
+// State returns the current state.
+func (commit *Commit) State() State { return commit.state }
+
+// Sequence returns the sequence of the current submission, or 0 if there is none.
+func (commit *Commit) Sequence() uint64 { return commit.attempt.sequence }
+
+// Seal ends the changes of the commit, if it is Unsealed.
+func (commit *Commit) Seal() {
+	if commit.state == Unsealed {
+		commit.state = Sealed
+	}
+}
+
+// StartUpload reports a new chunk. The commit must not be submitted.
+func (commit *Commit) StartUpload(upload Upload) { commit.uploads = append(commit.uploads, upload) }
+
+// EndUpload reports the outcome of an upload that has started since the last Repeat or Relocate.
+//
+// A failure does not decide a submitted commit: one store may have the chunk, and recovery then confirms it.
+func (commit *Commit) EndUpload(upload Upload, err error) {
+	index := slices.Index(commit.uploads, upload)
+	commit.uploads = slices.Delete(commit.uploads, index, index+1)
+	switch {
+	case err == nil:
+	case commit.state == Unsealed || commit.state == Sealed:
+		commit.fail(err)
+	default:
+		commit.attempt.hasFailedUpload = true
+	}
+}
+
+// EndSubmit reports the outcome of a Submit action: the operation's sequence, or why it was not sent.
+func (commit *Commit) EndSubmit(sequence uint64, err error) {
+	commit.attempt.sequence = sequence
+	if err != nil {
+		commit.fail(err)
+	}
+}
+
+// IsAwaitingAnswer reports whether the answer to the Write with this sequence still matters.
+func (commit *Commit) IsAwaitingAnswer(sequence uint64) bool {
+	return commit.state == Submitted && commit.attempt.sequence == sequence
+}
+
+// EndRecovery reports the outcome of an AwaitRecovery action.
+func (commit *Commit) EndRecovery(err error) { commit.endRequest(Recovering, Recovered, err) }
+
+// EndConfirmation reports the outcome of a Confirm action. It ignores one that the commit does not wait for.
+func (commit *Commit) EndConfirmation(isRolledBack bool, err error) {
+	if isRolledBack {
+		commit.endRequest(Confirming, RolledBack, nil)
+	} else {
+		commit.endRequest(Confirming, Durable, err)
+	}
+}
+
+func (commit *Commit) endRequest(expected, next State, err error) {
+	switch {
+	case commit.state != expected:
+	case err != nil:
+		commit.fail(err)
+	default:
+		commit.state = next
+	}
+}
+
+func (commit *Commit) fail(err error) { commit.state, commit.err = Failed, err }
+
+func (commit *Commit) getUploadingSize() (size int) {
+	for _, upload := range commit.uploads {
+		size += upload.Size
+	}
+	return size
+}

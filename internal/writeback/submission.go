@@ -1,0 +1,106 @@
+package writeback
+
+import (
+	"cmp"
+
+	"github.com/kivane/kivo/internal/metacache"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/router"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// getInode returns the number under which the cluster knows the file.
+func (file *File) getInode() volume.InodeID {
+	if target := file.binding.Load().getTarget(); target != nil {
+		return target.id
+	}
+	return file.id
+}
+
+// submitLocked sends the Write of submitted. First submissions, repetitions and relocations all pass through it.
+func (file *File) submitLocked(submitted *commit, predecessor uint64) (sequence uint64, err error) {
+	write := submitted.batch.Encode()
+	write.Inode = uint64(file.getInode())
+	if file.binding.Load() == nil {
+		write.Create = submitted.create
+	}
+	for _, upload := range submitted.uploads {
+		write.UnconfirmedChunks = append(write.UnconfirmedChunks, upload.pack.Chunk)
+	}
+	operation := newWriteOperation(write)
+	operation.Predecessor = predecessor
+	stamp := file.table.config.Metadata.Cache().NewStamp()
+	file.table.metrics.commits.Inc()
+	return submitted.session.Submit(file.getInode().Shard(), operation, func(reply router.Reply) {
+		addWrittenExtents(write, reply.Response)
+		file.handleReply(submitted, operation, stamp, reply)
+	})
+}
+
+// addWrittenExtents completes the fact of a file whose whole content is that of write, so that reading it needs no request.
+func addWrittenExtents(write *metapb.Write, response *metapb.Response) {
+	result := response.GetResult()
+	isNew := write.GetCreate() != nil && result.GetNamespace().GetInode() == write.GetInode()
+	isReplaced := write.TruncateSize != nil && write.GetTruncateSize() == 0
+	if !isNew && !isReplaced || len(write.GetAppends()) > 0 || result.GetNamespace().GetErrno() != 0 {
+		return
+	}
+	for _, fact := range response.GetInodes() {
+		if attributes := fact.GetAttributes(); attributes.GetInode() == result.GetNamespace().GetInode() && attributes.GetVersion() == result.GetIndex() {
+			fact.ExtentsEnd = volume.MaxFileSize
+			for _, extent := range write.GetExtents() {
+				// Inline data would otherwise keep its whole pack in memory.
+				fact.Extents = append(fact.Extents, extent.CloneVT())
+			}
+		}
+	}
+}
+
+func newWriteOperation(write *metapb.Write) *metapb.Operation {
+	return metapb.NewOperation(&metapb.NamespaceOperation{Kind: &metapb.NamespaceOperation_Write{Write: write}})
+}
+
+// getReplyError returns the failure of an operation's request or of its result.
+func getReplyError(reply router.Reply) error {
+	return cmp.Or(reply.Err, reply.Response.GetResult().GetNamespace().GetError())
+}
+
+func (file *File) handleReply(answered *commit, operation *metapb.Operation, stamp metacache.Stamp, reply router.Reply) {
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	create, result := operation.GetNamespace().GetWrite().GetCreate(), reply.Response.GetResult()
+	inode := volume.InodeID(result.GetNamespace().GetInode())
+	keys := []volume.Key{volume.InodeKey(inode)}
+	if create != nil {
+		keys = append(keys, getNameKey(create), volume.InodeKey(volume.InodeID(create.GetDirectory())))
+	}
+	file.table.config.Metadata.InstallResult(reply, stamp, keys...)
+	if !answered.IsAwaitingAnswer(operation.GetSequence()) {
+		return
+	}
+	switch err, conflict := getReplyError(reply), findConflictingEntry(create, result.GetNamespace()); {
+	case reply.Err != nil && answered.session.Err() != nil:
+		file.queue.Abort(reply.Err)
+	case conflict != nil:
+		file.conflictingEntry = conflict
+		file.queue.AnswerConflict()
+	case err != nil:
+		file.queue.Answer(answered, wrapCreateError(create, err))
+	default:
+		answered.appliedIndex = result.GetIndex()
+		file.queue.Answer(answered, nil)
+		if create != nil && inode != file.id {
+			file.bindLocked(inode)
+		}
+	}
+	file.advanceLocked()
+}
+
+// bindLocked redirects the file to inode, which its create has met.
+func (file *File) bindLocked(inode volume.InodeID) {
+	target := file.table.acquireFile(inode)
+	file.binding.Store(&binding{target: target, knownLoss: target.loss.Load()})
+	file.table.config.OnDiverged(file.id)
+	file.table.config.OnDiverged(inode)
+	file.sealLocked()
+}
