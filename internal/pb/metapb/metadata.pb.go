@@ -81,7 +81,7 @@ type ClientFrame struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Attach   *SessionToken          `protobuf:"bytes,1,opt,name=attach,proto3" json:"attach,omitempty"`
 	Requests []*Request             `protobuf:"bytes,2,rep,name=requests,proto3" json:"requests,omitempty"`
-	// IDs of invalidations that the client and its kernel have processed, in any order.
+	// IDs of invalidations that the client and its kernel have processed, and of returned write leases, in any order.
 	AcknowledgedInvalidations []uint64   `protobuf:"varint,3,rep,packed,name=acknowledged_invalidations,json=acknowledgedInvalidations,proto3" json:"acknowledged_invalidations,omitempty"`
 	Heartbeat                 *Heartbeat `protobuf:"bytes,4,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
 	unknownFields             protoimpl.UnknownFields
@@ -198,6 +198,7 @@ type ServerMessage struct {
 	//	*ServerMessage_Invalidation
 	//	*ServerMessage_HeartbeatReply
 	//	*ServerMessage_LockEvent
+	//	*ServerMessage_WriteRecall
 	Kind          isServerMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -276,6 +277,15 @@ func (x *ServerMessage) GetLockEvent() *LockEvent {
 	return nil
 }
 
+func (x *ServerMessage) GetWriteRecall() *WriteRecall {
+	if x != nil {
+		if x, ok := x.Kind.(*ServerMessage_WriteRecall); ok {
+			return x.WriteRecall
+		}
+	}
+	return nil
+}
+
 type isServerMessage_Kind interface {
 	isServerMessage_Kind()
 }
@@ -296,6 +306,10 @@ type ServerMessage_LockEvent struct {
 	LockEvent *LockEvent `protobuf:"bytes,4,opt,name=lock_event,json=lockEvent,proto3,oneof"`
 }
 
+type ServerMessage_WriteRecall struct {
+	WriteRecall *WriteRecall `protobuf:"bytes,5,opt,name=write_recall,json=writeRecall,proto3,oneof"`
+}
+
 func (*ServerMessage_Response) isServerMessage_Kind() {}
 
 func (*ServerMessage_Invalidation) isServerMessage_Kind() {}
@@ -303,6 +317,8 @@ func (*ServerMessage_Invalidation) isServerMessage_Kind() {}
 func (*ServerMessage_HeartbeatReply) isServerMessage_Kind() {}
 
 func (*ServerMessage_LockEvent) isServerMessage_Kind() {}
+
+func (*ServerMessage_WriteRecall) isServerMessage_Kind() {}
 
 type SessionToken struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -676,6 +692,7 @@ type Request struct {
 	//	*Request_GetXattrs
 	//	*Request_Revalidate
 	//	*Request_GetUsage
+	//	*Request_AcquireWriteLease
 	Kind          isRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -811,6 +828,15 @@ func (x *Request) GetGetUsage() *GetUsage {
 	return nil
 }
 
+func (x *Request) GetAcquireWriteLease() *AcquireWriteLease {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_AcquireWriteLease); ok {
+			return x.AcquireWriteLease
+		}
+	}
+	return nil
+}
+
 type isRequest_Kind interface {
 	isRequest_Kind()
 }
@@ -847,6 +873,10 @@ type Request_GetUsage struct {
 	GetUsage *GetUsage `protobuf:"bytes,11,opt,name=get_usage,json=getUsage,proto3,oneof"`
 }
 
+type Request_AcquireWriteLease struct {
+	AcquireWriteLease *AcquireWriteLease `protobuf:"bytes,15,opt,name=acquire_write_lease,json=acquireWriteLease,proto3,oneof"`
+}
+
 func (*Request_Operation) isRequest_Kind() {}
 
 func (*Request_Lookup) isRequest_Kind() {}
@@ -862,6 +892,8 @@ func (*Request_GetXattrs) isRequest_Kind() {}
 func (*Request_Revalidate) isRequest_Kind() {}
 
 func (*Request_GetUsage) isRequest_Kind() {}
+
+func (*Request_AcquireWriteLease) isRequest_Kind() {}
 
 // Operation runs exactly once, however often and to whichever replica it is sent.
 type Operation struct {
@@ -1531,7 +1563,8 @@ type Response struct {
 	IsRevalidated []bool `protobuf:"varint,12,rep,packed,name=is_revalidated,json=isRevalidated,proto3" json:"is_revalidated,omitempty"`
 	Usage         *Usage `protobuf:"bytes,13,opt,name=usage,proto3" json:"usage,omitempty"`
 	// After Lookup: the entries of the directory, if they fit one page with inodes and nothing below it was written recently.
-	QuietEntryCount uint32 `protobuf:"varint,14,opt,name=quiet_entry_count,json=quietEntryCount,proto3" json:"quiet_entry_count,omitempty"`
+	QuietEntryCount uint32      `protobuf:"varint,14,opt,name=quiet_entry_count,json=quietEntryCount,proto3" json:"quiet_entry_count,omitempty"`
+	WriteLease      *WriteLease `protobuf:"bytes,20,opt,name=write_lease,json=writeLease,proto3" json:"write_lease,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1662,6 +1695,13 @@ func (x *Response) GetQuietEntryCount() uint32 {
 		return x.QuietEntryCount
 	}
 	return 0
+}
+
+func (x *Response) GetWriteLease() *WriteLease {
+	if x != nil {
+		return x.WriteLease
+	}
+	return nil
 }
 
 type NameFact struct {
@@ -1835,20 +1875,21 @@ var File_internal_pb_metapb_metadata_proto protoreflect.FileDescriptor
 
 const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\n" +
-	"!internal/pb/metapb/metadata.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\x1a\"internal/pb/metapb/namespace.proto\"\xe1\x01\n" +
+	"!internal/pb/metapb/metadata.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\x1a\"internal/pb/metapb/namespace.proto\x1a$internal/pb/metapb/write_lease.proto\"\xe1\x01\n" +
 	"\vClientFrame\x12/\n" +
 	"\x06attach\x18\x01 \x01(\v2\x17.kivo.meta.SessionTokenR\x06attach\x12.\n" +
 	"\brequests\x18\x02 \x03(\v2\x12.kivo.meta.RequestR\brequests\x12=\n" +
 	"\x1aacknowledged_invalidations\x18\x03 \x03(\x04R\x19acknowledgedInvalidations\x122\n" +
 	"\theartbeat\x18\x04 \x01(\v2\x14.kivo.meta.HeartbeatR\theartbeat\"C\n" +
 	"\vServerFrame\x124\n" +
-	"\bmessages\x18\x01 \x03(\v2\x18.kivo.meta.ServerMessageR\bmessages\"\x86\x02\n" +
+	"\bmessages\x18\x01 \x03(\v2\x18.kivo.meta.ServerMessageR\bmessages\"\xc3\x02\n" +
 	"\rServerMessage\x121\n" +
 	"\bresponse\x18\x01 \x01(\v2\x13.kivo.meta.ResponseH\x00R\bresponse\x12=\n" +
 	"\finvalidation\x18\x02 \x01(\v2\x17.kivo.meta.InvalidationH\x00R\finvalidation\x12D\n" +
 	"\x0fheartbeat_reply\x18\x03 \x01(\v2\x19.kivo.meta.HeartbeatReplyH\x00R\x0eheartbeatReply\x125\n" +
 	"\n" +
-	"lock_event\x18\x04 \x01(\v2\x14.kivo.meta.LockEventH\x00R\tlockEventB\x06\n" +
+	"lock_event\x18\x04 \x01(\v2\x14.kivo.meta.LockEventH\x00R\tlockEvent\x12;\n" +
+	"\fwrite_recall\x18\x05 \x01(\v2\x16.kivo.meta.WriteRecallH\x00R\vwriteRecallB\x06\n" +
 	"\x04kind\"@\n" +
 	"\fSessionToken\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
@@ -1873,7 +1914,7 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\fInvalidation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\"\n" +
 	"\x04keys\x18\x02 \x03(\v2\x0e.kivo.meta.KeyR\x04keys\x12!\n" +
-	"\fown_sequence\x18\x03 \x01(\x04R\vownSequence\"\x90\x04\n" +
+	"\fown_sequence\x18\x03 \x01(\x04R\vownSequence\"\xe0\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1f\n" +
@@ -1891,7 +1932,8 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"revalidate\x18\n" +
 	" \x01(\v2\x15.kivo.meta.RevalidateH\x00R\n" +
 	"revalidate\x122\n" +
-	"\tget_usage\x18\v \x01(\v2\x13.kivo.meta.GetUsageH\x00R\bgetUsageB\x06\n" +
+	"\tget_usage\x18\v \x01(\v2\x13.kivo.meta.GetUsageH\x00R\bgetUsage\x12N\n" +
+	"\x13acquire_write_lease\x18\x0f \x01(\v2\x1c.kivo.meta.AcquireWriteLeaseH\x00R\x11acquireWriteLeaseB\x06\n" +
 	"\x04kind\"\xf0\x01\n" +
 	"\tOperation\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1a\n" +
@@ -1939,7 +1981,7 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\fInodeVersion\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
-	"\x0fcontent_version\x18\x03 \x01(\x04R\x0econtentVersion\"\x8d\x04\n" +
+	"\x0fcontent_version\x18\x03 \x01(\x04R\x0econtentVersion\"\xc5\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x11.kivo.meta.StatusR\x06status\x12\x18\n" +
@@ -1956,7 +1998,9 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\x06xattrs\x18\v \x03(\v2\x10.kivo.meta.XattrR\x06xattrs\x12%\n" +
 	"\x0eis_revalidated\x18\f \x03(\bR\risRevalidated\x12&\n" +
 	"\x05usage\x18\r \x01(\v2\x10.kivo.meta.UsageR\x05usage\x12*\n" +
-	"\x11quiet_entry_count\x18\x0e \x01(\rR\x0fquietEntryCount\"\xa2\x01\n" +
+	"\x11quiet_entry_count\x18\x0e \x01(\rR\x0fquietEntryCount\x126\n" +
+	"\vwrite_lease\x18\x14 \x01(\v2\x15.kivo.meta.WriteLeaseR\n" +
+	"writeLease\"\xa2\x01\n" +
 	"\bNameFact\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12/\n" +
 	"\x05entry\x18\x02 \x01(\v2\x19.kivo.meta.DirectoryEntryR\x05entry\x12\x1b\n" +
@@ -2021,15 +2065,18 @@ var file_internal_pb_metapb_metadata_proto_goTypes = []any{
 	(*NameFact)(nil),           // 22: kivo.meta.NameFact
 	(*InodeFact)(nil),          // 23: kivo.meta.InodeFact
 	(*LockEvent)(nil),          // 24: kivo.meta.LockEvent
-	(*NamespaceOperation)(nil), // 25: kivo.meta.NamespaceOperation
-	(*LockOperation)(nil),      // 26: kivo.meta.LockOperation
-	(*NamespaceResult)(nil),    // 27: kivo.meta.NamespaceResult
-	(*LockResult)(nil),         // 28: kivo.meta.LockResult
-	(*Xattr)(nil),              // 29: kivo.meta.Xattr
-	(*Usage)(nil),              // 30: kivo.meta.Usage
-	(*DirectoryEntry)(nil),     // 31: kivo.meta.DirectoryEntry
-	(*Attributes)(nil),         // 32: kivo.meta.Attributes
-	(*Extent)(nil),             // 33: kivo.meta.Extent
+	(*WriteRecall)(nil),        // 25: kivo.meta.WriteRecall
+	(*AcquireWriteLease)(nil),  // 26: kivo.meta.AcquireWriteLease
+	(*NamespaceOperation)(nil), // 27: kivo.meta.NamespaceOperation
+	(*LockOperation)(nil),      // 28: kivo.meta.LockOperation
+	(*NamespaceResult)(nil),    // 29: kivo.meta.NamespaceResult
+	(*LockResult)(nil),         // 30: kivo.meta.LockResult
+	(*Xattr)(nil),              // 31: kivo.meta.Xattr
+	(*Usage)(nil),              // 32: kivo.meta.Usage
+	(*WriteLease)(nil),         // 33: kivo.meta.WriteLease
+	(*DirectoryEntry)(nil),     // 34: kivo.meta.DirectoryEntry
+	(*Attributes)(nil),         // 35: kivo.meta.Attributes
+	(*Extent)(nil),             // 36: kivo.meta.Extent
 }
 var file_internal_pb_metapb_metadata_proto_depIdxs = []int32{
 	4,  // 0: kivo.meta.ClientFrame.attach:type_name -> kivo.meta.SessionToken
@@ -2040,38 +2087,41 @@ var file_internal_pb_metapb_metadata_proto_depIdxs = []int32{
 	9,  // 5: kivo.meta.ServerMessage.invalidation:type_name -> kivo.meta.Invalidation
 	6,  // 6: kivo.meta.ServerMessage.heartbeat_reply:type_name -> kivo.meta.HeartbeatReply
 	24, // 7: kivo.meta.ServerMessage.lock_event:type_name -> kivo.meta.LockEvent
-	7,  // 8: kivo.meta.HeartbeatReply.leases:type_name -> kivo.meta.ShardLease
-	8,  // 9: kivo.meta.Invalidation.keys:type_name -> kivo.meta.Key
-	11, // 10: kivo.meta.Request.operation:type_name -> kivo.meta.Operation
-	13, // 11: kivo.meta.Request.lookup:type_name -> kivo.meta.Lookup
-	14, // 12: kivo.meta.Request.get_inode:type_name -> kivo.meta.GetInode
-	15, // 13: kivo.meta.Request.read_directory:type_name -> kivo.meta.ReadDirectory
-	16, // 14: kivo.meta.Request.get_extents:type_name -> kivo.meta.GetExtents
-	17, // 15: kivo.meta.Request.get_xattrs:type_name -> kivo.meta.GetXattrs
-	19, // 16: kivo.meta.Request.revalidate:type_name -> kivo.meta.Revalidate
-	18, // 17: kivo.meta.Request.get_usage:type_name -> kivo.meta.GetUsage
-	25, // 18: kivo.meta.Operation.namespace:type_name -> kivo.meta.NamespaceOperation
-	26, // 19: kivo.meta.Operation.lock:type_name -> kivo.meta.LockOperation
-	27, // 20: kivo.meta.OperationResult.namespace:type_name -> kivo.meta.NamespaceResult
-	28, // 21: kivo.meta.OperationResult.lock:type_name -> kivo.meta.LockResult
-	22, // 22: kivo.meta.Revalidate.names:type_name -> kivo.meta.NameFact
-	20, // 23: kivo.meta.Revalidate.inodes:type_name -> kivo.meta.InodeVersion
-	0,  // 24: kivo.meta.Response.status:type_name -> kivo.meta.Status
-	22, // 25: kivo.meta.Response.names:type_name -> kivo.meta.NameFact
-	23, // 26: kivo.meta.Response.inodes:type_name -> kivo.meta.InodeFact
-	12, // 27: kivo.meta.Response.result:type_name -> kivo.meta.OperationResult
-	29, // 28: kivo.meta.Response.xattrs:type_name -> kivo.meta.Xattr
-	30, // 29: kivo.meta.Response.usage:type_name -> kivo.meta.Usage
-	31, // 30: kivo.meta.NameFact.entry:type_name -> kivo.meta.DirectoryEntry
-	32, // 31: kivo.meta.InodeFact.attributes:type_name -> kivo.meta.Attributes
-	33, // 32: kivo.meta.InodeFact.extents:type_name -> kivo.meta.Extent
-	1,  // 33: kivo.meta.Metadata.Attach:input_type -> kivo.meta.ClientFrame
-	2,  // 34: kivo.meta.Metadata.Attach:output_type -> kivo.meta.ServerFrame
-	34, // [34:35] is the sub-list for method output_type
-	33, // [33:34] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	25, // 8: kivo.meta.ServerMessage.write_recall:type_name -> kivo.meta.WriteRecall
+	7,  // 9: kivo.meta.HeartbeatReply.leases:type_name -> kivo.meta.ShardLease
+	8,  // 10: kivo.meta.Invalidation.keys:type_name -> kivo.meta.Key
+	11, // 11: kivo.meta.Request.operation:type_name -> kivo.meta.Operation
+	13, // 12: kivo.meta.Request.lookup:type_name -> kivo.meta.Lookup
+	14, // 13: kivo.meta.Request.get_inode:type_name -> kivo.meta.GetInode
+	15, // 14: kivo.meta.Request.read_directory:type_name -> kivo.meta.ReadDirectory
+	16, // 15: kivo.meta.Request.get_extents:type_name -> kivo.meta.GetExtents
+	17, // 16: kivo.meta.Request.get_xattrs:type_name -> kivo.meta.GetXattrs
+	19, // 17: kivo.meta.Request.revalidate:type_name -> kivo.meta.Revalidate
+	18, // 18: kivo.meta.Request.get_usage:type_name -> kivo.meta.GetUsage
+	26, // 19: kivo.meta.Request.acquire_write_lease:type_name -> kivo.meta.AcquireWriteLease
+	27, // 20: kivo.meta.Operation.namespace:type_name -> kivo.meta.NamespaceOperation
+	28, // 21: kivo.meta.Operation.lock:type_name -> kivo.meta.LockOperation
+	29, // 22: kivo.meta.OperationResult.namespace:type_name -> kivo.meta.NamespaceResult
+	30, // 23: kivo.meta.OperationResult.lock:type_name -> kivo.meta.LockResult
+	22, // 24: kivo.meta.Revalidate.names:type_name -> kivo.meta.NameFact
+	20, // 25: kivo.meta.Revalidate.inodes:type_name -> kivo.meta.InodeVersion
+	0,  // 26: kivo.meta.Response.status:type_name -> kivo.meta.Status
+	22, // 27: kivo.meta.Response.names:type_name -> kivo.meta.NameFact
+	23, // 28: kivo.meta.Response.inodes:type_name -> kivo.meta.InodeFact
+	12, // 29: kivo.meta.Response.result:type_name -> kivo.meta.OperationResult
+	31, // 30: kivo.meta.Response.xattrs:type_name -> kivo.meta.Xattr
+	32, // 31: kivo.meta.Response.usage:type_name -> kivo.meta.Usage
+	33, // 32: kivo.meta.Response.write_lease:type_name -> kivo.meta.WriteLease
+	34, // 33: kivo.meta.NameFact.entry:type_name -> kivo.meta.DirectoryEntry
+	35, // 34: kivo.meta.InodeFact.attributes:type_name -> kivo.meta.Attributes
+	36, // 35: kivo.meta.InodeFact.extents:type_name -> kivo.meta.Extent
+	1,  // 36: kivo.meta.Metadata.Attach:input_type -> kivo.meta.ClientFrame
+	2,  // 37: kivo.meta.Metadata.Attach:output_type -> kivo.meta.ServerFrame
+	37, // [37:38] is the sub-list for method output_type
+	36, // [36:37] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_metadata_proto_init() }
@@ -2081,11 +2131,13 @@ func file_internal_pb_metapb_metadata_proto_init() {
 	}
 	file_internal_pb_metapb_lock_proto_init()
 	file_internal_pb_metapb_namespace_proto_init()
+	file_internal_pb_metapb_write_lease_proto_init()
 	file_internal_pb_metapb_metadata_proto_msgTypes[2].OneofWrappers = []any{
 		(*ServerMessage_Response)(nil),
 		(*ServerMessage_Invalidation)(nil),
 		(*ServerMessage_HeartbeatReply)(nil),
 		(*ServerMessage_LockEvent)(nil),
+		(*ServerMessage_WriteRecall)(nil),
 	}
 	file_internal_pb_metapb_metadata_proto_msgTypes[9].OneofWrappers = []any{
 		(*Request_Operation)(nil),
@@ -2096,6 +2148,7 @@ func file_internal_pb_metapb_metadata_proto_init() {
 		(*Request_GetXattrs)(nil),
 		(*Request_Revalidate)(nil),
 		(*Request_GetUsage)(nil),
+		(*Request_AcquireWriteLease)(nil),
 	}
 	file_internal_pb_metapb_metadata_proto_msgTypes[10].OneofWrappers = []any{
 		(*Operation_Namespace)(nil),

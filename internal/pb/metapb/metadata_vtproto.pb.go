@@ -128,6 +128,15 @@ func (m *ServerMessage_LockEvent) CloneVT() isServerMessage_Kind {
 	return r
 }
 
+func (m *ServerMessage_WriteRecall) CloneVT() isServerMessage_Kind {
+	if m == nil {
+		return (*ServerMessage_WriteRecall)(nil)
+	}
+	r := new(ServerMessage_WriteRecall)
+	r.WriteRecall = m.WriteRecall.CloneVT()
+	return r
+}
+
 func (m *SessionToken) CloneVT() *SessionToken {
 	if m == nil {
 		return (*SessionToken)(nil)
@@ -351,6 +360,15 @@ func (m *Request_GetUsage) CloneVT() isRequest_Kind {
 	}
 	r := new(Request_GetUsage)
 	r.GetUsage = m.GetUsage.CloneVT()
+	return r
+}
+
+func (m *Request_AcquireWriteLease) CloneVT() isRequest_Kind {
+	if m == nil {
+		return (*Request_AcquireWriteLease)(nil)
+	}
+	r := new(Request_AcquireWriteLease)
+	r.AcquireWriteLease = m.AcquireWriteLease.CloneVT()
 	return r
 }
 
@@ -597,6 +615,7 @@ func (m *Response) CloneVT() *Response {
 	r.IsEndOfDirectory = m.IsEndOfDirectory
 	r.Usage = m.Usage.CloneVT()
 	r.QuietEntryCount = m.QuietEntryCount
+	r.WriteLease = m.WriteLease.CloneVT()
 	if rhs := m.Names; rhs != nil {
 		tmpContainer := make([]*NameFact, len(rhs))
 		for k, v := range rhs {
@@ -944,6 +963,29 @@ func (m *ServerMessage_LockEvent) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i = protohelpers.EncodeVarint(dAtA, i, 0)
 		i--
 		dAtA[i] = 0x22
+	}
+	return len(dAtA) - i, nil
+}
+func (m *ServerMessage_WriteRecall) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ServerMessage_WriteRecall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.WriteRecall != nil {
+		size, err := m.WriteRecall.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x2a
 	}
 	return len(dAtA) - i, nil
 }
@@ -1497,6 +1539,29 @@ func (m *Request_GetUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, 0)
 		i--
 		dAtA[i] = 0x5a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_AcquireWriteLease) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_AcquireWriteLease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.AcquireWriteLease != nil {
+		size, err := m.AcquireWriteLease.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7a
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x7a
 	}
 	return len(dAtA) - i, nil
 }
@@ -2109,6 +2174,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WriteLease != nil {
+		size, err := m.WriteLease.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.QuietEntryCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuietEntryCount))
 		i--
@@ -2508,6 +2585,20 @@ func (m *ServerMessage_LockEvent) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *ServerMessage_WriteRecall) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.WriteRecall != nil {
+		l = m.WriteRecall.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 2
+	}
+	return n
+}
 func (m *SessionToken) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2752,6 +2843,20 @@ func (m *Request_GetUsage) SizeVT() (n int) {
 	_ = l
 	if m.GetUsage != nil {
 		l = m.GetUsage.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 2
+	}
+	return n
+}
+func (m *Request_AcquireWriteLease) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.AcquireWriteLease != nil {
+		l = m.AcquireWriteLease.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 2
@@ -3039,6 +3144,10 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.QuietEntryCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.QuietEntryCount))
+	}
+	if m.WriteLease != nil {
+		l = m.WriteLease.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3635,6 +3744,47 @@ func (m *ServerMessage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					return err
 				}
 				m.Kind = &ServerMessage_LockEvent{LockEvent: v}
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteRecall", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*ServerMessage_WriteRecall); ok {
+				if err := oneof.WriteRecall.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &WriteRecall{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &ServerMessage_WriteRecall{WriteRecall: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -4791,6 +4941,47 @@ func (m *Request) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					return err
 				}
 				m.Kind = &Request_GetUsage{GetUsage: v}
+			}
+			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcquireWriteLease", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Request_AcquireWriteLease); ok {
+				if err := oneof.AcquireWriteLease.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &AcquireWriteLease{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Request_AcquireWriteLease{AcquireWriteLease: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -6492,6 +6683,42 @@ func (m *Response) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteLease", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.WriteLease == nil {
+				m.WriteLease = &WriteLease{}
+			}
+			if err := m.WriteLease.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -21,6 +21,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// EntryOrigin is the kind of call that made an entry. It decides the outcome of a buffered create that meets the entry.
+type EntryOrigin int32
+
+const (
+	// A call that fails if the name exists, or any call of cluster version 1.
+	EntryOrigin_ENTRY_ORIGIN_EXCLUSIVE EntryOrigin = 0
+	// A create without O_EXCL.
+	EntryOrigin_ENTRY_ORIGIN_CREATE EntryOrigin = 1
+	// A rename that replaces a file of that name.
+	EntryOrigin_ENTRY_ORIGIN_REPLACE EntryOrigin = 2
+)
+
+// Enum value maps for EntryOrigin.
+var (
+	EntryOrigin_name = map[int32]string{
+		0: "ENTRY_ORIGIN_EXCLUSIVE",
+		1: "ENTRY_ORIGIN_CREATE",
+		2: "ENTRY_ORIGIN_REPLACE",
+	}
+	EntryOrigin_value = map[string]int32{
+		"ENTRY_ORIGIN_EXCLUSIVE": 0,
+		"ENTRY_ORIGIN_CREATE":    1,
+		"ENTRY_ORIGIN_REPLACE":   2,
+	}
+)
+
+func (x EntryOrigin) Enum() *EntryOrigin {
+	p := new(EntryOrigin)
+	*p = x
+	return p
+}
+
+func (x EntryOrigin) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (EntryOrigin) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_pb_metapb_namespace_proto_enumTypes[0].Descriptor()
+}
+
+func (EntryOrigin) Type() protoreflect.EnumType {
+	return &file_internal_pb_metapb_namespace_proto_enumTypes[0]
+}
+
+func (x EntryOrigin) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use EntryOrigin.Descriptor instead.
+func (EntryOrigin) EnumDescriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{0}
+}
+
 // Queue names a list of background work, ordered by log index.
 type Queue int32
 
@@ -82,11 +135,11 @@ func (x Queue) String() string {
 }
 
 func (Queue) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_pb_metapb_namespace_proto_enumTypes[0].Descriptor()
+	return file_internal_pb_metapb_namespace_proto_enumTypes[1].Descriptor()
 }
 
 func (Queue) Type() protoreflect.EnumType {
-	return &file_internal_pb_metapb_namespace_proto_enumTypes[0]
+	return &file_internal_pb_metapb_namespace_proto_enumTypes[1]
 }
 
 func (x Queue) Number() protoreflect.EnumNumber {
@@ -95,7 +148,7 @@ func (x Queue) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Queue.Descriptor instead.
 func (Queue) EnumDescriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{0}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{1}
 }
 
 type TransactionState int32
@@ -131,11 +184,11 @@ func (x TransactionState) String() string {
 }
 
 func (TransactionState) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_pb_metapb_namespace_proto_enumTypes[1].Descriptor()
+	return file_internal_pb_metapb_namespace_proto_enumTypes[2].Descriptor()
 }
 
 func (TransactionState) Type() protoreflect.EnumType {
-	return &file_internal_pb_metapb_namespace_proto_enumTypes[1]
+	return &file_internal_pb_metapb_namespace_proto_enumTypes[2]
 }
 
 func (x TransactionState) Number() protoreflect.EnumNumber {
@@ -144,7 +197,7 @@ func (x TransactionState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TransactionState.Descriptor instead.
 func (TransactionState) EnumDescriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{1}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{2}
 }
 
 // Attributes is the stored form of an inode.
@@ -557,7 +610,8 @@ type DirectoryEntry struct {
 	Name  []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Inode uint64                 `protobuf:"fixed64,2,opt,name=inode,proto3" json:"inode,omitempty"`
 	// The S_IFMT bits of the inode's mode.
-	Type          uint32 `protobuf:"varint,3,opt,name=type,proto3" json:"type,omitempty"`
+	Type          uint32      `protobuf:"varint,3,opt,name=type,proto3" json:"type,omitempty"`
+	Origin        EntryOrigin `protobuf:"varint,4,opt,name=origin,proto3,enum=kivo.meta.EntryOrigin" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -611,6 +665,13 @@ func (x *DirectoryEntry) GetType() uint32 {
 		return x.Type
 	}
 	return 0
+}
+
+func (x *DirectoryEntry) GetOrigin() EntryOrigin {
+	if x != nil {
+		return x.Origin
+	}
+	return EntryOrigin_ENTRY_ORIGIN_EXCLUSIVE
 }
 
 type Xattr struct {
@@ -883,8 +944,10 @@ type Write struct {
 	// Chunks of extents that two regions have not acknowledged yet. The inode is
 	// unconfirmed until a ConfirmUpload, or until recovery decides.
 	UnconfirmedChunks []*ChunkReference `protobuf:"bytes,7,rep,name=unconfirmed_chunks,json=unconfirmedChunks,proto3" json:"unconfirmed_chunks,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// That of the write lease under which the changes were made.
+	Fence         *WriteFence `protobuf:"bytes,15,opt,name=fence,proto3" json:"fence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Write) Reset() {
@@ -962,6 +1025,13 @@ func (x *Write) GetAttributes() *AttributeChange {
 func (x *Write) GetUnconfirmedChunks() []*ChunkReference {
 	if x != nil {
 		return x.UnconfirmedChunks
+	}
+	return nil
+}
+
+func (x *Write) GetFence() *WriteFence {
+	if x != nil {
+		return x.Fence
 	}
 	return nil
 }
@@ -2829,6 +2899,9 @@ type InodeRecord struct {
 	UnmergedOffset uint64 `protobuf:"varint,9,opt,name=unmerged_offset,json=unmergedOffset,proto3" json:"unmerged_offset,omitempty"`
 	// The number of entries for the inode in directories of other shards.
 	RemoteLinkCount uint32 `protobuf:"varint,10,opt,name=remote_link_count,json=remoteLinkCount,proto3" json:"remote_link_count,omitempty"`
+	// The last changes of a regular file after its create, under exclusive and under append leases.
+	LastChange *LastWrite `protobuf:"bytes,12,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
+	LastAppend *LastWrite `protobuf:"bytes,13,opt,name=last_append,json=lastAppend,proto3" json:"last_append,omitempty"`
 	// The bytes that have died in surviving chunks since the last QUEUE_REWRITES item.
 	DeadSize      uint64 `protobuf:"varint,15,opt,name=dead_size,json=deadSize,proto3" json:"dead_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2933,6 +3006,20 @@ func (x *InodeRecord) GetRemoteLinkCount() uint32 {
 		return x.RemoteLinkCount
 	}
 	return 0
+}
+
+func (x *InodeRecord) GetLastChange() *LastWrite {
+	if x != nil {
+		return x.LastChange
+	}
+	return nil
+}
+
+func (x *InodeRecord) GetLastAppend() *LastWrite {
+	if x != nil {
+		return x.LastAppend
+	}
+	return nil
 }
 
 func (x *InodeRecord) GetDeadSize() uint64 {
@@ -3407,7 +3494,7 @@ var File_internal_pb_metapb_namespace_proto protoreflect.FileDescriptor
 
 const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/pb/metapb/namespace.proto\x12\tkivo.meta\"\xe3\x04\n" +
+	"\"internal/pb/metapb/namespace.proto\x12\tkivo.meta\x1a$internal/pb/metapb/write_lease.proto\"\xe3\x04\n" +
 	"\n" +
 	"Attributes\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x12\n" +
@@ -3451,11 +3538,12 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x05chunk\x18\x03 \x01(\v2\x19.kivo.meta.ChunkReferenceR\x05chunk\x12!\n" +
 	"\fchunk_offset\x18\x04 \x01(\rR\vchunkOffset\x12\x1f\n" +
 	"\vinline_data\x18\x05 \x01(\fR\n" +
-	"inlineData\"N\n" +
+	"inlineData\"~\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x06R\x05inode\x12\x12\n" +
-	"\x04type\x18\x03 \x01(\rR\x04type\"1\n" +
+	"\x04type\x18\x03 \x01(\rR\x04type\x12.\n" +
+	"\x06origin\x18\x04 \x01(\x0e2\x16.kivo.meta.EntryOriginR\x06origin\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"\x8d\x03\n" +
@@ -3470,7 +3558,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x05batch\x18\x06 \x01(\v2\x10.kivo.meta.BatchH\x00R\x05batch\x12/\n" +
 	"\bno_space\x18\x0f \x01(\v2\x12.kivo.meta.NoSpaceH\x00R\anoSpaceB\x06\n" +
 	"\x04kind\"\t\n" +
-	"\aNoSpace\"\xe4\x02\n" +
+	"\aNoSpace\"\x91\x03\n" +
 	"\x05Write\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12)\n" +
 	"\x06create\x18\x02 \x01(\v2\x11.kivo.meta.CreateR\x06create\x12(\n" +
@@ -3480,7 +3568,8 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\x06 \x01(\v2\x1a.kivo.meta.AttributeChangeR\n" +
 	"attributes\x12H\n" +
-	"\x12unconfirmed_chunks\x18\a \x03(\v2\x19.kivo.meta.ChunkReferenceR\x11unconfirmedChunksB\x10\n" +
+	"\x12unconfirmed_chunks\x18\a \x03(\v2\x19.kivo.meta.ChunkReferenceR\x11unconfirmedChunks\x12+\n" +
+	"\x05fence\x18\x0f \x01(\v2\x15.kivo.meta.WriteFenceR\x05fenceB\x10\n" +
 	"\x0e_truncate_size\"\xc5\x01\n" +
 	"\x06Create\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
@@ -3631,7 +3720,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x16NamespaceCommandResult\x123\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x1b.kivo.meta.TransactionStateR\x06states\x12#\n" +
 	"\ris_referenced\x18\x02 \x03(\bR\fisReferenced\x12.\n" +
-	"\x13first_merge_counter\x18\x03 \x01(\x04R\x11firstMergeCounter\"\xc7\x03\n" +
+	"\x13first_merge_counter\x18\x03 \x01(\x04R\x11firstMergeCounter\"\xb5\x04\n" +
 	"\vInodeRecord\x125\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x15.kivo.meta.AttributesR\n" +
@@ -3648,7 +3737,11 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\runmerged_size\x18\b \x01(\rR\funmergedSize\x12'\n" +
 	"\x0funmerged_offset\x18\t \x01(\x04R\x0eunmergedOffset\x12*\n" +
 	"\x11remote_link_count\x18\n" +
-	" \x01(\rR\x0fremoteLinkCount\x12\x1b\n" +
+	" \x01(\rR\x0fremoteLinkCount\x125\n" +
+	"\vlast_change\x18\f \x01(\v2\x14.kivo.meta.LastWriteR\n" +
+	"lastChange\x125\n" +
+	"\vlast_append\x18\r \x01(\v2\x14.kivo.meta.LastWriteR\n" +
+	"lastAppend\x12\x1b\n" +
 	"\tdead_size\x18\x0f \x01(\x04R\bdeadSize\"v\n" +
 	"\fPendingWrite\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
@@ -3685,7 +3778,11 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1b\n" +
 	"\tis_shared\x18\x03 \x01(\bR\bisShared\x12\x1d\n" +
 	"\n" +
-	"is_changed\x18\x04 \x01(\bR\tisChanged*\xb9\x01\n" +
+	"is_changed\x18\x04 \x01(\bR\tisChanged*\\\n" +
+	"\vEntryOrigin\x12\x1a\n" +
+	"\x16ENTRY_ORIGIN_EXCLUSIVE\x10\x00\x12\x17\n" +
+	"\x13ENTRY_ORIGIN_CREATE\x10\x01\x12\x18\n" +
+	"\x14ENTRY_ORIGIN_REPLACE\x10\x02*\xb9\x01\n" +
 	"\x05Queue\x12\x11\n" +
 	"\rQUEUE_INTENTS\x10\x00\x12\x12\n" +
 	"\x0eQUEUE_OUTCOMES\x10\x01\x12\x11\n" +
@@ -3715,131 +3812,138 @@ func file_internal_pb_metapb_namespace_proto_rawDescGZIP() []byte {
 	return file_internal_pb_metapb_namespace_proto_rawDescData
 }
 
-var file_internal_pb_metapb_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_pb_metapb_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_internal_pb_metapb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_internal_pb_metapb_namespace_proto_goTypes = []any{
-	(Queue)(0),                     // 0: kivo.meta.Queue
-	(TransactionState)(0),          // 1: kivo.meta.TransactionState
-	(*Attributes)(nil),             // 2: kivo.meta.Attributes
-	(*Timestamp)(nil),              // 3: kivo.meta.Timestamp
-	(*ChunkReference)(nil),         // 4: kivo.meta.ChunkReference
-	(*Extent)(nil),                 // 5: kivo.meta.Extent
-	(*DirectoryEntry)(nil),         // 6: kivo.meta.DirectoryEntry
-	(*Xattr)(nil),                  // 7: kivo.meta.Xattr
-	(*NamespaceOperation)(nil),     // 8: kivo.meta.NamespaceOperation
-	(*NoSpace)(nil),                // 9: kivo.meta.NoSpace
-	(*Write)(nil),                  // 10: kivo.meta.Write
-	(*Create)(nil),                 // 11: kivo.meta.Create
-	(*Caller)(nil),                 // 12: kivo.meta.Caller
-	(*AttributeChange)(nil),        // 13: kivo.meta.AttributeChange
-	(*ConfirmUpload)(nil),          // 14: kivo.meta.ConfirmUpload
-	(*SetXattr)(nil),               // 15: kivo.meta.SetXattr
-	(*Transaction)(nil),            // 16: kivo.meta.Transaction
-	(*TransactionID)(nil),          // 17: kivo.meta.TransactionID
-	(*EntryStep)(nil),              // 18: kivo.meta.EntryStep
-	(*ParentCheck)(nil),            // 19: kivo.meta.ParentCheck
-	(*Resolution)(nil),             // 20: kivo.meta.Resolution
-	(*Batch)(nil),                  // 21: kivo.meta.Batch
-	(*ObservedEntry)(nil),          // 22: kivo.meta.ObservedEntry
-	(*NamespaceResult)(nil),        // 23: kivo.meta.NamespaceResult
-	(*DescribeResponse)(nil),       // 24: kivo.meta.DescribeResponse
-	(*DescribeRequest)(nil),        // 25: kivo.meta.DescribeRequest
-	(*EntryDescription)(nil),       // 26: kivo.meta.EntryDescription
-	(*Usage)(nil),                  // 27: kivo.meta.Usage
-	(*QueueItem)(nil),              // 28: kivo.meta.QueueItem
-	(*LayerRange)(nil),             // 29: kivo.meta.LayerRange
-	(*NamespaceCommand)(nil),       // 30: kivo.meta.NamespaceCommand
-	(*UploadDecision)(nil),         // 31: kivo.meta.UploadDecision
-	(*Merge)(nil),                  // 32: kivo.meta.Merge
-	(*Rewrite)(nil),                // 33: kivo.meta.Rewrite
-	(*Survey)(nil),                 // 34: kivo.meta.Survey
-	(*NamespaceCommandResult)(nil), // 35: kivo.meta.NamespaceCommandResult
-	(*InodeRecord)(nil),            // 36: kivo.meta.InodeRecord
-	(*PendingWrite)(nil),           // 37: kivo.meta.PendingWrite
-	(*UndoRecord)(nil),             // 38: kivo.meta.UndoRecord
-	(*ExtentChange)(nil),           // 39: kivo.meta.ExtentChange
-	(*TransactionRecord)(nil),      // 40: kivo.meta.TransactionRecord
-	(*KeyClaim)(nil),               // 41: kivo.meta.KeyClaim
-	(*KeyLock)(nil),                // 42: kivo.meta.KeyLock
-	(*KeyHolder)(nil),              // 43: kivo.meta.KeyHolder
+	(EntryOrigin)(0),               // 0: kivo.meta.EntryOrigin
+	(Queue)(0),                     // 1: kivo.meta.Queue
+	(TransactionState)(0),          // 2: kivo.meta.TransactionState
+	(*Attributes)(nil),             // 3: kivo.meta.Attributes
+	(*Timestamp)(nil),              // 4: kivo.meta.Timestamp
+	(*ChunkReference)(nil),         // 5: kivo.meta.ChunkReference
+	(*Extent)(nil),                 // 6: kivo.meta.Extent
+	(*DirectoryEntry)(nil),         // 7: kivo.meta.DirectoryEntry
+	(*Xattr)(nil),                  // 8: kivo.meta.Xattr
+	(*NamespaceOperation)(nil),     // 9: kivo.meta.NamespaceOperation
+	(*NoSpace)(nil),                // 10: kivo.meta.NoSpace
+	(*Write)(nil),                  // 11: kivo.meta.Write
+	(*Create)(nil),                 // 12: kivo.meta.Create
+	(*Caller)(nil),                 // 13: kivo.meta.Caller
+	(*AttributeChange)(nil),        // 14: kivo.meta.AttributeChange
+	(*ConfirmUpload)(nil),          // 15: kivo.meta.ConfirmUpload
+	(*SetXattr)(nil),               // 16: kivo.meta.SetXattr
+	(*Transaction)(nil),            // 17: kivo.meta.Transaction
+	(*TransactionID)(nil),          // 18: kivo.meta.TransactionID
+	(*EntryStep)(nil),              // 19: kivo.meta.EntryStep
+	(*ParentCheck)(nil),            // 20: kivo.meta.ParentCheck
+	(*Resolution)(nil),             // 21: kivo.meta.Resolution
+	(*Batch)(nil),                  // 22: kivo.meta.Batch
+	(*ObservedEntry)(nil),          // 23: kivo.meta.ObservedEntry
+	(*NamespaceResult)(nil),        // 24: kivo.meta.NamespaceResult
+	(*DescribeResponse)(nil),       // 25: kivo.meta.DescribeResponse
+	(*DescribeRequest)(nil),        // 26: kivo.meta.DescribeRequest
+	(*EntryDescription)(nil),       // 27: kivo.meta.EntryDescription
+	(*Usage)(nil),                  // 28: kivo.meta.Usage
+	(*QueueItem)(nil),              // 29: kivo.meta.QueueItem
+	(*LayerRange)(nil),             // 30: kivo.meta.LayerRange
+	(*NamespaceCommand)(nil),       // 31: kivo.meta.NamespaceCommand
+	(*UploadDecision)(nil),         // 32: kivo.meta.UploadDecision
+	(*Merge)(nil),                  // 33: kivo.meta.Merge
+	(*Rewrite)(nil),                // 34: kivo.meta.Rewrite
+	(*Survey)(nil),                 // 35: kivo.meta.Survey
+	(*NamespaceCommandResult)(nil), // 36: kivo.meta.NamespaceCommandResult
+	(*InodeRecord)(nil),            // 37: kivo.meta.InodeRecord
+	(*PendingWrite)(nil),           // 38: kivo.meta.PendingWrite
+	(*UndoRecord)(nil),             // 39: kivo.meta.UndoRecord
+	(*ExtentChange)(nil),           // 40: kivo.meta.ExtentChange
+	(*TransactionRecord)(nil),      // 41: kivo.meta.TransactionRecord
+	(*KeyClaim)(nil),               // 42: kivo.meta.KeyClaim
+	(*KeyLock)(nil),                // 43: kivo.meta.KeyLock
+	(*KeyHolder)(nil),              // 44: kivo.meta.KeyHolder
+	(*WriteFence)(nil),             // 45: kivo.meta.WriteFence
+	(*LastWrite)(nil),              // 46: kivo.meta.LastWrite
 }
 var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
-	3,  // 0: kivo.meta.Attributes.access_time:type_name -> kivo.meta.Timestamp
-	3,  // 1: kivo.meta.Attributes.modify_time:type_name -> kivo.meta.Timestamp
-	3,  // 2: kivo.meta.Attributes.change_time:type_name -> kivo.meta.Timestamp
-	4,  // 3: kivo.meta.Extent.chunk:type_name -> kivo.meta.ChunkReference
-	10, // 4: kivo.meta.NamespaceOperation.write:type_name -> kivo.meta.Write
-	14, // 5: kivo.meta.NamespaceOperation.confirm_upload:type_name -> kivo.meta.ConfirmUpload
-	15, // 6: kivo.meta.NamespaceOperation.set_xattr:type_name -> kivo.meta.SetXattr
-	16, // 7: kivo.meta.NamespaceOperation.transaction:type_name -> kivo.meta.Transaction
-	20, // 8: kivo.meta.NamespaceOperation.resolution:type_name -> kivo.meta.Resolution
-	21, // 9: kivo.meta.NamespaceOperation.batch:type_name -> kivo.meta.Batch
-	9,  // 10: kivo.meta.NamespaceOperation.no_space:type_name -> kivo.meta.NoSpace
-	11, // 11: kivo.meta.Write.create:type_name -> kivo.meta.Create
-	5,  // 12: kivo.meta.Write.extents:type_name -> kivo.meta.Extent
-	5,  // 13: kivo.meta.Write.appends:type_name -> kivo.meta.Extent
-	13, // 14: kivo.meta.Write.attributes:type_name -> kivo.meta.AttributeChange
-	4,  // 15: kivo.meta.Write.unconfirmed_chunks:type_name -> kivo.meta.ChunkReference
-	3,  // 16: kivo.meta.AttributeChange.access_time:type_name -> kivo.meta.Timestamp
-	3,  // 17: kivo.meta.AttributeChange.modify_time:type_name -> kivo.meta.Timestamp
-	3,  // 18: kivo.meta.AttributeChange.change_time:type_name -> kivo.meta.Timestamp
-	7,  // 19: kivo.meta.SetXattr.xattr:type_name -> kivo.meta.Xattr
-	12, // 20: kivo.meta.SetXattr.caller:type_name -> kivo.meta.Caller
-	17, // 21: kivo.meta.Transaction.id:type_name -> kivo.meta.TransactionID
-	18, // 22: kivo.meta.Transaction.entries:type_name -> kivo.meta.EntryStep
-	2,  // 23: kivo.meta.Transaction.new_inode:type_name -> kivo.meta.Attributes
-	19, // 24: kivo.meta.Transaction.parent_checks:type_name -> kivo.meta.ParentCheck
-	12, // 25: kivo.meta.Transaction.caller:type_name -> kivo.meta.Caller
-	17, // 26: kivo.meta.Resolution.id:type_name -> kivo.meta.TransactionID
-	8,  // 27: kivo.meta.Batch.operations:type_name -> kivo.meta.NamespaceOperation
-	6,  // 28: kivo.meta.ObservedEntry.entry:type_name -> kivo.meta.DirectoryEntry
-	22, // 29: kivo.meta.NamespaceResult.entries:type_name -> kivo.meta.ObservedEntry
-	2,  // 30: kivo.meta.NamespaceResult.inodes:type_name -> kivo.meta.Attributes
-	23, // 31: kivo.meta.NamespaceResult.results:type_name -> kivo.meta.NamespaceResult
-	26, // 32: kivo.meta.DescribeResponse.descriptions:type_name -> kivo.meta.EntryDescription
-	2,  // 33: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
-	7,  // 34: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
-	5,  // 35: kivo.meta.EntryDescription.extents:type_name -> kivo.meta.Extent
-	0,  // 36: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
-	17, // 37: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
-	4,  // 38: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
-	29, // 39: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
-	17, // 40: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
-	20, // 41: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
-	31, // 42: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
-	28, // 43: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
-	4,  // 44: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
-	32, // 45: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
-	33, // 46: kivo.meta.NamespaceCommand.rewrite:type_name -> kivo.meta.Rewrite
-	34, // 47: kivo.meta.NamespaceCommand.survey:type_name -> kivo.meta.Survey
-	28, // 48: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
-	4,  // 49: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
-	4,  // 50: kivo.meta.Rewrite.chunk:type_name -> kivo.meta.ChunkReference
-	5,  // 51: kivo.meta.Rewrite.sources:type_name -> kivo.meta.Extent
-	28, // 52: kivo.meta.Survey.item:type_name -> kivo.meta.QueueItem
-	28, // 53: kivo.meta.Survey.findings:type_name -> kivo.meta.QueueItem
-	1,  // 54: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
-	2,  // 55: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
-	29, // 56: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
-	37, // 57: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
-	3,  // 58: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
-	29, // 59: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
-	39, // 60: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
-	29, // 61: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
-	5,  // 62: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
-	1,  // 63: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
-	16, // 64: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
-	3,  // 65: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
-	41, // 66: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
-	43, // 67: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
-	17, // 68: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
-	25, // 69: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
-	24, // 70: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
-	70, // [70:71] is the sub-list for method output_type
-	69, // [69:70] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	4,  // 0: kivo.meta.Attributes.access_time:type_name -> kivo.meta.Timestamp
+	4,  // 1: kivo.meta.Attributes.modify_time:type_name -> kivo.meta.Timestamp
+	4,  // 2: kivo.meta.Attributes.change_time:type_name -> kivo.meta.Timestamp
+	5,  // 3: kivo.meta.Extent.chunk:type_name -> kivo.meta.ChunkReference
+	0,  // 4: kivo.meta.DirectoryEntry.origin:type_name -> kivo.meta.EntryOrigin
+	11, // 5: kivo.meta.NamespaceOperation.write:type_name -> kivo.meta.Write
+	15, // 6: kivo.meta.NamespaceOperation.confirm_upload:type_name -> kivo.meta.ConfirmUpload
+	16, // 7: kivo.meta.NamespaceOperation.set_xattr:type_name -> kivo.meta.SetXattr
+	17, // 8: kivo.meta.NamespaceOperation.transaction:type_name -> kivo.meta.Transaction
+	21, // 9: kivo.meta.NamespaceOperation.resolution:type_name -> kivo.meta.Resolution
+	22, // 10: kivo.meta.NamespaceOperation.batch:type_name -> kivo.meta.Batch
+	10, // 11: kivo.meta.NamespaceOperation.no_space:type_name -> kivo.meta.NoSpace
+	12, // 12: kivo.meta.Write.create:type_name -> kivo.meta.Create
+	6,  // 13: kivo.meta.Write.extents:type_name -> kivo.meta.Extent
+	6,  // 14: kivo.meta.Write.appends:type_name -> kivo.meta.Extent
+	14, // 15: kivo.meta.Write.attributes:type_name -> kivo.meta.AttributeChange
+	5,  // 16: kivo.meta.Write.unconfirmed_chunks:type_name -> kivo.meta.ChunkReference
+	45, // 17: kivo.meta.Write.fence:type_name -> kivo.meta.WriteFence
+	4,  // 18: kivo.meta.AttributeChange.access_time:type_name -> kivo.meta.Timestamp
+	4,  // 19: kivo.meta.AttributeChange.modify_time:type_name -> kivo.meta.Timestamp
+	4,  // 20: kivo.meta.AttributeChange.change_time:type_name -> kivo.meta.Timestamp
+	8,  // 21: kivo.meta.SetXattr.xattr:type_name -> kivo.meta.Xattr
+	13, // 22: kivo.meta.SetXattr.caller:type_name -> kivo.meta.Caller
+	18, // 23: kivo.meta.Transaction.id:type_name -> kivo.meta.TransactionID
+	19, // 24: kivo.meta.Transaction.entries:type_name -> kivo.meta.EntryStep
+	3,  // 25: kivo.meta.Transaction.new_inode:type_name -> kivo.meta.Attributes
+	20, // 26: kivo.meta.Transaction.parent_checks:type_name -> kivo.meta.ParentCheck
+	13, // 27: kivo.meta.Transaction.caller:type_name -> kivo.meta.Caller
+	18, // 28: kivo.meta.Resolution.id:type_name -> kivo.meta.TransactionID
+	9,  // 29: kivo.meta.Batch.operations:type_name -> kivo.meta.NamespaceOperation
+	7,  // 30: kivo.meta.ObservedEntry.entry:type_name -> kivo.meta.DirectoryEntry
+	23, // 31: kivo.meta.NamespaceResult.entries:type_name -> kivo.meta.ObservedEntry
+	3,  // 32: kivo.meta.NamespaceResult.inodes:type_name -> kivo.meta.Attributes
+	24, // 33: kivo.meta.NamespaceResult.results:type_name -> kivo.meta.NamespaceResult
+	27, // 34: kivo.meta.DescribeResponse.descriptions:type_name -> kivo.meta.EntryDescription
+	3,  // 35: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
+	8,  // 36: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
+	6,  // 37: kivo.meta.EntryDescription.extents:type_name -> kivo.meta.Extent
+	1,  // 38: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
+	18, // 39: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
+	5,  // 40: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
+	30, // 41: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
+	18, // 42: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
+	21, // 43: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
+	32, // 44: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
+	29, // 45: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
+	5,  // 46: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
+	33, // 47: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
+	34, // 48: kivo.meta.NamespaceCommand.rewrite:type_name -> kivo.meta.Rewrite
+	35, // 49: kivo.meta.NamespaceCommand.survey:type_name -> kivo.meta.Survey
+	29, // 50: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
+	5,  // 51: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
+	5,  // 52: kivo.meta.Rewrite.chunk:type_name -> kivo.meta.ChunkReference
+	6,  // 53: kivo.meta.Rewrite.sources:type_name -> kivo.meta.Extent
+	29, // 54: kivo.meta.Survey.item:type_name -> kivo.meta.QueueItem
+	29, // 55: kivo.meta.Survey.findings:type_name -> kivo.meta.QueueItem
+	2,  // 56: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
+	3,  // 57: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
+	30, // 58: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
+	38, // 59: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
+	46, // 60: kivo.meta.InodeRecord.last_change:type_name -> kivo.meta.LastWrite
+	46, // 61: kivo.meta.InodeRecord.last_append:type_name -> kivo.meta.LastWrite
+	4,  // 62: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
+	30, // 63: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
+	40, // 64: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
+	30, // 65: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
+	6,  // 66: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
+	2,  // 67: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
+	17, // 68: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
+	4,  // 69: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
+	42, // 70: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
+	44, // 71: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
+	18, // 72: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
+	26, // 73: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
+	25, // 74: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
+	74, // [74:75] is the sub-list for method output_type
+	73, // [73:74] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_namespace_proto_init() }
@@ -3847,6 +3951,7 @@ func file_internal_pb_metapb_namespace_proto_init() {
 	if File_internal_pb_metapb_namespace_proto != nil {
 		return
 	}
+	file_internal_pb_metapb_write_lease_proto_init()
 	file_internal_pb_metapb_namespace_proto_msgTypes[6].OneofWrappers = []any{
 		(*NamespaceOperation_Write)(nil),
 		(*NamespaceOperation_ConfirmUpload)(nil),
@@ -3863,7 +3968,7 @@ func file_internal_pb_metapb_namespace_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_metapb_namespace_proto_rawDesc), len(file_internal_pb_metapb_namespace_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,

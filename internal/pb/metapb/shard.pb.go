@@ -105,6 +105,7 @@ type LogEntry struct {
 	//	*LogEntry_Renew
 	//	*LogEntry_Expire
 	//	*LogEntry_Failback
+	//	*LogEntry_AcquireWriteRight
 	Kind          isLogEntry_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -254,6 +255,15 @@ func (x *LogEntry) GetFailback() *Failback {
 	return nil
 }
 
+func (x *LogEntry) GetAcquireWriteRight() *AcquireWriteRight {
+	if x != nil {
+		if x, ok := x.Kind.(*LogEntry_AcquireWriteRight); ok {
+			return x.AcquireWriteRight
+		}
+	}
+	return nil
+}
+
 type isLogEntry_Kind interface {
 	isLogEntry_Kind()
 }
@@ -290,6 +300,10 @@ type LogEntry_Failback struct {
 	Failback *Failback `protobuf:"bytes,12,opt,name=failback,proto3,oneof"`
 }
 
+type LogEntry_AcquireWriteRight struct {
+	AcquireWriteRight *AcquireWriteRight `protobuf:"bytes,13,opt,name=acquire_write_right,json=acquireWriteRight,proto3,oneof"`
+}
+
 func (*LogEntry_Operation) isLogEntry_Kind() {}
 
 func (*LogEntry_Command) isLogEntry_Kind() {}
@@ -305,6 +319,8 @@ func (*LogEntry_Renew) isLogEntry_Kind() {}
 func (*LogEntry_Expire) isLogEntry_Kind() {}
 
 func (*LogEntry_Failback) isLogEntry_Kind() {}
+
+func (*LogEntry_AcquireWriteRight) isLogEntry_Kind() {}
 
 // Command is an idempotent change that any node can ask for.
 type Command struct {
@@ -978,8 +994,10 @@ type Progress struct {
 	FencedIndex uint64 `protobuf:"varint,7,opt,name=fenced_index,json=fencedIndex,proto3" json:"fenced_index,omitempty"`
 	// Entries whose recalls are outstanding, in ascending order. They are not confirmed.
 	BlockedIndexes []uint64 `protobuf:"varint,8,rep,packed,name=blocked_indexes,json=blockedIndexes,proto3" json:"blocked_indexes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The same for write leases. Only grants of write leases wait for these entries. Index 0 stands for all entries.
+	WriteBlockedIndexes []uint64 `protobuf:"varint,9,rep,packed,name=write_blocked_indexes,json=writeBlockedIndexes,proto3" json:"write_blocked_indexes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -1064,6 +1082,13 @@ func (x *Progress) GetFencedIndex() uint64 {
 func (x *Progress) GetBlockedIndexes() []uint64 {
 	if x != nil {
 		return x.BlockedIndexes
+	}
+	return nil
+}
+
+func (x *Progress) GetWriteBlockedIndexes() []uint64 {
+	if x != nil {
+		return x.WriteBlockedIndexes
 	}
 	return nil
 }
@@ -2012,7 +2037,7 @@ var File_internal_pb_metapb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/pb/metapb/shard.proto\x12\tkivo.meta\x1a!internal/pb/metapb/metadata.proto\x1a\"internal/pb/metapb/namespace.proto\"\xbc\x04\n" +
+	"\x1einternal/pb/metapb/shard.proto\x12\tkivo.meta\x1a!internal/pb/metapb/metadata.proto\x1a\"internal/pb/metapb/namespace.proto\x1a$internal/pb/metapb/write_lease.proto\"\x8c\x05\n" +
 	"\bLogEntry\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -2029,7 +2054,8 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\x05renew\x18\n" +
 	" \x01(\v2\x10.kivo.meta.RenewH\x00R\x05renew\x12+\n" +
 	"\x06expire\x18\v \x01(\v2\x11.kivo.meta.ExpireH\x00R\x06expire\x121\n" +
-	"\bfailback\x18\f \x01(\v2\x13.kivo.meta.FailbackH\x00R\bfailbackB\x06\n" +
+	"\bfailback\x18\f \x01(\v2\x13.kivo.meta.FailbackH\x00R\bfailback\x12N\n" +
+	"\x13acquire_write_right\x18\r \x01(\v2\x1c.kivo.meta.AcquireWriteRightH\x00R\x11acquireWriteRightB\x06\n" +
 	"\x04kind\"\xe5\x01\n" +
 	"\aCommand\x12;\n" +
 	"\tnamespace\x18\x01 \x01(\v2\x1b.kivo.meta.NamespaceCommandH\x00R\tnamespace\x12.\n" +
@@ -2077,7 +2103,7 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12,\n" +
 	"\x12last_renewal_index\x18\x04 \x01(\x04R\x10lastRenewalIndex\x12!\n" +
 	"\facting_owner\x18\x05 \x01(\rR\vactingOwner\x122\n" +
-	"\x15last_renewal_sequence\x18\x06 \x01(\x04R\x13lastRenewalSequence\"\x86\x02\n" +
+	"\x15last_renewal_sequence\x18\x06 \x01(\x04R\x13lastRenewalSequence\"\xba\x02\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\rR\x06region\x12\x1e\n" +
@@ -2089,7 +2115,8 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\vfenced_term\x18\x06 \x01(\x04R\n" +
 	"fencedTerm\x12!\n" +
 	"\ffenced_index\x18\a \x01(\x04R\vfencedIndex\x12'\n" +
-	"\x0fblocked_indexes\x18\b \x03(\x04R\x0eblockedIndexes\"\xce\x01\n" +
+	"\x0fblocked_indexes\x18\b \x03(\x04R\x0eblockedIndexes\x122\n" +
+	"\x15write_blocked_indexes\x18\t \x03(\x04R\x13writeBlockedIndexes\"\xce\x01\n" +
 	"\x06Record\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1b\n" +
@@ -2165,11 +2192,12 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\aExecute\x12\x19.kivo.meta.ExecuteRequest\x1a\x18.kivo.meta.CommandResult\x12H\n" +
 	"\x0fExchangeTraffic\x12\x19.kivo.meta.TrafficRequest\x1a\x1a.kivo.meta.TrafficResponse\x127\n" +
 	"\x06Locate\x12\x18.kivo.meta.LocateRequest\x1a\x13.kivo.meta.Location\x12C\n" +
-	"\bPrefetch\x12\x1a.kivo.meta.PrefetchRequest\x1a\x1b.kivo.meta.PrefetchResponse2\xc2\x01\n" +
+	"\bPrefetch\x12\x1a.kivo.meta.PrefetchRequest\x1a\x1b.kivo.meta.PrefetchResponse2\x96\x02\n" +
 	"\tOwnership\x128\n" +
 	"\bGetOwner\x12\x1a.kivo.meta.GetOwnerRequest\x1a\x10.kivo.meta.Owner\x128\n" +
 	"\bSetOwner\x12\x1a.kivo.meta.SetOwnerRequest\x1a\x10.kivo.meta.Owner\x12A\n" +
-	"\vGetActivity\x12\x1d.kivo.meta.GetActivityRequest\x1a\x13.kivo.meta.ActivityB+Z)github.com/kivane/kivo/internal/pb/metapbb\x06proto3"
+	"\vGetActivity\x12\x1d.kivo.meta.GetActivityRequest\x1a\x13.kivo.meta.Activity\x12R\n" +
+	"\x0fListWriteLeases\x12!.kivo.meta.ListWriteLeasesRequest\x1a\x1c.kivo.meta.WriteLeaseListingB+Z)github.com/kivane/kivo/internal/pb/metapbb\x06proto3"
 
 var (
 	file_internal_pb_metapb_shard_proto_rawDescOnce sync.Once
@@ -2217,10 +2245,13 @@ var file_internal_pb_metapb_shard_proto_goTypes = []any{
 	(*BusySubtree)(nil),            // 28: kivo.meta.BusySubtree
 	(*SlowRequest)(nil),            // 29: kivo.meta.SlowRequest
 	(*Operation)(nil),              // 30: kivo.meta.Operation
-	(*NamespaceCommand)(nil),       // 31: kivo.meta.NamespaceCommand
-	(*NamespaceCommandResult)(nil), // 32: kivo.meta.NamespaceCommandResult
-	(*Key)(nil),                    // 33: kivo.meta.Key
-	(*Lookup)(nil),                 // 34: kivo.meta.Lookup
+	(*AcquireWriteRight)(nil),      // 31: kivo.meta.AcquireWriteRight
+	(*NamespaceCommand)(nil),       // 32: kivo.meta.NamespaceCommand
+	(*NamespaceCommandResult)(nil), // 33: kivo.meta.NamespaceCommandResult
+	(*Key)(nil),                    // 34: kivo.meta.Key
+	(*Lookup)(nil),                 // 35: kivo.meta.Lookup
+	(*ListWriteLeasesRequest)(nil), // 36: kivo.meta.ListWriteLeasesRequest
+	(*WriteLeaseListing)(nil),      // 37: kivo.meta.WriteLeaseListing
 }
 var file_internal_pb_metapb_shard_proto_depIdxs = []int32{
 	30, // 0: kivo.meta.LogEntry.operation:type_name -> kivo.meta.Operation
@@ -2231,44 +2262,47 @@ var file_internal_pb_metapb_shard_proto_depIdxs = []int32{
 	9,  // 5: kivo.meta.LogEntry.renew:type_name -> kivo.meta.Renew
 	10, // 6: kivo.meta.LogEntry.expire:type_name -> kivo.meta.Expire
 	11, // 7: kivo.meta.LogEntry.failback:type_name -> kivo.meta.Failback
-	31, // 8: kivo.meta.Command.namespace:type_name -> kivo.meta.NamespaceCommand
-	3,  // 9: kivo.meta.Command.fence:type_name -> kivo.meta.SessionList
-	3,  // 10: kivo.meta.Command.purge:type_name -> kivo.meta.SessionList
-	15, // 11: kivo.meta.Command.set_record:type_name -> kivo.meta.SetRecord
-	32, // 12: kivo.meta.CommandResult.namespace:type_name -> kivo.meta.NamespaceCommandResult
-	2,  // 13: kivo.meta.ExecuteRequest.command:type_name -> kivo.meta.Command
-	33, // 14: kivo.meta.Acquire.keys:type_name -> kivo.meta.Key
-	34, // 15: kivo.meta.Acquire.if_present:type_name -> kivo.meta.Lookup
-	33, // 16: kivo.meta.Relinquish.keys:type_name -> kivo.meta.Key
-	13, // 17: kivo.meta.Renew.progress:type_name -> kivo.meta.Progress
-	0,  // 18: kivo.meta.Record.reason:type_name -> kivo.meta.Reason
-	14, // 19: kivo.meta.SetRecord.record:type_name -> kivo.meta.Record
-	17, // 20: kivo.meta.TrafficRequest.children:type_name -> kivo.meta.ChildTraffic
-	14, // 21: kivo.meta.TrafficResponse.parent_records:type_name -> kivo.meta.Record
-	14, // 22: kivo.meta.Location.record:type_name -> kivo.meta.Record
-	22, // 23: kivo.meta.Owner.location:type_name -> kivo.meta.Location
-	28, // 24: kivo.meta.Activity.busy_subtrees:type_name -> kivo.meta.BusySubtree
-	29, // 25: kivo.meta.Activity.slow_requests:type_name -> kivo.meta.SlowRequest
-	22, // 26: kivo.meta.BusySubtree.location:type_name -> kivo.meta.Location
-	5,  // 27: kivo.meta.Shards.Execute:input_type -> kivo.meta.ExecuteRequest
-	16, // 28: kivo.meta.Shards.ExchangeTraffic:input_type -> kivo.meta.TrafficRequest
-	21, // 29: kivo.meta.Shards.Locate:input_type -> kivo.meta.LocateRequest
-	19, // 30: kivo.meta.Shards.Prefetch:input_type -> kivo.meta.PrefetchRequest
-	23, // 31: kivo.meta.Ownership.GetOwner:input_type -> kivo.meta.GetOwnerRequest
-	24, // 32: kivo.meta.Ownership.SetOwner:input_type -> kivo.meta.SetOwnerRequest
-	26, // 33: kivo.meta.Ownership.GetActivity:input_type -> kivo.meta.GetActivityRequest
-	4,  // 34: kivo.meta.Shards.Execute:output_type -> kivo.meta.CommandResult
-	18, // 35: kivo.meta.Shards.ExchangeTraffic:output_type -> kivo.meta.TrafficResponse
-	22, // 36: kivo.meta.Shards.Locate:output_type -> kivo.meta.Location
-	20, // 37: kivo.meta.Shards.Prefetch:output_type -> kivo.meta.PrefetchResponse
-	25, // 38: kivo.meta.Ownership.GetOwner:output_type -> kivo.meta.Owner
-	25, // 39: kivo.meta.Ownership.SetOwner:output_type -> kivo.meta.Owner
-	27, // 40: kivo.meta.Ownership.GetActivity:output_type -> kivo.meta.Activity
-	34, // [34:41] is the sub-list for method output_type
-	27, // [27:34] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	31, // 8: kivo.meta.LogEntry.acquire_write_right:type_name -> kivo.meta.AcquireWriteRight
+	32, // 9: kivo.meta.Command.namespace:type_name -> kivo.meta.NamespaceCommand
+	3,  // 10: kivo.meta.Command.fence:type_name -> kivo.meta.SessionList
+	3,  // 11: kivo.meta.Command.purge:type_name -> kivo.meta.SessionList
+	15, // 12: kivo.meta.Command.set_record:type_name -> kivo.meta.SetRecord
+	33, // 13: kivo.meta.CommandResult.namespace:type_name -> kivo.meta.NamespaceCommandResult
+	2,  // 14: kivo.meta.ExecuteRequest.command:type_name -> kivo.meta.Command
+	34, // 15: kivo.meta.Acquire.keys:type_name -> kivo.meta.Key
+	35, // 16: kivo.meta.Acquire.if_present:type_name -> kivo.meta.Lookup
+	34, // 17: kivo.meta.Relinquish.keys:type_name -> kivo.meta.Key
+	13, // 18: kivo.meta.Renew.progress:type_name -> kivo.meta.Progress
+	0,  // 19: kivo.meta.Record.reason:type_name -> kivo.meta.Reason
+	14, // 20: kivo.meta.SetRecord.record:type_name -> kivo.meta.Record
+	17, // 21: kivo.meta.TrafficRequest.children:type_name -> kivo.meta.ChildTraffic
+	14, // 22: kivo.meta.TrafficResponse.parent_records:type_name -> kivo.meta.Record
+	14, // 23: kivo.meta.Location.record:type_name -> kivo.meta.Record
+	22, // 24: kivo.meta.Owner.location:type_name -> kivo.meta.Location
+	28, // 25: kivo.meta.Activity.busy_subtrees:type_name -> kivo.meta.BusySubtree
+	29, // 26: kivo.meta.Activity.slow_requests:type_name -> kivo.meta.SlowRequest
+	22, // 27: kivo.meta.BusySubtree.location:type_name -> kivo.meta.Location
+	5,  // 28: kivo.meta.Shards.Execute:input_type -> kivo.meta.ExecuteRequest
+	16, // 29: kivo.meta.Shards.ExchangeTraffic:input_type -> kivo.meta.TrafficRequest
+	21, // 30: kivo.meta.Shards.Locate:input_type -> kivo.meta.LocateRequest
+	19, // 31: kivo.meta.Shards.Prefetch:input_type -> kivo.meta.PrefetchRequest
+	23, // 32: kivo.meta.Ownership.GetOwner:input_type -> kivo.meta.GetOwnerRequest
+	24, // 33: kivo.meta.Ownership.SetOwner:input_type -> kivo.meta.SetOwnerRequest
+	26, // 34: kivo.meta.Ownership.GetActivity:input_type -> kivo.meta.GetActivityRequest
+	36, // 35: kivo.meta.Ownership.ListWriteLeases:input_type -> kivo.meta.ListWriteLeasesRequest
+	4,  // 36: kivo.meta.Shards.Execute:output_type -> kivo.meta.CommandResult
+	18, // 37: kivo.meta.Shards.ExchangeTraffic:output_type -> kivo.meta.TrafficResponse
+	22, // 38: kivo.meta.Shards.Locate:output_type -> kivo.meta.Location
+	20, // 39: kivo.meta.Shards.Prefetch:output_type -> kivo.meta.PrefetchResponse
+	25, // 40: kivo.meta.Ownership.GetOwner:output_type -> kivo.meta.Owner
+	25, // 41: kivo.meta.Ownership.SetOwner:output_type -> kivo.meta.Owner
+	27, // 42: kivo.meta.Ownership.GetActivity:output_type -> kivo.meta.Activity
+	37, // 43: kivo.meta.Ownership.ListWriteLeases:output_type -> kivo.meta.WriteLeaseListing
+	36, // [36:44] is the sub-list for method output_type
+	28, // [28:36] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_shard_proto_init() }
@@ -2278,6 +2312,7 @@ func file_internal_pb_metapb_shard_proto_init() {
 	}
 	file_internal_pb_metapb_metadata_proto_init()
 	file_internal_pb_metapb_namespace_proto_init()
+	file_internal_pb_metapb_write_lease_proto_init()
 	file_internal_pb_metapb_shard_proto_msgTypes[0].OneofWrappers = []any{
 		(*LogEntry_Operation)(nil),
 		(*LogEntry_Command)(nil),
@@ -2287,6 +2322,7 @@ func file_internal_pb_metapb_shard_proto_init() {
 		(*LogEntry_Renew)(nil),
 		(*LogEntry_Expire)(nil),
 		(*LogEntry_Failback)(nil),
+		(*LogEntry_AcquireWriteRight)(nil),
 	}
 	file_internal_pb_metapb_shard_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_Namespace)(nil),

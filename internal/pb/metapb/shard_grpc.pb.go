@@ -239,9 +239,10 @@ var Shards_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	Ownership_GetOwner_FullMethodName    = "/kivo.meta.Ownership/GetOwner"
-	Ownership_SetOwner_FullMethodName    = "/kivo.meta.Ownership/SetOwner"
-	Ownership_GetActivity_FullMethodName = "/kivo.meta.Ownership/GetActivity"
+	Ownership_GetOwner_FullMethodName        = "/kivo.meta.Ownership/GetOwner"
+	Ownership_SetOwner_FullMethodName        = "/kivo.meta.Ownership/SetOwner"
+	Ownership_GetActivity_FullMethodName     = "/kivo.meta.Ownership/GetActivity"
+	Ownership_ListWriteLeases_FullMethodName = "/kivo.meta.Ownership/ListWriteLeases"
 )
 
 // OwnershipClient is the client API for Ownership service.
@@ -255,6 +256,8 @@ type OwnershipClient interface {
 	SetOwner(ctx context.Context, in *SetOwnerRequest, opts ...grpc.CallOption) (*Owner, error)
 	// GetActivity reports on the node's own replicas.
 	GetActivity(ctx context.Context, in *GetActivityRequest, opts ...grpc.CallOption) (*Activity, error)
+	// ListWriteLeases lists what the node's own replicas have granted.
+	ListWriteLeases(ctx context.Context, in *ListWriteLeasesRequest, opts ...grpc.CallOption) (*WriteLeaseListing, error)
 }
 
 type ownershipClient struct {
@@ -295,6 +298,16 @@ func (c *ownershipClient) GetActivity(ctx context.Context, in *GetActivityReques
 	return out, nil
 }
 
+func (c *ownershipClient) ListWriteLeases(ctx context.Context, in *ListWriteLeasesRequest, opts ...grpc.CallOption) (*WriteLeaseListing, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteLeaseListing)
+	err := c.cc.Invoke(ctx, Ownership_ListWriteLeases_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // OwnershipServer is the server API for Ownership service.
 // All implementations must embed UnimplementedOwnershipServer
 // for forward compatibility.
@@ -306,6 +319,8 @@ type OwnershipServer interface {
 	SetOwner(context.Context, *SetOwnerRequest) (*Owner, error)
 	// GetActivity reports on the node's own replicas.
 	GetActivity(context.Context, *GetActivityRequest) (*Activity, error)
+	// ListWriteLeases lists what the node's own replicas have granted.
+	ListWriteLeases(context.Context, *ListWriteLeasesRequest) (*WriteLeaseListing, error)
 	mustEmbedUnimplementedOwnershipServer()
 }
 
@@ -324,6 +339,9 @@ func (UnimplementedOwnershipServer) SetOwner(context.Context, *SetOwnerRequest) 
 }
 func (UnimplementedOwnershipServer) GetActivity(context.Context, *GetActivityRequest) (*Activity, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetActivity not implemented")
+}
+func (UnimplementedOwnershipServer) ListWriteLeases(context.Context, *ListWriteLeasesRequest) (*WriteLeaseListing, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListWriteLeases not implemented")
 }
 func (UnimplementedOwnershipServer) mustEmbedUnimplementedOwnershipServer() {}
 func (UnimplementedOwnershipServer) testEmbeddedByValue()                   {}
@@ -400,6 +418,24 @@ func _Ownership_GetActivity_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ownership_ListWriteLeases_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListWriteLeasesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OwnershipServer).ListWriteLeases(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ownership_ListWriteLeases_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OwnershipServer).ListWriteLeases(ctx, req.(*ListWriteLeasesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Ownership_ServiceDesc is the grpc.ServiceDesc for Ownership service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -418,6 +454,10 @@ var Ownership_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetActivity",
 			Handler:    _Ownership_GetActivity_Handler,
+		},
+		{
+			MethodName: "ListWriteLeases",
+			Handler:    _Ownership_ListWriteLeases_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
