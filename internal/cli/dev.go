@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -139,26 +140,39 @@ func (dev *devOptions) newDownCommand() *cobra.Command {
 
 func (dev *devOptions) newFaultCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:   "fault ACTION TARGET",
+		Use:   "fault ACTION TARGET [DELAY]",
 		Short: "Inject or end a fault",
 		Long: `Inject or end a fault. TARGET is a region (east), a node (east-node-0) or a mount (east-0).
 For a region, partition cuts off its nodes and mounts; the other actions apply to its nodes.
 
-  partition  drop traffic silently; also one link (east-west) or one direction (east>west)
-  heal       end the partition of TARGET; "heal all" ends every partition
+  partition  drop traffic silently; also one link (east-west) or one direction (east>west, east-0>*)
+  delay      add DELAY, at most 1m, to the traffic that a partition of TARGET would drop
+  heal       end the partition and the delay of TARGET; "heal all" ends all of them
   kill       SIGKILL; the supervisor of a mount restarts its daemon
   stop       SIGTERM; a mount is unmounted
   start      start what is stopped, including a node from "kivo node add"
   pause      SIGSTOP
   resume     SIGCONT
-  wipe       kill a node and empty its disk
+  wipe       kill a node, empty its disk, and discard what it sent that has not arrived
+  fail-disk  make every disk write of a node fail until it restarts
   snapshot   keep a copy of a node's disk
   restore    kill a node and replace its disk with that copy`,
-		Example:           "  kivo dev fault partition east\n  kivo dev fault partition 'east>west'\n  kivo dev fault wipe west-node-0",
-		Args:              cobra.ExactArgs(2),
+		Example:           "  kivo dev fault partition east\n  kivo dev fault partition 'east>west'\n  kivo dev fault delay '*>europe' 2s\n  kivo dev fault wipe west-node-0",
+		Args:              cobra.RangeArgs(2, 3),
 		ValidArgsFunction: dev.completeFault,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return devcluster.Fault(command.Context(), dev.directory, devcluster.Action(arguments[0]), arguments[1])
+			action, target := devcluster.Action(arguments[0]), arguments[1]
+			if (action == devcluster.Delay) != (len(arguments) == 3) {
+				return usageError{errors.New("DELAY is required for the action delay, and allowed for no other")}
+			}
+			if action != devcluster.Delay {
+				return devcluster.Fault(command.Context(), dev.directory, action, target)
+			}
+			delay, err := time.ParseDuration(arguments[2])
+			if err != nil {
+				return usageError{fmt.Errorf("DELAY: %w", err)}
+			}
+			return devcluster.DelayTraffic(command.Context(), dev.directory, target, delay)
 		},
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"time"
 )
 
 // attachment is a controller that runs only the mounts. The nodes and proxies belong to a remote controller.
@@ -26,7 +27,7 @@ func Attach(ctx context.Context, directory, executable, controlAddress string, r
 		return err
 	}
 	for _, mount := range layout.Mounts {
-		if _, err := cluster.callRemote(ctx, http.MethodPost, formatFaultPath(Stop, mount.Name)); err != nil {
+		if _, err := cluster.callRemote(ctx, http.MethodPost, formatFaultPath(Stop, mount.Name, 0)); err != nil {
 			return err
 		}
 		address, err := cluster.httpPorts.findFreeAddress()
@@ -71,14 +72,14 @@ func (cluster attachment) startAll(ctx context.Context) error {
 	return cmp.Or(applyToAll(ctx, cluster.members, (*member).start), applyToAll(ctx, cluster.members, (*member).waitUntilWritable))
 }
 
-func (cluster attachment) injectFault(ctx context.Context, action Action, target string) error {
+func (cluster attachment) injectFault(ctx context.Context, action Action, target string, delay time.Duration) error {
 	index := slices.IndexFunc(cluster.members, func(mount *member) bool { return mount.Name == target })
 	if definition, isKnown := processActions[action]; isKnown && !definition.needsDisk && index >= 0 {
 		ctx, cancel := context.WithTimeout(ctx, startTimeout)
 		defer cancel()
 		return applyToAll(ctx, cluster.members[index:index+1], definition.operation)
 	}
-	_, err := cluster.callRemote(ctx, http.MethodPost, formatFaultPath(action, target))
+	_, err := cluster.callRemote(ctx, http.MethodPost, formatFaultPath(action, target, delay))
 	return err
 }
 

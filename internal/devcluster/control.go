@@ -40,12 +40,18 @@ func Revive(ctx context.Context, directory string) (*Layout, error) {
 
 // Fault applies action to target in the running cluster in directory, and returns once it has taken effect.
 func Fault(ctx context.Context, directory string, action Action, target string) error {
-	_, err := callController(ctx, directory, http.MethodPost, formatFaultPath(action, target))
+	_, err := callController(ctx, directory, http.MethodPost, formatFaultPath(action, target, 0))
 	return err
 }
 
-func formatFaultPath(action Action, target string) string {
-	return "/fault?" + url.Values{"action": {string(action)}, "target": {target}}.Encode()
+// DelayTraffic is Fault for the action Delay.
+func DelayTraffic(ctx context.Context, directory, target string, delay time.Duration) error {
+	_, err := callController(ctx, directory, http.MethodPost, formatFaultPath(Delay, target, delay))
+	return err
+}
+
+func formatFaultPath(action Action, target string, delay time.Duration) string {
+	return "/fault?" + url.Values{"action": {string(action)}, "target": {target}, "delay": {delay.String()}}.Encode()
 }
 
 // Down unmounts and stops the cluster in directory, in whatever state it is, and keeps its data.
@@ -100,7 +106,7 @@ func withSocketPath(directory string, use func(socketPath string) error) error {
 type controlHandler interface {
 	getLayout() *Layout
 	startAll(ctx context.Context) error
-	injectFault(ctx context.Context, action Action, target string) error
+	injectFault(ctx context.Context, action Action, target string, delay time.Duration) error
 }
 
 // serveControl serves the control socket. stop returns once all requests, which end with ctx, have returned.
@@ -127,7 +133,11 @@ func serveControl(ctx context.Context, directory string, cluster controlHandler,
 	handle("POST /up", func(url.Values) error { return cluster.startAll(ctx) })
 	handle("POST /down", func(url.Values) error { requestStop(); return nil })
 	handle("POST /fault", func(query url.Values) error {
-		return cluster.injectFault(ctx, Action(query.Get("action")), query.Get("target"))
+		delay, err := time.ParseDuration(query.Get("delay"))
+		if err != nil {
+			return err
+		}
+		return cluster.injectFault(ctx, Action(query.Get("action")), query.Get("target"), delay)
 	})
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: time.Second}
 	go server.Serve(listener) //nolint:errcheck // Serve ends with Shutdown.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/kivane/kivo/internal/topology"
 )
@@ -15,10 +16,11 @@ import (
 // Action is the first argument of `kivo dev fault`. All actions are idempotent.
 type Action string
 
-// The actions. Partition and Heal take the targets of topology.Partitions. The
+// The actions. Partition, Delay and Heal take the targets of topology.Partitions. The
 // others take a node, a region or "all" for their nodes, or, up to Resume, a mount.
 const (
 	Partition Action = "partition"
+	Delay     Action = "delay"
 	Heal      Action = "heal"
 	Kill      Action = "kill"
 	Stop      Action = "stop"
@@ -26,6 +28,7 @@ const (
 	Pause     Action = "pause"
 	Resume    Action = "resume"
 	Wipe      Action = "wipe"
+	FailDisk  Action = "fail-disk"
 	Snapshot  Action = "snapshot"
 	Restore   Action = "restore"
 )
@@ -33,7 +36,7 @@ const (
 // ListActions returns the names of all actions.
 func ListActions() []string {
 	var names []string
-	for _, action := range []Action{Partition, Heal, Kill, Stop, Start, Pause, Resume, Wipe, Snapshot, Restore} {
+	for _, action := range []Action{Partition, Delay, Heal, Kill, Stop, Start, Pause, Resume, Wipe, FailDisk, Snapshot, Restore} {
 		names = append(names, string(action))
 	}
 	return names
@@ -51,11 +54,13 @@ var processActions = map[Action]struct {
 	Pause:    {(*member).pause, false},
 	Resume:   {(*member).resume, false},
 	Wipe:     {(*member).wipe, true},
+	FailDisk: {(*member).failDisk, true},
 	Snapshot: {(*member).takeSnapshot, true},
 	Restore:  {(*member).restoreSnapshot, true},
 }
 
-func (cluster *controller) injectFault(ctx context.Context, action Action, target string) error {
+// injectFault uses delay only for the action Delay.
+func (cluster *controller) injectFault(ctx context.Context, action Action, target string, delay time.Duration) error {
 	slog.Info("fault", "action", action, "target", target)
 	if err := cluster.addNewNodes(); err != nil {
 		return err
@@ -63,6 +68,8 @@ func (cluster *controller) injectFault(ctx context.Context, action Action, targe
 	switch action {
 	case Partition:
 		return cluster.network.Partition(target)
+	case Delay:
+		return cluster.network.Delay(target, delay)
 	case Heal:
 		return cluster.network.Heal(target)
 	}
@@ -82,7 +89,13 @@ func (cluster *controller) injectFault(ctx context.Context, action Action, targe
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	return applyToAll(ctx, members, definition.operation)
+	err := applyToAll(ctx, members, definition.operation)
+	if action == Wipe {
+		for _, member := range members {
+			cluster.network.discardSentData(member.Name)
+		}
+	}
+	return err
 }
 
 // applyToAll runs operation on all members concurrently.

@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kivane/kivo/internal/supervisor"
 )
 
@@ -207,6 +209,15 @@ func (member *member) wipe(context.Context) error {
 	}
 	member.process.Load().kill()
 	return os.RemoveAll(member.Path)
+}
+
+// failDisk makes every write of the running node to a file fail, with EFBIG.
+func (member *member) failDisk(context.Context) error {
+	child := member.process.Load()
+	if !child.isRunning() {
+		return nil
+	}
+	return os.NewSyscallError("prlimit", unix.Prlimit(child.handle.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
 }
 
 func (member *member) getSnapshotPath() string { return member.Path + ".snapshot" }

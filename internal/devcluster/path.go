@@ -27,44 +27,63 @@ type segmentBuffer [segmentCapacity]byte
 
 var segmentBuffers = sync.Pool{New: func() any { return new(segmentBuffer) }}
 
-// path is one direction between two hosts.
+// path is one direction of a connection between two hosts.
 type path struct {
 	partitions *topology.Partitions
 	from, to   topology.Host
-	delay      time.Duration
+	// baseDelay is half of the round trip between the regions.
+	baseDelay time.Duration
+	// isSenderLost reports that the machine of from was lost after the connection was made.
+	isSenderLost func() bool
 }
 
 type segment struct {
 	data        []byte         // nil marks the end of the stream.
 	buffer      *segmentBuffer // The owner of data, or nil.
 	arrivalTime time.Time
+	// isQueued is set from the first delayed segment on. Until then, data is valid only while it is emitted.
+	isQueued bool
 }
 
 // forward copies input to output until input ends. The end of the stream is
 // delayed and blocked like data, so a partition hides the peer's close.
 func (path path) forward(ctx context.Context, output, input *net.TCPConn) {
-	if path.delay == 0 {
-		readSegments(input, 0, func(next segment) { path.deliver(ctx, output, next) })
-		return
+	var queue chan segment
+	var delivery sync.WaitGroup
+	path.readSegments(input, func(next segment) {
+		if !next.isQueued {
+			path.deliver(ctx, output, next)
+			return
+		}
+		if queue == nil {
+			queue = make(chan segment, maxSegmentCount)
+			delivery.Go(func() { path.deliverQueue(ctx, output, queue) })
+		}
+		queue <- next
+	})
+	if queue != nil {
+		close(queue)
 	}
+	delivery.Wait()
+}
+
+func (path path) deliverQueue(ctx context.Context, output *net.TCPConn, queue <-chan segment) {
 	timer, err := newPreciseTimer()
-	if err != nil {
-		slog.Error("proxy cannot delay a connection", "error", err)
-		output.Close()
-		return
+	if err == nil {
+		defer timer.file.Close()
+		defer context.AfterFunc(ctx, func() { _ = timer.file.SetReadDeadline(time.Now()) })()
 	}
-	defer timer.file.Close()
-	segments := make(chan segment, maxSegmentCount)
-	go func() {
-		defer close(segments)
-		readSegments(input, path.delay, func(next segment) { segments <- next })
-	}()
-	for next := range segments {
-		if err := timer.sleepUntil(next.arrivalTime); err != nil {
-			slog.Error("proxy cannot delay a connection", "error", err)
+	for next := range queue {
+		if err == nil {
+			err = timer.sleepUntil(next.arrivalTime)
+		}
+		if err != nil {
 			output.Close()
 		}
 		path.deliver(ctx, output, next)
+	}
+	if err != nil && ctx.Err() == nil {
+		slog.Error("proxy cannot delay a connection", "error", err)
 	}
 }
 
@@ -77,23 +96,28 @@ func (path path) deliver(ctx context.Context, output *net.TCPConn, next segment)
 		_ = output.CloseWrite()
 		return
 	}
-	_, _ = output.Write(next.data)
+	if !path.isSenderLost() {
+		_, _ = output.Write(next.data)
+	}
 	if next.buffer != nil {
 		segmentBuffers.Put(next.buffer)
 	}
 }
 
-func readSegments(input io.Reader, delay time.Duration, emit func(segment)) {
-	buffer := segmentBuffers.Get().(*segmentBuffer)
+func (path path) readSegments(input io.Reader, emit func(segment)) {
+	buffer, isQueued := segmentBuffers.Get().(*segmentBuffer), false
 	for {
 		size, err := input.Read(buffer[:])
-		next := segment{data: buffer[:size], arrivalTime: time.Now().Add(delay)}
+		delay := path.baseDelay + path.partitions.GetDelay(path.from, path.to)
+		isQueued = isQueued || delay > 0
+		next := segment{data: buffer[:size], arrivalTime: time.Now().Add(delay), isQueued: isQueued}
 		switch {
 		case err != nil:
-			emit(segment{arrivalTime: next.arrivalTime})
+			next.data = nil
+			emit(next)
 			segmentBuffers.Put(buffer)
 			return
-		case delay == 0: // emit has written the data when it returns.
+		case !isQueued:
 		case size < smallSegmentSize:
 			next.data = bytes.Clone(next.data)
 		default:

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kivane/kivo/internal/topology"
@@ -28,7 +29,9 @@ type network struct {
 	roundTrips topology.RoundTrips
 	// destinations maps a node's address to its topology.Host. The proxies refuse other addresses.
 	destinations sync.Map
-	goroutines   sync.WaitGroup
+	// lossCounts maps the name of a host to its number of calls of discardSentData.
+	lossCounts sync.Map
+	goroutines sync.WaitGroup
 }
 
 // serveProxy serves the outgoing connections of source until ctx ends.
@@ -94,5 +97,18 @@ func (network *network) connect(ctx context.Context, client net.Conn, source top
 }
 
 func (network *network) newPath(from, to topology.Host) path {
-	return path{partitions: network.Partitions, from: from, to: to, delay: network.roundTrips.Get(from.Region, to.Region) / 2}
+	lossCount := network.getLossCount(from.Name)
+	initialCount := lossCount.Load()
+	return path{
+		partitions: network.Partitions, from: from, to: to, baseDelay: network.roundTrips.Get(from.Region, to.Region) / 2,
+		isSenderLost: func() bool { return lossCount.Load() != initialCount },
+	}
+}
+
+// discardSentData drops what the host called name has sent and a delay or partition still holds, as the loss of its machine would.
+func (network *network) discardSentData(name string) { network.getLossCount(name).Add(1) }
+
+func (network *network) getLossCount(name string) *atomic.Int64 {
+	count, _ := network.lossCounts.LoadOrStore(name, new(atomic.Int64))
+	return count.(*atomic.Int64)
 }

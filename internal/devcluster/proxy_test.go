@@ -44,6 +44,25 @@ func transferByte(t testing.TB, from, to net.Conn) {
 	require.NoError(t, err)
 }
 
+func TestProxyAddsADelayAndDiscardsTheDataOfALostHost(t *testing.T) {
+	proxies, _, east, west := connectThroughProxy(t)
+	const delay = 5 * testRoundTrip
+	require.NoError(t, proxies.Delay("east-0>*", delay))
+	startTime := time.Now()
+	transferByte(t, east, west)
+	require.GreaterOrEqual(t, time.Since(startTime), delay)
+
+	require.NoError(t, proxies.Partition("east-0"))
+	_, err := east.Write([]byte("lost"))
+	require.NoError(t, err)
+	require.NoError(t, east.Close())
+	proxies.discardSentData("east-0")
+	require.NoError(t, proxies.Heal(topology.AllTargets))
+	received, err := io.ReadAll(west)
+	require.NoError(t, err)
+	require.Empty(t, received)
+}
+
 func TestProxyDelaysAndHoldsTraffic(t *testing.T) {
 	proxies, _, east, west := connectThroughProxy(t)
 	startTime := time.Now()

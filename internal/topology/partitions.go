@@ -5,11 +5,19 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
+	"time"
 )
 
-// AllTargets makes Heal end every partition.
-const AllTargets = "all"
+const (
+	// AllTargets makes Heal end every partition and delay.
+	AllTargets = "all"
+	// AnyHost is the side of a direction that matches every host.
+	AnyHost = "*"
+	// MaxDelay is the longest delay of a target.
+	MaxDelay = time.Minute
+)
 
 // Host is a process in a region. Its name differs from the names of the regions.
 type Host struct {
@@ -17,24 +25,26 @@ type Host struct {
 	Region string
 }
 
-// Partitions is the set of active partitions. A target is one of:
+// Partitions is the set of active partitions and delays. A target is one of:
 //
 //	east         a region, cut off from the other regions
 //	east-west    the link between two regions
-//	east>west    one direction of a link
 //	east-node-0  a host, cut off from every other host
+//	east>west    one direction; each side is a region, a host or AnyHost
 //
-// Partitions may overlap. Healing one leaves the others in force.
+// A region matches only the traffic that crosses its border. Partitions may overlap. Healing one leaves the others in force.
 type Partitions struct {
-	mu      sync.RWMutex
-	hosts   map[string]bool
-	targets map[string]bool // A link is stored as its two directions.
+	mu    sync.RWMutex
+	hosts map[string]bool
+	// blocked and delays store a link as its two directions.
+	blocked map[string]bool
+	delays  map[string]time.Duration
 	changed chan struct{}
 }
 
 // NewPartitions returns a set without partitions.
 func NewPartitions() *Partitions {
-	return &Partitions{hosts: map[string]bool{}, targets: map[string]bool{}, changed: make(chan struct{})}
+	return &Partitions{hosts: map[string]bool{}, blocked: map[string]bool{}, delays: map[string]time.Duration{}, changed: make(chan struct{})}
 }
 
 // AddHost makes name a valid target.
@@ -45,16 +55,43 @@ func (partitions *Partitions) AddHost(name string) {
 }
 
 // Partition blocks the traffic of target. It is idempotent.
-func (partitions *Partitions) Partition(target string) error { return partitions.update(target, true) }
+func (partitions *Partitions) Partition(target string) error {
+	return partitions.update(target, func(key string) { partitions.blocked[key] = true })
+}
 
-// Heal ends the partition of target, or all partitions for AllTargets. It is idempotent.
-func (partitions *Partitions) Heal(target string) error { return partitions.update(target, false) }
+// Delay adds delay to the traffic that target sends or receives from now on. Where delays overlap, the longest applies.
+func (partitions *Partitions) Delay(target string, delay time.Duration) error {
+	if delay <= 0 || delay > MaxDelay {
+		return fmt.Errorf("the delay is %v: expected more than 0s and at most %v", delay, MaxDelay)
+	}
+	return partitions.update(target, func(key string) { partitions.delays[key] = delay })
+}
 
-// ListTargets returns the active partitions, sorted.
+// Heal ends the partition and the delay of target, or all of them for AllTargets. It is idempotent.
+func (partitions *Partitions) Heal(target string) error {
+	if target == AllTargets {
+		partitions.change(func() {
+			clear(partitions.blocked)
+			clear(partitions.delays)
+		})
+		return nil
+	}
+	return partitions.update(target, func(key string) {
+		delete(partitions.blocked, key)
+		delete(partitions.delays, key)
+	})
+}
+
+// ListTargets returns the active partitions and delays, sorted.
 func (partitions *Partitions) ListTargets() []string {
 	partitions.mu.RLock()
 	defer partitions.mu.RUnlock()
-	return slices.Sorted(maps.Keys(partitions.targets))
+	targets := slices.Collect(maps.Keys(partitions.blocked))
+	for target, delay := range partitions.delays {
+		targets = append(targets, fmt.Sprintf("%s (delayed %v)", target, delay))
+	}
+	slices.Sort(targets)
+	return targets
 }
 
 // CheckPath reports whether traffic from one host to another is blocked, and
@@ -62,35 +99,59 @@ func (partitions *Partitions) ListTargets() []string {
 func (partitions *Partitions) CheckPath(from, to Host) (isBlocked bool, changed <-chan struct{}) {
 	partitions.mu.RLock()
 	defer partitions.mu.RUnlock()
-	targets := partitions.targets
-	isBlocked = len(targets) > 0 && (targets[from.Name] || targets[to.Name] ||
-		from.Region != to.Region && (targets[from.Region] || targets[to.Region] || targets[from.Region+">"+to.Region]))
+	for target := range partitions.blocked {
+		isBlocked = isBlocked || matchesPath(target, from, to)
+	}
 	return isBlocked, partitions.changed
 }
 
-func (partitions *Partitions) update(target string, isBlocked bool) error {
-	partitions.mu.Lock()
-	defer partitions.mu.Unlock()
-	keys := []string{target}
-	_, _, isDirection := parseLink(target, ">")
-	switch from, to, isLink := parseLink(target, "-"); {
-	case isLink:
-		keys = []string{from + ">" + to, to + ">" + from}
-	case target == AllTargets && !isBlocked:
-		clear(partitions.targets)
-	case !isDirection && !slices.Contains(Regions(), target) && !partitions.hosts[target]:
-		return fmt.Errorf("unknown target %q: expected a region (east), a link (east-west), a direction (east>west), a node or a mount", target)
-	}
-	for _, key := range keys {
-		if isBlocked {
-			partitions.targets[key] = true
-		} else {
-			delete(partitions.targets, key)
+// GetDelay returns the delay that Delay adds to the traffic from one host to another.
+func (partitions *Partitions) GetDelay(from, to Host) (longest time.Duration) {
+	partitions.mu.RLock()
+	defer partitions.mu.RUnlock()
+	for target, delay := range partitions.delays {
+		if matchesPath(target, from, to) {
+			longest = max(longest, delay)
 		}
 	}
+	return longest
+}
+
+func matchesPath(target string, from, to Host) bool {
+	matches := func(name string, host Host) bool {
+		return name == AnyHost || name == host.Name || name == host.Region && from.Region != to.Region
+	}
+	if source, destination, isDirection := strings.Cut(target, ">"); isDirection {
+		return matches(source, from) && matches(destination, to)
+	}
+	return matches(target, from) || matches(target, to)
+}
+
+// update calls apply for each key of target.
+func (partitions *Partitions) update(target string, apply func(key string)) (err error) {
+	partitions.change(func() {
+		isKnown := func(name string) bool { return partitions.hosts[name] || slices.Contains(Regions(), name) }
+		source, destination, _ := strings.Cut(target, ">")
+		isDirection := source != destination && (source == AnyHost || isKnown(source)) && (destination == AnyHost || isKnown(destination))
+		switch from, to, isLink := parseLink(target); {
+		case isLink:
+			apply(from + ">" + to)
+			apply(to + ">" + from)
+		case isDirection || isKnown(target):
+			apply(target)
+		default:
+			err = fmt.Errorf("unknown target %q: expected a region (east), a link (east-west), a node, a mount, or a direction (east>west, east-0>*)", target)
+		}
+	})
+	return err
+}
+
+func (partitions *Partitions) change(apply func()) {
+	partitions.mu.Lock()
+	defer partitions.mu.Unlock()
+	apply()
 	close(partitions.changed)
 	partitions.changed = make(chan struct{})
-	return nil
 }
 
 // WaitForPath blocks while traffic from one host to another is blocked. It returns ctx's error if ctx ends first.

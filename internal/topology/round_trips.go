@@ -30,11 +30,25 @@ func (roundTrips RoundTrips) Get(from, to string) time.Duration {
 	return roundTrips[slices.Index(Regions(), from)][slices.Index(Regions(), to)]
 }
 
+// FindHub returns the region opposite the longest link.
+func (roundTrips RoundTrips) FindHub() string {
+	getOpposite := func(region int) time.Duration {
+		return roundTrips[(region+1)%volume.RegionCount][(region+2)%volume.RegionCount]
+	}
+	hub := 0
+	for region := range roundTrips {
+		if getOpposite(region) > getOpposite(hub) {
+			hub = region
+		}
+	}
+	return Regions()[hub]
+}
+
 // Set changes the links that text names, in the format of String.
 func (roundTrips *RoundTrips) Set(text string) error {
 	for entry := range strings.SplitSeq(text, ",") {
 		link, value, _ := strings.Cut(strings.TrimSpace(entry), "=")
-		from, to, isLink := parseLink(link, "-")
+		from, to, isLink := parseLink(link)
 		if !isLink {
 			return fmt.Errorf("unknown link %q: expected east-west, east-europe or west-europe", link)
 		}
@@ -68,7 +82,7 @@ func (roundTrips RoundTrips) MarshalText() ([]byte, error) { return []byte(round
 func (roundTrips *RoundTrips) UnmarshalText(text []byte) error { return roundTrips.Set(string(text)) }
 
 // parseLink splits text into two different regions.
-func parseLink(text, separator string) (from, to string, isLink bool) {
-	from, to, _ = strings.Cut(text, separator)
+func parseLink(text string) (from, to string, isLink bool) {
+	from, to, _ = strings.Cut(text, "-")
 	return from, to, from != to && slices.Contains(Regions(), from) && slices.Contains(Regions(), to)
 }
