@@ -79,6 +79,12 @@ func (inodes *InodeClient) changeXattr(ctx context.Context, inode Inode, change 
 	if size := len(change.GetXattr().GetName()); size == 0 || size > volume.MaxNameSize {
 		return syscall.ERANGE
 	}
+	// Buffered changes come first: they may set the owner that apply checks, and have an earlier ctime.
+	if inodes.writes.HasChangesBeyondChangeTime(volume.InodeID(inode)) {
+		if err := inodes.writes.SyncInode(ctx, volume.InodeID(inode)); err != nil {
+			return convertError(err)
+		}
+	}
 	id, err := inodes.writes.CommitInode(ctx, volume.InodeID(inode))
 	if err != nil {
 		return convertError(err)
