@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"syscall"
 	"time"
 
@@ -41,13 +42,21 @@ func (inodes *InodeClient) SetAttributes(ctx context.Context, inode Inode, chang
 
 func (inodes *InodeClient) applyAttributeChange(ctx context.Context, inode volume.InodeID, change AttributeChange) error {
 	now := writebuffer.EncodeTime(time.Now())
-	if inodes.isRedundant(inode, change) {
-		return inodes.writes.SetChangeTime(ctx, inode, now)
-	}
 	encoded := &metapb.AttributeChange{ChangeTime: now, ClearsPrivileges: change.ClearsPrivileges}
-	needsOwnership := change.Mode != nil || change.UID != nil || change.GID != nil
-	if caller := txn.GetCaller(ctx); needsOwnership && !namespace.IsExempt(caller, uint64(inode)) {
-		encoded.RequiredOwner = new(caller.GetUid())
+	isRedundant := inodes.isRedundant(inode, change)
+	if caller := txn.GetCaller(ctx); !namespace.IsExempt(caller, uint64(inode)) {
+		if change.needsOwnership() {
+			encoded.RequiredOwner = new(caller.GetUid())
+		}
+		// Apply checks only the owner, and too late for a change that returns before its commit.
+		if change.IsTouch || change.setsGroupID() || change.needsOwnership() && (isRedundant || change.IsBufferable) {
+			if err := inodes.restrictChange(ctx, inode, caller, &change); err != nil {
+				return err
+			}
+		}
+	}
+	if isRedundant {
+		return inodes.writes.SetChangeTime(ctx, inode, now)
 	}
 	if change.Mode != nil {
 		encoded.Mode = new(*change.Mode & permissionBits)
@@ -65,6 +74,35 @@ func (inodes *InodeClient) applyAttributeChange(ctx context.Context, inode volum
 		encoded.ModifyTime = writebuffer.EncodeTime(*change.ModifyTime)
 	}
 	return inodes.writes.SetAttributes(ctx, inode, change.Size, encoded, change.IsBufferable)
+}
+
+// needsOwnership reports whether only the owner may make the change. The time of a truncation is a side effect.
+func (change *AttributeChange) needsOwnership() bool {
+	setsTimes := (change.AccessTime != nil || change.ModifyTime != nil) && change.Size == nil && !change.IsTouch
+	return setsTimes || change.Mode != nil || change.UID != nil || change.GID != nil
+}
+
+func (change *AttributeChange) setsGroupID() bool {
+	return change.Mode != nil && *change.Mode&syscall.S_ISGID != 0
+}
+
+// restrictChange checks change against the current permissions of inode as Linux does,
+// and removes a set-group-ID bit that caller may not set.
+func (inodes *InodeClient) restrictChange(ctx context.Context, inode volume.InodeID, caller *metapb.Caller, change *AttributeChange) error {
+	current, err := inodes.GetPermissions(ctx, Inode(inode))
+	if err != nil {
+		return err
+	}
+	isOwner, isGroupMember := current.UID == caller.GetUid(), slices.Contains(caller.GetGroups(), current.GID)
+	switch {
+	case !isOwner && change.needsOwnership():
+		return syscall.EPERM
+	case !isOwner && !namespace.HasAccess(&metapb.Attributes{Mode: current.Mode, Uid: current.UID}, caller.GetUid(), isGroupMember, namespace.AccessWrite):
+		return syscall.EACCES
+	case change.setsGroupID() && change.GID == nil && !isGroupMember:
+		change.Mode = new(*change.Mode &^ syscall.S_ISGID)
+	}
+	return nil
 }
 
 // isRedundant reports whether a lease proves that inode durably has all values of change.

@@ -84,6 +84,8 @@ type AttributeChange struct {
 	Size       *uint64
 	AccessTime *time.Time
 	ModifyTime *time.Time
+	// IsTouch is set if both times are the current time. A [Caller] then needs write permission only, instead of ownership.
+	IsTouch bool
 	// IsBufferable is set for a change through a descriptor, as by fchmod. If the file
 	// has buffered writes, the change then commits with them instead of before the call returns.
 	IsBufferable bool
