@@ -50,10 +50,41 @@ type notifier struct {
 	isClosed bool
 	// timers fire at the end of each lease that has not been reported as expired.
 	timers map[*router.Lease]*time.Timer
+	// pendingInodes and pendingShards count the calls of the observer that are due or in progress.
+	pendingInodes map[volume.InodeID]int
+	pendingShards map[volume.ShardID]int
 }
 
 func newNotifier(observer CacheObserver) *notifier {
-	return &notifier{observer: observer, timers: make(map[*router.Lease]*time.Timer)}
+	return &notifier{
+		observer: observer, timers: make(map[*router.Lease]*time.Timer),
+		pendingInodes: make(map[volume.InodeID]int), pendingShards: make(map[volume.ShardID]int),
+	}
+}
+
+// IsInvalidating reports whether the [CacheObserver] may still hold attributes of inode whose lease has ended.
+// Calls to the client can then return a newer state. It never waits.
+func (inodes *InodeClient) IsInvalidating(inode Inode) bool {
+	notifier, id := inodes.notifier, volume.InodeID(inode)
+	notifier.mu.Lock()
+	defer notifier.mu.Unlock()
+	return notifier.pendingInodes[id] > 0 || notifier.pendingShards[id.Shard()] > 0
+}
+
+func (notifier *notifier) countPendingInodes(keys []volume.Key, delta int) {
+	notifier.mu.Lock()
+	defer notifier.mu.Unlock()
+	for _, key := range keys {
+		if key.Kind != volume.KindName {
+			addCount(notifier.pendingInodes, key.Inode, delta)
+		}
+	}
+}
+
+func addCount[Key comparable](counts map[Key]int, key Key, delta int) {
+	if counts[key] += delta; counts[key] == 0 {
+		delete(counts, key)
+	}
 }
 
 // close returns after the last call of the observer.
@@ -81,6 +112,7 @@ func (notifier *notifier) invalidateKeys(keys []volume.Key, isOwn bool, done fun
 		done()
 		return
 	}
+	notifier.countPendingInodes(keys, 1)
 	notifier.start(func() {
 		invalidation := Invalidation{IsOwn: isOwn}
 		for _, key := range keys {
@@ -94,6 +126,7 @@ func (notifier *notifier) invalidateKeys(keys []volume.Key, isOwn bool, done fun
 			}
 		}
 		notifier.observer.Invalidate(invalidation)
+		notifier.countPendingInodes(keys, -1)
 		done()
 	})
 }
@@ -121,8 +154,12 @@ func (notifier *notifier) watchLease(lease *router.Lease) {
 	case timer != nil:
 		timer.Stop()
 		delete(notifier.timers, lease)
+		addCount(notifier.pendingShards, lease.Shard(), 1)
 		notifier.goroutines.Go(func() {
 			notifier.observer.ExpireLeases(func(inode Inode) bool { return volume.InodeID(inode).Shard() == lease.Shard() })
+			notifier.mu.Lock()
+			defer notifier.mu.Unlock()
+			addCount(notifier.pendingShards, lease.Shard(), -1)
 		})
 	}
 }

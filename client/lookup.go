@@ -103,6 +103,10 @@ func (inodes *InodeClient) lookupEntry(ctx context.Context, directory Inode, nam
 		if query.Inode, query.After = view.Inode, start; query.AcceptsOutdated {
 			cached, isCached := inodes.cache.GetInode(view.Inode)
 			entry.IsOutdated = isCached && !cached.IsTrueAfter(start)
+			if entry.IsOutdated && cached.IsDirectory() {
+				// No GetAttributes follows for a mount point.
+				inodes.metadata.PrefetchInode(view.Inode)
+			}
 		}
 		entry.Attributes, err = inodes.getAttributes(ctx, query)
 		if isUnlinked := errors.Is(err, syscall.ESTALE) || err == nil && entry.LinkCount == 0; !isUnlinked {

@@ -75,6 +75,8 @@ func (handler *handler) fillCurrentAttributes(inode client.Inode, threadID uint3
 				continue
 			}
 		}
+		// The notification can make the kernel discard this reply, which reloadPermissions must know.
+		handler.finishRecall(inode)
 		if handler.fillAttributes(inode, &attributes, out) {
 			return nil
 		}
@@ -125,11 +127,13 @@ func (handler *handler) changeAttributes(inode client.Inode, input *fuse.SetAttr
 	}
 	// The request names no descriptor, except for a truncation.
 	change.IsBufferable = input.Valid&fuse.FATTR_FH != 0 || handler.cache.hasUnsavedWrites(inode) && readSystemCall(input.Pid).isDescriptorChange()
-	return handler.inodes.SetAttributes(handler.withCaller(&input.InHeader), handler.aliases.getInode(inode), change)
+	return handler.inodes.SetAttributes(handler.getChangeContext(&input.InHeader, inode), handler.aliases.getInode(inode), change)
 }
 
 func decodeAttributeChange(input *fuse.SetAttrIn) client.AttributeChange {
+	const touchFlags = fuse.FATTR_ATIME_NOW | fuse.FATTR_MTIME_NOW
 	return client.AttributeChange{
+		IsTouch:    input.Valid&touchFlags == touchFlags,
 		Mode:       getOptional(input.GetMode()),
 		UID:        getOptional(input.GetUID()),
 		GID:        getOptional(input.GetGID()),

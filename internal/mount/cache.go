@@ -3,6 +3,7 @@ package mount
 import (
 	"hash/maphash"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,8 @@ const (
 	// and blockedQuietTime how long after a recall that waited for its lock until a timeout lapsed.
 	mutationQuietTime = 2 * time.Second
 	blockedQuietTime  = time.Minute
+	// maxCachedNameCount bounds the names of one inode that have a timeout.
+	maxCachedNameCount = 16
 	// maxRetiredNodeCount bounds the unused inodes whose pages and permissions are remembered.
 	maxRetiredNodeCount = 1 << 18
 	// disguisedRootID replaces the node ID of the root in requests, because go-fuse reserves a name in the root.
@@ -50,6 +53,8 @@ type kernelNotifier interface {
 //     timeout, because the notification could overtake the reply.
 //   - Every nonzero timeout is recorded before its reply is written. A key with
 //     no record needs no notification.
+//   - The timeout of a present name also rests on the lease of its inode. The kernel checks
+//     the owner for chmod, chown, utimensat and unlink without a GETATTR, so a LOOKUP must refresh it.
 //
 // Pages have no timeout; see [pageState].
 type kernelCache struct {
@@ -113,7 +118,10 @@ func (grant *grant) extend(now time.Time, timeout time.Duration) {
 
 type entryGrant struct {
 	grant
-	isDirectory bool
+	// isAbsent is set if no reply has reported the name as present since the record was made.
+	isAbsent bool
+	// anonymousTime is the last grant to a thread that has no record as a [recipient].
+	anonymousTime time.Time
 }
 
 // reply records the grants of one reply, from the start of its request until it has been written.
@@ -134,6 +142,8 @@ type reply struct {
 	pageDeadline time.Time
 	mutatedNames []client.Name
 	answered     chan struct{}
+	// recipient is nil unless the reply grants a timeout to a known thread.
+	recipient *recipient
 }
 
 func newKernelCache(kernel kernelNotifier, table *supervisor.HandleTable, metrics *metrics) *kernelCache {
@@ -203,18 +213,53 @@ func (cache *kernelCache) grantEntry(reply *reply, name client.Name, entry *clie
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	now := time.Now()
+	granted, isGranted := cache.entries[name]
+	if granted.isAbsent && entry.Inode != 0 {
+		granted.isAbsent = false
+		cache.entries[name] = granted
+	}
 	if cache.isAboutToMoveLocked(name, entry.Inode, now) || !entry.IsDirectory() && now.Before(cache.busyDirectories[name.Directory]) {
 		return 0
 	}
-	timeout := cache.getTimeoutLocked(reply, name, entry.NameValidUntil, now)
+	validUntil := entry.NameValidUntil
+	if entry.Inode != 0 {
+		if entry.PermissionsValidUntil.Before(validUntil) {
+			validUntil = entry.PermissionsValidUntil
+		}
+		if !validUntil.After(now) || !cache.addNameLocked(reply, name, entry.Inode, now) {
+			return 0
+		}
+	}
+	timeout := cache.getTimeoutLocked(reply, name, validUntil, now)
 	if timeout > 0 {
-		granted := cache.entries[name]
 		granted.extend(now, timeout)
-		granted.isDirectory = entry.IsDirectory()
+		granted.isAbsent = entry.Inode == 0 && (granted.isAbsent || !isGranted)
+		if reply.threadID == 0 {
+			granted.anonymousTime = now
+		}
 		cache.entries[name] = granted
 		reply.granted.Names = append(reply.granted.Names, name)
 	}
 	return timeout
+}
+
+// addNameLocked makes a recall of inode revoke name too. It reports false if that would be unreliable.
+func (cache *kernelCache) addNameLocked(reply *reply, name client.Name, inode client.Inode, now time.Time) bool {
+	node := cache.useNodeLocked(inode, now)
+	// For a new size or mtime the caller drops pages, and may sleep, before it starts the timeout.
+	mayDropPages := reply.startTime.Sub(node.contentChangeTime) < replySlack
+	if !cache.canExpireEntries() || mayDropPages || *cache.getLastRecallLocked(client.Name{Directory: inode}) > reply.startSequence {
+		return false
+	}
+	if !slices.Contains(node.names, name) && len(node.names) < maxCachedNameCount {
+		node.names = append(node.names, name)
+	}
+	return slices.Contains(node.names, name)
+}
+
+// canExpireEntries reports whether the kernel has FUSE_EXPIRE_ONLY. Without it, a notification detaches the mounts on and below a name.
+func (cache *kernelCache) canExpireEntries() bool {
+	return cache.table.GetCapabilities()&fuse.CAP_HAS_EXPIRE_ONLY != 0
 }
 
 // grantAttributes returns the timeout of the attributes of inode. lookupCount is 1 if the reply is an entry.
@@ -230,8 +275,10 @@ func (cache *kernelCache) grantAttributes(reply *reply, inode client.Inode, attr
 		attributes.Mode, attributes.UID, attributes.GID = state.latest.mode, state.latest.uid, state.latest.gid
 	}
 	node.mode, node.parent = attributes.Mode, attributes.Parent
-	// A truncation's reply starts the timeout before it sets the size, and stat takes no lock.
-	if isUnchanged && !state.isPending && reply.truncation == nil && isLeasedAs(inode, attributes) {
+	node.noteContent(attributes, now)
+	// The kernel stores these replies even after a notification. A truncation's also starts the timeout before it sets the size.
+	isForced := reply.opcode == opcodeSetAttr || reply.opcode == opcodeLink || reply.opcode == opcodeCreate
+	if isUnchanged && !state.isPending && !isForced && isLeasedAs(inode, attributes) {
 		timeout = cache.getTimeoutLocked(reply, client.Name{Directory: inode}, attributes.ValidUntil, now)
 	}
 	if timeout > 0 {
@@ -269,6 +316,10 @@ func (cache *kernelCache) suspendTimeoutsLocked(directory client.Inode, duration
 
 // finishReply is called after reply has been written.
 func (cache *kernelCache) finishReply(reply *reply) {
+	if reply.recipient != nil {
+		reply.recipient.isWritten.Store(true)
+		reply.recipient = nil
+	}
 	if reply.truncation != nil {
 		reply.truncation.finish()
 		reply.truncation = nil

@@ -98,7 +98,7 @@ type cacheFixture struct {
 func newTestTable(t *testing.T) *supervisor.HandleTable {
 	table, err := supervisor.NewHandleTable()
 	require.NoError(t, err)
-	table.SetCapabilities(fuse.CAP_DIRECT_IO_ALLOW_MMAP)
+	table.SetCapabilities(fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_HAS_EXPIRE_ONLY)
 	t.Cleanup(func() { assert.NoError(t, table.Close()) })
 	return table
 }
@@ -106,7 +106,9 @@ func newTestTable(t *testing.T) *supervisor.HandleTable {
 func runCacheTest(t *testing.T, test func(*testing.T, *cacheFixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		kernel, table := &fakeKernel{}, newTestTable(t)
-		test(t, &cacheFixture{newKernelCache(kernel, table, newMetrics(prometheus.NewRegistry())), t, kernel, newFileTable(table)})
+		cache := newKernelCache(kernel, table, newMetrics(prometheus.NewRegistry()))
+		cache.readScheduling = func(uint32) schedulingState { return schedulingState{} }
+		test(t, &cacheFixture{cache, t, kernel, newFileTable(table)})
 		synctest.Wait()
 	})
 }
@@ -114,13 +116,13 @@ func runCacheTest(t *testing.T, test func(*testing.T, *cacheFixture)) {
 func newLeasedEntry(mode uint32, version uint64) *client.Entry {
 	validUntil := time.Now().Add(volume.LeaseTerm)
 	return &client.Entry{
-		Attributes:     client.Attributes{Inode: testInode, Mode: mode, Size: 9, ContentVersion: version, ValidUntil: validUntil},
+		Attributes:     client.Attributes{Inode: testInode, Mode: mode, Size: 9, ContentVersion: version, ValidUntil: validUntil, PermissionsValidUntil: validUntil},
 		NameValidUntil: validUntil,
 	}
 }
 
 func (fixture *cacheFixture) newReply() *reply {
-	started := &reply{}
+	started := &reply{threadID: 1}
 	fixture.beginReply(started, opcodeLookup, time.Now())
 	return started
 }
@@ -181,7 +183,7 @@ func TestRecallNotifiesOnlyWhatTheKernelHolds(t *testing.T) {
 	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
 		fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1))
 		assert.Zero(t, fixture.recall())
-		assert.Equal(t, []string{"entry a expire_only=false", "attributes 7"}, fixture.kernel.takeNotifications())
+		assert.Equal(t, []string{"entry a expire_only=true", "attributes 7"}, fixture.kernel.takeNotifications())
 		fixture.recall()
 		assert.Empty(t, fixture.kernel.takeNotifications(), "already revoked")
 
@@ -193,15 +195,6 @@ func TestRecallNotifiesOnlyWhatTheKernelHolds(t *testing.T) {
 		fixture.removeLapsedRecords(time.Now())
 		assert.Empty(t, fixture.entries)
 		assert.Empty(t, fixture.nodes)
-	})
-}
-
-func TestDirectoryEntryIsOnlyExpired(t *testing.T) {
-	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
-		fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFDIR, 1))
-		time.Sleep(replySlack)
-		fixture.recall()
-		assert.Contains(t, fixture.kernel.takeNotifications(), "entry a expire_only=true")
 	})
 }
 
@@ -270,7 +263,7 @@ func TestEntryNotificationThatOvertakesItsLookupIsRepeated(t *testing.T) {
 		fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1))
 		fixture.kernel.entryErrors = []error{syscall.ENOENT}
 		assert.Equal(t, firstRetryDelay, fixture.recall())
-		assert.Equal(t, []string{"entry a expire_only=false", "entry a expire_only=false", "attributes 7"}, fixture.kernel.takeNotifications())
+		assert.Equal(t, []string{"entry a expire_only=true", "entry a expire_only=true", "attributes 7"}, fixture.kernel.takeNotifications())
 	})
 }
 
@@ -289,7 +282,7 @@ func TestNotificationThatOvertakesItsReplyIsRepeated(t *testing.T) {
 func TestLateReplyIsRevokedUnlessItsLeaseCoversIt(t *testing.T) {
 	for delay, expected := range map[time.Duration][]string{
 		2 * replySlack: nil,
-		time.Minute:    {"attributes 7", "entry a expire_only=false"},
+		time.Minute:    {"attributes 7", "entry a expire_only=true"},
 	} {
 		runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
 			late, entry := fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1)

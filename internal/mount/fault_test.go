@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"os/signal"
 	"regexp"
 	"testing"
 	"unsafe"
@@ -78,7 +77,7 @@ func TestKilledDaemonIsRestarted(t *testing.T) {
 
 		stopProbing := repeatInBackground(t, func(int) error {
 			// A request that the dying daemon had read is aborted, but the bare directory never shows.
-			if _, err := os.Stat(cluster.west + "/clean"); !errors.Is(err, unix.ECONNABORTED) {
+			if _, err := os.Stat(cluster.west + "/clean"); !errors.Is(err, unix.ECONNABORTED) && !errors.Is(err, supervisor.ErrRevalidation) {
 				return err
 			}
 			return nil
@@ -205,12 +204,6 @@ func TestCutOffMountIsInterruptedAndUnmounted(t *testing.T) {
 		})
 		require.NoError(t, command.Process.Signal(unix.SIGTERM))
 		require.ErrorContains(t, command.Wait(), "signal: terminated")
-
-		signal.Notify(make(chan os.Signal, 1), unix.SIGALRM)
-		stop := signalThread(unix.SIGALRM)
-		err := unix.Stat(mountPoint+"/absent", &unix.Stat_t{})
-		stop()
-		require.ErrorIs(t, err, unix.EINTR)
 
 		output, err := exec.Command("fusermount3", "-u", mountPoint).CombinedOutput()
 		require.NoError(t, err, "%s", output)

@@ -3,7 +3,9 @@ package mount
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
+	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -13,9 +15,8 @@ import (
 )
 
 const (
-	// stallThreshold is the age from which a handled signal can interrupt a request.
-	// Programs do not expect EINTR from a file system that answers normally.
-	stallThreshold = time.Second
+	// hiddenCallerTimeout is the age at which a signal that the daemon cannot identify ends a query. It exceeds every failover.
+	hiddenCallerTimeout = 35 * time.Second
 	// signalPollInterval is the time between checks of an interrupted caller's signals.
 	signalPollInterval = 50 * time.Millisecond
 )
@@ -23,26 +24,15 @@ const (
 // signalSet has bit n-1 set for signal n, as in /proc/PID/status.
 type signalSet uint64
 
-const (
-	// killSignals is pending on every thread of a process that a signal terminates.
-	killSignals signalSet = 1 << (unix.SIGKILL - 1)
-	// terminationSignals ask a process that handles them to exit.
-	terminationSignals signalSet = 1<<(unix.SIGINT-1) | 1<<(unix.SIGTERM-1) | 1<<(unix.SIGQUIT-1)
-	// routineSignals come from runtimes, profilers and job control, and never mean to end a wait.
-	routineSignals signalSet = 1<<(unix.SIGURG-1) | 1<<(unix.SIGPROF-1) | 1<<(unix.SIGVTALRM-1) |
-		1<<(unix.SIGCHLD-1) | 1<<(unix.SIGWINCH-1) | 1<<(unix.SIGIO-1) | 1<<(unix.SIGCONT-1) |
-		1<<(unix.SIGSTOP-1) | 1<<(unix.SIGTSTP-1) | 1<<(unix.SIGTTIN-1) | 1<<(unix.SIGTTOU-1)
-)
+// killSignals is pending on every thread of a process that a signal terminates.
+const killSignals signalSet = 1 << (unix.SIGKILL - 1)
 
 // interruptibleCall is a request in progress, with the policy for its caller's signals.
 //
-// The kernel sends one INTERRUPT for the first signal, whichever it is, and
-// none for a later SIGKILL. So the daemon reads the pending signals itself:
-//
-//   - A lock wait ends on any signal, as on a local file system.
-//   - Any request ends at once when its caller is killed.
-//   - A stalled repeatable request fails with EINTR on a signal that is not routine.
-//   - A stalled mutation fails with EIO on a termination signal, because its outcome is unknown.
+// As on a local disk, a lock wait ends on any signal, and the kernel restarts it for a handler with SA_RESTART.
+// It restarts no other call, and refuses ERESTARTSYS in a reply, so those end only when their caller is killed.
+// The kernel sends one INTERRUPT for the first signal, whichever it is, and none
+// for a later SIGKILL. So the daemon reads the pending signals itself.
 type interruptibleCall struct {
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
@@ -53,10 +43,11 @@ type interruptibleCall struct {
 	startTime time.Time
 }
 
-func newInterruptibleCall(prefix *supervisor.RequestPrefix, class operationClass) *interruptibleCall {
-	header := &prefix.Header
-	// An error from a READ that fills a page would become SIGBUS in a mapping.
-	if prefix.IsPageRead() {
+// newInterruptibleCall needs the body of the request after header.
+func newInterruptibleCall(prefix *supervisor.RequestPrefix, header *fuse.InHeader) *interruptibleCall {
+	class := getOperation(header.Opcode).class
+	// An error from a READ that fills a page would become SIGBUS in a mapping. An unlock waits only for its commit.
+	if prefix.IsPageRead() || class == classLockWait && (*fuse.LkIn)(unsafe.Pointer(header)).Lk.Typ == unix.F_UNLCK {
 		class = classMutation
 	}
 	call := &interruptibleCall{unique: header.Unique, opcode: header.Opcode, threadID: header.Pid, class: class, startTime: time.Now()}
@@ -71,12 +62,7 @@ func (call *interruptibleCall) handleInterrupt() {
 		return
 	}
 	for {
-		pending, err := readThreadStatus(call.threadID).getPendingSignals()
-		if err != nil {
-			// The caller is in a PID namespace that the daemon cannot see.
-			pending = ^(killSignals | terminationSignals)
-		}
-		if cause := getInterruptCause(call.class, pending, time.Since(call.startTime)); cause != nil {
+		if cause := getInterruptCause(call.class, readThreadStatus(call.threadID), time.Since(call.startTime)); cause != nil {
 			call.cancel(cause)
 			return
 		}
@@ -89,25 +75,28 @@ func (call *interruptibleCall) handleInterrupt() {
 }
 
 // getInterruptCause returns the cause with which to cancel a request of the given age, or nil to keep waiting.
-func getInterruptCause(class operationClass, pending signalSet, age time.Duration) error {
-	switch {
+func getInterruptCause(class operationClass, caller threadStatus, age time.Duration) error {
+	switch pending, err := caller.getPendingSignals(); {
 	case pending&killSignals != 0:
 		return client.ErrAbandoned
-	case age < stallThreshold:
-		return nil
-	case class == classRepeatable && pending&^routineSignals != 0:
+	case err != nil && class == classQuery && age >= hiddenCallerTimeout:
+		// The caller is in a PID namespace that the daemon cannot see, and may have been killed.
 		return context.Canceled
-	case pending&terminationSignals != 0:
-		return client.ErrAbandoned
 	default:
 		return nil
 	}
 }
 
-// getFinalStatus keeps an abandoned call from claiming that it had no effect.
+// getFinalStatus keeps an abandoned call from claiming that it had no effect, and a failed LOOKUP from detaching mounts.
 func (call *interruptibleCall) getFinalStatus(status fuse.Status) fuse.Status {
-	if status == fuse.EINTR && errors.Is(context.Cause(call.ctx), client.ErrAbandoned) {
+	isLookup := call.opcode == opcodeLookup
+	switch {
+	case isLookup && status == fuse.EIO && !strings.Contains(readThreadFile(call.threadID, "stack"), " fuse_lookup+"):
+		// Unless the kernel is in its first lookup of the name, it has an entry.
+		return fuse.Status(supervisor.ErrRevalidation)
+	case !isLookup && status == fuse.EINTR && errors.Is(context.Cause(call.ctx), client.ErrAbandoned):
 		return fuse.EIO
+	default:
+		return status
 	}
-	return status
 }

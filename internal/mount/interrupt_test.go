@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -13,26 +14,19 @@ import (
 )
 
 func TestInterruptCause(t *testing.T) {
-	for _, test := range []struct {
-		class    operationClass
-		signal   unix.Signal
-		age      time.Duration
-		expected error
-	}{
-		{classMutation, unix.SIGKILL, 0, client.ErrAbandoned},
-		{classRepeatable, unix.SIGKILL, 0, client.ErrAbandoned},
-		{classMutation, unix.SIGURG, time.Hour, nil},
-		{classMutation, unix.SIGPROF, time.Hour, nil},
-		{classMutation, unix.SIGALRM, time.Hour, nil},
-		{classMutation, unix.SIGTERM, 0, nil},
-		{classMutation, unix.SIGTERM, stallThreshold, client.ErrAbandoned},
-		{classRepeatable, unix.SIGURG, time.Hour, nil},
-		{classRepeatable, unix.SIGALRM, 0, nil},
-		{classRepeatable, unix.SIGALRM, stallThreshold, context.Canceled},
-		{classRepeatable, unix.SIGINT, stallThreshold, context.Canceled},
-	} {
-		assert.Equal(t, test.expected, getInterruptCause(test.class, 1<<(test.signal-1), test.age), "%+v", test)
+	for _, class := range []operationClass{classMutation, classQuery} {
+		for signal := unix.SIGHUP; signal <= 64; signal++ {
+			caller := threadStatus(fmt.Sprintf("Name:\tx\nSigPnd:\t%x\nShdPnd:\t0\nSigBlk:\t0\n", uint64(1)<<(signal-1)))
+			if signal == unix.SIGKILL {
+				assert.Equal(t, client.ErrAbandoned, getInterruptCause(class, caller, 0))
+			} else {
+				assert.NoError(t, getInterruptCause(class, caller, time.Hour), signal)
+			}
+		}
+		assert.NoError(t, getInterruptCause(class, "", 30*time.Second), "a hidden caller during a failover")
 	}
+	assert.NoError(t, getInterruptCause(classMutation, "", time.Hour))
+	assert.Equal(t, context.Canceled, getInterruptCause(classQuery, "", hiddenCallerTimeout))
 }
 
 func TestThreadStatus(t *testing.T) {

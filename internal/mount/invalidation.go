@@ -2,6 +2,7 @@ package mount
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -30,9 +31,13 @@ func (cache *kernelCache) Invalidate(invalidation client.Invalidation) {
 			*cache.getLastRecallLocked(client.Name{Directory: inode}) = sequence
 		}
 	}
+	names := slices.Clip(invalidation.Names)
 	for _, inode := range invalidation.Inodes {
-		if node := cache.nodes[inode]; node != nil && node.pages.readerCount > 0 {
-			cache.unleasedFiles[inode] = struct{}{}
+		if node := cache.nodes[inode]; node != nil {
+			names = append(names, node.names...)
+			if node.pages.readerCount > 0 {
+				cache.unleasedFiles[inode] = struct{}{}
+			}
 		}
 	}
 	var drops []pageDrop
@@ -41,7 +46,7 @@ func (cache *kernelCache) Invalidate(invalidation client.Invalidation) {
 	}
 	cache.mutex.Unlock()
 
-	cache.revokeEntries(invalidation.Names, invalidation.IsOwn)
+	cache.revokeEntries(names, invalidation.IsOwn)
 	for _, inodes := range [...][]client.Inode{invalidation.Inodes, invalidation.Listings} {
 		for _, inode := range inodes {
 			cache.revokeAttributes(inode)
@@ -54,7 +59,7 @@ func (cache *kernelCache) Invalidate(invalidation client.Invalidation) {
 
 // ExpireLeases implements [client.CacheObserver].
 func (cache *kernelCache) ExpireLeases(isAffected func(client.Inode) bool) {
-	// The names are unchanged as far as is known, which IsOwn also means for directories; see revokeEntry.
+	// IsOwn leaves the pages to their deadlines.
 	affected := client.Invalidation{IsOwn: true}
 	cache.mutex.Lock()
 	sequence := cache.recallSequence.Add(1)
@@ -109,6 +114,7 @@ func (cache *kernelCache) correctLateReply(reply *reply) {
 	for _, name := range reply.granted.Names {
 		entry := cache.entries[name]
 		entry.extend(now, maxKernelTimeout)
+		entry.anonymousTime = now
 		cache.entries[name] = entry
 		isCovered = isCovered && *cache.getLastRecallLocked(name) <= reply.startSequence
 	}
@@ -174,14 +180,17 @@ func (cache *kernelCache) revokeEntry(name client.Name, isOwn bool, blocked <-ch
 	if !entry.isRetained(now) {
 		return nil
 	}
-	isInTransit := cache.checkTransit(name, &entry.grant)
+	// The name may be unchanged, and removing its entry would detach the mounts on and below it and break getcwd.
+	isExpireOnly := cache.canExpireEntries()
+	if entry.isAbsent {
+		cache.checkTransit(name, &entry.grant)
+	} else {
+		cache.waitForEntryReplies(name, &entry)
+	}
 	now = time.Now()
-	// Removing a directory's entry detaches the mounts below it and breaks getcwd, so it is
-	// only expired, unless a reply in transit could renew a name that another mount changed.
-	isExpireOnly := entry.isDirectory && (isOwn || !isInTransit)
 	notified := make(chan struct{})
 	go func() {
-		if !cache.notifyEntry(name, entry, isExpireOnly) {
+		if !isExpireOnly && !entry.isAbsent || !cache.notifyEntry(name, entry, isExpireOnly) {
 			time.Sleep(time.Until(entry.expiry))
 		}
 		cache.removeEntry(name, entry)
@@ -287,5 +296,24 @@ func (cache *kernelCache) replaceMode(inode client.Inode, mode uint32) {
 	cache.mutex.Lock()
 	cache.useNodeLocked(inode, time.Now()).mode = mode
 	cache.mutex.Unlock()
-	cache.Invalidate(client.Invalidation{Inodes: []client.Inode{inode}, IsOwn: true})
+	cache.expireAttributes(inode)
+}
+
+// expireAttributes returns when the kernel has no attributes of inode with a timeout, and no request in progress can give it any.
+// It waits for no request.
+func (cache *kernelCache) expireAttributes(inode client.Inode) {
+	cache.mutex.Lock()
+	*cache.getLastRecallLocked(client.Name{Directory: inode}) = cache.recallSequence.Add(1)
+	cache.mutex.Unlock()
+	cache.revokeAttributes(inode)
+}
+
+// finishRecall follows a read of inode, and precedes the reply.
+//
+// A read does not wait for this mount's own recalls, so it can see a change before Invalidate has notified the kernel.
+// The kernel passes such a reply to its caller even if it discards it, and would then serve its older copy again.
+func (fileSystem *fileSystem) finishRecall(identity client.Inode) {
+	if inode := fileSystem.aliases.getInode(identity); fileSystem.inodes.IsInvalidating(inode) {
+		fileSystem.cache.expireAttributes(inode)
+	}
 }

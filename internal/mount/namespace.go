@@ -25,9 +25,9 @@ func (handler *handler) fillEntry(identity client.Inode, entry *client.Entry, ou
 func (handler *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	key, directory := handler.getName(header.NodeId, name), handler.getInode(header.NodeId)
 	entry, err := handler.inodes.LookupName(handler.ctx, directory, name)
-	if err == nil && entry.ValidUntil.IsZero() && handler.cache.hasReaders(entry.Inode) {
-		// Unleased attributes may be outdated, and the reply sets the size that open files read with.
-		entry, err = handler.inodes.Lookup(handler.ctx, directory, name)
+	// The reply sets the size that open files read with, and the owner that some calls check.
+	if err == nil && (entry.ValidUntil.IsZero() && handler.cache.hasReaders(entry.Inode) || entry.IsOutdated && mayCheckCachedOwner(header)) {
+		entry, err = handler.inodes.LookupPermissions(handler.ctx, directory, name)
 	}
 	if errors.Is(err, syscall.ENOENT) {
 		// Node ID 0 lets the kernel cache the absence.
@@ -49,6 +49,7 @@ func (handler *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name st
 		out.SetEntryTimeout(handler.cache.grantEntry(&handler.reply, key, &entry))
 	}
 	handler.recordName(key, identity, out.EntryTimeout())
+	handler.reloadOwner(header, identity)
 	return fuse.OK
 }
 

@@ -3,6 +3,7 @@ package mount
 import (
 	"maps"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,6 +21,11 @@ type node struct {
 	// mode and parent are from the last attributes seen.
 	mode   uint32
 	parent client.Inode
+	// content is from the same attributes, and contentChangeTime is when it last differed from those before.
+	content           contentStamp
+	contentChangeTime time.Time
+	// names holds the names of the inode that may have a timeout.
+	names []client.Name
 	// isForgotten is set if the last news of the inode was a FORGET.
 	isForgotten bool
 	permissions permissionState
@@ -36,12 +42,27 @@ type node struct {
 	pages          pageState
 }
 
+// contentStamp is what the kernel compares to decide whether a reply drops the pages of a file.
+type contentStamp struct {
+	size       uint64
+	modifyTime int64
+}
+
+func (node *node) noteContent(attributes *client.Attributes, now time.Time) {
+	content := contentStamp{attributes.Size, attributes.ModifyTime.UnixNano()}
+	if content != node.content && node.content != (contentStamp{}) && !attributes.IsDirectory() {
+		node.contentChangeTime = now
+	}
+	node.content = content
+}
+
 // retiredNode is what the kernel keeps of an inode after its timeouts.
 type retiredNode struct {
 	// permissions has an impossible mode if the kernel's are unknown.
 	permissions permissions
 	hasPages    bool
 	pageVersion uint64
+	content     contentStamp
 }
 
 func (cache *kernelCache) useNodeLocked(inode client.Inode, now time.Time) *node {
@@ -50,7 +71,7 @@ func (cache *kernelCache) useNodeLocked(inode client.Inode, now time.Time) *node
 		used = &node{}
 		retired := cache.retiredNodes[inode]
 		delete(cache.retiredNodes, inode)
-		used.permissions.latest = retired.permissions
+		used.permissions.latest, used.content = retired.permissions, retired.content
 		if retired.hasPages {
 			used.pages = pageState{isTracked: true, hasPages: true, oldestVersion: retired.pageVersion, latestVersion: retired.pageVersion}
 		}
@@ -90,8 +111,9 @@ func (cache *kernelCache) removeLapsedRecords(oldestStartTime time.Time) int {
 	maps.DeleteFunc(cache.renameSources, func(_ client.Name, deadline time.Time) bool { return now.After(deadline) })
 	maps.DeleteFunc(cache.refusedRenames, func(_ renameCall, deadline time.Time) bool { return now.After(deadline) })
 	maps.DeleteFunc(cache.nodes, func(inode client.Inode, node *node) bool {
+		node.names = slices.DeleteFunc(node.names, func(name client.Name) bool { return !cache.entries[name].isRetained(now) })
 		pages := &node.pages
-		if len(pages.files) > 0 || pages.dropped != nil || node.truncation.isInProgress() || node.attributes.isRetained(now) || oldestStartTime.Sub(node.lastUse) < retentionTime {
+		if len(node.names) > 0 || len(pages.files) > 0 || pages.dropped != nil || node.truncation.isInProgress() || node.attributes.isRetained(now) || oldestStartTime.Sub(node.lastUse) < retentionTime {
 			return false
 		}
 		if !node.isForgotten {
@@ -111,7 +133,7 @@ func (cache *kernelCache) retireNodeLocked(inode client.Inode, node *node, now t
 			break
 		}
 	}
-	retired := retiredNode{node.permissions.latest, node.pages.hasPages && node.pages.isReusable(), node.pages.oldestVersion}
+	retired := retiredNode{node.permissions.latest, node.pages.hasPages && node.pages.isReusable(), node.pages.oldestVersion, node.content}
 	if node.permissions.updatePending(now); node.permissions.isPending {
 		retired.permissions.mode = math.MaxUint32
 	}

@@ -5,10 +5,12 @@ const (
 	opcodeLookup      = 1
 	opcodeGetAttr     = 3
 	opcodeSetAttr     = 4
+	opcodeLink        = 13
 	opcodeRead        = 15
 	opcodeWrite       = 16
 	opcodeRelease     = 18
 	opcodeInit        = 26
+	opcodeCreate      = 35
 	opcodeInterrupt   = 36
 	opcodeReadDirPlus = 44
 )
@@ -19,8 +21,8 @@ type operationClass uint8
 const (
 	// classMutation must not report EINTR, because it may have taken effect or the caller cannot repeat it.
 	classMutation operationClass = iota
-	// classRepeatable can be given up and repeated without harm.
-	classRepeatable
+	// classQuery reveals the state of its node, and can be given up and repeated without harm.
+	classQuery
 	// classLockWait waits for a lock.
 	classLockWait
 	// classRelease has no caller, and must be served without a session too.
@@ -42,41 +44,41 @@ func (operation operation) needsSession() bool {
 
 // operations is indexed by opcode. The gaps are operations that the mount does not support.
 var operations = [...]operation{
-	opcodeLookup:      {"lookup", classRepeatable},
+	opcodeLookup:      {"lookup", classQuery},
 	2:                 {"forget", classLocal},
-	opcodeGetAttr:     {"getattr", classRepeatable},
+	opcodeGetAttr:     {"getattr", classQuery},
 	opcodeSetAttr:     {"setattr", classMutation},
-	5:                 {"readlink", classRepeatable},
+	5:                 {"readlink", classQuery},
 	6:                 {"symlink", classMutation},
 	8:                 {"mknod", classMutation},
 	9:                 {"mkdir", classMutation},
 	10:                {"unlink", classMutation},
 	11:                {"rmdir", classMutation},
 	12:                {"rename", classMutation},
-	13:                {"link", classMutation},
-	14:                {"open", classRepeatable},
-	opcodeRead:        {"read", classRepeatable},
+	opcodeLink:        {"link", classMutation},
+	14:                {"open", classQuery},
+	opcodeRead:        {"read", classQuery},
 	opcodeWrite:       {"write", classMutation},
-	17:                {"statfs", classRepeatable},
+	17:                {"statfs", classQuery},
 	opcodeRelease:     {"release", classRelease},
-	20:                {"fsync", classRepeatable},
+	20:                {"fsync", classMutation},
 	21:                {"setxattr", classMutation},
-	22:                {"getxattr", classRepeatable},
-	23:                {"listxattr", classRepeatable},
+	22:                {"getxattr", classQuery},
+	23:                {"listxattr", classQuery},
 	24:                {"removexattr", classMutation},
 	25:                {"flush", classMutation},
 	opcodeInit:        {"init", classLocal},
-	27:                {"opendir", classRepeatable},
-	28:                {"readdir", classRepeatable},
+	27:                {"opendir", classQuery},
+	28:                {"readdir", classQuery},
 	29:                {"releasedir", classLocal},
-	30:                {"fsyncdir", classRepeatable},
-	31:                {"getlk", classRepeatable},
+	30:                {"fsyncdir", classMutation},
+	31:                {"getlk", classQuery},
 	32:                {"setlk", classMutation},
 	33:                {"setlkw", classLockWait},
-	35:                {"create", classMutation},
+	opcodeCreate:      {"create", classMutation},
 	opcodeInterrupt:   {"interrupt", classLocal},
 	42:                {"batch_forget", classLocal},
-	opcodeReadDirPlus: {"readdirplus", classRepeatable},
+	opcodeReadDirPlus: {"readdirplus", classQuery},
 	45:                {"rename2", classMutation},
 }
 

@@ -3,6 +3,7 @@ package mount
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/kivane/kivo/client"
@@ -16,7 +17,8 @@ const replyTickCount = 3
 type recipient struct {
 	grantTime time.Time
 	// keys are names, and inodes with an empty name.
-	keys []client.Name
+	keys      []client.Name
+	isWritten atomic.Bool
 }
 
 func (cache *kernelCache) recordRecipientLocked(reply *reply, key client.Name) {
@@ -29,6 +31,7 @@ func (cache *kernelCache) recordRecipientLocked(reply *reply, key client.Name) {
 		last = &recipient{grantTime: reply.firstGrantTime}
 		cache.recipients[reply.threadID] = last
 	}
+	reply.recipient = last
 	last.keys = append(last.keys, key)
 }
 
@@ -45,6 +48,18 @@ func (cache *kernelCache) checkTransit(key client.Name, granted *grant) bool {
 	if granted.isInTransit(time.Now()) {
 		return true
 	}
+	cache.waitForRecipients(key, granted)
+	return false
+}
+
+// waitForEntryReplies returns when no reply can start the timeout of name any more.
+// A revalidation holds no lock, so it would undo a notification that only expires the entry.
+func (cache *kernelCache) waitForEntryReplies(name client.Name, entry *entryGrant) {
+	time.Sleep(time.Until(entry.anonymousTime.Add(replySlack)))
+	cache.waitForRecipients(name, &entry.grant)
+}
+
+func (cache *kernelCache) waitForRecipients(key client.Name, granted *grant) {
 	unconfirmed := map[uint32]*recipient{}
 	cache.mutex.Lock()
 	for threadID, last := range cache.recipients {
@@ -58,10 +73,9 @@ func (cache *kernelCache) checkTransit(key client.Name, granted *grant) bool {
 			granted.expiry = time.Now().Add(maxKernelTimeout)
 		}
 	}
-	return false
 }
 
-// waitForRecipient returns when a thread, whose reply has been written, has slept, exited, made
+// waitForRecipient returns when the reply has been written, and the thread has since slept, exited, made
 // another request or used enough CPU time. It reports whether the thread was runnable at first.
 func (cache *kernelCache) waitForRecipient(threadID uint32, last *recipient) bool {
 	isPending := func() bool {
@@ -69,7 +83,14 @@ func (cache *kernelCache) waitForRecipient(threadID uint32, last *recipient) boo
 		defer cache.mutex.Unlock()
 		return cache.recipients[threadID] == last
 	}
+	transitEnd := last.grantTime.Add(replySlack)
+	for !last.isWritten.Load() && time.Now().Before(transitEnd) {
+		time.Sleep(firstRetryDelay)
+	}
 	first := cache.readScheduling(threadID)
+	if first.isHidden {
+		time.Sleep(time.Until(transitEnd))
+	}
 	for state, delay := first, firstRetryDelay; state.isRunnable && state.cpuTicks-first.cpuTicks < replyTickCount && isPending(); {
 		time.Sleep(delay)
 		state, delay = cache.readScheduling(threadID), min(2*delay, time.Millisecond)

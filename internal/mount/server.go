@@ -78,7 +78,7 @@ func newServer(device *device, timer *expiryTimer, fileSystem *fileSystem) *serv
 			EnableLocks:          true,
 			EnableSymlinkCaching: true,
 			ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 |
-				fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_READDIRPLUS_AUTO,
+				fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_READDIRPLUS_AUTO | fuse.CAP_HAS_EXPIRE_ONLY,
 			DisabledCapabilities: fuse.CAP_PASSTHROUGH,
 			// State may be inconsistent after a panic, and the supervisor restarts the daemon.
 			PanicHandler: func(value any) fuse.Status { panic(value) },
@@ -213,7 +213,7 @@ func (server *server) serveRequest(worker *worker, header *fuse.InHeader, size i
 		wait.Notify(server.activated)
 	}
 	operation := getOperation(header.Opcode)
-	call := newInterruptibleCall(worker.prefix, operation.class)
+	call := newInterruptibleCall(worker.prefix, header)
 	worker.call.Store(call)
 	worker.ctx = call.ctx
 	server.scaler.adjust(call.startTime)
@@ -226,6 +226,9 @@ func (server *server) serveRequest(worker *worker, header *fuse.InHeader, size i
 			replySize = worker.encodeError(header.Unique, fuse.EIO)
 		} else {
 			replySize = worker.dispatchRequest(header, size)
+			if operation.class == classQuery {
+				worker.finishRecall(worker.cache.getIdentity(header.NodeId))
+			}
 		}
 		isAnswered = replySize == 0 || server.sendReply(worker, call, worker.output[:replySize])
 	}

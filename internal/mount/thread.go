@@ -1,11 +1,13 @@
 package mount
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 )
 
 // threadStatus is the content of /proc/PID/status, for what FUSE requests do not say about their caller.
@@ -31,8 +33,10 @@ func readThreadFile(threadID uint32, name string) string {
 	return string(content)
 }
 
-// schedulingState is what the scheduler says of one thread. It is the zero value for one that the daemon cannot see.
+// schedulingState is what the scheduler says of one thread. It is the zero value for one that has exited.
 type schedulingState struct {
+	// isHidden is set, and nothing else, if the thread exists and /proc does not show it.
+	isHidden   bool
 	isRunnable bool
 	// cpuTicks is its user and system time, in ticks of 10 ms.
 	cpuTicks uint64
@@ -44,7 +48,7 @@ func readSchedulingState(threadID uint32) schedulingState {
 	content := readThreadFile(threadID, fmt.Sprintf("task/%d/stat", threadID))
 	fields := strings.Fields(content[strings.LastIndexByte(content, ')')+1:])
 	if len(fields) <= systemTimeIndex {
-		return schedulingState{}
+		return schedulingState{isHidden: !errors.Is(syscall.Kill(int(threadID), 0), syscall.ESRCH)}
 	}
 	// The kernel prints both as decimal numbers.
 	userTicks, _ := strconv.ParseUint(fields[userTimeIndex], 10, 64)

@@ -48,10 +48,9 @@ func (supervisor *supervisor) startDaemon() (*daemonProcess, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer clone.Close()
 	socket, remoteSocket, err := newSocketPair()
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, clone.Close())
 	}
 	defer remoteSocket.Close()
 	command := newSelfCommand(supervisor.options.DaemonArguments)
@@ -59,7 +58,7 @@ func (supervisor *supervisor) startDaemon() (*daemonProcess, error) {
 	command.Stderr = os.Stderr
 	command.ExtraFiles = []*os.File{clone, supervisor.table.file, remoteSocket}
 	if err := command.Start(); err != nil {
-		return nil, errors.Join(fmt.Errorf("start the mount daemon: %w", err), socket.Close())
+		return nil, errors.Join(fmt.Errorf("start the mount daemon: %w", err), socket.Close(), clone.Close())
 	}
 	daemon := &daemonProcess{
 		process:     command.Process,
@@ -75,7 +74,8 @@ func (supervisor *supervisor) startDaemon() (*daemonProcess, error) {
 	go func() {
 		failure := daemon.serveMessages()
 		err := command.Wait()
-		_ = socket.Close()
+		supervisor.table.failLookups(clone)
+		_, _ = socket.Close(), clone.Close()
 		if failure == nil && err != nil {
 			failure = fmt.Errorf("mount daemon: %w", err)
 		}

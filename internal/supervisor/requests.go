@@ -1,16 +1,26 @@
 package supervisor
 
 import (
+	"encoding/binary"
+	"os"
 	"sync/atomic"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 )
 
 // MaxRequestCount bounds the requests that a daemon has in progress. Further ones queue in the kernel.
 const MaxRequestCount = 8192
 
-const opcodeRead = 15
+const (
+	opcodeLookup = 1
+	opcodeRead   = 15
+)
+
+// ErrRevalidation fails a LOOKUP of a name that the kernel may have cached. On any other
+// error but EINTR, fuse_dentry_revalidate of Linux 6.1 and 6.12 removes the entry and detaches the mounts on and below it.
+const ErrRevalidation = unix.ENOMEM
 
 type requestLayout struct {
 	// count is the number of prefixes that the current daemon has used.
@@ -84,6 +94,19 @@ func (table *HandleTable) forgetReads() {
 	for index := range prefixes {
 		if prefixes[index].IsPageRead() {
 			prefixes[index].Clear()
+		}
+	}
+}
+
+// failLookups answers the LOOKUP requests that a daemon had read from device when it exited.
+// Closing the device would fail them with ECONNABORTED.
+func (table *HandleTable) failLookups(device *os.File) {
+	prefixes := table.GetRequestPrefixes()
+	for index := range prefixes {
+		if header := &prefixes[index].Header; header.Opcode == opcodeLookup {
+			reply := fuse.OutHeader{Status: -int32(ErrRevalidation), Unique: header.Unique}
+			reply.Length = uint32(unsafe.Sizeof(reply))
+			_ = binary.Write(device, binary.NativeEndian, reply) // Fails if the daemon has answered the request.
 		}
 	}
 }

@@ -1,0 +1,49 @@
+package mount
+
+import (
+	"context"
+	"slices"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/kivane/kivo/client"
+)
+
+// The kernel refreshes an inode before it checks access. It does not before it checks the owner, in setattr_prepare
+// and check_sticky. The shards repeat what it allows, but a denial sends no request. So the LOOKUP of such a call
+// must carry the current owner, and a name is cached only while its inode is leased; see [kernelCache].
+
+// refreshingCalls send a GETATTR for attributes without a timeout before they use them.
+// None of the numbers is that of a 32-bit call that checks an owner.
+var refreshingCalls = []int{unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_FACCESSAT2}
+
+// mayCheckCachedOwner reports whether the attributes in the reply to a LOOKUP may decide its caller's permission.
+func mayCheckCachedOwner(header *fuse.InHeader) bool {
+	if header.Uid == 0 {
+		return false
+	}
+	call := readSystemCall(header.Pid)
+	return !call.isKnown || !slices.Contains(refreshingCalls, call.number)
+}
+
+// reloadOwner precedes the reply to a LOOKUP, whose attributes the kernel may discard; see [permissionState].
+func (handler *handler) reloadOwner(header *fuse.InHeader, identity client.Inode) {
+	if _, isPending := handler.cache.getPermissions(identity); isPending && mayCheckCachedOwner(header) {
+		// This fails if the kernel has evicted the inode, and then accepts the reply, or on an unprivileged mount.
+		_ = handler.cache.reloadPermissions(&handler.reply, identity, header.Uid)
+	}
+}
+
+// getChangeContext is withCaller for a SETATTR. A caller whose capabilities are unknown
+// has passed the kernel's check as the owner if that is who the kernel takes it for.
+func (handler *handler) getChangeContext(header *fuse.InHeader, identity client.Inode) context.Context {
+	caller, isRestricted := handler.getCaller(header)
+	if !isRestricted {
+		return handler.ctx
+	}
+	if latest, _ := handler.cache.getPermissions(identity); latest.uid == header.Uid {
+		caller.ApprovedInodes = nil
+	}
+	return client.WithCaller(handler.ctx, caller)
+}

@@ -1,0 +1,79 @@
+package mount_test
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// ownedFile is the name "file" in a sticky directory, cached and open in the west.
+type ownedFile struct {
+	t                     *testing.T
+	remotePath            string
+	directory, descriptor int
+}
+
+func newOwnedFile(t *testing.T, cluster *testCluster, uid int) ownedFile {
+	path := cluster.east + "/file"
+	require.NoError(t, os.Chmod(cluster.east, os.ModeSticky|0o777))
+	writeFile(t, path, nil)
+	require.NoError(t, os.Chown(path, uid, uid))
+	waitUntilCached(t, cluster, cluster.west+"/file")
+	return ownedFile{t, path, int(openFile(t, cluster.west, os.O_RDONLY).Fd()), int(openFile(t, cluster.west+"/file", os.O_RDWR).Fd())}
+}
+
+var explicitTimes = []unix.Timespec{{Sec: 1}, {Sec: 1}}
+
+// ownerCalls need the ownership of the file. The last one does not check it in the kernel's SETATTR.
+var ownerCalls = map[string]func(ownedFile) error{
+	"chmod":     func(file ownedFile) error { return unix.Fchmodat(file.directory, "file", 0o600, 0) },
+	"chgrp":     func(file ownedFile) error { return unix.Fchownat(file.directory, "file", -1, nobodyID, 0) },
+	"utimensat": func(file ownedFile) error { return unix.UtimesNanoAt(file.directory, "file", explicitTimes, 0) },
+	"unlink":    func(file ownedFile) error { return unix.Unlinkat(file.directory, "file", 0) },
+}
+
+func TestCallsByPathUseTheCurrentOwner(t *testing.T) {
+	runOnCluster(t, func(cluster *testCluster) {
+		for name, call := range ownerCalls {
+			cluster.runInDirectory(t, name, func(t *testing.T, cluster *testCluster) {
+				file := newOwnedFile(t, cluster, nobodyID)
+				require.NoError(t, os.Chown(file.remotePath, 0, 0))
+				require.ErrorIs(t, runAsNobody(t, func() error { return call(file) }), unix.EPERM, "former owner")
+				waitUntilCached(t, cluster, cluster.west+"/file")
+				require.NoError(t, os.Chown(file.remotePath, nobodyID, 0))
+				require.NoError(t, runAsNobody(t, func() error { return call(file) }), "new owner")
+			})
+		}
+	})
+}
+
+func TestFormerOwnerChangesNothingThroughADescriptor(t *testing.T) {
+	setTimes := func(file ownedFile, times []unix.Timespec) error {
+		return unix.UtimesNanoAt(file.descriptor, "", times, unix.AT_EMPTY_PATH)
+	}
+	runOnCluster(t, func(cluster *testCluster) {
+		for name, test := range map[string]struct {
+			call     func(ownedFile) error
+			expected error
+		}{
+			"fchmod":   {func(file ownedFile) error { return unix.Fchmod(file.descriptor, 0o600) }, unix.EPERM},
+			"futimens": {func(file ownedFile) error { return setTimes(file, explicitTimes) }, unix.EPERM},
+			"touch":    {func(file ownedFile) error { return setTimes(file, nil) }, unix.EACCES},
+			"buffered-fchmod": {func(file ownedFile) error {
+				_, _ = unix.Write(file.descriptor, []byte("data")) // The fsync reports a failure.
+				return unix.Fchmod(file.descriptor, 0o600)
+			}, unix.EPERM},
+		} {
+			cluster.runInDirectory(t, name, func(t *testing.T, cluster *testCluster) {
+				file := newOwnedFile(t, cluster, nobodyID)
+				require.NoError(t, os.Chown(file.remotePath, 0, 0))
+				require.ErrorIs(t, runAsNobody(t, func() error { return test.call(file) }), test.expected)
+				require.NoError(t, unix.Fsync(file.descriptor))
+				assert.EqualValues(t, unix.S_IFREG|0o644, getStatus(t, file.remotePath).Mode)
+			})
+		}
+	})
+}
