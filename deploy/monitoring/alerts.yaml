@@ -20,6 +20,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A node knows no leader for some shards. It is cut off, or they have lost their quorum.
+      - alert: KivoReplicaFailed
+        expr: kivo_raft_failed_groups > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Applying a log entry panicked, and the replica is stopped. The node's log has the group, the index and the stack.
+      - alert: KivoDiskUnconfirmed
+        expr: kivo_raft_awaited_nodes > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A restarted node cannot rule out that its disk is an old copy, and waits. kivo status names the nodes that can.
       - alert: KivoRepairUnfinished
         expr: kivo_raft_rebuilding_groups + kivo_chunk_refilling_groups + kivo_chunk_lagging_groups > 0
         for: 1h

@@ -185,3 +185,11 @@ func validateNodes(clusterMap *clusterpb.ClusterMap) error {
 	}
 	return nil
 }
+
+// GetNodeNames returns the names of nodes, which clusterMap must list.
+func GetNodeNames(clusterMap *clusterpb.ClusterMap, nodes []volume.NodeID) (names []string) {
+	for _, node := range nodes {
+		names = append(names, GetNode(clusterMap, node).GetName())
+	}
+	return names
+}

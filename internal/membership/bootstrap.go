@@ -13,16 +13,20 @@ import (
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/membershippb"
 	"github.com/kivane/kivo/internal/provision"
+	"github.com/kivane/kivo/internal/raftgroup"
 	"github.com/kivane/kivo/internal/transport"
+	"github.com/kivane/kivo/internal/volume"
 	"github.com/kivane/kivo/internal/wait"
 )
 
 const bootstrapPollInterval = 50 * time.Millisecond
 
-// Founder is the part of raftgroup.Host that creates a volume.
+// Founder is the part of raftgroup.Host that lets an operator start a node on a disk that no peer confirms.
 type Founder interface {
 	AllowFounding()
 	IsInitialized(context.Context) (bool, error)
+	GetStatus() *raftgroup.Status
+	TrustDisk(ctx context.Context, awaitedNodes []volume.NodeID) error
 }
 
 // Bootstrap implements membershippb.MembershipAdminServer.

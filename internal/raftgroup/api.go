@@ -86,7 +86,7 @@ type Role struct {
 }
 
 // StateMachine is the replicated state of one group. Its methods are called
-// one at a time, on one goroutine per group.
+// one at a time, on one goroutine per group. Close follows a panic of any of them, so it must leave no lock held.
 type StateMachine interface {
 	// Restore loads the state at appliedIndex from store, which is also
 	// Group.GetReader. It is called at start and after each Suspend. A new

@@ -62,12 +62,12 @@ func newApplier(handle *groupHandle, applied *raftgrouppb.AppliedState) *applier
 func (applier *applier) run(factory Factory) {
 	defer close(applier.stopped)
 	applier.machine = factory(applier.handle)
-	// Close is not deferred: a machine that panics with its lock held must crash, not deadlock.
-	_ = runUntilFailure(applier.runTasks)
+	applier.runTasks()
 	applier.machine.Close()
 }
 
 func (applier *applier) runTasks() {
+	defer func() { applier.reportPanic(recover()) }()
 	if applier.applied.Index > 0 {
 		applier.restoreMachine()
 	}
@@ -135,8 +135,11 @@ func (applier *applier) applyEntries() {
 	}
 	start := time.Now()
 	batch := applier.host.store.newStateBatch(applier.handle.id, applier.keyspace, applier.applied)
+	defer batch.close()
 	applier.machine.Apply(slices.Clip(applier.entries), batch)
-	batch.close()
+	if !batch.isFinished {
+		panic("raftgroup: StateMachine.Apply returned without calling Batch.Commit or Batch.Defer")
+	}
 	if flusher, isFlusher := applier.machine.(Flusher); isFlusher && applier.isFlushDue {
 		flusher.Flush()
 	}

@@ -21,6 +21,7 @@ import (
 // for that position, and exchanges no Raft message with the peer until it has
 // found the position in its own history. If it does not, all of its replicas
 // are stale: they never run again, and the node rejoins under new replica IDs.
+// witness.go decides whether it may start without the answers of some peers.
 
 const (
 	// checkInTimeout is how long a starting node waits for the other peers once one has answered.
@@ -38,6 +39,11 @@ type checkIn struct {
 	checkInDeadline time.Time
 	// mayFound is set by AllowFounding. It is never stored.
 	mayFound bool
+	// awaitedNodes and wasRolledBack are as in Status.
+	awaitedNodes  []volume.NodeID
+	wasRolledBack bool
+	// recentPositions holds this node's position in the last rounds of recordContacts, oldest first.
+	recentPositions []*raftgrouppb.DiskPosition
 }
 
 type peerCheckIn struct {
@@ -47,6 +53,10 @@ type peerCheckIn struct {
 	isVerified bool
 	// position is the peer's own latest position, and durablePosition the stored one. Both are immutable.
 	position, durablePosition *raftgrouppb.DiskPosition
+	// witness is stored, or about to be.
+	witness *raftgrouppb.WitnessRecord
+	// wasHeard is set when an envelope of the peer is used, and cleared by recordContacts.
+	wasHeard bool
 }
 
 func getFoundingDigest(foundingMap *clusterpb.ClusterMap) uint64 {
@@ -108,22 +118,30 @@ func (host *Host) requestCheckIn(peer *peer) {
 	host.getEnvelope(&peer.urgent).CheckInRequest = &raftgrouppb.CheckInRequest{BootNonce: host.getBootNonce()}
 }
 
+func (host *Host) answerCheckIn(peer *peer, bootNonce uint64) {
+	reply := host.getEnvelope(&peer.urgent)
+	reply.CheckInResponse = &raftgrouppb.CheckInResponse{
+		BootNonce: bootNonce, IsInitialized: host.disk.IsInitialized && !host.isWritingDisk,
+		Position: peer.position, RelayedPosition: peer.witness.RelayedPosition, FoundingDigest: host.disk.FoundingDigest,
+	}
+	if host.clusterMap.Version > 1 {
+		reply.ClusterMap = host.clusterMap
+	}
+}
+
 func (host *Host) receiveCheckIn(sender *peer, envelope *raftgrouppb.Envelope) {
 	if request := envelope.CheckInRequest; request != nil {
-		reply := host.getEnvelope(&sender.urgent)
-		reply.CheckInResponse = &raftgrouppb.CheckInResponse{
-			BootNonce: request.BootNonce, IsInitialized: host.disk.IsInitialized && !host.isWritingDisk,
-			Position: sender.position, FoundingDigest: host.disk.FoundingDigest,
-		}
-		if host.clusterMap.Version > 1 {
-			reply.ClusterMap = host.clusterMap
-		}
+		host.answerCheckIn(sender, request.BootNonce)
 		if !sender.isVerified && envelope.CheckInResponse == nil {
 			host.requestCheckIn(sender)
 		}
 	}
 	answer := envelope.CheckInResponse
-	if answer == nil || answer.BootNonce != host.getBootNonce() || sender.isVerified || host.isWritingDisk {
+	if answer == nil || answer.BootNonce != host.getBootNonce() || host.isWritingDisk || sender.isAbandoned() {
+		return
+	}
+	// A further answer matters only if it says that this disk has been abandoned.
+	if sender.isVerified && (!answer.IsInitialized || answer.RelayedPosition.GetGeneration() <= host.disk.Generation) {
 		return
 	}
 	if answer.FoundingDigest != host.disk.FoundingDigest {
@@ -147,14 +165,18 @@ func (host *Host) advanceCheckIn() {
 	}
 	isLost, hasRemoteWitness, hasAllAnswers, mayFound := false, false, true, host.mayFound
 	generation := host.disk.Generation
+	var witnessedPosition *raftgrouppb.DiskPosition
 	self := clustermap.GetNode(host.clusterMap, host.config.Node)
 	for _, peer := range host.getOtherNodes() {
 		hasAllAnswers = hasAllAnswers && peer.answer != nil
 		if peer.isVerified {
 			mayFound = true // The peer's disk descends from the one founding that was allowed.
-			isLost = isLost || hasLostState(host.disk, peer.answer.Position)
-			generation = max(generation, peer.answer.Position.GetGeneration())
-			hasRemoteWitness = hasRemoteWitness || clustermap.GetNode(host.clusterMap, peer.id).Region != self.GetRegion()
+			position := getHigherPosition(peer.answer.Position, peer.answer.RelayedPosition)
+			isLost = isLost || hasLostState(host.disk, peer.answer.Position) || hasLostState(host.disk, peer.answer.RelayedPosition)
+			generation = max(generation, position.GetGeneration())
+			if clustermap.GetNode(host.clusterMap, peer.id).Region != self.GetRegion() {
+				hasRemoteWitness, witnessedPosition = true, getHigherPosition(witnessedPosition, position)
+			}
 		}
 	}
 	isComplete := hasRemoteWitness && (hasAllAnswers || time.Now().After(host.checkInDeadline))
@@ -162,10 +184,11 @@ func (host *Host) advanceCheckIn() {
 	switch {
 	case isLost && (isComplete || host.isCheckedIn):
 		host.config.Logger.Warn("the data directory was wiped or rolled back; rebuilding every replica from its peers")
+		host.wasRolledBack, host.awaitedNodes = host.disk.IsInitialized, nil
 		host.startGeneration(generation + 1)
 	case isLost || host.isCheckedIn:
 	case host.disk.IsInitialized && isComplete:
-		host.finishCheckIn()
+		host.finishCheckInIfWitnessed(witnessedPosition)
 	case !host.disk.IsInitialized && !isFounder && isComplete:
 		host.startGeneration(0)
 	case !host.disk.IsInitialized && isFounder && mayFound && hasAllAnswers && !clustermap.IsRemoved(self):
@@ -229,17 +252,23 @@ func (host *Host) createFoundingReplicas() {
 // startGeneration marks every replica on the disk as stale. Their state stays
 // until a snapshot replaces it, which proves that the group has a quorum without them.
 func (host *Host) startGeneration(generation uint64) {
-	host.isCheckedIn, host.isWritingDisk = false, true
+	host.isCheckedIn = false
 	host.disk.Generation, host.disk.IsInitialized = generation, true
 	for _, slot := range host.slots {
 		if slot.replica != nil {
 			host.stopReplica(slot)
 		}
 	}
-	disk, groups := host.disk.CloneVT(), GetGroupIDs(host.foundingMap)
+	host.finishCheckInAfterWrite(GetGroupIDs(host.foundingMap))
+}
+
+// finishCheckInAfterWrite stores a new generation of the disk, in which the replicas of staleGroups never run.
+func (host *Host) finishCheckInAfterWrite(staleGroups []GroupID) {
+	host.isWritingDisk = true
+	disk := host.disk.CloneVT()
 	host.submitWrite(logWrite{
 		encode: func(batch logBatch) {
-			for _, group := range groups {
+			for _, group := range staleGroups {
 				batch.setRecord(getReplicaRecordKey(group), &raftgrouppb.ReplicaRecord{IsStale: true})
 			}
 			batch.setRecord([]byte{diskRecordTag}, disk)
@@ -267,6 +296,10 @@ func (host *Host) recordPosition(sender *peer, position *raftgrouppb.DiskPositio
 	if position.Generation < previous.GetGeneration() {
 		return false
 	}
+	if position.Generation < sender.witness.RelayedPosition.GetGeneration() {
+		host.answerCheckIn(sender, position.BootNonce) // A node that has not restarted does not ask.
+		return false
+	}
 	if !isSameBoot(position, previous) {
 		sender.position = position
 		host.storePosition(sender)
@@ -281,7 +314,7 @@ func isSameBoot(position, other *raftgrouppb.DiskPosition) bool {
 }
 
 func (host *Host) storePosition(peer *peer) {
-	key, position := getPeerPositionKey(peer.id), peer.position
+	key, position := getPeerKey(peerPositionTag, peer.id), peer.position
 	host.submitWrite(logWrite{
 		isBookkeeping: true,
 		encode:        func(batch logBatch) { batch.setRecord(key, position) },

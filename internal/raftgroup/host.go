@@ -119,7 +119,7 @@ func Open(config Config) (*Host, error) {
 		snapshotSenders: make(chan struct{}, maxSnapshotSenderCount), checksumLimiter: newChecksumLimiter(),
 		snapshotLimiter: rate.NewLimiter(snapshotScanRate, snapshotPartSize), loopState: newLoopState(config.ClusterMap.Get()),
 	}
-	if failure := runUntilFailure(func() { err = host.loadDisk() }); failure != nil || err != nil {
+	if failure := store.runUntilFailure(func() { err = host.loadDisk() }); failure != nil || err != nil {
 		return nil, errors.Join(failure, err, store.close())
 	}
 	host.ctx, host.cancel = context.WithCancel(context.Background())
@@ -149,7 +149,7 @@ func (host *Host) Start() {
 }
 
 func (host *Host) startGoroutine(function func()) {
-	host.goroutines.Go(func() { _ = runUntilFailure(function) })
+	host.goroutines.Go(func() { _ = host.store.runUntilFailure(function) })
 }
 
 // HandOver moves this node's leaderships to other nodes and stops it from
@@ -176,7 +176,7 @@ func (host *Host) Close() error {
 	// The flush only shortens the next start.
 	ctx, cancel := context.WithTimeout(context.Background(), closeFlushTimeout)
 	defer cancel()
-	return errors.Join(runUntilFailure(func() { host.store.flushState(ctx) }), host.store.close())
+	return errors.Join(host.store.runUntilFailure(func() { host.store.flushState(ctx) }), host.store.close())
 }
 
 const closeFlushTimeout = 5 * time.Second

@@ -21,11 +21,12 @@ const (
 	peerPositionTag  = 'p' // followed by the node ID
 	replicaRecordTag = 'r' // followed by the group ID
 	syncCountTag     = 's'
+	witnessRecordTag = 'w' // followed by the node ID
 	entryTag         = 'x' // followed by the group ID and the index
 )
 
-func getPeerPositionKey(node volume.NodeID) []byte {
-	return binary.BigEndian.AppendUint32([]byte{peerPositionTag}, uint32(node))
+func getPeerKey(tag byte, node volume.NodeID) []byte {
+	return binary.BigEndian.AppendUint32([]byte{tag}, uint32(node))
 }
 
 func getReplicaRecordKey(group GroupID) []byte { return []byte{replicaRecordTag, byte(group)} }

@@ -120,6 +120,7 @@ func (host *Host) runMaintenance() {
 	host.regionRanking = []volume.Region{hub, (hub + 1) % volume.RegionCount, (hub + 2) % volume.RegionCount}
 	slices.Sort(host.regionRanking[1:])
 	host.maintainPeers()
+	host.recordContacts()
 	host.advanceCheckIn()
 	isLeader := false
 	for _, slot := range host.slots {

@@ -48,9 +48,14 @@ func newMetrics(host *Host, registerer prometheus.Registerer) *metrics {
 		func(group GroupStatus) bool { return group.IsMember && group.Leader == 0 })
 	addGroupCount("kivo_raft_rebuilding_groups", "Raft groups in which this node is not yet a voter.",
 		func(group GroupStatus) bool { return group.IsMember && !group.IsVoter })
+	addGroupCount("kivo_raft_failed_groups", "Raft groups whose replica on this node was stopped by a panic in apply.",
+		func(group GroupStatus) bool { return group.Failure != nil })
 	addGroupSum("kivo_raft_apply_lag_entries", "Committed entries that this node has not applied.",
 		func(group GroupStatus) uint64 { return group.CommitIndex - min(group.AppliedIndex, group.CommitIndex) })
 	addGroupSum("kivo_raft_log_bytes", "Estimated size of the retained Raft logs.", func(group GroupStatus) uint64 { return group.LogSize })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "kivo_raft_awaited_nodes", Help: "Unreachable nodes that this node waits for, because only they can confirm its disk.",
+	}, func() float64 { return float64(len(host.GetStatus().AwaitedNodes)) })
 	return &metrics{
 		appliedEntries:     newCounter("kivo_raft_applied_entries_total", "Log entries applied."),
 		droppedProposals:   newCounter("kivo_raft_dropped_proposals_total", "Proposals that Raft refused, as during a leadership transfer."),

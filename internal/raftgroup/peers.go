@@ -49,9 +49,11 @@ func (host *Host) getPeer(id volume.NodeID) *peer {
 	}
 	added := &peer{id: id}
 	added.urgent, added.normal = outbox{peer: added, isUrgent: true}, outbox{peer: added}
-	if position := (&raftgrouppb.DiskPosition{}); host.store.readLogRecord(getPeerPositionKey(id), position) {
+	if position := (&raftgrouppb.DiskPosition{}); host.store.readLogRecord(getPeerKey(peerPositionTag, id), position) {
 		added.position, added.durablePosition = position, position
 	}
+	added.witness = &raftgrouppb.WitnessRecord{}
+	host.store.readLogRecord(getPeerKey(witnessRecordTag, id), added.witness)
 	host.peers[id] = added
 	return added
 }
@@ -128,9 +130,12 @@ func (host *Host) handleEnvelope(sender *peer, envelope *raftgrouppb.Envelope) {
 		host.receiveClusterMap(sender, envelope.ClusterMap)
 	}
 	host.receiveCheckIn(sender, envelope)
+	// These do not wait for recordPosition, so that an abandoned disk is known before any vote of the sender counts.
+	host.receiveRelayedPositions(envelope.Heartbeat.GetRelayedPositions())
 	if envelope.Position == nil || !host.recordPosition(sender, envelope.Position) || !host.canExchange(sender) {
 		return
 	}
+	sender.wasHeard = true
 	if envelope.Heartbeat != nil {
 		sender.heartbeat, sender.heartbeatTime = envelope.Heartbeat, time.Now()
 		if envelope.Heartbeat.MapVersion < host.clusterMap.Version {
@@ -194,8 +199,12 @@ func (host *Host) maintainPeers() {
 func (host *Host) newHeartbeat() *raftgrouppb.NodeHeartbeat {
 	heartbeat := &raftgrouppb.NodeHeartbeat{MapVersion: host.clusterMap.Version, IsStopping: host.isStopping}
 	for _, peer := range host.getOtherNodes() {
-		if host.hasDirectLink(host.config.Node, peer.id) {
+		isDirect := host.hasDirectLink(host.config.Node, peer.id)
+		if isDirect {
 			heartbeat.DirectNodes = append(heartbeat.DirectNodes, uint32(peer.id))
+		}
+		if position := peer.getHighestPosition(); position != nil && (!isDirect || peer.isAbandoned()) {
+			heartbeat.RelayedPositions = append(heartbeat.RelayedPositions, &raftgrouppb.RelayedPosition{Node: uint32(peer.id), Position: position})
 		}
 	}
 	return heartbeat

@@ -19,7 +19,7 @@ const (
 // If space is short the state is flushed first, which also lets the logs be truncated. It must not overlap or follow Close.
 func (host *Host) ReclaimSpace(ctx context.Context, space disk.Space) {
 	if space.IsShort() {
-		_ = runUntilFailure(func() { host.store.flushState(ctx) }) // A failure has been reported.
+		_ = host.store.runUntilFailure(func() { host.store.flushState(ctx) }) // A failure has been reported.
 	}
 	state := host.store.state
 	tables := state.Metrics().Table

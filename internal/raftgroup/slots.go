@@ -19,6 +19,8 @@ type groupSlot struct {
 	hasData bool
 	// busyCount is the number of unfinished stops and deletions, during which no replica may start.
 	busyCount int
+	// failure is set after a panic of the state machine. No replica starts until the map moves the group away.
+	failure *Failure
 	// onCompared, if set, receives the next comparison of the group's replicas.
 	onCompared func(Comparison)
 }
@@ -66,6 +68,7 @@ func (host *Host) getOrCreateReplica(group uint32, id uint64) *replica {
 func (host *Host) loadSlot(slot *groupSlot) {
 	record, applied := &raftgrouppb.ReplicaRecord{}, host.store.readAppliedState(slot.group, false)
 	hasRecord := host.store.readLogRecord(getReplicaRecordKey(slot.group), record)
+	slot.failure = nil
 	slot.hasData = hasRecord || applied.Index > 0
 	if !hasRecord || record.IsStale || host.getFactory(slot.group) == nil {
 		return
@@ -156,14 +159,14 @@ func (host *Host) deleteGroupData(slot *groupSlot) {
 func (host *Host) maintainSlot(slot *groupSlot) {
 	isMember := clustermap.IsMember(GetPlacement(host.clusterMap, slot.group), host.config.Node)
 	switch replica := slot.replica; {
-	case slot.busyCount > 0 || host.getFactory(slot.group) == nil:
+	case slot.busyCount > 0 || host.getFactory(slot.group) == nil || slot.failure != nil && isMember:
 	case replica == nil && isMember:
 		if slot.joinID == 0 {
 			slot.joinID = newReplicaID(host.config.Node)
 		}
 		host.broadcastMembershipRequest(slot.group, slot.joinID, 0)
 	case replica == nil:
-		slot.joinID = 0
+		slot.joinID, slot.failure = 0, nil
 		if slot.hasData {
 			host.deleteGroupData(slot)
 		}

@@ -173,7 +173,8 @@ func (tables *tableWriter) finishTable() error {
 func (host *Host) offerSnapshot(snapshot *stagedSnapshot) {
 	header := snapshot.header
 	replica := host.getReplica(header.Group, header.To)
-	if replica == nil || replica.snapshot != nil || !host.canExchange(host.getPeer(getReplicaNode(header.From))) {
+	sender := host.getPeer(getReplicaNode(header.From))
+	if replica == nil || replica.snapshot != nil || !host.canExchange(sender) || sender.isAbandoned() {
 		snapshot.result <- status.Errorf(codes.FailedPrecondition, "replica %x of %s is not running", header.To, GroupID(header.Group))
 		return
 	}

@@ -102,12 +102,7 @@ func (batch *stateBatch) finish() {
 	batch.isFinished = true
 }
 
-func (batch *stateBatch) close() {
-	if !batch.isFinished {
-		panic("raftgroup: StateMachine.Apply returned without calling Batch.Commit or Batch.Defer")
-	}
-	batch.store.check(batch.batch.Close())
-}
+func (batch *stateBatch) close() { batch.store.check(batch.batch.Close()) }
 
 func (store *storage) commitState(batch *pebble.Batch, group GroupID, encodedAppliedState []byte) {
 	store.check(batch.Set(getAppliedStateKey(group), encodedAppliedState, nil))

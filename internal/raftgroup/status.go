@@ -11,7 +11,11 @@ import (
 type Status struct {
 	// IsCheckedIn is false while the node waits for its peers to confirm its disk.
 	IsCheckedIn bool `json:"is_checked_in"`
-	// DiskGeneration counts the times that the disk was found empty or rolled back.
+	// AwaitedNodes are the unreachable nodes that alone can tell whether the disk is an old copy.
+	AwaitedNodes []volume.NodeID `json:"awaited_nodes,omitempty"`
+	// WasRolledBack is set once a peer has proved to this run that the disk is an old copy.
+	WasRolledBack bool `json:"was_rolled_back"`
+	// DiskGeneration rises whenever the disk is found empty or rolled back, or an operator overrides its check-in.
 	DiskGeneration uint64 `json:"disk_generation"`
 	MapVersion     uint64 `json:"map_version"`
 	// Groups lists the groups that the node runs or should run.
@@ -37,6 +41,8 @@ type GroupStatus struct {
 	Comparison Comparison      `json:"comparison"`
 	Voters     []volume.NodeID `json:"voters"`
 	Learners   []volume.NodeID `json:"learners,omitempty"`
+	// Failure is set while a panic of the state machine keeps the replica stopped.
+	Failure *Failure `json:"failure,omitempty"`
 	// Followers is set on the leader.
 	Followers []FollowerStatus `json:"followers,omitempty"`
 }
@@ -62,9 +68,13 @@ func (host *Host) GetStatus() *Status { return host.status.Load() }
 
 func (host *Host) publishStatus() {
 	previous := host.GetStatus()
-	status := &Status{IsCheckedIn: host.isCheckedIn, DiskGeneration: host.disk.Generation, MapVersion: host.clusterMap.Version}
+	status := &Status{
+		IsCheckedIn: host.isCheckedIn, AwaitedNodes: host.awaitedNodes, WasRolledBack: host.wasRolledBack,
+		DiskGeneration: host.disk.Generation, MapVersion: host.clusterMap.Version,
+	}
 	for _, slot := range host.slots {
 		group := GroupStatus{ID: slot.group, IsMember: clustermap.IsMember(GetPlacement(host.clusterMap, slot.group), host.config.Node)}
+		group.Failure = slot.failure
 		if slot.replica != nil {
 			slot.replica.fillStatus(&group, previous.GetGroup(slot.group))
 		}

@@ -185,14 +185,25 @@ func (store *storage) reportFailure(err error) {
 	})
 }
 
+// isReportedFailure reports whether a panic's value follows from a failure of the store, which stops the node.
+// State machines also panic with kv.ErrStorage, at inconsistent records, and nobody has reported those.
+func (store *storage) isReportedFailure(value any) bool {
+	select {
+	case <-store.failed:
+		err, isError := value.(error)
+		return isError && errors.Is(err, kv.ErrStorage)
+	default:
+		return false
+	}
+}
+
 // runUntilFailure calls function, and returns early if a storage error, which has been reported, panics.
-func runUntilFailure(function func()) (err error) {
+func (store *storage) runUntilFailure(function func()) (err error) {
 	defer func() {
-		if value := recover(); value != nil {
-			var isError bool
-			if err, isError = value.(error); !isError || !errors.Is(err, kv.ErrStorage) {
-				panic(value)
-			}
+		if value := recover(); store.isReportedFailure(value) {
+			err = value.(error)
+		} else if value != nil {
+			panic(value)
 		}
 	}()
 	function()

@@ -43,8 +43,8 @@ func (node *Node) startRaft() error {
 		return newRaftSection(node.ID, host.GetStatus(), node.ClusterMap.Get())
 	})
 	node.AddReadinessCheck(func() error {
-		if !host.GetStatus().IsCheckedIn {
-			return errors.New(checkInProblem)
+		if status := host.GetStatus(); !status.IsCheckedIn {
+			return errors.New(getCheckInProblem(status, node.ClusterMap.Get()))
 		}
 		return nil
 	})

@@ -13,7 +13,14 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-const checkInProblem = "waiting to check in: a new cluster needs all founding nodes and `kivo bootstrap`, an existing one a node of another region"
+// getCheckInProblem explains why a node has not checked in.
+func getCheckInProblem(status *raftgroup.Status, clusterMap *clusterpb.ClusterMap) string {
+	if len(status.AwaitedNodes) == 0 {
+		return "waiting to check in: a new cluster needs all founding nodes and `kivo bootstrap`, an existing one a node of another region"
+	}
+	return fmt.Sprintf("waiting for %s: no reachable node heard this one until it stopped, so its disk may be an old copy; "+
+		"start what it waits for, or see `kivo node trust-disk --help`", strings.Join(clustermap.GetNodeNames(clusterMap, status.AwaitedNodes), ", "))
+}
 
 // groupFindings lists the groups to which each message applies.
 type groupFindings map[string][]string
@@ -37,7 +44,7 @@ func (findings groupFindings) format() (lines []string) {
 func newRaftSection(self volume.NodeID, status *raftgroup.Status, clusterMap *clusterpb.ClusterMap) *statuspb.Section {
 	section := &statuspb.Section{Values: map[string]int64{"disk_generation": int64(status.DiskGeneration)}}
 	if !status.IsCheckedIn {
-		section.Summary, section.Problems = "not checked in", []string{checkInProblem}
+		section.Summary, section.Problems = "not checked in", []string{getCheckInProblem(status, clusterMap)}
 		section.CriticalRegions = getRegionsOtherThan(clusterMap, self)
 		return section
 	}
@@ -77,6 +84,8 @@ func newRaftSection(self volume.NodeID, status *raftgroup.Status, clusterMap *cl
 
 func getReplicaProblem(group raftgroup.GroupStatus) string {
 	switch {
+	case group.Failure != nil:
+		return fmt.Sprintf("stopped by a panic in apply at index %d, %q", group.Failure.Index, group.Failure.Reason)
 	case group.AppliedIndex == 0:
 		return "rebuilding from a snapshot"
 	case group.Leader == 0:

@@ -341,6 +341,86 @@ func (x *BootstrapState) GetIsInitialized() bool {
 	return false
 }
 
+type TrustDiskRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrustDiskRequest) Reset() {
+	*x = TrustDiskRequest{}
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrustDiskRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrustDiskRequest) ProtoMessage() {}
+
+func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrustDiskRequest.ProtoReflect.Descriptor instead.
+func (*TrustDiskRequest) Descriptor() ([]byte, []int) {
+	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{6}
+}
+
+type TrustDiskResponse struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	AbandonedNodeNames []string               `protobuf:"bytes,1,rep,name=abandoned_node_names,json=abandonedNodeNames,proto3" json:"abandoned_node_names,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *TrustDiskResponse) Reset() {
+	*x = TrustDiskResponse{}
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrustDiskResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrustDiskResponse) ProtoMessage() {}
+
+func (x *TrustDiskResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrustDiskResponse.ProtoReflect.Descriptor instead.
+func (*TrustDiskResponse) Descriptor() ([]byte, []int) {
+	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TrustDiskResponse) GetAbandonedNodeNames() []string {
+	if x != nil {
+		return x.AbandonedNodeNames
+	}
+	return nil
+}
+
 type CompareRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -350,7 +430,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[6]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -362,7 +442,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[6]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -375,7 +455,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CompareRequest) GetGroup() uint32 {
@@ -395,7 +475,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[7]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +487,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[7]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +500,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Comparison) GetIndex() uint64 {
@@ -446,7 +526,7 @@ type NodeRequest struct {
 
 func (x *NodeRequest) Reset() {
 	*x = NodeRequest{}
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[8]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +538,7 @@ func (x *NodeRequest) String() string {
 func (*NodeRequest) ProtoMessage() {}
 
 func (x *NodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[8]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +551,7 @@ func (x *NodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRequest.ProtoReflect.Descriptor instead.
 func (*NodeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeRequest) GetNode() uint32 {
@@ -492,7 +572,7 @@ type DrainProgress struct {
 
 func (x *DrainProgress) Reset() {
 	*x = DrainProgress{}
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[9]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +584,7 @@ func (x *DrainProgress) String() string {
 func (*DrainProgress) ProtoMessage() {}
 
 func (x *DrainProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[9]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +597,7 @@ func (x *DrainProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainProgress.ProtoReflect.Descriptor instead.
 func (*DrainProgress) Descriptor() ([]byte, []int) {
-	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DrainProgress) GetRaftGroupCount() uint32 {
@@ -543,7 +623,7 @@ type OutTimeoutRequest struct {
 
 func (x *OutTimeoutRequest) Reset() {
 	*x = OutTimeoutRequest{}
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[10]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +635,7 @@ func (x *OutTimeoutRequest) String() string {
 func (*OutTimeoutRequest) ProtoMessage() {}
 
 func (x *OutTimeoutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[10]
+	mi := &file_internal_pb_membershippb_membership_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +648,7 @@ func (x *OutTimeoutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutTimeoutRequest.ProtoReflect.Descriptor instead.
 func (*OutTimeoutRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OutTimeoutRequest) GetNanoseconds() int64 {
@@ -604,7 +684,10 @@ const file_internal_pb_membershippb_membership_proto_rawDesc = "" +
 	"\x10BootstrapRequest\x12*\n" +
 	"\x11may_create_volume\x18\x01 \x01(\bR\x0fmayCreateVolume\"7\n" +
 	"\x0eBootstrapState\x12%\n" +
-	"\x0eis_initialized\x18\x01 \x01(\bR\risInitialized\"&\n" +
+	"\x0eis_initialized\x18\x01 \x01(\bR\risInitialized\"\x12\n" +
+	"\x10TrustDiskRequest\"E\n" +
+	"\x11TrustDiskResponse\x120\n" +
+	"\x14abandoned_node_names\x18\x01 \x03(\tR\x12abandonedNodeNames\"&\n" +
 	"\x0eCompareRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\"I\n" +
 	"\n" +
@@ -620,7 +703,7 @@ const file_internal_pb_membershippb_membership_proto_rawDesc = "" +
 	"\vnanoseconds\x18\x01 \x01(\x03R\vnanoseconds2\xb1\x01\n" +
 	"\x0eMembershipPeer\x12P\n" +
 	"\rGetNodeReport\x12\".kivo.membership.NodeReportRequest\x1a\x1b.kivo.membership.NodeReport\x12M\n" +
-	"\rGetClusterMap\x12\".kivo.membership.ClusterMapRequest\x1a\x18.kivo.cluster.ClusterMap2\x92\x04\n" +
+	"\rGetClusterMap\x12\".kivo.membership.ClusterMapRequest\x1a\x18.kivo.cluster.ClusterMap2\xe6\x04\n" +
 	"\x0fMembershipAdmin\x12O\n" +
 	"\tBootstrap\x12!.kivo.membership.BootstrapRequest\x1a\x1f.kivo.membership.BootstrapState\x127\n" +
 	"\aAddNode\x12\x12.kivo.cluster.Node\x1a\x18.kivo.cluster.ClusterMap\x12I\n" +
@@ -629,7 +712,8 @@ const file_internal_pb_membershippb_membership_proto_rawDesc = "" +
 	"ResumeNode\x12\x1c.kivo.membership.NodeRequest\x1a\x18.kivo.cluster.ClusterMap\x12D\n" +
 	"\n" +
 	"RemoveNode\x12\x1c.kivo.membership.NodeRequest\x1a\x18.kivo.cluster.ClusterMap\x12M\n" +
-	"\rSetOutTimeout\x12\".kivo.membership.OutTimeoutRequest\x1a\x18.kivo.cluster.ClusterMap\x12O\n" +
+	"\rSetOutTimeout\x12\".kivo.membership.OutTimeoutRequest\x1a\x18.kivo.cluster.ClusterMap\x12R\n" +
+	"\tTrustDisk\x12!.kivo.membership.TrustDiskRequest\x1a\".kivo.membership.TrustDiskResponse\x12O\n" +
 	"\x0fCompareReplicas\x12\x1f.kivo.membership.CompareRequest\x1a\x1b.kivo.membership.ComparisonB1Z/github.com/kivane/kivo/internal/pb/membershippbb\x06proto3"
 
 var (
@@ -644,7 +728,7 @@ func file_internal_pb_membershippb_membership_proto_rawDescGZIP() []byte {
 	return file_internal_pb_membershippb_membership_proto_rawDescData
 }
 
-var file_internal_pb_membershippb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_pb_membershippb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_pb_membershippb_membership_proto_goTypes = []any{
 	(*NodeReportRequest)(nil),    // 0: kivo.membership.NodeReportRequest
 	(*ClusterMapRequest)(nil),    // 1: kivo.membership.ClusterMapRequest
@@ -652,36 +736,40 @@ var file_internal_pb_membershippb_membership_proto_goTypes = []any{
 	(*ReplicaReport)(nil),        // 3: kivo.membership.ReplicaReport
 	(*BootstrapRequest)(nil),     // 4: kivo.membership.BootstrapRequest
 	(*BootstrapState)(nil),       // 5: kivo.membership.BootstrapState
-	(*CompareRequest)(nil),       // 6: kivo.membership.CompareRequest
-	(*Comparison)(nil),           // 7: kivo.membership.Comparison
-	(*NodeRequest)(nil),          // 8: kivo.membership.NodeRequest
-	(*DrainProgress)(nil),        // 9: kivo.membership.DrainProgress
-	(*OutTimeoutRequest)(nil),    // 10: kivo.membership.OutTimeoutRequest
-	(*clusterpb.Node)(nil),       // 11: kivo.cluster.Node
-	(*clusterpb.ClusterMap)(nil), // 12: kivo.cluster.ClusterMap
+	(*TrustDiskRequest)(nil),     // 6: kivo.membership.TrustDiskRequest
+	(*TrustDiskResponse)(nil),    // 7: kivo.membership.TrustDiskResponse
+	(*CompareRequest)(nil),       // 8: kivo.membership.CompareRequest
+	(*Comparison)(nil),           // 9: kivo.membership.Comparison
+	(*NodeRequest)(nil),          // 10: kivo.membership.NodeRequest
+	(*DrainProgress)(nil),        // 11: kivo.membership.DrainProgress
+	(*OutTimeoutRequest)(nil),    // 12: kivo.membership.OutTimeoutRequest
+	(*clusterpb.Node)(nil),       // 13: kivo.cluster.Node
+	(*clusterpb.ClusterMap)(nil), // 14: kivo.cluster.ClusterMap
 }
 var file_internal_pb_membershippb_membership_proto_depIdxs = []int32{
 	3,  // 0: kivo.membership.NodeReport.replicas:type_name -> kivo.membership.ReplicaReport
 	0,  // 1: kivo.membership.MembershipPeer.GetNodeReport:input_type -> kivo.membership.NodeReportRequest
 	1,  // 2: kivo.membership.MembershipPeer.GetClusterMap:input_type -> kivo.membership.ClusterMapRequest
 	4,  // 3: kivo.membership.MembershipAdmin.Bootstrap:input_type -> kivo.membership.BootstrapRequest
-	11, // 4: kivo.membership.MembershipAdmin.AddNode:input_type -> kivo.cluster.Node
-	8,  // 5: kivo.membership.MembershipAdmin.DrainNode:input_type -> kivo.membership.NodeRequest
-	8,  // 6: kivo.membership.MembershipAdmin.ResumeNode:input_type -> kivo.membership.NodeRequest
-	8,  // 7: kivo.membership.MembershipAdmin.RemoveNode:input_type -> kivo.membership.NodeRequest
-	10, // 8: kivo.membership.MembershipAdmin.SetOutTimeout:input_type -> kivo.membership.OutTimeoutRequest
-	6,  // 9: kivo.membership.MembershipAdmin.CompareReplicas:input_type -> kivo.membership.CompareRequest
-	2,  // 10: kivo.membership.MembershipPeer.GetNodeReport:output_type -> kivo.membership.NodeReport
-	12, // 11: kivo.membership.MembershipPeer.GetClusterMap:output_type -> kivo.cluster.ClusterMap
-	5,  // 12: kivo.membership.MembershipAdmin.Bootstrap:output_type -> kivo.membership.BootstrapState
-	12, // 13: kivo.membership.MembershipAdmin.AddNode:output_type -> kivo.cluster.ClusterMap
-	9,  // 14: kivo.membership.MembershipAdmin.DrainNode:output_type -> kivo.membership.DrainProgress
-	12, // 15: kivo.membership.MembershipAdmin.ResumeNode:output_type -> kivo.cluster.ClusterMap
-	12, // 16: kivo.membership.MembershipAdmin.RemoveNode:output_type -> kivo.cluster.ClusterMap
-	12, // 17: kivo.membership.MembershipAdmin.SetOutTimeout:output_type -> kivo.cluster.ClusterMap
-	7,  // 18: kivo.membership.MembershipAdmin.CompareReplicas:output_type -> kivo.membership.Comparison
-	10, // [10:19] is the sub-list for method output_type
-	1,  // [1:10] is the sub-list for method input_type
+	13, // 4: kivo.membership.MembershipAdmin.AddNode:input_type -> kivo.cluster.Node
+	10, // 5: kivo.membership.MembershipAdmin.DrainNode:input_type -> kivo.membership.NodeRequest
+	10, // 6: kivo.membership.MembershipAdmin.ResumeNode:input_type -> kivo.membership.NodeRequest
+	10, // 7: kivo.membership.MembershipAdmin.RemoveNode:input_type -> kivo.membership.NodeRequest
+	12, // 8: kivo.membership.MembershipAdmin.SetOutTimeout:input_type -> kivo.membership.OutTimeoutRequest
+	6,  // 9: kivo.membership.MembershipAdmin.TrustDisk:input_type -> kivo.membership.TrustDiskRequest
+	8,  // 10: kivo.membership.MembershipAdmin.CompareReplicas:input_type -> kivo.membership.CompareRequest
+	2,  // 11: kivo.membership.MembershipPeer.GetNodeReport:output_type -> kivo.membership.NodeReport
+	14, // 12: kivo.membership.MembershipPeer.GetClusterMap:output_type -> kivo.cluster.ClusterMap
+	5,  // 13: kivo.membership.MembershipAdmin.Bootstrap:output_type -> kivo.membership.BootstrapState
+	14, // 14: kivo.membership.MembershipAdmin.AddNode:output_type -> kivo.cluster.ClusterMap
+	11, // 15: kivo.membership.MembershipAdmin.DrainNode:output_type -> kivo.membership.DrainProgress
+	14, // 16: kivo.membership.MembershipAdmin.ResumeNode:output_type -> kivo.cluster.ClusterMap
+	14, // 17: kivo.membership.MembershipAdmin.RemoveNode:output_type -> kivo.cluster.ClusterMap
+	14, // 18: kivo.membership.MembershipAdmin.SetOutTimeout:output_type -> kivo.cluster.ClusterMap
+	7,  // 19: kivo.membership.MembershipAdmin.TrustDisk:output_type -> kivo.membership.TrustDiskResponse
+	9,  // 20: kivo.membership.MembershipAdmin.CompareReplicas:output_type -> kivo.membership.Comparison
+	11, // [11:21] is the sub-list for method output_type
+	1,  // [1:11] is the sub-list for method input_type
 	1,  // [1:1] is the sub-list for extension type_name
 	1,  // [1:1] is the sub-list for extension extendee
 	0,  // [0:1] is the sub-list for field type_name
@@ -698,7 +786,7 @@ func file_internal_pb_membershippb_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_membershippb_membership_proto_rawDesc), len(file_internal_pb_membershippb_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -170,6 +170,7 @@ const (
 	MembershipAdmin_ResumeNode_FullMethodName      = "/kivo.membership.MembershipAdmin/ResumeNode"
 	MembershipAdmin_RemoveNode_FullMethodName      = "/kivo.membership.MembershipAdmin/RemoveNode"
 	MembershipAdmin_SetOutTimeout_FullMethodName   = "/kivo.membership.MembershipAdmin/SetOutTimeout"
+	MembershipAdmin_TrustDisk_FullMethodName       = "/kivo.membership.MembershipAdmin/TrustDisk"
 	MembershipAdmin_CompareReplicas_FullMethodName = "/kivo.membership.MembershipAdmin/CompareReplicas"
 )
 
@@ -190,6 +191,8 @@ type MembershipAdminClient interface {
 	// RemoveNode removes a node whose drain is complete.
 	RemoveNode(ctx context.Context, in *NodeRequest, opts ...grpc.CallOption) (*clusterpb.ClusterMap, error)
 	SetOutTimeout(ctx context.Context, in *OutTimeoutRequest, opts ...grpc.CallOption) (*clusterpb.ClusterMap, error)
+	// TrustDisk makes this node start without the nodes that it awaits, whose replicas are abandoned.
+	TrustDisk(ctx context.Context, in *TrustDiskRequest, opts ...grpc.CallOption) (*TrustDiskResponse, error)
 	// CompareReplicas compares the checksums of a Raft group's voters. The node must be one of them.
 	CompareReplicas(ctx context.Context, in *CompareRequest, opts ...grpc.CallOption) (*Comparison, error)
 }
@@ -262,6 +265,16 @@ func (c *membershipAdminClient) SetOutTimeout(ctx context.Context, in *OutTimeou
 	return out, nil
 }
 
+func (c *membershipAdminClient) TrustDisk(ctx context.Context, in *TrustDiskRequest, opts ...grpc.CallOption) (*TrustDiskResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TrustDiskResponse)
+	err := c.cc.Invoke(ctx, MembershipAdmin_TrustDisk_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *membershipAdminClient) CompareReplicas(ctx context.Context, in *CompareRequest, opts ...grpc.CallOption) (*Comparison, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Comparison)
@@ -289,6 +302,8 @@ type MembershipAdminServer interface {
 	// RemoveNode removes a node whose drain is complete.
 	RemoveNode(context.Context, *NodeRequest) (*clusterpb.ClusterMap, error)
 	SetOutTimeout(context.Context, *OutTimeoutRequest) (*clusterpb.ClusterMap, error)
+	// TrustDisk makes this node start without the nodes that it awaits, whose replicas are abandoned.
+	TrustDisk(context.Context, *TrustDiskRequest) (*TrustDiskResponse, error)
 	// CompareReplicas compares the checksums of a Raft group's voters. The node must be one of them.
 	CompareReplicas(context.Context, *CompareRequest) (*Comparison, error)
 	mustEmbedUnimplementedMembershipAdminServer()
@@ -318,6 +333,9 @@ func (UnimplementedMembershipAdminServer) RemoveNode(context.Context, *NodeReque
 }
 func (UnimplementedMembershipAdminServer) SetOutTimeout(context.Context, *OutTimeoutRequest) (*clusterpb.ClusterMap, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetOutTimeout not implemented")
+}
+func (UnimplementedMembershipAdminServer) TrustDisk(context.Context, *TrustDiskRequest) (*TrustDiskResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method TrustDisk not implemented")
 }
 func (UnimplementedMembershipAdminServer) CompareReplicas(context.Context, *CompareRequest) (*Comparison, error) {
 	return nil, status.Error(codes.Unimplemented, "method CompareReplicas not implemented")
@@ -451,6 +469,24 @@ func _MembershipAdmin_SetOutTimeout_Handler(srv interface{}, ctx context.Context
 	return interceptor(ctx, in, info, handler)
 }
 
+func _MembershipAdmin_TrustDisk_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TrustDiskRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipAdminServer).TrustDisk(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: MembershipAdmin_TrustDisk_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipAdminServer).TrustDisk(ctx, req.(*TrustDiskRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _MembershipAdmin_CompareReplicas_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CompareRequest)
 	if err := dec(in); err != nil {
@@ -499,6 +535,10 @@ var MembershipAdmin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetOutTimeout",
 			Handler:    _MembershipAdmin_SetOutTimeout_Handler,
+		},
+		{
+			MethodName: "TrustDisk",
+			Handler:    _MembershipAdmin_TrustDisk_Handler,
 		},
 		{
 			MethodName: "CompareReplicas",

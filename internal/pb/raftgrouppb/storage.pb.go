@@ -225,6 +225,62 @@ func (x *DiskPosition) GetSyncCount() uint64 {
 	return 0
 }
 
+// WitnessRecord is what a node stores about a peer, apart from the position that the peer itself sent.
+type WitnessRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The peer's highest position that another node has relayed. Without a boot nonce it is
+	// a generation that the peer never had, which makes it rebuild its replicas.
+	RelayedPosition *DiskPosition `protobuf:"bytes,1,opt,name=relayed_position,json=relayedPosition,proto3" json:"relayed_position,omitempty"`
+	// This node's own position shortly before it last heard from the peer.
+	ContactPosition *DiskPosition `protobuf:"bytes,2,opt,name=contact_position,json=contactPosition,proto3" json:"contact_position,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *WitnessRecord) Reset() {
+	*x = WitnessRecord{}
+	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessRecord) ProtoMessage() {}
+
+func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessRecord.ProtoReflect.Descriptor instead.
+func (*WitnessRecord) Descriptor() ([]byte, []int) {
+	return file_internal_pb_raftgrouppb_storage_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *WitnessRecord) GetRelayedPosition() *DiskPosition {
+	if x != nil {
+		return x.RelayedPosition
+	}
+	return nil
+}
+
+func (x *WitnessRecord) GetContactPosition() *DiskPosition {
+	if x != nil {
+		return x.ContactPosition
+	}
+	return nil
+}
+
 // ReplicaRecord is the durable Raft state of one replica, apart from its entries.
 type ReplicaRecord struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -243,7 +299,7 @@ type ReplicaRecord struct {
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[3]
+	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -255,7 +311,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[3]
+	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -268,7 +324,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_raftgrouppb_storage_proto_rawDescGZIP(), []int{3}
+	return file_internal_pb_raftgrouppb_storage_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReplicaRecord) GetReplica() uint64 {
@@ -332,7 +388,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[4]
+	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +400,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[4]
+	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +413,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_internal_pb_raftgrouppb_storage_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_raftgrouppb_storage_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RaftEntry) GetIndex() uint64 {
@@ -402,7 +458,7 @@ type AppliedState struct {
 
 func (x *AppliedState) Reset() {
 	*x = AppliedState{}
-	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[5]
+	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +470,7 @@ func (x *AppliedState) String() string {
 func (*AppliedState) ProtoMessage() {}
 
 func (x *AppliedState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[5]
+	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +483,7 @@ func (x *AppliedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedState.ProtoReflect.Descriptor instead.
 func (*AppliedState) Descriptor() ([]byte, []int) {
-	return file_internal_pb_raftgrouppb_storage_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_raftgrouppb_storage_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AppliedState) GetReplica() uint64 {
@@ -471,7 +527,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[6]
+	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +539,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[6]
+	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +552,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_internal_pb_raftgrouppb_storage_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_raftgrouppb_storage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Configuration) GetVoters() []uint64 {
@@ -552,7 +608,10 @@ const file_internal_pb_raftgrouppb_storage_proto_rawDesc = "" +
 	"\n" +
 	"boot_nonce\x18\x02 \x01(\x06R\tbootNonce\x12\x1d\n" +
 	"\n" +
-	"sync_count\x18\x03 \x01(\x04R\tsyncCount\"\xdf\x01\n" +
+	"sync_count\x18\x03 \x01(\x04R\tsyncCount\"\xa1\x01\n" +
+	"\rWitnessRecord\x12G\n" +
+	"\x10relayed_position\x18\x01 \x01(\v2\x1c.kivo.raftgroup.DiskPositionR\x0frelayedPosition\x12G\n" +
+	"\x10contact_position\x18\x02 \x01(\v2\x1c.kivo.raftgroup.DiskPositionR\x0fcontactPosition\"\xdf\x01\n" +
 	"\rReplicaRecord\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x19\n" +
 	"\bis_stale\x18\x02 \x01(\bR\aisStale\x12\x12\n" +
@@ -590,24 +649,27 @@ func file_internal_pb_raftgrouppb_storage_proto_rawDescGZIP() []byte {
 	return file_internal_pb_raftgrouppb_storage_proto_rawDescData
 }
 
-var file_internal_pb_raftgrouppb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_pb_raftgrouppb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_pb_raftgrouppb_storage_proto_goTypes = []any{
 	(*DiskRecord)(nil),    // 0: kivo.raftgroup.DiskRecord
 	(*Boot)(nil),          // 1: kivo.raftgroup.Boot
 	(*DiskPosition)(nil),  // 2: kivo.raftgroup.DiskPosition
-	(*ReplicaRecord)(nil), // 3: kivo.raftgroup.ReplicaRecord
-	(*RaftEntry)(nil),     // 4: kivo.raftgroup.RaftEntry
-	(*AppliedState)(nil),  // 5: kivo.raftgroup.AppliedState
-	(*Configuration)(nil), // 6: kivo.raftgroup.Configuration
+	(*WitnessRecord)(nil), // 3: kivo.raftgroup.WitnessRecord
+	(*ReplicaRecord)(nil), // 4: kivo.raftgroup.ReplicaRecord
+	(*RaftEntry)(nil),     // 5: kivo.raftgroup.RaftEntry
+	(*AppliedState)(nil),  // 6: kivo.raftgroup.AppliedState
+	(*Configuration)(nil), // 7: kivo.raftgroup.Configuration
 }
 var file_internal_pb_raftgrouppb_storage_proto_depIdxs = []int32{
 	1, // 0: kivo.raftgroup.DiskRecord.boots:type_name -> kivo.raftgroup.Boot
-	6, // 1: kivo.raftgroup.AppliedState.configuration:type_name -> kivo.raftgroup.Configuration
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 1: kivo.raftgroup.WitnessRecord.relayed_position:type_name -> kivo.raftgroup.DiskPosition
+	2, // 2: kivo.raftgroup.WitnessRecord.contact_position:type_name -> kivo.raftgroup.DiskPosition
+	7, // 3: kivo.raftgroup.AppliedState.configuration:type_name -> kivo.raftgroup.Configuration
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_raftgrouppb_storage_proto_init() }
@@ -621,7 +683,7 @@ func file_internal_pb_raftgrouppb_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_raftgrouppb_storage_proto_rawDesc), len(file_internal_pb_raftgrouppb_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

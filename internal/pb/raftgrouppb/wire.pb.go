@@ -374,10 +374,12 @@ type NodeHeartbeat struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	MapVersion uint64                 `protobuf:"varint,1,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// The nodes that the sender reaches without a relay.
-	DirectNodes   []uint32 `protobuf:"varint,2,rep,packed,name=direct_nodes,json=directNodes,proto3" json:"direct_nodes,omitempty"`
-	IsStopping    bool     `protobuf:"varint,3,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DirectNodes []uint32 `protobuf:"varint,2,rep,packed,name=direct_nodes,json=directNodes,proto3" json:"direct_nodes,omitempty"`
+	IsStopping  bool     `protobuf:"varint,3,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	// What the sender knows of the nodes that it does not reach directly, or whose disks are abandoned.
+	RelayedPositions []*RelayedPosition `protobuf:"bytes,4,rep,name=relayed_positions,json=relayedPositions,proto3" json:"relayed_positions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeHeartbeat) Reset() {
@@ -431,6 +433,65 @@ func (x *NodeHeartbeat) GetIsStopping() bool {
 	return false
 }
 
+func (x *NodeHeartbeat) GetRelayedPositions() []*RelayedPosition {
+	if x != nil {
+		return x.RelayedPositions
+	}
+	return nil
+}
+
+type RelayedPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Position      *DiskPosition          `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayedPosition) Reset() {
+	*x = RelayedPosition{}
+	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayedPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayedPosition) ProtoMessage() {}
+
+func (x *RelayedPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayedPosition.ProtoReflect.Descriptor instead.
+func (*RelayedPosition) Descriptor() ([]byte, []int) {
+	return file_internal_pb_raftgrouppb_wire_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RelayedPosition) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *RelayedPosition) GetPosition() *DiskPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
 type CheckInRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	BootNonce     uint64                 `protobuf:"fixed64,1,opt,name=boot_nonce,json=bootNonce,proto3" json:"boot_nonce,omitempty"`
@@ -440,7 +501,7 @@ type CheckInRequest struct {
 
 func (x *CheckInRequest) Reset() {
 	*x = CheckInRequest{}
-	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[4]
+	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +513,7 @@ func (x *CheckInRequest) String() string {
 func (*CheckInRequest) ProtoMessage() {}
 
 func (x *CheckInRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[4]
+	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +526,7 @@ func (x *CheckInRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckInRequest.ProtoReflect.Descriptor instead.
 func (*CheckInRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_raftgrouppb_wire_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_raftgrouppb_wire_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CheckInRequest) GetBootNonce() uint64 {
@@ -484,13 +545,15 @@ type CheckInResponse struct {
 	// The last position that the responder has seen from the requester, if any.
 	Position       *DiskPosition `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
 	FoundingDigest uint64        `protobuf:"fixed64,4,opt,name=founding_digest,json=foundingDigest,proto3" json:"founding_digest,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in WitnessRecord.
+	RelayedPosition *DiskPosition `protobuf:"bytes,5,opt,name=relayed_position,json=relayedPosition,proto3" json:"relayed_position,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CheckInResponse) Reset() {
 	*x = CheckInResponse{}
-	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[5]
+	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +565,7 @@ func (x *CheckInResponse) String() string {
 func (*CheckInResponse) ProtoMessage() {}
 
 func (x *CheckInResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[5]
+	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +578,7 @@ func (x *CheckInResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckInResponse.ProtoReflect.Descriptor instead.
 func (*CheckInResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_raftgrouppb_wire_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_raftgrouppb_wire_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CheckInResponse) GetBootNonce() uint64 {
@@ -546,6 +609,13 @@ func (x *CheckInResponse) GetFoundingDigest() uint64 {
 	return 0
 }
 
+func (x *CheckInResponse) GetRelayedPosition() *DiskPosition {
+	if x != nil {
+		return x.RelayedPosition
+	}
+	return nil
+}
+
 // MembershipRequest comes from a replica without a leader. With applied_index
 // 0 it asks the leader to add the replica; otherwise it asks whether the
 // replica has been removed.
@@ -560,7 +630,7 @@ type MembershipRequest struct {
 
 func (x *MembershipRequest) Reset() {
 	*x = MembershipRequest{}
-	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[6]
+	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +642,7 @@ func (x *MembershipRequest) String() string {
 func (*MembershipRequest) ProtoMessage() {}
 
 func (x *MembershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[6]
+	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +655,7 @@ func (x *MembershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipRequest.ProtoReflect.Descriptor instead.
 func (*MembershipRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_raftgrouppb_wire_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_raftgrouppb_wire_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MembershipRequest) GetGroup() uint32 {
@@ -619,7 +689,7 @@ type RemovalNotice struct {
 
 func (x *RemovalNotice) Reset() {
 	*x = RemovalNotice{}
-	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[7]
+	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +701,7 @@ func (x *RemovalNotice) String() string {
 func (*RemovalNotice) ProtoMessage() {}
 
 func (x *RemovalNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[7]
+	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +714,7 @@ func (x *RemovalNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemovalNotice.ProtoReflect.Descriptor instead.
 func (*RemovalNotice) Descriptor() ([]byte, []int) {
-	return file_internal_pb_raftgrouppb_wire_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_raftgrouppb_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RemovalNotice) GetGroup() uint32 {
@@ -674,7 +744,7 @@ type StateChecksum struct {
 
 func (x *StateChecksum) Reset() {
 	*x = StateChecksum{}
-	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[8]
+	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +756,7 @@ func (x *StateChecksum) String() string {
 func (*StateChecksum) ProtoMessage() {}
 
 func (x *StateChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[8]
+	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +769,7 @@ func (x *StateChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateChecksum.ProtoReflect.Descriptor instead.
 func (*StateChecksum) Descriptor() ([]byte, []int) {
-	return file_internal_pb_raftgrouppb_wire_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_raftgrouppb_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StateChecksum) GetGroup() uint32 {
@@ -743,7 +813,7 @@ type SnapshotPart struct {
 
 func (x *SnapshotPart) Reset() {
 	*x = SnapshotPart{}
-	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[9]
+	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +825,7 @@ func (x *SnapshotPart) String() string {
 func (*SnapshotPart) ProtoMessage() {}
 
 func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[9]
+	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +838,7 @@ func (x *SnapshotPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPart.ProtoReflect.Descriptor instead.
 func (*SnapshotPart) Descriptor() ([]byte, []int) {
-	return file_internal_pb_raftgrouppb_wire_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_raftgrouppb_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotPart) GetHeader() *SnapshotHeader {
@@ -806,7 +876,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[10]
+	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +888,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[10]
+	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +901,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_internal_pb_raftgrouppb_wire_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_raftgrouppb_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotHeader) GetVersion() uint32 {
@@ -886,7 +956,7 @@ type SnapshotTrailer struct {
 
 func (x *SnapshotTrailer) Reset() {
 	*x = SnapshotTrailer{}
-	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[11]
+	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +968,7 @@ func (x *SnapshotTrailer) String() string {
 func (*SnapshotTrailer) ProtoMessage() {}
 
 func (x *SnapshotTrailer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[11]
+	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +981,7 @@ func (x *SnapshotTrailer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotTrailer.ProtoReflect.Descriptor instead.
 func (*SnapshotTrailer) Descriptor() ([]byte, []int) {
-	return file_internal_pb_raftgrouppb_wire_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_raftgrouppb_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotTrailer) GetSum() uint64 {
@@ -929,7 +999,7 @@ type SnapshotResult struct {
 
 func (x *SnapshotResult) Reset() {
 	*x = SnapshotResult{}
-	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[12]
+	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1011,7 @@ func (x *SnapshotResult) String() string {
 func (*SnapshotResult) ProtoMessage() {}
 
 func (x *SnapshotResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[12]
+	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1024,7 @@ func (x *SnapshotResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotResult.ProtoReflect.Descriptor instead.
 func (*SnapshotResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_raftgrouppb_wire_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_raftgrouppb_wire_proto_rawDescGZIP(), []int{13}
 }
 
 var File_internal_pb_raftgrouppb_wire_proto protoreflect.FileDescriptor
@@ -998,22 +1068,27 @@ const file_internal_pb_raftgrouppb_wire_proto_rawDesc = "" +
 	"SyncNotice\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"t\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xc2\x01\n" +
 	"\rNodeHeartbeat\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x12!\n" +
 	"\fdirect_nodes\x18\x02 \x03(\rR\vdirectNodes\x12\x1f\n" +
 	"\vis_stopping\x18\x03 \x01(\bR\n" +
-	"isStopping\"/\n" +
+	"isStopping\x12L\n" +
+	"\x11relayed_positions\x18\x04 \x03(\v2\x1f.kivo.raftgroup.RelayedPositionR\x10relayedPositions\"_\n" +
+	"\x0fRelayedPosition\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x128\n" +
+	"\bposition\x18\x02 \x01(\v2\x1c.kivo.raftgroup.DiskPositionR\bposition\"/\n" +
 	"\x0eCheckInRequest\x12\x1d\n" +
 	"\n" +
-	"boot_nonce\x18\x01 \x01(\x06R\tbootNonce\"\xba\x01\n" +
+	"boot_nonce\x18\x01 \x01(\x06R\tbootNonce\"\x83\x02\n" +
 	"\x0fCheckInResponse\x12\x1d\n" +
 	"\n" +
 	"boot_nonce\x18\x01 \x01(\x06R\tbootNonce\x12%\n" +
 	"\x0eis_initialized\x18\x02 \x01(\bR\risInitialized\x128\n" +
 	"\bposition\x18\x03 \x01(\v2\x1c.kivo.raftgroup.DiskPositionR\bposition\x12'\n" +
-	"\x0ffounding_digest\x18\x04 \x01(\x06R\x0efoundingDigest\"h\n" +
+	"\x0ffounding_digest\x18\x04 \x01(\x06R\x0efoundingDigest\x12G\n" +
+	"\x10relayed_position\x18\x05 \x01(\v2\x1c.kivo.raftgroup.DiskPositionR\x0frelayedPosition\"h\n" +
 	"\x11MembershipRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x06R\areplica\x12#\n" +
@@ -1055,49 +1130,53 @@ func file_internal_pb_raftgrouppb_wire_proto_rawDescGZIP() []byte {
 	return file_internal_pb_raftgrouppb_wire_proto_rawDescData
 }
 
-var file_internal_pb_raftgrouppb_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_pb_raftgrouppb_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_pb_raftgrouppb_wire_proto_goTypes = []any{
 	(*Envelope)(nil),             // 0: kivo.raftgroup.Envelope
 	(*RaftMessage)(nil),          // 1: kivo.raftgroup.RaftMessage
 	(*SyncNotice)(nil),           // 2: kivo.raftgroup.SyncNotice
 	(*NodeHeartbeat)(nil),        // 3: kivo.raftgroup.NodeHeartbeat
-	(*CheckInRequest)(nil),       // 4: kivo.raftgroup.CheckInRequest
-	(*CheckInResponse)(nil),      // 5: kivo.raftgroup.CheckInResponse
-	(*MembershipRequest)(nil),    // 6: kivo.raftgroup.MembershipRequest
-	(*RemovalNotice)(nil),        // 7: kivo.raftgroup.RemovalNotice
-	(*StateChecksum)(nil),        // 8: kivo.raftgroup.StateChecksum
-	(*SnapshotPart)(nil),         // 9: kivo.raftgroup.SnapshotPart
-	(*SnapshotHeader)(nil),       // 10: kivo.raftgroup.SnapshotHeader
-	(*SnapshotTrailer)(nil),      // 11: kivo.raftgroup.SnapshotTrailer
-	(*SnapshotResult)(nil),       // 12: kivo.raftgroup.SnapshotResult
-	(*DiskPosition)(nil),         // 13: kivo.raftgroup.DiskPosition
-	(*clusterpb.ClusterMap)(nil), // 14: kivo.cluster.ClusterMap
-	(*RaftEntry)(nil),            // 15: kivo.raftgroup.RaftEntry
-	(*AppliedState)(nil),         // 16: kivo.raftgroup.AppliedState
+	(*RelayedPosition)(nil),      // 4: kivo.raftgroup.RelayedPosition
+	(*CheckInRequest)(nil),       // 5: kivo.raftgroup.CheckInRequest
+	(*CheckInResponse)(nil),      // 6: kivo.raftgroup.CheckInResponse
+	(*MembershipRequest)(nil),    // 7: kivo.raftgroup.MembershipRequest
+	(*RemovalNotice)(nil),        // 8: kivo.raftgroup.RemovalNotice
+	(*StateChecksum)(nil),        // 9: kivo.raftgroup.StateChecksum
+	(*SnapshotPart)(nil),         // 10: kivo.raftgroup.SnapshotPart
+	(*SnapshotHeader)(nil),       // 11: kivo.raftgroup.SnapshotHeader
+	(*SnapshotTrailer)(nil),      // 12: kivo.raftgroup.SnapshotTrailer
+	(*SnapshotResult)(nil),       // 13: kivo.raftgroup.SnapshotResult
+	(*DiskPosition)(nil),         // 14: kivo.raftgroup.DiskPosition
+	(*clusterpb.ClusterMap)(nil), // 15: kivo.cluster.ClusterMap
+	(*RaftEntry)(nil),            // 16: kivo.raftgroup.RaftEntry
+	(*AppliedState)(nil),         // 17: kivo.raftgroup.AppliedState
 }
 var file_internal_pb_raftgrouppb_wire_proto_depIdxs = []int32{
-	13, // 0: kivo.raftgroup.Envelope.position:type_name -> kivo.raftgroup.DiskPosition
+	14, // 0: kivo.raftgroup.Envelope.position:type_name -> kivo.raftgroup.DiskPosition
 	1,  // 1: kivo.raftgroup.Envelope.messages:type_name -> kivo.raftgroup.RaftMessage
 	2,  // 2: kivo.raftgroup.Envelope.sync_notices:type_name -> kivo.raftgroup.SyncNotice
 	3,  // 3: kivo.raftgroup.Envelope.heartbeat:type_name -> kivo.raftgroup.NodeHeartbeat
-	4,  // 4: kivo.raftgroup.Envelope.check_in_request:type_name -> kivo.raftgroup.CheckInRequest
-	5,  // 5: kivo.raftgroup.Envelope.check_in_response:type_name -> kivo.raftgroup.CheckInResponse
-	14, // 6: kivo.raftgroup.Envelope.cluster_map:type_name -> kivo.cluster.ClusterMap
-	6,  // 7: kivo.raftgroup.Envelope.membership_requests:type_name -> kivo.raftgroup.MembershipRequest
-	7,  // 8: kivo.raftgroup.Envelope.removal_notices:type_name -> kivo.raftgroup.RemovalNotice
-	8,  // 9: kivo.raftgroup.Envelope.checksums:type_name -> kivo.raftgroup.StateChecksum
-	15, // 10: kivo.raftgroup.RaftMessage.entries:type_name -> kivo.raftgroup.RaftEntry
-	13, // 11: kivo.raftgroup.CheckInResponse.position:type_name -> kivo.raftgroup.DiskPosition
-	10, // 12: kivo.raftgroup.SnapshotPart.header:type_name -> kivo.raftgroup.SnapshotHeader
-	11, // 13: kivo.raftgroup.SnapshotPart.trailer:type_name -> kivo.raftgroup.SnapshotTrailer
-	16, // 14: kivo.raftgroup.SnapshotHeader.applied:type_name -> kivo.raftgroup.AppliedState
-	9,  // 15: kivo.raftgroup.SnapshotTransfer.SendSnapshot:input_type -> kivo.raftgroup.SnapshotPart
-	12, // 16: kivo.raftgroup.SnapshotTransfer.SendSnapshot:output_type -> kivo.raftgroup.SnapshotResult
-	16, // [16:17] is the sub-list for method output_type
-	15, // [15:16] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	5,  // 4: kivo.raftgroup.Envelope.check_in_request:type_name -> kivo.raftgroup.CheckInRequest
+	6,  // 5: kivo.raftgroup.Envelope.check_in_response:type_name -> kivo.raftgroup.CheckInResponse
+	15, // 6: kivo.raftgroup.Envelope.cluster_map:type_name -> kivo.cluster.ClusterMap
+	7,  // 7: kivo.raftgroup.Envelope.membership_requests:type_name -> kivo.raftgroup.MembershipRequest
+	8,  // 8: kivo.raftgroup.Envelope.removal_notices:type_name -> kivo.raftgroup.RemovalNotice
+	9,  // 9: kivo.raftgroup.Envelope.checksums:type_name -> kivo.raftgroup.StateChecksum
+	16, // 10: kivo.raftgroup.RaftMessage.entries:type_name -> kivo.raftgroup.RaftEntry
+	4,  // 11: kivo.raftgroup.NodeHeartbeat.relayed_positions:type_name -> kivo.raftgroup.RelayedPosition
+	14, // 12: kivo.raftgroup.RelayedPosition.position:type_name -> kivo.raftgroup.DiskPosition
+	14, // 13: kivo.raftgroup.CheckInResponse.position:type_name -> kivo.raftgroup.DiskPosition
+	14, // 14: kivo.raftgroup.CheckInResponse.relayed_position:type_name -> kivo.raftgroup.DiskPosition
+	11, // 15: kivo.raftgroup.SnapshotPart.header:type_name -> kivo.raftgroup.SnapshotHeader
+	12, // 16: kivo.raftgroup.SnapshotPart.trailer:type_name -> kivo.raftgroup.SnapshotTrailer
+	17, // 17: kivo.raftgroup.SnapshotHeader.applied:type_name -> kivo.raftgroup.AppliedState
+	10, // 18: kivo.raftgroup.SnapshotTransfer.SendSnapshot:input_type -> kivo.raftgroup.SnapshotPart
+	13, // 19: kivo.raftgroup.SnapshotTransfer.SendSnapshot:output_type -> kivo.raftgroup.SnapshotResult
+	19, // [19:20] is the sub-list for method output_type
+	18, // [18:19] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_raftgrouppb_wire_proto_init() }
@@ -1112,7 +1191,7 @@ func file_internal_pb_raftgrouppb_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_raftgrouppb_wire_proto_rawDesc), len(file_internal_pb_raftgrouppb_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
