@@ -5,6 +5,7 @@ import (
 	"flag"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"github.com/kivane/kivo/internal/testcluster"
 	"github.com/kivane/kivo/internal/testcluster/testclient"
 	"github.com/kivane/kivo/internal/transport"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 var outputPath = flag.String("write-archive", "", "write the data directories of this build's format to this new `file`")
@@ -91,9 +93,18 @@ func (detector rebuildDetector) Write(line []byte) (int, error) {
 	return detector.t.Output().Write(line)
 }
 
-func TestVersion1IsReadable(t *testing.T) {
+func TestEveryArchiveIsReadable(t *testing.T) {
+	paths, err := filepath.Glob("testdata/version-*.tar.gz")
+	require.NoError(t, err)
+	require.Contains(t, paths, "testdata/version-1.tar.gz")
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) { requireReadableArchive(t, path) })
+	}
+}
+
+func requireReadableArchive(t *testing.T, archivePath string) {
 	testcluster.Run(t, clusterOptions, func(t *testing.T, cluster *testcluster.Cluster) {
-		restoreArchive(t, cluster, "testdata/version-1.tar.gz")
+		restoreArchive(t, cluster, archivePath)
 		cluster.Logger = slog.New(slog.NewTextHandler(rebuildDetector{t}, nil))
 		cluster.Start("all")
 		cluster.WaitUntilHealthy()
@@ -116,6 +127,7 @@ func TestVersion1IsReadable(t *testing.T) {
 		require.NoError(t, writer.WriteFile(t.Context(), "new", generateContent("new", 100_000), 0o644))
 		requireContent(t, testclient.Connect(t, cluster, "west"), "new", generateContent("new", 100_000))
 		cluster.WaitUntilHealthy()
+		require.Equal(t, volume.LatestClusterVersion, cluster.GetStatus().ClusterVersion)
 		report, err := fsck.CheckCluster(t.Context(), cluster.Admin().Endpoint, "", false)
 		require.NoError(t, err)
 		require.Empty(t, report.Problems)
