@@ -944,6 +944,8 @@ type Write struct {
 	// Chunks of extents that two regions have not acknowledged yet. The inode is
 	// unconfirmed until a ConfirmUpload, or until recovery decides.
 	UnconfirmedChunks []*ChunkReference `protobuf:"bytes,7,rep,name=unconfirmed_chunks,json=unconfirmedChunks,proto3" json:"unconfirmed_chunks,omitempty"`
+	// Sets InodeRecord.has_lost_writes of a regular file.
+	MarksLostWrites bool `protobuf:"varint,8,opt,name=marks_lost_writes,json=marksLostWrites,proto3" json:"marks_lost_writes,omitempty"`
 	// That of the write lease under which the changes were made.
 	Fence         *WriteFence `protobuf:"bytes,15,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1027,6 +1029,13 @@ func (x *Write) GetUnconfirmedChunks() []*ChunkReference {
 		return x.UnconfirmedChunks
 	}
 	return nil
+}
+
+func (x *Write) GetMarksLostWrites() bool {
+	if x != nil {
+		return x.MarksLostWrites
+	}
+	return false
 }
 
 func (x *Write) GetFence() *WriteFence {
@@ -2899,6 +2908,8 @@ type InodeRecord struct {
 	UnmergedOffset uint64 `protobuf:"varint,9,opt,name=unmerged_offset,json=unmergedOffset,proto3" json:"unmerged_offset,omitempty"`
 	// The number of entries for the inode in directories of other shards.
 	RemoteLinkCount uint32 `protobuf:"varint,10,opt,name=remote_link_count,json=remoteLinkCount,proto3" json:"remote_link_count,omitempty"`
+	// Changes that a call had accepted were lost, so the file cannot be renamed or linked. A truncation to 0 clears it.
+	HasLostWrites bool `protobuf:"varint,16,opt,name=has_lost_writes,json=hasLostWrites,proto3" json:"has_lost_writes,omitempty"`
 	// The last changes of a regular file after its create, under exclusive and under append leases.
 	LastChange *LastWrite `protobuf:"bytes,12,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
 	LastAppend *LastWrite `protobuf:"bytes,13,opt,name=last_append,json=lastAppend,proto3" json:"last_append,omitempty"`
@@ -3008,6 +3019,13 @@ func (x *InodeRecord) GetRemoteLinkCount() uint32 {
 	return 0
 }
 
+func (x *InodeRecord) GetHasLostWrites() bool {
+	if x != nil {
+		return x.HasLostWrites
+	}
+	return false
+}
+
 func (x *InodeRecord) GetLastChange() *LastWrite {
 	if x != nil {
 		return x.LastChange
@@ -3098,7 +3116,9 @@ type UndoRecord struct {
 	// In the order in which the Write made them.
 	Changes []*ExtentChange `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
 	// Reclaimed once the Write is confirmed.
-	ErasedRanges  []*LayerRange `protobuf:"bytes,5,rep,name=erased_ranges,json=erasedRanges,proto3" json:"erased_ranges,omitempty"`
+	ErasedRanges []*LayerRange `protobuf:"bytes,5,rep,name=erased_ranges,json=erasedRanges,proto3" json:"erased_ranges,omitempty"`
+	// The Write cleared InodeRecord.has_lost_writes.
+	HadLostWrites bool `protobuf:"varint,6,opt,name=had_lost_writes,json=hadLostWrites,proto3" json:"had_lost_writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3166,6 +3186,13 @@ func (x *UndoRecord) GetErasedRanges() []*LayerRange {
 		return x.ErasedRanges
 	}
 	return nil
+}
+
+func (x *UndoRecord) GetHadLostWrites() bool {
+	if x != nil {
+		return x.HadLostWrites
+	}
+	return false
 }
 
 type ExtentChange struct {
@@ -3558,7 +3585,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x05batch\x18\x06 \x01(\v2\x10.kivo.meta.BatchH\x00R\x05batch\x12/\n" +
 	"\bno_space\x18\x0f \x01(\v2\x12.kivo.meta.NoSpaceH\x00R\anoSpaceB\x06\n" +
 	"\x04kind\"\t\n" +
-	"\aNoSpace\"\x91\x03\n" +
+	"\aNoSpace\"\xbd\x03\n" +
 	"\x05Write\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12)\n" +
 	"\x06create\x18\x02 \x01(\v2\x11.kivo.meta.CreateR\x06create\x12(\n" +
@@ -3568,7 +3595,8 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\x06 \x01(\v2\x1a.kivo.meta.AttributeChangeR\n" +
 	"attributes\x12H\n" +
-	"\x12unconfirmed_chunks\x18\a \x03(\v2\x19.kivo.meta.ChunkReferenceR\x11unconfirmedChunks\x12+\n" +
+	"\x12unconfirmed_chunks\x18\a \x03(\v2\x19.kivo.meta.ChunkReferenceR\x11unconfirmedChunks\x12*\n" +
+	"\x11marks_lost_writes\x18\b \x01(\bR\x0fmarksLostWrites\x12+\n" +
 	"\x05fence\x18\x0f \x01(\v2\x15.kivo.meta.WriteFenceR\x05fenceB\x10\n" +
 	"\x0e_truncate_size\"\xc5\x01\n" +
 	"\x06Create\x12\x1c\n" +
@@ -3720,7 +3748,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x16NamespaceCommandResult\x123\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x1b.kivo.meta.TransactionStateR\x06states\x12#\n" +
 	"\ris_referenced\x18\x02 \x03(\bR\fisReferenced\x12.\n" +
-	"\x13first_merge_counter\x18\x03 \x01(\x04R\x11firstMergeCounter\"\xb5\x04\n" +
+	"\x13first_merge_counter\x18\x03 \x01(\x04R\x11firstMergeCounter\"\xdd\x04\n" +
 	"\vInodeRecord\x125\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x15.kivo.meta.AttributesR\n" +
@@ -3737,7 +3765,8 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\runmerged_size\x18\b \x01(\rR\funmergedSize\x12'\n" +
 	"\x0funmerged_offset\x18\t \x01(\x04R\x0eunmergedOffset\x12*\n" +
 	"\x11remote_link_count\x18\n" +
-	" \x01(\rR\x0fremoteLinkCount\x125\n" +
+	" \x01(\rR\x0fremoteLinkCount\x12&\n" +
+	"\x0fhas_lost_writes\x18\x10 \x01(\bR\rhasLostWrites\x125\n" +
 	"\vlast_change\x18\f \x01(\v2\x14.kivo.meta.LastWriteR\n" +
 	"lastChange\x125\n" +
 	"\vlast_append\x18\r \x01(\v2\x14.kivo.meta.LastWriteR\n" +
@@ -3746,7 +3775,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\fPendingWrite\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x124\n" +
-	"\x16has_unconfirmed_chunks\x18\x03 \x01(\bR\x14hasUnconfirmedChunks\"\xf5\x01\n" +
+	"\x16has_unconfirmed_chunks\x18\x03 \x01(\bR\x14hasUnconfirmedChunks\"\x9d\x02\n" +
 	"\n" +
 	"UndoRecord\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x125\n" +
@@ -3754,7 +3783,8 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"modifyTime\x12-\n" +
 	"\x06layers\x18\x03 \x03(\v2\x15.kivo.meta.LayerRangeR\x06layers\x121\n" +
 	"\achanges\x18\x04 \x03(\v2\x17.kivo.meta.ExtentChangeR\achanges\x12:\n" +
-	"\rerased_ranges\x18\x05 \x03(\v2\x15.kivo.meta.LayerRangeR\ferasedRanges\"j\n" +
+	"\rerased_ranges\x18\x05 \x03(\v2\x15.kivo.meta.LayerRangeR\ferasedRanges\x12&\n" +
+	"\x0fhad_lost_writes\x18\x06 \x01(\bR\rhadLostWrites\"j\n" +
 	"\fExtentChange\x12\x14\n" +
 	"\x05layer\x18\x01 \x01(\x04R\x05layer\x12)\n" +
 	"\x06extent\x18\x02 \x01(\v2\x11.kivo.meta.ExtentR\x06extent\x12\x19\n" +

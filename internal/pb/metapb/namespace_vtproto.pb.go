@@ -281,6 +281,7 @@ func (m *Write) CloneVT() *Write {
 	r.Inode = m.Inode
 	r.Create = m.Create.CloneVT()
 	r.Attributes = m.Attributes.CloneVT()
+	r.MarksLostWrites = m.MarksLostWrites
 	r.Fence = m.Fence.CloneVT()
 	if rhs := m.TruncateSize; rhs != nil {
 		tmpVal := *rhs
@@ -1006,6 +1007,7 @@ func (m *InodeRecord) CloneVT() *InodeRecord {
 	r.UnmergedSize = m.UnmergedSize
 	r.UnmergedOffset = m.UnmergedOffset
 	r.RemoteLinkCount = m.RemoteLinkCount
+	r.HasLostWrites = m.HasLostWrites
 	r.LastChange = m.LastChange.CloneVT()
 	r.LastAppend = m.LastAppend.CloneVT()
 	r.DeadSize = m.DeadSize
@@ -1060,6 +1062,7 @@ func (m *UndoRecord) CloneVT() *UndoRecord {
 	r := new(UndoRecord)
 	r.Size = m.Size
 	r.ModifyTime = m.ModifyTime.CloneVT()
+	r.HadLostWrites = m.HadLostWrites
 	if rhs := m.Layers; rhs != nil {
 		tmpContainer := make([]*LayerRange, len(rhs))
 		for k, v := range rhs {
@@ -1904,6 +1907,16 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x7a
+	}
+	if m.MarksLostWrites {
+		i--
+		if m.MarksLostWrites {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if len(m.UnconfirmedChunks) > 0 {
 		for iNdEx := len(m.UnconfirmedChunks) - 1; iNdEx >= 0; iNdEx-- {
@@ -3749,6 +3762,18 @@ func (m *InodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasLostWrites {
+		i--
+		if m.HasLostWrites {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.DeadSize != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeadSize))
 		i--
@@ -3928,6 +3953,16 @@ func (m *UndoRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HadLostWrites {
+		i--
+		if m.HadLostWrites {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.ErasedRanges) > 0 {
 		for iNdEx := len(m.ErasedRanges) - 1; iNdEx >= 0; iNdEx-- {
@@ -4628,6 +4663,9 @@ func (m *Write) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MarksLostWrites {
+		n += 2
 	}
 	if m.Fence != nil {
 		l = m.Fence.SizeVT()
@@ -5361,6 +5399,9 @@ func (m *InodeRecord) SizeVT() (n int) {
 	if m.DeadSize != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeadSize))
 	}
+	if m.HasLostWrites {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5414,6 +5455,9 @@ func (m *UndoRecord) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HadLostWrites {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7334,6 +7378,26 @@ func (m *Write) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarksLostWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MarksLostWrites = bool(v != 0)
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Fence", wireType)
@@ -12157,6 +12221,26 @@ func (m *InodeRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostWrites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12490,6 +12574,26 @@ func (m *UndoRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HadLostWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HadLostWrites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
