@@ -42,7 +42,7 @@ func (inodes *InodeClient) SetAttributes(ctx context.Context, inode Inode, chang
 
 func (inodes *InodeClient) applyAttributeChange(ctx context.Context, inode volume.InodeID, change AttributeChange) error {
 	now := writebuffer.EncodeTime(time.Now())
-	encoded := &metapb.AttributeChange{ChangeTime: now, ClearsPrivileges: change.ClearsPrivileges}
+	encoded := &metapb.AttributeChange{ChangeTime: now, ClearsPrivileges: change.ClearsPrivileges, ClearsSetGroupId: change.ClearsSetGroupID}
 	isRedundant := inodes.isRedundant(inode, change)
 	if caller := txn.GetCaller(ctx); !namespace.IsExempt(caller, uint64(inode)) {
 		if change.needsOwnership() {
@@ -107,7 +107,7 @@ func (inodes *InodeClient) restrictChange(ctx context.Context, inode volume.Inod
 
 // isRedundant reports whether a lease proves that inode durably has all values of change.
 func (inodes *InodeClient) isRedundant(inode volume.InodeID, change AttributeChange) bool {
-	if change.Size != nil || inodes.writes.HasChangesBeyondChangeTime(inode) {
+	if change.Size != nil || change.ClearsSetGroupID || inodes.writes.HasChangesBeyondChangeTime(inode) {
 		return false
 	}
 	view, _ := inodes.cache.GetInode(inode)

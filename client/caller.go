@@ -5,6 +5,7 @@ import (
 
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/txn"
+	"github.com/kivane/kivo/internal/writeback"
 )
 
 // Caller is an unprivileged user on whose behalf a change is made.
@@ -26,3 +27,7 @@ func WithCaller(ctx context.Context, caller Caller) context.Context {
 	}
 	return txn.WithCaller(ctx, encoded)
 }
+
+// WithoutPrivileges returns a context under which a write or a truncation clears the set-ID bits and the
+// capabilities that the file has when the change commits, as Linux does for a caller without CAP_FSETID.
+func WithoutPrivileges(ctx context.Context) context.Context { return writeback.WithoutPrivileges(ctx) }

@@ -91,6 +91,8 @@ type AttributeChange struct {
 	IsBufferable bool
 	// ClearsPrivileges clears the set-ID bits as a write does, in the mode that the inode has at the commit. Mode overrides it.
 	ClearsPrivileges bool
+	// ClearsSetGroupID extends ClearsPrivileges to the set-group-ID bit of a file that its group cannot execute.
+	ClearsSetGroupID bool
 }
 
 // RenameFlags holds the flags of renameat2.

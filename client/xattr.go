@@ -7,19 +7,18 @@ import (
 	"syscall"
 
 	"github.com/kivane/kivo/internal/metareader"
+	"github.com/kivane/kivo/internal/namespace"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/router"
 	"github.com/kivane/kivo/internal/txn"
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// capabilityXattr is read by the kernel before each write, in order to remove it.
-// It has no effect on a file that is open for writing, since that cannot be executed.
-const capabilityXattr = "security.capability"
-
 // GetXattr returns the value of an extended attribute, or fails with ENODATA.
 func (inodes *InodeClient) GetXattr(ctx context.Context, inode Inode, name string) ([]byte, error) {
-	xattrs, err := inodes.getXattrs(ctx, volume.InodeID(inode), name == capabilityXattr)
+	// The kernel reads the capabilities before each write, in order to remove them.
+	// They have no effect on a file that is open for writing, since that cannot be executed.
+	xattrs, err := inodes.getXattrs(ctx, volume.InodeID(inode), name == namespace.CapabilityXattr)
 	if err != nil {
 		return nil, convertError(err)
 	}

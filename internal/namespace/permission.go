@@ -81,6 +81,17 @@ func ClearPrivileges(mode uint32) uint32 {
 	return mode &^ syscall.S_ISUID
 }
 
+// ClearChangedPrivileges returns mode without the bits that change clears.
+func ClearChangedPrivileges(mode uint32, change *metapb.AttributeChange) uint32 {
+	if !change.GetClearsPrivileges() {
+		return mode
+	}
+	if change.ClearsSetGroupId {
+		mode &^= syscall.S_ISGID
+	}
+	return ClearPrivileges(mode)
+}
+
 // checkPermissions checks the caller against the local inodes as they were before the transaction.
 // The resolution does not repeat it, because no intent locks the mode of a directory.
 func (s *stage) checkPermissions(changes []linkChange) syscall.Errno {

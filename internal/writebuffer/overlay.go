@@ -53,8 +53,8 @@ func (summary *Summary) Apply(base *metapb.Attributes) *metapb.Attributes {
 	result.AllocatedSize = min(result.Size, base.GetAllocatedSize()+summary.writtenSize)
 	if change.Mode != nil {
 		result.Mode = base.GetMode()&syscall.S_IFMT | change.GetMode()
-	} else if change.GetClearsPrivileges() {
-		result.Mode = namespace.ClearPrivileges(base.GetMode())
+	} else {
+		result.Mode = namespace.ClearChangedPrivileges(base.GetMode(), change)
 	}
 	result.Uid = *cmp.Or(change.Uid, &result.Uid)
 	result.Gid = *cmp.Or(change.Gid, &result.Gid)
@@ -73,9 +73,10 @@ func isAfter(first, second *metapb.Timestamp) bool {
 
 func mergeChange(target, later *metapb.AttributeChange) {
 	if later.GetClearsPrivileges() && target.Mode != nil {
-		target.Mode = new(namespace.ClearPrivileges(target.GetMode()))
+		target.Mode = new(namespace.ClearChangedPrivileges(target.GetMode(), later))
 	}
 	target.ClearsPrivileges = target.GetClearsPrivileges() || later.GetClearsPrivileges()
+	target.ClearsSetGroupId = target.GetClearsSetGroupId() || later.GetClearsSetGroupId()
 	// After a change of the owner in target, later's requirement concerns that change and not the committed inode.
 	if target.Uid == nil {
 		target.RequiredOwner = cmp.Or(target.RequiredOwner, later.RequiredOwner)

@@ -1227,7 +1227,10 @@ type AttributeChange struct {
 	// The Write fails with EPERM unless the inode has this owner beforehand.
 	RequiredOwner *uint32 `protobuf:"varint,7,opt,name=required_owner,json=requiredOwner,proto3,oneof" json:"required_owner,omitempty"`
 	// Clears the set-user-ID bit, and the set-group-ID bit of a group-executable file, unless mode is set.
+	// From cluster version 2, a change of the content then also removes the attribute security.capability.
 	ClearsPrivileges bool `protobuf:"varint,8,opt,name=clears_privileges,json=clearsPrivileges,proto3" json:"clears_privileges,omitempty"`
+	// With clears_privileges, clears the set-group-ID bit of any file, as for a caller outside its group. Needs cluster version 2.
+	ClearsSetGroupId bool `protobuf:"varint,9,opt,name=clears_set_group_id,json=clearsSetGroupId,proto3" json:"clears_set_group_id,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1314,6 +1317,13 @@ func (x *AttributeChange) GetRequiredOwner() uint32 {
 func (x *AttributeChange) GetClearsPrivileges() bool {
 	if x != nil {
 		return x.ClearsPrivileges
+	}
+	return false
+}
+
+func (x *AttributeChange) GetClearsSetGroupId() bool {
+	if x != nil {
+		return x.ClearsSetGroupId
 	}
 	return false
 }
@@ -3611,7 +3621,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x06Caller\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\x12'\n" +
-	"\x0fapproved_inodes\x18\x03 \x03(\x06R\x0eapprovedInodes\"\x82\x03\n" +
+	"\x0fapproved_inodes\x18\x03 \x03(\x06R\x0eapprovedInodes\"\xb1\x03\n" +
 	"\x0fAttributeChange\x12\x17\n" +
 	"\x04mode\x18\x01 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x15\n" +
 	"\x03uid\x18\x02 \x01(\rH\x01R\x03uid\x88\x01\x01\x12\x15\n" +
@@ -3623,7 +3633,8 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\vchange_time\x18\x06 \x01(\v2\x14.kivo.meta.TimestampR\n" +
 	"changeTime\x12*\n" +
 	"\x0erequired_owner\x18\a \x01(\rH\x03R\rrequiredOwner\x88\x01\x01\x12+\n" +
-	"\x11clears_privileges\x18\b \x01(\bR\x10clearsPrivilegesB\a\n" +
+	"\x11clears_privileges\x18\b \x01(\bR\x10clearsPrivileges\x12-\n" +
+	"\x13clears_set_group_id\x18\t \x01(\bR\x10clearsSetGroupIdB\a\n" +
 	"\x05_modeB\x06\n" +
 	"\x04_uidB\x06\n" +
 	"\x04_gidB\x11\n" +

@@ -387,6 +387,7 @@ func (m *AttributeChange) CloneVT() *AttributeChange {
 	r.ModifyTime = m.ModifyTime.CloneVT()
 	r.ChangeTime = m.ChangeTime.CloneVT()
 	r.ClearsPrivileges = m.ClearsPrivileges
+	r.ClearsSetGroupId = m.ClearsSetGroupId
 	if rhs := m.Mode; rhs != nil {
 		tmpVal := *rhs
 		r.Mode = &tmpVal
@@ -2180,6 +2181,16 @@ func (m *AttributeChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClearsSetGroupId {
+		i--
+		if m.ClearsSetGroupId {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.ClearsPrivileges {
 		i--
@@ -4768,6 +4779,9 @@ func (m *AttributeChange) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.RequiredOwner))
 	}
 	if m.ClearsPrivileges {
+		n += 2
+	}
+	if m.ClearsSetGroupId {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -8182,6 +8196,26 @@ func (m *AttributeChange) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.ClearsPrivileges = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClearsSetGroupId", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ClearsSetGroupId = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,32 @@
+package namespace
+
+import (
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// CapabilityXattr holds the capabilities that a program gets when it is executed.
+const CapabilityXattr = "security.capability"
+
+// applySideEffects follows changeAttributes, and decides what the client of write cannot know when it buffers the change.
+func (m *mutation) applySideEffects(file *inodeRecord, write *metapb.Write, previousChangeTime *metapb.Timestamp) {
+	if m.Version < volume.ClusterVersion2 {
+		return
+	}
+	attributes, change := file.Attributes, write.Attributes
+	if change != nil && change.Mode == nil {
+		attributes.Mode = ClearChangedPrivileges(attributes.Mode, change)
+	}
+	if change.GetClearsPrivileges() && changesContent(write) && attributes.XattrCount > 0 {
+		key := makeXattrKey(file.id(), []byte(CapabilityXattr))
+		if value, isPresent := m.store.Get(key); isPresent {
+			attributes.XattrCount--
+			file.XattrSize -= uint32(len(CapabilityXattr) + len(value))
+			m.store.Delete(key)
+		}
+	}
+	// A link, an unlink or a rename can commit while an earlier write is still buffered.
+	if write.Create == nil && isEarlier(attributes.ChangeTime, previousChangeTime) {
+		attributes.ChangeTime = m.now
+	}
+}
