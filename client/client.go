@@ -50,7 +50,7 @@ type Options struct {
 	CacheSize int64
 	// WriteBufferSize bounds buffered writes, in bytes. 0 selects DefaultWriteBufferSize.
 	WriteBufferSize int64
-	// Observer, if not nil, is told when leases end.
+	// Observer, if not nil, is told when leases end. It may also be a [MappingObserver].
 	Observer CacheObserver
 	// Dial, if not nil, opens the connections to nodes.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
@@ -141,8 +141,11 @@ type InodeClient struct {
 	writes       *writeback.Table
 	transactions *txn.Coordinator
 	locks        *lockclient.Manager
+	mappings     mappings
 	notifier     *notifier
 	recentLinks  recentLinks
+	// hasHadSession belongs to prepareSession.
+	hasHadSession bool
 	// lockTick is the metacache.Tick of the last lock acquisition. Reads use no older fact without a lease.
 	lockTick atomic.Uint64
 }
@@ -166,11 +169,14 @@ func connectInodeClient(ctx context.Context, endpoint transport.Endpoint, region
 	}
 
 	inodes := &InodeClient{
-		locks:    lockclient.NewManager(options.Logger),
 		pool:     transport.NewPool(endpoint, getClusterMap),
 		cache:    metacache.New(options.CacheSize / 2),
 		notifier: newNotifier(options.Observer),
 	}
+	inodes.mappings.observer, _ = options.Observer.(MappingObserver)
+	inodes.locks = lockclient.NewManager(lockclient.Config{
+		CommitChanges: inodes.commitChanges, ListOpenInodes: func() []volume.InodeID { return inodes.writes.ListInodes() }, Logger: options.Logger,
+	})
 	inodes.chunks = chunkclient.New(chunkclient.Config{
 		Region: region, ClusterMap: getClusterMap, Pool: inodes.pool, Logger: options.Logger, Registerer: options.Registerer,
 	})
@@ -200,7 +206,7 @@ func connectInodeClient(ctx context.Context, endpoint transport.Endpoint, region
 		HostName:       hostName,
 		MountName:      options.Name,
 		Listener:       listener{inodes},
-		PrepareSession: inodes.locks.PrepareSession,
+		PrepareSession: inodes.prepareSession,
 		ListOpenInodes: inodes.listOpenInodes,
 		Logger:         options.Logger,
 		Registerer:     options.Registerer,
@@ -222,7 +228,12 @@ func (inodes *InodeClient) getWritableSession() (*router.Session, error) {
 
 func (inodes *InodeClient) close(ctx context.Context) error {
 	err := inodes.writes.SyncAll(ctx)
-	inodes.locks.Close()
+	// If changes are still in flight, the locks pass on only after the session is fenced.
+	if ctx.Err() == nil {
+		inodes.locks.Close()
+	} else {
+		defer inodes.locks.Close()
+	}
 	inodes.router.Close()
 	inodes.releaseResources()
 	return err

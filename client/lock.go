@@ -1,11 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"syscall"
 
+	locktable "github.com/kivane/kivo/internal/lock"
 	"github.com/kivane/kivo/internal/lockclient"
 	"github.com/kivane/kivo/internal/lockrange"
 	"github.com/kivane/kivo/internal/pb/metapb"
@@ -71,6 +73,7 @@ func (handle *Handle) getLockOwner(lock Lock) lockclient.Owner {
 //
 // Before a lock is released or weakened, the file's buffered writes are saved.
 // If that fails, the lock is released all the same, and the error is returned.
+// The buffered changes of other files are committed before the lock passes to another client.
 func (handle *Handle) SetLock(ctx context.Context, lock Lock, isBlocking bool) error {
 	bytes, err := lock.getRange()
 	if err != nil {
@@ -146,9 +149,17 @@ func (handle *Handle) unlockRange(ctx context.Context, lock Lock, bytes lockrang
 	if !locks.HoldsMoreThan(target, lock.Owner, bytes) {
 		return nil
 	}
-	// Programs do not retry an unlock, so it is not interruptible. The save ends with the session at the latest.
-	saveError := handle.Sync(context.WithoutCancel(ctx))
-	return errors.Join(saveError, locks.Release(target, lock.Owner, bytes.Start, bytes.End))
+	saveError := handle.prepareUnlock(ctx)
+	return cmp.Or(locks.Release(target, lock.Owner, bytes.Start, bytes.End), saveError)
+}
+
+// prepareUnlock saves the file. Programs do not retry an unlock, so it is not interruptible; it ends with the session at the latest.
+func (handle *Handle) prepareUnlock(ctx context.Context) error {
+	if handle.getLockManager().CheckWritable() != nil {
+		// The writes fail now. After the release, stores that were made under a lost lock would land.
+		handle.inodes.mappings.writeBack()
+	}
+	return handle.Sync(context.WithoutCancel(ctx))
 }
 
 // GetLock returns a lock that would make SetLock fail, or one with LockModeUnlock
@@ -172,25 +183,29 @@ func (handle *Handle) ReleaseOwnerLocks(ctx context.Context, owner uint64) error
 	return handle.SetLock(ctx, Lock{Kind: LockKindRecord, Owner: owner, End: LockToEnd}, false)
 }
 
-// HoldsLocks reports whether an owner holds a lock that it last set through this handle.
+// HoldsLocks reports whether an owner holds a flock or a record lock that it last set through this handle.
 func (handle *Handle) HoldsLocks() bool {
-	return handle.getLockManager().HasDescriptor(volume.InodeID(handle.Inode()), handle)
+	return handle.getLockManager().HasDescriptor(volume.InodeID(handle.Inode()), handle, metapb.LockKind_LOCK_KIND_FLOCK, metapb.LockKind_LOCK_KIND_RECORD)
 }
 
-// ReleaseLocks saves the file's buffered writes, and releases the owners that
-// HoldsLocks reports. [Handle.Release] does the same in the background.
+func (handle *Handle) holdsAnyLock() bool {
+	return handle.getLockManager().HasDescriptor(volume.InodeID(handle.Inode()), handle, locktable.Kinds[:]...)
+}
+
+// ReleaseLocks saves the file's buffered writes, and releases the mapping lock and the owners
+// that HoldsLocks reports. [Handle.Release] does the same in the background.
 func (handle *Handle) ReleaseLocks(ctx context.Context) error {
-	if !handle.HoldsLocks() {
+	if !handle.holdsAnyLock() {
 		return nil
 	}
-	err := handle.Sync(context.WithoutCancel(ctx))
+	err := handle.prepareUnlock(ctx)
 	handle.getLockManager().ReleaseDescriptor(volume.InodeID(handle.Inode()), handle)
 	return err
 }
 
 // releaseLocks is ReleaseLocks without the wait. A failed save is logged where it fails.
 func (handle *Handle) releaseLocks() {
-	if handle.HoldsLocks() {
+	if handle.holdsAnyLock() {
 		go func() { _ = handle.ReleaseLocks(context.Background()) }()
 	}
 }

@@ -52,6 +52,10 @@ func (handle *Handle) read(ctx context.Context, buffer []byte, offset int64, que
 			break
 		}
 	}
+	// The check comes last, because the read may have outlasted the session that held a lock.
+	if err := handle.inodes.CheckReadable(handle.Inode()); err != nil {
+		return 0, err
+	}
 	return count, convertError(err)
 }
 

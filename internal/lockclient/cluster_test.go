@@ -76,10 +76,10 @@ func waitUntil(t *testing.T, isDone func() bool) {
 	require.Eventually(t, isDone, 2*time.Minute, 50*time.Millisecond)
 }
 
-func (c testClient) waitForSession(t *testing.T, count float64) {
+func (c testClient) waitForSecondSession(t *testing.T) {
 	waitUntil(t, func() bool {
 		_, err := c.Stat(t.Context(), ".")
-		return err == nil && c.getMetric(t, "kivo_client_sessions_opened_total") >= count
+		return err == nil && c.getMetric(t, "kivo_client_sessions_opened_total") >= 2
 	})
 }
 
@@ -146,7 +146,7 @@ func TestCutOffHolderIsFencedInEveryFile(t *testing.T) {
 		require.NoError(t, successor.WriteFile(t.Context(), "guarded", []byte("new"), 0o644))
 		require.NoError(t, taken.Close())
 		cluster.Heal("all")
-		holder.waitForSession(t, 2)
+		holder.waitForSecondSession(t)
 
 		require.Equal(t, syscall.EIO, client.GetErrno(guarded.Sync()))
 		_, err = idle.WriteAt([]byte("late bytes"), 0)
@@ -154,9 +154,13 @@ func TestCutOffHolderIsFencedInEveryFile(t *testing.T) {
 		require.ErrorIs(t, holder.WriteFile(t.Context(), "guarded", []byte("late bytes"), 0o644), lockclient.ErrLockLost)
 		require.ErrorIs(t, holder.Mkdir(t.Context(), "directory", 0o755), lockclient.ErrLockLost)
 		require.ErrorIs(t, holder.Remove(t.Context(), "guarded"), lockclient.ErrLockLost)
-		holder.requireContent(t, "guarded", "new")
+		_, err = idle.ReadAt(make([]byte, 1), 0)
+		require.ErrorIs(t, err, lockclient.ErrLockLost)
+		require.NoError(t, successor.WriteFile(t.Context(), "unrelated", []byte("new"), 0o644))
+		holder.requireContent(t, "unrelated", "new")
 
 		require.NoError(t, locked.Close())
+		holder.requireContent(t, "guarded", "new")
 		require.NoError(t, holder.WriteFile(t.Context(), "other", []byte("data"), 0o644))
 		successor.requireContent(t, "guarded", "new")
 	})
@@ -312,7 +316,7 @@ func TestCutOffRegionReclaimsItsLocks(t *testing.T) {
 				time.Sleep(volume.SessionTerm)
 				cluster.Heal(region)
 				for _, c := range storm.clients {
-					c.waitForSession(t, 2)
+					c.waitForSecondSession(t)
 				}
 				storm.runOnClients(func(_ int, c testClient) { readCachedFiles(t, c, "new") })
 				storm.assertLocksAreHeld(t)

@@ -55,7 +55,14 @@ func newFakeShard(t *testing.T, seed uint64) *fakeShard {
 }
 
 func (shard *fakeShard) newClient() *fakeSession {
-	manager := NewManager(slog.New(slog.DiscardHandler))
+	return shard.newCommittingClient(func(time.Time) {})
+}
+
+func (shard *fakeShard) newCommittingClient(commitChanges func(cutoff time.Time)) *fakeSession {
+	manager := NewManager(Config{
+		CommitChanges: commitChanges, ListOpenInodes: func() []volume.InodeID { return []volume.InodeID{testTarget.Inode} },
+		Logger: slog.New(slog.DiscardHandler),
+	})
 	shard.t.Cleanup(manager.Close)
 	return shard.openSession(manager, false)
 }

@@ -31,10 +31,11 @@ func TestMappingLockIsSharedByTheHandlesOfOneClient(t *testing.T) {
 		cluster.Partition(europe.host.Name)
 		waitUntil(t, func() bool { return first.LockMapping(t.Context()) == nil })
 		cluster.Heal("all")
-		europe.waitForSession(t, 2)
+		europe.waitForSecondSession(t)
 		require.NoError(t, first.ReleaseLocks(t.Context()))
 		require.Equal(t, syscall.EIO, client.GetErrno(remote.LockMapping(t.Context())))
-		require.Equal(t, syscall.EIO, client.GetErrno(remote.WriteAt(t.Context(), []byte("late"), 0)))
+		require.Equal(t, syscall.EIO, client.GetErrno(europe.open(t, "file").Handle().LockMapping(t.Context())))
+		require.NoError(t, europe.WriteFile(t.Context(), "other", nil, 0o644))
 	})
 }
 
@@ -47,7 +48,7 @@ func TestFileWhoseCreateWasLostCannotBeLocked(t *testing.T) {
 		winner.openLocked(t, "lock")
 		time.Sleep(2 * volume.SessionTerm)
 		cluster.Heal("all")
-		loser.waitForSession(t, 2)
+		loser.waitForSecondSession(t)
 
 		record := client.Lock{Kind: client.LockKindRecord, Owner: 1, Mode: client.LockModeExclusive, End: client.LockToEnd}
 		for _, lock := range []client.Lock{exclusiveLock, record} {

@@ -22,8 +22,11 @@ type logState struct {
 	// usable is the view's held ranges less the downgrades that it may not reflect.
 	usable lockrange.Set
 	// mayHaveUnused is set if usable may exceed the owners' ranges.
-	mayHaveUnused    bool
-	unsentDowngrades []lockrange.Range
+	mayHaveUnused bool
+	// deferredDowngrades become unsentDowngrades once the changes that were buffered under them are committed.
+	deferredDowngrades, unsentDowngrades []lockrange.Range
+	// isCommitting is set while the manager commits changes for a prefix of deferredDowngrades.
+	isCommitting bool
 	// inFlight holds the unanswered operations in order. Each applies after the one before it.
 	inFlight []*metapb.Operation
 	sendTime time.Time
@@ -43,7 +46,7 @@ func (log *logState) adoptView(view *metapb.LockView) {
 		log.view = view
 	}
 	log.usable, log.mayHaveUnused = lockrange.DecodeAll(log.getView().GetHeld()), true
-	for _, downgrade := range log.unsentDowngrades {
+	for _, downgrade := range slices.Concat(log.deferredDowngrades, log.unsentDowngrades) {
 		log.usable.Lower(downgrade)
 	}
 	for _, operation := range log.inFlight {
@@ -51,6 +54,17 @@ func (log *logState) adoptView(view *metapb.LockView) {
 			log.usable.Lower(lockrange.Decode(downgrade))
 		}
 	}
+}
+
+// admitDowngrades lets the first count deferred downgrades be sent.
+func (log *logState) admitDowngrades(count int) {
+	log.unsentDowngrades = append(log.unsentDowngrades, log.deferredDowngrades[:count]...)
+	log.deferredDowngrades = log.deferredDowngrades[count:]
+}
+
+// isHeld reports whether the log has granted all of target, whatever downgrades have yet to apply.
+func (log *logState) isHeld(target lockrange.Range) bool {
+	return lockrange.Set(lockrange.DecodeAll(log.getView().GetHeld())).Covers(target)
 }
 
 // getLastInFlight returns nil if every operation is answered.

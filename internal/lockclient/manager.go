@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,7 +38,7 @@ var (
 	ErrLimit = errors.New("too many locks")
 	// ErrInodeMissing ends a request for an inode whose create did not commit, or that has been collected.
 	ErrInodeMissing = errors.New("the inode to lock does not exist")
-	// ErrLockLost is wrapped by the error of CheckWritable, and returned to the owner of a lost lock.
+	// ErrLockLost is wrapped by the errors of CheckWritable and CheckReadable, and returned to the owner of a lost lock.
 	ErrLockLost = errors.New("a lock was lost with its session")
 )
 
@@ -71,11 +72,20 @@ type Conflict struct {
 	PID   uint32
 }
 
+// Config holds the parameters of NewManager.
+type Config struct {
+	// CommitChanges returns when each change that the client buffered up to cutoff, in any file, is committed or lost.
+	CommitChanges func(cutoff time.Time)
+	// ListOpenInodes returns the files that a lock may guard. It must not call the manager.
+	ListOpenInodes func() []volume.InodeID
+	Logger         *slog.Logger
+}
+
 // Manager holds the locks of one client. It is safe for concurrent use.
 type Manager struct {
-	logger *slog.Logger
-	// lostError is set while any owner is lost.
-	lostError atomic.Pointer[error]
+	config Config
+	// loss is set while any owner is lost.
+	loss atomic.Pointer[loss]
 	// tableCount lets a close skip the mutex while no file is locked.
 	tableCount atomic.Int64
 
@@ -92,8 +102,8 @@ type Manager struct {
 }
 
 // NewManager returns a manager without a session.
-func NewManager(logger *slog.Logger) *Manager {
-	manager := &Manager{logger: logger}
+func NewManager(config Config) *Manager {
+	manager := &Manager{config: config}
 	manager.mu.tables = make(map[Target]*table)
 	manager.mu.lostOwners = make(map[*owner]volume.InodeID)
 	return manager
@@ -101,6 +111,7 @@ func NewManager(logger *slog.Logger) *Manager {
 
 // Close fails the waiting requests and returns the ranges that no process holds.
 // The others are given away only after the session is fenced, because writes under them may be in flight.
+// The caller has committed all buffered changes, or has ended the session.
 func (manager *Manager) Close() {
 	answers, count := manager.returnAllUnusedRanges()
 	timeout := time.After(closeTimeout)
@@ -121,6 +132,8 @@ func (manager *Manager) returnAllUnusedRanges() (answers chan struct{}, count in
 		table.failRequests()
 		table.lastUseTime = time.Time{}
 		if manager.mu.session.Err() == nil {
+			table.returnUnusedRanges(time.Now())
+			table.log.admitDowngrades(len(table.log.deferredDowngrades))
 			if operation := table.reconcile(time.Now()); operation != nil {
 				count++
 				manager.submitLocked(table, operation, func() { answers <- struct{}{} })
@@ -233,7 +246,7 @@ func (manager *Manager) releaseLocked(table *table, owner *owner, released lockr
 		delete(table.owners, owner.ID)
 		if owner.isLost {
 			delete(manager.mu.lostOwners, owner)
-			manager.publishLostErrorLocked()
+			manager.publishLossLocked(manager.loss.Load().getInodes())
 		}
 	}
 }
@@ -250,11 +263,11 @@ func (manager *Manager) ReleaseDescriptor(inode volume.InodeID, descriptor any) 
 	})
 }
 
-// HasDescriptor reports whether ReleaseDescriptor would release anything.
-func (manager *Manager) HasDescriptor(inode volume.InodeID, descriptor any) (isFound bool) {
+// HasDescriptor reports whether ReleaseDescriptor would release a lock of one of kinds.
+func (manager *Manager) HasDescriptor(inode volume.InodeID, descriptor any, kinds ...metapb.LockKind) (isFound bool) {
 	manager.visitTables(inode, func(table *table) {
 		for _, owner := range table.owners {
-			isFound = isFound || owner.Descriptor == descriptor
+			isFound = isFound || owner.Descriptor == descriptor && slices.Contains(kinds, table.target.Kind)
 		}
 	})
 	return isFound
@@ -301,6 +314,7 @@ func (manager *Manager) reconcileLocked(table *table) {
 		if operation := table.reconcile(now); operation != nil {
 			manager.submitLocked(table, operation, nil)
 		}
+		manager.startHandoverLocked(table)
 	}
 	if table.isEmpty() {
 		manager.deleteTableLocked(table)
@@ -339,7 +353,7 @@ func (manager *Manager) submitLocked(table *table, operation *metapb.LockOperati
 			if table.log.finishOperation(message, err == nil, time.Now()); err == nil {
 				table.acceptView(result.GetView())
 			} else {
-				manager.logger.Error("lock operation failed", "inode", table.target.Inode, "error", err)
+				manager.config.Logger.Error("lock operation failed", "inode", table.target.Inode, "error", err)
 			}
 		}
 		if onDone != nil {

@@ -33,8 +33,9 @@ type table struct {
 	target Target
 	owners map[uint64]*owner
 	// requests is in order of arrival.
-	requests    []*request
-	log         logState
+	requests []*request
+	log      logState
+	// lastUseTime is the time of the last local grant or release.
 	lastUseTime time.Time
 	// timer is set while a check is scheduled.
 	timer *time.Timer
@@ -221,14 +222,17 @@ func (table *table) returnUnusedRanges(now time.Time) {
 	}
 	// A downgrade in flight may hide part of a grant. Returning the other part
 	// would hide that one next, and the request would never see both.
-	held := lockrange.Set(lockrange.DecodeAll(log.getView().GetHeld()))
-	if slices.ContainsFunc(table.requests, func(request *request) bool { return request.wasUncovered && held.Covers(request.target) }) {
+	if slices.ContainsFunc(table.requests, func(request *request) bool { return request.wasUncovered && log.isHeld(request.target) }) {
 		return
 	}
 	log.mayHaveUnused = false
 	for _, excess := range log.usable.ListExcess(table.mergeOwnedRanges()) {
 		log.usable.Lower(excess)
-		log.unsentDowngrades = append(log.unsentDowngrades, excess)
+		log.deferredDowngrades = append(log.deferredDowngrades, excess)
+	}
+	if table.isMapping() {
+		// Its file was saved before the release, and writing back another mapping of it would wait for this table.
+		log.admitDowngrades(len(log.deferredDowngrades))
 	}
 }
 
@@ -266,7 +270,9 @@ func (table *table) listRefusals() (refusals []*metapb.LockRefusal) {
 // listLogRequests returns the requests that wait only for the log, in order of ID.
 func (table *table) listLogRequests(now time.Time) (requests []*metapb.LockRequest) {
 	for index, request := range table.requests {
-		if !table.log.usable.Covers(request.target) && !table.isBlockedLocally(index, now) {
+		// Until a deferred downgrade is sent, the log would answer a request for its range with no change.
+		isPremature := func() bool { return len(table.log.deferredDowngrades) > 0 && table.log.isHeld(request.target) }
+		if !table.log.usable.Covers(request.target) && !table.isBlockedLocally(index, now) && !isPremature() {
 			requests = append(requests, &metapb.LockRequest{
 				Id: request.id, Range: request.target.Encode(), IsNonblocking: !request.isBlocking, MayOvertake: table.mayOvertake(request, now),
 			})

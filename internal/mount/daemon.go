@@ -122,7 +122,7 @@ func (fileSystem *fileSystem) connectOnce(ctx context.Context) (*client.Client, 
 	// A failed attempt leaves its metrics registered, so each has its own registry.
 	registry := prometheus.NewRegistry()
 	options := fileSystem.options.Client
-	options.Observer, options.Registerer = fileSystem.cache, registry
+	options.Observer, options.Registerer = observer{fileSystem.cache, fileSystem}, registry
 	connection, err := client.Connect(ctx, options)
 	if err != nil {
 		return nil, err

@@ -108,6 +108,9 @@ func (handler *handler) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byt
 		err = file.bufferChange(func() error { return handle.WriteAt(handler.ctx, data, int64(input.Offset)) })
 		handler.cache.endTransfer(file, true, input.Offset+uint64(len(data)))
 	}
+	if input.WriteFlags&fuse.WRITE_CACHE != 0 {
+		handler.mappedWrites.record()
+	}
 	if isDirect {
 		file.node.waitForReloads()
 	}
@@ -169,7 +172,7 @@ func (handler *handler) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 		handler.prefix.Clear()
 		return
 	}
-	handler.files.forgetLostLock(file)
+	handler.forgetLostLock(file)
 	file.slot.HoldsLock.Store(false)
 	if handle := file.handle.Load(); handle != nil {
 		// Unlocking here, not in the background, keeps the caller's next lock from meeting its old one.

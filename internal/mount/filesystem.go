@@ -25,8 +25,9 @@ type fileSystem struct {
 	files       *fileTable
 	directories *directoryTable
 	// lockWaiters has one element for each blocking lock request in progress.
-	lockWaiters chan struct{}
-	startTime   time.Time
+	lockWaiters  chan struct{}
+	mappedWrites mappedWrites
+	startTime    time.Time
 	// isRestart is set if a previous daemon has served the mount.
 	isRestart bool
 

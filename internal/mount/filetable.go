@@ -14,7 +14,7 @@ import (
 	"github.com/kivane/kivo/internal/supervisor"
 )
 
-// releaseGraceTime is how long a refused write waits for a RELEASE, which can arrive after close has returned.
+// releaseGraceTime is how long a refused call waits for a RELEASE, which can arrive after close has returned.
 const releaseGraceTime = 100 * time.Millisecond
 
 var (
@@ -111,6 +111,8 @@ type fileTable struct {
 	// lostLockCount counts the files whose lock died with a previous daemon. The
 	// mount refuses writes until they are closed, since a lock often guards other files.
 	lostLockCount atomic.Int64
+	// inheritedInodes holds the files that previous daemons left open. Until then they cannot be read either.
+	inheritedInodes map[client.Inode]bool
 
 	mutex       sync.RWMutex
 	files       []*openFile
@@ -120,7 +122,7 @@ type fileTable struct {
 // newFileTable adopts the files that previous daemons left open.
 func newFileTable(shared *supervisor.HandleTable) *fileTable {
 	slots := shared.GetSlots()
-	table := &fileTable{shared: shared, files: make([]*openFile, len(slots))}
+	table := &fileTable{shared: shared, files: make([]*openFile, len(slots)), inheritedInodes: make(map[client.Inode]bool)}
 	isDirty := make(map[uint64]bool)
 	for index := range slots {
 		if slots[index].IsDirty.Load() {
@@ -138,6 +140,7 @@ func newFileTable(shared *supervisor.HandleTable) *fileTable {
 		if slot.HoldsLock.Load() {
 			table.lostLockCount.Add(1)
 		}
+		table.inheritedInodes[client.Inode(nodeID)] = true
 		table.files[index] = &openFile{
 			number: uint64(index) + 1,
 			inode:  client.Inode(nodeID),
@@ -227,14 +230,21 @@ func (table *fileTable) forgetLostLock(file *openFile) {
 	}
 }
 
+func (table *fileTable) checkLocks() error {
+	if table.lostLockCount.Load() > 0 {
+		return errLockLost
+	}
+	return nil
+}
+
 // checkWritable fails while an application believes that it holds a lost lock.
-func (table *fileTable) checkWritable() error {
-	if table.lostLockCount.Load() == 0 {
+func (table *fileTable) checkWritable() error { return retryAfterRelease(table.checkLocks) }
+
+// retryAfterRelease runs check, and after a failure runs it again when releaseGraceTime has passed.
+func retryAfterRelease(check func() error) error {
+	if check() == nil {
 		return nil
 	}
 	time.Sleep(releaseGraceTime)
-	if table.lostLockCount.Load() == 0 {
-		return nil
-	}
-	return errLockLost
+	return check()
 }

@@ -74,7 +74,7 @@ func (handler *handler) setLock(number uint64, lock client.Lock, isBlocking bool
 	isUnlock := lock.Mode == client.LockModeUnlock
 	file, handle, err := handler.getOpenFile(number)
 	if file != nil && isUnlock && lock.Start == 0 && lock.End >= math.MaxInt64 {
-		handler.files.forgetLostLock(file)
+		handler.forgetLostLock(file)
 	}
 	if err != nil {
 		return err
@@ -111,4 +111,23 @@ func (handler *handler) recordLocks(file *openFile) {
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
 	file.slot.HoldsLock.Store(file.handle.Load().HoldsLocks())
+}
+
+// forgetLostLock is called when the application gives up the locks of file, which a previous daemon may have held.
+func (handler *handler) forgetLostLock(file *openFile) {
+	if file.isLost && file.slot.HoldsLock.Load() {
+		// The writes fail now. Afterwards, stores that were made under the lost lock would land.
+		handler.WriteBackMappings()
+	}
+	handler.files.forgetLostLock(file)
+}
+
+// checkReadable precedes a reply with data or attributes of a regular file. The size counts as data: it ends a cached read.
+func (fileSystem *fileSystem) checkReadable(inode client.Inode) error {
+	return retryAfterRelease(func() error {
+		if err := fileSystem.files.checkLocks(); err != nil && fileSystem.files.inheritedInodes[inode] {
+			return err
+		}
+		return fileSystem.inodes.CheckReadable(inode)
+	})
 }

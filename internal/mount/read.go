@@ -26,6 +26,9 @@ type pageLease struct {
 // Read gives a reply that fills pages a deadline, because readers that start later use those pages too.
 func (handler *handler) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	file, handle, err := handler.getOpenFile(input.Fh)
+	if err == nil {
+		err = handler.checkReadable(file.inode)
+	}
 	if err != nil {
 		return nil, getStatus(err)
 	}

@@ -16,6 +16,11 @@ import (
 // It must precede a reply that raises the kernel's size, or readers would see
 // the zeros that pad the old last page.
 func (handler *handler) refreshPages(inode client.Inode, attributes *client.Attributes, fetchTime time.Time) error {
+	if attributes.Mode&syscall.S_IFMT == syscall.S_IFREG {
+		if err := handler.checkReadable(inode); err != nil {
+			return err
+		}
+	}
 	if dropped := handler.cache.beginRefresh(&handler.reply, inode, attributes); dropped != nil {
 		select {
 		case <-dropped:

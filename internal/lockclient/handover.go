@@ -1,0 +1,25 @@
+package lockclient
+
+// startHandoverLocked commits the changes that were buffered before the table's last release, in all files, and then
+// sends the deferred downgrades. Later changes are not awaited, so a continuous writer cannot delay the handover.
+//
+// A commit that fails does not keep the lock: its changes are gone, and the writer's fsync or close reports that.
+func (manager *Manager) startHandoverLocked(table *table) {
+	count := len(table.log.deferredDowngrades)
+	if count == 0 || table.log.isCommitting {
+		return
+	}
+	table.log.isCommitting = true
+	session, cutoff := manager.mu.session, table.lastUseTime
+	go func() {
+		manager.config.CommitChanges(cutoff)
+		manager.mu.Lock()
+		defer manager.mu.Unlock()
+		// A new session has reset table.log.
+		if session == manager.mu.session && manager.mu.tables[table.target] == table {
+			table.log.isCommitting = false
+			table.log.admitDowngrades(count)
+			manager.reconcileLocked(table)
+		}
+	}()
+}
