@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kivane/kivo/internal/suspend"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -55,7 +56,7 @@ func (links *recentLinks) contains(inode volume.InodeID) bool {
 }
 
 func (links *recentLinks) containsLocked(inode volume.InodeID) bool {
-	return min(time.Since(links.current[inode]), time.Since(links.previous[inode])) <= maxUnlinkedAge || links.pins[inode].isActive()
+	return min(suspend.Since(links.current[inode]), suspend.Since(links.previous[inode])) <= maxUnlinkedAge || links.pins[inode].isActive()
 }
 
 // beginCall pins inode if it is recent, and reports whether it did. endCall must then follow.

@@ -16,6 +16,7 @@ import (
 	"github.com/kivane/kivo/internal/metacache"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/router"
+	"github.com/kivane/kivo/internal/suspend"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -127,7 +128,7 @@ func (query *Query) isAnsweredBy(view metacache.InodeView) bool {
 	if view.IsLeased() || query.AcceptsOutdated || query.AcceptsRecalled && view.IsRecalled {
 		return true
 	}
-	return view.Stamp.Tick > query.After && (query.MaxAge == 0 || time.Since(view.Stamp.Time) < query.MaxAge)
+	return view.Stamp.Tick > query.After && (query.MaxAge == 0 || suspend.Since(view.Stamp.Time) < query.MaxAge)
 }
 
 func (query *Query) hasPart(inode *metacache.Inode) (hasPart bool) {

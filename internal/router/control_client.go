@@ -15,6 +15,7 @@ import (
 
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/controlpb"
+	"github.com/kivane/kivo/internal/suspend"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -85,7 +86,7 @@ func callControl[Request, Response any](
 	finished := make(chan controlAttempt[Response])
 	var latest controlAttempt[Response]
 	startAttempt := func() {
-		latest = controlAttempt[Response]{number: latest.number + 1, cursor: client.cursor.Load(), sendTime: time.Now()}
+		latest = controlAttempt[Response]{number: latest.number + 1, cursor: client.cursor.Load(), sendTime: suspend.Now()}
 		var service controlpb.ControlClient
 		service, latest.nodeName, latest.err = client.connect(latest.cursor)
 		attempt := latest

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kivane/kivo/internal/suspend"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -36,12 +37,13 @@ func (lease *Lease) Shard() volume.ShardID { return lease.shard }
 // Age returns the time since the lease was created.
 func (lease *Lease) Age() time.Duration { return time.Since(lease.origin) }
 
-// Remaining returns how long the grants stay valid without another renewal.
+// Remaining returns how long the grants stay valid without another renewal. Time in suspend counts.
 func (lease *Lease) Remaining() time.Duration {
 	if lease == nil {
 		return 0
 	}
-	return max(0, time.Duration(lease.expiry.Load())-time.Since(lease.origin))
+	now, expiry := time.Now(), lease.origin.Add(time.Duration(lease.expiry.Load()))
+	return max(0, suspend.AdjustDeadline(expiry, volume.LeaseTerm, now).Sub(now))
 }
 
 // IsValid reports whether the grants are usable now.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kivane/kivo/internal/pb/controlpb"
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/suspend"
 	"github.com/kivane/kivo/internal/volume"
 	"github.com/kivane/kivo/internal/wait"
 )
@@ -97,9 +98,10 @@ func (session *Session) Done() <-chan struct{} { return session.ctx.Done() }
 func (session *Session) Context() context.Context { return session.ctx }
 
 // Err returns nil while the session cannot have expired, and afterwards an error
-// that wraps ErrSessionEnded. It reads the clock, so it is right directly after a pause.
+// that wraps ErrSessionEnded. It reads the clock, so it is right directly after a pause or a suspend.
 func (session *Session) Err() error {
-	if time.Since(session.origin) >= time.Duration(session.deadline.Load()) {
+	now, deadline := time.Now(), session.origin.Add(time.Duration(session.deadline.Load()))
+	if !now.Before(suspend.AdjustDeadline(deadline, volume.SessionTerm, now)) {
 		session.end(errExpired)
 	}
 	if session.ctx.Err() == nil {

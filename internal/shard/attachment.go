@@ -95,9 +95,11 @@ func (attachment *Attachment) Renew() *metapb.ShardLease {
 	now := time.Now()
 	renewal := &metapb.ShardLease{Shard: uint32(replica.id), Epoch: attachment.holder.GetEpoch(), IsStalled: true}
 	if replica.hasLease(now) {
-		renewal.IsStalled = volume.LeaseTerm-replica.regionLease.end.Sub(now) > stallThreshold
+		end := replica.regionLease.getEnd(now)
+		renewal.IsStalled = volume.LeaseTerm-end.Sub(now) > stallThreshold
 		if !replica.state.IsFenced(attachment.connection.GetSession()) {
-			renewal.DurationNanoseconds = int64(max(0, replica.subleases.Renew(attachment.holder, replica.regionLease.end, now).Sub(now)))
+			// After a suspend, end can precede the expiry of an earlier renewal.
+			renewal.DurationNanoseconds = int64(max(0, min(replica.subleases.Renew(attachment.holder, end, now).Sub(now), end.Sub(now))))
 		}
 	}
 	return renewal

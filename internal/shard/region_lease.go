@@ -6,6 +6,7 @@ import (
 	"github.com/kivane/kivo/internal/lease"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/shardstate"
+	"github.com/kivane/kivo/internal/suspend"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -24,7 +25,7 @@ const (
 
 // regionLease times this region's lease and watches the others'.
 type regionLease struct {
-	// end is when the lease runs out: a term after the last applied renewal was first sent.
+	// end is when the lease runs out: a term after the last applied renewal was first sent. Read it with getEnd.
 	end          time.Time
 	lastSendTime time.Time
 	// healthyTime is the start of the current period without a lapse.
@@ -37,6 +38,11 @@ type regionLease struct {
 	renewalTimes  [volume.RegionCount]time.Time
 	isExpiring    [volume.RegionCount]bool
 	termStartTime time.Time
+}
+
+// getEnd returns end, less the time in suspend, during which the other regions' clocks ran.
+func (timers *regionLease) getEnd(now time.Time) time.Time {
+	return suspend.AdjustDeadline(timers.end, volume.LeaseTerm, now)
 }
 
 func (timers *regionLease) restartTimers(now time.Time) {
@@ -58,7 +64,7 @@ func (replica *Replica) holdsGeneration() bool {
 
 // hasLease reports whether no change of a key that this region holds can be acknowledged without it.
 func (replica *Replica) hasLease(now time.Time) bool {
-	return replica.holdsGeneration() && now.Before(replica.regionLease.end)
+	return replica.holdsGeneration() && now.Before(replica.regionLease.getEnd(now))
 }
 
 // maintainRegionLease proposes the next step of this region's own lease.
@@ -98,7 +104,7 @@ func (replica *Replica) maintainRegionLease(now time.Time) {
 	replica.propose(entry, &proposal{timeout: leaseResendTimeout, onApplied: func(applied *appliedEntry) {
 		timers.isProposing = false
 		if isExtension && applied.Disposition == shardstate.Applied {
-			if !applied.now.Before(timers.end) {
+			if !applied.now.Before(timers.getEnd(applied.now)) {
 				timers.healthyTime = applied.now
 			}
 			timers.end = now.Add(volume.LeaseTerm)

@@ -16,6 +16,8 @@ import (
 	"os"
 	"runtime/debug"
 	"time"
+
+	"github.com/kivane/kivo/internal/suspend"
 )
 
 const (
@@ -81,6 +83,12 @@ func Run(ctx context.Context, options Options) (err error) {
 		instance.watchdog.stop()
 		err = errors.Join(err, mount.unmount(), mount.device.Close(), table.Close(), removeState(options.StateFile))
 	}()
+	// The deadlines are on a clock that omits a suspend.
+	stopWatch, err := suspend.Watch(instance.watchdog.expireDeadlines)
+	if err != nil {
+		return err
+	}
+	defer stopWatch()
 	return instance.restartDaemons(ctx)
 }
 

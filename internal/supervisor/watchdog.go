@@ -69,6 +69,11 @@ func startWatchdog(table *HandleTable, maxDropCount int32, dropPages func(nodeID
 // expirePages has the pages of all open files dropped. The daemon must have exited.
 func (watchdog *watchdog) expirePages() {
 	watchdog.table.forgetReads()
+	watchdog.expireDeadlines()
+}
+
+// expireDeadlines has the pages of all open files dropped, unless the daemon extends their deadlines first.
+func (watchdog *watchdog) expireDeadlines() {
 	watchdog.table.expireDeadlines()
 	watchdog.wake()
 }
