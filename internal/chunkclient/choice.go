@@ -111,5 +111,6 @@ func (client *Client) rateGroupLocked(clusterMap *clusterpb.ClusterMap, group ch
 // canAcknowledge reports whether a node is known to acknowledge uploads to group, which it has had since sinceVersion.
 func canAcknowledge(health *chunkpb.NodeHealth, group chunk.GroupID, sinceVersion uint64) bool {
 	report := health.GetReport()
-	return health.GetIsReachable() && sinceVersion <= report.GetMapVersion() && !slices.Contains(report.GetUnreadyGroups(), uint32(group))
+	return health.GetIsReachable() && !report.GetIsDiskHung() &&
+		sinceVersion <= report.GetMapVersion() && !slices.Contains(report.GetUnreadyGroups(), uint32(group))
 }

@@ -6,9 +6,13 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/grpc"
+
+	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/chunklink"
 	"github.com/kivane/kivo/internal/clustermap"
 	"github.com/kivane/kivo/internal/pb/chunkpb"
+	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
 	"github.com/kivane/kivo/internal/wait"
 )
@@ -71,6 +75,15 @@ func (client *Client) callNode(ctx context.Context, node volume.NodeID, call fun
 		defer cancel()
 		defer context.AfterFunc(connections.ctx, cancel)()
 		return call(callCtx)
+	})
+}
+
+// CallNode runs a unary call on a connection to node. Its context also ends after chunk.TransferTimeout, or when node is declared down.
+func (client *Client) CallNode(ctx context.Context, node volume.NodeID, call func(context.Context, grpc.ClientConnInterface) error) error {
+	ctx, cancel := context.WithTimeout(ctx, chunk.TransferTimeout)
+	defer cancel()
+	return client.callNode(ctx, node, func(ctx context.Context) error {
+		return call(ctx, client.config.Pool.Get(node, transport.ClassMetadata))
 	})
 }
 

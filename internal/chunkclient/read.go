@@ -9,12 +9,12 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 
 	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/chunklink"
 	"github.com/kivane/kivo/internal/pb/chunkpb"
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -49,7 +49,7 @@ func (client *Client) readFromAnyNode(ctx context.Context, reference chunk.Refer
 		return nil, err
 	}
 	var failures []error
-	for index, node := range client.orderNodes(placement) {
+	for _, node := range client.orderSources(placement) {
 		var content []byte
 		request := chunklink.NewReadRequest(reference, span, placement.Version(), func(reply io.Reader) error {
 			content = make([]byte, chunk.TableSize(reference.Size)+span.Size())
@@ -63,7 +63,7 @@ func (client *Client) readFromAnyNode(ctx context.Context, reference chunk.Refer
 			return err
 		})
 		if err == nil {
-			if index > 0 {
+			if node != placement.Nodes[client.config.Region] {
 				client.metrics.readFallbacks.Inc()
 			}
 			return data, nil
@@ -71,6 +71,21 @@ func (client *Client) readFromAnyNode(ctx context.Context, reference chunk.Refer
 		failures = append(failures, err)
 	}
 	return nil, combineReadFailures(failures)
+}
+
+// orderSources is orderNodes with the nodes that report a hung disk last.
+func (client *Client) orderSources(placement chunk.Placement) []volume.NodeID {
+	nodes := client.orderNodes(placement)
+	client.mu.Lock()
+	defer client.mu.Unlock()
+	getRank := func(node volume.NodeID) int {
+		if client.mu.health.nodes[node].GetReport().GetIsDiskHung() {
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(nodes, func(left, right volume.NodeID) int { return getRank(left) - getRank(right) })
+	return nodes
 }
 
 // combineReadFailures returns an error of one kind. An acknowledged chunk is in
@@ -139,10 +154,8 @@ func (client *Client) locateOnNode(
 		for _, index := range batch {
 			request.References = append(request.References, references[index])
 		}
-		err := client.callNode(ctx, node, func(ctx context.Context) error {
-			ctx, cancel := context.WithTimeout(ctx, chunk.TransferTimeout)
-			defer cancel()
-			reply, err := chunkpb.NewChunksClient(client.config.Pool.Get(node, transport.ClassMetadata)).Locate(ctx, request)
+		err := client.CallNode(ctx, node, func(ctx context.Context, connection grpc.ClientConnInterface) error {
+			reply, err := chunkpb.NewChunksClient(connection).Locate(ctx, request)
 			for position := range min(len(batch), len(reply.GetIsPresent())) {
 				isPresent[batch[position]] = reply.IsPresent[position]
 			}

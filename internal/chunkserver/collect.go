@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
 
 	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/pb/chunkpb"
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
 	"github.com/kivane/kivo/internal/wait"
 )
@@ -32,24 +32,20 @@ const (
 
 // DeleteChunks deletes chunks that no extent can ever refer to again, at most
 // chunk.MaxBatchCount. It returns once two regions have synced each deletion.
-// The third learns of it from their change logs.
+// The third learns of it from their change logs. Like ResolveUpload, it does not depend on this node's store.
 func (server *Server) DeleteChunks(ctx context.Context, messages []*metapb.ChunkReference) error {
 	references, err := chunk.ParseReferences(messages)
 	if err != nil {
 		return err
 	}
-	_, err = useReplica(server, func(replica *replica) (any, error) { return nil, replica.deleteEverywhere(ctx, references) })
-	return err
-}
-
-func (replica *replica) deleteEverywhere(ctx context.Context, references []chunk.Reference) error {
-	clusterMap := replica.config.ClusterMap.Get()
-	indexesByNode := map[volume.NodeID][]int{}
+	clusterMap := server.config.ClusterMap.Get()
+	indexesByNode, pendingCount := map[volume.NodeID][]int{}, 0
 	for index, reference := range references {
 		placement, err := chunk.GetPlacement(clusterMap, reference.Group)
 		if err != nil {
-			return err
+			continue // A faulty client named a group that does not exist, so no store has the chunk.
 		}
+		pendingCount++
 		for _, node := range placement.Nodes {
 			indexesByNode[node] = append(indexesByNode[node], index)
 		}
@@ -65,15 +61,15 @@ func (replica *replica) deleteEverywhere(ctx context.Context, references []chunk
 			request.References = append(request.References, references[index].ToMessage())
 		}
 		// The call to the third region outlives this function.
-		replica.users.Go(func() {
-			results <- result{indexes, replica.callNode(replica.ctx, node, func(ctx context.Context) error {
-				_, err := chunkpb.NewReplicationClient(replica.config.Pool.Get(node, transport.ClassMetadata)).Delete(ctx, request)
+		go func() {
+			results <- result{indexes, server.client.CallNode(context.WithoutCancel(ctx), node, func(ctx context.Context, connection grpc.ClientConnInterface) error {
+				_, err := chunkpb.NewReplicationClient(connection).Delete(ctx, request)
 				return chunk.FromStatus(err)
 			})}
-		})
+		}()
 	}
 	var failures []error
-	regionCounts, pendingCount := make([]int, len(references)), len(references)
+	regionCounts := make([]int, len(references))
 	for resultCount := 0; pendingCount > 0; resultCount++ {
 		if resultCount == len(indexesByNode) {
 			return fmt.Errorf("%d deletions reached fewer than %d regions: %w", pendingCount, acknowledgementCount, errors.Join(failures...))

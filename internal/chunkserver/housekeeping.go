@@ -52,7 +52,8 @@ func (replica *replica) getPastSequence(age time.Duration) uint64 {
 }
 
 func (replica *replica) runHousekeeping() {
-	for wasFull := false; wait.Sleep(replica.ctx, housekeepingInterval) == nil; {
+	for wasFull, wasHung := false, false; wait.Sleep(replica.ctx, housekeepingInterval) == nil; {
+		wasHung = replica.logHang(wasHung)
 		wasFull = replica.logFullness(wasFull)
 		replica.state.Lock()
 		// Time alone can end the wait for a peer.

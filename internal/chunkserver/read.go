@@ -11,6 +11,7 @@ import (
 	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/chunklink"
 	"github.com/kivane/kivo/internal/chunkstore"
+	"github.com/kivane/kivo/internal/disk"
 )
 
 // readArrivalTimeout is how long a read waits for a chunk that is being stored, rather than go to another region.
@@ -21,6 +22,9 @@ func (replica *replica) startRead(ctx context.Context, incoming *chunklink.Incom
 	span, err := incoming.Reference.AlignRange(incoming.Header.Offset, incoming.Header.Length)
 	if err != nil {
 		return err
+	}
+	if replica.isHung(disk.Reads) {
+		return errDiskHung
 	}
 	if err := replica.readBudget.acquire(ctx, span.Size()); err != nil {
 		return err

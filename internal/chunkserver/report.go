@@ -25,6 +25,7 @@ func (replica *replica) getReportLocked() *chunkpb.NodeReport {
 		Free:             uint64(usage.FreeBytes),
 		MapVersion:       replica.state.mapVersion,
 		DelayNanoseconds: int64(replica.state.load.delay),
+		IsDiskHung:       replica.isHung(anyAccess),
 		Weight:           replica.state.load.computeWeight(usage.FreeBytes, usage.LiveBytes+usage.FreeBytes),
 	}
 	for _, group := range replica.state.groups {
@@ -102,7 +103,7 @@ func (replica *replica) getHealthLocked() *chunkpb.Health {
 func computeDigest(nodes []*chunkpb.NodeHealth) uint64 {
 	var integers []uint64
 	for _, node := range nodes {
-		if report := node.GetReport(); node.IsReachable {
+		if report := node.GetReport(); node.IsReachable && !report.GetIsDiskHung() {
 			integers = append(integers, math.MaxUint64, uint64(node.Node), uint64(report.GetWeight()), report.GetMapVersion())
 			for _, group := range report.GetUnreadyGroups() {
 				integers = append(integers, uint64(group))

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -13,15 +12,16 @@ import (
 	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/pb/chunkpb"
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
 )
 
 const (
 	// refusalArrivalTimeout is how long a refusal waits for a chunk that is being received.
 	refusalArrivalTimeout = 2 * time.Second
-	// resolveStepTimeout keeps a node with a stuck disk from delaying a decision that two others can make.
-	resolveStepTimeout = 5 * time.Second
+	resolveStepTimeout    = 5 * time.Second
+	// stragglerTimeout is how long an attempt waits, over all its rounds, for the third node once two have answered.
+	// That node may have the only copy. The timeout lets its refusal wait for a chunk that is being received.
+	stragglerTimeout = refusalArrivalTimeout + 500*time.Millisecond
 	// refusalRetention outlasts every attempt of the refused upload.
 	refusalRetention = 6 * chunk.UploadTimeout
 )
@@ -34,24 +34,24 @@ func (server *Server) ResolveUpload(ctx context.Context, message *metapb.ChunkRe
 	if err != nil {
 		return false, err
 	}
-	return useReplica(server, func(replica *replica) (bool, error) {
-		current, err := replica.getStanding(reference.Group)
-		if err != nil {
-			return false, err
-		}
-		resolution := &resolution{replica: replica, reference: message, placement: current.placement}
-		return resolution.decide(ctx)
-	})
+	placement, err := chunk.GetPlacement(server.config.ClusterMap.Get(), reference.Group)
+	if err != nil {
+		return false, nil //nolint:nilerr // No store acknowledges a chunk of a group that does not exist.
+	}
+	resolution := &resolution{server: server, reference: message, placement: placement, stragglerBudget: stragglerTimeout}
+	return resolution.decide(ctx)
 }
 
 // resolution is one attempt to decide an upload. Its arrays are indexed by region.
 type resolution struct {
-	replica   *replica
+	server    *Server
 	reference *metapb.ChunkReference
 	placement chunk.Placement
 	isPresent [volume.RegionCount]bool
 	// refusalEpochs holds the epoch of each store that refused in the last round, or 0.
 	refusalEpochs [volume.RegionCount]uint64
+	// stragglerBudget is what is left of stragglerTimeout.
+	stragglerBudget time.Duration
 }
 
 func (resolution *resolution) decide(ctx context.Context) (isDurable bool, err error) {
@@ -71,17 +71,16 @@ func (resolution *resolution) decide(ctx context.Context) (isDurable bool, err e
 			}
 		}
 		if resolution.countCopies() == 0 && refusalCount >= acknowledgementCount {
-			resolution.replica.metrics.refusedUploads.Inc()
+			resolution.server.metrics.refusedUploads.Inc()
 			return false, nil
 		}
 	}
 	if resolution.countCopies() == 1 {
 		source := resolution.placement.Nodes[slices.Index(resolution.isPresent[:], true)]
-		failures = resolution.callNodes(ctx, func(ctx context.Context, region int, connection grpc.ClientConnInterface) error {
+		failures = resolution.callNodes(ctx, func(ctx context.Context, connection grpc.ClientConnInterface) (*chunkpb.RefuseReply, error) {
 			request := &chunkpb.RestoreRequest{Reference: resolution.reference, SourceNode: uint32(source)}
 			_, err := chunkpb.NewReplicationClient(connection).Restore(ctx, request)
-			resolution.isPresent[region] = err == nil
-			return err
+			return &chunkpb.RefuseReply{IsPresent: err == nil}, err
 		})
 	}
 	if resolution.countCopies() >= acknowledgementCount {
@@ -99,38 +98,61 @@ func (resolution *resolution) countCopies() (count int) {
 	return count
 }
 
+// nodeCall is one round's question to one node. Its reply has an epoch only if the node refused.
+type nodeCall func(context.Context, grpc.ClientConnInterface) (*chunkpb.RefuseReply, error)
+
 // callNodes runs call in parallel for the nodes that are not known to have a copy, and joins the failures.
-func (resolution *resolution) callNodes(ctx context.Context, call func(context.Context, int, grpc.ClientConnInterface) error) error {
+// It returns as soon as two nodes have a copy, or when the third has used up stragglerBudget.
+func (resolution *resolution) callNodes(ctx context.Context, call nodeCall) (failures error) {
 	ctx, cancel := context.WithTimeout(ctx, resolveStepTimeout)
 	defer cancel()
-	var failures [volume.RegionCount]error
-	var calls sync.WaitGroup
-	for region, node := range resolution.placement.Nodes {
-		resolution.refusalEpochs[region] = 0
-		if !resolution.isPresent[region] {
-			calls.Go(func() {
-				failures[region] = resolution.replica.callNode(ctx, node, func(ctx context.Context) error {
-					return call(ctx, region, resolution.replica.config.Pool.Get(node, transport.ClassMetadata))
-				})
-			})
-		}
+	type answer struct {
+		region int
+		reply  *chunkpb.RefuseReply
+		err    error
 	}
-	calls.Wait()
-	return errors.Join(failures[:]...)
+	answers, pendingCount := make(chan answer, volume.RegionCount), 0
+	for region, node := range resolution.placement.Nodes {
+		if resolution.refusalEpochs[region] = 0; resolution.isPresent[region] {
+			continue
+		}
+		pendingCount++
+		go func() {
+			answer := answer{region: region}
+			answer.err = resolution.server.client.CallNode(ctx, node, func(ctx context.Context, connection grpc.ClientConnInterface) (err error) {
+				answer.reply, err = call(ctx, connection)
+				return chunk.FromStatus(err)
+			})
+			answers <- answer
+		}()
+	}
+	for absentCount := 0; pendingCount > 0 && resolution.countCopies() < acknowledgementCount; pendingCount-- {
+		start, isStraggler := time.Now(), absentCount+resolution.countCopies() >= acknowledgementCount
+		if isStraggler {
+			defer time.AfterFunc(resolution.stragglerBudget, cancel).Stop()
+		}
+		answer := <-answers
+		if isStraggler {
+			resolution.stragglerBudget -= time.Since(start)
+		}
+		if answer.err == nil && !answer.reply.IsPresent {
+			absentCount++
+		}
+		resolution.isPresent[answer.region], resolution.refusalEpochs[answer.region] = answer.reply.GetIsPresent(), answer.reply.GetEpoch()
+		failures = errors.Join(failures, answer.err)
+	}
+	return failures
 }
 
-func (resolution *resolution) locate(ctx context.Context, region int, connection grpc.ClientConnInterface) error {
+func (resolution *resolution) locate(ctx context.Context, connection grpc.ClientConnInterface) (*chunkpb.RefuseReply, error) {
 	request := &chunkpb.ReferenceList{References: []*metapb.ChunkReference{resolution.reference}}
 	reply, err := chunkpb.NewChunksClient(connection).Locate(ctx, request)
-	resolution.isPresent[region] = slices.Contains(reply.GetIsPresent(), true)
-	return err
+	return &chunkpb.RefuseReply{IsPresent: slices.Contains(reply.GetIsPresent(), true)}, err
 }
 
-func (resolution *resolution) refuse(ctx context.Context, region int, connection grpc.ClientConnInterface) error {
+func (resolution *resolution) refuse(ctx context.Context, connection grpc.ClientConnInterface) (*chunkpb.RefuseReply, error) {
 	request := &chunkpb.RefuseRequest{Reference: resolution.reference, PlacementVersion: resolution.placement.Version()}
-	reply, err := chunkpb.NewReplicationClient(connection).Refuse(ctx, request)
-	resolution.isPresent[region], resolution.refusalEpochs[region] = reply.GetIsPresent(), reply.GetEpoch()
-	return err
+	return chunkpb.NewReplicationClient(connection).Refuse(ctx, request)
 }
 
 func (replica *replica) serveRefuse(ctx context.Context, request *chunkpb.RefuseRequest) (*chunkpb.RefuseReply, error) {

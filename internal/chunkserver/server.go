@@ -20,6 +20,7 @@ import (
 	"github.com/kivane/kivo/internal/chunkclient"
 	"github.com/kivane/kivo/internal/chunkstore"
 	"github.com/kivane/kivo/internal/clustermap"
+	"github.com/kivane/kivo/internal/disk"
 	"github.com/kivane/kivo/internal/pb/chunkpb"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/pki"
@@ -63,6 +64,7 @@ type Server struct {
 	config        Config
 	client        *chunkclient.Client
 	metrics       *metrics
+	watchdog      *disk.Watchdog
 	repairLimiter *rate.Limiter
 	sweepFunc     atomic.Pointer[SweepFunc]
 
@@ -79,7 +81,7 @@ func Open(config Config) (*Server, error) {
 	if config.RepairRate <= 0 {
 		return nil, fmt.Errorf("repair rate is %d bytes per second, expected a positive number", config.RepairRate)
 	}
-	server := &Server{config: config, repairLimiter: rate.NewLimiter(rate.Limit(config.RepairRate), volume.MaxChunkSize)}
+	server := &Server{config: config, watchdog: disk.NewWatchdog(), repairLimiter: rate.NewLimiter(rate.Limit(config.RepairRate), volume.MaxChunkSize)}
 	server.metrics = newMetrics(server)
 	if err := server.openReplica(); err != nil {
 		return nil, err
@@ -101,6 +103,11 @@ const reopenDelay = time.Second
 
 // Run reopens the store whenever its index fails, until ctx ends or reopening fails.
 func (server *Server) Run(ctx context.Context) error {
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watching.Go(func() { server.watchdog.Run(ctx) })
 	for {
 		server.mu.Lock()
 		store := server.mu.replica.store
@@ -131,7 +138,8 @@ func (server *Server) Close() error {
 func (server *Server) openReplica() error {
 	config := server.config
 	store, err := chunkstore.Open(chunkstore.Config{
-		FS: config.FS, Directory: config.Directory, Capacity: config.Capacity, CompactionRate: config.RepairRate, Logger: config.Logger,
+		FS: server.watchdog.Watch(config.FS), Directory: config.Directory, Capacity: config.Capacity,
+		CompactionRate: config.RepairRate, Logger: config.Logger,
 	})
 	if err != nil {
 		return err

@@ -39,7 +39,7 @@ type Status struct {
 // GetStatus reads the peers' logs afresh. If it reports no refilling or lagging
 // group and no damage, the store has every chunk of its groups that another region stored before the call.
 func (server *Server) GetStatus(ctx context.Context) (Status, error) {
-	return useReplica(server, func(replica *replica) (Status, error) {
+	return useDisk(server, anyAccess, func(replica *replica) (Status, error) {
 		replica.adoptTopology() // A group that has just been assigned must count as refilling.
 		start := time.Now()
 		ctx, cancel := context.WithTimeout(ctx, currencyTimeout)

@@ -20,7 +20,7 @@ const (
 	maxLagFactor = 3
 )
 
-// A peer whose backlog is older than maxPacingDelay is degraded, and no longer sets the pace of uploads.
+// A peer whose backlog is older than maxPacingDelay, or whose disk is hung, is degraded, and no longer sets the pace of uploads.
 const (
 	maxPacingDelay = 4 * time.Second
 	pacingInterval = 10 * time.Millisecond
@@ -35,7 +35,8 @@ func (replica *replica) waitForPeers(ctx context.Context, reference chunk.Refere
 	}
 	plan, err := replica.listTargets(reference)
 	isBehind := func(target copyTarget) bool {
-		return target.link != nil && target.link.GetBacklogSize(class) >= budgetSizes[class] && target.link.GetDelay(class) < maxPacingDelay
+		return target.link != nil && !target.isDiskHung &&
+			target.link.GetBacklogSize(class) >= budgetSizes[class] && target.link.GetDelay(class) < maxPacingDelay
 	}
 	for start := time.Now(); err == nil && slices.ContainsFunc(plan.targets, isBehind) && time.Since(start) < maxPacingDelay; {
 		err = wait.Sleep(ctx, pacingInterval)
@@ -50,6 +51,7 @@ type copyTarget struct {
 	link        *chunklink.Link
 	linkCtx     context.Context
 	backlogSize int
+	isDiskHung  bool
 }
 
 type copyPlan struct {
@@ -103,15 +105,18 @@ func (replica *replica) listTargets(reference chunk.Reference) (copyPlan, error)
 	plan := copyPlan{placementVersion: group.placement.Version(), targets: make([]copyTarget, 0, volume.RegionCount)}
 	for _, node := range group.placement.Nodes {
 		var freeBytes uint64
+		target := copyTarget{node: node, linkCtx: replica.ctx}
 		switch peer := replica.state.peers[node]; {
 		case node == self:
-			plan.targets, freeBytes = append(plan.targets, copyTarget{node: node, linkCtx: replica.ctx}), uint64(replica.store.GetUsage().FreeBytes)
+			target.isDiskHung, freeBytes = replica.isHung(anyAccess), uint64(replica.store.GetUsage().FreeBytes)
 		case peer == nil || !peer.isDirect():
 			continue
 		default:
-			plan.targets, freeBytes = append(plan.targets, copyTarget{node: node, link: peer.puts, linkCtx: peer.linkCtx}), peer.getFreeBytes()
+			target.link, target.linkCtx, target.isDiskHung, freeBytes = peer.puts, peer.linkCtx, peer.report.GetIsDiskHung(), peer.getFreeBytes()
 		}
-		if freeBytes < uint64(reference.Size) {
+		plan.targets = append(plan.targets, target)
+		// A rewrite may use the reserve for repair, and a hung store can free nothing.
+		if freeBytes < uint64(reference.Size) && !reference.Session.IsRewrite() && !target.isDiskHung {
 			return copyPlan{}, fmt.Errorf("%w: node %d has %d bytes free, and %v has %d", chunk.ErrNoSpace, node, freeBytes, reference.ID, reference.Size)
 		}
 	}

@@ -40,7 +40,11 @@ func admitChunk(ctx context.Context, budget byteBudget, incoming *chunklink.Inco
 func (replica *replica) storeUpload(record *chunkstore.Record, placementVersion uint64, done func(error)) error {
 	reference, start := record.Reference(), time.Now()
 	endArrival, _ := replica.arrivals.begin(reference.ID)
-	err := replica.store.StartPut(record, chunkstore.PurposeUpload, func(err error) {
+	purpose := chunkstore.PurposeUpload
+	if reference.Session.IsRewrite() {
+		purpose = chunkstore.PurposeRepair // A volume that dead bytes have filled can free them only by writing.
+	}
+	err := replica.store.StartPut(record, purpose, func(err error) {
 		endArrival()
 		if err == nil {
 			replica.metrics.writeSeconds.Observe(time.Since(start).Seconds())
