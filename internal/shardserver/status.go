@@ -51,7 +51,9 @@ func (host *Host) GetStatus(ctx context.Context, describeSession func(volume.Ses
 	}
 	awayCount := 0
 	for _, report := range reports {
-		section.ClusterVersion = uint32(report.Version.GetLower(volume.ClusterVersion(section.ClusterVersion)))
+		if report.HasLease { // Any other replica may not have applied its log yet.
+			section.ClusterVersion = uint32(report.Version.GetLower(volume.ClusterVersion(section.ClusterVersion)))
+		}
 		section.Values["ownership_records"] += int64(report.RecordCount)
 		section.Values["region_leases"] += int64(report.RegionLeaseCount)
 		section.Values["client_leases"] += int64(report.SubleaseCount)
