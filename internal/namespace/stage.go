@@ -209,6 +209,8 @@ func (s *stage) changeFileLinkCount(record *inodeRecord, change linkChange) sysc
 	switch {
 	case change.to == 0:
 		record.Attributes.LinkCount--
+	case record.HasLostWrites:
+		return syscall.EIO
 	case change.from != 0:
 	case record.Attributes.LinkCount >= MaxLinkCount:
 		return syscall.EMLINK

@@ -135,7 +135,9 @@ func (m *mutation) applyUploadDecision(decision *metapb.UploadDecision) {
 	case position >= 0 && !decision.IsConfirmed:
 		m.Observer.BeforeChange(volume.InodeKey(file.id()))
 		for _, pending := range slices.Backward(file.PendingWrites[position:]) {
-			m.revertContent(file, m.takeUndoRecord(file, pending))
+			undo := m.takeUndoRecord(file, pending)
+			m.revertContent(file, undo)
+			file.HasLostWrites = file.HasLostWrites || undo.HadLostWrites
 			if !m.IsFenced(volume.SessionID(file.Uploader)) {
 				m.store.Set(makeKey(tableRollbacks, file.Uploader, pending.Sequence), nil)
 			}
