@@ -52,7 +52,6 @@ type Upload struct {
 // Commit is the protocol state of one Write operation. The caller embeds it in the type that holds the changes.
 type Commit struct {
 	// IsBuffered is set if a call has reported one of the changes as accepted, so that a failure is a loss.
-	// Only such a commit may have uploads.
 	IsBuffered bool
 	// IsSingleUse is set if the commit must never be rolled back, because its data is
 	// no longer in memory or applying it twice differs from applying it once.

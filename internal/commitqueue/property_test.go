@@ -28,11 +28,11 @@ const (
 
 var errRefused = errors.New("refused")
 
-// modelCommit writes its number at offset 0 and at the offset that equals its number, if it is buffered.
+// modelCommit writes its number at offset 0 and at the offset that equals its number, if it has data.
 type modelCommit struct {
 	commitqueue.Commit
-	number   byte
-	hasChunk bool
+	number            byte
+	hasData, hasChunk bool
 	// isDenied makes the shard reject the commit.
 	isDenied bool
 	chunk    *modelChunk
@@ -116,7 +116,8 @@ func (s *simulation) addCommit() {
 	added := &modelCommit{number: s.addedCount, isDenied: s.random.IntN(8) == 0}
 	added.IsBuffered, added.IsSingleUse = s.random.IntN(5) > 0, s.random.IntN(8) == 0
 	s.queue.Append(added)
-	if added.hasChunk = added.IsBuffered && s.random.IntN(2) == 0; added.hasChunk {
+	added.hasData = added.IsBuffered || s.random.IntN(2) == 0
+	if added.hasChunk = added.hasData && s.random.IntN(2) == 0; added.hasChunk {
 		s.startUpload(added)
 	}
 	added.Seal()
@@ -133,7 +134,7 @@ func (owner *modelCommit) encode() *metapb.NamespaceOperation {
 	for _, offset := range []uint64{0, uint64(owner.number)} {
 		if owner.hasChunk {
 			write.Extents = append(write.Extents, &metapb.Extent{Offset: offset, Length: 1, Chunk: owner.chunk.reference})
-		} else if owner.IsBuffered {
+		} else if owner.hasData {
 			write.Extents = append(write.Extents, &metapb.Extent{Offset: offset, Length: 1, InlineData: []byte{owner.number}})
 		}
 	}
@@ -191,7 +192,7 @@ func (s *simulation) checkOutcome(finished *modelCommit, err error) {
 	switch {
 	case err == nil:
 		require.False(s.t, isBehindLoss, "commit %d succeeded behind a loss", finished.number)
-		if finished.IsBuffered {
+		if finished.hasData {
 			s.expected[0], s.expected[finished.number] = finished.number, finished.number
 		}
 	case !isBehindLoss:
