@@ -94,6 +94,8 @@ The second needed one own change and two busy reports 2 s apart; `BenchmarkWarmR
 
 ## Permissions of a busy directory
 
+[Stale attributes](stale-attributes.md) has since removed the 500 ms for which the times were cached.
+
 The kernel asks for the attributes of each directory on a path, to check its mode. The times of a busy directory have no lease, so that
 was a request every 500 ms: a quarter of the requests of the publisher mix, each in series with the lookup. FUSE does not tell a permission
 check from `stat`, but `/proc/TID/syscall` does. For calls that return no attributes the mount answers from the lease on the
