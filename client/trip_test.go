@@ -48,6 +48,16 @@ func TestCloseTakesOneTripAfterEarlierChunksAreStored(t *testing.T) {
 	})
 }
 
+func TestLockOfANewFileSharesTheTripOfItsCreate(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		west := connectClient(t, cluster, "west")
+		west.save("first", nil)
+		handle := west.open("lock", os.O_RDWR|os.O_CREATE).Handle()
+		lock := client.Lock{Kind: client.LockKindFlock, Mode: client.LockModeExclusive}
+		require.Equal(t, 1, countTrips(westRoundTrip, func() { require.NoError(t, handle.SetLock(t.Context(), lock, false)) }))
+	})
+}
+
 func TestRolledBackCommitIsRepeatedWithRetainedChunks(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		gate := newUploadGate()

@@ -223,6 +223,7 @@ func (manager *Manager) addRequest(session Session, target Target, request *requ
 }
 
 // Release takes the bytes from start to end, inclusive, from an owner. It makes no round trip.
+// If they were lost, it takes them all the same and returns ErrLockLost.
 func (manager *Manager) Release(target Target, ownerID, start, end uint64) error {
 	manager.mu.Lock()
 	defer manager.mu.Unlock()
@@ -234,8 +235,12 @@ func (manager *Manager) Release(target Target, ownerID, start, end uint64) error
 	if released != lockrange.WholeFile(lockrange.None) && table.countRanges() >= 2*MaxRangeCount {
 		return fmt.Errorf("%w: unlocking has split the file's locks into %d ranges", ErrLimit, 2*MaxRangeCount)
 	}
-	manager.releaseLocked(table, table.owners[ownerID], released)
+	owner := table.owners[ownerID]
+	manager.releaseLocked(table, owner, released)
 	manager.reconcileLocked(table)
+	if owner.isLost {
+		return ErrLockLost
+	}
 	return nil
 }
 

@@ -183,7 +183,7 @@ func TestLostLockBlocksWritesUntilReleased(t *testing.T) {
 			holder = shard.openSession(holder.manager, isEvicted)
 			require.ErrorIs(t, holder.manager.CheckWritable(), ErrLockLost)
 			require.ErrorIs(t, holder.tryLock(1, exclusive), ErrLockLost)
-			require.NoError(t, holder.manager.Release(testTarget, 1, 0, 9))
+			require.ErrorIs(t, holder.manager.Release(testTarget, 1, 0, 9), ErrLockLost)
 			require.ErrorIs(t, holder.manager.CheckWritable(), ErrLockLost)
 			holder.unlock(1)
 			require.NoError(t, holder.manager.CheckWritable())
