@@ -122,7 +122,7 @@ func (server *clientServer) RenewSession(ctx context.Context, request *controlpb
 		if count := len(report.GetInodes()); count > controlpb.MaxReportedInodeCount {
 			return nil, status.Errorf(codes.InvalidArgument, "the report has %d inodes, more than %d", count, controlpb.MaxReportedInodeCount)
 		}
-		renewal.Report = &controlpb.OpenInodeReport{Round: report.GetRound(), Inodes: report.GetInodes()}
+		renewal.Report = &controlpb.OpenInodeReport{Round: report.GetRound(), Inodes: report.GetInodes(), HasMore: report.GetHasMore()}
 	}
 	result, err := server.service.renewSession(ctx, renewal)
 	if err != nil {

@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -141,24 +142,41 @@ func TestMoveLockIsExclusiveAndOutlivesNoSession(t *testing.T) {
 
 func TestCollectionWaitsForACutOffClient(t *testing.T) {
 	testcluster.Run(t, testcluster.Options{ShardCount: 2}, func(t *testing.T, cluster *testcluster.Cluster) {
-		otherShard := volume.NewInodeID(1, 1, 1)
-		openClient(t, cluster, "west", 5, otherShard)
+		// The last inode of a list of several pages is a candidate.
+		manyInodes := slices.Repeat([]volume.InodeID{4}, 10*controlpb.MaxReportedInodeCount)
+		openClient(t, cluster, "west", append(manyInodes, 5)...)
+		candidates := []volume.InodeID{5, 6, 7}
 		late := openClient(t, cluster, "europe", 6)
 		service := cluster.Node("west-node-0").GetControl()
 
 		cluster.Partition(late.host.Name)
 		time.AfterFunc(2*volume.SessionTerm, func() { cluster.Heal(late.host.Name) })
 		first := late.Session()
-		isOpen, err := service.CollectOpenInodes(t.Context(), 0)
+		isOpen, err := service.CollectOpenInodes(t.Context(), candidates)
 		require.NoError(t, err)
 		require.Equal(t, map[volume.InodeID]bool{5: true, 6: true}, isOpen)
 		require.Equal(t, first.ID()+1, late.Session().ID(), "attempts that the partition delayed open no further session")
 
 		late.host.Disconnect()
-		isOpen, err = service.CollectOpenInodes(t.Context(), 0)
+		isOpen, err = service.CollectOpenInodes(t.Context(), candidates)
 		require.NoError(t, err)
 		require.Equal(t, map[volume.InodeID]bool{5: true}, isOpen)
 		require.False(t, isListed(t, service, late.Session().ID()))
+	})
+}
+
+func TestCollectionWaitsForAnExpiredClientAcrossAFailover(t *testing.T) {
+	testcluster.Run(t, testcluster.Options{ShardCount: 1}, func(t *testing.T, cluster *testcluster.Cluster) {
+		late := openClient(t, cluster, "europe", 6)
+		service := cluster.Node("west-node-0").GetControl()
+		cluster.Partition(late.host.Name)
+		waitUntil(t, func() bool { return !isListed(t, service, late.Session().ID()) })
+		cluster.Kill("east")
+		time.AfterFunc(2*volume.SessionTerm, func() { cluster.Heal(late.host.Name) })
+
+		isOpen, err := service.CollectOpenInodes(t.Context(), []volume.InodeID{6})
+		require.NoError(t, err)
+		require.True(t, isOpen[6])
 	})
 }
 

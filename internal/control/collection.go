@@ -2,120 +2,149 @@ package control
 
 import (
 	"context"
-	"maps"
 	"math/rand/v2"
 	"time"
 
 	"github.com/kivane/kivo/internal/pb/controlpb"
 	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/wait"
 )
 
-// successorGracePeriod is how long rounds wait for the client of an expired
-// session to open a new one and report the files that it still has open.
-const successorGracePeriod = 30 * time.Second
+const (
+	// successorGracePeriod is how long rounds wait for the client of an expired
+	// session to open a new one and report the files that it still has open.
+	successorGracePeriod = 30 * time.Second
+	// maxWaveCount bounds the waves of a round, so that a client whose sessions keep failing cannot stop collection.
+	maxWaveCount = 3
+)
 
 // collector runs one collection round at a time. Callers that arrive during a round share the next.
 type collector struct {
 	current, next *round
-	// graceDeadlines holds the expired sessions that may still get a successor.
-	// A deadline is zero until the session has been removed.
+	// graceDeadlines holds the departed sessions. A new leader starts their periods afresh.
 	graceDeadlines map[volume.SessionID]time.Time
 }
 
+// round asks sessions for their open inodes, in waves. The first wave holds all sessions at its start. Later ones cannot
+// open what was unlinked before the round, but may inherit it: from an expired session, or from a mount's previous
+// daemon, which the log cannot tell. So when a session is gone without a report, all newer ones form the next wave.
 type round struct {
 	// id is random, so that a report for another leader's round matches none of this one's.
 	id uint64
-	// pending holds the sessions that must still report.
-	pending map[volume.SessionID]bool
-	// lastSession is the newest session that the round has considered.
-	lastSession uint64
-	// openInodes is immutable once done is closed.
-	openInodes map[volume.InodeID]bool
-	done       chan struct{}
+	// pending maps each session that must still report to its wave, from 1.
+	pending map[volume.SessionID]int
+	// lastSession is the newest session of any wave.
+	lastSession volume.SessionID
+	// isOpen has a key for each candidate. It is immutable once done is closed.
+	isOpen map[uint64]bool
+	done   chan struct{}
 }
 
-func newCollector() collector {
-	return collector{graceDeadlines: make(map[volume.SessionID]time.Time)}
-}
-
-// requestRound returns a round that has not started yet.
-func (collector *collector) requestRound() *round {
+// requestRound returns a round for candidates that has not started yet.
+func (collector *collector) requestRound(candidates []uint64) *round {
 	if collector.next == nil {
-		collector.next = &round{
-			id: rand.Uint64() | 1, pending: make(map[volume.SessionID]bool),
-			openInodes: make(map[volume.InodeID]bool), done: make(chan struct{}),
-		}
+		collector.next = &round{id: rand.Uint64() | 1, pending: make(map[volume.SessionID]int), isOpen: make(map[uint64]bool), done: make(chan struct{})}
+	}
+	for _, inode := range candidates {
+		collector.next.isOpen[inode] = false
 	}
 	return collector.next
-}
-
-func (collector *collector) expectSuccessor(id volume.SessionID) {
-	collector.graceDeadlines[id] = time.Time{}
 }
 
 // acceptReport returns the round that still awaits a report of the session, or 0.
 func (collector *collector) acceptReport(id volume.SessionID, report *controlpb.OpenInodeReport) uint64 {
 	current := collector.current
-	if current == nil || !current.pending[id] {
+	if current == nil || current.pending[id] == 0 {
 		return 0
 	}
 	if report.GetRound() != current.id {
 		return current.id
 	}
-	delete(current.pending, id)
 	for _, inode := range report.GetInodes() {
-		current.openInodes[volume.InodeID(inode)] = true
+		if _, isCandidate := current.isOpen[inode]; isCandidate {
+			current.isOpen[inode] = true
+		}
 	}
+	if report.GetHasMore() {
+		return current.id
+	}
+	delete(current.pending, id)
 	return 0
 }
 
-// advanceRound ends the current round if nobody owes a report, and then starts the next.
-func (collector *collector) advanceRound(state *state, now time.Time) {
-	for id, deadline := range collector.graceDeadlines {
-		if deadline.IsZero() && state.sessions[id] == nil {
-			collector.graceDeadlines[id] = now.Add(successorGracePeriod)
-		} else if !deadline.IsZero() && now.After(deadline) {
-			delete(collector.graceDeadlines, id)
+// advanceRound ends the current round if nobody owes a report, and then starts the
+// next. It returns the departed sessions whose grace period is over.
+func (collector *collector) advanceRound(state *state, now time.Time) (lapsed []uint64) {
+	deadlines := make(map[volume.SessionID]time.Time)
+	for _, id := range state.shared.GetDepartedSessions() {
+		deadline, isKnown := collector.graceDeadlines[volume.SessionID(id)]
+		if !isKnown {
+			deadline = now.Add(successorGracePeriod)
+		} else if now.After(deadline) {
+			lapsed = append(lapsed, id)
 		}
+		deadlines[volume.SessionID(id)] = deadline
 	}
-	for id, record := range state.sessions {
-		previous := volume.SessionID(record.GetOpening().GetPrevious())
-		delete(collector.graceDeadlines, previous)
-		// A successor inherits open files. Any other new session cannot open what was unlinked before the round.
-		if current := collector.current; current != nil && previous != 0 && uint64(id) > current.lastSession {
-			current.pending[id] = true
-		}
-	}
+	collector.graceDeadlines = deadlines
 
 	if current := collector.current; current != nil {
-		current.lastSession = state.shared.GetLastSession()
-		maps.DeleteFunc(current.pending, func(id volume.SessionID, _ bool) bool {
-			_, isInGracePeriod := collector.graceDeadlines[id]
-			return state.sessions[id] == nil && !isInGracePeriod
-		})
+		nextWave := maxWaveCount + 1
+		for id, wave := range current.pending {
+			if _, isDeparted := deadlines[id]; state.sessions[id] == nil && !isDeparted {
+				delete(current.pending, id)
+				nextWave = min(nextWave, wave+1)
+			}
+		}
+		if nextWave <= maxWaveCount {
+			current.addWave(state, nextWave)
+		}
 		if len(current.pending) > 0 {
-			return
+			return lapsed
 		}
 		close(current.done)
 	}
 	if collector.current, collector.next = collector.next, nil; collector.current != nil {
-		collector.current.lastSession = state.shared.GetLastSession()
-		for id := range state.sessions {
-			collector.current.pending[id] = true
+		collector.current.addWave(state, 1)
+	}
+	return lapsed
+}
+
+// addWave awaits the sessions, departed or not, that are in no wave yet.
+func (round *round) addWave(state *state, wave int) {
+	add := func(id volume.SessionID) {
+		if id > round.lastSession {
+			round.pending[id] = wave
 		}
-		for id := range collector.graceDeadlines {
-			collector.current.pending[id] = true
+	}
+	for id := range state.sessions {
+		add(id)
+	}
+	for _, id := range state.shared.GetDepartedSessions() {
+		add(volume.SessionID(id))
+	}
+	round.lastSession = volume.SessionID(state.shared.GetLastSession())
+}
+
+func (leader *leader) runRounds() {
+	for wait.Sleep(leader.ctx, maintenanceInterval) == nil {
+		leader.replica.mu.Lock()
+		lapsed := leader.collector.advanceRound(leader.replica.mu.state, time.Now())
+		leader.replica.mu.Unlock()
+		if len(lapsed) > 0 {
+			command := &controlpb.Command{Kind: &controlpb.Command_Forget{Forget: &controlpb.ForgetCommand{Sessions: lapsed}}}
+			// The sessions stay departed after a failure, so the next iteration repeats the command.
+			_, _ = leader.replica.commitCommand(leader.ctx, command)
 		}
 	}
 }
 
-func (leader *leader) collectOpenInodes(ctx context.Context, shard volume.ShardID) (*controlpb.CollectResponse, error) {
+func (leader *leader) collectOpenInodes(ctx context.Context, candidates []uint64) (*controlpb.CollectResponse, error) {
 	// The round must know every session that was opened before the call.
 	if err := leader.confirmLeadership(ctx); err != nil {
 		return nil, err
 	}
 	leader.replica.mu.Lock()
-	round := leader.collector.requestRound()
+	round := leader.collector.requestRound(candidates)
 	leader.replica.mu.Unlock()
 	select {
 	case <-round.done:
@@ -125,9 +154,9 @@ func (leader *leader) collectOpenInodes(ctx context.Context, shard volume.ShardI
 		return nil, ctx.Err()
 	}
 	response := &controlpb.CollectResponse{}
-	for inode := range round.openInodes {
-		if inode.Shard() == shard {
-			response.Inodes = append(response.Inodes, uint64(inode))
+	for _, inode := range candidates {
+		if round.isOpen[inode] {
+			response.Inodes = append(response.Inodes, inode)
 		}
 	}
 	return response, nil

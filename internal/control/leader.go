@@ -51,10 +51,11 @@ type sessionTimer struct {
 }
 
 func startLeader(replica *replica, term uint64) *leader {
-	started := &leader{replica: replica, term: term, timers: make(map[volume.SessionID]*sessionTimer), collector: newCollector()}
+	started := &leader{replica: replica, term: term, timers: make(map[volume.SessionID]*sessionTimer)}
 	started.ctx, started.cancel = context.WithCancel(context.Background())
 	started.goroutines.Go(started.expireSessions)
 	started.goroutines.Go(started.removeEndingSessions)
+	started.goroutines.Go(started.runRounds)
 	return started
 }
 
@@ -156,7 +157,6 @@ func (leader *leader) markOverdueSessions() (overdue []uint64) {
 			service.config.Logger.Warn("session expired", "session", id, "host", string(client.GetHostName()), "mount", string(client.GetMountName()))
 		}
 	}
-	leader.collector.advanceRound(state, time.Now())
 	return overdue
 }
 
@@ -188,9 +188,6 @@ func (leader *leader) waitForEndingSessions() (ending []volume.SessionID) {
 		for id, record := range state.sessions {
 			if isEnding(record) && len(ending) < maxEndingBatchSize {
 				ending = append(ending, id)
-				if record.GetState() == stateExpired {
-					leader.collector.expectSuccessor(id)
-				}
 			}
 		}
 		return len(ending) > 0

@@ -94,12 +94,12 @@ func (server *peerServer) RenewSessions(ctx context.Context, batch *controlpb.Re
 	return leader.renewSessions(ctx, batch)
 }
 
-func (server *peerServer) CollectOpenInodes(ctx context.Context, request *controlpb.ShardRequest) (*controlpb.CollectResponse, error) {
+func (server *peerServer) CollectOpenInodes(ctx context.Context, request *controlpb.CollectRequest) (*controlpb.CollectResponse, error) {
 	leader, err := server.service.getLeader()
 	if err != nil {
 		return nil, err
 	}
-	return leader.collectOpenInodes(ctx, volume.ShardID(request.GetShard()))
+	return leader.collectOpenInodes(ctx, request.GetCandidates())
 }
 
 func (server *peerServer) ListSessions(ctx context.Context, _ *controlpb.ListSessionsRequest) (*controlpb.ListSessionsResponse, error) {

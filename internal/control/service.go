@@ -34,8 +34,8 @@ const (
 	// shardAttemptTimeout lets a fence wait out a region lease.
 	shardAttemptTimeout = 2 * volume.LeaseTerm
 	shardWarningAttempt = 3
-	// roundAttemptTimeout exceeds two collection rounds that both wait for a dead client.
-	roundAttemptTimeout = 3 * (expiryDelay + successorGracePeriod)
+	// roundAttemptTimeout exceeds two collection rounds that both wait for a client that keeps failing.
+	roundAttemptTimeout = (2*maxWaveCount + 1) * (expiryDelay + successorGracePeriod)
 )
 
 // ErrVersionConflict is returned by UpdateClusterMap if another update came first.
@@ -133,10 +133,13 @@ func (service *Service) ListSessions(ctx context.Context) (*controlpb.ListSessio
 }
 
 // CollectOpenInodes waits for a collection round that starts after the call. It
-// returns the inodes of shard that sessions reported open after learning of that
+// returns the candidates that sessions reported open after learning of that
 // round, once every session alive at its start has reported or has been fenced.
-func (service *Service) CollectOpenInodes(ctx context.Context, shard volume.ShardID) (map[volume.InodeID]bool, error) {
-	request := &controlpb.ShardRequest{Shard: uint32(shard)}
+func (service *Service) CollectOpenInodes(ctx context.Context, candidates []volume.InodeID) (map[volume.InodeID]bool, error) {
+	request := &controlpb.CollectRequest{}
+	for _, inode := range candidates {
+		request.Candidates = append(request.Candidates, uint64(inode))
+	}
 	response, err := callLeader(ctx, service, roundAttemptTimeout, controlpb.ControlPeerClient.CollectOpenInodes, request)
 	if err != nil {
 		return nil, err

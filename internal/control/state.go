@@ -115,6 +115,8 @@ func (state *state) applyCommand(store kv.Writer, term uint64, command *controlp
 		for _, id := range kind.Remove.GetSessions() {
 			state.removeSession(store, id)
 		}
+	case *controlpb.Command_Forget:
+		state.forgetDepartedSessions(kind.Forget.GetSessions()...)
 	case *controlpb.Command_AllocateInodeRange:
 		result = state.allocateInodeRange(kind.AllocateInodeRange)
 	case *controlpb.Command_LockMoves:
@@ -162,6 +164,7 @@ func (state *state) openSession(store kv.Writer, opening *controlpb.OpenCommand)
 		record = &controlpb.SessionRecord{Id: state.shared.LastSession, Opening: opening, FirstInodeRange: state.shared.LastInodeRange}
 		state.sessions[volume.SessionID(record.Id)] = record
 		kv.SetMessage(store, encodeSessionKey(record.Id), record)
+		state.forgetDepartedSessions(opening.GetPrevious())
 	}
 	return &controlpb.CommandResult{
 		Session: record.Id, InodeRange: record.FirstInodeRange, WasAlreadyOpen: wasAlreadyOpen,
@@ -192,11 +195,25 @@ func (state *state) evictSession(store kv.Writer, id uint64) controlpb.Outcome {
 }
 
 func (state *state) removeSession(store kv.Writer, id uint64) {
-	if isEnding(state.getSession(id)) {
-		state.retireMoveTickets(store, id, math.MaxUint64)
-		delete(state.sessions, volume.SessionID(id))
-		store.Delete(encodeSessionKey(id))
+	record := state.getSession(id)
+	if !isEnding(record) {
+		return
 	}
+	if record.GetState() == stateExpired && state.getVersion() >= volume.ClusterVersion2 {
+		departed := slices.Concat(state.shared.DepartedSessions, []uint64{id})
+		state.shared.DepartedSessions = departed[max(0, len(departed)-MaxSessionCount):]
+	}
+	state.retireMoveTickets(store, id, math.MaxUint64)
+	delete(state.sessions, volume.SessionID(id))
+	store.Delete(encodeSessionKey(id))
+}
+
+func (state *state) forgetDepartedSessions(ids ...uint64) {
+	isForgotten := make(map[uint64]bool, len(ids))
+	for _, id := range ids {
+		isForgotten[id] = true
+	}
+	state.shared.DepartedSessions = slices.DeleteFunc(state.shared.DepartedSessions, func(id uint64) bool { return isForgotten[id] })
 }
 
 func (state *state) allocateInodeRange(id uint64) *controlpb.CommandResult {

@@ -2,7 +2,6 @@ package control
 
 import (
 	"testing"
-	"time"
 
 	"github.com/google/go-cmp/cmp"
 	"github.com/stretchr/testify/require"
@@ -144,56 +143,4 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	store := kv.NewMemory()
 	kv.SetMessage(store, []byte{stateKey}, &controlpb.ControlState{FormatVersion: 2})
 	require.PanicsWithError(t, "state storage failure: control state has format version 2, expected 1", func() { loadState(store) })
-}
-
-func isRoundDone(round *round) bool {
-	select {
-	case <-round.done:
-		return true
-	default:
-		return false
-	}
-}
-
-func TestRoundNeedsAFreshReportFromEverySession(t *testing.T) {
-	f, collector, now := newStateFixture(t), newCollector(), time.Now()
-	f.open(0)
-	f.open(0)
-	first := collector.requestRound()
-	collector.advanceRound(f.state, now)
-	second := collector.requestRound()
-	require.NotSame(t, first, second, "a running round started before the call")
-
-	require.Equal(t, first.id, collector.acceptReport(1, &controlpb.OpenInodeReport{Round: first.id + 1, Inodes: []uint64{5}}))
-	require.Zero(t, collector.acceptReport(1, &controlpb.OpenInodeReport{Round: first.id, Inodes: []uint64{6}}))
-	f.apply(&controlpb.Command{Kind: &controlpb.Command_CloseSession{CloseSession: 2}})
-	collector.advanceRound(f.state, now)
-	require.False(t, isRoundDone(first), "session 2 is not fenced yet")
-	f.remove(2)
-	collector.advanceRound(f.state, now)
-	require.True(t, isRoundDone(first))
-	require.Equal(t, map[volume.InodeID]bool{6: true}, first.openInodes)
-	require.Equal(t, second.id, collector.acceptReport(1, nil))
-}
-
-func TestRoundWaitsForTheSuccessorOfAnExpiredSession(t *testing.T) {
-	f, collector, now := newStateFixture(t), newCollector(), time.Now()
-	for id := range uint64(2) {
-		f.open(0)
-		f.expire(testTerm, id+1)
-		collector.expectSuccessor(volume.SessionID(id + 1))
-		f.remove(id + 1)
-	}
-	round := collector.requestRound()
-	collector.advanceRound(f.state, now)
-	collector.advanceRound(f.state, now.Add(successorGracePeriod))
-	require.False(t, isRoundDone(round))
-
-	successor := volume.SessionID(f.open(1).GetSession())
-	collector.advanceRound(f.state, now.Add(2*successorGracePeriod))
-	require.Equal(t, map[volume.SessionID]bool{successor: true}, round.pending)
-	collector.acceptReport(successor, &controlpb.OpenInodeReport{Round: round.id, Inodes: []uint64{6}})
-	collector.advanceRound(f.state, now.Add(2*successorGracePeriod))
-	require.True(t, isRoundDone(round))
-	require.True(t, round.openInodes[6])
 }

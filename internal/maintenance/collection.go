@@ -37,7 +37,11 @@ func (s *service) collectOrphans(ctx context.Context, shard volume.ShardID, item
 	if err := s.Shards.Barrier(ctx, shard); err != nil {
 		return err
 	}
-	isOpen, err := s.CollectOpenInodes(ctx, shard)
+	candidates := make([]volume.InodeID, len(items))
+	for index, item := range items {
+		candidates[index] = volume.InodeID(item.Inode)
+	}
+	isOpen, err := s.CollectOpenInodes(ctx, candidates)
 	if err != nil {
 		return fmt.Errorf("collecting open inodes: %w", err)
 	}

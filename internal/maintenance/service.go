@@ -47,9 +47,9 @@ type Config struct {
 	ShardCount int
 	Shards     Shards
 	Chunks     Chunks
-	// CollectOpenInodes returns a test of whether any session has an inode open.
+	// CollectOpenInodes returns a test of whether any session has one of candidates open.
 	// Each session reports after the call starts, or is fenced.
-	CollectOpenInodes func(ctx context.Context, shard volume.ShardID) (isOpen func(volume.InodeID) bool, err error)
+	CollectOpenInodes func(ctx context.Context, candidates []volume.InodeID) (isOpen func(volume.InodeID) bool, err error)
 	Logger            *slog.Logger
 	Registerer        prometheus.Registerer
 }

@@ -22,8 +22,8 @@ const (
 	// rescanInterval is the time after which a worker returns to the items that it could not finish.
 	rescanInterval = 2 * time.Second
 	// batchTimeout bounds the work on one batch of items. It covers the rest of a running collection round and
-	// the next one, which each wait up to 40 s for a dead session.
-	batchTimeout = 2 * time.Minute
+	// the next one, which each wait up to 2 minutes for a client whose sessions keep expiring.
+	batchTimeout = 5 * time.Minute
 )
 
 // task is one kind of work on one queue.

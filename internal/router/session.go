@@ -168,6 +168,7 @@ func (session *Session) unlockAndNotify() {
 
 func (session *Session) renewPeriodically() {
 	router := session.router
+	reporter := openInodeReporter{listOpenInodes: router.config.ListOpenInodes}
 	var report *controlpb.OpenInodeReport
 	for lastSendTime := session.origin; report != nil || wait.Sleep(session.ctx, renewalInterval-time.Since(lastSendTime)) == nil; {
 		request := &controlpb.RenewSessionRequest{Token: session.token, ClusterMapVersion: router.ClusterMap().GetVersion(), Report: report}
@@ -181,28 +182,8 @@ func (session *Session) renewPeriodically() {
 		lastSendTime = sendTime
 		session.deadline.Store(int64(sendTime.Sub(session.origin) + volume.SessionTerm))
 		router.installClusterMap(response.GetClusterMap())
-
-		report = nil
-		if round := response.GetCollectionRound(); round != 0 && round != request.GetReport().GetRound() {
-			report = session.buildOpenInodeReport(round)
-		}
+		report = reporter.buildNextReport(response.GetCollectionRound())
 	}
-}
-
-// buildOpenInodeReport returns nil if the list exceeds its limit. The round then waits, and nothing is collected.
-func (session *Session) buildOpenInodeReport(round uint64) *controlpb.OpenInodeReport {
-	report := &controlpb.OpenInodeReport{Round: round}
-	if listOpenInodes := session.router.config.ListOpenInodes; listOpenInodes != nil {
-		for _, inode := range listOpenInodes() {
-			report.Inodes = append(report.Inodes, uint64(inode))
-		}
-	}
-	if len(report.Inodes) > controlpb.MaxReportedInodeCount {
-		session.router.config.Logger.Warn("too many open files to report; collection of unlinked files waits",
-			"inode_count", len(report.Inodes), "limit", controlpb.MaxReportedInodeCount)
-		return nil
-	}
-	return report
 }
 
 // endWithError ends the session after a permanent refusal by the control log.

@@ -32,8 +32,8 @@ func (node *Node) startMaintenance() error {
 	node.Go(func(ctx context.Context) error {
 		maintenance.Run(ctx, maintenance.Config{
 			ShardCount: node.Config.Cluster.ShardCount, Shards: shards, Chunks: node.chunks, Logger: node.Logger, Registerer: node.Metrics,
-			CollectOpenInodes: func(ctx context.Context, id volume.ShardID) (func(volume.InodeID) bool, error) {
-				isOpen, err := node.control.CollectOpenInodes(ctx, id)
+			CollectOpenInodes: func(ctx context.Context, candidates []volume.InodeID) (func(volume.InodeID) bool, error) {
+				isOpen, err := node.control.CollectOpenInodes(ctx, candidates)
 				return func(inode volume.InodeID) bool { return isOpen[inode] }, err
 			},
 		})

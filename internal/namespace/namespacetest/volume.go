@@ -143,7 +143,7 @@ func (v *Volume) StartMaintenance() {
 	running.Go(func() {
 		maintenance.Run(ctx, maintenance.Config{
 			ShardCount: len(v.shards), Shards: v, Chunks: v.ChunkStore, Logger: slog.New(slog.DiscardHandler),
-			CollectOpenInodes: func(context.Context, volume.ShardID) (func(volume.InodeID) bool, error) {
+			CollectOpenInodes: func(context.Context, []volume.InodeID) (func(volume.InodeID) bool, error) {
 				return func(inode volume.InodeID) bool {
 					v.mu.Lock()
 					defer v.mu.Unlock()

@@ -295,9 +295,11 @@ func (x *RenewSessionRequest) GetReport() *OpenInodeReport {
 // OpenInodeReport lists the open inodes that may be unlinked. The client lists
 // them after it has learned of the round.
 type OpenInodeReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Round         uint64                 `protobuf:"fixed64,1,opt,name=round,proto3" json:"round,omitempty"`
-	Inodes        []uint64               `protobuf:"fixed64,2,rep,packed,name=inodes,proto3" json:"inodes,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Round  uint64                 `protobuf:"fixed64,1,opt,name=round,proto3" json:"round,omitempty"`
+	Inodes []uint64               `protobuf:"fixed64,2,rep,packed,name=inodes,proto3" json:"inodes,omitempty"`
+	// The list continues in the next renewal.
+	HasMore       bool `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -344,6 +346,13 @@ func (x *OpenInodeReport) GetInodes() []uint64 {
 		return x.Inodes
 	}
 	return nil
+}
+
+func (x *OpenInodeReport) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
 }
 
 // RenewSessionResponse starts a session term, counted from when the request was sent.
@@ -694,10 +703,11 @@ const file_internal_pb_controlpb_control_proto_rawDesc = "" +
 	"\x13RenewSessionRequest\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.kivo.meta.SessionTokenR\x05token\x12.\n" +
 	"\x13cluster_map_version\x18\x02 \x01(\x04R\x11clusterMapVersion\x125\n" +
-	"\x06report\x18\x03 \x01(\v2\x1d.kivo.control.OpenInodeReportR\x06report\"?\n" +
+	"\x06report\x18\x03 \x01(\v2\x1d.kivo.control.OpenInodeReportR\x06report\"Z\n" +
 	"\x0fOpenInodeReport\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x16\n" +
-	"\x06inodes\x18\x02 \x03(\x06R\x06inodes\"|\n" +
+	"\x06inodes\x18\x02 \x03(\x06R\x06inodes\x12\x19\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"|\n" +
 	"\x14RenewSessionResponse\x129\n" +
 	"\vcluster_map\x18\x01 \x01(\v2\x18.kivo.cluster.ClusterMapR\n" +
 	"clusterMap\x12)\n" +

@@ -139,6 +139,7 @@ func (m *OpenInodeReport) CloneVT() *OpenInodeReport {
 	}
 	r := new(OpenInodeReport)
 	r.Round = m.Round
+	r.HasMore = m.HasMore
 	if rhs := m.Inodes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -623,6 +624,16 @@ func (m *OpenInodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasMore {
+		i--
+		if m.HasMore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Inodes) > 0 {
 		for iNdEx := len(m.Inodes) - 1; iNdEx >= 0; iNdEx-- {
@@ -1115,6 +1126,9 @@ func (m *OpenInodeReport) SizeVT() (n int) {
 	}
 	if len(m.Inodes) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Inodes)*8)) + len(m.Inodes)*8
+	}
+	if m.HasMore {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2018,6 +2032,26 @@ func (m *OpenInodeReport) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Inodes", wireType)
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasMore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasMore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6,6 +6,6 @@ const (
 	ProtocolVersion = 2
 	// MaxNameSize bounds the host name and the mount name of a ClientIdentity, in bytes.
 	MaxNameSize = 255
-	// MaxReportedInodeCount bounds one OpenInodeReport.
-	MaxReportedInodeCount = 1 << 18
+	// MaxReportedInodeCount bounds one OpenInodeReport, so that it cannot delay the renewal that carries it.
+	MaxReportedInodeCount = 1 << 15
 )

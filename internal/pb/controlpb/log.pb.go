@@ -150,6 +150,7 @@ type Command struct {
 	//	*Command_LockMoves
 	//	*Command_UnlockMoves
 	//	*Command_ClusterMap
+	//	*Command_Forget
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -289,6 +290,15 @@ func (x *Command) GetClusterMap() *clusterpb.ClusterMap {
 	return nil
 }
 
+func (x *Command) GetForget() *ForgetCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Forget); ok {
+			return x.Forget
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -335,6 +345,10 @@ type Command_ClusterMap struct {
 	ClusterMap *clusterpb.ClusterMap `protobuf:"bytes,10,opt,name=cluster_map,json=clusterMap,proto3,oneof"`
 }
 
+type Command_Forget struct {
+	Forget *ForgetCommand `protobuf:"bytes,11,opt,name=forget,proto3,oneof"`
+}
+
 func (*Command_InitializeTokenKey) isCommand_Kind() {}
 
 func (*Command_Open) isCommand_Kind() {}
@@ -354,6 +368,8 @@ func (*Command_LockMoves) isCommand_Kind() {}
 func (*Command_UnlockMoves) isCommand_Kind() {}
 
 func (*Command_ClusterMap) isCommand_Kind() {}
+
+func (*Command_Forget) isCommand_Kind() {}
 
 // OpenCommand opens a session, unless the previous one still exists. That one is then ended.
 type OpenCommand struct {
@@ -522,6 +538,51 @@ func (x *RemoveCommand) GetSessions() []uint64 {
 	return nil
 }
 
+// ForgetCommand ends the wait for successors of departed sessions.
+type ForgetCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sessions      []uint64               `protobuf:"varint,1,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForgetCommand) Reset() {
+	*x = ForgetCommand{}
+	mi := &file_internal_pb_controlpb_log_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForgetCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForgetCommand) ProtoMessage() {}
+
+func (x *ForgetCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_controlpb_log_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForgetCommand.ProtoReflect.Descriptor instead.
+func (*ForgetCommand) Descriptor() ([]byte, []int) {
+	return file_internal_pb_controlpb_log_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ForgetCommand) GetSessions() []uint64 {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
+}
+
 type MoveTicket struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -532,7 +593,7 @@ type MoveTicket struct {
 
 func (x *MoveTicket) Reset() {
 	*x = MoveTicket{}
-	mi := &file_internal_pb_controlpb_log_proto_msgTypes[4]
+	mi := &file_internal_pb_controlpb_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +605,7 @@ func (x *MoveTicket) String() string {
 func (*MoveTicket) ProtoMessage() {}
 
 func (x *MoveTicket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_log_proto_msgTypes[4]
+	mi := &file_internal_pb_controlpb_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +618,7 @@ func (x *MoveTicket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTicket.ProtoReflect.Descriptor instead.
 func (*MoveTicket) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_log_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_controlpb_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MoveTicket) GetSession() uint64 {
@@ -589,7 +650,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_internal_pb_controlpb_log_proto_msgTypes[5]
+	mi := &file_internal_pb_controlpb_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +662,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_log_proto_msgTypes[5]
+	mi := &file_internal_pb_controlpb_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +675,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_log_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_controlpb_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CommandResult) GetOutcome() Outcome {
@@ -672,13 +733,15 @@ type ControlState struct {
 	EvictedSessions []uint64 `protobuf:"varint,6,rep,packed,name=evicted_sessions,json=evictedSessions,proto3" json:"evicted_sessions,omitempty"`
 	// The log's volume.ClusterVersion, or 0 for version 1.
 	ClusterVersion uint32 `protobuf:"varint,7,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The sessions that expired and were removed, and whose clients may still return with open files. Since cluster version 2.
+	DepartedSessions []uint64 `protobuf:"varint,8,rep,packed,name=departed_sessions,json=departedSessions,proto3" json:"departed_sessions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ControlState) Reset() {
 	*x = ControlState{}
-	mi := &file_internal_pb_controlpb_log_proto_msgTypes[6]
+	mi := &file_internal_pb_controlpb_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +753,7 @@ func (x *ControlState) String() string {
 func (*ControlState) ProtoMessage() {}
 
 func (x *ControlState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_log_proto_msgTypes[6]
+	mi := &file_internal_pb_controlpb_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +766,7 @@ func (x *ControlState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlState.ProtoReflect.Descriptor instead.
 func (*ControlState) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_log_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_controlpb_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ControlState) GetFormatVersion() uint32 {
@@ -755,6 +818,13 @@ func (x *ControlState) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *ControlState) GetDepartedSessions() []uint64 {
+	if x != nil {
+		return x.DepartedSessions
+	}
+	return nil
+}
+
 type SessionRecord struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Id              uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -769,7 +839,7 @@ type SessionRecord struct {
 
 func (x *SessionRecord) Reset() {
 	*x = SessionRecord{}
-	mi := &file_internal_pb_controlpb_log_proto_msgTypes[7]
+	mi := &file_internal_pb_controlpb_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +851,7 @@ func (x *SessionRecord) String() string {
 func (*SessionRecord) ProtoMessage() {}
 
 func (x *SessionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_log_proto_msgTypes[7]
+	mi := &file_internal_pb_controlpb_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +864,7 @@ func (x *SessionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRecord.ProtoReflect.Descriptor instead.
 func (*SessionRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_log_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_controlpb_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SessionRecord) GetId() uint64 {
@@ -836,7 +906,7 @@ var File_internal_pb_controlpb_log_proto protoreflect.FileDescriptor
 
 const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/pb/controlpb/log.proto\x12\fkivo.control\x1a'internal/pb/clusterpb/cluster_map.proto\x1a#internal/pb/controlpb/control.proto\"\xc6\x04\n" +
+	"\x1finternal/pb/controlpb/log.proto\x12\fkivo.control\x1a'internal/pb/clusterpb/cluster_map.proto\x1a#internal/pb/controlpb/control.proto\"\xfd\x04\n" +
 	"\aCommand\x12'\n" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x122\n" +
 	"\x14initialize_token_key\x18\x01 \x01(\fH\x00R\x12initializeTokenKey\x12/\n" +
@@ -851,7 +921,8 @@ const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\funlock_moves\x18\t \x01(\v2\x18.kivo.control.MoveTicketH\x00R\vunlockMoves\x12;\n" +
 	"\vcluster_map\x18\n" +
 	" \x01(\v2\x18.kivo.cluster.ClusterMapH\x00R\n" +
-	"clusterMapB\x06\n" +
+	"clusterMap\x125\n" +
+	"\x06forget\x18\v \x01(\v2\x1b.kivo.control.ForgetCommandH\x00R\x06forgetB\x06\n" +
 	"\x04kind\"\x92\x01\n" +
 	"\vOpenCommand\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x124\n" +
@@ -862,6 +933,8 @@ const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsessions\x18\x02 \x03(\x04R\bsessions\"+\n" +
 	"\rRemoveCommand\x12\x1a\n" +
+	"\bsessions\x18\x01 \x03(\x04R\bsessions\"+\n" +
+	"\rForgetCommand\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x04R\bsessions\">\n" +
 	"\n" +
 	"MoveTicket\x12\x18\n" +
@@ -874,7 +947,7 @@ const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\vinode_range\x18\x04 \x01(\rR\n" +
 	"inodeRange\x120\n" +
 	"\x14was_previous_evicted\x18\x05 \x01(\bR\x12wasPreviousEvicted\x12(\n" +
-	"\x10was_already_open\x18\x06 \x01(\bR\x0ewasAlreadyOpen\"\xac\x02\n" +
+	"\x10was_already_open\x18\x06 \x01(\bR\x0ewasAlreadyOpen\"\xd9\x02\n" +
 	"\fControlState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1b\n" +
 	"\ttoken_key\x18\x02 \x01(\fR\btokenKey\x12!\n" +
@@ -883,7 +956,8 @@ const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\n" +
 	"move_queue\x18\x05 \x03(\v2\x18.kivo.control.MoveTicketR\tmoveQueue\x12)\n" +
 	"\x10evicted_sessions\x18\x06 \x03(\x04R\x0fevictedSessions\x12'\n" +
-	"\x0fcluster_version\x18\a \x01(\rR\x0eclusterVersion\"\xe2\x01\n" +
+	"\x0fcluster_version\x18\a \x01(\rR\x0eclusterVersion\x12+\n" +
+	"\x11departed_sessions\x18\b \x03(\x04R\x10departedSessions\"\xe2\x01\n" +
 	"\rSessionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.kivo.control.SessionStateR\x05state\x123\n" +
@@ -915,7 +989,7 @@ func file_internal_pb_controlpb_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_controlpb_log_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_pb_controlpb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_pb_controlpb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_pb_controlpb_log_proto_goTypes = []any{
 	(Outcome)(0),                 // 0: kivo.control.Outcome
 	(SessionState)(0),            // 1: kivo.control.SessionState
@@ -923,30 +997,32 @@ var file_internal_pb_controlpb_log_proto_goTypes = []any{
 	(*OpenCommand)(nil),          // 3: kivo.control.OpenCommand
 	(*ExpireCommand)(nil),        // 4: kivo.control.ExpireCommand
 	(*RemoveCommand)(nil),        // 5: kivo.control.RemoveCommand
-	(*MoveTicket)(nil),           // 6: kivo.control.MoveTicket
-	(*CommandResult)(nil),        // 7: kivo.control.CommandResult
-	(*ControlState)(nil),         // 8: kivo.control.ControlState
-	(*SessionRecord)(nil),        // 9: kivo.control.SessionRecord
-	(*clusterpb.ClusterMap)(nil), // 10: kivo.cluster.ClusterMap
-	(*ClientIdentity)(nil),       // 11: kivo.control.ClientIdentity
+	(*ForgetCommand)(nil),        // 6: kivo.control.ForgetCommand
+	(*MoveTicket)(nil),           // 7: kivo.control.MoveTicket
+	(*CommandResult)(nil),        // 8: kivo.control.CommandResult
+	(*ControlState)(nil),         // 9: kivo.control.ControlState
+	(*SessionRecord)(nil),        // 10: kivo.control.SessionRecord
+	(*clusterpb.ClusterMap)(nil), // 11: kivo.cluster.ClusterMap
+	(*ClientIdentity)(nil),       // 12: kivo.control.ClientIdentity
 }
 var file_internal_pb_controlpb_log_proto_depIdxs = []int32{
 	3,  // 0: kivo.control.Command.open:type_name -> kivo.control.OpenCommand
 	4,  // 1: kivo.control.Command.expire:type_name -> kivo.control.ExpireCommand
 	5,  // 2: kivo.control.Command.remove:type_name -> kivo.control.RemoveCommand
-	6,  // 3: kivo.control.Command.lock_moves:type_name -> kivo.control.MoveTicket
-	6,  // 4: kivo.control.Command.unlock_moves:type_name -> kivo.control.MoveTicket
-	10, // 5: kivo.control.Command.cluster_map:type_name -> kivo.cluster.ClusterMap
-	11, // 6: kivo.control.OpenCommand.client:type_name -> kivo.control.ClientIdentity
-	0,  // 7: kivo.control.CommandResult.outcome:type_name -> kivo.control.Outcome
-	6,  // 8: kivo.control.ControlState.move_queue:type_name -> kivo.control.MoveTicket
-	1,  // 9: kivo.control.SessionRecord.state:type_name -> kivo.control.SessionState
-	3,  // 10: kivo.control.SessionRecord.opening:type_name -> kivo.control.OpenCommand
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	7,  // 3: kivo.control.Command.lock_moves:type_name -> kivo.control.MoveTicket
+	7,  // 4: kivo.control.Command.unlock_moves:type_name -> kivo.control.MoveTicket
+	11, // 5: kivo.control.Command.cluster_map:type_name -> kivo.cluster.ClusterMap
+	6,  // 6: kivo.control.Command.forget:type_name -> kivo.control.ForgetCommand
+	12, // 7: kivo.control.OpenCommand.client:type_name -> kivo.control.ClientIdentity
+	0,  // 8: kivo.control.CommandResult.outcome:type_name -> kivo.control.Outcome
+	7,  // 9: kivo.control.ControlState.move_queue:type_name -> kivo.control.MoveTicket
+	1,  // 10: kivo.control.SessionRecord.state:type_name -> kivo.control.SessionState
+	3,  // 11: kivo.control.SessionRecord.opening:type_name -> kivo.control.OpenCommand
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_controlpb_log_proto_init() }
@@ -966,6 +1042,7 @@ func file_internal_pb_controlpb_log_proto_init() {
 		(*Command_LockMoves)(nil),
 		(*Command_UnlockMoves)(nil),
 		(*Command_ClusterMap)(nil),
+		(*Command_Forget)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -973,7 +1050,7 @@ func file_internal_pb_controlpb_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_controlpb_log_proto_rawDesc), len(file_internal_pb_controlpb_log_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -258,16 +258,61 @@ func (x *ShardRequest) GetShard() uint32 {
 	return 0
 }
 
-type CollectResponse struct {
+type CollectRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Inodes        []uint64               `protobuf:"fixed64,1,rep,packed,name=inodes,proto3" json:"inodes,omitempty"`
+	Candidates    []uint64               `protobuf:"fixed64,1,rep,packed,name=candidates,proto3" json:"candidates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CollectRequest) Reset() {
+	*x = CollectRequest{}
+	mi := &file_internal_pb_controlpb_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CollectRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CollectRequest) ProtoMessage() {}
+
+func (x *CollectRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_controlpb_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
+func (*CollectRequest) Descriptor() ([]byte, []int) {
+	return file_internal_pb_controlpb_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CollectRequest) GetCandidates() []uint64 {
+	if x != nil {
+		return x.Candidates
+	}
+	return nil
+}
+
+type CollectResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The candidates that a session has open.
+	Inodes        []uint64 `protobuf:"fixed64,1,rep,packed,name=inodes,proto3" json:"inodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CollectResponse) Reset() {
 	*x = CollectResponse{}
-	mi := &file_internal_pb_controlpb_peer_proto_msgTypes[5]
+	mi := &file_internal_pb_controlpb_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -279,7 +324,7 @@ func (x *CollectResponse) String() string {
 func (*CollectResponse) ProtoMessage() {}
 
 func (x *CollectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_peer_proto_msgTypes[5]
+	mi := &file_internal_pb_controlpb_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -292,7 +337,7 @@ func (x *CollectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectResponse.ProtoReflect.Descriptor instead.
 func (*CollectResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_controlpb_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CollectResponse) GetInodes() []uint64 {
@@ -319,13 +364,17 @@ const file_internal_pb_controlpb_peer_proto_rawDesc = "" +
 	"\x12RenewalBatchResult\x125\n" +
 	"\aresults\x18\x01 \x03(\v2\x1b.kivo.control.RenewalResultR\aresults\"$\n" +
 	"\fShardRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\")\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"0\n" +
+	"\x0eCollectRequest\x12\x1e\n" +
+	"\n" +
+	"candidates\x18\x01 \x03(\x06R\n" +
+	"candidates\")\n" +
 	"\x0fCollectResponse\x12\x16\n" +
-	"\x06inodes\x18\x01 \x03(\x06R\x06inodes2\x91\x03\n" +
+	"\x06inodes\x18\x01 \x03(\x06R\x06inodes2\x93\x03\n" +
 	"\vControlPeer\x12=\n" +
 	"\aExecute\x12\x15.kivo.control.Command\x1a\x1b.kivo.control.CommandResult\x12M\n" +
-	"\rRenewSessions\x12\x1a.kivo.control.RenewalBatch\x1a .kivo.control.RenewalBatchResult\x12N\n" +
-	"\x11CollectOpenInodes\x12\x1a.kivo.control.ShardRequest\x1a\x1d.kivo.control.CollectResponse\x12U\n" +
+	"\rRenewSessions\x12\x1a.kivo.control.RenewalBatch\x1a .kivo.control.RenewalBatchResult\x12P\n" +
+	"\x11CollectOpenInodes\x12\x1c.kivo.control.CollectRequest\x1a\x1d.kivo.control.CollectResponse\x12U\n" +
 	"\fListSessions\x12!.kivo.control.ListSessionsRequest\x1a\".kivo.control.ListSessionsResponse\x12M\n" +
 	"\x0eListShardLocks\x12\x1a.kivo.control.ShardRequest\x1a\x1f.kivo.control.ListLocksResponseB.Z,github.com/kivane/kivo/internal/pb/controlpbb\x06proto3"
 
@@ -341,35 +390,36 @@ func file_internal_pb_controlpb_peer_proto_rawDescGZIP() []byte {
 	return file_internal_pb_controlpb_peer_proto_rawDescData
 }
 
-var file_internal_pb_controlpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_pb_controlpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_pb_controlpb_peer_proto_goTypes = []any{
 	(*Renewal)(nil),              // 0: kivo.control.Renewal
 	(*RenewalBatch)(nil),         // 1: kivo.control.RenewalBatch
 	(*RenewalResult)(nil),        // 2: kivo.control.RenewalResult
 	(*RenewalBatchResult)(nil),   // 3: kivo.control.RenewalBatchResult
 	(*ShardRequest)(nil),         // 4: kivo.control.ShardRequest
-	(*CollectResponse)(nil),      // 5: kivo.control.CollectResponse
-	(*OpenInodeReport)(nil),      // 6: kivo.control.OpenInodeReport
-	(*Command)(nil),              // 7: kivo.control.Command
-	(*ListSessionsRequest)(nil),  // 8: kivo.control.ListSessionsRequest
-	(*CommandResult)(nil),        // 9: kivo.control.CommandResult
-	(*ListSessionsResponse)(nil), // 10: kivo.control.ListSessionsResponse
-	(*ListLocksResponse)(nil),    // 11: kivo.control.ListLocksResponse
+	(*CollectRequest)(nil),       // 5: kivo.control.CollectRequest
+	(*CollectResponse)(nil),      // 6: kivo.control.CollectResponse
+	(*OpenInodeReport)(nil),      // 7: kivo.control.OpenInodeReport
+	(*Command)(nil),              // 8: kivo.control.Command
+	(*ListSessionsRequest)(nil),  // 9: kivo.control.ListSessionsRequest
+	(*CommandResult)(nil),        // 10: kivo.control.CommandResult
+	(*ListSessionsResponse)(nil), // 11: kivo.control.ListSessionsResponse
+	(*ListLocksResponse)(nil),    // 12: kivo.control.ListLocksResponse
 }
 var file_internal_pb_controlpb_peer_proto_depIdxs = []int32{
-	6,  // 0: kivo.control.Renewal.report:type_name -> kivo.control.OpenInodeReport
+	7,  // 0: kivo.control.Renewal.report:type_name -> kivo.control.OpenInodeReport
 	0,  // 1: kivo.control.RenewalBatch.renewals:type_name -> kivo.control.Renewal
 	2,  // 2: kivo.control.RenewalBatchResult.results:type_name -> kivo.control.RenewalResult
-	7,  // 3: kivo.control.ControlPeer.Execute:input_type -> kivo.control.Command
+	8,  // 3: kivo.control.ControlPeer.Execute:input_type -> kivo.control.Command
 	1,  // 4: kivo.control.ControlPeer.RenewSessions:input_type -> kivo.control.RenewalBatch
-	4,  // 5: kivo.control.ControlPeer.CollectOpenInodes:input_type -> kivo.control.ShardRequest
-	8,  // 6: kivo.control.ControlPeer.ListSessions:input_type -> kivo.control.ListSessionsRequest
+	5,  // 5: kivo.control.ControlPeer.CollectOpenInodes:input_type -> kivo.control.CollectRequest
+	9,  // 6: kivo.control.ControlPeer.ListSessions:input_type -> kivo.control.ListSessionsRequest
 	4,  // 7: kivo.control.ControlPeer.ListShardLocks:input_type -> kivo.control.ShardRequest
-	9,  // 8: kivo.control.ControlPeer.Execute:output_type -> kivo.control.CommandResult
+	10, // 8: kivo.control.ControlPeer.Execute:output_type -> kivo.control.CommandResult
 	3,  // 9: kivo.control.ControlPeer.RenewSessions:output_type -> kivo.control.RenewalBatchResult
-	5,  // 10: kivo.control.ControlPeer.CollectOpenInodes:output_type -> kivo.control.CollectResponse
-	10, // 11: kivo.control.ControlPeer.ListSessions:output_type -> kivo.control.ListSessionsResponse
-	11, // 12: kivo.control.ControlPeer.ListShardLocks:output_type -> kivo.control.ListLocksResponse
+	6,  // 10: kivo.control.ControlPeer.CollectOpenInodes:output_type -> kivo.control.CollectResponse
+	11, // 11: kivo.control.ControlPeer.ListSessions:output_type -> kivo.control.ListSessionsResponse
+	12, // 12: kivo.control.ControlPeer.ListShardLocks:output_type -> kivo.control.ListLocksResponse
 	8,  // [8:13] is the sub-list for method output_type
 	3,  // [3:8] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
@@ -391,7 +441,7 @@ func file_internal_pb_controlpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_controlpb_peer_proto_rawDesc), len(file_internal_pb_controlpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -35,7 +35,7 @@ const (
 type ControlPeerClient interface {
 	Execute(ctx context.Context, in *Command, opts ...grpc.CallOption) (*CommandResult, error)
 	RenewSessions(ctx context.Context, in *RenewalBatch, opts ...grpc.CallOption) (*RenewalBatchResult, error)
-	CollectOpenInodes(ctx context.Context, in *ShardRequest, opts ...grpc.CallOption) (*CollectResponse, error)
+	CollectOpenInodes(ctx context.Context, in *CollectRequest, opts ...grpc.CallOption) (*CollectResponse, error)
 	ListSessions(ctx context.Context, in *ListSessionsRequest, opts ...grpc.CallOption) (*ListSessionsResponse, error)
 	ListShardLocks(ctx context.Context, in *ShardRequest, opts ...grpc.CallOption) (*ListLocksResponse, error)
 }
@@ -68,7 +68,7 @@ func (c *controlPeerClient) RenewSessions(ctx context.Context, in *RenewalBatch,
 	return out, nil
 }
 
-func (c *controlPeerClient) CollectOpenInodes(ctx context.Context, in *ShardRequest, opts ...grpc.CallOption) (*CollectResponse, error) {
+func (c *controlPeerClient) CollectOpenInodes(ctx context.Context, in *CollectRequest, opts ...grpc.CallOption) (*CollectResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CollectResponse)
 	err := c.cc.Invoke(ctx, ControlPeer_CollectOpenInodes_FullMethodName, in, out, cOpts...)
@@ -107,7 +107,7 @@ func (c *controlPeerClient) ListShardLocks(ctx context.Context, in *ShardRequest
 type ControlPeerServer interface {
 	Execute(context.Context, *Command) (*CommandResult, error)
 	RenewSessions(context.Context, *RenewalBatch) (*RenewalBatchResult, error)
-	CollectOpenInodes(context.Context, *ShardRequest) (*CollectResponse, error)
+	CollectOpenInodes(context.Context, *CollectRequest) (*CollectResponse, error)
 	ListSessions(context.Context, *ListSessionsRequest) (*ListSessionsResponse, error)
 	ListShardLocks(context.Context, *ShardRequest) (*ListLocksResponse, error)
 	mustEmbedUnimplementedControlPeerServer()
@@ -126,7 +126,7 @@ func (UnimplementedControlPeerServer) Execute(context.Context, *Command) (*Comma
 func (UnimplementedControlPeerServer) RenewSessions(context.Context, *RenewalBatch) (*RenewalBatchResult, error) {
 	return nil, status.Error(codes.Unimplemented, "method RenewSessions not implemented")
 }
-func (UnimplementedControlPeerServer) CollectOpenInodes(context.Context, *ShardRequest) (*CollectResponse, error) {
+func (UnimplementedControlPeerServer) CollectOpenInodes(context.Context, *CollectRequest) (*CollectResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CollectOpenInodes not implemented")
 }
 func (UnimplementedControlPeerServer) ListSessions(context.Context, *ListSessionsRequest) (*ListSessionsResponse, error) {
@@ -193,7 +193,7 @@ func _ControlPeer_RenewSessions_Handler(srv interface{}, ctx context.Context, de
 }
 
 func _ControlPeer_CollectOpenInodes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ShardRequest)
+	in := new(CollectRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -205,7 +205,7 @@ func _ControlPeer_CollectOpenInodes_Handler(srv interface{}, ctx context.Context
 		FullMethod: ControlPeer_CollectOpenInodes_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ControlPeerServer).CollectOpenInodes(ctx, req.(*ShardRequest))
+		return srv.(ControlPeerServer).CollectOpenInodes(ctx, req.(*CollectRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
