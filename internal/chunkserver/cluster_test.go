@@ -52,14 +52,15 @@ type testCluster struct {
 
 type testNode struct {
 	*Server
-	cluster    *testCluster
-	member     config.Member
-	disk       *vfs.MemFS
-	wrapFS     func(vfs.FS) vfs.FS
-	clusterMap *clustermap.Holder
-	host       *memnet.Host
-	hasGarbage atomic.Bool
-	stop       func() // nil while the node is stopped.
+	cluster     *testCluster
+	member      config.Member
+	disk        *vfs.MemFS
+	wrapFS      func(vfs.FS) vfs.FS
+	clusterMap  *clustermap.Holder
+	host        *memnet.Host
+	hasGarbage  atomic.Bool
+	diskVerdict atomic.Uint32 // A DiskVerdict.
+	stop        func()        // nil while the node is stopped.
 }
 
 // runCluster calls test in virtual time, with all groups on the first node of each region.
@@ -127,6 +128,7 @@ func (node *testNode) start() {
 		Node: node.member.ID, Region: region, FS: disk, Directory: "/chunks", Capacity: cluster.capacity, RepairRate: 8 << 20,
 		ClusterMap: node.clusterMap, Pool: pool, Links: mesh, Logger: logger, Registerer: registry,
 		HasPendingGarbage: func(int64) bool { return node.hasGarbage.Load() },
+		GetDiskVerdict:    func() DiskVerdict { return DiskVerdict(node.diskVerdict.Load()) },
 		Authorize: func(_ context.Context, token *metapb.SessionToken) error {
 			if string(token.Secret) != testSecret {
 				return chunk.ErrUnauthorized

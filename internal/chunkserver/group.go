@@ -85,7 +85,7 @@ func (group *groupState) startTerm() {
 //
 // An acknowledged chunk, like a decisive refusal, is in two regions. So a store
 // that may have lost either gets them all back from the two other regions
-// together. One region is enough after a restart, provided that it has not seen the disk go back.
+// together. One region is enough after a restart, provided that the disk is confirmed and that region has not seen it go back.
 //
 // The node that had the group until this assignment can supply the refusals by
 // itself, so that a move does not make uploads depend on both other regions. That
@@ -95,7 +95,7 @@ func (group *groupState) startTerm() {
 //
 // Only a listing that began after the last check-in counts. Until its check-in,
 // a peer may complete an upload with an acknowledgement from this node's previous disk.
-func (group *groupState) evaluate(region volume.Region, expectedPeers []volume.NodeID) {
+func (group *groupState) evaluate(region volume.Region, expectedPeers []volume.NodeID, isDiskConfirmed bool) {
 	var lastCheckIn time.Time
 	hasPredecessor := false
 	for _, source := range group.sources {
@@ -133,13 +133,13 @@ func (group *groupState) evaluate(region volume.Region, expectedPeers []volume.N
 		}
 		return volume.RegionCount - 1
 	}
-	if checkedInCount >= getRequiredCount(group.importedVersion == sinceVersion || hasPredecessor && isFirstRun) {
+	if checkedInCount >= getRequiredCount(isDiskConfirmed && group.importedVersion == sinceVersion || hasPredecessor && isFirstRun) {
 		group.canAcknowledge, group.importedVersion = true, sinceVersion
 	}
 	// Two new stores of a group that has never moved are a cluster whose third region
 	// has not started yet. Neither can have refused anything, and they have no predecessors.
 	group.canAcknowledge = group.canAcknowledge || isPartnerNew && group.placement.IsInitial()
-	if areAllDrained && drainedCount >= getRequiredCount(group.refilledVersion == sinceVersion) {
+	if areAllDrained && drainedCount >= getRequiredCount(isDiskConfirmed && group.refilledVersion == sinceVersion) {
 		group.canDeny, group.refilledVersion = true, sinceVersion
 	}
 }

@@ -55,6 +55,9 @@ func (replica *replica) runHousekeeping() {
 	for wasFull, wasHung := false, false; wait.Sleep(replica.ctx, housekeepingInterval) == nil; {
 		wasHung = replica.logHang(wasHung)
 		wasFull = replica.logFullness(wasFull)
+		if replica.config.GetDiskVerdict() == DiskRolledBack {
+			replica.recordLostState(replica.config.Node)
+		}
 		replica.state.Lock()
 		// Time alone can end the wait for a peer.
 		for _, peer := range replica.state.peers {

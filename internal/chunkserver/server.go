@@ -55,8 +55,10 @@ type Config struct {
 	// HasPendingGarbage reports whether the shards on this node have deleted at least minSize
 	// bytes that they have yet to pass to DeleteChunks. It is called only while serving requests.
 	HasPendingGarbage func(minSize int64) bool
-	Logger            *slog.Logger
-	Registerer        prometheus.Registerer
+	// GetDiskVerdict reports what the node knows about the age of the data directory.
+	GetDiskVerdict func() DiskVerdict
+	Logger         *slog.Logger
+	Registerer     prometheus.Registerer
 }
 
 // Server is the chunk subsystem of one node.

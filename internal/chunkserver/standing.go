@@ -11,6 +11,17 @@ import (
 // peerGrace is how long a peer still counts as possibly up: after this node's start, and after a failed exchange.
 const peerGrace = 2 * time.Second
 
+// DiskVerdict is the outcome of the check-in of the node's Raft groups, which share the data directory.
+// A partner's cursors cannot replace it, because they expose only a rollback past what that partner saw.
+type DiskVerdict uint8
+
+// The verdicts.
+const (
+	DiskConfirmed DiskVerdict = iota
+	DiskUnconfirmed
+	DiskRolledBack
+)
+
 func (replica *replica) adoptPlacementLocked(group *groupState, placement chunk.Placement) {
 	previous, self, region := group.placement, replica.config.Node, replica.config.Region
 	if placement == previous {
@@ -52,12 +63,13 @@ func (replica *replica) evaluateGroupsLocked() {
 			expectedPeers = append(expectedPeers, node)
 		}
 	}
+	isDiskConfirmed := replica.config.GetDiskVerdict() == DiskConfirmed
 	for _, group := range replica.state.groups {
 		if group.canDeny || !group.placement.IsAssigned(replica.config.Node) {
 			continue
 		}
 		refilledVersion, importedVersion := group.refilledVersion, group.importedVersion
-		group.evaluate(replica.config.Region, expectedPeers)
+		group.evaluate(replica.config.Region, expectedPeers, isDiskConfirmed)
 		if group.importedVersion != importedVersion {
 			replica.saveMetadata(makeMetadataKey(group.id, importedVersionSource), encodeIntegers(group.importedVersion))
 		}

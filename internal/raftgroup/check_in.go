@@ -184,6 +184,12 @@ func (host *Host) advanceCheckIn() {
 	switch {
 	case isLost && (isComplete || host.isCheckedIn):
 		host.config.Logger.Warn("the data directory was wiped or rolled back; rebuilding every replica from its peers")
+		if host.isCheckedIn {
+			// The old replicas may have elected a leader that lacked entries, so the other two may differ.
+			for _, slot := range host.slots {
+				slot.comparisonTime = time.Now()
+			}
+		}
 		host.wasRolledBack, host.awaitedNodes = host.disk.IsInitialized, nil
 		host.startGeneration(generation + 1)
 	case isLost || host.isCheckedIn:

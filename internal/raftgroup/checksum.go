@@ -19,6 +19,8 @@ const (
 	// checksumScanRate limits a node's checksum scans, in bytes per second.
 	checksumScanRate = 16 << 20
 	checksumScanStep = 256 << 10
+	// comparisonRetryDelay follows a request of requestDueComparison, which may be lost.
+	comparisonRetryDelay = time.Minute
 )
 
 // Comparison is the outcome of comparing the checksums of a group's voters.
@@ -65,6 +67,18 @@ func (slot *groupSlot) endComparison(outcome Comparison) {
 	if slot.onCompared != nil {
 		slot.onCompared(outcome)
 		slot.onCompared = nil
+	}
+}
+
+func (slot *groupSlot) requestDueComparison() {
+	switch replica := slot.replica; {
+	case slot.comparisonTime.IsZero() || replica == nil:
+	case replica.comparison.Index > 0:
+		slot.comparisonTime = time.Time{}
+	case replica.isVoter(replica.id) && len(replica.configuration.OutgoingVoters) == 0 && time.Now().After(slot.comparisonTime):
+		if replica.handle.proposeFrame(entryFrame{kind: entryKindChecksum}) == nil {
+			slot.comparisonTime = time.Now().Add(comparisonRetryDelay)
+		}
 	}
 }
 

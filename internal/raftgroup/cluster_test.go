@@ -139,6 +139,7 @@ func (cluster *testCluster) newConfig(boot *testBoot) Config {
 		Node: boot.node, FileSystem: cluster.disks[boot.node], Directory: "/data/metadata", Network: boot, ClusterMap: boot.holder,
 		Limits: Limits{CacheSize: 1 << 20, MemTableSize: 1 << 20, MaxLogSize: 64 << 10, FlushInterval: stateFlushInterval},
 		Logger: logger, Metrics: prometheus.NewRegistry(), OnStorageFailure: func(error) { boot.hasFailed.Store(true) },
+		IsDiskHung:     func() bool { return false },
 		beforeLogWrite: func() { time.Sleep(time.Duration(cluster.syncDelays[boot.node].Load())) },
 	}
 	if cluster.options.configure != nil {

@@ -62,6 +62,8 @@ type Config struct {
 	// or corruption, before that goroutine panics. The Host must then be closed.
 	// After corruption, the next Open starts empty and rebuilds from the peers.
 	OnStorageFailure func(error)
+	// IsDiskHung makes the node give away its leaderships, whose background work may wait for the disk. It must not block.
+	IsDiskHung func() bool
 
 	// isEarlyCommitDisabled lets a benchmark measure what early commit gains.
 	isEarlyCommitDisabled bool

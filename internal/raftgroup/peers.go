@@ -197,7 +197,7 @@ func (host *Host) maintainPeers() {
 }
 
 func (host *Host) newHeartbeat() *raftgrouppb.NodeHeartbeat {
-	heartbeat := &raftgrouppb.NodeHeartbeat{MapVersion: host.clusterMap.Version, IsStopping: host.isStopping}
+	heartbeat := &raftgrouppb.NodeHeartbeat{MapVersion: host.clusterMap.Version, IsStopping: host.isNodeStopping(host.config.Node)}
 	for _, peer := range host.getOtherNodes() {
 		isDirect := host.hasDirectLink(host.config.Node, peer.id)
 		if isDirect {
@@ -227,9 +227,10 @@ func (host *Host) hasDirectLink(source, target volume.NodeID) bool {
 	}
 }
 
+// isNodeStopping also holds for a node whose disk is hung.
 func (host *Host) isNodeStopping(node volume.NodeID) bool {
 	if node == host.config.Node {
-		return host.isStopping
+		return host.isStopping || host.config.IsDiskHung()
 	}
 	return host.getPeer(node).heartbeat.GetIsStopping()
 }

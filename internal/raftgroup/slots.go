@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"math"
+	"time"
 
 	"github.com/kivane/kivo/internal/clustermap"
 	"github.com/kivane/kivo/internal/pb/raftgrouppb"
@@ -21,6 +22,8 @@ type groupSlot struct {
 	busyCount int
 	// failure is set after a panic of the state machine. No replica starts until the map moves the group away.
 	failure *Failure
+	// comparisonTime, if set, is when to ask for a comparison, unless the running replica has had one.
+	comparisonTime time.Time
 	// onCompared, if set, receives the next comparison of the group's replicas.
 	onCompared func(Comparison)
 }
@@ -157,6 +160,7 @@ func (host *Host) deleteGroupData(slot *groupSlot) {
 
 // maintainSlot moves a slot towards what the cluster map says.
 func (host *Host) maintainSlot(slot *groupSlot) {
+	slot.requestDueComparison()
 	isMember := clustermap.IsMember(GetPlacement(host.clusterMap, slot.group), host.config.Node)
 	switch replica := slot.replica; {
 	case slot.busyCount > 0 || host.getFactory(slot.group) == nil || slot.failure != nil && isMember:

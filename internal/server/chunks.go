@@ -36,6 +36,7 @@ func (node *Node) startChunks() (err error) {
 		NeedsWarmup:       node.Endpoint.NeedsWarmup,
 		Authorize:         node.authorizeUpload,
 		HasPendingGarbage: node.hasPendingGarbage,
+		GetDiskVerdict:    node.getDiskVerdict,
 		Logger:            node.Logger,
 		Registerer:        node.Metrics,
 	})
@@ -47,6 +48,16 @@ func (node *Node) startChunks() (err error) {
 	node.Go(node.chunks.Run)
 	node.AddStatus("chunks", node.getChunkSection)
 	return nil
+}
+
+func (node *Node) getDiskVerdict() chunkserver.DiskVerdict {
+	switch status := node.raftHost.GetStatus(); {
+	case status.WasRolledBack:
+		return chunkserver.DiskRolledBack
+	case status.IsCheckedIn:
+		return chunkserver.DiskConfirmed
+	}
+	return chunkserver.DiskUnconfirmed
 }
 
 func (node *Node) authorizeUpload(ctx context.Context, token *metapb.SessionToken) error {

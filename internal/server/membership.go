@@ -29,7 +29,7 @@ func (node *Node) startMembership() {
 }
 
 func (node *Node) getMembershipReport() *membershippb.NodeReport {
-	if node.diskProbe.HasFailed() || node.chunks.HasDiskFailed() {
+	if node.diskProbe.HasFailed() || node.metadataWatchdog.HasFailed() || node.chunks.HasDiskFailed() {
 		return &membershippb.NodeReport{HasDiskFailed: true} // The stores may not answer.
 	}
 	raftStatus := node.raftHost.GetStatus()

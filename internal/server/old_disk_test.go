@@ -10,6 +10,7 @@ import (
 
 	"github.com/kivane/kivo/internal/chunk/chunktest"
 	"github.com/kivane/kivo/internal/membership"
+	"github.com/kivane/kivo/internal/raftgroup"
 	"github.com/kivane/kivo/internal/testcluster"
 	"github.com/kivane/kivo/internal/testcluster/testclient"
 )
@@ -83,5 +84,34 @@ func TestOperatorStartsANodeWithoutItsWitness(t *testing.T) {
 		cluster.Start("west")
 		cluster.WaitUntilHealthy()
 		requireSavedContent(t, cluster, "west")
+	})
+}
+
+// A copy from the moment at which the witness stopped is the disk of a plain restart, so east resumes on it.
+func TestReplicasConvergeAfterAnUndetectableRollback(t *testing.T) {
+	t.Parallel()
+	testcluster.Run(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		writer := testclient.ConnectForFaults(t, testclient.GetOptions(cluster, cluster.NewClient("west")))
+		cluster.Kill("europe")
+		oldDisk := cluster.CopyDisk("east-node-0")
+		require.NoError(t, writer.WriteFile(t.Context(), "file", []byte("content"), 0o644))
+		time.Sleep(10 * time.Second)
+		cluster.Kill("west")
+		cluster.RestoreDisk("east-node-0", oldDisk)
+		cluster.Start("east")
+		cluster.Start("europe")
+		time.Sleep(15 * time.Second)
+		cluster.Start("west")
+		time.Sleep(20 * time.Second)
+		cluster.WaitUntilHealthy()
+
+		admin, err := membership.Connect(t.Context(), cluster.Admin().Endpoint)
+		require.NoError(t, err)
+		defer admin.Close()
+		for _, group := range raftgroup.GetGroupIDs(admin.GetMap()) {
+			comparison, err := admin.CompareReplicas(t.Context(), group)
+			require.NoError(t, err)
+			require.EqualValues(t, 1, comparison.DistinctCount, "the replicas of %s differ", group)
+		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/kivane/kivo/internal/disk"
 	"github.com/kivane/kivo/internal/pb/statuspb"
 	"github.com/kivane/kivo/internal/pki"
 	"github.com/kivane/kivo/internal/raftgroup"
@@ -19,16 +20,22 @@ const (
 )
 
 type raftArea struct {
-	raftHost *raftgroup.Host
+	raftHost         *raftgroup.Host
+	metadataWatchdog *disk.Watchdog
 }
 
 // startRaft opens the metadata stores. Later start methods register their state machines with raftHost.
 func (node *Node) startRaft() error {
+	node.metadataWatchdog = disk.NewWatchdog()
+	node.Go(func(ctx context.Context) error {
+		node.metadataWatchdog.Run(ctx)
+		return nil
+	})
 	host, err := raftgroup.Open(raftgroup.Config{
-		Node: node.ID, FileSystem: node.FS, Directory: node.DataPath(metadataDirectoryName),
+		Node: node.ID, FileSystem: node.metadataWatchdog.Watch(node.FS), Directory: node.DataPath(metadataDirectoryName),
 		Network: raftNetwork{node.Mesh, node.Pool}, ClusterMap: node.ClusterMap,
 		Limits: raftgroup.Limits{CacheSize: int64(node.Config.CacheSize)},
-		Logger: node.Logger, Metrics: node.Metrics, OnStorageFailure: node.handleStorageFailure,
+		Logger: node.Logger, Metrics: node.Metrics, OnStorageFailure: node.handleStorageFailure, IsDiskHung: node.isMetadataHung,
 	})
 	if err != nil {
 		return err
@@ -61,6 +68,11 @@ func (node *Node) runRaft() error {
 		return nil
 	})
 	return nil
+}
+
+func (node *Node) isMetadataHung() bool {
+	hung, _ := node.metadataWatchdog.GetHang()
+	return hung != 0
 }
 
 // handleStorageFailure restarts the process after corruption, before the

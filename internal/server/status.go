@@ -110,6 +110,14 @@ func (service statusService) GetReport(ctx context.Context, _ *statuspb.ReportRe
 	for region := range volume.Region(volume.RegionCount) {
 		report.RegionRoundTrips = append(report.RegionRoundTrips, int64(node.Mesh.RegionRoundTrip(region)))
 	}
+	if node.isMetadataHung() {
+		// Other sections would wait for locks whose holders wait for the disk.
+		report.Sections = []*statuspb.Section{{
+			Name: "disk", Summary: "hung", Problems: []string{"an access to the metadata stores does not return"},
+			CriticalRegions: uint32(volume.AllRegions.Without(node.Region)),
+		}}
+		return report, nil
+	}
 	var sources sync.WaitGroup
 	for index, source := range node.statusSources {
 		sources.Go(func() {
