@@ -17,9 +17,9 @@ import (
 func TestAliasLastsWhileAnyHandleWasOpenedWithIt(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		west, east, ctx := connectClient(t, cluster, "west"), connectClient(t, cluster, "east"), t.Context()
-		east.save("file", []byte("existing"))
 		creator := createAfterLookup(t, west, "file", 0)
 		alias := creator.Inode()
+		east.save("file", []byte("existing"))
 		require.NoError(t, creator.Sync(ctx))
 		opener, _, err := west.Inodes().Open(ctx, alias, os.O_RDWR)
 		require.NoError(t, err)
@@ -72,9 +72,6 @@ func TestCreateThatCannotBeBoundFailsAndChangesNothing(t *testing.T) {
 		east.save("private", nil)
 		require.NoError(t, east.Chmod(ctx, "target", 0o666))
 		require.NoError(t, east.Chown(ctx, "private", owner, owner))
-		require.NoError(t, east.Mkdir(ctx, "directory", 0o755))
-		_, err := east.Inodes().MakeNode(ctx, client.RootInode, "fifo", client.NewInode{Mode: syscall.S_IFIFO | 0o666})
-		require.NoError(t, err)
 
 		for _, test := range []struct {
 			name, linkTarget string
@@ -91,20 +88,31 @@ func TestCreateThatCannotBeBoundFailsAndChangesNothing(t *testing.T) {
 			{name: "sticky", linkTarget: "target", directoryMode: os.ModeSticky | 0o777, expected: syscall.EACCES},
 		} {
 			require.NoError(t, east.Chmod(ctx, "/", test.directoryMode))
-			if test.linkTarget != "" {
-				_, err := east.Inodes().Symlink(ctx, client.RootInode, test.name, test.linkTarget, client.NewInode{UID: owner})
-				require.NoError(t, err)
-			}
-			winner, err := east.Inodes().Lookup(ctx, client.RootInode, test.name)
-			require.NoError(t, err)
 			creator := connectClient(t, cluster, "west")
-			handle, _, err := creator.Inodes().Create(ctx, client.RootInode, test.name, os.O_RDWR|test.flags, client.NewInode{UID: stranger, GID: stranger})
+			create := func() (*client.Handle, error) {
+				handle, _, err := creator.Inodes().CreateOrBind(ctx, client.RootInode, test.name, os.O_RDWR|test.flags, client.NewInode{UID: stranger, GID: stranger})
+				return handle, err
+			}
+			handle, err := create()
 			require.NoError(t, err)
 			require.NoError(t, handle.WriteAt(ctx, []byte("lost"), 0))
+			var winner client.Entry
+			switch test.name {
+			case "fifo":
+				winner, err = east.Inodes().MakeNode(ctx, client.RootInode, test.name, client.NewInode{Mode: syscall.S_IFIFO | 0o666})
+			case "directory":
+				winner, err = east.Inodes().MakeDirectory(ctx, client.RootInode, test.name, client.NewInode{Mode: 0o755})
+			default:
+				winner, err = east.Inodes().Symlink(ctx, client.RootInode, test.name, test.linkTarget, client.NewInode{UID: owner})
+			}
+			require.NoError(t, err)
 			requireLostCreate(t, handle.Sync(ctx), test.expected)
 			requireLostCreate(t, handle.WriteAt(ctx, []byte("lost"), 0), test.expected)
 			requireLostCreate(t, handle.Flush(ctx), test.expected)
 			handle.Release()
+			// A create that is known to meet the name fails by itself.
+			_, err = create()
+			require.ErrorIs(t, err, test.expected)
 			found, err := creator.Inodes().Lookup(ctx, client.RootInode, test.name)
 			require.NoError(t, err)
 			require.Equal(t, winner.Inode, found.Inode, test.name)
@@ -122,10 +130,8 @@ func TestCreateIsRelocatedIfChainedCommitIsAnsweredFirst(t *testing.T) {
 		west.stat("/")
 		slow.waitUntilWarm(func() { slow.requireAbsent("link") })
 		var calls sync.WaitGroup
-		calls.Go(func() { assert.NoError(t, east.Symlink(ctx, "target", "link")) })
-		time.Sleep(2 * westRoundTrip)
-
 		handle := createAfterLookup(t, west, "link", 0)
+		calls.Go(func() { assert.NoError(t, east.Symlink(ctx, "target", "link")) })
 		for offset, data := range []byte("abc") {
 			require.NoError(t, handle.WriteAt(ctx, []byte{data}, int64(offset)))
 			calls.Go(func() { assert.NoError(t, handle.Sync(ctx)) })

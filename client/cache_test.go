@@ -168,9 +168,10 @@ func TestCutOffClientFailsAndRecovers(t *testing.T) {
 		})
 		hasExpired.Store(false)
 
-		cluster.Partition(west.host.Name)
-		created := west.open("created", os.O_WRONLY|os.O_CREATE)
+		// Both calls need a write lease, and their changes are still buffered at the partition.
 		writeAll(t, writer, generateData("lost", 50_000))
+		created := west.open("created", os.O_WRONLY|os.O_CREATE)
+		cluster.Partition(west.host.Name)
 		east.save("read", []byte("new"))
 		require.True(t, hasExpired.Load())
 

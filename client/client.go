@@ -27,6 +27,7 @@ import (
 	"github.com/kivane/kivo/internal/txn"
 	"github.com/kivane/kivo/internal/volume"
 	"github.com/kivane/kivo/internal/writeback"
+	"github.com/kivane/kivo/internal/writelease"
 )
 
 // Defaults and lower limits of [Options], in bytes.
@@ -139,6 +140,7 @@ type InodeClient struct {
 	metadata     *metareader.Reader
 	data         *datacache.Cache
 	writes       *writeback.Table
+	writeLeases  *writelease.Manager
 	transactions *txn.Coordinator
 	locks        *lockclient.Manager
 	mappings     mappings
@@ -182,9 +184,14 @@ func connectInodeClient(ctx context.Context, endpoint transport.Endpoint, region
 	})
 	inodes.metadata = metareader.New(inodes.cache, func() *router.Session { return inodes.router.Session() }, options.Registerer)
 	inodes.data = datacache.New(options.CacheSize/2, inodes.chunks.Read, options.Registerer)
+	inodes.writeLeases = writelease.NewManager(writelease.Config{
+		GetSession: func() *router.Session { return inodes.router.Session() },
+		OnRecall:   func(inode volume.InodeID) { inodes.writes.HandleRecall(inode) },
+	})
 	inodes.writes = writeback.NewTable(writeback.Config{
 		BufferSize: options.WriteBufferSize,
 		GetSession: inodes.getWritableSession,
+		Leases:     inodes.writeLeases,
 		Metadata:   inodes.metadata,
 		Chunks:     inodes.chunks,
 		Data:       inodes.data,
@@ -206,6 +213,8 @@ func connectInodeClient(ctx context.Context, endpoint transport.Endpoint, region
 		HostName:       hostName,
 		MountName:      options.Name,
 		Listener:       listener{inodes},
+		OnNameLease:    inodes.writeLeases.HandleOffer,
+		OnWriteRecall:  inodes.writeLeases.HandleRecall,
 		PrepareSession: inodes.prepareSession,
 		ListOpenInodes: inodes.listOpenInodes,
 		Logger:         options.Logger,

@@ -156,7 +156,7 @@ func TestPendingCreateIsVisibleToItsClient(t *testing.T) {
 	})
 }
 
-// createAfterLookup creates name in the root as a caller does whose lookup preceded another client's create.
+// createAfterLookup creates name in the root as a caller does whose lookup found it absent. From west the create is optimistic.
 func createAfterLookup(t *testing.T, creator *testClient, name string, uid uint32) *client.Handle {
 	t.Helper()
 	handle, _, err := creator.Inodes().Create(t.Context(), client.RootInode, name, os.O_RDWR, client.NewInode{Mode: 0o600, UID: uid, GID: uid})
@@ -184,16 +184,17 @@ func TestCreateIsBoundToExistingFile(t *testing.T) {
 		west, east, ctx := connectClient(t, cluster, "west"), connectClient(t, cluster, "east"), t.Context()
 		for index, directory := range []string{".", makeDirectoryInOtherShard(t, east)} {
 			name, data := fmt.Sprint("file-", index), generateData("bound", 5<<20)
-			east.save(directory+"/temporary", []byte("existing"))
-			require.NoError(t, east.Rename(ctx, directory+"/temporary", name))
-
-			denied := createAfterLookup(t, west, name, 12345)
+			other := directory + "/temporary"
+			east.save(other, []byte("existing"))
+			denied := createAfterLookup(t, west, name+"-denied", 12345)
 			require.NoError(t, denied.WriteAt(ctx, []byte("denied"), 0))
+			require.NoError(t, east.Link(ctx, other, name+"-denied"))
 			requireLostCreate(t, denied.Flush(ctx), syscall.EACCES)
 
 			handle := createAfterLookup(t, west, name, 0)
 			alias := handle.Inode()
 			require.NoError(t, handle.WriteAt(ctx, data, 8))
+			require.NoError(t, east.Link(ctx, other, name))
 			require.NoError(t, handle.Sync(ctx))
 			require.Equal(t, east.stat(name).Inode, handle.Inode())
 			require.NoError(t, handle.Append(ctx, []byte("end")))

@@ -99,7 +99,7 @@ func (inodes *InodeClient) createFile(ctx context.Context, directory Inode, name
 	}
 	handle := &Handle{inodes: inodes, descriptor: descriptor, flags: flags}
 	entry := Entry{Attributes: decodeAttributes(attributes, time.Time{})}
-	if !isExclusive {
+	if descriptor.IsCreateBuffered() {
 		return handle, entry, nil
 	}
 	if err := runUninterrupted(ctx, descriptor.WaitForCreate); err != nil {
@@ -161,7 +161,7 @@ func (handle *Handle) Inode() Inode { return Inode(handle.descriptor.Inode()) }
 
 // WriteAt buffers a copy of data at offset, whatever O_APPEND says. It waits while the write buffer is full.
 func (handle *Handle) WriteAt(ctx context.Context, data []byte, offset int64) error {
-	return handle.change(ctx, offset, len(data), func() error { return handle.descriptor.Write(ctx, data, uint64(offset)) })
+	return handle.change(ctx, offset, len(data), func() error { return handle.descriptor.Write(ctx, data, uint64(offset), nil) })
 }
 
 // Append buffers a copy of data, which lands whole at the end of the file if it has at most 4 MiB.
@@ -217,9 +217,9 @@ func (handle *Handle) commitCreate(ctx context.Context) (volume.InodeID, error) 
 }
 
 // discardUnleasedState makes later reads of all files see what other clients saved before now.
-func (handle *Handle) discardUnleasedState() {
-	lockTick := &handle.inodes.lockTick
-	for tick := uint64(handle.inodes.cache.NextTick()); ; {
+func (inodes *InodeClient) discardUnleasedState() {
+	lockTick := &inodes.lockTick
+	for tick := uint64(inodes.cache.NextTick()); ; {
 		if previous := lockTick.Load(); previous > tick || lockTick.CompareAndSwap(previous, tick) {
 			return
 		}

@@ -30,6 +30,7 @@ func (listener listener) OnLeaseRenewed(lease *router.Lease) {
 }
 
 func (listener listener) OnLeaseVoided(lease *router.Lease) {
+	listener.inodes.writeLeases.HandleVoid(lease)
 	listener.inodes.notifier.watchLease(lease)
 }
 

@@ -124,12 +124,13 @@ func (handle *Handle) acquireLock(ctx context.Context, lock Lock, bytes lockrang
 	if err := locks.Acquire(ctx, handle.getLockSession(), target, handle.getLockOwner(lock), bytes, isBlocking); err != nil {
 		return err
 	}
+	handle.recallWriters(ctx, lock.Mode)
 	if handle.isReleased.Load() {
 		// Release ran during the wait, and did not see this lock.
 		locks.ReleaseDescriptor(target.Inode, handle)
 		return syscall.EBADF
 	}
-	handle.discardUnleasedState()
+	handle.inodes.discardUnleasedState()
 	return nil
 }
 

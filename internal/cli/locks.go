@@ -1,12 +1,15 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
 
 	"github.com/kivane/kivo/internal/lockrange"
 	"github.com/kivane/kivo/internal/pb/controlpb"
@@ -31,10 +34,11 @@ func newLocksCommand(global *globalOptions) *cobra.Command {
 	var isJSON bool
 	command := &cobra.Command{
 		Use:   "locks",
-		Short: "List the file locks, with their holders and waiters",
+		Short: "List the file locks and write leases, with their holders and waiters",
 		Long: `List the locks that sessions hold or wait for; waiters are in queue order.
-A lock stays listed for up to 1 s after its last unlock. INODE is the number
-that "ls -i" and "find -inum" use on a mount.`,
+A lock stays listed for up to 1 s after its last unlock, and a write lease for
+up to 1 s after its file is closed. INODE is the number that "ls -i" and
+"find -inum" use on a mount.`,
 		Example: "  kivo locks\n  kivo locks --json | jq '.[] | select(.state == \"waiting\")'",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -52,7 +56,11 @@ that "ls -i" and "find -inum" use on a mount.`,
 			if listing.GetIsTruncated() {
 				command.PrintErrln("warning: a shard has more locks than fit in one listing, and the rest are omitted")
 			}
-			rows := buildLockRows(listing.GetLocks(), sessions)
+			leases, err := listWriteLeases(command, global)
+			if err != nil {
+				return err
+			}
+			rows := buildLockRows(listing.GetLocks(), leases, sessions)
 			if isJSON {
 				return printJSON(command, rows)
 			}
@@ -73,7 +81,30 @@ that "ls -i" and "find -inum" use on a mount.`,
 	return command
 }
 
-func buildLockRows(locks []*metapb.InodeLocks, sessions []sessionRow) []lockRow {
+// listWriteLeases asks every node, because only the replica that granted a lease knows it.
+func listWriteLeases(command *cobra.Command, global *globalOptions) (leases []*metapb.WriteLeaseHolder, _ error) {
+	endpoint, err := global.loadEndpoint()
+	if err != nil {
+		return nil, err
+	}
+	listings, silentNodes, err := callEachNode(command.Context(), endpoint, func(ctx context.Context, node grpc.ClientConnInterface) (*metapb.WriteLeaseListing, error) {
+		return metapb.NewOwnershipClient(node).ListWriteLeases(ctx, &metapb.ListWriteLeasesRequest{})
+	})
+	for _, name := range silentNodes {
+		command.PrintErrf("warning: node %s did not answer, and its write leases are omitted\n", name)
+	}
+	for _, listing := range listings {
+		if leases = append(leases, listing.result.GetHolders()...); listing.result.GetIsTruncated() {
+			command.PrintErrf("warning: node %s has more write leases than fit in one listing, and the rest are omitted\n", listing.nodeName)
+		}
+	}
+	slices.SortFunc(leases, func(left, right *metapb.WriteLeaseHolder) int {
+		return cmp.Or(cmp.Compare(left.GetInode(), right.GetInode()), cmp.Compare(left.GetToken(), right.GetToken()))
+	})
+	return leases, err
+}
+
+func buildLockRows(locks []*metapb.InodeLocks, leases []*metapb.WriteLeaseHolder, sessions []sessionRow) []lockRow {
 	clients := make(map[uint64]sessionClient, len(sessions))
 	for _, session := range sessions {
 		clients[session.Session] = session.sessionClient
@@ -100,6 +131,18 @@ func buildLockRows(locks []*metapb.InodeLocks, sessions []sessionRow) []lockRow 
 		for _, waiter := range entry.GetTable().GetWaiters() {
 			addRow("waiting", waiter.GetSession(), waiter.GetRequest().GetRange())
 		}
+	}
+	for _, holder := range leases {
+		row := lockRow{
+			Inode: holder.GetInode(), Kind: "write-lease", State: "held", sessionClient: clients[holder.GetSession()],
+			Mode: strings.ToLower(strings.TrimPrefix(holder.GetMode().String(), "WRITE_MODE_")),
+		}
+		if row.Session = holder.GetSession(); holder.GetIsWaiting() {
+			row.State = "waiting"
+		} else if holder.GetIsRecalled() {
+			row.State = "recalled"
+		}
+		rows = append(rows, row)
 	}
 	return rows
 }

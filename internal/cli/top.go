@@ -3,15 +3,13 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
 
-	"github.com/kivane/kivo/internal/health"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/transport"
 )
@@ -74,36 +72,15 @@ func newTopCommand(global *globalOptions) *cobra.Command {
 }
 
 func collectTop(ctx context.Context, endpoint transport.Endpoint) (*topReport, error) {
-	const timeout = 10 * time.Second
-	collector, err := health.NewCollector(endpoint)
+	activities, silentNodes, err := callEachNode(ctx, endpoint, func(ctx context.Context, node grpc.ClientConnInterface) (*metapb.Activity, error) {
+		return metapb.NewOwnershipClient(node).GetActivity(ctx, &metapb.GetActivityRequest{})
+	})
 	if err != nil {
 		return nil, err
 	}
-	defer collector.Close()
-	nodes := collector.GetStatus(ctx).Nodes
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	activities, failures := make([]*metapb.Activity, len(nodes)), make([]error, len(nodes))
-	var group sync.WaitGroup
-	for index, node := range nodes {
-		if node.IsReachable {
-			service := metapb.NewOwnershipClient(collector.Pool.Get(node.ID, transport.ClassMetadata))
-			group.Go(func() {
-				activities[index], failures[index] = service.GetActivity(ctx, &metapb.GetActivityRequest{})
-			})
-		}
-	}
-	group.Wait()
-
-	report := &topReport{Subtrees: []topSubtree{}, Requests: []topRequest{}, SilentNodes: []string{}}
-	for index, activity := range activities {
-		if activity == nil {
-			report.SilentNodes = append(report.SilentNodes, nodes[index].Name)
-		}
-		report.add(nodes[index].Name, activity, endpoint.Cluster.Regions)
-	}
-	if len(report.SilentNodes) == len(nodes) {
-		return nil, errors.Join(errors.New("no node answered; `kivo status` says why"), errors.Join(failures...))
+	report := &topReport{Subtrees: []topSubtree{}, Requests: []topRequest{}, SilentNodes: silentNodes}
+	for _, activity := range activities {
+		report.add(activity.nodeName, activity.result, endpoint.Cluster.Regions)
 	}
 	slices.SortFunc(report.Subtrees, func(left, right topSubtree) int { return cmp.Compare(right.totalRate, left.totalRate) })
 	slices.SortFunc(report.Requests, func(left, right topRequest) int { return cmp.Compare(right.Milliseconds, left.Milliseconds) })

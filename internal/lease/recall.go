@@ -177,15 +177,15 @@ func (table *Subleases) block(cause Cause, recall *Recall) {
 func (table *Subleases) finishRecall(recall *Recall) {
 	delete(recall.holder.recalls, recall.ID)
 	for _, key := range recall.Keys {
-		removeRecall(table.recallsByKey, key, recall)
+		removeFromIndex(table.recallsByKey, key, recall)
 	}
 	for _, index := range recall.blockedIndexes {
-		removeRecall(table.recallsByIndex, index, recall)
+		removeFromIndex(table.recallsByIndex, index, recall)
 	}
 }
 
-func removeRecall[K comparable](index map[K][]*Recall, key K, recall *Recall) {
-	if index[key] = slices.DeleteFunc(index[key], func(other *Recall) bool { return other == recall }); len(index[key]) == 0 {
+func removeFromIndex[K, V comparable](index map[K][]V, key K, value V) {
+	if index[key] = slices.DeleteFunc(index[key], func(other V) bool { return other == value }); len(index[key]) == 0 {
 		delete(index, key)
 	}
 }

@@ -19,12 +19,22 @@ type Requirement struct {
 
 // IsMetBy reports whether a replica with this progress has confirmed the entry.
 func (requirement Requirement) IsMetBy(progress *metapb.Progress) bool {
+	return requirement.isMetDespite(progress, progress.GetBlockedIndexes())
+}
+
+// IsWriteMetBy reports whether a replica with this progress has no write lease left whose right the entry ended.
+func (requirement Requirement) IsWriteMetBy(progress *metapb.Progress) bool {
+	blocked := progress.GetWriteBlockedIndexes()
+	return (len(blocked) == 0 || blocked[0] != AllIndexes) && requirement.isMetDespite(progress, blocked)
+}
+
+func (requirement Requirement) isMetDespite(progress *metapb.Progress, blockedIndexes []uint64) bool {
 	isFenced := requirement.FenceTerm != 0 && progress.GetFencedTerm() == requirement.FenceTerm &&
 		progress.GetFencedIndex() >= requirement.Index
 	if progress.GetAppliedIndex() < requirement.Index && !isFenced {
 		return false
 	}
-	position, isBlocked := slices.BinarySearch(progress.GetBlockedIndexes(), requirement.Index)
+	position, isBlocked := slices.BinarySearch(blockedIndexes, requirement.Index)
 	return !isBlocked && (position == 0 || !requirement.IsCumulative)
 }
 

@@ -138,9 +138,10 @@ func TestCutOffHolderIsFencedInEveryFile(t *testing.T) {
 		holder, successor := connect(t, cluster, "europe"), connect(t, cluster, "west")
 		require.NoError(t, holder.WriteFile(t.Context(), "guarded", []byte("initial"), 0o644))
 		guarded, idle, locked := holder.open(t, "guarded"), holder.open(t, "guarded"), holder.openLocked(t, "lock")
-		cluster.Partition(holder.host.Name)
+		// The write needs a lease, and is still buffered at the partition.
 		_, err := guarded.WriteAt([]byte("late bytes"), 0)
 		require.NoError(t, err)
+		cluster.Partition(holder.host.Name)
 
 		taken := successor.openLocked(t, "lock")
 		require.NoError(t, successor.WriteFile(t.Context(), "guarded", []byte("new"), 0o644))

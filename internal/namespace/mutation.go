@@ -125,12 +125,16 @@ func (m *mutation) accountEntry(directory *inodeRecord, oldType, newType uint32)
 	m.touchContent(directory)
 }
 
-func (m *mutation) saveEntry(directory volume.InodeID, name string, inode volume.InodeID, fileType uint32) {
+func (m *mutation) saveEntry(directory volume.InodeID, name string, inode volume.InodeID, fileType uint32, origin metapb.EntryOrigin) {
 	if inode == 0 {
 		m.store.Delete(makeEntryKey(directory, name))
 		return
 	}
-	kv.SetMessage(m.store, makeEntryKey(directory, name), &metapb.DirectoryEntry{Inode: uint64(inode), Type: fileType})
+	entry := &metapb.DirectoryEntry{Inode: uint64(inode), Type: fileType}
+	if m.Version >= volume.ClusterVersion2 {
+		entry.Origin = origin
+	}
+	kv.SetMessage(m.store, makeEntryKey(directory, name), entry)
 }
 
 const permissionBits = 0o7777

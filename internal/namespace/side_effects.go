@@ -25,8 +25,11 @@ func (m *mutation) applySideEffects(file *inodeRecord, write *metapb.Write, prev
 			m.store.Delete(key)
 		}
 	}
-	// A link, an unlink or a rename can commit while an earlier write is still buffered.
+	// A link, an unlink, a rename or another append can commit while an earlier write is still buffered.
 	if write.Create == nil && isEarlier(attributes.ChangeTime, previousChangeTime) {
 		attributes.ChangeTime = m.now
+		if write.Fence.GetIsAppend() && changesContent(write) {
+			attributes.ModifyTime = m.now
+		}
 	}
 }

@@ -298,6 +298,13 @@ func (s *stage) checkAncestors(change linkChange) syscall.Errno {
 	return 0
 }
 
+func getStepOrigin(step *metapb.EntryStep) metapb.EntryOrigin {
+	if step.ReplacesAnyLocalFile {
+		return metapb.EntryOrigin_ENTRY_ORIGIN_REPLACE
+	}
+	return metapb.EntryOrigin_ENTRY_ORIGIN_EXCLUSIVE
+}
+
 // flush writes the changes.
 func (s *stage) flush() {
 	for _, claim := range s.claims {
@@ -308,7 +315,7 @@ func (s *stage) flush() {
 	}
 	for position, step := range s.steps {
 		if s.entries[position] != nil && !isCheckOnly(step) {
-			s.saveEntry(volume.InodeID(step.Directory), string(step.Name), volume.InodeID(step.Inode), step.Type)
+			s.saveEntry(volume.InodeID(step.Directory), string(step.Name), volume.InodeID(step.Inode), step.Type, getStepOrigin(s.transaction.Entries[position]))
 		}
 	}
 	for _, directory := range slices.Compact(s.directories) {

@@ -13,7 +13,9 @@ import (
 // writeTarget is the inode that a Write changes.
 type writeTarget struct {
 	file *inodeRecord
-	// directory is set if the Write creates file, which is then not stored yet.
+	// isNew is set if the Write creates file, which is then not stored yet.
+	isNew bool
+	// directory is set if the new file gets an entry.
 	directory *inodeRecord
 }
 
@@ -33,7 +35,7 @@ func (m *mutation) applyWrite(write *metapb.Write, result *metapb.NamespaceResul
 	if errno := m.checkWriteLocks(file, claims); errno != 0 {
 		return errno
 	}
-	if errno := m.checkContentChange(file, write); errno != 0 {
+	if errno := cmp.Or(m.checkFence(file, write), m.checkContentChange(file, write)); errno != 0 {
 		return errno
 	}
 	if change := write.Attributes; change != nil && change.RequiredOwner != nil && *change.RequiredOwner != file.Attributes.Uid {
@@ -45,10 +47,11 @@ func (m *mutation) applyWrite(write *metapb.Write, result *metapb.NamespaceResul
 		directory, name := target.directory, string(write.Create.Name)
 		m.announceChanges(newEntryClaims(directory.id(), name, true)...)
 		m.accountEntry(directory, 0, syscall.S_IFREG)
-		m.saveEntry(directory.id(), name, file.id(), syscall.S_IFREG)
+		m.saveEntry(directory.id(), name, file.id(), syscall.S_IFREG, getCreateOrigin(write.Create))
 		m.saveInode(directory)
-	} else {
+	} else if !target.isNew {
 		m.announceChanges(claims...)
+		m.raiseFence(file, write)
 	}
 	previousChangeTime := file.Attributes.ChangeTime
 	m.touchInode(file)
@@ -62,11 +65,15 @@ func (m *mutation) applyWrite(write *metapb.Write, result *metapb.NamespaceResul
 	if setsOnlyChangeTime(write) && isEarlier(file.Attributes.ChangeTime, previousChangeTime) {
 		file.Attributes.ChangeTime = previousChangeTime
 	}
-	if target.directory == nil {
+	m.applySideEffects(file, write, previousChangeTime)
+	if !target.isNew {
 		m.saveInode(file)
 		return 0
 	}
 	m.createInode(file)
+	if target.directory == nil {
+		m.enqueue(&metapb.QueueItem{Queue: metapb.Queue_QUEUE_ORPHANS, Inode: uint64(file.id())})
+	}
 	m.Observer.AfterCreate(file.Attributes)
 	return 0
 }
@@ -171,8 +178,11 @@ func (m *mutation) findCreateTarget(write *metapb.Write, result *metapb.Namespac
 	if errno := checkDirectory(directory); errno != 0 {
 		return writeTarget{}, errno
 	}
-	if entry := loadEntry(m.store, directoryID, string(create.Name)); entry.Inode != 0 {
-		file, errno := m.bindExistingFile(create, entry)
+	entry := loadEntry(m.store, directoryID, string(create.Name))
+	// The name was absent when open ran, so the create can be ordered before the rename, which has then replaced the file.
+	isReplaced := entry.Origin == metapb.EntryOrigin_ENTRY_ORIGIN_REPLACE && create.IsNameAbsent && !create.IsExclusive
+	if entry.Inode != 0 && !isReplaced {
+		file, errno := m.bindExistingFile(write, entry)
 		if errno != 0 {
 			result.Entries = []*metapb.ObservedEntry{{Directory: create.Directory, Entry: entry}}
 		}
@@ -182,15 +192,27 @@ func (m *mutation) findCreateTarget(write *metapb.Write, result *metapb.Namespac
 		return writeTarget{}, syscall.EINVAL
 	}
 	file := m.newInode(&metapb.Attributes{Inode: write.Inode, Mode: syscall.S_IFREG | create.Mode&permissionBits, Uid: create.Uid, Gid: create.Gid})
-	file.Attributes.LinkCount, file.Attributes.Parent = 1, create.Directory
 	InheritGroup(directory.Attributes, file.Attributes)
-	return writeTarget{file: file, directory: directory}, 0
+	if isReplaced {
+		return writeTarget{file: file, isNew: true}, 0
+	}
+	file.Attributes.LinkCount, file.Attributes.Parent = 1, create.Directory
+	return writeTarget{file: file, isNew: true, directory: directory}, 0
+}
+
+func getCreateOrigin(create *metapb.Create) metapb.EntryOrigin {
+	if create.IsExclusive {
+		return metapb.EntryOrigin_ENTRY_ORIGIN_EXCLUSIVE
+	}
+	return metapb.EntryOrigin_ENTRY_ORIGIN_CREATE
 }
 
 // bindExistingFile opens the file that took the name first, as open without O_EXCL would.
-func (m *mutation) bindExistingFile(create *metapb.Create, entry *metapb.DirectoryEntry) (*inodeRecord, syscall.Errno) {
+// A Write with a fence is never bound, because its lease does not cover that file.
+func (m *mutation) bindExistingFile(write *metapb.Write, entry *metapb.DirectoryEntry) (*inodeRecord, syscall.Errno) {
+	create := write.Create
 	switch {
-	case create.IsExclusive:
+	case create.IsExclusive || write.Fence != nil:
 		return nil, syscall.EEXIST
 	case isDirectory(entry.Type):
 		return nil, syscall.EISDIR

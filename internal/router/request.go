@@ -19,6 +19,8 @@ type Reply struct {
 	// Lease covers the leased facts of Response. It is nil if they must not be
 	// cached. The first Lease of an epoch becomes valid one round trip later.
 	Lease *Lease
+	// Stream is the one that carried Response.
+	Stream Stream
 	// Err wraps ErrSessionEnded or ErrInvalidRequest.
 	Err error
 }
@@ -173,8 +175,15 @@ func (session *Session) handleResponse(stream *stream, response *metapb.Response
 	session.mu.Lock()
 	request, reply := session.matchResponseLocked(stream, response)
 	session.unlockAndNotify()
+	granted := response.GetWriteLease()
 	if request == nil {
+		if granted != nil {
+			Stream{stream}.Acknowledge(granted.GetId())
+		}
 		return
+	}
+	if lookup := request.message.GetLookup(); lookup != nil && granted != nil {
+		session.router.config.OnNameLease(session, volume.NameKey(volume.InodeID(lookup.GetDirectory()), string(lookup.GetName())), reply)
 	}
 	request.callback(reply)
 	if operation := request.message.GetOperation(); operation != nil {
@@ -202,5 +211,5 @@ func (session *Session) matchResponseLocked(stream *stream, response *metapb.Res
 	if response.GetStatus() != metapb.Status_STATUS_OK {
 		return request, Reply{Err: fmt.Errorf("%w: %s", ErrInvalidRequest, response.GetMessage())}
 	}
-	return request, Reply{Response: response, Lease: session.resolveLeaseLocked(route, response.GetLeaseEpoch())}
+	return request, Reply{Response: response, Stream: Stream{stream}, Lease: session.resolveLeaseLocked(route, response.GetLeaseEpoch())}
 }

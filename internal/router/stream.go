@@ -147,12 +147,22 @@ func (stream *stream) enqueueRequestLocked(request *metapb.Request) {
 	stream.wakeSender()
 }
 
-func (stream *stream) acknowledgeInvalidation(id uint64) {
+// Stream identifies the stream on which an ID is valid.
+type Stream struct{ stream *stream }
+
+// Acknowledge tells the node that the invalidation or write lease with this ID has ended. It does not block.
+func (origin Stream) Acknowledge(id uint64) {
+	origin.AcknowledgeLater(id)
+	origin.stream.wakeSender()
+}
+
+// AcknowledgeLater is Acknowledge with the next request or heartbeat.
+func (origin Stream) AcknowledgeLater(id uint64) {
+	stream := origin.stream
 	stream.session.mu.Lock()
 	defer stream.session.mu.Unlock()
 	if stream.ctx.Err() == nil {
 		stream.queuedAcknowledgements = append(stream.queuedAcknowledgements, id)
-		stream.wakeSender()
 	}
 }
 
@@ -247,7 +257,9 @@ func (stream *stream) deliverMessage(message *metapb.ServerMessage) {
 		stream.session.handleResponse(stream, kind.Response)
 	case *metapb.ServerMessage_Invalidation:
 		id := kind.Invalidation.GetId()
-		listener.OnInvalidation(kind.Invalidation, func() { stream.acknowledgeInvalidation(id) })
+		listener.OnInvalidation(kind.Invalidation, func() { Stream{stream}.Acknowledge(id) })
+	case *metapb.ServerMessage_WriteRecall:
+		stream.session.router.config.OnWriteRecall(Stream{stream}, kind.WriteRecall.GetId())
 	case *metapb.ServerMessage_LockEvent:
 		listener.OnLockEvent(kind.LockEvent)
 	case *metapb.ServerMessage_HeartbeatReply:

@@ -140,6 +140,7 @@ func (reply *answer) send() {
 				*offered.isLeased = false
 			}
 		}
+		replica.offerNameLease(reply.call, reply.response)
 		reply.response.LeaseEpoch = holder.GetEpoch()
 		reply.respond(reply.response)
 	})

@@ -73,6 +73,7 @@ func (replica *Replica) Apply(entries []raftgroup.Entry, batch raftgroup.Batch) 
 		}
 	}
 	replica.flush.checkpoint, isComplete = batch.Defer(), true
+	replica.advanceWriteLeases(now)
 	replica.sendDueProgress(now)
 	replica.resumeReads(nil, now)
 	replica.finishReleased()
@@ -99,6 +100,7 @@ func (replica *Replica) processOutcome(entry *appliedEntry) {
 	if len(entry.Changes) > 0 {
 		replica.countWrite(entry)
 	}
+	replica.processTransfers(entry)
 	replica.observeApplied(entry)
 	replica.observeHandoff(entry)
 	replica.observeRegionLease(entry)

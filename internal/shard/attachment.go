@@ -63,10 +63,11 @@ func (attachment *Attachment) Detach(isReturned bool) {
 		delete(replica.attachments, session)
 	}
 	replica.subleases.Disconnect(attachment.holder, isReturned)
+	replica.writeLeases.Prune(attachment.holder, time.Now())
 	replica.processFinishedRecalls()
 }
 
-// Acknowledge finishes the client's recalls with these IDs, without blocking. It keeps ids.
+// Acknowledge finishes the client's recalls and write leases with these IDs, without blocking. It keeps ids.
 func (attachment *Attachment) Acknowledge(ids []uint64) {
 	replica := attachment.replica
 	if !replica.mutex.TryLock() {
@@ -79,8 +80,10 @@ func (attachment *Attachment) Acknowledge(ids []uint64) {
 }
 
 func (attachment *Attachment) finishRecalls(ids []uint64) {
+	now := time.Now()
 	for _, id := range ids {
 		attachment.replica.subleases.Acknowledge(attachment.holder, id)
+		attachment.replica.writeLeases.Return(attachment.holder, id, now)
 	}
 }
 
@@ -139,6 +142,8 @@ func (replica *Replica) startCall(current *call, now time.Time) {
 		current.respond(&metapb.Response{Status: metapb.Status_STATUS_FENCED})
 	case request.GetOperation() != nil:
 		replica.startOperation(current, now)
+	case request.GetAcquireWriteLease() != nil:
+		replica.startWriteLease(current, now)
 	case request.GetRevalidate() != nil:
 		replica.startRevalidation(&read{call: current}, now)
 	default:
@@ -196,6 +201,7 @@ func (replica *Replica) expireSubleases(now time.Time) {
 // goroutine, so that the acknowledgements of many clients share one pass over them.
 func (replica *Replica) processFinishedRecalls() {
 	replica.progress.isChanged = true
+	replica.observeUnblockedTransfers()
 	if len(replica.release.waiters) > 0 || replica.isProgressAwaited() {
 		replica.inbox.wake()
 	}

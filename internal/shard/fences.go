@@ -61,6 +61,7 @@ func (replica *Replica) fenceEntry(entry appendedEntry, now time.Time) {
 	if len(entry.keys) > 0 {
 		replica.subleases.Recall(entry.keys, newCause(entry.index, entry.GetOperation()), now)
 	}
+	replica.fenceRight(entry, now)
 	replica.observeAppended(entry)
 }
 

@@ -126,6 +126,7 @@ func (replica *Replica) processInbox() {
 		replica.progress.isChanged = true
 	}
 	if replica.state != nil {
+		replica.advanceWriteLeases(now)
 		replica.sendDueProgress(now)
 		replica.finishReleased()
 	}

@@ -16,6 +16,8 @@ type Metrics struct {
 	recallTimeouts   prometheus.Counter
 	takeovers        prometheus.Counter
 	handoffs         prometheus.Counter
+
+	writeRecalls, rightAcquisitions prometheus.Counter
 }
 
 // NewMetrics registers the metrics on registerer.
@@ -37,8 +39,11 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		recallTimeouts:   newCounter("kivo_shard_recall_timeouts_total", "Recalls that ended because the client's lease ran out."),
 		handoffs:         newCounter("kivo_shard_handoffs_total", "Changes of a subtree's owner that this node proposed."),
 		takeovers:        newCounter("kivo_shard_takeovers_total", "Region leases that this node expired."),
+
+		writeRecalls:      newCounter("kivo_shard_write_recalls_total", "Write leases recalled from clients."),
+		rightAcquisitions: newCounter("kivo_shard_write_right_acquisitions_total", "Log entries by which this region took the right to grant write leases on an inode."),
 	}
-	for _, kind := range []string{"write", "namespace", "confirm", "lock", "lookup", "listing", "revalidate", "read"} {
+	for _, kind := range []string{"write", "namespace", "confirm", "lock", "write_lease", "lookup", "listing", "revalidate", "read"} {
 		metrics.requestDurations[kind] = durations.WithLabelValues(kind)
 	}
 	return metrics
@@ -58,6 +63,8 @@ func describeRequest(request *metapb.Request) (kind string, inode uint64) {
 		return "namespace", change.GetSetXattr().GetInode()
 	case request.GetOperation() != nil:
 		return "lock", request.GetOperation().GetLock().GetInode()
+	case request.GetAcquireWriteLease() != nil:
+		return "write_lease", request.GetAcquireWriteLease().Inode
 	case request.GetLookup() != nil:
 		return "lookup", request.GetLookup().Directory
 	case request.GetReadDirectory() != nil:

@@ -23,7 +23,9 @@ type blockedOperation struct {
 
 func (replica *Replica) startOperation(current *call, now time.Time) {
 	current.GetOperation().Session = uint64(current.attachment.connection.GetSession())
-	replica.admit(current, func(now time.Time) { replica.proposeOperation(current, now) }, now)
+	replica.recallConflicts(current, func(now time.Time) {
+		replica.admit(current, func(now time.Time) { replica.proposeOperation(current, now) }, now)
+	}, now)
 }
 
 func (replica *Replica) proposeOperation(current *call, now time.Time) {

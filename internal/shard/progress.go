@@ -121,6 +121,8 @@ func (replica *Replica) getProgress() *metapb.Progress {
 		FencedTerm:     replica.fences.last.term,
 		FencedIndex:    replica.fences.last.index,
 		BlockedIndexes: replica.subleases.GetBlockedIndexes(),
+
+		WriteBlockedIndexes: replica.getWriteBlockedIndexes(),
 	}
 }
 

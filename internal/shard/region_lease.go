@@ -86,7 +86,7 @@ func (replica *Replica) maintainRegionLease(now time.Time) {
 		entry.Kind, isExtension = &metapb.LogEntry_Join{Join: &metapb.Join{Generation: own.Generation}}, true
 	case !replica.holdsGeneration():
 		return
-	case !replica.isServing() && replica.subleases.IsQuiescent(now):
+	case !replica.isServing() && replica.subleases.IsQuiescent(now) && replica.writeLeases.IsQuiescent(now):
 		// Resigning spares the other regions the wait for a lease that nobody uses.
 		timers.end = time.Time{}
 		entry = replica.newExpiry(replica.Region)
@@ -180,6 +180,7 @@ func (replica *Replica) observeRegionLease(entry *appliedEntry) {
 		if volume.Region(kind.Expire.Region) == replica.Region {
 			replica.regionLease.end = time.Time{}
 			replica.subleases.Reset()
+			replica.writeLeases.CancelWaiting()
 		}
 		if entry.Incarnation == replica.incarnation && volume.Region(kind.Expire.Region) != replica.Region {
 			replica.Metrics.takeovers.Inc()

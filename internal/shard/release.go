@@ -64,7 +64,7 @@ func (replica *Replica) trackChanges(entry *appliedEntry) {
 			tracker.RecordIndirect(getAnyNameKey(change.Key.Inode), change.Holders, entry.index, fenceTerm)
 		case volume.KindInode, volume.KindSubtree:
 			var ancestors lease.Condition
-			replica.collectAncestors(change.Chain, &ancestors)
+			collectAncestors(tracker, change.Chain, &ancestors)
 			tracker.Inherit(change.Key, ancestors)
 		default:
 		}
@@ -77,13 +77,13 @@ func (replica *Replica) collectDependencies(key volume.Key, chain shardstate.Cha
 	if key.Kind == volume.KindName {
 		replica.release.tracker.Collect(getAllNamesKey(key.Inode), condition)
 	}
-	replica.collectAncestors(chain, condition)
+	collectAncestors(replica.release.tracker, chain, condition)
 }
 
-func (replica *Replica) collectAncestors(chain shardstate.Chain, condition *lease.Condition) {
-	replica.release.tracker.Collect(volume.SubtreeKey(ownership.DefaultInode), condition)
+func collectAncestors(tracker *lease.Tracker, chain shardstate.Chain, condition *lease.Condition) {
+	tracker.Collect(volume.SubtreeKey(ownership.DefaultInode), condition)
 	for _, inode := range chain {
-		replica.release.tracker.Collect(volume.SubtreeKey(inode), condition)
+		tracker.Collect(volume.SubtreeKey(inode), condition)
 	}
 }
 

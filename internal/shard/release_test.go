@@ -105,7 +105,9 @@ func TestLeaderConfirmsBeforeItApplies(t *testing.T) {
 		owner, writer := sim.connectClient(east), sim.connectClient(west)
 		file := owner.createFile(root, "a")
 		sim.nodes[east].isApplyPaused = true
-		require.Less(t, writer.execute(newAppend(file)).duration, 3*oneWayDelay)
+		leased := newAppend(file)
+		leased.GetOperation().GetNamespace().GetWrite().Fence = &metapb.WriteFence{IsAppend: true}
+		require.Less(t, writer.execute(leased).duration, 3*oneWayDelay)
 
 		read := owner.startRequest(newGetInode(file))
 		sim.advanceTime(maxUndelayedDuration)

@@ -66,6 +66,8 @@ type Replica struct {
 	fences        fenceTable
 	parked        parkedRequests
 	subleases     *lease.Subleases
+	writeLeases   *lease.WriteLeases
+	rights        rightState
 	advisor       *lease.Advisor
 	attachments   map[volume.SessionID][]*Attachment
 	migration     migrationState
@@ -89,10 +91,12 @@ func NewReplica(group raftgroup.Group, environment Environment) *Replica {
 		proposals:   proposalTable{pending: map[uint64]*proposal{}},
 		fences:      fenceTable{byKey: map[volume.Key]fence{}},
 		subleases:   lease.NewSubleases(),
+		rights:      newRightState(),
 		advisor:     lease.NewAdvisor(),
 		flush:       newFlushState(),
 		attachments: map[volume.SessionID][]*Attachment{},
 	}
+	replica.writeLeases = lease.NewWriteLeases(replica.subleases, replica.isTransferConfirmed)
 	replica.Logger = environment.Logger.With("shard", replica.id)
 	go replica.run()
 	return replica
@@ -116,6 +120,7 @@ func (replica *Replica) Restore(stored kv.Reader, appliedIndex uint64) {
 	replica.regionLease.restartTimers(now)
 	// The snapshot does not say which keys changed.
 	replica.subleases.RecallAll(lease.Cause{Index: appliedIndex}, now)
+	replica.restoreRights(now)
 	replica.resendProposals(now)
 	replica.maintainRegionLease(now)
 	replica.inbox.wake()
@@ -178,16 +183,19 @@ func (replica *Replica) tick(tickCount int) {
 	}
 	now := time.Now()
 	replica.expireSubleases(now)
+	replica.expireWriteLeases(now)
 	replica.maintainRegionLease(now)
 	replica.expirePeers(now)
 	replica.resendLostProposals(now)
 	replica.retryBlockedOperations(now)
 	replica.resumeReads(nil, now)
 	replica.finishReleased()
+	replica.advanceWriteLeases(now)
 	replica.sendDueProgress(now)
 	replica.observeLag(now)
 	replica.admitWaiting(now)
 	replica.release.tracker.Prune(func(requirement lease.Requirement) bool { return replica.isMet(requirement, lease.Exemption{}) })
+	replica.pruneRights()
 	replica.fences.prune(replica.appliedIndex, replica.appliedTerm)
 	if tickCount%ticksPerPrune == 0 {
 		replica.advisor.Prune(now)

@@ -27,6 +27,8 @@ func validateRequest(shard volume.ShardID, request *metapb.Request) error {
 		return validateInode(shard, kind.GetXattrs.GetInode())
 	case *metapb.Request_Revalidate:
 		return validateRevalidate(shard, kind.Revalidate)
+	case *metapb.Request_AcquireWriteLease:
+		return validateWriteLease(shard, kind.AcquireWriteLease)
 	case *metapb.Request_GetUsage:
 		return nil
 	default:
@@ -64,6 +66,13 @@ func validateRevalidate(shard volume.ShardID, revalidate *metapb.Revalidate) err
 		}
 	}
 	return nil
+}
+
+func validateWriteLease(shard volume.ShardID, request *metapb.AcquireWriteLease) error {
+	if _, isKnown := metapb.WriteMode_name[int32(request.GetMode())]; !isKnown {
+		return fmt.Errorf("write lease mode %d is unknown", request.GetMode())
+	}
+	return validateName(shard, request.GetInode(), request.GetName())
 }
 
 func validateName(shard volume.ShardID, directory uint64, name []byte) error {

@@ -63,6 +63,19 @@ func (service *ownershipService) SetOwner(ctx context.Context, request *metapb.S
 	}
 }
 
+func (service *ownershipService) ListWriteLeases(ctx context.Context, _ *metapb.ListWriteLeasesRequest) (*metapb.WriteLeaseListing, error) {
+	const maxHolderSize = 64
+	if err := transport.RequireRole(ctx, pki.RoleAdmin); err != nil {
+		return nil, err
+	}
+	listing := &metapb.WriteLeaseListing{}
+	for _, replica := range service.host.GetReplicas() {
+		holders, isTruncated := replica.ListWriteLeases(transport.MaxMessageSize/maxHolderSize - len(listing.Holders))
+		listing.Holders, listing.IsTruncated = append(listing.Holders, holders...), listing.IsTruncated || isTruncated
+	}
+	return listing, nil
+}
+
 func (service *ownershipService) GetActivity(ctx context.Context, _ *metapb.GetActivityRequest) (*metapb.Activity, error) {
 	if err := transport.RequireRole(ctx, pki.RoleAdmin); err != nil {
 		return nil, err

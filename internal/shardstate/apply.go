@@ -1,8 +1,6 @@
 package shardstate
 
 import (
-	"time"
-
 	"github.com/kivane/kivo/internal/kv"
 	"github.com/kivane/kivo/internal/lock"
 	"github.com/kivane/kivo/internal/namespace"
@@ -35,6 +33,8 @@ type Outcome struct {
 	Changes []Change
 	// Losses lists the leases and the ownership that regions lost beyond the changed keys.
 	Losses []Loss
+	// Transfers lists the write rights that regions lost.
+	Transfers []Transfer
 	// Created lists the new inodes.
 	Created    []*metapb.Attributes
 	LockEvents []LockEvent
@@ -73,6 +73,8 @@ func (state *State) Apply(store kv.Writer, index uint64, entry *metapb.LogEntry)
 		apply.applyAcquire(kind.Acquire)
 	case *metapb.LogEntry_Relinquish:
 		apply.applyRelinquish(kind.Relinquish)
+	case *metapb.LogEntry_AcquireWriteRight:
+		apply.applyAcquireWriteRight(kind.AcquireWriteRight)
 	case *metapb.LogEntry_Join:
 		isAccepted = state.Regions.Join(store, apply.origin, kind.Join.Generation, entry.Incarnation, index)
 	case *metapb.LogEntry_Renew:
@@ -87,6 +89,7 @@ func (state *State) Apply(store kv.Writer, index uint64, entry *metapb.LogEntry)
 		apply.Disposition = Refused
 	}
 	apply.finishChanges()
+	apply.updateWriteRights()
 	return apply.Outcome
 }
 
@@ -163,7 +166,7 @@ func (apply *application) newNamespaceContext() *namespace.Context {
 		Shard:    apply.shard,
 		Index:    apply.index,
 		Version:  apply.Version,
-		Time:     time.Unix(0, apply.entry.UnixNanoseconds),
+		Time:     apply.getTime(),
 		IsFenced: apply.IsFenced,
 		Observer: apply,
 		Presence: apply.presence,

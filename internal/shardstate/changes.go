@@ -73,6 +73,7 @@ func (apply *application) AfterCreate(attributes *metapb.Attributes) {
 func (apply *application) AfterRemove(inode volume.InodeID) {
 	apply.parents.Remove(inode)
 	apply.Records.Remove(apply.store, inode)
+	apply.writeRights.Remove(apply.store, inode)
 	lock.RemoveInode(apply.store, inode)
 }
 

@@ -42,7 +42,7 @@ func (apply *application) applySetRecord(request *metapb.SetRecord) syscall.Errn
 		apply.Records.Set(apply.store, inode, record)
 	}
 	if apply.GetOwner(chain) != previousOwner {
-		apply.addLoss(volume.SubtreeKey(inode), volume.RegionSet(0).With(previousOwner))
+		apply.loseOwnership(inode, previousOwner)
 	}
 	return 0
 }
@@ -50,7 +50,7 @@ func (apply *application) applySetRecord(request *metapb.SetRecord) syscall.Errn
 func (apply *application) applyFailback(failback *metapb.Failback) bool {
 	previousOwner, isChanged := apply.Regions.Failback(apply.store, apply.origin, failback.Generation)
 	if isChanged {
-		apply.addLoss(volume.SubtreeKey(ownership.DefaultInode), volume.RegionSet(0).With(previousOwner))
+		apply.loseOwnership(ownership.DefaultInode, previousOwner)
 	}
 	return isChanged
 }

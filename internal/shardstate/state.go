@@ -41,6 +41,7 @@ type State struct {
 	isInitialized bool
 	sessions      map[volume.SessionID]*sessionResults
 	fenced        sessionSet
+	writeRights   *lease.WriteRights
 	presence      *namespace.PresenceFilter
 	// parents caches the parents of existing inodes.
 	parents *simplelru.LRU[volume.InodeID, volume.InodeID]
@@ -69,6 +70,7 @@ func Load(shard volume.ShardID, store kv.Reader) (*State, error) {
 		isInitialized: isInitialized,
 		sessions:      map[volume.SessionID]*sessionResults{},
 		fenced:        loadSessionSet(store),
+		writeRights:   lease.LoadWriteRights(store),
 		parents:       parents,
 		presence:      namespace.NewPresenceFilter(),
 	}, nil

@@ -47,7 +47,7 @@ func (table *Table) SetAttributes(ctx context.Context, inode volume.InodeID, siz
 
 // SetChangeTime sets nothing but the ctime of inode, in the background. Its failure is no loss.
 func (table *Table) SetChangeTime(ctx context.Context, inode volume.InodeID, changeTime *metapb.Timestamp) error {
-	_, err := table.applyChange(ctx, inode, change{apply: func(changed *commit) (int, *writebuffer.Pack) {
+	_, err := table.applyChange(ctx, inode, change{isLeaseUnneeded: true, apply: func(changed *commit) (int, *writebuffer.Pack) {
 		changed.batch.SetAttributes(&metapb.AttributeChange{ChangeTime: changeTime})
 		return 0, nil
 	}})

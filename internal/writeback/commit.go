@@ -9,6 +9,7 @@ import (
 	"github.com/kivane/kivo/internal/router"
 	"github.com/kivane/kivo/internal/volume"
 	"github.com/kivane/kivo/internal/writebuffer"
+	"github.com/kivane/kivo/internal/writelease"
 )
 
 // commit holds the changes and resources of one Write operation. newCommit begins its life and
@@ -18,6 +19,10 @@ type commit struct {
 	session *router.Session
 	batch   writebuffer.Batch
 	create  *metapb.Create
+	// lease is nil if the commit changes nothing but ctime.
+	lease *writelease.Lease
+	// isOverwriting is set if a change needs an exclusive lease.
+	isOverwriting bool
 	// startTime is the time of the first change.
 	startTime time.Time
 	// timer seals the commit. It is nil for one that was never unsealed.
@@ -131,6 +136,7 @@ func (file *File) finishLocked(finished *commit, err error) {
 	file.endUnsealedLocked(finished)
 	finished.cancelUploads()
 	file.endCreateLocked(finished)
+	finished.setLease(nil)
 	file.table.budget.Release(finished.reservedSize)
 	if file.getFirstLocked() == nil {
 		file.table.setDirty(file, false)

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/router"
 	"github.com/kivane/kivo/internal/volume"
 	"github.com/kivane/kivo/internal/writebuffer"
+	"github.com/kivane/kivo/internal/writelease"
 )
 
 // Descriptor is one open of a regular file. It keeps the inode in Table.ListInodes.
@@ -20,8 +22,8 @@ type Descriptor struct {
 	// knownLoss is the file's last loss before the open. Any later one fails the descriptor permanently.
 	knownLoss *loss
 	isWriter  bool
-	// exclusiveCreate is the commit that created the file with O_EXCL, or nil.
-	exclusiveCreate *commit
+	// awaitedCreate is the commit of a create that must finish before its call returns, or nil.
+	awaitedCreate *commit
 }
 
 // Open registers a descriptor of inode and then calls validate, so that no collection
@@ -53,20 +55,9 @@ type CreateOptions struct {
 	ResolveTarget TargetResolver
 }
 
-// Create buffers create and returns a descriptor and the attributes of the new file. An exclusive
-// create is submitted at once and is not visible before its commit; see WaitForCreate.
+// Create buffers create and returns a descriptor and the attributes of the new file. Unless the
+// descriptor reports IsCreateBuffered, the create is submitted at once, and the caller must wait for it.
 func (table *Table) Create(ctx context.Context, create *metapb.Create, options CreateOptions) (*Descriptor, *metapb.Attributes, error) {
-	if err := table.reserve(ctx, table.commitOverhead); err != nil {
-		return nil, nil, err
-	}
-	descriptor, attributes, err := table.bufferCreate(ctx, create, options)
-	if err != nil {
-		table.budget.Release(table.commitOverhead)
-	}
-	return descriptor, attributes, err
-}
-
-func (table *Table) bufferCreate(ctx context.Context, create *metapb.Create, options CreateOptions) (*Descriptor, *metapb.Attributes, error) {
 	session, err := table.config.GetSession()
 	if err != nil {
 		return nil, nil, err
@@ -75,13 +66,30 @@ func (table *Table) bufferCreate(ctx context.Context, create *metapb.Create, opt
 	if err != nil {
 		return nil, nil, err
 	}
-	now := writebuffer.EncodeTime(time.Now())
 	file := table.acquireFile(inode)
+	defer table.releaseFile(file)
+	lease, err := table.config.Leases.AcquireForCreate(ctx, inode, getNameKey(create))
+	if err != nil {
+		return nil, nil, err
+	}
+	defer lease.Release()
+	if err := table.reserve(ctx, table.commitOverhead); err != nil {
+		return nil, nil, err
+	}
+	descriptor, attributes, err := file.bufferCreate(session, lease, create, options)
+	if err != nil {
+		table.budget.Release(table.commitOverhead)
+	}
+	return descriptor, attributes, err
+}
+
+func (file *File) bufferCreate(session *router.Session, lease *writelease.Lease, create *metapb.Create, options CreateOptions) (*Descriptor, *metapb.Attributes, error) {
+	table, inode := file.table, file.id
+	now := writebuffer.EncodeTime(time.Now())
 	file.mu.Lock()
 	defer file.mu.Unlock()
 	if !create.GetIsExclusive() {
 		if err := table.addPendingName(getNameKey(create), file, now); err != nil {
-			table.releaseFile(file)
 			return nil, nil, err
 		}
 	}
@@ -90,29 +98,36 @@ func (table *Table) bufferCreate(ctx context.Context, create *metapb.Create, opt
 		Inode: uint64(inode), Mode: syscall.S_IFREG | create.GetMode(), Uid: create.GetUid(), Gid: options.Group, LinkCount: 1,
 		AccessTime: now, ModifyTime: now, ChangeTime: now, Parent: create.GetDirectory(),
 	}
-	first := file.addCommitLocked(session, createDelay)
-	first.create, first.IsBuffered = create, !create.GetIsExclusive()
-	first.batch.SetAttributes(getInitialTimes(file.initial))
-	if options.IsTruncating {
+	delay := optimisticCreateDelay
+	if lease.IsNameExclusive() {
+		delay = createDelay
+	}
+	// A create of a name that exists changes another file, on which it has no lease.
+	create.IsNameAbsent = !lease.IsNamePresent()
+	first := file.addCommitLocked(session, delay)
+	first.create, first.IsBuffered = create, !create.GetIsExclusive() && create.IsNameAbsent
+	first.setLease(lease)
+	if first.isOverwriting = options.IsTruncating; options.IsTruncating {
 		// The truncate matters if the create is bound to an existing file.
 		first.batch.Truncate(0)
 	}
 	file.chargeLocked(first, table.commitOverhead)
-	descriptor, initial := &Descriptor{file: file, opened: file, isWriter: true}, file.initial
-	if create.GetIsExclusive() {
-		descriptor.exclusiveCreate = first
-		file.sealLocked()
+	descriptor, initial := &Descriptor{file: file, opened: table.acquireFile(inode), isWriter: true}, file.initial
+	if !first.IsBuffered {
+		descriptor.awaitedCreate = first
+	}
+	if !first.IsBuffered || lease.IsRecalled() {
+		file.startSyncLocked()
 	}
 	return descriptor, initial, nil
 }
 
-// WaitForCreate returns the outcome of an exclusive create.
-func (descriptor *Descriptor) WaitForCreate(ctx context.Context) error {
-	return descriptor.exclusiveCreate.wait(ctx)
-}
+// IsCreateBuffered reports whether WaitForCreate returns at once.
+func (descriptor *Descriptor) IsCreateBuffered() bool { return descriptor.awaitedCreate == nil }
 
-func getInitialTimes(initial *metapb.Attributes) *metapb.AttributeChange {
-	return &metapb.AttributeChange{AccessTime: initial.GetAccessTime(), ModifyTime: initial.GetModifyTime(), ChangeTime: initial.GetChangeTime()}
+// WaitForCreate returns the outcome of a create that is exclusive, or whose name is known to exist.
+func (descriptor *Descriptor) WaitForCreate(ctx context.Context) error {
+	return descriptor.awaitedCreate.wait(ctx)
 }
 
 func (descriptor *Descriptor) addOpenCount(delta int) {
@@ -121,7 +136,9 @@ func (descriptor *Descriptor) addOpenCount(delta int) {
 	defer file.mu.Unlock()
 	file.openCount += delta
 	if descriptor.isWriter {
-		file.writerCount += delta
+		if file.writerCount += delta; file.writerCount == 0 {
+			file.table.config.Leases.Return(file.getInode())
+		}
 	}
 }
 
@@ -140,9 +157,9 @@ func (descriptor *Descriptor) Err() error {
 	return err
 }
 
-// Write buffers a copy of data at offset.
-func (descriptor *Descriptor) Write(ctx context.Context, data []byte, offset uint64) error {
-	return descriptor.bufferData(ctx, data, (*writebuffer.Batch).AcceptsWrite, func(batch *writebuffer.Batch, part []byte) (int, *writebuffer.Pack) {
+// Write buffers a copy of data at offset. pinned is the lease under which data was produced, or nil if that is now.
+func (descriptor *Descriptor) Write(ctx context.Context, data []byte, offset uint64, pinned *writelease.Lease) error {
+	return descriptor.bufferData(ctx, data, change{isAccepted: (*writebuffer.Batch).AcceptsWrite, pinned: pinned}, func(batch *writebuffer.Batch, part []byte) (int, *writebuffer.Pack) {
 		partOffset := offset
 		offset += uint64(len(part))
 		return batch.Write(part, partOffset)
@@ -151,23 +168,19 @@ func (descriptor *Descriptor) Write(ctx context.Context, data []byte, offset uin
 
 // Append buffers a copy of data for the end of the file. Each writebuffer.MaxChangeSize bytes land whole.
 func (descriptor *Descriptor) Append(ctx context.Context, data []byte) error {
-	return descriptor.bufferData(ctx, data, (*writebuffer.Batch).AcceptsAppend, (*writebuffer.Batch).Append)
+	return descriptor.bufferData(ctx, data, change{isAccepted: (*writebuffer.Batch).AcceptsAppend, mode: writelease.ModeAppend}, (*writebuffer.Batch).Append)
 }
 
 // bufferData observes ctx only until the first part is buffered, since an error must mean that nothing was written.
-func (descriptor *Descriptor) bufferData(ctx context.Context, data []byte, isAccepted func(*writebuffer.Batch) bool,
-	add func(*writebuffer.Batch, []byte) (int, *writebuffer.Pack),
-) error {
+func (descriptor *Descriptor) bufferData(ctx context.Context, data []byte, requested change, add func(*writebuffer.Batch, []byte) (int, *writebuffer.Pack)) error {
 	for part := range slices.Chunk(data, writebuffer.MaxChangeSize) {
-		_, err := descriptor.file.table.applyChange(ctx, descriptor.file.id, change{
-			size: len(part), isAccepted: isAccepted, descriptor: descriptor,
-			apply: func(changed *commit) (int, *writebuffer.Pack) {
-				changed.IsBuffered = true
-				changed.batch.MarkModified(time.Now())
-				return add(&changed.batch, part)
-			},
-		})
-		if err != nil {
+		requested.size, requested.descriptor = len(part), descriptor
+		requested.apply = func(changed *commit) (int, *writebuffer.Pack) {
+			changed.IsBuffered = true
+			changed.batch.MarkModified(time.Now())
+			return add(&changed.batch, part)
+		}
+		if _, err := descriptor.file.table.applyChange(ctx, descriptor.file.id, requested); err != nil {
 			return err
 		}
 		descriptor.file.table.metrics.writtenBytes.Add(float64(len(part)))

@@ -11,6 +11,7 @@ import (
 	"github.com/kivane/kivo/internal/router"
 	"github.com/kivane/kivo/internal/volume"
 	"github.com/kivane/kivo/internal/writebuffer"
+	"github.com/kivane/kivo/internal/writelease"
 )
 
 const (
@@ -18,6 +19,9 @@ const (
 	// outlasts createDelay costs a second commit, so a shorter one adds load just when the host is slow.
 	createDelay = 100 * time.Millisecond
 	dataDelay   = time.Second
+	// optimisticCreateDelay replaces createDelay if other regions may take the name meanwhile. It keeps
+	// the time in which they can do so unnoticed within the round trip of a change in a shared directory.
+	optimisticCreateDelay = 25 * time.Millisecond
 )
 
 // File holds the unfinished changes of one inode, of any type.
@@ -40,8 +44,10 @@ type File struct {
 	initial *metapb.Attributes
 	// committedIndex is the log index of the last finished commit.
 	committedIndex uint64
-	// conflictingEntry is set once the create has met an entry that its shard cannot bind it to.
+	// conflictingEntry is set once the create has met an entry.
 	conflictingEntry *metapb.DirectoryEntry
+	// relocationToken, if not 0, replaces the token of the relocated commits' lease.
+	relocationToken uint64
 	// openCount counts descriptors whose inode was validated, and writerCount those that may write.
 	openCount, writerCount int
 }
@@ -74,11 +80,17 @@ type change struct {
 	isAtomic bool
 	// descriptor, if set, makes the change. It is refused after the descriptor has lost writes.
 	descriptor *Descriptor
+	// mode is the write lease that the change needs, unless isLeaseUnneeded is set.
+	mode            metapb.WriteMode
+	isLeaseUnneeded bool
+	// pinned, if set, is the lease under which the change was produced.
+	pinned *writelease.Lease
 }
 
-// fits reports whether the change may join unsealed.
-func (requested *change) fits(unsealed *commit) bool {
-	return (!requested.isAtomic || !unsealed.IsBuffered) && (requested.isAccepted == nil || requested.isAccepted(&unsealed.batch))
+// fits reports whether the change, which is made under lease, may join unsealed.
+func (requested *change) fits(unsealed *commit, lease *writelease.Lease) bool {
+	return (lease == nil || unsealed.lease == nil || lease == unsealed.lease) &&
+		(!requested.isAtomic || !unsealed.IsBuffered) && (requested.isAccepted == nil || requested.isAccepted(&unsealed.batch))
 }
 
 // resolve returns the File that takes the changes of file's inode number. After a binding, it waits for file's own commits.
@@ -92,27 +104,41 @@ func (file *File) resolve(ctx context.Context) (*File, error) {
 
 // applyChange adds requested to the unsealed commit of inode, and returns that commit. It waits while the buffer is full.
 func (table *Table) applyChange(ctx context.Context, inode volume.InodeID, requested change) (*commit, error) {
+	requested.addSideEffects(ctx)
 	file := table.acquireFile(inode)
 	defer table.releaseFile(file)
-	reservedSize := int64(requested.size) + segmentOverhead + table.commitOverhead
 	for {
 		target, err := file.resolve(ctx)
 		if err != nil {
 			return nil, err
 		}
-		if err := table.reserve(ctx, reservedSize); err != nil {
-			return nil, err
-		}
-		changed, usedSize, err := target.tryChange(requested)
-		table.budget.Release(reservedSize - usedSize)
-		if changed != nil || err != nil {
+		if changed, err := target.tryLeasedChange(ctx, requested); changed != nil || err != nil {
 			return changed, err
 		}
 	}
 }
 
+// tryLeasedChange is tryChange with the lease and the budget that requested needs.
+func (file *File) tryLeasedChange(ctx context.Context, requested change) (changed *commit, err error) {
+	lease := requested.pinned
+	// A pin on a create that was bound to another file does not cover that file.
+	if !requested.isLeaseUnneeded && (lease == nil || lease.Inode() != file.id) {
+		if lease, err = file.acquireLease(ctx, requested.mode); lease == nil {
+			return nil, err
+		}
+		defer lease.Release()
+	}
+	reservedSize := int64(requested.size) + segmentOverhead + file.table.commitOverhead
+	if err := file.table.reserve(ctx, reservedSize); err != nil {
+		return nil, err
+	}
+	changed, usedSize, err := file.tryChange(requested, lease)
+	file.table.budget.Release(reservedSize - usedSize)
+	return changed, err
+}
+
 // tryChange returns no commit and no error if file has just been bound.
-func (file *File) tryChange(requested change) (changed *commit, usedSize int64, err error) {
+func (file *File) tryChange(requested change, lease *writelease.Lease) (changed *commit, usedSize int64, err error) {
 	file.mu.Lock()
 	defer file.mu.Unlock()
 	if file.binding.Load() != nil {
@@ -125,7 +151,10 @@ func (file *File) tryChange(requested change) (changed *commit, usedSize int64, 
 	if first := file.getFirstLocked(); first != nil && first.session != session {
 		file.abortSessionLocked(first.session)
 	}
-	if changed = file.getUnsealedLocked(); changed != nil && !requested.fits(changed) {
+	if lease != nil && lease.Session() != session {
+		return nil, 0, lease.Session().Err()
+	}
+	if changed = file.getUnsealedLocked(); changed != nil && !requested.fits(changed, lease) {
 		file.sealLocked()
 		changed = nil
 	}
@@ -137,6 +166,12 @@ func (file *File) tryChange(requested change) (changed *commit, usedSize int64, 
 	if changed == nil {
 		changed, usedSize = file.addCommitLocked(session, dataDelay), file.table.commitOverhead
 	}
+	if lease != nil {
+		if changed.lease == nil {
+			changed.setLease(lease)
+		}
+		changed.isOverwriting = changed.isOverwriting || requested.mode == writelease.ModeExclusive
+	}
 	addedSize, filled := requested.apply(changed)
 	if addedSize > 0 {
 		usedSize += int64(addedSize) + segmentOverhead
@@ -146,8 +181,9 @@ func (file *File) tryChange(requested change) (changed *commit, usedSize int64, 
 		file.addUnsealedSizeLocked(changed, -int64(len(filled.Data)))
 		file.startUploadLocked(changed, filled)
 	}
-	if requested.isAtomic {
-		changed.isAtomic = true
+	changed.isAtomic = changed.isAtomic || requested.isAtomic
+	// The recall may have come before this change.
+	if requested.isAtomic || lease != nil && lease.IsRecalled() {
 		file.startSyncLocked()
 	}
 	return changed, usedSize, nil
@@ -188,7 +224,7 @@ func (file *File) handleTimer(expired *commit) {
 	}
 	first := file.newCommit(expired.session)
 	first.create, first.startTime, first.IsBuffered = expired.create, expired.startTime, true
-	first.batch.SetAttributes(getInitialTimes(file.initial))
+	first.setLease(expired.lease)
 	expired.create = nil
 	file.queue.Prepend(first)
 	expired.timer.Reset(dataDelay - createDelay)

@@ -61,7 +61,7 @@ func (table *Table) HasChanges(inode volume.InodeID) bool {
 
 // HasChangesBeyondChangeTime reports whether inode has unfinished changes other than those of SetChangeTime.
 func (table *Table) HasChangesBeyondChangeTime(inode volume.InodeID) bool {
-	return table.hasCommit(inode, func(unfinished *commit) bool { return !unfinished.batch.HasOnlyChangeTime() })
+	return table.hasCommit(inode, func(unfinished *commit) bool { return unfinished.lease != nil })
 }
 
 func (table *Table) hasCommit(inode volume.InodeID, isMatch func(*commit) bool) bool {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"syscall"
 
 	"github.com/kivane/kivo/internal/commitqueue"
@@ -11,12 +12,12 @@ import (
 	"github.com/kivane/kivo/internal/router"
 	"github.com/kivane/kivo/internal/volume"
 	"github.com/kivane/kivo/internal/writebuffer"
+	"github.com/kivane/kivo/internal/writelease"
 )
 
-// A shard cannot bind a create to a file of another shard, which another client has just renamed
-// or linked to that name, or to the target of a symbolic link. It fails the create and the commits
-// chained to it. The client then relocates these commits: it finds the file that open would have
-// returned, copies their chunks and submits them to that file's shard.
+// If another client has taken the name of a create, the shard fails the create and the commits chained to it.
+// The client then relocates these commits: it finds the file that open would have returned, takes that file's
+// write lease, copies their chunks and submits them to that file's shard.
 
 // TargetResolver returns the regular file that open would have returned, had it run
 // after entry took the name. It fails if there is none, or the creator may not write it.
@@ -32,7 +33,7 @@ func findConflictingEntry(create *metapb.Create, result *metapb.NamespaceResult)
 
 // wrapCreateError hides the errno of a buffered create. Only open may return it, and open has succeeded.
 func wrapCreateError(create *metapb.Create, err error) error {
-	if err == nil || create == nil || create.GetIsExclusive() {
+	if err == nil || create.GetIsExclusive() || !create.GetIsNameAbsent() {
 		return err
 	}
 	return fmt.Errorf("the buffered create of %q in directory %d failed: %w", create.GetName(), create.GetDirectory(), err)
@@ -55,27 +56,57 @@ func (file *File) relocate(first *commit, entry *metapb.DirectoryEntry) error {
 	if err != nil {
 		return err
 	}
-	for _, pack := range file.bindRelocated(first, target) {
+	packs, mode, isBound := file.bindRelocated(first, target)
+	if !isBound {
+		return nil
+	}
+	// Pins of the new file do not cover target.
+	file.table.config.Leases.Recall(file.id)
+	for _, pack := range packs {
 		if err := file.copyPack(first.session, pack, target); err != nil {
 			return err
 		}
 	}
+	lease, err := file.table.AcquireLease(first.session.Context(), target, mode)
+	if err != nil {
+		return err
+	}
+	defer lease.Release()
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	for _, relocated := range file.queue.Commits() {
+		relocated.setLease(lease)
+	}
 	return nil
 }
 
-// bindRelocated binds the file to target, and returns the packs to copy. Nothing else changes them afterwards.
-func (file *File) bindRelocated(first *commit, target volume.InodeID) (packs []*writebuffer.Pack) {
+// bindRelocated binds the file to target. It returns the packs to copy, which nothing else changes afterwards, and the lease that the commits need.
+func (file *File) bindRelocated(first *commit, inode volume.InodeID) (packs []*writebuffer.Pack, mode metapb.WriteMode, isBound bool) {
 	file.mu.Lock()
 	defer file.mu.Unlock()
 	if first.State() != commitqueue.Relocating {
-		return nil
+		return nil, 0, false
 	}
-	file.bindLocked(target)
+	target := file.table.acquireFile(inode)
+	file.binding.Store(&binding{target: target, knownLoss: target.loss.Load()})
+	file.table.config.OnDiverged(file.id)
+	file.table.config.OnDiverged(inode)
+	file.sealLocked()
 	for _, relocated := range file.queue.Commits() {
 		relocated.cancelUploads()
 		packs = append(packs, relocated.packs...)
 	}
-	return packs
+	if !slices.ContainsFunc(file.queue.Commits(), func(relocated *commit) bool { return relocated.isOverwriting }) {
+		return packs, writelease.ModeAppend, true
+	}
+	// Only two creates are concurrent. After any other call, the commits must not undo what was written since their own create.
+	if first.IsBuffered && file.conflictingEntry.GetOrigin() != metapb.EntryOrigin_ENTRY_ORIGIN_CREATE {
+		// Tokens of different shards have no order, so there any change counts as later.
+		if file.relocationToken = 1; inode.Shard() == file.id.Shard() {
+			file.relocationToken = first.lease.NewFence(true).GetToken()
+		}
+	}
+	return packs, writelease.ModeExclusive, true
 }
 
 // copyPack stores pack as a chunk of target. A pack that is no longer in memory was stored, and is read back.

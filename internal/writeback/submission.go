@@ -2,12 +2,16 @@ package writeback
 
 import (
 	"cmp"
+	"errors"
+	"syscall"
 
 	"github.com/kivane/kivo/internal/metacache"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/router"
 	"github.com/kivane/kivo/internal/volume"
 )
+
+var errLeaseLapsed = errors.New("the write lease lapsed before the changes were committed, and another client has changed the file since")
 
 // getInode returns the number under which the cluster knows the file.
 func (file *File) getInode() volume.InodeID {
@@ -21,8 +25,12 @@ func (file *File) getInode() volume.InodeID {
 func (file *File) submitLocked(submitted *commit, predecessor uint64) (sequence uint64, err error) {
 	write := submitted.batch.Encode()
 	write.Inode = uint64(file.getInode())
-	if file.binding.Load() == nil {
-		write.Create = submitted.create
+	if submitted.create != nil && file.binding.Load() == nil {
+		write.Create, write.Attributes = submitted.create, addInitialTimes(write.Attributes, file.initial)
+	}
+	if submitted.lease != nil {
+		write.Fence = submitted.lease.NewFence(submitted.IsBuffered)
+		write.Fence.Token = cmp.Or(file.relocationToken, write.Fence.Token)
 	}
 	for _, upload := range submitted.uploads {
 		write.UnconfirmedChunks = append(write.UnconfirmedChunks, upload.pack.Chunk)
@@ -35,6 +43,15 @@ func (file *File) submitLocked(submitted *commit, predecessor uint64) (sequence 
 		addWrittenExtents(write, reply.Response)
 		file.handleReply(submitted, operation, stamp, reply)
 	})
+}
+
+// addInitialTimes returns change with the times that the client has shown for a new file.
+func addInitialTimes(change *metapb.AttributeChange, initial *metapb.Attributes) *metapb.AttributeChange {
+	change = change.CloneVT()
+	change.AccessTime = cmp.Or(change.AccessTime, initial.GetAccessTime())
+	change.ModifyTime = cmp.Or(change.ModifyTime, initial.GetModifyTime())
+	change.ChangeTime = cmp.Or(change.ChangeTime, initial.GetChangeTime())
+	return change
 }
 
 // addWrittenExtents completes the fact of a file whose whole content is that of write, so that reading it needs no request.
@@ -84,23 +101,13 @@ func (file *File) handleReply(answered *commit, operation *metapb.Operation, sta
 	case conflict != nil:
 		file.conflictingEntry = conflict
 		file.queue.AnswerConflict()
+	case errors.Is(err, syscall.ECANCELED):
+		file.queue.Answer(answered, errLeaseLapsed)
 	case err != nil:
 		file.queue.Answer(answered, wrapCreateError(create, err))
 	default:
 		answered.appliedIndex = result.GetIndex()
 		file.queue.Answer(answered, nil)
-		if create != nil && inode != file.id {
-			file.bindLocked(inode)
-		}
 	}
 	file.advanceLocked()
-}
-
-// bindLocked redirects the file to inode, which its create has met.
-func (file *File) bindLocked(inode volume.InodeID) {
-	target := file.table.acquireFile(inode)
-	file.binding.Store(&binding{target: target, knownLoss: target.loss.Load()})
-	file.table.config.OnDiverged(file.id)
-	file.table.config.OnDiverged(inode)
-	file.sealLocked()
 }

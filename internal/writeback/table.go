@@ -5,7 +5,7 @@
 // by a sync, a timer or memory pressure. Package commitqueue decides what happens
 // to each commit, and this package does the I/O.
 //
-// The lock order is File.mu, then Table.mu.
+// The lock order is File.mu, then Table.mu, then the mutex of the leases.
 package writeback
 
 import (
@@ -27,6 +27,7 @@ import (
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/router"
 	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/writelease"
 )
 
 const (
@@ -46,6 +47,7 @@ type Config struct {
 	BufferSize int64
 	// GetSession returns the session for a new change, or the reason why changes are refused.
 	GetSession func() (*router.Session, error)
+	Leases     *writelease.Manager
 	Metadata   *metareader.Reader
 	Chunks     *chunkclient.Client
 	Data       *datacache.Cache
@@ -274,6 +276,7 @@ func (table *Table) releaseFile(file *File) {
 			return
 		}
 		delete(table.files, file.id)
+		table.config.Leases.Return(file.id)
 		file = file.binding.Load().getTarget()
 	}
 }

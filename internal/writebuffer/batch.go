@@ -73,13 +73,6 @@ type Batch struct {
 // HasAppends reports whether the batch has data whose offset is not known yet.
 func (batch *Batch) HasAppends() bool { return len(batch.appends) > 0 }
 
-// HasOnlyChangeTime reports whether the batch changes nothing but ctime. Changes of the content set mtime too.
-func (batch *Batch) HasOnlyChangeTime() bool {
-	change := &batch.attributes
-	return change.Mode == nil && change.Uid == nil && change.Gid == nil && !change.ClearsPrivileges &&
-		change.AccessTime == nil && change.ModifyTime == nil
-}
-
 // AcceptsAppend reports whether Append may be called.
 func (batch *Batch) AcceptsAppend() bool {
 	return len(batch.writes)+len(batch.appends) < maxSegmentCount

@@ -1053,7 +1053,7 @@ type Create struct {
 	Mode      uint32                 `protobuf:"varint,3,opt,name=mode,proto3" json:"mode,omitempty"`
 	Uid       uint32                 `protobuf:"varint,4,opt,name=uid,proto3" json:"uid,omitempty"`
 	Gid       uint32                 `protobuf:"varint,5,opt,name=gid,proto3" json:"gid,omitempty"`
-	// If the name exists, an exclusive create fails with EEXIST. Any other binds
+	// If the name exists, a create that is exclusive or has a fence fails with EEXIST. Any other binds
 	// the Write to the existing regular file, if uid has access to it, and returns its inode.
 	// A directory yields EISDIR. A symbolic link, a special file or a file of
 	// another shard yields EEXIST, with the entry in NamespaceResult.entries.
@@ -1061,7 +1061,10 @@ type Create struct {
 	// Supplementary groups, for the permission check of a bind.
 	Groups []uint32 `protobuf:"varint,7,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	// The R_OK and W_OK bits that a bind needs. 0 means W_OK.
-	Access        uint32 `protobuf:"varint,8,opt,name=access,proto3" json:"access,omitempty"`
+	Access uint32 `protobuf:"varint,8,opt,name=access,proto3" json:"access,omitempty"`
+	// The name was absent when the create's write lease was granted. If a rename
+	// has taken it since, a create that is not exclusive makes a file without a link.
+	IsNameAbsent  bool `protobuf:"varint,9,opt,name=is_name_absent,json=isNameAbsent,proto3" json:"is_name_absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1150,6 +1153,13 @@ func (x *Create) GetAccess() uint32 {
 		return x.Access
 	}
 	return 0
+}
+
+func (x *Create) GetIsNameAbsent() bool {
+	if x != nil {
+		return x.IsNameAbsent
+	}
+	return false
 }
 
 // Caller is the unprivileged user of an operation. Apply fails the operation
@@ -3608,7 +3618,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x12unconfirmed_chunks\x18\a \x03(\v2\x19.kivo.meta.ChunkReferenceR\x11unconfirmedChunks\x12*\n" +
 	"\x11marks_lost_writes\x18\b \x01(\bR\x0fmarksLostWrites\x12+\n" +
 	"\x05fence\x18\x0f \x01(\v2\x15.kivo.meta.WriteFenceR\x05fenceB\x10\n" +
-	"\x0e_truncate_size\"\xc5\x01\n" +
+	"\x0e_truncate_size\"\xeb\x01\n" +
 	"\x06Create\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -3617,7 +3627,8 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x03gid\x18\x05 \x01(\rR\x03gid\x12!\n" +
 	"\fis_exclusive\x18\x06 \x01(\bR\visExclusive\x12\x16\n" +
 	"\x06groups\x18\a \x03(\rR\x06groups\x12\x16\n" +
-	"\x06access\x18\b \x01(\rR\x06access\"[\n" +
+	"\x06access\x18\b \x01(\rR\x06access\x12$\n" +
+	"\x0eis_name_absent\x18\t \x01(\bR\fisNameAbsent\"[\n" +
 	"\x06Caller\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\x12'\n" +

@@ -330,6 +330,7 @@ func (m *Create) CloneVT() *Create {
 	r.Gid = m.Gid
 	r.IsExclusive = m.IsExclusive
 	r.Access = m.Access
+	r.IsNameAbsent = m.IsNameAbsent
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2018,6 +2019,16 @@ func (m *Create) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsNameAbsent {
+		i--
+		if m.IsNameAbsent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Access != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Access))
@@ -4720,6 +4731,9 @@ func (m *Create) SizeVT() (n int) {
 	}
 	if m.Access != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Access))
+	}
+	if m.IsNameAbsent {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7723,6 +7737,26 @@ func (m *Create) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsNameAbsent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsNameAbsent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

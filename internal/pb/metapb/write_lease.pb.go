@@ -79,9 +79,9 @@ type AcquireWriteLease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Inode uint64                 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
 	Mode  WriteMode              `protobuf:"varint,2,opt,name=mode,proto3,enum=kivo.meta.WriteMode" json:"mode,omitempty"`
-	// If name is set, the client is about to create inode under it. The lease is exclusive, and covers the name too.
-	Directory     uint64 `protobuf:"fixed64,3,opt,name=directory,proto3" json:"directory,omitempty"`
-	Name          []byte `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	// If set, inode is a directory in which the client is about to create a file. The lease
+	// is exclusive. It covers the name until the create applies, and then the new file.
+	Name          []byte `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -128,13 +128,6 @@ func (x *AcquireWriteLease) GetMode() WriteMode {
 		return x.Mode
 	}
 	return WriteMode_WRITE_MODE_EXCLUSIVE
-}
-
-func (x *AcquireWriteLease) GetDirectory() uint64 {
-	if x != nil {
-		return x.Directory
-	}
-	return 0
 }
 
 func (x *AcquireWriteLease) GetName() []byte {
@@ -677,12 +670,11 @@ var File_internal_pb_metapb_write_lease_proto protoreflect.FileDescriptor
 
 const file_internal_pb_metapb_write_lease_proto_rawDesc = "" +
 	"\n" +
-	"$internal/pb/metapb/write_lease.proto\x12\tkivo.meta\"\x85\x01\n" +
+	"$internal/pb/metapb/write_lease.proto\x12\tkivo.meta\"g\n" +
 	"\x11AcquireWriteLease\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12(\n" +
-	"\x04mode\x18\x02 \x01(\x0e2\x14.kivo.meta.WriteModeR\x04mode\x12\x1c\n" +
-	"\tdirectory\x18\x03 \x01(\x06R\tdirectory\x12\x12\n" +
-	"\x04name\x18\x04 \x01(\fR\x04name\"\x86\x01\n" +
+	"\x04mode\x18\x02 \x01(\x0e2\x14.kivo.meta.WriteModeR\x04mode\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\fR\x04name\"\x86\x01\n" +
 	"\n" +
 	"WriteLease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +

@@ -27,7 +27,6 @@ func (m *AcquireWriteLease) CloneVT() *AcquireWriteLease {
 	r := new(AcquireWriteLease)
 	r.Inode = m.Inode
 	r.Mode = m.Mode
-	r.Directory = m.Directory
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -253,13 +252,7 @@ func (m *AcquireWriteLease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.Name)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Name)))
 		i--
-		dAtA[i] = 0x22
-	}
-	if m.Directory != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Directory))
-		i--
-		dAtA[i] = 0x19
+		dAtA[i] = 0x1a
 	}
 	if m.Mode != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Mode))
@@ -749,9 +742,6 @@ func (m *AcquireWriteLease) SizeVT() (n int) {
 	if m.Mode != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Mode))
 	}
-	if m.Directory != 0 {
-		n += 9
-	}
 	l = len(m.Name)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -992,16 +982,6 @@ func (m *AcquireWriteLease) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 		case 3:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Directory", wireType)
-			}
-			m.Directory = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Directory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 4:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Name", wireType)
 			}

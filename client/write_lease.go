@@ -1,0 +1,47 @@
+package client
+
+import (
+	"context"
+
+	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/writelease"
+)
+
+// LeasePin keeps the exclusive write lease of a file for changes that the client cannot see, such as stores through a mapping.
+type LeasePin struct{ pin *writelease.Pin }
+
+// PinWriteLease takes the exclusive write lease of inode and keeps it until [LeasePin.Release]. Reads then see all
+// earlier changes of other clients, whose later changes wait. onRecall runs at most once, on its own goroutine, when
+// another client needs the lease or it has lapsed. It must write the changes with [Handle.WritePinned] and release the pin.
+// No call on the file waits for the recall meanwhile. A pin that is taken during a recall is recalled at once.
+func (inodes *InodeClient) PinWriteLease(ctx context.Context, inode Inode, onRecall func()) (*LeasePin, error) {
+	lease, err := inodes.writes.AcquireLease(ctx, volume.InodeID(inode), writelease.ModeExclusive)
+	if err != nil {
+		return nil, convertError(err)
+	}
+	inodes.discardUnleasedState()
+	return &LeasePin{lease.Pin(onRecall)}, nil
+}
+
+// Release ends the pin. Later calls do nothing.
+func (pin *LeasePin) Release() { pin.pin.Release() }
+
+// WritePinned is WriteAt for data that was produced while pin was held, which it must still be. The write is lost
+// if the pin's session has ended, or if its lease has lapsed and another client has changed the file since.
+func (handle *Handle) WritePinned(ctx context.Context, pin *LeasePin, data []byte, offset int64) error {
+	return handle.change(ctx, offset, len(data), func() error {
+		return handle.descriptor.Write(ctx, data, uint64(offset), pin.pin.Lease())
+	})
+}
+
+// recallWriters waits until other clients have committed what they buffered for the file. The caller has just taken a lock,
+// which it holds whatever happens here. The wait ends early only with ctx or the session, and unsynced writes may then stay invisible.
+func (handle *Handle) recallWriters(ctx context.Context, mode LockMode) {
+	leaseMode := writelease.ModeObserve
+	if mode == LockModeExclusive {
+		leaseMode = writelease.ModeExclusive
+	}
+	if lease, err := handle.inodes.writes.AcquireLease(ctx, handle.descriptor.ID(), leaseMode); err == nil {
+		lease.Release()
+	}
+}

@@ -1,0 +1,329 @@
+package lease
+
+import (
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+const (
+	// MaxHolderWriteLeaseCount is the number of write leases of one client in one shard past which each grant is recalled at once.
+	MaxHolderWriteLeaseCount = 32 << 10
+	// AllIndexes, as a blocked index, stands for every entry.
+	AllIndexes = 0
+	// tokenCounterBits leaves room for the tokens that one replica issues between two entries.
+	tokenCounterBits = 20
+)
+
+// WriteRequest asks for a write lease.
+type WriteRequest struct {
+	Holder *Holder
+	Mode   metapb.WriteMode
+	// Key is an inode, or a name that is about to be added. See FollowCreate.
+	Key volume.Key
+	// IsTransient ends the lease right after its grant. An operation that commits before it returns needs no more.
+	IsTransient bool
+	// Condition holds the confirmations of the regions that had the right before.
+	Condition Condition
+	// Right is the mode of the region's right to Key.Inode on which the lease relies.
+	Right metapb.WriteMode
+	// OnGrant and OnRecall tell the client, in this order. OnCancel is called instead if the request must start again.
+	OnGrant, OnRecall func(*WriteLease)
+	OnCancel          func()
+}
+
+// WriteLease is a granted or waiting WriteRequest.
+type WriteLease struct {
+	WriteRequest
+	ID, Token uint64
+	IsGranted bool
+	// RecallTime is zero until the lease is recalled. A waiting lease that is recalled is still granted, for one use.
+	RecallTime     time.Time
+	blockedIndexes []uint64
+	// epoch is the holder's at the grant. The lease ends with it.
+	epoch uint64
+}
+
+// GetSession returns the session of the holder.
+func (lease *WriteLease) GetSession() volume.SessionID { return lease.Holder.client.GetSession() }
+
+// IsRecalled reports whether the holder has to return the lease.
+func (lease *WriteLease) IsRecalled() bool { return !lease.RecallTime.IsZero() }
+
+// conflictsWith is false within one session, whose client commits the changes of a file in order.
+func (lease *WriteLease) conflictsWith(other *WriteLease) bool {
+	return (lease.Mode != other.Mode || lease.Mode == ModeExclusive) && lease.GetSession() != other.GetSession()
+}
+
+// WriteLeases is the table of the write leases that one replica has granted or promised. It is not replicated.
+//
+// A request enters the table only while the region has the right to grant it, and gets its token then. The requests
+// of one key are granted in that order. A region that loses the right confirms the loss once all of them have
+// ended, so tokens rise in the order of the grants across regions, and no region can starve another.
+//
+// Leases only keep commits from failing. It is the token that keeps a late commit from undoing a later change.
+type WriteLeases struct {
+	subleases *Subleases
+	isMet     func(Requirement) bool
+	// queues holds the leases of each key in the order of their tokens. The granted ones come first.
+	queues   map[volume.Key][]*WriteLease
+	byHolder map[*Holder]*holderLeases
+	// names holds the leases of names by directory.
+	names map[volume.InodeID][]*WriteLease
+	// unconfirmed holds the first waiting lease of each queue, if its condition is not met.
+	unconfirmed []*WriteLease
+	recalled    map[*WriteLease]struct{}
+	// blockCounts counts the leases that each entry waits for.
+	blockCounts map[uint64]int
+	// isUnblocked is set when an entry stops waiting.
+	isUnblocked bool
+	lastToken   uint64
+}
+
+type holderLeases struct {
+	byID map[uint64]*WriteLease
+	// epoch is the holder's at the last check for ended leases.
+	epoch uint64
+}
+
+// NewWriteLeases returns an empty table whose leases end with the subleases of their holders. isMet judges conditions.
+func NewWriteLeases(subleases *Subleases, isMet func(Requirement) bool) *WriteLeases {
+	return &WriteLeases{
+		subleases: subleases, isMet: isMet,
+		queues: map[volume.Key][]*WriteLease{}, byHolder: map[*Holder]*holderLeases{}, names: map[volume.InodeID][]*WriteLease{},
+		recalled: map[*WriteLease]struct{}{}, blockCounts: map[uint64]int{},
+	}
+}
+
+// Add queues request. The region must have the right to grant it in the state at appliedIndex.
+func (table *WriteLeases) Add(request WriteRequest, appliedIndex uint64, now time.Time) {
+	holder := request.Holder
+	// Other regions issued their tokens for the key at lower indexes, and will issue the next at higher ones.
+	table.lastToken = max(table.lastToken+1, appliedIndex<<tokenCounterBits)
+	added := &WriteLease{WriteRequest: request, ID: holder.client.NextID(), Token: table.lastToken}
+	if table.byHolder[holder] == nil {
+		table.byHolder[holder] = &holderLeases{byID: map[uint64]*WriteLease{}, epoch: holder.epoch}
+	}
+	table.byHolder[holder].byID[added.ID] = added
+	if key := added.Key; key.Kind == volume.KindName {
+		table.names[key.Inode] = append(table.names[key.Inode], added)
+	}
+	table.queues[added.Key] = append(table.queues[added.Key], added)
+	if len(table.byHolder[holder].byID) > MaxHolderWriteLeaseCount {
+		table.recall(added, now)
+	}
+	table.advance(added.Key, now)
+}
+
+// IsGrantable reports whether Add would grant request at once, and recall nothing.
+func (table *WriteLeases) IsGrantable(request WriteRequest) bool {
+	return len(table.queues[request.Key]) == 0 && !slices.ContainsFunc(request.Condition, func(requirement Requirement) bool { return !table.isMet(requirement) }) &&
+		(table.byHolder[request.Holder] == nil || len(table.byHolder[request.Holder].byID) < MaxHolderWriteLeaseCount)
+}
+
+// Find returns the leases of a file, or of the names in a directory.
+func (table *WriteLeases) Find(inode volume.InodeID) []*WriteLease {
+	return slices.Concat(table.queues[volume.InodeKey(inode)], table.names[inode])
+}
+
+// All iterates over the leases in no particular order.
+func (table *WriteLeases) All() iter.Seq[*WriteLease] {
+	return func(yield func(*WriteLease) bool) {
+		for _, leases := range table.byHolder {
+			for _, lease := range leases.byID {
+				if !yield(lease) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Return ends the granted lease of holder with this ID, if there is one.
+func (table *WriteLeases) Return(holder *Holder, id uint64, now time.Time) {
+	if leases := table.byHolder[holder]; leases != nil && leases.byID[id] != nil && leases.byID[id].IsGranted {
+		table.end([]*WriteLease{leases.byID[id]}, now)
+	}
+}
+
+// FollowCreate moves the lease with this token from name to the file that has just been created under it.
+func (table *WriteLeases) FollowCreate(name volume.Key, session volume.SessionID, token uint64, inode volume.InodeID, now time.Time) {
+	for _, lease := range table.queues[name] {
+		if lease.Token == token && lease.GetSession() == session && lease.IsGranted {
+			table.dequeue(lease)
+			lease.Key, lease.Right = volume.InodeKey(inode), ModeExclusive
+			table.queues[lease.Key] = append(table.queues[lease.Key], lease)
+			table.advance(name, now)
+			return
+		}
+	}
+}
+
+// Recall makes the entry at index wait until lease has ended.
+func (table *WriteLeases) Recall(lease *WriteLease, index uint64, now time.Time) {
+	if !slices.Contains(lease.blockedIndexes, index) {
+		lease.blockedIndexes = append(lease.blockedIndexes, index)
+		table.blockCounts[index]++
+	}
+	table.recall(lease, now)
+}
+
+// GetBlockedIndexes returns the entries that wait for a lease to end, in ascending order.
+func (table *WriteLeases) GetBlockedIndexes() []uint64 {
+	return slices.Sorted(maps.Keys(table.blockCounts))
+}
+
+// TakeUnblocked reports whether an entry has stopped waiting since the last call.
+func (table *WriteLeases) TakeUnblocked() (isUnblocked bool) {
+	isUnblocked, table.isUnblocked = table.isUnblocked, false
+	return isUnblocked
+}
+
+// GrantConfirmed grants the leases whose conditions have been met since the last call.
+func (table *WriteLeases) GrantConfirmed(now time.Time) {
+	unconfirmed := table.unconfirmed
+	table.unconfirmed = nil
+	for _, lease := range unconfirmed {
+		table.advance(lease.Key, now)
+	}
+}
+
+// Expire revokes the recalled leases of holders whose term has run out, and returns them. It also ends the leases of past epochs.
+func (table *WriteLeases) Expire(now time.Time) (revoked []*WriteLease) {
+	for lease := range table.recalled {
+		if lease.IsGranted && lease.epoch == lease.Holder.epoch && lease.Holder.isExpired(now) {
+			revoked = append(revoked, lease)
+		}
+	}
+	for _, lease := range revoked {
+		// The new epoch keeps a later renewal from reviving the lease.
+		table.subleases.reset(lease.Holder)
+	}
+	for holder, leases := range table.byHolder {
+		if leases.epoch != holder.epoch {
+			table.Prune(holder, now)
+		}
+	}
+	return revoked
+}
+
+// Prune ends the leases that holder had in a past epoch, and its waiting ones if it is disconnected.
+func (table *WriteLeases) Prune(holder *Holder, now time.Time) {
+	leases := table.byHolder[holder]
+	if leases == nil {
+		return
+	}
+	leases.epoch = holder.epoch
+	var ended []*WriteLease
+	for _, lease := range leases.byID {
+		if lease.IsGranted && lease.epoch != holder.epoch || !lease.IsGranted && holder.isDisconnected {
+			ended = append(ended, lease)
+		}
+	}
+	table.end(ended, now)
+}
+
+// IsQuiescent reports whether no client may still use a write lease.
+func (table *WriteLeases) IsQuiescent(now time.Time) bool {
+	for holder := range table.byHolder {
+		if !holder.isExpired(now) {
+			return false
+		}
+	}
+	return true
+}
+
+// CancelWaiting starts all waiting requests again. The region's generation has ended, and their tokens with it.
+func (table *WriteLeases) CancelWaiting() {
+	waiting := slices.DeleteFunc(slices.Collect(table.All()), func(lease *WriteLease) bool { return lease.IsGranted })
+	for _, lease := range waiting {
+		table.remove(lease)
+	}
+	for _, lease := range waiting {
+		lease.OnCancel()
+	}
+}
+
+func (table *WriteLeases) end(leases []*WriteLease, now time.Time) {
+	for _, lease := range leases {
+		table.remove(lease)
+	}
+	for _, lease := range leases {
+		table.advance(lease.Key, now)
+	}
+}
+
+// advance grants the waiting leases of key in order, and recalls what the first that must wait conflicts with.
+func (table *WriteLeases) advance(key volume.Key, now time.Time) {
+	for {
+		queue := table.queues[key]
+		position := slices.IndexFunc(queue, func(lease *WriteLease) bool { return !lease.IsGranted })
+		if position < 0 {
+			return
+		}
+		next, hasConflict := queue[position], false
+		for _, granted := range queue[:position] {
+			if next.conflictsWith(granted) {
+				hasConflict = true
+				table.recall(granted, now)
+			}
+		}
+		if hasConflict {
+			return
+		}
+		if next.Condition = slices.DeleteFunc(next.Condition, table.isMet); len(next.Condition) > 0 {
+			if !slices.Contains(table.unconfirmed, next) {
+				table.unconfirmed = append(table.unconfirmed, next)
+			}
+			return
+		}
+		table.grant(next)
+	}
+}
+
+func (table *WriteLeases) grant(lease *WriteLease) {
+	lease.IsGranted, lease.epoch = true, lease.Holder.epoch
+	if lease.IsTransient {
+		table.remove(lease)
+	}
+	lease.OnGrant(lease)
+	if lease.IsRecalled() && !lease.IsTransient {
+		lease.OnRecall(lease)
+	}
+}
+
+func (table *WriteLeases) recall(lease *WriteLease, now time.Time) {
+	if lease.IsRecalled() {
+		return
+	}
+	lease.RecallTime, table.recalled[lease] = now, struct{}{}
+	if lease.IsGranted {
+		lease.OnRecall(lease)
+	}
+}
+
+func (table *WriteLeases) remove(lease *WriteLease) {
+	table.dequeue(lease)
+	leases := table.byHolder[lease.Holder]
+	if delete(leases.byID, lease.ID); len(leases.byID) == 0 {
+		delete(table.byHolder, lease.Holder)
+	}
+	delete(table.recalled, lease)
+	for _, index := range lease.blockedIndexes {
+		if table.blockCounts[index]--; table.blockCounts[index] == 0 {
+			delete(table.blockCounts, index)
+			table.isUnblocked = true
+		}
+	}
+}
+
+func (table *WriteLeases) dequeue(lease *WriteLease) {
+	removeFromIndex(table.queues, lease.Key, lease)
+	if lease.Key.Kind == volume.KindName {
+		removeFromIndex(table.names, lease.Key.Inode, lease)
+	}
+}

@@ -1,0 +1,151 @@
+package shard
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kivane/kivo/internal/lease"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// rightState follows the write rights as they move between regions.
+//
+// A transfer is confirmed apart from changes of keys. Only grants wait for it, so the commits that a recall starts
+// never wait for the recall, and neither do readers.
+type rightState struct {
+	// tracker holds the transfers that are not confirmed yet.
+	tracker *lease.Tracker
+	// fences holds, for each inode, the last request for its right that this replica confirmed when it appended it.
+	fences map[volume.InodeID]fence
+	// unfenced holds the appended requests that this replica confirms only after they have applied.
+	unfenced []fence
+	// parked holds the claims that wait for the region lease or a fence, and acquiring those that wait for an entry.
+	parked    []*writeClaim
+	acquiring map[rightRequest][]*writeClaim
+}
+
+func newRightState() rightState {
+	return rightState{fences: map[volume.InodeID]fence{}, acquiring: map[rightRequest][]*writeClaim{}}
+}
+
+func (rights *rightState) isAcquiring(inode volume.InodeID) bool {
+	return slices.ContainsFunc([]metapb.WriteMode{lease.ModeExclusive, lease.ModeAppend, lease.ModeObserve}, func(mode metapb.WriteMode) bool {
+		return len(rights.acquiring[rightRequest{inode, mode}]) > 0
+	})
+}
+
+// restoreRights recalls every write lease, because the snapshot does not say which rights have moved.
+func (replica *Replica) restoreRights(now time.Time) {
+	replica.rights.tracker = lease.NewTracker(replica.appliedIndex)
+	// A waiting lease that blocked all entries could wait for a region that waits for it.
+	replica.writeLeases.CancelWaiting()
+	for granted := range replica.writeLeases.All() {
+		replica.writeLeases.Recall(granted, lease.AllIndexes, now)
+	}
+}
+
+// fenceRight is the early confirmation of another region's request for a right.
+func (replica *Replica) fenceRight(entry appendedEntry, now time.Time) {
+	request := entry.GetAcquireWriteRight()
+	if request == nil {
+		return
+	}
+	inode, isOwn := volume.InodeID(request.Inode), volume.Region(entry.Region) == replica.Region
+	if !isOwn {
+		replica.progress.await(entry.index)
+	}
+	// A fence would keep this region's claims from using the right that an earlier entry gives it, again and again.
+	if isOwn || replica.rights.isAcquiring(inode) {
+		replica.rights.unfenced = append(replica.rights.unfenced, entry.fence)
+		return
+	}
+	replica.rights.fences[inode] = entry.fence
+	for _, held := range replica.writeLeases.Find(inode) {
+		if held.Right != request.Mode || held.Right == lease.ModeExclusive {
+			replica.writeLeases.Recall(held, entry.index, now)
+		}
+	}
+}
+
+// processTransfers records the confirmations that the entry needs, and recalls the leases that this region can no longer grant.
+func (replica *Replica) processTransfers(entry *appliedEntry) {
+	tracker := replica.rights.tracker
+	if write := entry.GetOperation().GetNamespace().GetWrite(); write != nil && len(entry.Created) > 0 {
+		name, session := volume.NameKey(volume.InodeID(write.Create.Directory), string(write.Create.Name)), volume.SessionID(entry.GetOperation().Session)
+		replica.writeLeases.FollowCreate(name, session, write.Fence.GetToken(), volume.InodeID(entry.Created[0].Inode), entry.now)
+	}
+	for _, transfer := range entry.Transfers {
+		if transfer.PreviousChain != nil {
+			var inherited lease.Condition
+			collectAncestors(tracker, transfer.PreviousChain, &inherited)
+			tracker.Inherit(transfer.Key, inherited)
+		}
+		var fenceTerm uint64
+		if entry.GetAcquireWriteRight() != nil {
+			fenceTerm = entry.term
+		}
+		tracker.RecordIndirect(transfer.Key, transfer.Regions.Without(replica.Region), entry.index, fenceTerm)
+		if !transfer.Regions.Has(replica.Region) {
+			continue
+		}
+		candidates := replica.writeLeases.All()
+		if transfer.Key.Kind == volume.KindInode {
+			candidates = slices.Values(replica.writeLeases.Find(transfer.Key.Inode))
+		}
+		for candidate := range candidates {
+			if !replica.isCovered(candidate) {
+				replica.writeLeases.Recall(candidate, entry.index, entry.now)
+			}
+		}
+		// Nobody is likely to wait for the eviction of an idle right.
+		if replica.progress.isChanged = true; entry.GetRenew() == nil {
+			replica.progress.await(entry.index)
+		}
+	}
+}
+
+// isCovered reports whether the region still has the right on which held relies.
+func (replica *Replica) isCovered(held *lease.WriteLease) bool {
+	chain, isFound := replica.state.GetChain(replica.store, held.Key.Inode)
+	return !isFound || replica.getRight(held.Key, chain).Covers(replica.Region, held.Right)
+}
+
+// isTransferConfirmed reports whether requirement is met for a grant. The queues of leases stand for this region's own confirmation.
+func (replica *Replica) isTransferConfirmed(requirement lease.Requirement) bool {
+	if replica.state == nil {
+		return false
+	}
+	regionLease, progress := replica.state.Regions.Get(requirement.Region), replica.progress.peers[requirement.Region]
+	return requirement.Region == replica.Region || !regionLease.IsActive ||
+		progress.GetGeneration() == regionLease.Generation && requirement.IsWriteMetBy(progress)
+}
+
+// observeUnblockedTransfers makes a report due if this region has just confirmed a transfer.
+func (replica *Replica) observeUnblockedTransfers() {
+	previousCount := len(replica.rights.unfenced)
+	replica.rights.unfenced = slices.DeleteFunc(replica.rights.unfenced, func(entry fence) bool {
+		return !entry.isOutstanding(replica.appliedIndex, replica.appliedTerm)
+	})
+	if replica.writeLeases.TakeUnblocked() || len(replica.rights.unfenced) < previousCount {
+		replica.progress.await(0)
+	}
+}
+
+// getWriteBlockedIndexes returns the entries whose transfers this region has not confirmed, in ascending order.
+func (replica *Replica) getWriteBlockedIndexes() []uint64 {
+	indexes := replica.writeLeases.GetBlockedIndexes()
+	for _, entry := range replica.rights.unfenced {
+		indexes = append(indexes, entry.index)
+	}
+	slices.Sort(indexes)
+	return indexes
+}
+
+func (replica *Replica) pruneRights() {
+	replica.rights.tracker.Prune(replica.isTransferConfirmed)
+	maps.DeleteFunc(replica.rights.fences, func(_ volume.InodeID, entry fence) bool {
+		return !entry.isOutstanding(replica.appliedIndex, replica.appliedTerm)
+	})
+}
