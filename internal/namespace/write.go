@@ -61,6 +61,7 @@ func (m *mutation) applyWrite(write *metapb.Write, result *metapb.NamespaceResul
 	if count := len(file.PendingWrites); count > 0 {
 		result.PendingSequence = file.PendingWrites[count-1].Sequence
 	}
+	m.markLostWrites(file, write)
 	changeAttributes(file.Attributes, write.Attributes)
 	if setsOnlyChangeTime(write) && isEarlier(file.Attributes.ChangeTime, previousChangeTime) {
 		file.Attributes.ChangeTime = previousChangeTime
@@ -289,6 +290,7 @@ func (m *mutation) checkContentChange(file *inodeRecord, write *metapb.Write) sy
 
 func (m *mutation) writeContent(file *inodeRecord, write *metapb.Write) (appendOffset uint64) {
 	editor := m.newContentEditor(file)
+	clearLostWrites(file, write, editor.undo)
 	if write.TruncateSize != nil {
 		editor.truncate(*write.TruncateSize)
 	}
