@@ -1,6 +1,7 @@
 package lockclient_test
 
 import (
+	"errors"
 	"os"
 	"strconv"
 	"sync"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/kivane/kivo/internal/devcluster"
 	"github.com/kivane/kivo/internal/devcluster/devtest"
+	"github.com/kivane/kivo/internal/supervisor"
 	"github.com/kivane/kivo/internal/testcluster"
 )
 
@@ -136,7 +138,8 @@ func testLostLock(t *testing.T, m mounts, region string, loseLock func()) {
 	defer unix.Close(pipe[1])
 	for name, descriptor := range map[string]int{lockName: lock, dataName: data} {
 		_, err := os.Stat(m.getPath(region, name))
-		require.ErrorIs(t, err, unix.EIO, name)
+		require.Contains(t, []error{unix.EIO, supervisor.ErrRevalidation}, errors.Unwrap(err), name)
+		require.ErrorIs(t, unix.Fstat(descriptor, &unix.Stat_t{}), unix.EIO, name)
 		_, err = unix.Pread(descriptor, make([]byte, 16), 0)
 		require.ErrorIs(t, err, unix.EIO, name)
 		_, err = unix.Sendfile(pipe[1], descriptor, new(int64), 16)
