@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kivane/kivo/internal/clustermap"
 	"github.com/kivane/kivo/internal/kv"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/controlpb"
@@ -262,7 +263,17 @@ func (state *state) retireMoveTickets(store kv.Writer, id, lastTicket uint64) {
 	})
 }
 
+// canAdopt is false for a map that would stop every node. Only a faulty node proposes one.
+func (state *state) canAdopt(next *clusterpb.ClusterMap) bool {
+	current := state.clusterMap
+	return clustermap.Validate(next) == nil &&
+		(current.GetVersion() == 0 || len(next.Shards) == len(current.Shards) && len(next.PlacementGroups) == len(current.PlacementGroups))
+}
+
 func (state *state) replaceClusterMap(store kv.Writer, next *clusterpb.ClusterMap) controlpb.Outcome {
+	if state.getVersion() >= volume.ClusterVersion2 && !state.canAdopt(next) {
+		return outcomeVersionConflict
+	}
 	if next.GetVersion() == max(state.clusterMap.GetVersion(), 1)+1 {
 		state.clusterMap = next
 		kv.SetMessage(store, []byte{clusterMapKey}, next)

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/testing/protocmp"
 
+	"github.com/kivane/kivo/internal/clustermap"
 	"github.com/kivane/kivo/internal/kv"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/controlpb"
@@ -137,6 +138,21 @@ func TestClusterMapCompareAndSwap(t *testing.T) {
 	require.Equal(t, outcomeDone, replace(2, "a"))
 	require.Equal(t, outcomeVersionConflict, replace(2, "b"))
 	require.Equal(t, outcomeDone, replace(3, "b"))
+}
+
+func TestUnusableClusterMapIsRefused(t *testing.T) {
+	f := newStateFixture(t)
+	replace := func(version uint64, shardCount int, damage func(*clusterpb.ClusterMap)) controlpb.Outcome {
+		nodes := []*clusterpb.Node{{Id: 1}, {Id: 2, Region: 1}, {Id: 3, Region: 2}}
+		next, err := clustermap.NewInitial([]string{"a", "b", "c"}, nodes, shardCount, 1)
+		require.NoError(t, err)
+		next.Version = version
+		damage(next)
+		return f.apply(&controlpb.Command{ClusterVersion: uint32(volume.ClusterVersion2), Kind: &controlpb.Command_ClusterMap{ClusterMap: next}}).GetOutcome()
+	}
+	require.Equal(t, outcomeVersionConflict, replace(2, 2, func(next *clusterpb.ClusterMap) { next.Shards[0].Nodes = nil }))
+	require.Equal(t, outcomeDone, replace(2, 2, func(*clusterpb.ClusterMap) {}))
+	require.Equal(t, outcomeVersionConflict, replace(3, 1, func(*clusterpb.ClusterMap) {}))
 }
 
 func TestUnknownFormatVersionIsRefused(t *testing.T) {

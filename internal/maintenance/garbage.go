@@ -34,6 +34,9 @@ func EstimateGarbageSize(store kv.Reader) (size uint64) {
 	for _, item := range listOldest(metapb.Queue_QUEUE_ERASED_RANGES, 0, orphanSampleCount) {
 		size += min(item.Range.GetEnd()-item.Range.GetStart(), usage.ByteCount)
 	}
+	for _, item := range listOldest(metapb.Queue_QUEUE_REWRITES, 0, garbageSampleCount) {
+		size += item.DeadSize
+	}
 	for _, item := range listOldest(metapb.Queue_QUEUE_GARBAGE, usage.DeletedGarbageIndex, garbageSampleCount) {
 		for _, chunk := range item.Chunks {
 			size += uint64(chunk.Size)

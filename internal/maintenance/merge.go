@@ -57,7 +57,7 @@ func (s *service) mergeRuns(ctx context.Context, shard volume.ShardID, runs []*i
 	for position, run := range runs {
 		merges.Go(func() error {
 			digest := sha256.Sum256(run.data)
-			chunk, err := s.Chunks.UploadChunk(ctx, namespace.GetMergeSession(shard), reserved.FirstMergeCounter+uint64(position), run.inode, run.data)
+			chunk, err := s.Chunks.UploadChunk(ctx, volume.GetMergeSession(shard), reserved.FirstMergeCounter+uint64(position), run.inode, run.data)
 			if err != nil {
 				return fmt.Errorf("uploading %d merged bytes of inode %d: %w", len(run.data), run.inode, err)
 			}

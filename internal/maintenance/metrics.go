@@ -12,6 +12,7 @@ import (
 type metrics struct {
 	items, failures, recoveries *prometheus.CounterVec
 	inodes, bytes, queueLengths *prometheus.GaugeVec
+	rewrittenBytes              prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -23,12 +24,13 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		return factory.NewGaugeVec(prometheus.GaugeOpts{Name: name, Help: help}, labels)
 	}
 	return &metrics{
-		items:        newCounter("kivo_maintenance_items_total", "Queue items that maintenance has processed.", "task"),
-		failures:     newCounter("kivo_maintenance_failures_total", "Batches of queue items that failed and are retried.", "task"),
-		recoveries:   newCounter("kivo_maintenance_recoveries_total", "Abandoned transactions and uploads that were decided.", "outcome"),
-		inodes:       newGauge("kivo_namespace_inodes", "Inodes in the local replica of a shard.", "shard"),
-		bytes:        newGauge("kivo_namespace_file_bytes", "Bytes of file data that the local replica of a shard refers to.", "shard"),
-		queueLengths: newGauge("kivo_namespace_queue_items", "Items in a shard's queues of background work.", "shard", "queue"),
+		items:          newCounter("kivo_maintenance_items_total", "Queue items that maintenance has processed.", "task"),
+		failures:       newCounter("kivo_maintenance_failures_total", "Batches of queue items that failed and are retried.", "task"),
+		recoveries:     newCounter("kivo_maintenance_recoveries_total", "Abandoned transactions and uploads that were decided.", "outcome"),
+		rewrittenBytes: newCounter("kivo_maintenance_rewritten_bytes_total", "Live bytes copied out of mostly dead chunks.").WithLabelValues(),
+		inodes:         newGauge("kivo_namespace_inodes", "Inodes in the local replica of a shard.", "shard"),
+		bytes:          newGauge("kivo_namespace_file_bytes", "Bytes of file data that the local replica of a shard refers to.", "shard"),
+		queueLengths:   newGauge("kivo_namespace_queue_items", "Items in a shard's queues of background work.", "shard", "queue"),
 	}
 }
 

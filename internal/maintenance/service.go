@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/kivane/kivo/internal/kv"
 	"github.com/kivane/kivo/internal/namespace"
@@ -38,6 +39,8 @@ type Chunks interface {
 	ResolveUpload(ctx context.Context, chunk *metapb.ChunkReference) (isDurable bool, err error)
 	// DeleteChunks durably deletes up to maxDeleteCount chunks.
 	DeleteChunks(ctx context.Context, chunks []*metapb.ChunkReference) error
+	// ReadChunk returns length verified bytes of chunk, starting at offset.
+	ReadChunk(ctx context.Context, chunk *metapb.ChunkReference, offset, length uint32) ([]byte, error)
 	// UploadChunk durably stores data.
 	UploadChunk(ctx context.Context, session volume.SessionID, counter uint64, inode volume.InodeID, data []byte) (*metapb.ChunkReference, error)
 }
@@ -58,7 +61,9 @@ const pollInterval = 200 * time.Millisecond
 
 type service struct {
 	Config
-	metrics *metrics
+	metrics         *metrics
+	limits          rewriteLimits
+	rewriteWarnings rate.Sometimes
 }
 
 // shardState belongs to the goroutine of Run.
@@ -70,7 +75,7 @@ type shardState struct {
 
 // Run maintains the shards that the node leads, until ctx ends.
 func Run(ctx context.Context, config Config) {
-	s := &service{Config: config, metrics: newMetrics(config.Registerer)}
+	s := &service{Config: config, metrics: newMetrics(config.Registerer), limits: newRewriteLimits(), rewriteWarnings: rate.Sometimes{Interval: time.Minute}}
 	shards := make([]*shardState, config.ShardCount)
 	for id := range shards {
 		shards[id] = &shardState{id: volume.ShardID(id)}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -36,7 +37,7 @@ func (s *service) executeAll(ctx context.Context, commands commandSet) (map[volu
 	)
 	for shard, command := range commands {
 		requests.Go(func() {
-			result, err := s.Shards.Execute(ctx, shard, command)
+			result, err := s.executeOnParticipant(ctx, shard, command)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil {
@@ -48,6 +49,15 @@ func (s *service) executeAll(ctx context.Context, commands commandSet) (map[volu
 	}
 	requests.Wait()
 	return results, failures
+}
+
+// executeOnParticipant answers for a shard that a faulty client has made up. Such a shard never prepares.
+func (s *service) executeOnParticipant(ctx context.Context, shard volume.ShardID, command *metapb.NamespaceCommand) (*metapb.NamespaceCommandResult, error) {
+	if int(shard) >= s.ShardCount {
+		states := slices.Repeat([]metapb.TransactionState{metapb.TransactionState_TRANSACTION_STATE_ABORTED}, len(command.Queries))
+		return &metapb.NamespaceCommandResult{States: states}, nil
+	}
+	return s.Shards.Execute(ctx, shard, command)
 }
 
 // recoverIntents asks all participants of each transaction, the local shard included, and resolves those that it can decide.

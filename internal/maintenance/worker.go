@@ -36,6 +36,8 @@ type task struct {
 	narrow func(usage *metapb.Usage, start, end uint64) (uint64, uint64)
 	// process may leave items in the queue. After an error, it gets the same items again.
 	process func(ctx context.Context, shard volume.ShardID, items []*metapb.QueueItem) error
+	// hasOwnTimeouts exempts process from batchTimeout, because its work grows with the size of a file.
+	hasOwnTimeouts bool
 }
 
 func (s *service) listTasks() []task {
@@ -46,6 +48,8 @@ func (s *service) listTasks() []task {
 		{name: "collect_orphans", queue: metapb.Queue_QUEUE_ORPHANS, minAge: orphanAge, batchSize: 65536, process: s.collectOrphans},
 		{name: "reclaim_ranges", queue: metapb.Queue_QUEUE_ERASED_RANGES, batchSize: 16, process: s.completeItems},
 		{name: "merge_extents", queue: metapb.Queue_QUEUE_MERGES, batchSize: 32, process: s.mergeExtents},
+		{name: rewriteTaskName, queue: metapb.Queue_QUEUE_REWRITES, minAge: rewriteAge, batchSize: 256, process: s.rewriteFiles, hasOwnTimeouts: true},
+		{name: "survey_files", queue: metapb.Queue_QUEUE_SURVEYS, batchSize: 1, process: s.surveyFiles},
 		{
 			name: "delete_chunks", queue: metapb.Queue_QUEUE_GARBAGE, minAge: garbageAge, batchSize: maxDeleteCount, process: s.deleteChunks,
 			narrow: func(usage *metapb.Usage, _, end uint64) (uint64, uint64) { return usage.DeletedGarbageIndex, end },
@@ -127,8 +131,11 @@ func (w *worker) runBatch(ctx context.Context) error {
 		w.floor, w.isFloorFixed = first, len(items) > 0
 	}
 	if len(items) > 0 {
-		ctx, cancel := context.WithTimeout(ctx, batchTimeout)
-		defer cancel()
+		if !w.task.hasOwnTimeouts {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, batchTimeout)
+			defer cancel()
+		}
 		if err := w.task.process(ctx, w.shard, items); err != nil {
 			return err
 		}

@@ -286,6 +286,12 @@ func (c *checker) checkQueues(usage *metapb.Usage) queueSummary {
 			}
 		}
 	})
+	c.scan(makeKey(tableErasures), func(key, value []byte) {
+		inode := volume.InodeID(getKeyNumber(key, 0))
+		if count, queuedCount := decodeNumber(key, value), len(summary.erasedRanges[inode]); count != uint64(queuedCount) {
+			c.report(inode, "it has %d queued erased ranges, but counts %d", queuedCount, count)
+		}
+	})
 	for queue, length := range usage.QueueLengths {
 		c.compareCount("the counter of "+metapb.Queue(queue).String(), length, lengths[metapb.Queue(queue)])
 	}

@@ -9,8 +9,6 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-type chunkID struct{ session, counter uint64 }
-
 // inodePageSize is the number of inodes that one scan loads. A point read of a large store costs as much as dozens of rows of a scan.
 const inodePageSize = 256
 
@@ -99,7 +97,7 @@ func (c *checker) newFileTally(inode volume.InodeID, erasedRanges []*metapb.Laye
 		tally.erasedRanges = slices.Concat(tally.erasedRanges, undo.ErasedRanges)
 		for _, change := range undo.Changes {
 			if chunk := change.Extent.GetChunk(); chunk != nil && !change.IsAdded {
-				tally.references[chunkID{chunk.Session, chunk.Counter}]++
+				tally.references[getChunkID(chunk)]++
 			}
 		}
 	}
@@ -126,7 +124,7 @@ func (c *checker) checkExtent(tally *fileTally, layer uint64, extent *metapb.Ext
 	if extent.Chunk == nil {
 		return
 	}
-	id := chunkID{extent.Chunk.Session, extent.Chunk.Counter}
+	id := getChunkID(extent.Chunk)
 	tally.references[id]++
 	if isVisible && len(tally.file.PendingWrites) == 0 && !tally.isEmitted[id] {
 		tally.isEmitted[id] = true
@@ -140,7 +138,7 @@ func (c *checker) checkTally(tally *fileTally) {
 		c.report(tally.inode, "its extents cover %d bytes, but it counts %d", tally.storedSize, tally.file.StoredSize)
 	}
 	for id, referenceCount := range tally.references {
-		if count, _ := loadNumber(c.store, makeKey(tableChunks, id.session, id.counter)); count != referenceCount {
+		if count := countReferences(c.store, id); count != referenceCount {
 			c.report(tally.inode, "it has %d references to chunk %d of session %d, which counts %d", referenceCount, id.counter, id.session, count)
 		}
 	}

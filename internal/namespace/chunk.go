@@ -12,12 +12,15 @@ import (
 // rollback could restore. At zero the chunk is permanently garbage. The record
 // remains as a tombstone until the session's sweep floor has passed the chunk.
 
-// mergeSessionBit distinguishes the chunks that merges write from those of client sessions.
-const mergeSessionBit = 1 << 63
+type chunkID struct{ session, counter uint64 }
 
-// GetMergeSession returns the session field of the chunks that merges write in shard.
-func GetMergeSession(shard volume.ShardID) volume.SessionID {
-	return volume.SessionID(shard) | mergeSessionBit
+func getChunkID(chunk *metapb.ChunkReference) chunkID {
+	return chunkID{chunk.GetSession(), chunk.GetCounter()}
+}
+
+func countReferences(store kv.Reader, id chunkID) uint64 {
+	count, _ := loadNumber(store, makeKey(tableChunks, id.session, id.counter))
+	return count
 }
 
 func makeChunkKey(chunk *metapb.ChunkReference) []byte {
@@ -26,12 +29,12 @@ func makeChunkKey(chunk *metapb.ChunkReference) []byte {
 
 // IsChunkReferenced reports whether an extent of the shard refers to chunk.
 func IsChunkReferenced(store kv.Reader, chunk *metapb.ChunkReference) bool {
-	count, _ := loadNumber(store, makeChunkKey(chunk))
-	return count > 0
+	return countReferences(store, getChunkID(chunk)) > 0
 }
 
 func (m *mutation) isChunkSessionFenced(chunk *metapb.ChunkReference) bool {
-	return chunk.GetSession()&mergeSessionBit == 0 && m.IsFenced(volume.SessionID(chunk.GetSession()))
+	session := volume.SessionID(chunk.GetSession())
+	return session.IsClient() && m.IsFenced(session)
 }
 
 // loadAddedChunk returns the reference count under the key of a chunk that is probably new.
@@ -42,10 +45,11 @@ func (m *mutation) loadAddedChunk(key []byte) (count uint64, isFound bool) {
 	return loadNumber(m.store, key)
 }
 
-// canReferenceChunk is false if a logged decision allows the chunk's deletion.
+// canReferenceChunk is false if a logged decision allows the chunk's deletion. From version 2 on it is
+// also false if an earlier entry referenced the chunk, so each chunk has one file and one reference value.
 func (m *mutation) canReferenceChunk(chunk *metapb.ChunkReference) bool {
 	if count, isFound := m.loadAddedChunk(makeChunkKey(chunk)); isFound {
-		return count > 0
+		return count > 0 && m.Version < volume.ClusterVersion2
 	}
 	floor, _ := loadNumber(m.store, makeKey(tableSweepFloors, chunk.Session))
 	return chunk.Counter >= floor && chunk.Counter != math.MaxUint64 && !m.isChunkSessionFenced(chunk)

@@ -25,6 +25,7 @@ const (
 //	QUEUE_ERASED_RANGES  none; a long range stays queued until further completions finish it
 //	QUEUE_GARBAGE        the session has no uploads in progress that began before the chunk's
 //	QUEUE_MERGES         none
+//	QUEUE_REWRITES       the chunks that were sparse at some time after the item was added are garbage
 func ApplyCommand(ctx *Context, store kv.Writer, command *metapb.NamespaceCommand) *metapb.NamespaceCommandResult {
 	m := newMutation(ctx, store)
 	result := &metapb.NamespaceCommandResult{}
@@ -54,6 +55,8 @@ func ApplyCommand(ctx *Context, store kv.Writer, command *metapb.NamespaceComman
 	for _, merge := range command.GetMerges() {
 		m.applyMerge(merge)
 	}
+	m.applyRewrite(command.GetRewrite())
+	m.applySurvey(command.GetSurvey())
 	m.saveUsage()
 	return result
 }
@@ -64,7 +67,7 @@ func (m *mutation) complete(item *metapb.QueueItem, reclaimBudget int) (deletedC
 		return 0
 	}
 	switch item.Queue {
-	case metapb.Queue_QUEUE_INTENTS, metapb.Queue_QUEUE_UPLOADS:
+	case metapb.Queue_QUEUE_INTENTS, metapb.Queue_QUEUE_UPLOADS, metapb.Queue_QUEUE_SURVEYS:
 		return 0
 	case metapb.Queue_QUEUE_ORPHANS:
 		return m.removeOrphan(item, reclaimBudget)
@@ -75,7 +78,7 @@ func (m *mutation) complete(item *metapb.QueueItem, reclaimBudget int) (deletedC
 	case metapb.Queue_QUEUE_GARBAGE:
 		m.raiseSweepFloor(item.Chunks[0])
 		m.store.Delete(makeChunkKey(item.Chunks[0]))
-	case metapb.Queue_QUEUE_MERGES:
+	case metapb.Queue_QUEUE_MERGES, metapb.Queue_QUEUE_REWRITES:
 	}
 	m.dequeue(item)
 	return 0
@@ -121,11 +124,14 @@ func (m *mutation) reclaimRange(item *metapb.QueueItem, reclaimBudget int) (dele
 		return len(extents) < reclaimBudget
 	})
 	file := loadInode(m.store, inode)
-	for _, extent := range extents {
+	changes := make([]*metapb.ExtentChange, len(extents))
+	for position, extent := range extents {
 		m.deleteExtent(inode, file, item.Range.Layer, extent)
 		m.releaseChunk(extent.Chunk)
+		changes[position] = &metapb.ExtentChange{Extent: extent}
 	}
 	if file != nil {
+		m.countDeadBytes(file, changes)
 		m.saveInode(file)
 	}
 	m.dequeue(item)
@@ -142,6 +148,9 @@ func (m *mutation) reclaimRange(item *metapb.QueueItem, reclaimBudget int) (dele
 func (m *mutation) applyMerge(merge *metapb.Merge) {
 	file, chunk := loadInode(m.store, volume.InodeID(merge.GetInode())), merge.GetChunk()
 	if file == nil || !isValidChunk(m.Shard, chunk) || merge.Offset >= file.Attributes.Size || !m.canReferenceChunk(chunk) {
+		return
+	}
+	if m.Version >= volume.ClusterVersion2 && chunk.Session != uint64(volume.GetMergeSession(m.Shard)) {
 		return
 	}
 	inodeClaim := newExclusiveClaim(volume.InodeKey(file.id()))
@@ -168,7 +177,9 @@ func (m *mutation) applyMerge(merge *metapb.Merge) {
 	m.announceChanges(inodeClaim)
 	editor.cutExtents(extents, start, end)
 	editor.insert(merged)
-	m.commitContent(file.id(), editor.undo)
-	file.Attributes.Version, file.Attributes.ContentVersion = m.Index, m.Index
+	m.commitFileContent(file, editor.undo)
+	if file.Attributes.Version = m.Index; m.Version < volume.ClusterVersion2 {
+		file.Attributes.ContentVersion = m.Index
+	}
 	m.saveInode(file)
 }

@@ -57,7 +57,7 @@ func clipExtent(extent *metapb.Extent, start, end uint64) *metapb.Extent {
 }
 
 // contentEditor changes the extents of one file. It logs its changes in undo;
-// the caller then passes undo to commitContent, or stores it.
+// the caller then passes undo to commitFileContent, or stores it.
 type contentEditor struct {
 	*mutation
 	file *inodeRecord
@@ -201,6 +201,12 @@ func (editor *contentEditor) countUnmerged(extent *metapb.Extent) {
 	}
 }
 
+// commitFileContent is commitContent for a file that remains. The caller saves file.
+func (m *mutation) commitFileContent(file *inodeRecord, undo *metapb.UndoRecord) {
+	m.commitContent(file.id(), undo)
+	m.countDeadBytes(file, undo.Changes)
+}
+
 // commitContent releases what the changes in undo superseded.
 func (m *mutation) commitContent(inode volume.InodeID, undo *metapb.UndoRecord) {
 	for _, change := range undo.Changes {
@@ -222,6 +228,10 @@ func (m *mutation) revertContent(file *inodeRecord, undo *metapb.UndoRecord) {
 		} else {
 			m.saveExtent(file, change.Layer, change.Extent)
 		}
+	}
+	// The file may have been examined while the restored extents were hidden.
+	if file.StoredSize > 0 {
+		m.queueRewrite(file)
 	}
 	file.Layers = undo.Layers
 	file.Attributes.Size = undo.Size

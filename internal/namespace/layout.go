@@ -24,6 +24,7 @@ const (
 	tableSweepFloors                           // session → lowest counter of a chunk that may get its first reference
 	tableRollbacks                             // session, sequence of a Write → empty
 	tableQueues                                // queue, log index, identity of the item → QueueItem
+	tableErasures                              // inode → number of its items in QUEUE_ERASED_RANGES; from version 2 on
 )
 
 func makeKey(table byte, numbers ...uint64) []byte {

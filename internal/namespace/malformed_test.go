@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/kivane/kivo/internal/namespace"
 	"github.com/kivane/kivo/internal/namespace/namespacetest"
@@ -23,59 +22,6 @@ func (f *fixture) requireShardConsistent(cause any) {
 		require.Empty(f.t, findings.Problems, "after %v", cause)
 		return nil
 	}))
-}
-
-// mutateMessage changes random fields of message to values that are likely to mean something.
-func mutateMessage(random *rand.Rand, message protoreflect.Message, depth int) {
-	numbers := []uint64{
-		0, 1, 2, 10, 11, 12, 13, 14, uint64(writer), uint64(volume.NewInodeID(1, 0, 1)), volume.MaxInlineSize, volume.MaxFileSize, ^uint64(0),
-		syscall.S_IFDIR, syscall.S_IFREG, syscall.S_IFLNK,
-	}
-	newValue := func(field protoreflect.FieldDescriptor, empty protoreflect.Value) protoreflect.Value {
-		number := numbers[random.IntN(len(numbers))]
-		switch field.Kind() {
-		case protoreflect.MessageKind:
-			if depth < 4 {
-				mutateMessage(random, empty.Message(), depth+1)
-			}
-			return empty
-		case protoreflect.BoolKind:
-			return protoreflect.ValueOfBool(random.IntN(2) == 0)
-		case protoreflect.BytesKind:
-			return protoreflect.ValueOfBytes([]byte([]string{"", "a", "b", "c", ".."}[random.IntN(5)]))
-		case protoreflect.EnumKind:
-			return protoreflect.ValueOfEnum(protoreflect.EnumNumber(random.IntN(9) - 1))
-		case protoreflect.Uint32Kind:
-			return protoreflect.ValueOfUint32(uint32(number))
-		case protoreflect.Sint64Kind:
-			return protoreflect.ValueOfInt64(int64(number))
-		default:
-			return protoreflect.ValueOfUint64(number)
-		}
-	}
-	fields := message.Descriptor().Fields()
-	if fields.Len() == 0 {
-		return
-	}
-	field := fields.Get(random.IntN(fields.Len()))
-	// Message.Range would make the seed useless: it varies its order with a hash of the executable.
-	for index := range fields.Len() {
-		if candidate := fields.Get(index); message.Has(candidate) && candidate.Message() != nil && random.IntN(4) > 0 {
-			field = candidate
-		}
-	}
-	switch {
-	case field.IsList() && field.Message() != nil && message.Has(field) && random.IntN(4) > 0:
-		list := message.Mutable(field).List()
-		newValue(field, list.Get(random.IntN(list.Len())))
-	case field.IsList():
-		list := message.Mutable(field).List()
-		list.Append(newValue(field, list.NewElement()))
-	case field.Message() != nil:
-		newValue(field, message.Mutable(field))
-	default:
-		message.Set(field, newValue(field, protoreflect.Value{}))
-	}
 }
 
 // newPlausibleOperation returns a well-formed operation on a few inodes and names, which often applies.
@@ -121,14 +67,18 @@ func (f *fixture) newPlausibleCommand(random *rand.Rand) *metapb.NamespaceComman
 }
 
 func TestMalformedOperationsKeepShardConsistent(t *testing.T) {
+	numbers := []uint64{
+		0, 1, 2, 10, 11, 12, 13, 14, uint64(writer), uint64(volume.NewInodeID(1, 0, 1)), volume.MaxInlineSize, volume.MaxFileSize, ^uint64(0),
+		syscall.S_IFDIR, syscall.S_IFREG, syscall.S_IFLNK,
+	}
 	successCount := 0
 	for seed := range uint64(150) {
 		f, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))
 		for range 150 {
 			operation, command := f.newPlausibleOperation(random), f.newPlausibleCommand(random)
 			for range random.IntN(3) {
-				mutateMessage(random, operation.ProtoReflect(), 0)
-				mutateMessage(random, command.ProtoReflect(), 0)
+				namespacetest.MutateMessage(random, operation, numbers)
+				namespacetest.MutateMessage(random, command, numbers)
 			}
 			namespace.PredictKeys(0, operation)
 			predecessor := []*metapb.NamespaceResult{nil, {}}[random.IntN(2)]

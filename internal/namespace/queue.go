@@ -54,12 +54,14 @@ func (m *mutation) enqueue(item *metapb.QueueItem) {
 	item.Index = m.Index
 	kv.SetMessage(m.store, makeQueueKey(item), item)
 	m.editUsage().QueueLengths[item.Queue]++
+	m.countErasure(item, 1)
 }
 
 // dequeue removes an item that is present.
 func (m *mutation) dequeue(item *metapb.QueueItem) {
 	m.store.Delete(makeQueueKey(item))
 	m.editUsage().QueueLengths[item.Queue]--
+	m.countErasure(item, -1)
 }
 
 // loadQueueItem returns the stored item with the identity of item, or nil.

@@ -169,7 +169,7 @@ func (s *stage) changeLinks(change linkChange) syscall.Errno {
 	record := s.getRecord(change.inode)
 	switch {
 	case s.transaction.NewInode.GetInode() == uint64(change.inode):
-		if record != nil {
+		if record != nil || !s.isResolving && s.isBeingErased(change.inode) {
 			return syscall.EINVAL
 		}
 		record = s.newInode(s.transaction.NewInode)

@@ -64,7 +64,7 @@ func (m *mutation) savePendingWrites(file *inodeRecord, remaining []*metapb.Pend
 func (m *mutation) confirmWrites(file *inodeRecord, sequence uint64) {
 	remaining := file.PendingWrites
 	for len(remaining) > 0 && (remaining[0].Sequence <= sequence || !remaining[0].HasUnconfirmedChunks) {
-		m.commitContent(file.id(), m.takeUndoRecord(file, remaining[0]))
+		m.commitFileContent(file, m.takeUndoRecord(file, remaining[0]))
 		remaining = remaining[1:]
 	}
 	if len(remaining) < len(file.PendingWrites) {

@@ -189,7 +189,7 @@ func (m *mutation) findCreateTarget(write *metapb.Write, result *metapb.Namespac
 		}
 		return writeTarget{file: file}, errno
 	}
-	if inode := volume.InodeID(write.Inode); m.Presence.mayContain(m.store, makeInodeKey(inode)) && loadInode(m.store, inode) != nil {
+	if m.isInodeInUse(volume.InodeID(write.Inode)) {
 		return writeTarget{}, syscall.EINVAL
 	}
 	file := m.newInode(&metapb.Attributes{Inode: write.Inode, Mode: syscall.S_IFREG | create.Mode&permissionBits, Uid: create.Uid, Gid: create.Gid})
@@ -280,12 +280,7 @@ func (m *mutation) checkContentChange(file *inodeRecord, write *metapb.Write) sy
 	if size > volume.MaxFileSize {
 		return syscall.EFBIG
 	}
-	for _, extent := range slices.Concat(write.Extents, write.Appends) {
-		if extent.Chunk != nil && !m.canReferenceChunk(extent.Chunk) {
-			return syscall.EIO
-		}
-	}
-	return 0
+	return m.checkWriteChunks(write)
 }
 
 func (m *mutation) writeContent(file *inodeRecord, write *metapb.Write) (appendOffset uint64) {
@@ -305,7 +300,7 @@ func (m *mutation) writeContent(file *inodeRecord, write *metapb.Write) (appendO
 	if len(write.UnconfirmedChunks) > 0 || len(file.PendingWrites) > 0 {
 		m.addPendingWrite(file, editor.undo, write.UnconfirmedChunks)
 	} else {
-		m.commitContent(file.id(), editor.undo)
+		m.commitFileContent(file, editor.undo)
 	}
 	return appendOffset
 }

@@ -154,12 +154,19 @@ func TestFirstLoggedUploadOutcomeWins(t *testing.T) {
 }
 
 func TestDeletableChunkCannotBeReferenced(t *testing.T) {
+	// Only version 1 lets a session commit the chunks of another.
+	checkDeletableChunks(t, volume.ClusterVersion1, other)
+	checkDeletableChunks(t, volume.ClusterVersion2, writer)
+}
+
+func checkDeletableChunks(t *testing.T, version volume.ClusterVersion, committer volume.SessionID) {
 	f := newFixture(t)
 	f.requireErrno(0, f.write(writer, newCreate(10, "name", "old")))
 	commit := func(counter uint64) *metapb.NamespaceResult {
 		write := f.newUpload(10, counter, "data")
 		write.UnconfirmedChunks = nil
-		return f.write(other, write)
+		f.sequence++
+		return f.Apply(namespace.Context{Version: version, Session: committer, Sequence: f.sequence}, namespacetest.WrapWrite(write))
 	}
 	sweep := func(counter uint64) bool {
 		return f.execute(&metapb.NamespaceCommand{Sweeps: []*metapb.ChunkReference{{Session: uint64(writer), Counter: counter}}}).IsReferenced[0]
@@ -175,6 +182,7 @@ func TestDeletableChunkCannotBeReferenced(t *testing.T) {
 	f.requireErrno(syscall.EIO, commit(5))
 	f.requireErrno(0, commit(6))
 	f.Fence(writer)
+	committer = other
 	f.requireErrno(syscall.EIO, commit(7))
 }
 
@@ -207,7 +215,7 @@ func TestMergeOfChangedBytesIsIgnored(t *testing.T) {
 	f := newFixture(t)
 	f.requireErrno(0, f.write(writer, newCreate(10, "name", "abcdef")))
 	merge := func(counter uint64, data string) {
-		chunk, err := f.UploadChunk(context.Background(), namespace.GetMergeSession(0), counter, 10, []byte(data))
+		chunk, err := f.UploadChunk(context.Background(), volume.GetMergeSession(0), counter, 10, []byte(data))
 		require.NoError(t, err)
 		digest := sha256.Sum256([]byte(data))
 		f.execute(&metapb.NamespaceCommand{Merges: []*metapb.Merge{{Inode: 10, Offset: 1, Chunk: chunk, Digest: digest[:]}}})

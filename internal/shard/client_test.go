@@ -331,8 +331,8 @@ func convertToIntent(transaction *metapb.Transaction, session, number uint64) *m
 }
 
 // convertToUpload adds an unconfirmed chunk to the write with this sequence, and returns the operation that confirms it.
-func convertToUpload(write *metapb.Write, sequence uint64) *metapb.NamespaceOperation {
-	write.UnconfirmedChunks = []*metapb.ChunkReference{{Inode: write.Inode, Size: 1}}
+func convertToUpload(write *metapb.Write, session, sequence uint64) *metapb.NamespaceOperation {
+	write.UnconfirmedChunks = []*metapb.ChunkReference{{Session: session, Inode: write.Inode, Size: 1}}
 	confirm := &metapb.ConfirmUpload{Inode: write.Inode, Sequence: sequence}
 	return &metapb.NamespaceOperation{Kind: &metapb.NamespaceOperation_ConfirmUpload{ConfirmUpload: confirm}}
 }

@@ -44,9 +44,9 @@ func TestUndecidedKeysAreNeitherReadNorChanged(t *testing.T) {
 			request := newUnlink(root, "a", file)
 			return request, convertToIntent(request.GetOperation().GetNamespace().GetTransaction(), session, sequence)
 		},
-		"upload": func(_, sequence, file uint64) (*metapb.Request, *metapb.NamespaceOperation) {
+		"upload": func(session, sequence, file uint64) (*metapb.Request, *metapb.NamespaceOperation) {
 			request := newAppend(file)
-			return request, convertToUpload(request.GetOperation().GetNamespace().GetWrite(), sequence)
+			return request, convertToUpload(request.GetOperation().GetNamespace().GetWrite(), session, sequence)
 		},
 	}
 	for name, newOperations := range cases {

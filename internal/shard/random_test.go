@@ -109,7 +109,7 @@ func (history *randomHistory) startChange(client *modelClient, request *metapb.R
 	case transaction != nil:
 		completion = convertToIntent(transaction, uint64(client.session), client.lastSequence+1)
 	case write != nil:
-		completion = convertToUpload(write, client.lastSequence+1)
+		completion = convertToUpload(write, uint64(client.session), client.lastSequence+1)
 	}
 	started := client.startRequest(request)
 	history.calls = append(history.calls, started)

@@ -20,7 +20,7 @@ const (
 	Blocked
 	// Fenced means that the operation's session has ended.
 	Fenced
-	// Refused means that the entry is outdated: its condition no longer holds, or it is below its session's floor.
+	// Refused means that the entry is malformed or outdated: its condition no longer holds, or it is below its session's floor.
 	Refused
 )
 
@@ -62,6 +62,9 @@ type application struct {
 func (state *State) Apply(store kv.Writer, index uint64, entry *metapb.LogEntry) Outcome {
 	state.initialize(store)
 	state.raiseVersion(store, volume.ClusterVersion(entry.ClusterVersion))
+	if state.Version >= volume.ClusterVersion2 && !isWellFormed(entry) {
+		return refuseMalformed(entry)
+	}
 	apply := &application{State: state, store: store, index: index, entry: entry, origin: volume.Region(entry.Region)}
 	isAccepted := true
 	switch kind := entry.Kind.(type) {

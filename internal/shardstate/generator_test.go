@@ -273,9 +273,10 @@ func (g *generator) newTransaction() *metapb.Transaction {
 		step.Inode = pickRarely(g, 10, g.pickRemoteInode(), g.allocateInode())
 		step.Type = pickValue[uint32](g, syscall.S_IFDIR, syscall.S_IFDIR, syscall.S_IFDIR, syscall.S_IFLNK, syscall.S_IFIFO, syscall.S_IFREG)
 		transaction.NewInode = &metapb.Attributes{Inode: step.Inode, Mode: step.Type | g.pickMode(), Uid: g.pickUser(), Gid: g.pickUser()}
-		if step.Type == syscall.S_IFLNK {
+		switch step.Type {
+		case syscall.S_IFLNK:
 			transaction.NewInode.SymlinkTarget = g.pickName()
-		} else if step.Type == syscall.S_IFDIR {
+		case syscall.S_IFDIR:
 			transaction.NewInode.SpreadLevelCount = g.Uint32N(2)
 		}
 	case kind < 5:
@@ -341,7 +342,7 @@ func (g *generator) newNamespaceCommand() *metapb.NamespaceCommand {
 	}
 	for _, item := range g.listQueue(metapb.Queue_QUEUE_MERGES) {
 		chunk := g.newChunk(item.Inode)
-		chunk.Session = uint64(namespace.GetMergeSession(0))
+		chunk.Session = uint64(volume.GetMergeSession(0))
 		digest := sha256.Sum256(make([]byte, pickRarely(g, 5, 0, chunk.Size)))
 		command.Merges = append(command.Merges, &metapb.Merge{Inode: item.Inode, Offset: item.Range.GetStart() + g.Uint64N(100_000), Chunk: chunk, Digest: digest[:]})
 	}

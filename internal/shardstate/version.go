@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/kivane/kivo/internal/kv"
+	"github.com/kivane/kivo/internal/namespace"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -18,6 +19,9 @@ func loadVersion(store kv.Reader) volume.ClusterVersion {
 func (state *State) raiseVersion(store kv.Writer, version volume.ClusterVersion) {
 	if err := version.CheckSupported(); err != nil {
 		panic(err)
+	}
+	if state.Version < volume.ClusterVersion2 && version >= volume.ClusterVersion2 {
+		namespace.UpgradeToVersion2(store)
 	}
 	if version > state.Version {
 		state.Version = version

@@ -28,20 +28,20 @@ func (store *ChunkStore) UploadChunk(_ context.Context, session volume.SessionID
 	return &metapb.ChunkReference{Session: uint64(session), Counter: counter, Inode: uint64(inode), Size: uint32(len(data))}, nil
 }
 
-// ReadChunk returns the data of chunk.
-func (store *ChunkStore) ReadChunk(chunk *metapb.ChunkReference) ([]byte, error) {
+// ReadChunk returns length bytes of chunk, starting at offset.
+func (store *ChunkStore) ReadChunk(_ context.Context, chunk *metapb.ChunkReference, offset, length uint32) ([]byte, error) {
 	store.mu.Lock()
 	defer store.mu.Unlock()
 	data, isFound := store.chunks[chunkID{chunk.Session, chunk.Counter}]
 	if !isFound {
 		return nil, fmt.Errorf("chunk %d of session %d is not stored", chunk.Counter, chunk.Session)
 	}
-	return data, nil
+	return data[offset:][:length], nil
 }
 
 // ResolveUpload reports whether chunk is stored.
-func (store *ChunkStore) ResolveUpload(_ context.Context, chunk *metapb.ChunkReference) (bool, error) {
-	_, err := store.ReadChunk(chunk)
+func (store *ChunkStore) ResolveUpload(ctx context.Context, chunk *metapb.ChunkReference) (bool, error) {
+	_, err := store.ReadChunk(ctx, chunk, 0, 0)
 	return err == nil, nil
 }
 
@@ -56,14 +56,24 @@ func (store *ChunkStore) DeleteChunks(_ context.Context, chunks []*metapb.ChunkR
 }
 
 // LocateChunks implements fsck.Source.
-func (store *ChunkStore) LocateChunks(_ context.Context, chunks []*metapb.ChunkReference) ([]volume.RegionSet, error) {
+func (store *ChunkStore) LocateChunks(ctx context.Context, chunks []*metapb.ChunkReference) ([]volume.RegionSet, error) {
 	copies := make([]volume.RegionSet, len(chunks))
 	for position, chunk := range chunks {
-		if _, err := store.ReadChunk(chunk); err == nil {
+		if _, err := store.ReadChunk(ctx, chunk, 0, 0); err == nil {
 			copies[position] = volume.AllRegions
 		}
 	}
 	return copies, nil
+}
+
+// GetStoredSize returns the bytes of all stored chunks.
+func (store *ChunkStore) GetStoredSize() (size int) {
+	store.mu.Lock()
+	defer store.mu.Unlock()
+	for _, data := range store.chunks {
+		size += len(data)
+	}
+	return size
 }
 
 // CountChunks returns the number of stored chunks.

@@ -201,11 +201,10 @@ func (fs FileSystem) readContent(store kv.Reader, attributes *metapb.Attributes)
 		for _, extent := range extents {
 			data := extent.InlineData
 			if extent.Chunk != nil {
-				chunk, err := fs.Client.volume.ReadChunk(extent.Chunk)
-				if err != nil {
+				var err error
+				if data, err = fs.Client.volume.ReadChunk(context.Background(), extent.Chunk, extent.ChunkOffset, extent.Length); err != nil {
 					return nil, err
 				}
-				data = chunk[extent.ChunkOffset:]
 			}
 			copy(content[extent.Offset:extent.Offset+uint64(extent.Length)], data)
 		}
