@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -51,7 +52,7 @@ func (handler *handler) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *f
 		}
 	}
 	inode := handler.cache.getIdentity(input.NodeId)
-	if err := handler.fillCurrentAttributes(inode, input.Pid, out); err != nil {
+	if err := handler.fillCurrentAttributes(inode, input, out); err != nil {
 		return getStatus(err)
 	}
 	if err := handler.cache.reloadPermissions(&handler.reply, inode, input.Uid); err != nil {
@@ -60,8 +61,8 @@ func (handler *handler) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *f
 	return fuse.OK
 }
 
-func (handler *handler) fillCurrentAttributes(inode client.Inode, threadID uint32, out *fuse.AttrOut) error {
-	hasWaited := false
+func (handler *handler) fillCurrentAttributes(inode client.Inode, input *fuse.GetAttrIn, out *fuse.AttrOut) error {
+	threadID, hasWaited := input.Pid, false
 	for ; ; handler.reply.fetchTime = time.Now() {
 		attributes, err := handler.getRequestedAttributes(inode, threadID)
 		if err != nil {
@@ -74,6 +75,10 @@ func (handler *handler) fillCurrentAttributes(inode client.Inode, threadID uint3
 			} else if hasWaited {
 				continue
 			}
+		}
+		// A request that names a descriptor is for a read.
+		if attributes.Mode&syscall.S_IFMT == syscall.S_IFREG && input.Flags()&fuse.FUSE_GETATTR_FH == 0 {
+			handler.storeSize(inode, attributes.Size, threadID)
 		}
 		// The notification can make the kernel discard this reply, which reloadPermissions must know.
 		handler.finishRecall(inode)

@@ -41,8 +41,10 @@ type kernelNotifier interface {
 	InvalidateAttributes(nodeID uint64) error
 	RaiseSize(nodeID, size uint64) error
 	DropPages(nodeID uint64) error
+	DropRange(nodeID, offset, size uint64, waitsForLocks bool) error
 	InvalidateEntry(directoryID uint64, name string, isExpireOnly bool) error
 	ReloadPermissions(nodeID uint64) error
+	ReloadSize(nodeID uint64) (uint64, error)
 }
 
 // kernelCache tracks what the kernel may serve without a request, and revokes
@@ -67,6 +69,8 @@ type kernelCache struct {
 	ownUID uint32
 	// recallSequence counts invalidations. It changes only under mutex.
 	recallSequence atomic.Uint64
+	// isReloadDenied is set once the supervisor has proved to lack the privilege for ReloadSize.
+	isReloadDenied atomic.Bool
 
 	mutex sync.Mutex
 	// lastRecalls holds the sequence of the last invalidation of any key in each bucket.
@@ -90,6 +94,8 @@ type kernelCache struct {
 	retiredNodes map[client.Inode]retiredNode
 	// unleasedFiles holds the inodes that are open for reading, and whose pages or size may be outdated.
 	unleasedFiles map[client.Inode]struct{}
+	// mappedNodes holds the nodes that have a [mappingLease].
+	mappedNodes map[client.Inode]*node
 	// recipients holds the last timeouts that each thread was sent, until it is known to have processed them.
 	recipients     map[uint32]*recipient
 	readScheduling func(threadID uint32) schedulingState
@@ -159,6 +165,7 @@ func newKernelCache(kernel kernelNotifier, table *supervisor.HandleTable, metric
 		renameSources:   make(map[client.Name]time.Time),
 		busyDirectories: make(map[client.Inode]time.Time),
 		retiredNodes:    make(map[client.Inode]retiredNode),
+		mappedNodes:     make(map[client.Inode]*node),
 		unleasedFiles:   make(map[client.Inode]struct{}),
 
 		refusedRenames: make(map[renameCall]time.Time),

@@ -62,6 +62,12 @@ func (kernel *fakeKernel) DropPages(nodeID uint64) error {
 	return kernel.record(true, "pages %d", nodeID)
 }
 
+func (kernel *fakeKernel) DropRange(nodeID, offset, size uint64, waitsForLocks bool) error {
+	return kernel.record(waitsForLocks, "pages %d at %d+%d", nodeID, offset, size)
+}
+
+func (kernel *fakeKernel) ReloadSize(uint64) (uint64, error) { return 0, syscall.EPERM }
+
 func (kernel *fakeKernel) InvalidateEntry(_ uint64, name string, isExpireOnly bool) error {
 	err := kernel.record(true, "entry %s expire_only=%t", name, isExpireOnly)
 	kernel.mutex.Lock()
@@ -151,7 +157,7 @@ func (fixture *cacheFixture) fillPages(file *openFile) {
 	fixture.beginTransfer(file)
 	_, err := fixture.beginFill(file)
 	require.NoError(fixture.t, err)
-	fixture.endTransfer(file, false, 0)
+	fixture.endTransfer(file)
 }
 
 func TestTimeoutsEndBeforeTheLease(t *testing.T) {

@@ -48,6 +48,9 @@ type Options struct {
 func Serve(ctx context.Context, link *supervisor.Link, options Options) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if err := checkPageLimit(pageLimitPath); err != nil {
+		return err
+	}
 	// The timer stays open, because workers answer requests until the process exits.
 	timer, err := newExpiryTimer(expiryPeriod)
 	if err != nil {
@@ -67,6 +70,9 @@ func Serve(ctx context.Context, link *supervisor.Link, options Options) error {
 		cancel()
 	}()
 	if err := server.start(); err != nil {
+		return err
+	}
+	if err := waitForFeatures(ctx, link.Table); err != nil {
 		return err
 	}
 	connection, err := fileSystem.connect(ctx)

@@ -57,8 +57,12 @@ func (handler *handler) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Op
 			}
 		}
 	}
-	handle, attributes, err := handler.inodes.Open(handler.ctx, handler.aliases.getInode(inode), flags)
-	if err != nil {
+	var handle *client.Handle
+	var attributes client.Attributes
+	if err := handler.cache.orderOpen(inode, flags, func() (err error) {
+		handle, attributes, err = handler.inodes.Open(handler.ctx, handler.aliases.getInode(inode), flags)
+		return err
+	}); err != nil {
 		return getStatus(err)
 	}
 	return handler.registerFile(handle, inode, &attributes, flags, false, out)
@@ -80,47 +84,6 @@ func (handler *handler) registerFile(handle *client.Handle, inode client.Inode, 
 		handler.refreshAfterOpen(file, attributes.Size)
 	}
 	return fuse.OK
-}
-
-func (handler *handler) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
-	file, handle, err := handler.getOpenFile(input.Fh)
-	if err == nil {
-		err = handler.checkWritable()
-	}
-	if err == nil && input.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
-		err = handler.clearPrivileges(file.inode)
-	}
-	if err == nil && !file.hasClearedCapabilities.Load() {
-		err = handler.clearCapabilities(file)
-	}
-	if err != nil {
-		return 0, getStatus(err)
-	}
-	// As for READ, only direct writes name a lock owner.
-	isDirect := input.WriteFlags&fuse.WRITE_LOCKOWNER != 0
-	// The offset of an append is the kernel's cached size, which other mounts outdate.
-	isAppend := input.Flags&syscall.O_APPEND != 0 && input.WriteFlags&fuse.WRITE_CACHE == 0
-	handler.cache.beginWrite(file, !isDirect)
-	if isAppend {
-		err = file.bufferChange(func() error { return handle.Append(handler.ctx, data) })
-		handler.cache.endTransfer(file, true, 0)
-	} else {
-		err = file.bufferChange(func() error { return handle.WriteAt(handler.ctx, data, int64(input.Offset)) })
-		handler.cache.endTransfer(file, true, input.Offset+uint64(len(data)))
-	}
-	if input.WriteFlags&fuse.WRITE_CACHE != 0 {
-		handler.mappedWrites.record()
-	}
-	if isDirect {
-		file.node.waitForReloads()
-	}
-	if err == nil && isAppend && isDirect {
-		handler.refreshAfterAppend(file)
-	}
-	if err != nil {
-		return 0, getStatus(err)
-	}
-	return uint32(len(data)), fuse.OK
 }
 
 // Flush runs for every close of a descriptor, and none is known to be the last.
@@ -153,7 +116,7 @@ func (handler *handler) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Statu
 	if err != nil {
 		return getStatus(err)
 	}
-	return getStatus(handler.saveFile(file, handle.Sync))
+	return getStatus(cmp.Or(handler.saveFile(file, handle.Sync), file.checkMapping(handler.ctx)))
 }
 
 func (handler *handler) saveFile(file *openFile, save func(context.Context) error) error {
@@ -175,6 +138,7 @@ func (handler *handler) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 	handler.forgetLostLock(file)
 	file.slot.HoldsLock.Store(false)
 	if handle := file.handle.Load(); handle != nil {
+		_ = file.checkMapping(handler.ctx) // A mapping lock must not be granted after the unlock.
 		// Unlocking here, not in the background, keeps the caller's next lock from meeting its old one.
 		if err := handle.ReleaseLocks(handler.ctx); err != nil {
 			handler.logger.Error("writes were lost when a closed file was unlocked", "inode", file.inode, "error", err)

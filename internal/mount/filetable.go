@@ -37,6 +37,9 @@ type openFile struct {
 	handle atomic.Pointer[client.Handle]
 	// hasClearedCapabilities is set once the file is known to have no security.capability.
 	hasClearedCapabilities atomic.Bool
+	// mappingLockDone is nil until the first write-back, and is closed when the mapping lock is granted or refused.
+	mappingLockDone  atomic.Pointer[chan struct{}]
+	isMappingRefused atomic.Bool
 
 	// Guarded by kernelCache.mutex.
 	node              *node

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"maps"
 	"sync"
 	"time"
 
@@ -27,28 +28,22 @@ func (writes *mappedWrites) record() {
 
 // WriteBackMappings implements [client.MappingObserver]. The kernel writes a dirty page before it drops it.
 func (fileSystem *fileSystem) WriteBackMappings() time.Time {
-	for _, dropped := range fileSystem.cache.dropWritablePages(fileSystem.files.getAll()) {
-		<-dropped
+	var drops sync.WaitGroup
+	for inode, node := range fileSystem.cache.getMappedNodes() {
+		drops.Go(func() {
+			fileSystem.cache.dropRange(inode, node, wholeFile)
+			node.pages.mapping.waitForWriteBacks()
+		})
 	}
+	drops.Wait()
 	fileSystem.mappedWrites.mutex.Lock()
 	defer fileSystem.mappedWrites.mutex.Unlock()
 	return fileSystem.mappedWrites.lastTime
 }
 
-// dropWritablePages starts to drop the pages of each of files that can be mapped shared and writable. It returns the drops in progress.
-func (cache *kernelCache) dropWritablePages(files []*openFile) (drops []<-chan struct{}) {
+// getMappedNodes returns the nodes that may have dirty pages.
+func (cache *kernelCache) getMappedNodes() map[client.Inode]*node {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	for _, file := range files {
-		if file.node == nil || !file.isReadable() || !file.isWritable() {
-			continue
-		}
-		if file.node.pages.hasPages {
-			cache.startDropLocked(file.inode, file.node)
-		}
-		if dropped := file.node.pages.dropped; dropped != nil {
-			drops = append(drops, dropped)
-		}
-	}
-	return drops
+	return maps.Clone(cache.mappedNodes)
 }

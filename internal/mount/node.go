@@ -63,6 +63,9 @@ type retiredNode struct {
 	hasPages    bool
 	pageVersion uint64
 	content     contentStamp
+	// The other fields are those of pageState.
+	knownSize, maxSize uint64
+	hasKnownSize       bool
 }
 
 func (cache *kernelCache) useNodeLocked(inode client.Inode, now time.Time) *node {
@@ -75,6 +78,7 @@ func (cache *kernelCache) useNodeLocked(inode client.Inode, now time.Time) *node
 		if retired.hasPages {
 			used.pages = pageState{isTracked: true, hasPages: true, oldestVersion: retired.pageVersion, latestVersion: retired.pageVersion}
 		}
+		used.pages.knownSize, used.pages.maxSize, used.pages.hasKnownSize = retired.knownSize, retired.maxSize, retired.hasKnownSize
 		cache.nodes[inode] = used
 	}
 	used.lastUse, used.isForgotten = now, false
@@ -113,7 +117,7 @@ func (cache *kernelCache) removeLapsedRecords(oldestStartTime time.Time) int {
 	maps.DeleteFunc(cache.nodes, func(inode client.Inode, node *node) bool {
 		node.names = slices.DeleteFunc(node.names, func(name client.Name) bool { return !cache.entries[name].isRetained(now) })
 		pages := &node.pages
-		if len(node.names) > 0 || len(pages.files) > 0 || pages.dropped != nil || node.truncation.isInProgress() || node.attributes.isRetained(now) || oldestStartTime.Sub(node.lastUse) < retentionTime {
+		if len(node.names) > 0 || len(pages.files) > 0 || pages.mapping.isLeasing || pages.dropped != nil || node.truncation.isInProgress() || node.attributes.isRetained(now) || oldestStartTime.Sub(node.lastUse) < retentionTime {
 			return false
 		}
 		if !node.isForgotten {
@@ -133,7 +137,12 @@ func (cache *kernelCache) retireNodeLocked(inode client.Inode, node *node, now t
 			break
 		}
 	}
-	retired := retiredNode{node.permissions.latest, node.pages.hasPages && node.pages.isReusable(), node.pages.oldestVersion, node.content}
+	pages := &node.pages
+	retired := retiredNode{
+		permissions: node.permissions.latest, content: node.content,
+		hasPages: pages.hasPages && pages.isReusable(), pageVersion: pages.oldestVersion,
+		knownSize: pages.knownSize, maxSize: pages.maxSize, hasKnownSize: pages.hasKnownSize,
+	}
 	if node.permissions.updatePending(now); node.permissions.isPending {
 		retired.permissions.mode = math.MaxUint32
 	}

@@ -41,6 +41,11 @@ type pageState struct {
 	// another one, so only the first reply, truncations, stores and positional writes raise it.
 	knownSize    uint64
 	hasKnownSize bool
+	// maxSize is an upper bound of the kernel's size. Only truncations and reloads lower it.
+	maxSize uint64
+	mapping mappingState
+	// recentFills includes every page that was filled since the last write through the page cache.
+	recentFills byteRange
 	// transferCount counts the READ and WRITE requests in progress, which may hold page locks.
 	transferCount int
 	// isTracked is false while the kernel may hold pages that the other fields do not describe.
@@ -125,6 +130,7 @@ func (cache *kernelCache) beginRefresh(reply *reply, inode client.Inode, attribu
 	if !node.pages.hasKnownSize || attributes.Size < node.pages.knownSize {
 		node.pages.knownSize, node.pages.hasKnownSize = attributes.Size, true
 	}
+	node.pages.maxSize = max(node.pages.maxSize, attributes.Size)
 	return node.pages.dropped
 }
 
@@ -217,11 +223,15 @@ func (cache *kernelCache) openFile(reply *reply, file *openFile, attributes *cli
 		cache.startDropLocked(file.inode, node)
 	}
 	file.isDropUnconfirmed, file.isCreator = flags == 0, isCreated
+	if cache.isMappable(file) {
+		// Pages that were filled without the write lease must not become dirty.
+		flags = 0
+	}
 
 	// Direct I/O delivers each write whole, also after fcntl has set O_APPEND, and without a request for security.capability.
 	isWriteOnly := !file.isReadable() || file.isAppender()
 	isChanging := !isLeasedAs(file.inode, attributes) || now.Sub(pages.recallTime) < quietTime || pages.appenderCount > 0
-	if isWriteOnly || (isChanging || file.isWritable()) && cache.table.GetCapabilities()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0 {
+	if isWriteOnly || (isChanging || file.isWritable()) && cache.canMapDirectFiles() {
 		flags |= fuse.FOPEN_DIRECT_IO
 		file.isDirect, file.refreshesReads = true, !isWriteOnly && (!isChanging || isCreated)
 	}
@@ -230,6 +240,17 @@ func (cache *kernelCache) openFile(reply *reply, file *openFile, attributes *cli
 	}
 	cache.addFileLocked(node, file)
 	return flags
+}
+
+// canMapDirectFiles reports whether the kernel allows shared mappings of files that are opened for direct I/O.
+// Only such a kernel writes back dirty pages before a direct read.
+func (cache *kernelCache) canMapDirectFiles() bool {
+	return cache.table.GetCapabilities()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
+}
+
+// isMappable reports whether file allows a shared writable mapping.
+func (cache *kernelCache) isMappable(file *openFile) bool {
+	return file.isReadable() && file.isWritable() && (!file.isAppender() || cache.canMapDirectFiles())
 }
 
 // adoptFile registers a file that a previous daemon opened, and drops its pages.
@@ -252,12 +273,17 @@ func (cache *kernelCache) adoptFile(file *openFile) {
 func (cache *kernelCache) addFileLocked(node *node, file *openFile) {
 	file.node, file.nodeIndex = node, len(node.pages.files)
 	node.pages.files = append(node.pages.files, file)
-	node.pages.countFile(file, 1)
+	cache.countFileLocked(file, 1)
 	node.pages.hasKnownSize = true
 	cache.publishDeadlineLocked(node, file)
 }
 
-func (pages *pageState) countFile(file *openFile, change int) {
+func (cache *kernelCache) countFileLocked(file *openFile, change int) {
+	pages := &file.node.pages
+	if cache.isMappable(file) {
+		pages.mapping.fileCount += change
+		pages.mapping.endUnusedLeaseLocked()
+	}
 	if file.isReadable() {
 		pages.readerCount += change
 	}
@@ -281,7 +307,7 @@ func (cache *kernelCache) closeFile(file *openFile) {
 	pages.files[file.nodeIndex] = pages.files[last]
 	pages.files[file.nodeIndex].nodeIndex = file.nodeIndex
 	pages.files = slices.Delete(pages.files, last, last+1)
-	if pages.countFile(file, -1); pages.readerCount == 0 {
+	if cache.countFileLocked(file, -1); pages.readerCount == 0 {
 		delete(cache.unleasedFiles, file.inode)
 	}
 	file.node.lastUse = time.Now()
@@ -339,15 +365,10 @@ func (cache *kernelCache) addPagesLocked(node *node, version uint64) {
 	cache.setPageDeadlineLocked(node, node.pages.deadline)
 }
 
-// endTransfer takes the end of a positional write, or 0.
-func (cache *kernelCache) endTransfer(file *openFile, isWrite bool, writeEnd uint64) {
+func (cache *kernelCache) endTransfer(file *openFile) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	file.node.pages.transferCount--
-	if isWrite {
-		file.node.permissions.noteDiscard(time.Now())
-	}
-	file.node.pages.knownSize = max(file.node.pages.knownSize, writeEnd)
 }
 
 func (cache *kernelCache) hasUnsavedWrites(inode client.Inode) bool {

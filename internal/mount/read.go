@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/kivane/kivo/client"
 )
 
 var errStopping = fmt.Errorf("the mount daemon is exiting: %w", syscall.EIO)
@@ -23,7 +25,6 @@ type pageLease struct {
 	deadline time.Time
 }
 
-// Read gives a reply that fills pages a deadline, because readers that start later use those pages too.
 func (handler *handler) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	file, handle, err := handler.getOpenFile(input.Fh)
 	if err == nil {
@@ -32,28 +33,85 @@ func (handler *handler) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byt
 	if err != nil {
 		return nil, getStatus(err)
 	}
-	fillsPages := handler.prefix.IsPageRead()
 	handler.cache.beginTransfer(file)
-	defer handler.cache.endTransfer(file, false, 0)
-	var lease pageLease
-	if fillsPages {
-		if err = handler.refreshBeforeFill(file); err == nil {
-			lease, err = handler.acquirePageLease(file)
-		}
-	} else if file.refreshesReads {
-		_, err = handler.getAttributes(handler.ctx, file.inode)
+	defer handler.cache.endTransfer(file)
+	read := handler.readDirect
+	if handler.prefix.IsPageRead() {
+		read = handler.fillPages
 	}
+	size, err := read(file, handle, buffer, input.Offset)
 	if err != nil {
 		return nil, getStatus(err)
-	}
-	size, err := handle.ReadAt(handler.ctx, buffer, int64(input.Offset))
-	if err != nil {
-		return nil, getStatus(err)
-	}
-	if fillsPages {
-		handler.reply.pageDeadline = handler.cache.finishFill(file, lease, input.Offset+uint64(size), size < len(buffer))
 	}
 	return readResult(buffer[:size]), fuse.OK
+}
+
+// readDirect returns when sendfile and mappings see at least the content that it has read.
+func (handler *handler) readDirect(file *openFile, handle *client.Handle, buffer []byte, offset uint64) (int, error) {
+	cache := handler.cache
+	if !cache.canMapDirectFiles() && cache.getMappingLease(file.node) != nil {
+		cache.dropRange(file.inode, file.node, newByteRange(offset, len(buffer)))
+	}
+	if file.refreshesReads {
+		if _, err := handler.getAttributes(handler.ctx, file.inode); err != nil {
+			return 0, err
+		}
+	}
+	size, err := handle.ReadAt(handler.ctx, buffer, int64(offset))
+	if err != nil || !cache.mayLagRead(file.node, newByteRange(offset, size)) {
+		return size, err
+	}
+	fetchTime := time.Now()
+	attributes, err := handler.inodes.GetRecentAttributes(handler.ctx, handler.aliases.getInode(file.inode))
+	if err != nil {
+		return 0, err
+	}
+	// The attributes may predate the request, so they must not extend the deadline of the pages.
+	return size, handler.refreshPagesFor(&reply{}, file.inode, &attributes, fetchTime)
+}
+
+// mayLagRead reports whether the kernel's pages or size may be older than the result of a direct read.
+func (cache *kernelCache) mayLagRead(node *node, read byteRange) bool {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	return node.pages.hasPages || node.pages.dropped != nil || !read.isEmpty() && read.end > node.pages.knownSize
+}
+
+// fillPages gives its reply a deadline, because readers that start later use the pages too.
+func (handler *handler) fillPages(file *openFile, handle *client.Handle, buffer []byte, offset uint64) (int, error) {
+	if file.isMappingRefused.Load() {
+		return 0, errMappingRefused
+	}
+	requested := newByteRange(offset, len(buffer))
+	writeLease, err := handler.enterMappingLease(handler.ctx, file, requested)
+	if err != nil {
+		return 0, err
+	}
+	defer writeLease.finishFill()
+	if err := handler.refreshBeforeFill(file); err != nil {
+		return 0, err
+	}
+	lease, err := handler.acquirePageLease(file)
+	if err != nil {
+		return 0, err
+	}
+	handler.cache.noteFill(file.node, writeLease, requested)
+	size, err := handle.ReadAt(handler.ctx, buffer, int64(offset))
+	if err == nil {
+		handler.reply.pageDeadline = handler.cache.finishFill(file, lease, newByteRange(offset, size), size < len(buffer))
+	}
+	return size, err
+}
+
+// noteFill precedes the read of pages. writeLease may be nil.
+func (cache *kernelCache) noteFill(node *node, writeLease *mappingLease, pages byteRange) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	node.pages.recentFills = node.pages.recentFills.extendTo(pages)
+	if writeLease != nil {
+		writeLease.validity.markCurrent(pages)
+		writeLease.limitValidityLocked()
+	}
 }
 
 // acquirePageLease returns a lease that leaves time to write the reply.
@@ -87,14 +145,17 @@ func (cache *kernelCache) beginFill(file *openFile) (pageLease, error) {
 	return pageLease{pages.latestVersion, pages.deadline}, nil
 }
 
-// finishFill returns the deadline of data that was read under lease and ends at the offset end.
-func (cache *kernelCache) finishFill(file *openFile, lease pageLease, end uint64, isShort bool) time.Time {
+// finishFill returns the deadline of bytes that were read under lease.
+func (cache *kernelCache) finishFill(file *openFile, lease pageLease, read byteRange, isShort bool) time.Time {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	pages := &file.node.pages
 	if isShort {
 		// The kernel takes a short read for the end of the file.
-		pages.knownSize = min(pages.knownSize, end)
+		pages.knownSize = min(pages.knownSize, read.end)
+	}
+	if writeLease := pages.mapping.lease; writeLease != nil && !read.isEmpty() {
+		writeLease.noteSizeLocked(read.end)
 	}
 	if pages.latestVersion == lease.version {
 		return pages.deadline

@@ -16,12 +16,17 @@ import (
 // It must precede a reply that raises the kernel's size, or readers would see
 // the zeros that pad the old last page.
 func (handler *handler) refreshPages(inode client.Inode, attributes *client.Attributes, fetchTime time.Time) error {
+	return handler.refreshPagesFor(&handler.reply, inode, attributes, fetchTime)
+}
+
+// refreshPagesFor is refreshPages for attributes that were current during the request of reply.
+func (handler *handler) refreshPagesFor(reply *reply, inode client.Inode, attributes *client.Attributes, fetchTime time.Time) error {
 	if attributes.Mode&syscall.S_IFMT == syscall.S_IFREG {
 		if err := handler.checkReadable(inode); err != nil {
 			return err
 		}
 	}
-	if dropped := handler.cache.beginRefresh(&handler.reply, inode, attributes); dropped != nil {
+	if dropped := handler.cache.beginRefresh(reply, inode, attributes); dropped != nil {
 		select {
 		case <-dropped:
 		case <-handler.ctx.Done():
@@ -184,9 +189,13 @@ func (cache *kernelCache) raiseSize(inode client.Inode, size uint64, fetchTime t
 	node := cache.nodes[inode]
 	isNeeded := node != nil && node.pages.readerCount > 0 && node.pages.knownSize < size
 	cache.mutex.Unlock()
-	if !isNeeded {
-		return
+	if isNeeded {
+		cache.notifySize(inode, node, size, fetchTime)
 	}
+}
+
+// notifySize is raiseSize for any file.
+func (cache *kernelCache) notifySize(inode client.Inode, node *node, size uint64, fetchTime time.Time) {
 	node.resizes.RLock()
 	defer node.resizes.RUnlock()
 	if node.truncationTime.After(fetchTime) {
@@ -199,5 +208,6 @@ func (cache *kernelCache) raiseSize(inode client.Inode, size uint64, fetchTime t
 	node.permissions.noteDiscard(time.Now())
 	if err == nil {
 		node.pages.knownSize = max(node.pages.knownSize, size)
+		node.pages.maxSize = max(node.pages.maxSize, size)
 	}
 }

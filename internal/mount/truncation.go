@@ -114,4 +114,5 @@ func (cache *kernelCache) noteTruncation(inode client.Inode, size uint64) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	node.pages.knownSize, node.pages.hasKnownSize = size, true
+	node.pages.maxSize = size
 }

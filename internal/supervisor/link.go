@@ -24,7 +24,7 @@ type Link struct {
 
 	mutex   sync.Mutex
 	lastID  uint64
-	results map[uint64]chan syscall.Errno
+	results map[uint64]chan messageHeader
 }
 
 // Attach adopts the descriptors that a daemon inherits from its supervisor.
@@ -48,7 +48,7 @@ func Attach() (*Link, error) {
 		notifier: NewNotifier(device),
 		socket:   socket,
 		done:     make(chan struct{}),
-		results:  make(map[uint64]chan syscall.Errno),
+		results:  make(map[uint64]chan messageHeader),
 	}
 	table.requestScan = func() {
 		_ = sendMessage(socket, message{messageHeader: messageHeader{Kind: kindScan}}) // Fails only if the supervisor has exited.
@@ -93,6 +93,20 @@ func (link *Link) DropPages(nodeID uint64) error {
 	return err
 }
 
+// DropRange is DropPages for the pages of a byte range. Unless waitsForLocks is set,
+// it returns when the drop blocks at a locked page, and the drop completes later.
+func (link *Link) DropRange(nodeID, offset, size uint64, waitsForLocks bool) error {
+	header := messageHeader{Kind: kindStartRangeDrop, NodeID: nodeID, Offset: offset, Size: size}
+	if waitsForLocks {
+		header.Kind = kindDropRange
+	}
+	err := link.callSupervisor(header, "")
+	if errors.Is(err, ErrDetached) && waitsForLocks {
+		return link.notifier.DropPages(nodeID, int64(offset), int64(size))
+	}
+	return err
+}
+
 // InvalidateEntry has the supervisor call [Notifier.InvalidateEntry].
 func (link *Link) InvalidateEntry(directoryID uint64, name string, isExpireOnly bool) error {
 	header := messageHeader{Kind: kindRemoveEntry, NodeID: directoryID}
@@ -108,8 +122,19 @@ func (link *Link) ReloadPermissions(nodeID uint64) error {
 	return link.callSupervisor(messageHeader{Kind: kindReloadPermissions, NodeID: nodeID}, "")
 }
 
+// ReloadSize causes a GETATTR as ReloadPermissions does, and returns the size that the kernel has stored afterwards.
+func (link *Link) ReloadSize(nodeID uint64) (uint64, error) {
+	return link.querySupervisor(messageHeader{Kind: kindReloadSize, NodeID: nodeID}, "")
+}
+
 func (link *Link) callSupervisor(header messageHeader, text string) error {
-	result := make(chan syscall.Errno, 1)
+	_, err := link.querySupervisor(header, text)
+	return err
+}
+
+// querySupervisor returns the Size of the result.
+func (link *Link) querySupervisor(header messageHeader, text string) (uint64, error) {
+	result := make(chan messageHeader, 1)
 	link.mutex.Lock()
 	link.lastID++
 	id := link.lastID
@@ -123,16 +148,16 @@ func (link *Link) callSupervisor(header messageHeader, text string) error {
 
 	header.ID = id
 	if err := sendMessage(link.socket, message{header, text}); err != nil {
-		return errors.Join(ErrDetached, err)
+		return 0, errors.Join(ErrDetached, err)
 	}
 	select {
-	case errno := <-result:
-		if errno != 0 {
-			return errno
+	case answer := <-result:
+		if answer.Errno != 0 {
+			return 0, syscall.Errno(answer.Errno)
 		}
-		return nil
+		return answer.Size, nil
 	case <-link.done:
-		return ErrDetached
+		return 0, ErrDetached
 	}
 }
 
@@ -140,7 +165,7 @@ func (link *Link) deliverResult(result message) {
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
 	if waiter := link.results[result.ID]; waiter != nil {
-		waiter <- syscall.Errno(result.Errno)
+		waiter <- result.messageHeader
 		delete(link.results, result.ID)
 	}
 }

@@ -31,10 +31,13 @@ const (
 	kindScan
 	// The daemon asks for a notification. Text is the name of an entry.
 	kindDropPages
+	kindDropRange
+	kindStartRangeDrop
 	kindRaiseSize
 	kindRemoveEntry
 	kindExpireEntry
 	kindReloadPermissions
+	kindReloadSize
 	// The supervisor has completed the notification with the same ID.
 	kindResult
 )
@@ -51,6 +54,7 @@ type messageHeader struct {
 	Errno  uint32
 	ID     uint64
 	NodeID uint64
+	Offset uint64
 	Size   uint64
 }
 

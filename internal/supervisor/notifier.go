@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	blockedStorePollInterval = 200 * time.Microsecond
-	// assumedBlockedTime is the time after which a store counts as blocked if /proc does not tell.
+	blockedPollInterval = 200 * time.Microsecond
+	// assumedBlockedTime is the time after which a notification counts as blocked if /proc does not tell.
 	assumedBlockedTime = 20 * time.Millisecond
 )
 
@@ -45,6 +45,18 @@ func (notifier *Notifier) InvalidateAttributes(nodeID uint64) error {
 // raises the size, locks the page, and then copies the data, so this store has an invalid address. onBlocked is called
 // at most once, if the size is raised and the store waits for a READ or WRITE request on the page.
 func (notifier *Notifier) RaiseSize(nodeID, size uint64, onBlocked func()) error {
+	err := runWatched(onBlocked, func() error {
+		invalidByte := unix.Iovec{Len: 1}
+		return notifier.notify(fuse.NOTIFY_STORE_CACHE, fuse.NotifyStoreOut{Nodeid: nodeID, Offset: size - 1, Size: 1}, invalidByte)
+	})
+	if errors.Is(err, unix.EFAULT) {
+		return nil
+	}
+	return err
+}
+
+// runWatched runs notify, and calls onBlocked at most once if that waits for a page lock.
+func runWatched(onBlocked func(), notify func() error) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	// This link is right in any PID namespace. The thread's files are readable without privileges.
@@ -54,19 +66,14 @@ func (notifier *Notifier) RaiseSize(nodeID, size uint64, onBlocked func()) error
 	defer watcher.Wait()
 	defer close(done)
 	watcher.Go(func() {
-		for !wait.UntilClosed(done, blockedStorePollInterval) {
+		for !wait.UntilClosed(done, blockedPollInterval) {
 			if isBlocked, isKnown := isThreadBlocked(thread); isBlocked || !isKnown && time.Since(startTime) > assumedBlockedTime {
 				onBlocked()
 				return
 			}
 		}
 	})
-	invalidByte := unix.Iovec{Len: 1}
-	err := notifier.notify(fuse.NOTIFY_STORE_CACHE, fuse.NotifyStoreOut{Nodeid: nodeID, Offset: size - 1, Size: 1}, invalidByte)
-	if errors.Is(err, unix.EFAULT) {
-		return nil
-	}
-	return err
+	return notify()
 }
 
 // isThreadBlocked reports whether the thread at a path in /proc sleeps uninterruptibly, as it does for a page lock.

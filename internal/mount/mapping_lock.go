@@ -1,0 +1,63 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/kivane/kivo/client"
+)
+
+// mappingLockTimeout is how long the mapping lock is retried. The previous holder releases it after its close has returned.
+const mappingLockTimeout = time.Second
+
+var errMappingRefused = fmt.Errorf("the descriptor's shared mapping has lost stores, or another mount maps the file: %w", syscall.EIO)
+
+// startMappingLock follows a write-back, which is the first proof that file has a shared writable mapping.
+//
+// The stores so far were made under the write lease, and are kept: a program may have acknowledged them
+// without msync. If another mount has the lock, further use of the mapping is refused.
+// The request does not wait, because it may be part of a recall.
+func (fileSystem *fileSystem) startMappingLock(file *openFile, handle *client.Handle) {
+	done := make(chan struct{})
+	if !file.mappingLockDone.CompareAndSwap(nil, &done) {
+		return
+	}
+	go func() {
+		defer close(done)
+		err := handle.LockMapping(context.Background())
+		for deadline := time.Now().Add(mappingLockTimeout); errors.Is(err, client.ErrMappedElsewhere) && time.Now().Before(deadline); {
+			time.Sleep(releaseGraceTime)
+			err = handle.LockMapping(context.Background())
+		}
+		// After any other error the write lease still protects the data.
+		if errors.Is(err, client.ErrMappedElsewhere) {
+			fileSystem.refuseMapping(file, err)
+		}
+	}()
+}
+
+// refuseMapping makes msync of file fail, and its page faults raise SIGBUS.
+func (fileSystem *fileSystem) refuseMapping(file *openFile, cause error) {
+	if !file.isMappingRefused.Swap(true) {
+		fileSystem.logger.Error("a shared writable mapping is refused until its descriptor is closed", "inode", file.inode, "error", cause)
+		fileSystem.cache.discardPages(file.inode)
+	}
+}
+
+// checkMapping waits for the mapping lock, if file is taking it.
+func (file *openFile) checkMapping(ctx context.Context) error {
+	if done := file.mappingLockDone.Load(); done != nil {
+		select {
+		case <-*done:
+		case <-ctx.Done():
+			return syscall.EINTR
+		}
+	}
+	if file.isMappingRefused.Load() {
+		return errMappingRefused
+	}
+	return nil
+}

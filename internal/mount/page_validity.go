@@ -1,0 +1,69 @@
+package mount
+
+import (
+	"slices"
+
+	"github.com/kivane/kivo/internal/lockrange"
+)
+
+// maxValidityRangeCount bounds the ranges of one [pageValidity].
+const maxValidityRangeCount = 1 << 15
+
+// The states of a byte, in the order of lockrange's modes. A byte with neither is unleased: it has
+// not entered the page cache under the current lease.
+const (
+	// byteSuperseded was changed in the file after its page was filled.
+	byteSuperseded = lockrange.Shared
+	// byteCurrent equals the file, except for stores through a mapping.
+	byteCurrent = lockrange.Exclusive
+)
+
+// pageValidity decides which bytes of a dirty page may reach the file.
+//
+// The kernel writes back whole pages. A write that bypasses a page therefore supersedes its bytes, and
+// drops the page before it returns, so a store to those bytes is ordered before the write. The bytes stay
+// superseded until the page is filled again: only a READ proves that its write-back has completed.
+type pageValidity struct {
+	states lockrange.Set
+}
+
+func encodeState(bytes byteRange, state lockrange.Mode) lockrange.Range {
+	return lockrange.Range{Start: bytes.start, End: bytes.end - 1, Mode: state}
+}
+
+// markCurrent precedes the read that fills pages, or follows a write through the page cache.
+func (validity *pageValidity) markCurrent(bytes byteRange) {
+	validity.states.Assign(encodeState(bytes, byteCurrent))
+}
+
+// markSuperseded follows a change that cached pages may lack.
+func (validity *pageValidity) markSuperseded(bytes byteRange) {
+	validity.states.Lower(encodeState(bytes, byteSuperseded))
+}
+
+// selectWriteBack returns the parts of dirty that must be written. It reports false if dirty predates the lease.
+func (validity *pageValidity) selectWriteBack(dirty byteRange) (parts []byteRange, isLeased bool) {
+	superseded := encodeState(dirty, byteSuperseded)
+	if !validity.states.Covers(superseded) {
+		return nil, false
+	}
+	next := dirty.start
+	for _, skipped := range (lockrange.Set{encodeState(dirty, byteCurrent)}).ListExcess(validity.states) {
+		parts, next = append(parts, byteRange{next, skipped.Start}), skipped.End+1
+	}
+	return slices.DeleteFunc(append(parts, byteRange{next, dirty.end}), byteRange.isEmpty), true
+}
+
+// compact reports false if the ranges exceed their limit even without the unleased ones. Those
+// serve only to refuse pages that were dropped before the lease began, thousands of requests ago.
+func (validity *pageValidity) compact() bool {
+	if len(validity.states) <= maxValidityRangeCount {
+		return true
+	}
+	compacted := lockrange.Set{encodeState(wholeFile, byteCurrent)}
+	for _, part := range validity.states {
+		compacted.Assign(part)
+	}
+	validity.states = compacted
+	return len(compacted) <= maxValidityRangeCount/2
+}

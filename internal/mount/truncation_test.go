@@ -1,0 +1,86 @@
+package mount_test
+
+import (
+	"os"
+	"os/exec"
+	"runtime"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// bindToFirstProcessor takes 0 for the calling thread. It returns the processors of this process.
+func bindToFirstProcessor(t *testing.T, threadID int) *unix.CPUSet {
+	var allowed, selected unix.CPUSet
+	assert.NoError(t, unix.SchedGetaffinity(0, &allowed))
+	for processor := 0; selected.Count() == 0; processor++ {
+		if allowed.IsSet(processor) {
+			selected.Set(processor)
+		}
+	}
+	assert.NoError(t, unix.SchedSetaffinity(threadID, &selected))
+	return &allowed
+}
+
+// startSpinner returns a stopped process that occupies the first processor while it is continued.
+func startSpinner(t *testing.T) *os.Process {
+	command := exec.Command("sh", "-c", "ulimit -t 10; while :; do :; done")
+	require.NoError(t, command.Start())
+	t.Cleanup(func() {
+		assert.NoError(t, command.Process.Kill())
+		assert.Error(t, command.Wait())
+	})
+	require.NoError(t, command.Process.Signal(unix.SIGSTOP))
+	bindToFirstProcessor(t, command.Process.Pid)
+	if err := unix.SchedSetAttr(command.Process.Pid, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1}, 0); err != nil {
+		t.Logf("the race is unlikely without real-time scheduling: %v", err)
+	}
+	return command.Process
+}
+
+// statDuringTruncation keeps the caller of stat from running between its reply and the start of a truncation.
+func statDuringTruncation(t *testing.T, spinner *os.Process, file *os.File, truncatedSize int64) int64 {
+	const requestTime, replyTime = time.Millisecond, 40 * time.Millisecond
+	var status unix.Stat_t
+	var group sync.WaitGroup
+	started := make(chan struct{})
+	group.Go(func() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		allowed := bindToFirstProcessor(t, 0)
+		close(started)
+		assert.NoError(t, unix.Fstat(int(file.Fd()), &status))
+		assert.NoError(t, unix.SchedSetaffinity(0, allowed))
+	})
+	<-started
+	time.Sleep(requestTime)
+	require.NoError(t, spinner.Signal(unix.SIGCONT))
+	time.Sleep(replyTime)
+	group.Go(func() { assert.NoError(t, os.Truncate(file.Name(), truncatedSize)) })
+	time.Sleep(requestTime)
+	require.NoError(t, spinner.Signal(unix.SIGSTOP))
+	group.Wait()
+	return status.Size
+}
+
+func TestStatDuringTruncationReturnsNoReplacedSize(t *testing.T) {
+	if os.Geteuid() != 0 || runtime.NumCPU() < 2 {
+		t.Skip("the real-time process needs root and a second processor")
+	}
+	runOnCluster(t, func(cluster *testCluster) {
+		const truncatedSize = 500
+		spinner := startSpinner(t)
+		writeFile(t, cluster.east+"/file", nil)
+		file := openFile(t, cluster.europe+"/file", unix.O_PATH)
+		for round := range int64(20) {
+			size := 100 + round%2*800
+			require.NoError(t, os.Truncate(file.Name(), 600))
+			require.NoError(t, os.Truncate(cluster.east+"/file", size))
+			require.Contains(t, []int64{size, truncatedSize}, statDuringTruncation(t, spinner, file, truncatedSize), "round %d", round)
+		}
+	})
+}

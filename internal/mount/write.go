@@ -1,0 +1,258 @@
+package mount
+
+import (
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/kivane/kivo/client"
+)
+
+var errUnleasedPages = fmt.Errorf("the dirty pages were filled under a write lease that has ended: %w", syscall.EIO)
+
+func (handler *handler) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	file, handle, err := handler.getOpenFile(input.Fh)
+	if err == nil {
+		err = handler.checkWritable()
+	}
+	if err == nil && input.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
+		err = handler.clearPrivileges(file.inode)
+	}
+	if err == nil && !file.hasClearedCapabilities.Load() {
+		err = handler.clearCapabilities(file)
+	}
+	isWriteBack := input.WriteFlags&fuse.WRITE_CACHE != 0
+	switch {
+	case err != nil || len(data) == 0:
+	case isWriteBack:
+		err = handler.writeBack(file, handle, input.Offset, data)
+	default:
+		err = handler.writeData(file, handle, writeRequest{
+			offset: input.Offset,
+			data:   data,
+			// As for READ, only direct writes name a lock owner.
+			isDirect: input.WriteFlags&fuse.WRITE_LOCKOWNER != 0,
+			isAppend: input.Flags&syscall.O_APPEND != 0,
+		})
+	}
+	if err == nil {
+		return uint32(len(data)), fuse.OK
+	}
+	if isWriteBack && file != nil {
+		handler.refuseMapping(file, err)
+	}
+	return 0, getStatus(err)
+}
+
+// writeRequest is a WRITE that a system call waits for.
+type writeRequest struct {
+	// offset is the kernel's cached size for an append, which other mounts outdate.
+	offset             uint64
+	data               []byte
+	isDirect, isAppend bool
+}
+
+func (request *writeRequest) getBytes() byteRange {
+	return newByteRange(request.offset, len(request.data))
+}
+
+// writeData returns when no cached page lacks the data.
+func (handler *handler) writeData(file *openFile, handle *client.Handle, request writeRequest) error {
+	cache := handler.cache
+	cache.beginWrite(file, !request.isDirect)
+	outdated, err := handler.bufferWrite(file, handle, &request)
+	if !outdated.isEmpty() {
+		cache.dropAfterWrite(file, outdated, &request)
+	}
+	cache.endWrite(file, &request, err == nil)
+	if request.isDirect {
+		file.node.waitForReloads()
+	}
+	if err == nil && request.isAppend && request.isDirect {
+		handler.refreshAfterAppend(file)
+	}
+	return err
+}
+
+// bufferWrite returns the bytes whose pages must be dropped.
+func (handler *handler) bufferWrite(file *openFile, handle *client.Handle, request *writeRequest) (outdated byteRange, err error) {
+	mapping := &file.node.pages.mapping
+	mapping.writes.Lock()
+	defer mapping.writes.Unlock()
+	if err := file.bufferChange(func() error {
+		if request.isAppend {
+			return handle.Append(handler.ctx, request.data)
+		}
+		return handle.WriteAt(handler.ctx, request.data, int64(request.offset))
+	}); err != nil {
+		return byteRange{}, err
+	}
+	changed, size := request.getBytes(), uint64(len(request.data))
+	if request.isAppend {
+		if handler.cache.getMappingLease(file.node) != nil {
+			// The lease is exclusive, so the data ends the file. After an error the kernel's offset is the best estimate.
+			if attributes, err := handler.getAttributes(handler.ctx, file.inode); err == nil && attributes.Size >= size {
+				changed = byteRange{attributes.Size - size, attributes.Size}
+			}
+		} else if request.isDirect {
+			// No page is dirty, and refreshAfterAppend drops the outdated ones.
+			return byteRange{}, nil
+		}
+	}
+	if request.isDirect {
+		return handler.cache.noteDirectWrite(file.node, changed), nil
+	}
+	return handler.cache.noteCachedWrite(file.node, request.getBytes(), changed), nil
+}
+
+// noteDirectWrite returns the bytes whose pages must be dropped. Linux 6.1 drops none itself, and 6.6 only before the write.
+func (cache *kernelCache) noteDirectWrite(node *node, changed byteRange) (outdated byteRange) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	pages := &node.pages
+	if lease := pages.mapping.lease; lease != nil {
+		lease.validity.markSuperseded(changed)
+		lease.noteSizeLocked(changed.end)
+	}
+	if pages.readerCount > 0 && (pages.hasPages || pages.dropped != nil) {
+		return changed
+	}
+	return byteRange{}
+}
+
+// noteCachedWrite is noteDirectWrite for data that the kernel has copied to its pages. Only for an append can changed differ from copied.
+func (cache *kernelCache) noteCachedWrite(node *node, copied, changed byteRange) (outdated byteRange) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	// The kernel unlocks a page before it sends the data. If the page was dropped and filled meanwhile, it lacks them.
+	mayBeReplaced := node.pages.recentFills.overlaps(copied)
+	node.pages.recentFills = byteRange{}
+	lease := node.pages.mapping.lease
+	if lease == nil {
+		// Only the pages that the data covers are valid, and they must not stay without a lease.
+		node.pages.mapping.overwritten = copied.getCoveredPages()
+		return copied.getCoveredPages()
+	}
+	lease.validity.markCurrent(copied)
+	if mayBeReplaced || lease.isEvicting || changed != copied {
+		lease.validity.markSuperseded(copied)
+		lease.validity.markSuperseded(changed)
+		outdated = changed.extendTo(copied)
+	}
+	lease.noteSizeLocked(changed.end)
+	return outdated
+}
+
+// dropAfterWrite drops the pages of outdated. A write through the page cache keeps its last page
+// locked if it covers only part of it and the rest is not cached, so that drop may complete after the reply.
+func (cache *kernelCache) dropAfterWrite(file *openFile, outdated byteRange, request *writeRequest) {
+	copied := request.getBytes()
+	last := byteRange{copied.end - 1, copied.end}.roundToPages()
+	if request.isDirect || !outdated.overlaps(last) || copied.getCoveredPages().overlaps(last) {
+		cache.dropRange(file.inode, file.node, outdated)
+		return
+	}
+	cache.dropRange(file.inode, file.node, byteRange{outdated.start, last.start})
+	cache.dropRange(file.inode, file.node, byteRange{last.end, outdated.end})
+	cache.notifyDrop(file.inode, file.node, last, false)
+}
+
+// endWrite is endTransfer for the WRITE of a system call. The kernel extends its size to the end of a successful one.
+func (cache *kernelCache) endWrite(file *openFile, request *writeRequest, isSuccessful bool) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	pages := &file.node.pages
+	pages.transferCount--
+	pages.mapping.overwritten = byteRange{}
+	if lease := pages.mapping.lease; lease != nil {
+		lease.limitValidityLocked()
+	}
+	file.node.permissions.noteDiscard(time.Now())
+	if !isSuccessful {
+		return
+	}
+	end := request.getBytes().end
+	pages.maxSize = max(pages.maxSize, end)
+	if !request.isAppend {
+		pages.knownSize = max(pages.knownSize, end)
+	}
+}
+
+// writeBack buffers the stores in dirty pages.
+func (handler *handler) writeBack(file *openFile, handle *client.Handle, offset uint64, data []byte) error {
+	cache, mapping := handler.cache, &file.node.pages.mapping
+	mapping.writeBacks.RLock()
+	defer mapping.writeBacks.RUnlock()
+	cache.beginWrite(file, false)
+	defer cache.endTransfer(file)
+	mapping.writes.Lock()
+	defer mapping.writes.Unlock()
+
+	dirty := newByteRange(offset, len(data))
+	lease, parts, size, err := cache.selectWriteBack(file.node, dirty)
+	if lease == nil {
+		return err
+	}
+	if len(parts) > 0 && size < parts[len(parts)-1].end {
+		// The kernel's size may predate another mount's truncation, and a store never extends a file.
+		attributes, err := handler.getAttributes(handler.ctx, file.inode)
+		if err != nil {
+			return err
+		}
+		size = attributes.Size
+	}
+	for _, part := range parts {
+		if part.end = min(part.end, size); part.isEmpty() {
+			break
+		}
+		if err := file.bufferChange(func() error {
+			return handle.WritePinned(handler.ctx, lease.pin, data[part.start-offset:part.end-offset], int64(part.start))
+		}); err != nil {
+			return err
+		}
+	}
+	handler.mappedWrites.record()
+	handler.startMappingLock(file, handle)
+	return nil
+}
+
+// selectWriteBack returns the lease under which dirty was filled, with the parts to write and its checkedSize.
+// The lease is nil if nothing may be written.
+func (cache *kernelCache) selectWriteBack(node *node, dirty byteRange) (_ *mappingLease, parts []byteRange, checkedSize uint64, _ error) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	mapping := &node.pages.mapping
+	if lease := mapping.lease; lease != nil {
+		if parts, isLeased := lease.validity.selectWriteBack(dirty); isLeased {
+			lease.hasStores = true
+			return lease, parts, lease.checkedSize, nil
+		}
+	}
+	if mapping.overwritten.extendTo(dirty) == mapping.overwritten {
+		return nil, nil, 0, nil
+	}
+	return nil, nil, 0, errUnleasedPages
+}
+
+// orderOpen runs open. For O_TRUNC, unlike for SETATTR, the kernel does not suspend write-back meanwhile.
+func (cache *kernelCache) orderOpen(inode client.Inode, flags int, open func() error) error {
+	if flags&syscall.O_TRUNC == 0 {
+		return open()
+	}
+	cache.mutex.Lock()
+	mapping := &cache.useNodeLocked(inode, time.Now()).pages.mapping
+	cache.mutex.Unlock()
+	mapping.writes.Lock()
+	defer mapping.writes.Unlock()
+	if err := open(); err != nil {
+		return err
+	}
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if mapping.lease != nil {
+		mapping.lease.validity.markSuperseded(wholeFile)
+	}
+	return nil
+}
