@@ -1,7 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"sort"
+	"syscall"
 
 	"github.com/kivane/kivo/internal/metacache"
 	"github.com/kivane/kivo/internal/metareader"
@@ -31,22 +34,13 @@ type directoryScan struct {
 	// page holds the entries from pageStart on.
 	page      []DirectoryEntry
 	pageStart uint64
-	// lastName ends the page, and isEnd is set if no page follows.
-	lastName string
-	isEnd    bool
-	// startIndex is the log index of the first page.
+	// The page has the names after afterName up to lastName. isEnd is set if no page follows.
+	afterName, lastName string
+	isEnd               bool
+	// startIndex is the log index of the first page that was fetched.
 	startIndex uint64
 	// nextPage is requested ahead once the caller has read beyond the first page.
 	nextPage *metareader.Page
-
-	// cached holds the entries after the page, if the scan reads from the cache.
-	cached []metacache.ListingEntry
-
-	// collected holds all entries so far, while they are of one version and small enough to be cached.
-	collected      []metacache.ListingEntry
-	collectedSize  int64
-	contentVersion uint64
-	isCollecting   bool
 }
 
 // OpenDirectory starts a listing. It never waits.
@@ -63,7 +57,7 @@ func (listing *Listing) Read(ctx context.Context, index uint64, withAttributes b
 	}
 	defer listing.mu.unlock()
 	if listing.scan == nil || index == 0 || index < listing.scan.pageStart {
-		if err := listing.startScan(ctx, withAttributes); err != nil {
+		if err := listing.startScan(ctx, ""); err != nil {
 			return nil, convertError(err)
 		}
 	}
@@ -71,17 +65,37 @@ func (listing *Listing) Read(ctx context.Context, index uint64, withAttributes b
 		if offset := index - scan.pageStart; offset < uint64(len(scan.page)) {
 			return scan.page[offset:], nil
 		}
-		switch {
-		case scan.isEnd:
+		if scan.isEnd {
 			return nil, nil
-		case scan.cached != nil:
-			count := min(len(scan.cached), firstPageEntryCount)
-			scan.setPage(scan.cached[:count], count == len(scan.cached))
-			scan.cached = scan.cached[count:]
-		default:
-			if err := listing.fetchPage(ctx, withAttributes); err != nil {
-				return nil, convertError(err)
-			}
+		}
+		if err := listing.loadNextPage(ctx, withAttributes); err != nil {
+			return nil, convertError(err)
+		}
+	}
+}
+
+// ReadAfter is Read for the entries that sort after afterName, which need not exist. Unlike an index, such
+// a position is not moved by changes of the directory. The empty name starts a new pass. isEnd is set if no entry follows these.
+func (listing *Listing) ReadAfter(ctx context.Context, afterName string, withAttributes bool) (entries []DirectoryEntry, isEnd bool, err error) {
+	if len(afterName) > volume.MaxNameSize {
+		return nil, false, syscall.ENAMETOOLONG
+	}
+	if err := listing.mu.lock(ctx); err != nil {
+		return nil, false, err
+	}
+	defer listing.mu.unlock()
+	if scan := listing.scan; scan == nil || afterName == "" || afterName < scan.afterName || afterName > scan.lastName && !scan.isEnd {
+		if err := listing.startScan(ctx, afterName); err != nil {
+			return nil, false, convertError(err)
+		}
+	}
+	for scan := listing.scan; ; {
+		entries = scan.page[sort.Search(len(scan.page), func(index int) bool { return scan.page[index].Name > afterName }):]
+		if len(entries) > 0 || scan.isEnd {
+			return entries, scan.isEnd, nil
+		}
+		if err := listing.loadNextPage(ctx, withAttributes); err != nil {
+			return nil, false, convertError(err)
 		}
 	}
 }
@@ -102,12 +116,24 @@ func (listing *Listing) visitAll(ctx context.Context, visit func(DirectoryEntry)
 	}
 }
 
-func (listing *Listing) startScan(ctx context.Context, withAttributes bool) error {
+func (listing *Listing) startScan(ctx context.Context, afterName string) error {
 	if err := listing.inodes.writes.CommitDirectory(ctx, listing.directory); err != nil {
 		return err
 	}
+	listing.scan = &directoryScan{afterName: afterName, lastName: afterName}
+	return nil
+}
+
+// loadNextPage prefers a cached listing. A lease proves that one current, so it may follow any page.
+func (listing *Listing) loadNextPage(ctx context.Context, withAttributes bool) error {
+	scan := listing.scan
 	cached, isCached := listing.inodes.cache.GetListing(listing.directory, withAttributes)
-	listing.scan = &directoryScan{cached: cached, isEnd: isCached && len(cached) == 0, isCollecting: true}
+	if !isCached || scan.nextPage != nil {
+		return listing.fetchPage(ctx, withAttributes)
+	}
+	cached = cached[sort.Search(len(cached), func(index int) bool { return cached[index].Name > scan.lastName }):]
+	count := min(len(cached), firstPageEntryCount)
+	scan.setPage(cached[:count], count == len(cached))
 	return nil
 }
 
@@ -136,35 +162,25 @@ func (listing *Listing) fetchPage(ctx context.Context, withAttributes bool) erro
 	}
 	entries := metacache.NewListingEntries(response)
 	for index, fact := range response.GetNames() {
-		scan.collectedSize += entries[index].Size()
 		// A page has only the inodes of its own shard. Each other one would cost a walk a round trip of its own.
 		if inode := entries[index].Inode; withAttributes && fact.GetIsLeased() && inode.Shard() != listing.directory.Shard() {
 			listing.inodes.metadata.PrefetchInode(inode)
 		}
 	}
-	contentVersion := metacache.GetListedVersion(response, listing.directory)
-	if scan.lastName == "" {
-		scan.startIndex, scan.contentVersion = response.GetIndex(), contentVersion
-	}
+	cache.StoreListingPage(listing.directory, metacache.ListingPage{
+		ContentVersion: metacache.GetListedVersion(response, listing.directory),
+		AfterName:      scan.lastName, Entries: entries, IsEnd: response.GetIsEndOfDirectory(), HasInodes: withAttributes,
+	})
+	scan.startIndex = cmp.Or(scan.startIndex, response.GetIndex())
 	scan.setPage(entries, response.GetIsEndOfDirectory())
 	if scan.pageStart > 0 && !scan.isEnd {
 		scan.nextPage = listing.requestPage(withAttributes)
-	}
-
-	scan.isCollecting = scan.isCollecting && contentVersion == scan.contentVersion && scan.collectedSize <= cache.MaxListingSize()
-	if !scan.isCollecting {
-		scan.collected = nil
-		return nil
-	}
-	scan.collected = append(scan.collected, entries...)
-	if scan.isEnd {
-		cache.StoreListing(listing.directory, contentVersion, scan.collected, withAttributes)
 	}
 	return nil
 }
 
 func (scan *directoryScan) setPage(entries []metacache.ListingEntry, isEnd bool) {
-	scan.pageStart += uint64(len(scan.page))
+	scan.pageStart, scan.afterName = scan.pageStart+uint64(len(scan.page)), scan.lastName
 	scan.page, scan.isEnd = make([]DirectoryEntry, len(entries)), isEnd
 	for index, entry := range entries {
 		scan.page[index] = DirectoryEntry{Name: entry.Name, Inode: Inode(entry.Inode), Type: entry.Type}

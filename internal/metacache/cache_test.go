@@ -120,7 +120,7 @@ func TestListingNeedsLeaseOfItsVersion(t *testing.T) {
 		return isCached
 	}
 	cache.Install(newDirectoryResponse(3, true), cache.NewStamp(), lease)
-	cache.StoreListing(testInode, 3, []ListingEntry{{Name: "a"}}, false)
+	cache.StoreListingPage(testInode, ListingPage{ContentVersion: 3, Entries: []ListingEntry{{Name: "a"}}, IsEnd: true})
 	require.True(t, isCached())
 	cache.BeginRecall([]volume.Key{volume.ListingKey(testInode)})
 	require.False(t, isCached())
@@ -136,7 +136,7 @@ func TestRevalidationRenewsOnlyConfirmedFacts(t *testing.T) {
 		cache.Install(newNameResponse(name, 9, 1), cache.NewStamp(), oldLease)
 	}
 	cache.Install(newDirectoryResponse(3, true), cache.NewStamp(), oldLease)
-	cache.StoreListing(testInode, 3, nil, false)
+	cache.StoreListingPage(testInode, ListingPage{ContentVersion: 3, IsEnd: true})
 	require.Empty(t, cache.BuildRevalidation(1, 10).GetNames())
 	request := cache.BuildRevalidation(0, 10)
 	require.Len(t, request.GetNames(), 3)

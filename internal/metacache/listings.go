@@ -46,21 +46,52 @@ type listing struct {
 	contentVersion uint64
 	entries        []ListingEntry
 	hasInodes      bool
+	// Until isComplete, entries are the pages so far, and size is their memory.
+	isComplete bool
+	size       int64
 }
 
 // MaxListingSize returns the size in bytes above which a listing is not cached.
 func (cache *Cache) MaxListingSize() int64 { return cache.capacity / 8 }
 
-// StoreListing records all entries that directory had at contentVersion, and takes ownership of them.
-// hasInodes says that the inodes of the entries were fetched with them.
-func (cache *Cache) StoreListing(directory volume.InodeID, contentVersion uint64, entries []ListingEntry, hasInodes bool) {
-	var size int64
-	for _, listed := range entries {
-		size += listed.Size()
-	}
+// ListingPage is the entries that follow AfterName in one version of a directory.
+type ListingPage struct {
+	ContentVersion uint64
+	AfterName      string
+	Entries        []ListingEntry
+	IsEnd          bool
+	// HasInodes says that the inodes of the entries were fetched with them.
+	HasInodes bool
+}
+
+// StoreListingPage collects the pages of directory, as long as they are consecutive and of one version.
+// An unfinished listing is part of the cache, so all scans of a directory share one and the capacity bounds them.
+func (cache *Cache) StoreListingPage(directory volume.InodeID, page ListingPage) {
+	key := volume.ListingKey(directory)
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	cache.storeLocked(volume.ListingKey(directory), &entry{listing: &listing{contentVersion, entries, hasInodes}}, size)
+	collected := &listing{contentVersion: page.ContentVersion, hasInodes: page.HasInodes}
+	if page.AfterName != "" {
+		cached, isCached := cache.entries.Peek(key)
+		if !isCached || !cached.listing.isContinuedBy(page) {
+			return
+		}
+		collected = cached.listing
+	}
+	for _, listed := range page.Entries {
+		collected.size += listed.Size()
+	}
+	if collected.size > cache.MaxListingSize() {
+		cache.entries.Remove(key)
+		return
+	}
+	collected.entries, collected.isComplete = append(collected.entries, page.Entries...), page.IsEnd
+	cache.storeLocked(key, &entry{listing: collected}, collected.size)
+}
+
+func (collected *listing) isContinuedBy(page ListingPage) bool {
+	count := len(collected.entries)
+	return !collected.isComplete && collected.contentVersion == page.ContentVersion && count > 0 && collected.entries[count-1].Name == page.AfterName
 }
 
 // GetListing returns the immutable entries of directory if a lease proves them current. With needsInodes
@@ -81,7 +112,7 @@ func (cache *Cache) getLeasedListingLocked(directory volume.InodeID) *listing {
 		return nil
 	}
 	cached, isCached := cache.entries.Get(volume.ListingKey(directory))
-	if !isCached || cached.listing.contentVersion != inode.inode.Attributes.GetContentVersion() {
+	if !isCached || !cached.listing.isComplete || cached.listing.contentVersion != inode.inode.Attributes.GetContentVersion() {
 		return nil
 	}
 	return cached.listing

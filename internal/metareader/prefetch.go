@@ -42,7 +42,9 @@ func (reader *Reader) recordMiss(directory volume.InodeID, entryCount int) {
 	reader.prefetch(volume.ListingKey(directory), request, func(reply router.Reply, stamp metacache.Stamp) {
 		reader.installPage(reply, stamp)
 		if page := reply.Response; page.GetIsEndOfDirectory() {
-			reader.cache.StoreListing(directory, metacache.GetListedVersion(page, directory), metacache.NewListingEntries(page), true)
+			reader.cache.StoreListingPage(directory, metacache.ListingPage{
+				ContentVersion: metacache.GetListedVersion(page, directory), Entries: metacache.NewListingEntries(page), IsEnd: true, HasInodes: true,
+			})
 		}
 	})
 }

@@ -4,66 +4,92 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/kivane/kivo/client"
 )
 
-// dotEntryCount is the number of offsets that "." and ".." take before the names of a listing.
-const dotEntryCount = 2
+const (
+	// dotEntryCount is the number of offsets that "." and ".." take before the names of a listing.
+	dotEntryCount = 2
+	// maxListingCount bounds the open directories that keep their current page. The others fetch it again.
+	maxListingCount = 128
+)
 
 type openDirectory struct {
 	inode client.Inode
-	// mutex serializes the use of listing.
+	// mutex serializes the reads, and guards offsets.
 	mutex   sync.Mutex
-	listing *client.Listing
-	// isEmpty is set if the current pass found no name.
-	isEmpty bool
+	offsets offsetTable
 }
 
 // directoryTable holds the open directories.
 type directoryTable struct {
+	offsetMemory atomic.Int64
+
 	mutex sync.Mutex
 	// lastNumber starts at random, so that numbers differ from those of previous daemons.
 	lastNumber  uint64
 	directories map[uint64]*openDirectory
+	listings    *simplelru.LRU[uint64, *client.Listing]
 }
 
 func newDirectoryTable() *directoryTable {
-	return &directoryTable{lastNumber: rand.Uint64() >> 1, directories: make(map[uint64]*openDirectory)}
+	listings, _ := simplelru.NewLRU[uint64, *client.Listing](maxListingCount, nil) // It fails only for a size below 1.
+	return &directoryTable{lastNumber: rand.Uint64() >> 1, directories: make(map[uint64]*openDirectory), listings: listings}
+}
+
+func (table *directoryTable) addLocked(number uint64, inode client.Inode) {
+	table.directories[number] = &openDirectory{inode: inode, offsets: offsetTable{totalMemory: &table.offsetMemory}}
 }
 
 func (handler *handler) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	inode := handler.getInode(input.NodeId)
-	directory := &openDirectory{inode: inode, listing: handler.inodes.OpenDirectory(inode)}
-	table := handler.directories
+	table, inode := handler.directories, handler.getInode(input.NodeId)
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	table.lastNumber++
 	out.Fh = table.lastNumber
-	table.directories[out.Fh] = directory
+	table.addLocked(out.Fh, inode)
 	return fuse.OK
 }
 
+// ReleaseDir follows the last read of the directory.
 func (handler *handler) ReleaseDir(input *fuse.ReleaseIn) {
 	table := handler.directories
 	table.mutex.Lock()
-	defer table.mutex.Unlock()
+	released := table.directories[input.Fh]
 	delete(table.directories, input.Fh)
+	table.listings.Remove(input.Fh)
+	table.mutex.Unlock()
+	if released != nil {
+		released.mutex.Lock()
+		defer released.mutex.Unlock()
+		released.offsets.close()
+	}
 }
 
 // getOpenDirectory returns nil in the middle of a listing that a previous daemon started.
-func (handler *handler) getOpenDirectory(input *fuse.ReadIn) *openDirectory {
+func (handler *handler) getOpenDirectory(input *fuse.ReadIn) (*openDirectory, *client.Listing) {
 	table := handler.directories
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	if table.directories[input.Fh] == nil && input.Offset == 0 {
-		inode := handler.getInode(input.NodeId)
-		table.directories[input.Fh] = &openDirectory{inode: inode, listing: handler.inodes.OpenDirectory(inode)}
+	if table.directories[input.Fh] == nil {
+		if input.Offset != 0 {
+			return nil, nil
+		}
+		table.addLocked(input.Fh, handler.getInode(input.NodeId))
 	}
-	return table.directories[input.Fh]
+	directory := table.directories[input.Fh]
+	listing, isKept := table.listings.Get(input.Fh)
+	if !isKept {
+		listing = handler.inodes.OpenDirectory(directory.inode)
+		table.listings.Add(input.Fh, listing)
+	}
+	return directory, listing
 }
 
 func (handler *handler) ReadDir(_ <-chan struct{}, input *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
@@ -73,7 +99,7 @@ func (handler *handler) ReadDir(_ <-chan struct{}, input *fuse.ReadIn, out *fuse
 func (handler *handler) ReadDirPlus(_ <-chan struct{}, input *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	return handler.listDirectory(input, true, func(entry fuse.DirEntry) bool {
 		entryOut := out.AddDirLookupEntry(entry)
-		if entryOut != nil && entry.Off > dotEntryCount && !isAlias(client.Inode(input.NodeId)) {
+		if entryOut != nil && entry.Name != "." && entry.Name != ".." && !isAlias(client.Inode(input.NodeId)) {
 			handler.fillListedEntry(handler.getName(input.NodeId, entry.Name), client.Inode(entry.Ino), entryOut)
 		}
 		return entryOut != nil
@@ -105,28 +131,32 @@ func (handler *handler) fillListedEntry(name client.Name, inode client.Inode, ou
 
 // listDirectory passes the entries from input.Offset on to add, until that reports a full reply or a batch ends.
 func (handler *handler) listDirectory(input *fuse.ReadIn, withAttributes bool, add func(entry fuse.DirEntry) bool) fuse.Status {
-	directory := handler.getOpenDirectory(input)
+	if input.Offset == endOffset {
+		return fuse.OK
+	}
+	directory, listing := handler.getOpenDirectory(input)
 	if directory == nil {
 		return fuse.EIO
 	}
 	directory.mutex.Lock()
 	defer directory.mutex.Unlock()
-	if input.Offset == dotEntryCount && directory.isEmpty {
-		// Reading from the first name again would start another pass.
-		return fuse.OK
+	afterName, isKnown := directory.offsets.decodeOffset(input.Offset)
+	if !isKnown && input.Offset > dotEntryCount {
+		return fuse.EINVAL
 	}
 	// Reading comes first, because a reply that has referenced nodes must not fail.
-	offset := max(input.Offset, dotEntryCount)
-	entries, err := directory.listing.Read(handler.ctx, offset-dotEntryCount, withAttributes)
+	entries, isEnd, err := listing.ReadAfter(handler.ctx, afterName, withAttributes)
 	if err != nil {
 		return getStatus(err)
 	}
 	if input.Offset < dotEntryCount {
-		directory.isEmpty = len(entries) == 0
 		_, parent := handler.cache.getModeAndParent(handler.cache.getIdentity(input.NodeId))
 		dots := [dotEntryCount]fuse.DirEntry{
 			{Name: ".", Ino: uint64(directory.inode), Mode: syscall.S_IFDIR, Off: 1},
 			{Name: "..", Ino: uint64(cmp.Or(parent, directory.inode)), Mode: syscall.S_IFDIR, Off: 2},
+		}
+		if len(entries) == 0 {
+			dots[1].Off = endOffset
 		}
 		for _, dot := range dots[input.Offset:] {
 			if !add(dot) {
@@ -134,8 +164,16 @@ func (handler *handler) listDirectory(input *fuse.ReadIn, withAttributes bool, a
 			}
 		}
 	}
-	for _, entry := range entries {
-		offset++
+	for index, entry := range entries {
+		var offset uint64
+		switch {
+		case index+1 < len(entries):
+			offset = directory.offsets.encodeOffset(entry.Name, entries[index+1].Name)
+		case isEnd:
+			offset = endOffset
+		default:
+			offset = directory.offsets.encodeOffset(entry.Name, "")
+		}
 		if !add(fuse.DirEntry{Name: entry.Name, Ino: uint64(entry.Inode), Mode: entry.Type, Off: offset}) {
 			break
 		}
