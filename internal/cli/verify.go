@@ -228,7 +228,7 @@ func (options *verifyOptions) runAllSteps(command *cobra.Command) (err error) {
 }
 
 func (options *verifyOptions) newInjector(layout *devcluster.Layout, recorder *verify.Recorder) (*fault.Injector, error) {
-	targets, dataDirectories := fault.Topology{Regions: layout.Regions}, make(map[string]string)
+	targets, dataDirectories := fault.Topology{Regions: layout.Regions, Hub: layout.RoundTrips.FindHub()}, make(map[string]string)
 	for _, node := range layout.Nodes {
 		targets.Nodes, dataDirectories[node.Name] = append(targets.Nodes, node.Name), node.Path
 	}

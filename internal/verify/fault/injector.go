@@ -103,6 +103,8 @@ func (i *Injector) runAction(ctx context.Context, action Action) error {
 	case Sleep:
 		_ = wait.Sleep(ctx, action.Duration)
 		return nil
+	case Delay:
+		return i.runCommand(ctx, commandTimeout, "dev", "fault", "--dir", i.Directory, string(Delay), action.Target, action.Duration.String())
 	case Handoff:
 		return i.runCommand(ctx, commandTimeout, "owner", "move", "--config", i.AdminConfigPath, action.Path, action.Target)
 	case TryHandoff:

@@ -16,12 +16,14 @@ type Verb string
 // The verbs of `kivo dev fault`.
 const (
 	Partition Verb = "partition"
+	Delay     Verb = "delay" // by Duration
 	Heal      Verb = "heal"
 	Kill      Verb = "kill"
 	Start     Verb = "start"
 	Pause     Verb = "pause"
 	Resume    Verb = "resume"
 	Wipe      Verb = "wipe"
+	FailDisk  Verb = "fail-disk"
 	Stop      Verb = "stop"
 	Snapshot  Verb = "snapshot"
 	Restore   Verb = "restore"
@@ -44,7 +46,7 @@ const (
 	Nest         Verb = "nest"          // runs Plan, and records it as a fault of its own
 )
 
-var undoVerbs = map[Verb]Verb{Partition: Heal, Kill: Start, Stop: Start, Wipe: Start, Restore: Start, Pause: Resume, Drain: Undrain, TryDrain: Undrain, Fill: Free}
+var undoVerbs = map[Verb]Verb{Partition: Heal, Delay: Heal, FailDisk: Start, Kill: Start, Stop: Start, Wipe: Start, Restore: Start, Pause: Resume, Drain: Undrain, TryDrain: Undrain, Fill: Free}
 
 // Action is one step of a Plan.
 type Action struct {
@@ -69,7 +71,10 @@ type Plan struct {
 
 // Topology lists the possible targets.
 type Topology struct {
+	// The name of a node or mount starts with that of its region and a hyphen.
 	Regions, Nodes, Mounts []string
+	// Hub is the region that leads the logs while there is no fault.
+	Hub string
 	// Paths are files and directories, relative to the root of the volume, whose ownership can be moved.
 	Paths []string
 	// CapacityBytes is the size of the volume.
@@ -89,6 +94,7 @@ const (
 	drainKind      = "drain"
 	drainCrashKind = "drain-crash"
 	fullVolumeKind = "full-volume"
+	lateWriteKind  = "late-write"
 )
 
 // checkSupport returns an error if faults of kind cannot be injected into t.
@@ -96,7 +102,7 @@ func (t Topology) checkSupport(kind string) error {
 	switch {
 	case planners[kind] == nil:
 		return fmt.Errorf("unknown fault %q: expected %s", kind, strings.Join(ListKinds(), ", "))
-	case (kind == drainKind || kind == drainCrashKind) && len(t.Nodes) < 2*len(t.Regions):
+	case (kind == drainKind || kind == drainCrashKind || kind == lateWriteKind) && len(t.Nodes) < 2*len(t.Regions):
 		return fmt.Errorf("fault %q needs two nodes in each region", kind)
 	case kind == fullVolumeKind && t.CapacityBytes > MaxFillBytes:
 		return fmt.Errorf("fault %q needs a volume of at most %d bytes, and this one has %d; see kivo dev up --capacity", kind, int64(MaxFillBytes), t.CapacityBytes)
@@ -106,35 +112,42 @@ func (t Topology) checkSupport(kind string) error {
 
 // planners draw the plans. None damages the disks of more than one region.
 var planners = map[string]func(*Schedule) Plan{
-	"partition-region": func(s *Schedule) Plan { return s.planIsolation(s.topology.Regions) },
-	"partition-mount":  func(s *Schedule) Plan { return s.planIsolation(s.topology.Mounts) },
-	"partition-node":   func(s *Schedule) Plan { return s.planOutage(Partition, s.topology.Nodes) },
-	"kill-region":      func(s *Schedule) Plan { return s.planOutage(Kill, s.topology.Regions) },
-	"kill-node":        func(s *Schedule) Plan { return s.planOutage(Kill, s.topology.Nodes) },
-	"stop-node":        func(s *Schedule) Plan { return s.planOutage(Stop, s.topology.Nodes) },
-	"stop-mount":       func(s *Schedule) Plan { return s.planMountOutage(Stop) },
-	"kill-mount":       func(s *Schedule) Plan { return s.planMountOutage(Kill) },
-	"pause-region":     func(s *Schedule) Plan { return s.planOutage(Pause, s.topology.Regions) },
-	"pause-node":       func(s *Schedule) Plan { return s.planOutage(Pause, s.topology.Nodes) },
-	"pause-mount":      func(s *Schedule) Plan { return s.planMountOutage(Pause) },
-	"cut-link":         func(s *Schedule) Plan { return s.planLinkCut("-") },
-	"cut-one-way":      func(s *Schedule) Plan { return s.planLinkCut(">") },
-	"flap":             (*Schedule).planFlapping,
-	"kill-all":         (*Schedule).planTotalOutage,
-	"wipe":             (*Schedule).planWipe,
-	"old-disk":         (*Schedule).planOldDisk,
-	"corrupt-chunks":   (*Schedule).planChunkCorruption,
-	"corrupt-tables":   (*Schedule).planTableCorruption,
-	drainKind:          (*Schedule).planDrain,
-	"handoff":          (*Schedule).planHandoffs,
-	"handoff-crash":    (*Schedule).planHandoffCrash,
-	"crash-loop":       (*Schedule).planCrashLoop,
-	"repair-crash":     (*Schedule).planRepairCrash,
-	drainCrashKind:     (*Schedule).planDrainCrash,
-	"collection-crash": (*Schedule).planCollectionCrash,
-	"restart-survivor": (*Schedule).planSurvivorRestart,
-	fullVolumeKind:     (*Schedule).planFullVolume,
-	"overlap":          (*Schedule).planOverlap,
+	"partition-region":  func(s *Schedule) Plan { return s.planIsolation(s.topology.Regions) },
+	"partition-mount":   func(s *Schedule) Plan { return s.planIsolation(s.topology.Mounts) },
+	"partition-node":    func(s *Schedule) Plan { return s.planOutage(Partition, s.topology.Nodes) },
+	"kill-region":       func(s *Schedule) Plan { return s.planOutage(Kill, s.topology.Regions) },
+	"kill-node":         func(s *Schedule) Plan { return s.planOutage(Kill, s.topology.Nodes) },
+	"stop-node":         func(s *Schedule) Plan { return s.planOutage(Stop, s.topology.Nodes) },
+	"stop-mount":        func(s *Schedule) Plan { return s.planMountOutage(Stop) },
+	"kill-mount":        func(s *Schedule) Plan { return s.planMountOutage(Kill) },
+	"pause-region":      func(s *Schedule) Plan { return s.planOutage(Pause, s.topology.Regions) },
+	"pause-node":        func(s *Schedule) Plan { return s.planOutage(Pause, s.topology.Nodes) },
+	"pause-mount":       func(s *Schedule) Plan { return s.planMountOutage(Pause) },
+	"cut-link":          func(s *Schedule) Plan { return s.planLinkCut("-") },
+	"cut-one-way":       func(s *Schedule) Plan { return s.planLinkCut(">") },
+	"flap":              (*Schedule).planFlapping,
+	"kill-all":          (*Schedule).planTotalOutage,
+	"wipe":              (*Schedule).planWipe,
+	"old-disk":          (*Schedule).planOldDisk,
+	"corrupt-chunks":    (*Schedule).planChunkCorruption,
+	"corrupt-tables":    (*Schedule).planTableCorruption,
+	drainKind:           (*Schedule).planDrain,
+	"handoff":           (*Schedule).planHandoffs,
+	"handoff-crash":     (*Schedule).planHandoffCrash,
+	"crash-loop":        (*Schedule).planCrashLoop,
+	"repair-crash":      (*Schedule).planRepairCrash,
+	drainCrashKind:      (*Schedule).planDrainCrash,
+	"collection-crash":  (*Schedule).planCollectionCrash,
+	"restart-survivor":  (*Schedule).planSurvivorRestart,
+	fullVolumeKind:      (*Schedule).planFullVolume,
+	"delay":             (*Schedule).planDelay,
+	"late-reply-region": func(s *Schedule) Plan { return s.planLateReply(s.topology.Regions) },
+	"late-reply-mount":  func(s *Schedule) Plan { return s.planLateReply(s.topology.Mounts) },
+	lateWriteKind:       (*Schedule).planLateWrite,
+	"lose-region":       (*Schedule).planRegionLoss,
+	"fail-disk":         (*Schedule).planDiskFailure,
+	"unsynced-leader":   (*Schedule).planUnsyncedLeader,
+	"overlap":           (*Schedule).planOverlap,
 }
 
 // ListKinds returns the names of all kinds of fault, sorted.

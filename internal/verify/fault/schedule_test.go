@@ -13,6 +13,7 @@ var testTopology = Topology{
 	Regions: []string{"east", "west", "europe"},
 	Nodes:   []string{"east-node-0", "west-node-0", "europe-node-0", "east-node-1", "west-node-1", "europe-node-1"},
 	Mounts:  []string{"east-0", "west-0", "europe-0"},
+	Hub:     "east",
 	Paths:   []string{"a", "b"},
 }
 
