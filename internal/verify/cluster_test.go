@@ -13,16 +13,23 @@ import (
 	"github.com/kivane/kivo/internal/verify/check"
 )
 
-// The run continues until every kind of fault has been injected and every check has its evidence.
 func TestDevClusterKeepsEveryPromiseUnderFaults(t *testing.T) {
+	requireVerifyPasses(t, []string{"partition-region", "kill-region", "pause-mount", "handoff"}, "--duration", "45s")
+}
+
+func TestDevClusterServesNothingStaleAfterLateReplies(t *testing.T) {
+	requireVerifyPasses(t, []string{"late-reply-region", "late-reply-mount"}, "--duration", "10s", "--workloads", "overwrite,attributes,heartbeat")
+}
+
+// requireVerifyPasses runs kivo verify until every one of kinds has been injected and every check has its evidence.
+func requireVerifyPasses(t *testing.T, kinds []string, flags ...string) {
 	cluster := devtest.Start(t, "--shards", "4")
-	kinds := []string{"partition-region", "kill-region", "pause-mount", "handoff"}
 	historyDirectory, err := os.MkdirTemp("", "kivo-verify-") //nolint:usetesting // The history of a failed run must outlive the test.
 	require.NoError(t, err)
 	command := exec.CommandContext(t.Context(), cluster.Executable, "verify", "--json", "--dir", cluster.Directory, "--output", historyDirectory,
-		"--seed", "1", "--duration", "45s", "--max-extension", "4m", "--workers", "2", "--max-fault-duration", "6s",
+		"--seed", "1", "--max-extension", "4m", "--workers", "2", "--max-fault-duration", "6s",
 		"--faults", strings.Join(kinds, ","))
-	command.Stderr = t.Output()
+	command.Args, command.Stderr = append(command.Args, flags...), t.Output()
 	output, err := command.Output()
 	var report check.Report
 	require.NoError(t, json.Unmarshal(output, &report), "kivo verify: %v", err)

@@ -90,7 +90,7 @@ func TestSeparateDirectoriesFail(t *testing.T) {
 			findCheck(report, "lock-exclusion").ViolationCount > 0 &&
 			findCheck(report, "names").ViolationCount > 0
 	})
-	for _, name := range []string{"saved-files", "edits", "overwrite", "ranges", "replace", "attributes", "permissions", "names", "spool", "exclusive-create", "append", "lock-exclusion", "locked-updates"} {
+	for _, name := range []string{"saved-files", "edits", "overwrite", "ranges", "replace", "attributes", "permissions", "names", "spool", "exclusive-create", "append", "lock-exclusion", "locked-updates", "ordering", "publish", "fencing", "directory-times"} {
 		require.Equal(t, check.Violated, findCheck(report, name).Verdict, name)
 	}
 }

@@ -53,12 +53,17 @@ var definitions = []definition{
 	{name: "names", promises: []int{2, 6}, workload: history.Names, runKey: checkName},
 	{name: "spool", promises: []int{2, 6}, workload: history.Spool, runAll: checkSpool},
 	{name: "directory-moves", promises: []int{6}, workload: history.Moves, runAll: checkMoves},
-	{name: "directory-removals", promises: []int{1, 6}, workload: history.Removals, runKey: checkSavedFile},
+	{name: "directory-removals", promises: []int{1, 6}, workload: history.Removals, runAll: checkRemovals},
+	{name: "directory-times", promises: []int{2}, workload: history.DirectoryTimes, runKey: checkDirectoryTimes},
 	{name: "exclusive-create", promises: []int{7}, workload: history.Exclusive, runKey: checkName},
 	{name: "append", promises: []int{2, 7}, workload: history.Append, runKey: checkAppends},
 	{name: "lock-exclusion", promises: []int{3}, workload: history.Lock, runAll: checkLockExclusion},
 	{name: "locked-updates", promises: []int{2, 3, 8}, workload: history.Lock, runKey: checkLockedUpdates},
+	{name: "lock-handover", promises: []int{8}, workload: history.Lock, runAll: checkLockHandover},
+	{name: "fencing", promises: []int{3}, workload: history.Fence, runAll: checkFencing},
 	{name: "open-unlinked", promises: []int{8}, workload: history.Unlinked, runKey: checkOpenUnlinked},
+	{name: "ordering", promises: []int{1, 9}, workload: history.Ordering, runKey: checkOrdering},
+	{name: "publish", promises: []int{6, 10}, workload: history.Publish, runKey: checkRegister},
 	{name: "minority", promises: []int{4}, runAll: checkMinority},
 	{name: "full-volume", promises: []int{1}, runAll: checkFullVolume},
 	{name: "availability", promises: []int{1, 5, 8}, runAll: checkAvailability},
@@ -95,7 +100,9 @@ type Finding struct {
 	// Doubt says why the check is inconclusive.
 	Doubt string `json:"doubt,omitempty"`
 
-	similarCounts map[violationClass]int
+	// unauditedCount is the number of results that become evidence once the audit has run.
+	unauditedCount int
+	similarCounts  map[violationClass]int
 }
 
 // violationClass identifies similar violations, by their message and their last operation.
@@ -163,15 +170,11 @@ func (d definition) evaluate(run *history.History) Finding {
 	return finding
 }
 
-func (f *Finding) lacksEvidence() bool {
-	return f.Verdict != NotApplicable && f.EvidenceCount < minEvidenceCount
-}
-
 func (f *Finding) decideVerdict() {
 	if f.Verdict == NotApplicable {
 		return
 	}
-	if f.lacksEvidence() {
+	if f.EvidenceCount < minEvidenceCount {
 		f.Doubt = fmt.Sprintf("%d results to check, expected at least %d", f.EvidenceCount, minEvidenceCount)
 	}
 	switch {

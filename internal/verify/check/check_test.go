@@ -30,6 +30,7 @@ func newOperation(kind history.Kind, start, end float64, options ...option) *ope
 
 func withValue(value history.Value) option { return func(o *operation) { o.Value = value } }
 func withErrno(errno string) option        { return func(o *operation) { o.Result.Errno = errno } }
+func withMethod(method string) option      { return func(o *operation) { o.Method = method } }
 func withKey(key string) option            { return func(o *operation) { o.Key = key } }
 func withMask(mask history.Value) option   { return func(o *operation) { o.Mask = mask } }
 func withIndex(index int) option           { return func(o *operation) { o.Index = index } }
@@ -46,10 +47,11 @@ func withLock(start float64) option {
 	return func(o *operation) { o.LockID = history.Value(getTime(start)) }
 }
 
-func markFailed(o *operation)  { o.Outcome = history.Failed }
-func markPending(o *operation) { o.Outcome, o.End = history.Pending, 0 }
-func markDamaged(o *operation) { o.Result.Damage = "torn" }
-func markAudit(o *operation)   { o.IsAudit = true }
+func markFailed(o *operation)      { o.Outcome = history.Failed }
+func markPending(o *operation)     { o.Outcome, o.End = history.Pending, 0 }
+func markDamaged(o *operation)     { o.Result.Damage = "torn" }
+func markAudit(o *operation)       { o.IsAudit = true }
+func markStoringData(o *operation) { o.StoresData = true }
 func markOutOfSpace(o *operation) {
 	o.Outcome, o.Error = history.Failed, "close: no space left on device"
 }
@@ -69,6 +71,10 @@ func newAudit(kind history.Kind, values ...history.Value) *operation {
 
 func newCreate(start, end float64, options ...option) *operation {
 	return newOperation(history.Create, start, end, append(options, withType(history.Regular))...)
+}
+
+func newRemoval(start, end float64, options ...option) *operation {
+	return newOperation(history.Stage, start, end, append(options, withKey("."), withMethod(history.MethodRemove))...)
 }
 
 func evaluateCheck(t require.TestingT, name string, faults []*history.Fault, operations []*operation) Finding {
@@ -104,7 +110,52 @@ func listPromiseCases() []promiseCase {
 			operations{newWrite(1, 2, 0)}},
 		{"directory-removals", "saved in a removed directory", nil,
 			operations{newWrite(1, 2, 7), auditEnd()},
-			operations{newWrite(1, 2, 7, withErrno("EIO")), auditEnd()}},
+			operations{newWrite(1, 2, 7, withErrno("EIO")), newRemoval(1, 2), auditEnd()}},
+		{"directory-removals", "EIO after a removal that failed", nil,
+			operations{newWrite(1, 2, 7, withErrno("EIO")), newRemoval(1, 2, withErrno("ENOTEMPTY"))},
+			operations{newWrite(1, 2, 7, withErrno("EIO")), newRemoval(1, 2, markFailed)}},
+		{"directory-removals", "EIO long after the removal", nil,
+			operations{newRemoval(1, 2), newWrite(3, 4, 7, withErrno("EIO"))},
+			operations{newRemoval(1, 2), newWrite(3, 4, 7, missing)}},
+		{"directory-removals", "ENOENT before the removal", nil,
+			operations{newWrite(1, 2, 7, missing), newRemoval(3, 4)},
+			operations{newWrite(1, 3.5, 7, missing), newRemoval(3, 4)}},
+		{"directory-removals", "EIO on a healthy mount", eastCut,
+			operations{newWrite(12, 13, 7, withErrno("EIO"), markWest)},
+			operations{newWrite(12, 13, 7, withErrno("EIO"))}},
+		{"directory-times", "mtime lags", nil,
+			operations{newRead(1, 2, 7), newWrite(3, 4, 0, markWest), newRead(5, 6, 7)},
+			operations{newRead(1, 2, 7), newWrite(3, 4, 0, markWest), newRead(3.5, 6, 7), newRead(5, 6, 8)}},
+		{"directory-times", "mtime that only another mount had seen", nil,
+			operations{newRead(1, 2, 7, markWest), newWrite(3, 4, 0), newRead(5, 6, 7)},
+			operations{newRead(1, 2, 7, markWest), newWrite(3, 4, 0, markFailed), newRead(5, 6, 7)}},
+		{"ordering", "late close undoes a later change", nil,
+			operations{newWrite(1, 6, 7, withStepEnd(2)), newWrite(3, 4, 8, markWest), newRead(7, 8, 7)},
+			operations{newWrite(1, 6, 7, withStepEnd(3.5)), newWrite(3, 4, 8, markWest), newRead(7, 8, 7)}},
+		{"ordering", "change lands after its lease lapsed", eastCut,
+			operations{newWrite(9, 62, 7, withStepEnd(9.5), markFailed), newWrite(12, 15, 8, markWest), newAudit(read, 7)},
+			operations{newWrite(9, 62, 7, withStepEnd(9.5), markFailed), newWrite(12, 15, 8, markWest), newAudit(read, 8)}},
+		{"ordering", "close succeeds although the change was dropped", eastCut,
+			operations{newWrite(9, 62, 7, withStepEnd(9.5)), newAudit(read, history.InitialValue)},
+			operations{newWrite(9, 62, 7, withStepEnd(9.5), markFailed), newAudit(read, history.InitialValue)}},
+		{"publish", "file without its writes replaces another", nil,
+			operations{newWrite(1, 2, 7), newOperation(read, 3, 4, markDamaged)},
+			operations{newWrite(1, 2, 7, markFailed), newRead(3, 4, history.InitialValue)}},
+		{"publish", "truncated file replaces another, and the rename fails", nil,
+			operations{newWrite(1, 2, 7, markFailed), newRead(3, 4, 7, markDamaged)},
+			operations{newWrite(1, 2, 7, markFailed), newRead(3, 4, 7)}},
+		{"lock-handover", "unclosed write is invisible", nil,
+			operations{newOperation(exclusive, 1, 2), newWrite(3, 9, 7, withLock(1), withPrevious(1)), newOperation(shared, 2, 5, markWest), newRead(6, 7, 1, withLock(2), markWest)},
+			operations{newOperation(exclusive, 1, 2), newWrite(3, 9, 7, withLock(1), withPrevious(1)), newOperation(shared, 2, 5, markWest), newRead(6, 7, 7, withLock(2), markWest)}},
+		{"fencing", "late write lands under the next holder", eastCut,
+			operations{newWrite(9, 20, 7, markFailed), newOperation(exclusive, 12, 21, markWest), newRead(22, 23, 1, withLock(12), markWest), newRead(24, 25, 7, withLock(12), markWest)},
+			operations{newWrite(9, 20, 7, markFailed), newOperation(exclusive, 12, 21, markWest), newRead(22, 23, 7, withLock(12), markWest), newRead(24, 25, 7, withLock(12), markWest)}},
+		{"full-volume", "chmod refused", fullVolume,
+			operations{newWrite(12, 13, 7, markOutOfSpace)},
+			operations{newWrite(12, 13, 7, markOutOfSpace, markStoringData)}},
+		{"full-volume", "rmdir refused", fullVolume,
+			operations{newRemoval(12, 13, markOutOfSpace)},
+			operations{newOperation(history.Stage, 12, 13, markOutOfSpace, markStoringData)}},
 		{"ranges", "neighbour's write-back restores old data", nil,
 			operations{newWrite(1, 2, 7), newRead(5, 6, history.InitialValue)},
 			operations{newWrite(1, 2, 7), newRead(5, 6, 7)}},
@@ -116,13 +167,13 @@ func listPromiseCases() []promiseCase {
 			operations{newWrite(1, 2, 0o700, markFailed), newWrite(3, 4, 0o755), newRead(5, 6, 0, withMask(0o1))}},
 		{"full-volume", "delete refused", fullVolume,
 			operations{newOperation(history.Remove, 12, 13, markOutOfSpace)},
-			operations{newWrite(12, 13, 7, markOutOfSpace)}},
+			operations{newWrite(12, 13, 7, markOutOfSpace, markStoringData)}},
 		{"full-volume", "space does not return", fullVolume,
-			operations{newWrite(51, 52, 7, markOutOfSpace)},
-			operations{newWrite(49, 52, 7, markOutOfSpace)}},
+			operations{newWrite(51, 52, 7, markOutOfSpace, markStoringData)},
+			operations{newWrite(49, 52, 7, markOutOfSpace, markStoringData)}},
 		{"availability", "other error on a full volume", fullVolume,
-			operations{newWrite(12, 13, 7, markFailed)},
-			operations{newWrite(12, 13, 7, markOutOfSpace)}},
+			operations{newWrite(12, 13, 7, markFailed, markStoringData)},
+			operations{newWrite(12, 13, 7, markOutOfSpace, markStoringData)}},
 		{"saved-files", "missing after close", nil,
 			operations{newWrite(1, 2, 7), newOperation(read, 3, 4, missing)},
 			operations{newWrite(1, 2, 7, markFailed), newOperation(read, 3, 4, missing)}},
@@ -302,6 +353,19 @@ func TestClockUncertaintyExcusesOnlyCloseOperations(t *testing.T) {
 func TestEarlyAuditIsReported(t *testing.T) {
 	require.Empty(t, Run(&history.History{Operations: operations{newWrite(1, 2, 7), newAudit(history.Read, 7)}}).Doubts)
 	require.Len(t, Run(&history.History{Operations: operations{newAudit(history.Read, 7), newWrite(102, 103, 7)}}).Doubts, 1)
+}
+
+func TestAppendsAreEvidenceOnlyOnceAudited(t *testing.T) {
+	var all operations
+	var values []history.Value
+	for index := range minEvidenceCount {
+		values = append(values, history.Value(10+index))
+		all = append(all, newWrite(1, 2, values[index]))
+	}
+	unaudited := evaluateCheck(t, "append", nil, all)
+	require.Zero(t, unaudited.EvidenceCount)
+	require.False(t, (&Report{Findings: []Finding{unaudited}}).NeedsEvidence(), "a longer run would not help")
+	require.Equal(t, minEvidenceCount, evaluateCheck(t, "append", nil, append(all, newAudit(history.Read, values...))).EvidenceCount)
 }
 
 func TestTooLittleEvidenceIsInconclusive(t *testing.T) {

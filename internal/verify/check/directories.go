@@ -1,7 +1,9 @@
 package check
 
 import (
+	"path"
 	"slices"
+	"time"
 
 	"github.com/kivane/kivo/internal/verify/history"
 )
@@ -116,6 +118,59 @@ func checkMoves(finding *Finding, run *history.History) {
 			suspects := filterOperations(moves, func(move *operation) bool { return move.GetEffectDeadline() > lastCompleteWalk })
 			finding.addViolation(append(suspects[:min(len(suspects), maxExampleOperations-1)], walk),
 				"the final tree has the directories %v, expected %v", found, expected)
+		}
+	}
+}
+
+// checkRemovals checks files that are saved while their directory is removed. A save may fail only because of such a removal.
+func checkRemovals(finding *Finding, run *history.History) {
+	for _, operations := range groupByKey(run.Operations) {
+		checkSavedFile(finding, operations)
+	}
+	removals := make(map[string][]*operation)
+	for _, o := range run.Operations {
+		if o.Method == history.MethodRemove && o.Result.Errno == "" {
+			removals[o.Key] = append(removals[o.Key], o)
+		}
+	}
+	for _, save := range filterOperations(run.Operations, isCompletedKind(history.Write)) {
+		isNotFound := save.Result.Errno == errnoNotFound
+		if save.IsSuccessful() || !isNotFound && isImpaired(run.Faults, save, save.Start, save.End) {
+			continue
+		}
+		candidates := removals[path.Dir(save.Key)]
+		// The open sees a removal that preceded it, so only one that overlaps the save can fail the close.
+		if !slices.ContainsFunc(candidates, func(removal *operation) bool {
+			return !save.Precedes(removal) && (isNotFound || !removal.Precedes(save))
+		}) {
+			finding.addViolation(append(candidates, save), "a save failed with %s although no removal of its directory explains that", save.Result.Errno)
+		}
+	}
+}
+
+// timestampResolution bounds the tick of the clock that stamps a change, also on a local file system.
+const timestampResolution = 20 * time.Millisecond
+
+// checkDirectoryTimes checks that each change of a directory's entries gives it a new mtime. It compares no clocks:
+// an mtime that was seen before a change started must not be seen after it completed.
+func checkDirectoryTimes(finding *Finding, operations []*operation) {
+	changes := filterOperations(operations, isCompletedKind(history.Write))
+	firstStats := make(map[history.Value]*operation)
+	for _, stat := range filterOperations(operations, isObservation) {
+		if !stat.IsSuccessful() {
+			finding.addViolation([]*operation{stat}, "the directory is missing")
+			continue
+		}
+		mtime := stat.Result.GetValue()
+		if first := firstStats[mtime]; first == nil || stat.End < first.End {
+			firstStats[mtime] = stat
+		}
+		if len(changes) == 0 || !changes[0].Precedes(stat) {
+			continue
+		}
+		finding.EvidenceCount++
+		if first, change := firstStats[mtime], findLatestWrite(changes, stat); change.Start.Sub(first.End) > timestampResolution {
+			finding.addViolation([]*operation{first, change, stat}, "a directory has the same mtime before and after a change of its entries")
 		}
 	}
 }

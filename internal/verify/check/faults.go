@@ -70,7 +70,7 @@ func mayKeepPermissions(run *history.History, o *operation) bool {
 
 // isRefusedByFullVolume reports whether o stores data, and got ENOSPC while the volume was full or shortly after.
 func isRefusedByFullVolume(faults []*history.Fault, o *operation) bool {
-	return isKind(history.Write, history.Stage, history.Hold)(o) && isOutOfSpace(o) && slices.ContainsFunc(faults, func(fault *history.Fault) bool {
+	return o.StoresData && isOutOfSpace(o) && slices.ContainsFunc(faults, func(fault *history.Fault) bool {
 		return fault.IsVolumeFull && fault.Start <= o.End && o.Start <= fault.End.Add(RecoveryLimit)
 	})
 }

@@ -101,11 +101,12 @@ func checkAuditsAgree(finding *Finding, operations []*operation) *operation {
 // checkAppends checks one appended file against its final content.
 func checkAppends(finding *Finding, operations []*operation) {
 	saved := filterOperations(operations, isCompletedKind(history.Write))
-	finding.EvidenceCount += len(saved)
 	final := checkAuditsAgree(finding, operations)
 	if final == nil {
+		finding.unauditedCount += len(saved)
 		return
 	}
+	finding.EvidenceCount += len(saved)
 	writes := indexWrites(operations)
 	positions := make(map[history.Value]int)
 	var latestStarted *operation

@@ -74,3 +74,55 @@ func checkLockedUpdates(finding *Finding, operations []*operation) {
 		}
 	}
 }
+
+// listLockedReads returns the successful reads under a lock that no fault can have taken away, and the grant of each lock.
+func listLockedReads(run *history.History) (reads []*operation, grants map[history.Value]*operation) {
+	grants = make(map[history.Value]*operation)
+	for _, grant := range filterOperations(run.Operations, isLockRequest) {
+		grants[grant.ID] = grant
+	}
+	return filterOperations(run.Operations, func(o *operation) bool {
+		grant := grants[o.LockID]
+		return grant != nil && isObservation(o) && o.IsSuccessful() && !isImpaired(run.Faults, o, grant.Start, o.End)
+	}), grants
+}
+
+// checkLockHandover checks that the next holder of a lock sees a write that the last one had not yet closed or synced.
+func checkLockHandover(finding *Finding, run *history.History) {
+	type version struct {
+		key   string
+		value history.Value
+	}
+	writes, successors := indexWrites(run.Operations), make(map[version]*operation)
+	for _, write := range filterOperations(run.Operations, isCompletedKind(history.Write)) {
+		successors[version{write.Key, write.Previous}] = write
+	}
+	reads, grants := listLockedReads(run)
+	for _, read := range reads {
+		value := read.Result.GetValue()
+		if write := writes[value]; write != nil && write.Method == history.MethodUnlock && write.Mount != read.Mount {
+			finding.EvidenceCount++
+		}
+		// The write was saved, so its lock was still held when it started.
+		if write := successors[version{read.Key, value}]; write != nil && write.LockID != read.LockID && write.Start < grants[read.LockID].End {
+			finding.addViolation([]*operation{write, grants[read.LockID], read}, "the next holder of a lock did not see a write of the previous holder")
+		}
+	}
+}
+
+// checkFencing checks registers whose lock may be in another shard. A write of a holder that has lost
+// its lock lands before the next holder reads, or never.
+func checkFencing(finding *Finding, run *history.History) {
+	for _, operations := range groupByKey(run.Operations) {
+		checkLockedUpdates(finding, operations)
+	}
+	writes, firstReads := indexWrites(run.Operations), make(map[history.Value]*operation)
+	reads, _ := listLockedReads(run)
+	for _, read := range reads {
+		if first := firstReads[read.LockID]; first == nil {
+			firstReads[read.LockID] = read
+		} else if value := read.Result.GetValue(); value != first.Result.GetValue() {
+			finding.addViolation([]*operation{writes[value], first, read}, "a write landed while another client held the lock")
+		}
+	}
+}

@@ -62,7 +62,9 @@ func newReport(run *history.History) *Report {
 
 // NeedsEvidence reports whether only a longer run could decide a check.
 func (r *Report) NeedsEvidence() bool {
-	return slices.ContainsFunc(r.Findings, func(finding Finding) bool { return finding.lacksEvidence() })
+	return slices.ContainsFunc(r.Findings, func(finding Finding) bool {
+		return finding.Verdict != NotApplicable && finding.EvidenceCount+finding.unauditedCount < minEvidenceCount
+	})
 }
 
 // AddDoubt makes a run that has no violation inconclusive.

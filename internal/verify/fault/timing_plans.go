@@ -105,8 +105,8 @@ func (s *Schedule) planRegionLoss() Plan {
 		Target: region,
 		Inject: slices.Concat(listActions(outage, links...), []Action{s.sleepBetween(500*time.Millisecond, time.Second)},
 			listActions(slowdown, links...), []Action{s.sleepBetween(10*time.Second, 14*time.Second), {Verb: Wipe, Target: region}}),
-		Hold:   []Action{s.sleepBetween(time.Second, 5*time.Second)},
-		Undo:   append(listActions(Action{Verb: Heal}, links...), Action{Verb: Start, Target: region}, Action{Verb: WaitHealthy}),
+		Hold: []Action{s.sleepBetween(time.Second, 5*time.Second)},
+		Undo: append(listActions(Action{Verb: Heal}, links...), Action{Verb: Start, Target: region}, Action{Verb: WaitHealthy}),
 	}
 }
 

@@ -30,23 +30,27 @@ type Workload string
 
 // The workloads. Package workload describes the system calls of each.
 const (
-	Save        Workload = "save"
-	Edits       Workload = "edits"
-	Removals    Workload = "removals"
-	Replace     Workload = "replace"
-	Overwrite   Workload = "overwrite"
-	Relocated   Workload = "relocated"
-	Attributes  Workload = "attributes"
-	Exclusive   Workload = "exclusive"
-	Names       Workload = "names"
-	Lock        Workload = "lock"
-	Append      Workload = "append"
-	Spool       Workload = "spool"
-	Unlinked    Workload = "unlinked"
-	Moves       Workload = "moves"
-	Permissions Workload = "permissions"
-	Ranges      Workload = "ranges"
-	Heartbeat   Workload = "heartbeat"
+	Save           Workload = "save"
+	Edits          Workload = "edits"
+	Removals       Workload = "removals"
+	Replace        Workload = "replace"
+	Overwrite      Workload = "overwrite"
+	Relocated      Workload = "relocated"
+	Attributes     Workload = "attributes"
+	Exclusive      Workload = "exclusive"
+	Names          Workload = "names"
+	Lock           Workload = "lock"
+	Append         Workload = "append"
+	Spool          Workload = "spool"
+	Unlinked       Workload = "unlinked"
+	Moves          Workload = "moves"
+	Permissions    Workload = "permissions"
+	Ranges         Workload = "ranges"
+	Heartbeat      Workload = "heartbeat"
+	Ordering       Workload = "ordering"
+	Publish        Workload = "publish"
+	Fence          Workload = "fence"
+	DirectoryTimes Workload = "directory-times"
 )
 
 const (
@@ -54,6 +58,10 @@ const (
 	SpoolQueue = "new"
 	// MovedDirectoryCount is the number of directories in the Moves workload. They are numbered from 1.
 	MovedDirectoryCount = 6
+	// MethodRemove marks a Stage of the Removals workload that removes or replaces the directory Key.
+	MethodRemove = "remove"
+	// MethodUnlock marks a locked Write that nothing but the unlock saves before the next holder reads.
+	MethodUnlock = "unlock"
 )
 
 // Kind is the type of an operation within its workload.
@@ -120,6 +128,7 @@ type Result struct {
 	// Damage describes data that is not the whole content of one write.
 	Damage string `json:"damage,omitempty"`
 	// StepEnds split a long sequence of system calls, so that each is timed by itself. They are kept if it fails.
+	// In the Ordering workload, the first is when the change had returned.
 	StepEnds []Time `json:"step_ends,omitempty"`
 	// IsUnlinked reports that the file of a Hold had no name left.
 	IsUnlinked bool `json:"unlinked,omitempty"`
@@ -154,6 +163,8 @@ type Operation struct {
 	LockID Value `json:"lock,omitempty"`
 	// Previous is the value that a locked write read before it wrote Value.
 	Previous Value `json:"previous,omitempty"`
+	// StoresData marks an operation that writes file content, which a full volume may refuse.
+	StoresData bool `json:"stores_data,omitempty"`
 	// IsAudit marks the final reads, which start after all workers have stopped and all faults have ended.
 	IsAudit bool `json:"audit,omitempty"`
 
@@ -275,6 +286,9 @@ func (h *History) Widen(uncertainty time.Duration) {
 		operation.Start = operation.Start.Add(-uncertainty)
 		if operation.Outcome != Pending {
 			operation.End = operation.End.Add(uncertainty)
+		}
+		for index, end := range operation.Result.StepEnds {
+			operation.Result.StepEnds[index] = end.Add(uncertainty)
 		}
 	}
 }

@@ -165,6 +165,7 @@ func (c *client) findNames(directory string) (names []string) {
 // close. With the method "fsync" it ends with fsync instead, and the file stays open a little longer.
 func (c *client) writeFile(operation history.Operation, name string, flags int, write func(*os.File) error) {
 	var file *os.File
+	operation.StoresData = true
 	c.call(operation, func(*history.Result) (err error) {
 		if file, err = os.OpenFile(c.getPath(name), os.O_WRONLY|flags, 0o644); err != nil {
 			return err
@@ -184,9 +185,17 @@ func (c *client) writeFile(operation history.Operation, name string, flags int, 
 	}
 }
 
-// stageFile calls save for a temporary name, and reports whether it succeeded.
+// stageFile calls save, which stores data under a temporary name, and reports whether it succeeded.
 func (c *client) stageFile(name string, save func(path string) error) bool {
-	return c.call(history.Operation{Kind: history.Stage, Key: name}, func(*history.Result) error {
-		return save(c.getPath(name))
-	}).IsSuccessful()
+	return c.stage(history.Operation{Key: name, StoresData: true}, save)
+}
+
+// stageMetadata is stageFile for a change that stores no data.
+func (c *client) stageMetadata(name string, change func(path string) error) bool {
+	return c.stage(history.Operation{Key: name}, change)
+}
+
+func (c *client) stage(operation history.Operation, change func(path string) error) bool {
+	operation.Kind = history.Stage
+	return c.call(operation, func(*history.Result) error { return change(c.getPath(operation.Key)) }).IsSuccessful()
 }

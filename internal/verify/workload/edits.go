@@ -108,7 +108,7 @@ func (c *client) getEditSeed(key string) string { return path.Join(c.RunDirector
 
 func writeEditedFile(c *client, key string) {
 	edits, final := drawEdits(c.getEditSeed(key))
-	c.call(history.Operation{Kind: history.Write, Key: key, Method: fmt.Sprint(edits), Size: int64(len(final))}, func(result *history.Result) error {
+	c.call(history.Operation{Kind: history.Write, Key: key, Method: fmt.Sprint(edits), Size: int64(len(final)), StoresData: true}, func(result *history.Result) error {
 		return useFile(c.getPath(key), os.O_RDWR|os.O_CREATE, func(file *os.File) error {
 			defer func() { result.StepEnds = append(result.StepEnds, c.Clock.Now()) }()
 			var content []byte

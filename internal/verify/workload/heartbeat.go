@@ -32,7 +32,7 @@ func listHeartbeatSteps() (steps []func(*client)) {
 	for index, name := range listHeartbeatFiles() {
 		steps = append(steps, func(c *client) {
 			if c.waitForTurn(index) {
-				c.stageFile(name, func(path string) error { return setModificationTime(path, c.generateValue()) })
+				c.stageMetadata(name, func(path string) error { return setModificationTime(path, c.generateValue()) })
 			}
 		}, func(c *client) {
 			if c.waitForTurn(index) {

@@ -176,15 +176,12 @@ func (s *criticalSection) waitOutFault() {
 	s.sleep(settleTime)
 }
 
-// write stores a new value and releases the lock. With the method "unlock" only
-// the unlock saves the data before the next holder reads it.
+// write stores a new value and releases the lock. With history.MethodUnlock the
+// file is closed only after the next holder may have read it.
 func (s *criticalSection) write(previous history.Value) {
 	operation := history.Operation{
 		Kind: history.Write, Key: s.key, Value: s.generateValue(), Size: s.size, Previous: previous, LockID: s.acquisition.ID,
-		Method: chooseOne(s.client, methodFsync, methodClose),
-	}
-	if s.data == s.lock && s.drawChance(0.5) {
-		operation.Method = "unlock"
+		Method: chooseOne(s.client, methodFsync, methodClose, history.MethodUnlock, history.MethodUnlock), StoresData: true,
 	}
 	s.call(operation, func(*history.Result) error {
 		if _, err := s.data.WriteAt(generateContent(operation.Value, s.size), 0); err != nil {

@@ -78,7 +78,7 @@ func (c *client) changeName(key string) bool {
 func (c *client) createName(key string, fileType history.FileType, method string) bool {
 	source := path.Join(chooseOne(c, "sources", remoteDirectory), c.generateValue().String())
 	if method == "link" || method == "rename" {
-		if !c.stageFile(source, func(path string) error { return saveFile(path, os.O_CREATE, nil) }) {
+		if !c.stageMetadata(source, func(path string) error { return saveFile(path, os.O_CREATE, nil) }) {
 			return false
 		}
 	}

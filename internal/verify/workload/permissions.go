@@ -109,7 +109,7 @@ func changePermissions(c *client) {
 
 // openDirtyFile returns a descriptor of key with an unsynced write, or nil.
 func (c *client) openDirtyFile(key string) (file *os.File) {
-	c.call(history.Operation{Kind: history.Browse, Key: key, Method: "write"}, func(*history.Result) (err error) {
+	c.call(history.Operation{Kind: history.Browse, Key: key, Method: "write", StoresData: true}, func(*history.Result) (err error) {
 		if file, err = os.OpenFile(c.getPath(key), os.O_WRONLY, 0); err != nil {
 			return err
 		}

@@ -225,10 +225,14 @@ func writeAttribute(c *client) {
 		if !isExtendedAttribute(key) {
 			return setModificationTime(c.getPath(key), value)
 		}
-		return os.NewSyscallError("setxattr", retryInterrupted(func() error {
-			return unix.Setxattr(c.getPath(key), extendedAttributeName, binary.LittleEndian.AppendUint64(nil, uint64(value)), 0)
-		}))
+		return setExtendedAttribute(c.getPath(key), value)
 	})
+}
+
+func setExtendedAttribute(path string, value history.Value) error {
+	return os.NewSyscallError("setxattr", retryInterrupted(func() error {
+		return unix.Setxattr(path, extendedAttributeName, binary.LittleEndian.AppendUint64(nil, uint64(value)), 0)
+	}))
 }
 
 func inspectSymlink(result *history.Result, path string) error {
@@ -258,14 +262,16 @@ func readAttribute(c *client, key string) {
 		c.statStampedFile(key)
 		return
 	}
-	c.call(history.Operation{Kind: history.Stat, Key: key}, func(result *history.Result) error {
-		// A file without the attribute has the initial value.
-		encoded := binary.LittleEndian.AppendUint64(nil, uint64(history.InitialValue))
-		err := retryInterrupted(func() error {
-			_, err := unix.Getxattr(c.getPath(key), extendedAttributeName, encoded)
-			return err
-		})
-		result.Values = []history.Value{history.Value(binary.LittleEndian.Uint64(encoded))}
-		return expectErrno(&history.Result{}, os.NewSyscallError("getxattr", err), unix.ENODATA)
+	c.call(history.Operation{Kind: history.Stat, Key: key}, func(result *history.Result) error { return inspectExtendedAttribute(result, c.getPath(key)) })
+}
+
+// inspectExtendedAttribute stores the initial value in result if path lacks the attribute.
+func inspectExtendedAttribute(result *history.Result, path string) error {
+	encoded := binary.LittleEndian.AppendUint64(nil, uint64(history.InitialValue))
+	err := retryInterrupted(func() error {
+		_, err := unix.Getxattr(path, extendedAttributeName, encoded)
+		return err
 	})
+	result.Values = []history.Value{history.Value(binary.LittleEndian.Uint64(encoded))}
+	return expectErrno(&history.Result{}, os.NewSyscallError("getxattr", err), unix.ENODATA)
 }

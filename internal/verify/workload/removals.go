@@ -32,11 +32,11 @@ var removalsDefinition = definition{
 func saveInDirectory(c *client) {
 	slot := c.waitForNextSlot(removalPeriod)
 	directory := path.Join("targets", c.Name+"-"+formatSlot(slot))
-	if c.ctx.Err() != nil || !c.stageFile(directory, func(path string) error { return os.Mkdir(path, 0o755) }) {
+	if c.ctx.Err() != nil || !c.stageMetadata(directory, func(path string) error { return os.Mkdir(path, 0o755) }) {
 		return
 	}
 	c.sleepUpTo(removalPeriod / 2)
-	operation := history.Operation{Kind: history.Write, Key: path.Join(directory, "file"), Value: c.generateValue(), Size: c.generateSize()}
+	operation := history.Operation{Kind: history.Write, Key: path.Join(directory, "file"), Value: c.generateValue(), Size: c.generateSize(), StoresData: true}
 	c.call(operation, func(result *history.Result) error {
 		file, err := os.OpenFile(c.getPath(operation.Key), os.O_WRONLY|os.O_CREATE, 0o644)
 		if err != nil {
@@ -58,7 +58,7 @@ func removeDirectory(c *client) {
 	}
 	directory := path.Join("targets", chooseOne(c, names...))
 	target, source := c.getPath(directory), c.getPath("sources", c.generateValue().String())
-	c.call(history.Operation{Kind: history.Stage, Key: directory}, func(result *history.Result) error {
+	c.call(history.Operation{Kind: history.Stage, Key: directory, Method: history.MethodRemove}, func(result *history.Result) error {
 		if c.drawChance(0.7) {
 			return expectErrno(result, retryInterrupted(func() error { return unix.Rmdir(target) }), unix.ENOENT, unix.ENOTEMPTY)
 		}

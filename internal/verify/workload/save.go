@@ -43,7 +43,7 @@ func newSaveStep(period time.Duration, write func(c *client, key string)) func(*
 	hasDirectory := false
 	return func(c *client) {
 		if !hasDirectory {
-			hasDirectory = c.stageFile(c.Name, func(path string) error { return os.MkdirAll(path, 0o755) })
+			hasDirectory = c.stageMetadata(c.Name, func(path string) error { return os.MkdirAll(path, 0o755) })
 		} else if slot := c.waitForNextSlot(period); c.ctx.Err() == nil {
 			write(c, path.Join(c.Name, formatSlot(slot)))
 		}

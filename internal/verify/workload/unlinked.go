@@ -95,7 +95,7 @@ func holdFile(c *client) {
 	}
 	// Some descriptors outlast a session, and any grace period of the collector.
 	c.sleepUpTo(chooseOne(c, time.Second, time.Second, time.Second, 3*time.Second, 3*time.Second, 20*time.Second))
-	c.call(history.Operation{Kind: history.Hold, Key: key}, func(result *history.Result) error {
+	c.call(history.Operation{Kind: history.Hold, Key: key, StoresData: flags == os.O_RDWR}, func(result *history.Result) error {
 		err := inspectOpenFile(result, file)
 		if err == nil && flags == os.O_RDWR && result.Damage == "" {
 			err = c.extendOpenFile(result, file)

@@ -45,23 +45,27 @@ type definition struct {
 }
 
 var definitions = map[history.Workload]definition{
-	history.Save:        saveDefinition,
-	history.Edits:       editsDefinition,
-	history.Removals:    removalsDefinition,
-	history.Replace:     replaceDefinition,
-	history.Overwrite:   overwriteDefinition,
-	history.Relocated:   relocatedDefinition,
-	history.Attributes:  attributesDefinition,
-	history.Exclusive:   exclusiveDefinition,
-	history.Names:       namesDefinition,
-	history.Lock:        lockDefinition,
-	history.Append:      appendDefinition,
-	history.Spool:       spoolDefinition,
-	history.Unlinked:    unlinkedDefinition,
-	history.Moves:       movesDefinition,
-	history.Permissions: permissionsDefinition,
-	history.Ranges:      rangesDefinition,
-	history.Heartbeat:   heartbeatDefinition,
+	history.Save:           saveDefinition,
+	history.Edits:          editsDefinition,
+	history.Removals:       removalsDefinition,
+	history.Replace:        replaceDefinition,
+	history.Overwrite:      overwriteDefinition,
+	history.Relocated:      relocatedDefinition,
+	history.Attributes:     attributesDefinition,
+	history.Exclusive:      exclusiveDefinition,
+	history.Names:          namesDefinition,
+	history.Lock:           lockDefinition,
+	history.Append:         appendDefinition,
+	history.Spool:          spoolDefinition,
+	history.Unlinked:       unlinkedDefinition,
+	history.Moves:          movesDefinition,
+	history.Permissions:    permissionsDefinition,
+	history.Ranges:         rangesDefinition,
+	history.Heartbeat:      heartbeatDefinition,
+	history.Ordering:       orderingDefinition,
+	history.Publish:        publishDefinition,
+	history.Fence:          fenceDefinition,
+	history.DirectoryTimes: directoryTimesDefinition,
 }
 
 // ListWorkloads returns the names of all workloads, sorted.
@@ -80,7 +84,7 @@ func ListPaths(workloads []history.Workload) (paths []string) {
 			continue
 		}
 		for _, path := range append(slices.Sorted(maps.Keys(definitions[name].files)), definitions[name].directories...) {
-			if !slices.Contains(replaceKeys, path) && !isSymlink(path) {
+			if !slices.Contains(replaceKeys, path) && !slices.Contains(publishKeys, path) && !isSymlink(path) {
 				paths = append(paths, filepath.Join(string(name), path))
 			}
 		}
