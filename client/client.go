@@ -19,6 +19,7 @@ import (
 	"github.com/kivane/kivo/internal/config"
 	"github.com/kivane/kivo/internal/datacache"
 	"github.com/kivane/kivo/internal/lockclient"
+	"github.com/kivane/kivo/internal/lostwrites"
 	"github.com/kivane/kivo/internal/metacache"
 	"github.com/kivane/kivo/internal/metareader"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
@@ -141,6 +142,7 @@ type InodeClient struct {
 	data         *datacache.Cache
 	writes       *writeback.Table
 	writeLeases  *writelease.Manager
+	marks        *lostwrites.Marker
 	transactions *txn.Coordinator
 	locks        *lockclient.Manager
 	mappings     mappings
@@ -188,16 +190,19 @@ func connectInodeClient(ctx context.Context, endpoint transport.Endpoint, region
 		GetSession: func() *router.Session { return inodes.router.Session() },
 		OnRecall:   func(inode volume.InodeID) { inodes.writes.HandleRecall(inode) },
 	})
+	inodes.marks = lostwrites.NewMarker(inodes.sendMark)
 	inodes.writes = writeback.NewTable(writeback.Config{
-		BufferSize: options.WriteBufferSize,
-		GetSession: inodes.getWritableSession,
-		Leases:     inodes.writeLeases,
-		Metadata:   inodes.metadata,
-		Chunks:     inodes.chunks,
-		Data:       inodes.data,
-		OnDiverged: inodes.notifier.invalidateInode,
-		Logger:     options.Logger,
-		Registerer: options.Registerer,
+		BufferSize:       options.WriteBufferSize,
+		GetSession:       inodes.getWritableSession,
+		Leases:           inodes.writeLeases,
+		Metadata:         inodes.metadata,
+		Chunks:           inodes.chunks,
+		Data:             inodes.data,
+		Marks:            inodes.marks,
+		RunUninterrupted: runUninterrupted,
+		OnDiverged:       inodes.notifier.invalidateInode,
+		Logger:           options.Logger,
+		Registerer:       options.Registerer,
 	})
 	inodes.transactions = txn.New(transactionBackend{inodes}, endpoint.Cluster.ShardCount)
 	promauto.With(options.Registerer).NewGaugeFunc(
@@ -236,7 +241,7 @@ func (inodes *InodeClient) getWritableSession() (*router.Session, error) {
 }
 
 func (inodes *InodeClient) close(ctx context.Context) error {
-	err := inodes.writes.SyncAll(ctx)
+	err := cmp.Or(inodes.writes.SyncAll(ctx), inodes.marks.CommitAll(ctx))
 	// If changes are still in flight, the locks pass on only after the session is fenced.
 	if ctx.Err() == nil {
 		inodes.locks.Close()
@@ -252,6 +257,7 @@ func (inodes *InodeClient) close(ctx context.Context) error {
 func (inodes *InodeClient) releaseResources() {
 	inodes.transactions.Close()
 	inodes.writes.Wait()
+	inodes.marks.Close()
 	inodes.data.Close()
 	inodes.chunks.Close()
 	inodes.pool.Close()

@@ -117,17 +117,12 @@ func (inodes *InodeClient) RemoveDirectory(ctx context.Context, directory Inode,
 	})
 }
 
-// Rename moves an entry atomically.
+// Rename moves an entry atomically, after making the buffered changes of a moved file durable.
+// Like Link, it fails for a file whose writes were lost, until that is truncated to 0.
 func (inodes *InodeClient) Rename(ctx context.Context, oldDirectory Inode, oldName string, newDirectory Inode, newName string, flags RenameFlags) error {
 	source, err := inodes.commitName(ctx, oldDirectory, oldName)
 	if err != nil {
 		return err
-	}
-	// A file that replaces another must not appear without the data written so far.
-	if view, _ := inodes.cache.GetName(getKey(source)); view.Inode != 0 && inodes.writes.HasChangesBeyondChangeTime(view.Inode) {
-		if err := inodes.writes.SyncInode(ctx, view.Inode); err != nil {
-			return convertError(err)
-		}
 	}
 	target, err := inodes.commitSubdirectory(ctx, newDirectory, newName)
 	if err != nil {

@@ -13,12 +13,13 @@ import (
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
 	"github.com/kivane/kivo/internal/writeback"
+	"github.com/kivane/kivo/internal/writelease"
 )
 
 // Handle is an open regular file. The file stays usable after it is unlinked.
 //
-// If buffered changes of the file are lost, Sync, Flush and writes fail from
-// then on through every handle that was open at that time.
+// If buffered changes of the file are lost, Sync fails from then on through every handle that was open at that time, and Flush
+// through those with unsaved changes. So do writes, but after a loss for lack of space only the next one.
 type Handle struct {
 	inodes     *InodeClient
 	descriptor *writeback.Descriptor
@@ -160,22 +161,40 @@ func (inodes *InodeClient) validateOpen(ctx context.Context, inode volume.InodeI
 func (handle *Handle) Inode() Inode { return Inode(handle.descriptor.Inode()) }
 
 // WriteAt buffers a copy of data at offset, whatever O_APPEND says. It waits while the write buffer is full.
+// While the volume is nearly full it waits for the commit, and fails with ENOSPC if data does not fit.
 func (handle *Handle) WriteAt(ctx context.Context, data []byte, offset int64) error {
-	return handle.change(ctx, offset, len(data), func() error { return handle.descriptor.Write(ctx, data, uint64(offset), nil) })
+	return handle.writeAt(ctx, data, offset, nil)
 }
 
-// Append buffers a copy of data, which lands whole at the end of the file if it has at most 4 MiB.
+func (handle *Handle) writeAt(ctx context.Context, data []byte, offset int64, pinned *writelease.Lease) error {
+	if err := handle.checkChange(offset, len(data)); err != nil {
+		return err
+	}
+	options := writeback.WriteOptions{Pinned: pinned, IsSynchronous: handle.isSynchronous()}
+	return convertError(handle.descriptor.Write(ctx, data, uint64(offset), options))
+}
+
+// Append is WriteAt for data that lands at the end of the file, whole if it has at most 4 MiB.
 func (handle *Handle) Append(ctx context.Context, data []byte) error {
-	return handle.change(ctx, 0, len(data), func() error { return handle.descriptor.Append(ctx, data) })
+	if err := handle.checkChange(0, len(data)); err != nil {
+		return err
+	}
+	return convertError(handle.descriptor.Append(ctx, data, writeback.WriteOptions{IsSynchronous: handle.isSynchronous()}))
 }
 
 // Truncate buffers a change of the size.
 func (handle *Handle) Truncate(ctx context.Context, size int64) error {
-	return handle.change(ctx, size, 0, func() error { return handle.descriptor.Truncate(ctx, uint64(size)) })
+	if err := handle.checkChange(size, 0); err != nil {
+		return err
+	}
+	if err := handle.descriptor.Truncate(ctx, uint64(size)); err != nil || !handle.isSynchronous() {
+		return convertError(err)
+	}
+	return runUninterrupted(ctx, handle.descriptor.Sync)
 }
 
-// change validates the range of size bytes at offset, and calls buffer.
-func (handle *Handle) change(ctx context.Context, offset int64, size int, buffer func() error) error {
+// checkChange validates a change of size bytes at offset.
+func (handle *Handle) checkChange(offset int64, size int) error {
 	switch {
 	case handle.isReleased.Load() || !handle.isWritable():
 		return syscall.EBADF
@@ -184,12 +203,11 @@ func (handle *Handle) change(ctx context.Context, offset int64, size int, buffer
 	case offset > volume.MaxFileSize-int64(size):
 		return syscall.EFBIG
 	}
-	if err := buffer(); err != nil || handle.flags&syscall.O_DSYNC == 0 {
-		return convertError(err)
-	}
-	// O_SYNC includes the bit of O_DSYNC.
-	return runUninterrupted(ctx, handle.descriptor.Sync)
+	return nil
 }
+
+// isSynchronous covers O_SYNC too, which includes the bit of O_DSYNC.
+func (handle *Handle) isSynchronous() bool { return handle.flags&syscall.O_DSYNC != 0 }
 
 // Sync makes the file's buffered changes durable, for fsync. It is free if there are none.
 func (handle *Handle) Sync(ctx context.Context) error {

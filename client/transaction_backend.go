@@ -60,6 +60,10 @@ func (backend transactionBackend) LockDirectoryMoves(ctx context.Context) (func(
 	return backend.inodes.router.Session().LockDirectoryMoves(ctx)
 }
 
+func (backend transactionBackend) PrepareLink(ctx context.Context, inode volume.InodeID) error {
+	return backend.inodes.prepareLink(ctx, inode)
+}
+
 func (backend transactionBackend) Submit(shard volume.ShardID, operation *metapb.NamespaceOperation, done func(*metapb.NamespaceResult, error)) {
 	session, err := backend.inodes.getWritableSession()
 	if err == nil {

@@ -29,9 +29,7 @@ func (pin *LeasePin) Release() { pin.pin.Release() }
 // WritePinned is WriteAt for data that was produced while pin was held, which it must still be. The write is lost
 // if the pin's session has ended, or if its lease has lapsed and another client has changed the file since.
 func (handle *Handle) WritePinned(ctx context.Context, pin *LeasePin, data []byte, offset int64) error {
-	return handle.change(ctx, offset, len(data), func() error {
-		return handle.descriptor.Write(ctx, data, uint64(offset), pin.pin.Lease())
-	})
+	return handle.writeAt(ctx, data, offset, pin.pin.Lease())
 }
 
 // recallWriters waits until other clients have committed what they buffered for the file. The caller has just taken a lock,

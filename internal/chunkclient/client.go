@@ -57,6 +57,8 @@ type Client struct {
 	// waitingSince is when uploads began to meet chunk.ErrAwaitingCollection, or nil.
 	waitingSince  atomic.Pointer[time.Time]
 	spaceWarnings rate.Sometimes
+	// isNearlyFull is derived from the health view.
+	isNearlyFull atomic.Bool
 	// lastDelayTimes holds, by size class, when an upload last ended after more than delayThreshold.
 	lastDelayTimes [chunk.SizeClassCount]atomic.Pointer[time.Time]
 

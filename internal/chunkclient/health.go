@@ -55,8 +55,31 @@ func (client *Client) fetchHealth(ctx context.Context, node volume.NodeID) error
 			view.choices = groupChoices{}
 		}
 		view.nodes, view.digest, view.fetchTime = nodes, health.Digest, time.Now()
+		client.isNearlyFull.Store(hasFullRegion(client.config.ClusterMap(), nodes))
 	}
 	return nil
+}
+
+// IsNearlyFull reports whether every group was last known to have a node that asks for no more chunks. It does not block.
+func (client *Client) IsNearlyFull() bool { return client.isNearlyFull.Load() }
+
+// hasFullRegion reports whether all working nodes of some region are full. Every group has a node in each region.
+func hasFullRegion(clusterMap *clusterpb.ClusterMap, nodes map[volume.NodeID]*chunkpb.NodeHealth) bool {
+	var hasFullNode, hasSpace [volume.RegionCount]bool
+	for _, node := range clusterMap.Nodes {
+		health := nodes[volume.NodeID(node.Id)]
+		if report := health.GetReport(); health.GetIsReachable() && report.GetCapacity() > 0 && !report.GetIsDiskHung() {
+			// A node that has just restarted has no weight either, whatever its free space.
+			isFull := report.GetWeight() == 0 && report.GetFree() <= report.GetCapacity()/2
+			hasFullNode[node.Region], hasSpace[node.Region] = hasFullNode[node.Region] || isFull, hasSpace[node.Region] || !isFull
+		}
+	}
+	for region := range hasFullNode {
+		if hasFullNode[region] && !hasSpace[region] {
+			return true
+		}
+	}
+	return false
 }
 
 // checkDigest refreshes the view if the node that sent results has another.

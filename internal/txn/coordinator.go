@@ -44,6 +44,9 @@ type Backend interface {
 	GetUsage(ctx context.Context, shard volume.ShardID) (*metapb.Usage, error)
 	// NewInode returns an unused inode number of shard.
 	NewInode(ctx context.Context, shard volume.ShardID) (volume.InodeID, error)
+	// PrepareLink precedes each attempt that gives an existing regular file a name. It makes the client's
+	// changes of the file durable, so that the name never appears without them, and fails if they are lost.
+	PrepareLink(ctx context.Context, inode volume.InodeID) error
 	// Submit sends operation, after those submitted earlier, and does not wait. It calls
 	// done exactly once, with an error if the outcome is unknown. done does not block.
 	Submit(shard volume.ShardID, operation *metapb.NamespaceOperation, done func(*metapb.NamespaceResult, error))
@@ -105,6 +108,9 @@ func (c *Coordinator) run(ctx context.Context, makePlan func(*view) (plan, error
 	var unlock func()
 	for {
 		attempt, err := makePlan(view)
+		if err == nil {
+			err = c.prepareLinks(ctx, attempt.transaction)
+		}
 		var outcome outcome
 		if err == nil {
 			view.addCaller(attempt.transaction, GetCaller(ctx))
@@ -132,4 +138,16 @@ func (c *Coordinator) run(ctx context.Context, makePlan func(*view) (plan, error
 		}
 		backoff = min(2*backoff, maxBackoff)
 	}
+}
+
+func (c *Coordinator) prepareLinks(ctx context.Context, transaction *metapb.Transaction) error {
+	for _, step := range transaction.Entries {
+		if step.Type != syscall.S_IFREG || step.Inode == step.ExpectedInode || transaction.NewInode != nil {
+			continue
+		}
+		if err := c.backend.PrepareLink(ctx, volume.InodeID(step.Inode)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -35,6 +35,8 @@ type commit struct {
 	packs []*writebuffer.Pack
 	// retainedPacks are the full packs that were stored before the submission and are still in memory.
 	retainedPacks []*writebuffer.Pack
+	// hasData is set once a change has written or appended.
+	hasData bool
 	// isAtomic is set if a change must not be visible before it commits, because its call is still waiting.
 	isAtomic bool
 	// appliedIndex is the log index at which the Write last applied, or 0.
@@ -79,7 +81,7 @@ func (owner *commit) wait(ctx context.Context) error {
 func (file *File) advanceLocked() {
 	knownLoss := file.loss.Load()
 	for {
-		switch action := file.queue.Next(time.Now()); action.Kind {
+		switch action := file.queue.Next(file.table.readClock()); action.Kind {
 		case commitqueue.None:
 			return
 		case commitqueue.Submit:
@@ -94,7 +96,7 @@ func (file *File) advanceLocked() {
 			file.startRelocationLocked(action.Commit)
 		case commitqueue.Finish:
 			if action.Err != nil && action.Commit.IsBuffered && file.loss.Load() == knownLoss {
-				file.recordLossLocked(action.Err)
+				file.recordLossLocked(action.Commit, action.Err)
 			}
 			file.finishLocked(action.Commit, action.Err)
 		}
@@ -107,13 +109,6 @@ func (file *File) abortSessionLocked(session *router.Session) {
 		file.queue.Abort(session.Err())
 		file.advanceLocked()
 	}
-}
-
-func (file *File) recordLossLocked(err error) {
-	file.loss.Store(&loss{err})
-	file.table.metrics.losses.Inc()
-	file.table.config.Logger.Error("buffered changes of a file were lost; its fsync and close fail", "inode", file.id, "error", err)
-	file.table.config.OnDiverged(file.id)
 }
 
 // repeatLocked prepares a commit that may have been rolled back for another submission.
@@ -133,6 +128,7 @@ func (file *File) repeatLocked(repeated *commit) {
 // finishLocked releases what finished holds. Every commit passes through it once, whatever its outcome.
 func (file *File) finishLocked(finished *commit, err error) {
 	file.committedIndex = max(file.committedIndex, finished.appliedIndex)
+	file.table.space.recordOutcome(err)
 	file.endUnsealedLocked(finished)
 	finished.cancelUploads()
 	file.endCreateLocked(finished)

@@ -1,8 +1,9 @@
 package writeback
 
 import (
+	"cmp"
 	"context"
-	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -19,9 +20,13 @@ type Descriptor struct {
 	// opened holds the descriptor's reference. It is file, or an alias that is bound to file,
 	// which must stay in the table because the caller may keep using its number.
 	opened *File
-	// knownLoss is the file's last loss before the open. Any later one fails the descriptor permanently.
+	// knownLoss is the file's last loss before the open. After any later one, Sync always fails.
 	knownLoss *loss
-	isWriter  bool
+	// reportedLoss is the last transient loss that has refused a change.
+	reportedLoss atomic.Pointer[loss]
+	// changeCount counts the descriptor's own buffered changes. savedCount is a result of getChangeCount whose changes are durable.
+	changeCount, savedCount atomic.Uint64
+	isWriter                bool
 	// awaitedCreate is the commit of a create that must finish before its call returns, or nil.
 	awaitedCreate *commit
 }
@@ -36,6 +41,7 @@ func (table *Table) Open(ctx context.Context, inode volume.InodeID, isWriter boo
 		return nil, err
 	}
 	descriptor := &Descriptor{file: file, opened: opened, knownLoss: file.loss.Load(), isWriter: isWriter}
+	descriptor.savedCount.Store(descriptor.getChangeCount())
 	file.mu.Lock()
 	isOpen := file.openCount > 0
 	file.mu.Unlock()
@@ -105,7 +111,7 @@ func (file *File) bufferCreate(session *router.Session, lease *writelease.Lease,
 	// A create of a name that exists changes another file, on which it has no lease.
 	create.IsNameAbsent = !lease.IsNamePresent()
 	first := file.addCommitLocked(session, delay)
-	first.create, first.IsBuffered = create, !create.GetIsExclusive() && create.IsNameAbsent
+	first.create, first.IsBuffered = create, !create.GetIsExclusive() && create.IsNameAbsent && !table.isSpaceShort()
 	first.setLease(lease)
 	if first.isOverwriting = options.IsTruncating; options.IsTruncating {
 		// The truncate matters if the create is bound to an existing file.
@@ -113,7 +119,9 @@ func (file *File) bufferCreate(session *router.Session, lease *writelease.Lease,
 	}
 	file.chargeLocked(first, table.commitOverhead)
 	descriptor, initial := &Descriptor{file: file, opened: table.acquireFile(inode), isWriter: true}, file.initial
-	if !first.IsBuffered {
+	if first.IsBuffered {
+		descriptor.changeCount.Add(1)
+	} else {
 		descriptor.awaitedCreate = first
 	}
 	if !first.IsBuffered || lease.IsRecalled() {
@@ -125,7 +133,7 @@ func (file *File) bufferCreate(session *router.Session, lease *writelease.Lease,
 // IsCreateBuffered reports whether WaitForCreate returns at once.
 func (descriptor *Descriptor) IsCreateBuffered() bool { return descriptor.awaitedCreate == nil }
 
-// WaitForCreate returns the outcome of a create that is exclusive, or whose name is known to exist.
+// WaitForCreate returns the outcome of a create that is exclusive, whose name is known to exist, or that may not fit.
 func (descriptor *Descriptor) WaitForCreate(ctx context.Context) error {
 	return descriptor.awaitedCreate.wait(ctx)
 }
@@ -148,47 +156,6 @@ func (descriptor *Descriptor) ID() volume.InodeID { return descriptor.file.id }
 // Inode returns the number under which the cluster knows the file.
 func (descriptor *Descriptor) Inode() volume.InodeID { return descriptor.file.getInode() }
 
-// Err returns the cause if buffered changes of the file were lost since the open.
-func (descriptor *Descriptor) Err() error {
-	err := descriptor.file.getLossSince(descriptor.knownLoss)
-	if binding := descriptor.file.binding.Load(); err == nil && binding != nil {
-		return binding.target.getLossSince(binding.knownLoss)
-	}
-	return err
-}
-
-// Write buffers a copy of data at offset. pinned is the lease under which data was produced, or nil if that is now.
-func (descriptor *Descriptor) Write(ctx context.Context, data []byte, offset uint64, pinned *writelease.Lease) error {
-	return descriptor.bufferData(ctx, data, change{isAccepted: (*writebuffer.Batch).AcceptsWrite, pinned: pinned}, func(batch *writebuffer.Batch, part []byte) (int, *writebuffer.Pack) {
-		partOffset := offset
-		offset += uint64(len(part))
-		return batch.Write(part, partOffset)
-	})
-}
-
-// Append buffers a copy of data for the end of the file. Each writebuffer.MaxChangeSize bytes land whole.
-func (descriptor *Descriptor) Append(ctx context.Context, data []byte) error {
-	return descriptor.bufferData(ctx, data, change{isAccepted: (*writebuffer.Batch).AcceptsAppend, mode: writelease.ModeAppend}, (*writebuffer.Batch).Append)
-}
-
-// bufferData observes ctx only until the first part is buffered, since an error must mean that nothing was written.
-func (descriptor *Descriptor) bufferData(ctx context.Context, data []byte, requested change, add func(*writebuffer.Batch, []byte) (int, *writebuffer.Pack)) error {
-	for part := range slices.Chunk(data, writebuffer.MaxChangeSize) {
-		requested.size, requested.descriptor = len(part), descriptor
-		requested.apply = func(changed *commit) (int, *writebuffer.Pack) {
-			changed.IsBuffered = true
-			changed.batch.MarkModified(time.Now())
-			return add(&changed.batch, part)
-		}
-		if _, err := descriptor.file.table.applyChange(ctx, descriptor.file.id, requested); err != nil {
-			return err
-		}
-		descriptor.file.table.metrics.writtenBytes.Add(float64(len(part)))
-		ctx = context.WithoutCancel(ctx)
-	}
-	return nil
-}
-
 // Truncate buffers a change of the size.
 func (descriptor *Descriptor) Truncate(ctx context.Context, size uint64) error {
 	requested := newAttributeChange(&size, nil, true)
@@ -199,18 +166,25 @@ func (descriptor *Descriptor) Truncate(ctx context.Context, size uint64) error {
 
 // Sync makes the changes of the file durable.
 func (descriptor *Descriptor) Sync(ctx context.Context) error {
-	if err := descriptor.file.sync(ctx); err != nil {
-		return err
+	changeCount := descriptor.getChangeCount()
+	err := cmp.Or(descriptor.file.sync(ctx), descriptor.Err())
+	if err == nil {
+		descriptor.savedCount.Store(changeCount)
 	}
-	return descriptor.Err()
+	// The caller may ignore a loss, and have another client rename the file.
+	return cmp.Or(err, descriptor.file.table.config.Marks.Commit(ctx, descriptor.Inode()))
 }
 
-// Flush is Sync if the descriptor may have changed the file.
+// Flush is Sync for a writer. It reports no loss if the descriptor's own changes are saved, since its caller might repeat them.
 func (descriptor *Descriptor) Flush(ctx context.Context) error {
 	if !descriptor.isWriter {
 		return nil
 	}
-	return descriptor.Sync(ctx)
+	isSaved := descriptor.getChangeCount() == descriptor.savedCount.Load()
+	if err := descriptor.Sync(ctx); !isSaved || ctx.Err() != nil {
+		return err
+	}
+	return nil
 }
 
 // Release ends the descriptor, and starts to commit what it may have changed. Sync and Err stay usable.

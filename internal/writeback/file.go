@@ -36,6 +36,8 @@ type File struct {
 	binding atomic.Pointer[binding]
 	// loss is replaced each time that buffered changes are discarded.
 	loss atomic.Pointer[loss]
+	// sharedChangeCount counts the buffered changes that may stem from any descriptor.
+	sharedChangeCount atomic.Uint64
 
 	mu sync.Mutex
 	// queue holds the commits, which are of one session. Only the last may be unsealed.
@@ -66,8 +68,6 @@ func (binding *binding) getTarget() *File {
 	return binding.target
 }
 
-type loss struct{ err error }
-
 // change describes one call that modifies a File.
 type change struct {
 	// size bounds the bytes that apply adds.
@@ -76,7 +76,7 @@ type change struct {
 	isAccepted func(*writebuffer.Batch) bool
 	// apply runs with File.mu held, and returns as writebuffer.Batch.Write does.
 	apply func(*commit) (addedSize int, filled *writebuffer.Pack)
-	// isAtomic is set if the call waits for the commit. That holds no buffered changes, so its failure loses none.
+	// isAtomic is set if the call waits for the commit. That holds no buffered data, so its failure loses none.
 	isAtomic bool
 	// descriptor, if set, makes the change. It is refused after the descriptor has lost writes.
 	descriptor *Descriptor
@@ -89,8 +89,10 @@ type change struct {
 
 // fits reports whether the change, which is made under lease, may join unsealed.
 func (requested *change) fits(unsealed *commit, lease *writelease.Lease) bool {
-	return (lease == nil || unsealed.lease == nil || lease == unsealed.lease) &&
-		(!requested.isAtomic || !unsealed.IsBuffered) && (requested.isAccepted == nil || requested.isAccepted(&unsealed.batch))
+	// A write stays with the truncation before it, so that a file keeps its old content if the new one does not fit.
+	isSeparate := requested.isAtomic && unsealed.IsBuffered && (requested.size == 0 || unsealed.hasData)
+	return !isSeparate && (lease == nil || unsealed.lease == nil || lease == unsealed.lease) &&
+		(requested.isAccepted == nil || requested.isAccepted(&unsealed.batch))
 }
 
 // resolve returns the File that takes the changes of file's inode number. After a binding, it waits for file's own commits.
@@ -110,6 +112,10 @@ func (table *Table) applyChange(ctx context.Context, inode volume.InodeID, reque
 	for {
 		target, err := file.resolve(ctx)
 		if err != nil {
+			return nil, err
+		}
+		// A truncation clears the mark of a loss, and so must not overtake it.
+		if err := table.config.Marks.Commit(ctx, target.id); err != nil {
 			return nil, err
 		}
 		if changed, err := target.tryLeasedChange(ctx, requested); changed != nil || err != nil {
@@ -159,7 +165,7 @@ func (file *File) tryChange(requested change, lease *writelease.Lease) (changed 
 		changed = nil
 	}
 	if requested.descriptor != nil {
-		if err := requested.descriptor.Err(); err != nil {
+		if err := requested.descriptor.checkChange(); err != nil {
 			return nil, 0, err
 		}
 	}
@@ -173,6 +179,7 @@ func (file *File) tryChange(requested change, lease *writelease.Lease) (changed 
 		changed.isOverwriting = changed.isOverwriting || requested.mode == writelease.ModeExclusive
 	}
 	addedSize, filled := requested.apply(changed)
+	file.countChange(&requested)
 	if addedSize > 0 {
 		usedSize += int64(addedSize) + segmentOverhead
 	}
@@ -222,13 +229,18 @@ func (file *File) handleTimer(expired *commit) {
 		file.sealLocked()
 		return
 	}
-	first := file.newCommit(expired.session)
-	first.create, first.startTime, first.IsBuffered = expired.create, expired.startTime, true
-	first.setLease(expired.lease)
-	expired.create = nil
-	file.queue.Prepend(first)
+	file.splitCreateLocked(expired)
 	expired.timer.Reset(dataDelay - createDelay)
 	file.advanceLocked()
+}
+
+// splitCreateLocked moves the create of owner, which is not submitted, to a commit of its own.
+func (file *File) splitCreateLocked(owner *commit) {
+	first := file.newCommit(owner.session)
+	first.create, first.startTime, first.IsBuffered = owner.create, owner.startTime, true
+	first.setLease(owner.lease)
+	owner.create = nil
+	file.queue.Prepend(first)
 }
 
 // getFirstLocked returns the oldest commit, or nil.
@@ -331,15 +343,7 @@ func (pending pendingSync) wait(ctx context.Context) error {
 	if err := pending.last.waitForEnd(ctx); err != nil {
 		return err
 	}
-	return pending.file.getLossSince(pending.knownLoss)
-}
-
-// getLossSince returns the cause of the latest loss, or nil if that is known.
-func (file *File) getLossSince(known *loss) error {
-	if latest := file.loss.Load(); latest != known {
-		return latest.err
-	}
-	return nil
+	return pending.file.getLossSince(pending.knownLoss).getError()
 }
 
 // sync waits for the changes made so far, through this inode number and through the one it was bound to.

@@ -17,15 +17,18 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kivane/kivo/internal/chunkclient"
 	"github.com/kivane/kivo/internal/datacache"
+	"github.com/kivane/kivo/internal/lostwrites"
 	"github.com/kivane/kivo/internal/metareader"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/router"
+	"github.com/kivane/kivo/internal/suspend"
 	"github.com/kivane/kivo/internal/volume"
 	"github.com/kivane/kivo/internal/writelease"
 )
@@ -51,6 +54,9 @@ type Config struct {
 	Metadata   *metareader.Reader
 	Chunks     *chunkclient.Client
 	Data       *datacache.Cache
+	Marks      *lostwrites.Marker
+	// RunUninterrupted runs the wait for a change that was already sent, which an interrupt of ctx must not end.
+	RunUninterrupted func(ctx context.Context, wait func(context.Context) error) error
 	// OnDiverged reports that the committed state of inode differs from what the client has
 	// shown, because changes were lost or a create was bound to another file. It must not block.
 	OnDiverged func(inode volume.InodeID)
@@ -68,6 +74,8 @@ type Table struct {
 	commitOverhead int64
 	// unsealedSize is the part of the budget that nothing but sealing will release.
 	unsealedSize atomic.Int64
+	space        spaceHistory
+	startTime    time.Time
 	goroutines   sync.WaitGroup
 
 	mu    sync.RWMutex
@@ -87,6 +95,7 @@ type pendingDirectory struct {
 func NewTable(config Config) *Table {
 	return &Table{
 		config:         config,
+		startTime:      suspend.Now(),
 		metrics:        newMetrics(config.Registerer),
 		budget:         semaphore.NewWeighted(config.BufferSize),
 		commitOverhead: max(minCommitOverhead, config.BufferSize/maxCommitCount),
@@ -95,6 +104,9 @@ func NewTable(config Config) *Table {
 		directories:    make(map[volume.InodeID]*pendingDirectory),
 	}
 }
+
+// readClock returns a monotonic time that also advances while the machine is suspended, as the nodes' clocks do meanwhile.
+func (table *Table) readClock() time.Time { return table.startTime.Add(suspend.Since(table.startTime)) }
 
 // Wait returns when all goroutines have stopped. The last session must have ended.
 func (table *Table) Wait() { table.goroutines.Wait() }

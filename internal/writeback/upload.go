@@ -52,6 +52,10 @@ func (file *File) handleUploadEnd(owner *commit, ended *upload, err error) {
 		file.handleStoredLocked(owner, ended.pack)
 	} else {
 		err = cmp.Or(owner.session.Err(), err)
+		// The open has succeeded, and the file can exist without the data.
+		if owner.create != nil && owner.Sequence() == 0 {
+			file.splitCreateLocked(owner)
+		}
 	}
 	owner.EndUpload(ended.Upload, err)
 	file.advanceLocked()

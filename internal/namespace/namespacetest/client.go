@@ -143,6 +143,9 @@ func (client *Client) NewInode(_ context.Context, shard volume.ShardID) (volume.
 	return volume.NewInodeID(shard, uint32(client.session), uint32(client.nextCounter())), nil
 }
 
+// PrepareLink implements txn.Backend. The client buffers nothing.
+func (client *Client) PrepareLink(context.Context, volume.InodeID) error { return nil }
+
 // LockDirectoryMoves implements txn.Backend.
 func (client *Client) LockDirectoryMoves(ctx context.Context) (func(), error) {
 	select {

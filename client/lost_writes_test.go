@@ -1,0 +1,178 @@
+package client_test
+
+import (
+	"os"
+	"slices"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/chunkstore"
+	"github.com/kivane/kivo/internal/config"
+	"github.com/kivane/kivo/internal/testcluster"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+const fillerSize = 3 << 20
+
+func runWithSmallVolume(t *testing.T, test func(*testing.T, *testcluster.Cluster)) {
+	t.Parallel()
+	testcluster.Run(t, testcluster.Options{Node: config.Node{Capacity: chunkstore.MinCapacity}}, test)
+}
+
+// fillVolume saves files until one fails, and returns a function that deletes them.
+func (c *testClient) fillVolume() (deleteFillers func()) {
+	count, err := 0, error(nil)
+	for ; err == nil; count++ {
+		err = c.WriteFile(c.t.Context(), "filler-"+strconv.Itoa(count), make([]byte, fillerSize), 0o644)
+	}
+	require.ErrorIs(c.t, err, syscall.ENOSPC)
+	return func() {
+		for index := range count {
+			require.NoError(c.t, c.Remove(c.t.Context(), "filler-"+strconv.Itoa(index)))
+		}
+	}
+}
+
+// requireNoNewName checks that the file "temporary" can gain no name, and that "file" is unaffected.
+func (c *testClient) requireNoNewName() {
+	c.t.Helper()
+	const name = "temporary"
+	ctx, root := c.t.Context(), c.stat("/").Inode
+	require.ErrorIs(c.t, c.Rename(ctx, name, "file"), syscall.EIO)
+	require.ErrorIs(c.t, c.Link(ctx, name, "link"), syscall.EIO)
+	require.ErrorIs(c.t, c.Inodes().Rename(ctx, root, "file", root, name, client.RenameExchange), syscall.EIO)
+	c.requireContent("file", []byte("old"))
+}
+
+func TestFileThatLostWritesToFullVolumeReplacesNothing(t *testing.T) {
+	runWithSmallVolume(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		east, west := connectClient(t, cluster, "east"), connectClient(t, cluster, "west")
+		west.save("file", []byte("old"))
+		// The buffer accepts more than the whole volume can take.
+		temporary := west.open("temporary", os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+		writeAll(t, temporary, make([]byte, chunkstore.MinCapacity))
+		require.ErrorIs(t, temporary.Close(), syscall.ENOSPC)
+		east.requireNoNewName()
+		west.requireNoNewName()
+
+		west.save("temporary", []byte("rewritten"))
+		require.NoError(t, east.Rename(t.Context(), "temporary", "file"))
+		east.requireContent("file", []byte("rewritten"))
+	})
+}
+
+func TestFileThatLostWritesWithItsSessionReplacesNothing(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		east, west := connectClient(t, cluster, "east"), connectClient(t, cluster, "west")
+		west.save("file", []byte("old"))
+		temporary := west.open("temporary", os.O_WRONLY|os.O_CREATE|os.O_EXCL)
+		inode := temporary.Handle().Inode()
+		writeAll(t, temporary, []byte("new"))
+		cluster.Partition(west.host.Name)
+		require.ErrorIs(t, temporary.Close(), syscall.EIO)
+		time.Sleep(volume.SessionTerm)
+		require.False(t, west.Inodes().IsSettled(inode))
+
+		cluster.Heal(west.host.Name)
+		waitUntil(t, "the loss is marked without any call", func() bool { return west.Inodes().IsSettled(inode) })
+		east.requireNoNewName()
+		west.requireNoNewName()
+		require.NoError(t, west.Remove(t.Context(), "temporary"))
+	})
+}
+
+func TestExchangeSavesBothFilesFirst(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		east, west := connectClient(t, cluster, "east"), connectClient(t, cluster, "west")
+		for _, name := range []string{"first", "second"} {
+			writeAll(t, west.open(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL), []byte(name))
+		}
+		root := west.stat("/").Inode
+		require.NoError(t, west.Inodes().Rename(t.Context(), root, "first", root, "second", client.RenameExchange))
+		cluster.Partition(west.host.Name)
+		east.requireContent("first", []byte("second"))
+		east.requireContent("second", []byte("first"))
+	})
+}
+
+func TestWriteFailsWhileVolumeIsKnownToBeFull(t *testing.T) {
+	runWithSmallVolume(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		east, west := connectClient(t, cluster, "east"), connectClient(t, cluster, "west")
+		record := generateData("record", volume.MaxChunkSize)
+		deleteFillers := east.fillVolume()
+		// East has met ENOSPC, and west learns from the reports of the chunk stores.
+		logs := []*client.File{east.open("east", os.O_WRONLY|os.O_CREATE|os.O_APPEND), west.open("west", os.O_WRONLY|os.O_CREATE|os.O_APPEND)}
+		time.Sleep(15 * time.Second)
+		for _, log := range logs {
+			_, err := log.Write(record)
+			require.ErrorIs(t, err, syscall.ENOSPC)
+			writeAll(t, log, []byte("inline"))
+		}
+
+		deleteFillers()
+		for _, log := range logs {
+			writeAll(t, log, record)
+			require.NoError(t, log.Close(), "no accepted write was lost")
+		}
+		for _, name := range []string{"east", "west"} {
+			require.NoError(t, east.Rename(t.Context(), name, "rotated"))
+			west.requireContent("rotated", slices.Concat([]byte("inline"), record))
+		}
+	})
+}
+
+func TestAppendResumesAfterLossForLackOfSpace(t *testing.T) {
+	runWithSmallVolume(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		east, west := connectClient(t, cluster, "east"), connectClient(t, cluster, "west")
+		log := west.open("log", os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+		writeAll(t, log, make([]byte, chunkstore.MinCapacity))
+		waitUntil(t, "the commit has failed", func() bool { return west.getMetric("kivo_client_lost_writes_total") > 0 })
+		_, err := log.Write([]byte("refused"))
+		require.ErrorIs(t, err, syscall.ENOSPC, "the next write reports the loss")
+
+		writeAll(t, log, []byte("record"))
+		require.ErrorIs(t, log.Sync(), syscall.ENOSPC)
+		require.ErrorIs(t, log.Close(), syscall.ENOSPC)
+		east.requireContent("log", []byte("record"))
+	})
+}
+
+func TestRenameByAnotherClientFailsIfTheRecalledWritesAreLost(t *testing.T) {
+	runWithSmallVolume(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		east, europe := connectClient(t, cluster, "east"), connectClient(t, cluster, "europe")
+		east.save("file", []byte("old"))
+		temporary := europe.open("temporary", os.O_WRONLY|os.O_CREATE|os.O_EXCL)
+		time.Sleep(15 * time.Second) // Nodes that have just started wait for collection.
+		writeAll(t, temporary, make([]byte, chunkstore.MinCapacity))
+		east.requireNoNewName()
+	})
+}
+
+func TestCloseReportsOnlyTheLossOfItsOwnWrites(t *testing.T) {
+	runWithSmallVolume(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		west := connectClient(t, cluster, "west")
+		saved := west.open("log", os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+		writeAll(t, saved, []byte("record"))
+		require.NoError(t, saved.Sync())
+		failing := west.open("log", os.O_WRONLY|os.O_APPEND)
+		writeAll(t, failing, make([]byte, chunkstore.MinCapacity))
+		require.ErrorIs(t, failing.Close(), syscall.ENOSPC)
+		require.NoError(t, saved.Close())
+		west.requireContent("log", []byte("record"))
+	})
+}
+
+func TestOverwriteThatDoesNotFitKeepsTheOldContent(t *testing.T) {
+	runWithSmallVolume(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		west := connectClient(t, cluster, "west")
+		west.save("file", []byte("old"))
+		west.fillVolume()
+		require.ErrorIs(t, west.WriteFile(t.Context(), "file", make([]byte, volume.MaxChunkSize), 0o644), syscall.ENOSPC)
+		connectClient(t, cluster, "east").requireContent("file", []byte("old"))
+	})
+}
