@@ -8,7 +8,7 @@ TEST = go test -count=1 -timeout 30m
 # Each guest and its cluster keep about three cores busy.
 GUEST_COUNT ?= $(shell echo $$((($$(nproc) + 3) / 4)))
 
-.PHONY: build test test-short test-race test-guest demo install lint generate dist clean
+.PHONY: build test test-short test-race test-race-mount test-guest demo install lint generate dist clean
 
 build:
 	$(BUILD) -ldflags='$(LDFLAGS)' -o bin/kivo ./cmd/kivo
@@ -23,6 +23,13 @@ test-short:
 # Go 1.26 gives all timers of a synctest bubble one race context. Two threads that run them at once crash the detector.
 test-race:
 	GOMAXPROCS=1 $(TEST) -p $(shell nproc) -short -race ./...
+
+# Runs one mount test on nodes and mounts that have the race detector. Their reports go to files, because a race fails no call.
+test-race-mount:
+	go build -race -o bin/race/kivo ./cmd/kivo
+	rm -f bin/race/report.*
+	KIVO_TEST_EXECUTABLE=$(CURDIR)/bin/race/kivo GORACE=log_path=$(CURDIR)/bin/race/report $(TEST) -run '^TestOperations$$' ./internal/mount
+	! grep -s '' bin/race/report.* /dev/null | grep .
 
 # Runs the mount tests that match RUN with their mounts in Debian's kernel, under emulation. See scripts/guest/run.sh.
 test-guest:
