@@ -2,6 +2,7 @@ package csi_test
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -209,4 +210,42 @@ func TestPublishedVolumeOutlivesThePlugin(t *testing.T) {
 	_, err = second.DeleteVolume(ctx, &csi.DeleteVolumeRequest{VolumeId: id})
 	require.NoError(t, err)
 	assert.NoDirExists(t, remoteDirectory)
+}
+
+func TestRepublishingReplacesOnlyADeadMount(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("the node service needs root")
+	}
+	cluster := devtest.Start(t, "--shards", "2", "--mounts-per-region", "0")
+	devtest.RequireFUSE(t)
+	directory := t.TempDir()
+	target, started := filepath.Join(directory, "pod"), startPlugin(t, cluster, directory, "")
+	t.Cleanup(func() { assert.NoError(t, supervisor.ForceUnmount(target)) })
+	publish := func() supervisor.State {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := started.NodePublishVolume(ctx, &csi.NodePublishVolumeRequest{VolumeId: "/", TargetPath: target, VolumeCapability: sharedWriteAccess})
+		require.NoError(t, err)
+		paths, err := filepath.Glob(filepath.Join(directory, "mounts", "*.json"))
+		require.NoError(t, err)
+		require.Len(t, paths, 1)
+		state, err := supervisor.ReadState(paths[0])
+		require.NoError(t, err)
+		return state
+	}
+	first := publish()
+	require.NoError(t, os.WriteFile(target+"/file", []byte("saved"), 0o644))
+
+	require.NoError(t, syscall.Kill(first.DaemonPID, syscall.SIGSTOP))
+	assert.Equal(t, first, publish(), "a mount that does not answer stays")
+	require.NoError(t, syscall.Kill(first.DaemonPID, syscall.SIGCONT))
+
+	require.NoError(t, syscall.Kill(first.SupervisorPID, syscall.SIGKILL))
+	require.Eventually(t, func() bool { return supervisor.IsDeadMount(target) }, time.Minute, 10*time.Millisecond)
+	assert.NotEqual(t, first.SupervisorPID, publish().SupervisorPID)
+	content, err := os.ReadFile(target + "/file")
+	require.NoError(t, err)
+	assert.Equal(t, "saved", string(content))
+	_, err = started.NodeUnpublishVolume(t.Context(), &csi.NodeUnpublishVolumeRequest{VolumeId: "/", TargetPath: target})
+	require.NoError(t, err)
 }

@@ -3,6 +3,7 @@ package csi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -63,7 +64,12 @@ func (service *nodeService) NodePublishVolume(ctx context.Context, request *csi.
 	if attributes := request.GetVolumeContext(); attributes[kubernetesPrefix+"pod.name"] != "" {
 		name = attributes[kubernetesPrefix+"pod.namespace"] + "/" + attributes[kubernetesPrefix+"pod.name"]
 	}
-	if err := newPublication(service.options, target).publish(ctx, name, flags); status.Code(err) == codes.Internal {
+	isDead := func() bool {
+		// The kubelet repeats this call, so a mount that does not answer must not block it, or the unpublishing after it.
+		_, err := service.probeMount(ctx, target)
+		return errors.Is(err, unix.ENOTCONN)
+	}
+	if err := newPublication(service.options, target).publish(ctx, name, flags, isDead); status.Code(err) == codes.Internal {
 		// The mount reports its failure only as text.
 		if findErr := findVolume(ctx, service.options, id); status.Code(findErr) == codes.NotFound {
 			return nil, findErr
@@ -90,10 +96,10 @@ func getMountFlags(request *csi.NodePublishVolumeRequest) ([]string, error) {
 // translateMountFlags returns the flags of kivo mount for options. Errors omit their values, which may be secret.
 func translateMountFlags(options []string) (flags []string, err error) {
 	for _, option := range options {
-		if key, _, hasValue := strings.Cut(option, "="); hasValue && (key == "cache-size" || key == "log-level") {
+		if key, _, hasValue := strings.Cut(option, "="); option == "idmap" || hasValue && (key == "cache-size" || key == "log-level") {
 			flags = append(flags, "--"+option)
 		} else if !slices.Contains([]string{"ro", "rw", "nosuid", "nodev", "noatime"}, option) {
-			return nil, status.Errorf(codes.InvalidArgument, "mount option %q is not supported: expected ro, cache-size=SIZE or log-level=LEVEL", key)
+			return nil, status.Errorf(codes.InvalidArgument, "mount option %q is not supported: expected ro, idmap, cache-size=SIZE or log-level=LEVEL", key)
 		}
 	}
 	if slices.Contains(options, "ro") {

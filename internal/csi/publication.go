@@ -41,9 +41,9 @@ func newPublication(options Options, target string) publication {
 }
 
 // publish mounts the target, unless it is already mounted with the same flags. It replaces a dead mount.
-func (publication publication) publish(ctx context.Context, sessionName string, flags []string) error {
+func (publication publication) publish(ctx context.Context, sessionName string, flags []string, isDead func() bool) error {
 	encodedFlags := []byte(strings.Join(flags, "\x00"))
-	if supervisor.IsMountPoint(publication.target) && !supervisor.IsDeadMount(publication.target) {
+	if supervisor.IsMountPoint(publication.target) && !isDead() {
 		if recorded, err := os.ReadFile(publication.flagsPath); err != nil || !bytes.Equal(recorded, encodedFlags) {
 			return status.Errorf(codes.AlreadyExists, "%s is mounted with another volume or other options", publication.target)
 		}

@@ -31,6 +31,12 @@ server:
   resources:
     requests: {cpu: "2", memory: 4Gi}
   tolerations: []
+  # A privileged init container sets these in each server's network namespace. Use null to omit it.
+  sysctls:
+    net.ipv4.tcp_rmem: 4096 4194304 33554432
+    net.ipv4.tcp_wmem: 4096 4194304 33554432
+    net.ipv4.tcp_slow_start_after_idle: 0
+    net.ipv4.tcp_congestion_control: cubic
 
 csi:
   enabled: true
@@ -55,5 +61,5 @@ csi:
     reclaimPolicy: Delete
     # parent, mode, uid and gid of provisioned directories.
     parameters: {}
-    # ro, cache-size=SIZE and log-level=LEVEL.
+    # ro, idmap, cache-size=SIZE and log-level=LEVEL.
     mountOptions: []

@@ -10,6 +10,8 @@ spec:
   podInfoOnMount: true
   # The kubelet would otherwise walk the whole volume to apply fsGroup.
   fsGroupPolicy: None
+  # The kubelet then publishes each volume periodically, which replaces a mount whose supervisor has died.
+  requiresRepublish: true
   volumeLifecycleModes: [Persistent]
 {{- with .Values.csi.storageClass }}
 {{- if .create }}

@@ -53,6 +53,19 @@ spec:
                 topologyKey: kubernetes.io/hostname
                 labelSelector:
                   matchLabels: {{- include "kivo.labels" (list $ "server") | nindent 20 }}
+      {{- with $.Values.server.sysctls }}
+      initContainers:
+        # securityContext.sysctls would need --allowed-unsafe-sysctls on every kubelet.
+        - name: set-sysctls
+          {{- include "kivo.image" $ | nindent 10 }}
+          command: [sh, -c]
+          args:
+            - |
+              {{- range $name, $value := . }}
+              echo {{ $value | squote }} >/proc/sys/{{ replace "." "/" $name }} || echo "cannot set {{ $name }}" >&2
+              {{- end }}
+          securityContext: {privileged: true, runAsNonRoot: false, runAsUser: 0}
+      {{- end }}
       containers:
         - name: server
           {{- include "kivo.image" $ | nindent 10 }}
