@@ -40,11 +40,12 @@ func init() {
 
 // daemonOptions are the flags that kivo mount passes on to its daemon.
 type daemonOptions struct {
-	region         string
-	name           string
-	subdirectory   string
-	metricsAddress string
-	cacheSize      config.ByteSize
+	region          string
+	name            string
+	subdirectory    string
+	metricsAddress  string
+	cacheSize       config.ByteSize
+	allowsIDMapping bool
 }
 
 func (options *daemonOptions) addFlags(flags *pflag.FlagSet) {
@@ -54,6 +55,7 @@ func (options *daemonOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&options.subdirectory, "subdir", "/", "`directory` of the volume to mount")
 	flags.StringVar(&options.metricsAddress, "metrics-address", "", "serve /metrics, /healthz, /readyz and pprof on `host:port`")
 	flags.Var(&options.cacheSize, "cache-size", "memory for cached metadata and data")
+	flags.BoolVar(&options.allowsIDMapping, "idmap", false, "allow ID-mapped mounts, for containers in user namespaces (Linux 6.12 and later)")
 }
 
 func (options *daemonOptions) getArguments(global *globalOptions) []string {
@@ -61,6 +63,7 @@ func (options *daemonOptions) getArguments(global *globalOptions) []string {
 		"--config=" + global.configPath, "--log-level=" + global.logLevel, "--log-format=" + global.logFormat,
 		"--region=" + options.region, "--name=" + options.name, "--subdir=" + options.subdirectory,
 		"--metrics-address=" + options.metricsAddress, "--cache-size=" + strconv.FormatInt(int64(options.cacheSize), 10),
+		"--idmap=" + strconv.FormatBool(options.allowsIDMapping),
 	}
 }
 
@@ -225,7 +228,8 @@ func (options *daemonOptions) runDaemon(ctx context.Context, global *globalOptio
 			Logger:     slog.With("mount", options.name),
 			Registerer: registry,
 		},
-		Subdirectory: options.subdirectory,
-		OnConnect:    connection.Store,
+		Subdirectory:    options.subdirectory,
+		AllowsIDMapping: options.allowsIDMapping,
+		OnConnect:       connection.Store,
 	})
 }

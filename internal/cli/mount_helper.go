@@ -50,7 +50,7 @@ func newMountHelperCommand(*globalOptions) *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.StringArrayVarP(&optionLists, "options", "o", nil, "comma-separated `options`: ro, and KEY=VALUE for "+strings.Join(valueMountOptions, ", "))
+	flags.StringArrayVarP(&optionLists, "options", "o", nil, "comma-separated `options`: ro, idmap, and KEY=VALUE for "+strings.Join(valueMountOptions, ", "))
 	flags.BoolVarP(&isSloppy, "sloppy", "s", false, "ignore unknown options")
 	flags.BoolVarP(&isFake, "fake", "f", false, "check the options without mounting")
 	flags.BoolP("no-mtab", "n", false, "accepted for mount(8)")
@@ -67,11 +67,13 @@ func translateMountOptions(optionList string, isSloppy bool) ([]string, error) {
 		switch {
 		case option == "ro":
 			flags = append(flags, "--read-only")
+		case option == "idmap":
+			flags = append(flags, "--idmap")
 		case hasValue && slices.Contains(valueMountOptions, key):
 			flags = append(flags, "--"+option)
 		case isSloppy || slices.Contains(ignoredMountOptions, key) || strings.HasPrefix(key, "x-"):
 		default:
-			return nil, usageError{fmt.Errorf("mount option %q is not supported: expected ro, or KEY=VALUE for %s", option, strings.Join(valueMountOptions, ", "))}
+			return nil, usageError{fmt.Errorf("mount option %q is not supported: expected ro, idmap, or KEY=VALUE for %s", option, strings.Join(valueMountOptions, ", "))}
 		}
 	}
 	return flags, nil

@@ -27,7 +27,7 @@ func (handler *handler) getCaller(header *fuse.InHeader, names ...client.Name) (
 		return client.Caller{}, false
 	}
 	status := readThreadStatus(header.Pid)
-	caller := client.Caller{UID: header.Uid, Groups: append(status.getGroups(), header.Gid)}
+	caller := client.Caller{UID: header.Uid, Groups: append(handler.getVolumeGroups(header.Pid, status), header.Gid)}
 	switch capabilities, err := status.getCapabilities(); {
 	case err != nil:
 		// The groups and capabilities are unknown, so the kernel's decision stands for the inodes that it has seen.

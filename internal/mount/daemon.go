@@ -16,10 +16,12 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/supervisor"
+	"github.com/kivane/kivo/internal/suspend"
 )
 
 const (
@@ -38,6 +40,8 @@ type Options struct {
 	Client client.Options
 	// Subdirectory is the path in the volume that becomes the root of the mount.
 	Subdirectory string
+	// AllowsIDMapping permits ID-mapped mounts of this one. Most requests then read their caller from /proc.
+	AllowsIDMapping bool
 	// OnConnect, if not nil, is called when the daemon has a session.
 	OnConnect func(*client.Client)
 }
@@ -75,6 +79,15 @@ func Serve(ctx context.Context, link *supervisor.Link, options Options) error {
 	if err := waitForFeatures(ctx, link.Table); err != nil {
 		return err
 	}
+	if options.AllowsIDMapping && link.Table.GetCapabilities()&fuse.CAP_ALLOW_IDMAP == 0 {
+		return errNoIDMapping
+	}
+	// Kernel timeouts do not run during a suspend, and the leases do.
+	stopWatch, err := suspend.Watch(func() { go fileSystem.cache.revokeAll() })
+	if err != nil {
+		return err
+	}
+	defer stopWatch()
 	connection, err := fileSystem.connect(ctx)
 	if err != nil {
 		return err

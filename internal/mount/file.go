@@ -26,7 +26,7 @@ func (handler *handler) Create(_ <-chan struct{}, input *fuse.CreateIn, name str
 	flags := int(input.Flags) & openFlagsMask
 	initial := getNewInode(&input.InHeader, input.Mode)
 	if input.Uid != 0 && flags&syscall.O_EXCL == 0 {
-		initial.Groups = readThreadStatus(input.Pid).getGroups()
+		initial.Groups = handler.getVolumeGroups(input.Pid, readThreadStatus(input.Pid))
 	}
 	var handle *client.Handle
 	var entry client.Entry

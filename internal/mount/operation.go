@@ -13,6 +13,7 @@ const (
 	opcodeCreate      = 35
 	opcodeInterrupt   = 36
 	opcodeReadDirPlus = 44
+	opcodeSyncFS      = 50
 )
 
 // operationClass decides how a request reacts to signals; see [interruptibleCall].
@@ -80,6 +81,7 @@ var operations = [...]operation{
 	42:                {"batch_forget", classLocal},
 	opcodeReadDirPlus: {"readdirplus", classQuery},
 	45:                {"rename2", classMutation},
+	opcodeSyncFS:      {"syncfs", classMutation},
 }
 
 func getOperation(opcode uint32) operation {

@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/suspend"
 	"github.com/kivane/kivo/internal/volume"
 	"github.com/kivane/kivo/internal/wait"
 )
@@ -93,6 +94,8 @@ func (cache *kernelCache) observeVersionLocked(reply *reply, inode client.Inode,
 	if deadline.IsZero() {
 		deadline = reply.startTime.Add(volume.LeaseTerm)
 	}
+	// The request may have begun before a suspend.
+	deadline = suspend.AdjustDeadline(deadline, volume.LeaseTerm, time.Now())
 	if deadline = deadline.Add(-replySlack); deadline.After(node.pages.deadline) && !cache.isRevoked {
 		cache.setPageDeadlineLocked(node, deadline)
 	}

@@ -77,7 +77,8 @@ func newServer(device *device, timer *expiryTimer, fileSystem *fileSystem) *serv
 			MaxBackground:        maxBackgroundCount,
 			EnableLocks:          true,
 			EnableSymlinkCaching: true,
-			ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 |
+			IDMappedMount:        fileSystem.options.AllowsIDMapping,
+			ExtraCapabilities: capabilitySyncFS | fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 |
 				fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_READDIRPLUS_AUTO | fuse.CAP_HAS_EXPIRE_ONLY,
 			DisabledCapabilities: fuse.CAP_PASSTHROUGH,
 			// State may be inconsistent after a panic, and the supervisor restarts the daemon.
@@ -223,7 +224,7 @@ func (server *server) serveRequest(worker *worker, header *fuse.InHeader, size i
 	for isAnswered := false; !isAnswered; {
 		var replySize int
 		if operation.needsSession() && !worker.waitUntilAttached(call.ctx) {
-			replySize = worker.encodeError(header.Unique, fuse.EIO)
+			replySize = worker.encodeStatus(header.Unique, fuse.EIO)
 		} else {
 			replySize = worker.dispatchRequest(header, size)
 			if operation.class == classQuery {
@@ -242,9 +243,13 @@ func (worker *worker) dispatchRequest(header *fuse.InHeader, size int) int {
 	if header.NodeId == fuse.FUSE_ROOT_ID {
 		header.NodeId = disguisedRootID
 	}
+	if header.Opcode == opcodeSyncFS {
+		return worker.encodeStatus(header.Unique, worker.syncFileSystem())
+	}
+	resolveCaller(header)
 	replySize, status := worker.protocol.HandleRequest([][]byte{worker.input[:size]}, [][]byte{worker.output})
 	if !status.Ok() {
-		return worker.encodeError(header.Unique, status)
+		return worker.encodeStatus(header.Unique, status)
 	}
 	if header.Opcode == opcodeInit {
 		reply := (*fuse.InitOut)(unsafe.Pointer(&worker.output[outHeaderSize]))
@@ -253,7 +258,7 @@ func (worker *worker) dispatchRequest(header *fuse.InHeader, size int) int {
 	return replySize
 }
 
-func (worker *worker) encodeError(unique uint64, status fuse.Status) int {
+func (worker *worker) encodeStatus(unique uint64, status fuse.Status) int {
 	reply := (*fuse.OutHeader)(unsafe.Pointer(&worker.output[0]))
 	*reply = fuse.OutHeader{Length: uint32(unsafe.Sizeof(*reply)), Status: -int32(status), Unique: unique}
 	return int(reply.Length)
@@ -305,7 +310,7 @@ func (server *server) serveInterrupt(worker *worker, interrupt *fuse.InterruptIn
 	}
 	// Another worker has read the request but not registered it yet, or has
 	// answered it. EAGAIN makes the kernel repeat the interrupt in the first case.
-	server.writeReply(worker.output[:worker.encodeError(interrupt.InHeader.Unique, fuse.EAGAIN)])
+	server.writeReply(worker.output[:worker.encodeStatus(interrupt.InHeader.Unique, fuse.EAGAIN)])
 }
 
 // getCalls returns the requests in progress.
