@@ -65,7 +65,12 @@ func TestGuardedFilesOnMounts(t *testing.T) {
 		testLostLock(t, m, "west", func() { m.Run("evict", strconv.FormatUint(m.waitForLock(t, "held", "west"), 10)) })
 	})
 	t.Run("daemon crash", func(t *testing.T) {
+		require.NoError(t, os.WriteFile(m.getPath("east", "unlinked"), []byte("old"), 0o644))
+		unlinked := m.openReadOnly(t, "europe", "unlinked")
+		require.NoError(t, os.Remove(m.getPath("east", "unlinked")))
 		testLostLock(t, m, "europe", func() { m.Fault(devcluster.Kill, "europe-0") })
+		requireRead(t, unlinked, "old")
+		require.NoError(t, unix.Close(unlinked))
 	})
 }
 

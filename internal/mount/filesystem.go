@@ -58,6 +58,7 @@ func newFileSystem(kernel kernelNotifier, table *supervisor.HandleTable, options
 
 func (fileSystem *fileSystem) attach(inodes *client.InodeClient, root client.Inode) {
 	fileSystem.inodes = inodes
+	fileSystem.files.retainInheritedFiles(inodes)
 	fileSystem.cache.root.Store(uint64(root))
 	for _, file := range fileSystem.files.getAll() {
 		fileSystem.cache.adoptFile(file)

@@ -35,6 +35,8 @@ type openFile struct {
 	refreshesReads bool
 	// handle is nil until a file of a previous daemon is used again.
 	handle atomic.Pointer[client.Handle]
+	// endRetention is set for a file of a previous daemon. Guarded by fileTable.mutex.
+	endRetention func()
 	// hasClearedCapabilities is set once the file is known to have no security.capability.
 	hasClearedCapabilities atomic.Bool
 	// mappingLockDone is nil until the first write-back, and is closed when the mapping lock is granted or refused.
@@ -170,6 +172,17 @@ func freeReleasedSlots(shared *supervisor.HandleTable) {
 	shared.ResetRequestPrefixes()
 }
 
+// retainInheritedFiles keeps the files of previous daemons usable if they are unlinked. It precedes the first addFile.
+func (table *fileTable) retainInheritedFiles(inodes *client.InodeClient) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	for _, file := range table.files {
+		if file != nil {
+			file.endRetention = inodes.Retain(file.inode)
+		}
+	}
+}
+
 // addFile fails with ENFILE if the mount has supervisor.MaxHandleCount open files.
 func (table *fileTable) addFile(inode client.Inode, flags int, handle *client.Handle) (*openFile, error) {
 	table.mutex.Lock()
@@ -221,6 +234,9 @@ func (table *fileTable) getAll() []*openFile {
 func (table *fileTable) removeFile(file *openFile) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
+	if file.endRetention != nil {
+		file.endRetention()
+	}
 	file.slot.Free()
 	table.files[file.number-1] = nil
 	table.freeIndexes = append(table.freeIndexes, int(file.number-1))
