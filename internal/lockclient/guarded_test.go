@@ -137,6 +137,9 @@ func testLostLock(t *testing.T, m mounts, region string, loseLock func()) {
 		return err == nil
 	})
 
+	// Unlocking another kind of lock leaves the flock lost. It fails if the daemon died.
+	_ = setRecordLock(lock, unix.F_OFD_SETLK, unix.F_UNLCK, 0, 0)
+
 	var pipe [2]int
 	require.NoError(t, unix.Pipe2(pipe[:], unix.O_CLOEXEC))
 	defer unix.Close(pipe[0])

@@ -73,7 +73,7 @@ func (handler *handler) SetLkw(_ <-chan struct{}, input *fuse.LkIn) fuse.Status 
 func (handler *handler) setLock(number uint64, lock client.Lock, isBlocking bool) error {
 	isUnlock := lock.Mode == client.LockModeUnlock
 	file, handle, err := handler.getOpenFile(number)
-	if file != nil && isUnlock && lock.Start == 0 && lock.End >= math.MaxInt64 {
+	if file != nil && isUnlock && lock.Start == 0 && lock.End >= math.MaxInt64 && file.slot.LockOwner.Load() == encodeLockOwner(lock) {
 		handler.forgetLostLock(file)
 	}
 	if err != nil {
@@ -83,6 +83,7 @@ func (handler *handler) setLock(number uint64, lock client.Lock, isBlocking bool
 	if err := handle.SetLock(handler.ctx, lock, isBlocking); err != nil || isUnlock {
 		return err
 	}
+	file.recordLockOwner(lock)
 	handler.refreshAfterLock()
 	return nil
 }
@@ -110,7 +111,26 @@ func (handler *handler) releaseSiblingLocks(file *openFile, owner uint64) error 
 func (handler *handler) recordLocks(file *openFile) {
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
-	file.slot.HoldsLock.Store(file.handle.Load().HoldsLocks())
+	holdsLock := file.handle.Load().HoldsLocks()
+	file.slot.HoldsLock.Store(holdsLock)
+	if !holdsLock {
+		file.slot.LockOwner.Store(0)
+	}
+}
+
+// severalLockOwners is the Slot.LockOwner of a descriptor whose locks no single unlock gives up.
+const severalLockOwners = math.MaxUint64
+
+// encodeLockOwner tells the flock of a descriptor from its OFD locks, which have the same owner. The kernel's owners are hashes.
+func encodeLockOwner(lock client.Lock) uint64 { return lock.Owner ^ uint64(lock.Kind) }
+
+// recordLockOwner tells the next daemon which unlock ends all locks of file.
+func (file *openFile) recordLockOwner(lock client.Lock) {
+	file.mutex.Lock()
+	defer file.mutex.Unlock()
+	if owner := encodeLockOwner(lock); !file.slot.LockOwner.CompareAndSwap(0, owner) && file.slot.LockOwner.Load() != owner {
+		file.slot.LockOwner.Store(severalLockOwners)
+	}
 }
 
 // forgetLostLock is called when the application gives up the locks of file, which a previous daemon may have held.
