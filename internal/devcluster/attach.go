@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -17,10 +16,11 @@ type attachment struct {
 	remoteURL string
 }
 
-// Attach moves the mounts of a running cluster to this kernel while run runs. directory is a private copy of
+// Attach moves the mounts of a running cluster to this kernel and calls run. They end with this process.
+// directory is a private copy of
 // the cluster's directory, at the same path. controlAddress is a TCP address that leads to the control socket
 // of the original. GetLayout and Fault work on directory as they do on the original.
-func Attach(ctx context.Context, directory, executable, controlAddress string, run func() error) (err error) {
+func Attach(ctx context.Context, directory, executable, controlAddress string, run func() error) error {
 	cluster := attachment{&controller{executable: executable, httpPorts: portAllocator{"127.0.0.1", firstHTTPPort}}, "http://" + controlAddress}
 	layout, err := cluster.callRemote(ctx, http.MethodGet, "/layout")
 	if err != nil {
@@ -46,10 +46,7 @@ func Attach(ctx context.Context, directory, executable, controlAddress string, r
 	if err != nil {
 		return err
 	}
-	defer func() {
-		stopControl()
-		err = errors.Join(err, applyToAll(context.WithoutCancel(ctx), cluster.members, (*member).stop))
-	}()
+	defer stopControl()
 	if err := cluster.startAll(ctx); err != nil {
 		return err
 	}

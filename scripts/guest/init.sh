@@ -34,9 +34,12 @@ ip address add 127.0.0.15/8 dev eth0
 ip link set eth0 up
 cp /busybox /command /guest/run
 
-# Port 1 carries the command's output, and port 2 its exit status.
+# Port 1 carries the command's output, and port 2 its exit status. A command that cannot exit writes /run/status itself.
+mkfifo /guest/run/status
 until [ -e /dev/vport*p2 ]; do sleep 0.1; done
 exec switch_root /guest /run/busybox sh -c '
-	{ /bin/bash /run/command 2>&1 </dev/null; echo $? >/run/status; } | /run/busybox cat >$(echo /dev/vport*p1)
+	{ /bin/bash /run/command 2>&1 </dev/null; echo $? >/run/status; } | /run/busybox cat >$(echo /dev/vport*p1) &
 	/run/busybox cat /run/status >$(echo /dev/vport*p2)
+	# The output ends now, unless a process that holds it open is left.
+	for _ in $(/run/busybox seq 50); do kill -0 $! 2>/dev/null && /run/busybox sleep 0.1; done
 	/run/busybox reboot -f -n'

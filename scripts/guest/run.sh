@@ -51,7 +51,7 @@ truncate --size 16G disk
 setpriv --pdeathsig KILL qemu-system-x86_64 -nodefaults -display none -no-reboot -nic "$network" \
 	-accel tcg,thread=multi -cpu Nehalem -smp "$cpu_count" -m 2G \
 	-kernel "$image_directory/vmlinuz" -initrd initramfs \
-	-append 'console=ttyS0 quiet panic=-1 oops=panic mitigations=off tsc=reliable' \
+	-append 'kivo_guest cryptomgr.notests console=ttyS0 quiet panic=-1 oops=panic mitigations=off tsc=reliable' \
 	-drive file=disk,format=raw,if=virtio,cache=unsafe \
 	-virtfs local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap \
 	-serial file:console -device virtio-serial \

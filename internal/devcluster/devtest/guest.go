@@ -1,10 +1,12 @@
 package devtest
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -42,4 +44,33 @@ func Run(t *testing.T, test func(*Cluster), flags ...string) {
 	command.Env = append(os.Environ(), guestClusterVariable+"="+cluster.Directory, ExecutableVariable+"="+cluster.Executable)
 	command.Stdout, command.Stderr, command.SysProcAttr = os.Stdout, os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	require.NoError(t, command.Run(), "the test failed in the guest")
+}
+
+// RequireGuest skips the test unless Run would execute it in a guest.
+func RequireGuest(t *testing.T) {
+	t.Helper()
+	if os.Getenv(guestScriptVariable) == "" && os.Getenv(guestClusterVariable) == "" {
+		t.Skip("runs only under make test-guest")
+	}
+}
+
+// SuspendGuest suspends the guest to RAM for duration. It refuses to suspend any other machine.
+// The 9p driver does not resume, so afterwards an access to a file of the host blocks unless it is cached. So does
+// the exit of a process, and the guest therefore stops when the test function returns, before earlier cleanups.
+func SuspendGuest(t *testing.T, duration time.Duration) {
+	t.Helper()
+	commandLine, err := os.ReadFile("/proc/cmdline")
+	require.NoError(t, err)
+	require.Contains(t, string(commandLine), "kivo_guest")
+	for _, path := range []string{os.Args[0], GetExecutable(t)} {
+		_, err := os.ReadFile(path)
+		require.NoError(t, err)
+	}
+	t.Cleanup(func() {
+		status := map[bool]string{false: "0", true: "1"}[t.Failed()]
+		require.NoError(t, os.WriteFile("/run/status", []byte(status), 0))
+		select {}
+	})
+	require.NoError(t, os.WriteFile("/sys/class/rtc/rtc0/wakealarm", fmt.Appendf(nil, "+%.0f", duration.Seconds()), 0))
+	require.NoError(t, os.WriteFile("/sys/power/state", []byte("mem"), 0))
 }
