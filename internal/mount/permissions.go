@@ -62,15 +62,17 @@ func (state *permissionState) mayDiscard(reply *reply) bool {
 // they differ from those of an overlapping reply, since either may be the older.
 func (state *permissionState) noteReply(reply *reply, attributes *client.Attributes, now time.Time) bool {
 	state.updatePending(now)
+	// The kernel accepts a SETATTR always, but only when its caller runs. It can discard another reply before then.
+	isForced := reply.opcode == opcodeSetAttr
+	if isForced {
+		state.changeTime = now
+	}
 	switch replied := (permissions{attributes.Mode, attributes.UID, attributes.GID}); {
-	case reply.opcode == opcodeSetAttr:
-		// The kernel accepts this reply always, and discards those that overlap it.
-		*state = permissionState{latest: replied, changeTime: now}
 	case replied == state.latest:
 	case state.latest == permissions{} && reply.opcode != opcodeGetAttr:
 		// The reply introduces the inode to the kernel.
 		state.latest = replied
-	case state.changeTime.After(reply.fetchTime):
+	case !isForced && state.changeTime.After(reply.fetchTime):
 		return false
 	default:
 		state.latest, state.changeTime, state.isPending, state.acceptTime = replied, now, true, time.Time{}
@@ -78,7 +80,7 @@ func (state *permissionState) noteReply(reply *reply, attributes *client.Attribu
 			state.discardTime = state.unrecalledReplyTime
 		}
 	}
-	if state.isPending && state.acceptTime.IsZero() && !state.mayDiscard(reply) {
+	if state.isPending && state.acceptTime.IsZero() && (isForced || !state.mayDiscard(reply)) {
 		state.acceptTime = now
 	}
 	return true

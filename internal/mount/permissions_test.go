@@ -58,6 +58,23 @@ func TestReplyThatOverlapsOlderPermissionsWaitsForReload(t *testing.T) {
 	})
 }
 
+func TestReplyThatOvertakesAChownWaitsForReload(t *testing.T) {
+	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+		entry := newLeasedEntry(syscall.S_IFDIR, 1)
+		fixture.answerLookup(fixture.newReply(), entry)
+		overlapping, chown := fixture.newReply(), fixture.newReply()
+		fixture.recall()
+		chown.opcode, entry.UID = opcodeSetAttr, 1
+		fixture.grantAttributes(chown, testInode, &entry.Attributes, 0)
+		_, isReloaded := fixture.answerGetAttr(overlapping, 1, false)
+		assert.True(t, isReloaded)
+
+		time.Sleep(2 * replySlack)
+		timeout, _ := fixture.answerGetAttr(fixture.newReply(), 1, true)
+		assert.Equal(t, maxKernelTimeout, timeout)
+	})
+}
+
 func TestOlderPermissionsDoNotFollowNewerOnes(t *testing.T) {
 	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
 		older, entry := fixture.newReply(), newLeasedEntry(syscall.S_IFDIR, 1)
