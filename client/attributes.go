@@ -76,10 +76,10 @@ func (inodes *InodeClient) applyAttributeChange(ctx context.Context, inode volum
 	return inodes.writes.SetAttributes(ctx, inode, change.Size, encoded, change.IsBufferable)
 }
 
-// needsOwnership reports whether only the owner may make the change. The time of a truncation is a side effect.
+// needsOwnership reports whether only the owner may make the change. A truncation has side effects that anyone may cause.
 func (change *AttributeChange) needsOwnership() bool {
-	setsTimes := (change.AccessTime != nil || change.ModifyTime != nil) && change.Size == nil && !change.IsTouch
-	return setsTimes || change.Mode != nil || change.UID != nil || change.GID != nil
+	setsTimes := (change.AccessTime != nil || change.ModifyTime != nil) && !change.IsTouch
+	return (setsTimes || change.ClearsPrivileges) && change.Size == nil || change.Mode != nil || change.UID != nil || change.GID != nil
 }
 
 func (change *AttributeChange) setsGroupID() bool {

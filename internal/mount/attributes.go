@@ -7,7 +7,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/namespace"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -113,12 +112,12 @@ func (handler *handler) changeAttributes(inode client.Inode, input *fuse.SetAttr
 		return client.Attributes{}, err
 	}
 	change := decodeAttributeChange(input)
-	if input.Valid&fuse.FATTR_KILL_SUIDGID != 0 {
-		// A truncation follows a permission check, but chown does not.
-		change.ClearsPrivileges = change.Size == nil || handler.mayHavePrivileges(inode)
-	}
+	clearsPrivileges := input.Valid&fuse.FATTR_KILL_SUIDGID != 0
 	if number, hasFile := input.GetFh(); hasFile && change.Size != nil {
 		file, handle, err := handler.getOpenFile(number)
+		if err == nil && clearsPrivileges {
+			err = handler.clearPrivileges(inode)
+		}
 		if err == nil {
 			err = file.bufferChange(func() error { return handle.Truncate(handler.ctx, int64(*change.Size)) })
 		}
@@ -126,9 +125,17 @@ func (handler *handler) changeAttributes(inode client.Inode, input *fuse.SetAttr
 			return client.Attributes{}, err
 		}
 		change.Size = nil
+	} else if clearsPrivileges {
+		handler.addClearing(inode, &change)
 	}
 	if change == (client.AttributeChange{}) {
-		return handler.getAttributes(handler.ctx, inode)
+		// The kernel sends no fields for a chown to the user and group -1, and also before some writes.
+		if input.Valid != 0 || !readSystemCall(input.Pid).isChown() {
+			return handler.getAttributes(handler.ctx, inode)
+		}
+		if err := handler.addEmptyChown(inode, &change); err != nil {
+			return client.Attributes{}, err
+		}
 	}
 	// The request names no descriptor, except for a truncation.
 	change.IsBufferable = input.Valid&fuse.FATTR_FH != 0 || handler.cache.hasUnsavedWrites(inode) && readSystemCall(input.Pid).isDescriptorChange()
@@ -153,25 +160,6 @@ func getOptional[Value any](value Value, isSet bool) *Value {
 		return nil
 	}
 	return &value
-}
-
-// mayHavePrivileges reports whether the mode that the kernel used for its permission check is unknown or has bits that a write clears.
-func (handler *handler) mayHavePrivileges(inode client.Inode) bool {
-	mode, _ := handler.cache.getModeAndParent(inode)
-	return mode == 0 || namespace.ClearPrivileges(mode) != mode
-}
-
-// clearPrivileges clears the set-user-ID and set-group-ID bits before an unprivileged write.
-func (handler *handler) clearPrivileges(inode client.Inode) error {
-	if !handler.mayHavePrivileges(inode) {
-		return nil
-	}
-	attributes, err := handler.inodes.SetAttributes(handler.ctx, handler.aliases.getInode(inode), client.AttributeChange{ClearsPrivileges: true, IsBufferable: true})
-	if err != nil {
-		return err
-	}
-	handler.cache.replaceMode(inode, attributes.Mode)
-	return nil
 }
 
 func (handler *handler) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {

@@ -60,3 +60,14 @@ func (call systemCall) mayBeRename() bool {
 func (call systemCall) isDescriptorChange() bool {
 	return call.isKnown && (call.number == unix.SYS_FCHMOD || call.number == unix.SYS_FCHOWN || call.number == unix.SYS_UTIMENSAT && call.arguments[1] == 0)
 }
+
+// isChown reports whether the call is known to be a native chown, fchown, lchown or fchownat.
+func (call systemCall) isChown() bool {
+	const amd64Chown, amd64Lchown = 92, 94
+	isLegacy := runtime.GOARCH == "amd64" && (call.number == amd64Chown || call.number == amd64Lchown)
+	return call.isKnown && (isLegacy || call.number == unix.SYS_FCHOWN || call.number == unix.SYS_FCHOWNAT)
+}
+
+func (call systemCall) isXattrRemoval() bool {
+	return call.isKnown && slices.Contains([]int{unix.SYS_REMOVEXATTR, unix.SYS_LREMOVEXATTR, unix.SYS_FREMOVEXATTR}, call.number)
+}

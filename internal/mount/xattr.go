@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/namespace"
 )
 
 const (
@@ -21,8 +22,6 @@ const (
 	trustedPrefix = "trusted."
 	// selinuxAttribute is read by `ls -l` for each file until one reports ENOTSUP, so that is the error for an absent label.
 	selinuxAttribute = "security.selinux"
-	// capabilityAttribute holds the capabilities that a program gets when it is executed.
-	capabilityAttribute = "security.capability"
 	// locationAttribute is computed by the mount and not listed.
 	locationAttribute = systemPrefix + "kivo.location"
 	maxLocationSize   = 2 * unix.PathMax
@@ -108,7 +107,12 @@ func (handler *handler) SetXAttr(_ <-chan struct{}, input *fuse.SetXAttrIn, name
 
 func (handler *handler) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	return handler.changeXattr(name, func() error {
-		return handler.inodes.RemoveXattr(handler.withCaller(header), handler.getInode(header.NodeId), name)
+		err := handler.inodes.RemoveXattr(handler.withCaller(header), handler.getInode(header.NodeId), name)
+		// The kernel removes capabilities for a write or a truncation, and would fail that if a commit had removed them first.
+		if name == namespace.CapabilityXattr && errors.Is(err, unix.ENODATA) && !readSystemCall(header.Pid).isXattrRemoval() {
+			return nil
+		}
+		return err
 	})
 }
 
@@ -125,9 +129,9 @@ func (handler *handler) changeXattr(name string, change func() error) fuse.Statu
 // clearCapabilities precedes the first write of file. For direct writes the kernel leaves that to the daemon.
 func (handler *handler) clearCapabilities(file *openFile) error {
 	inode := handler.aliases.getInode(file.inode)
-	_, err := handler.inodes.GetXattr(handler.ctx, inode, capabilityAttribute)
+	_, err := handler.inodes.GetXattr(handler.ctx, inode, namespace.CapabilityXattr)
 	if err == nil {
-		err = handler.inodes.RemoveXattr(handler.ctx, inode, capabilityAttribute)
+		err = handler.inodes.RemoveXattr(handler.ctx, inode, namespace.CapabilityXattr)
 	}
 	if err != nil && !errors.Is(err, unix.ENODATA) {
 		return err
