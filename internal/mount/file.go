@@ -104,7 +104,8 @@ func (handler *handler) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Statu
 		err = cmp.Or(err, handler.releaseSiblingLocks(file, input.LockOwner))
 	}
 	if err != nil {
-		// Shells and many programs ignore the result of close.
+		// Shells and many programs ignore the result of close, and may have another mount rename the file.
+		_ = handler.inodes.CommitLostWritesMark(handler.ctx, handler.getFileInode(file))
 		handler.metrics.failedCloses.Inc()
 		handler.logger.Error("close failed; unsynced writes may be lost", "inode", file.inode, "pid", input.Pid, "error", err)
 	}

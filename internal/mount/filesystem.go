@@ -63,6 +63,7 @@ func (fileSystem *fileSystem) attach(inodes *client.InodeClient, root client.Ino
 	for _, file := range fileSystem.files.getAll() {
 		fileSystem.cache.adoptFile(file)
 	}
+	fileSystem.markInheritedLosses()
 	if fileSystem.isRestart {
 		fileSystem.cache.expectInheritedRetries()
 	}

@@ -55,6 +55,8 @@ type openFile struct {
 	mutex sync.Mutex
 	// startedChanges and finishedChanges count calls that buffer a change.
 	startedChanges, finishedChanges uint64
+	// isSlotFreed is set once slot may belong to another file.
+	isSlotFreed bool
 }
 
 func (file *openFile) isReadable() bool { return file.flags&syscall.O_ACCMODE != syscall.O_WRONLY }
@@ -122,6 +124,8 @@ type fileTable struct {
 	mutex       sync.RWMutex
 	files       []*openFile
 	freeIndexes []int
+	// releasedFiles are closed, and keep their slots until they are settled.
+	releasedFiles []*openFile
 }
 
 // newFileTable adopts the files that previous daemons left open.
@@ -130,7 +134,7 @@ func newFileTable(shared *supervisor.HandleTable) *fileTable {
 	table := &fileTable{shared: shared, files: make([]*openFile, len(slots)), inheritedInodes: make(map[client.Inode]bool)}
 	isDirty := make(map[uint64]bool)
 	for index := range slots {
-		if slots[index].IsDirty.Load() {
+		if slots[index].IsDirty.Load() && !slots[index].IsLost.Load() {
 			isDirty[slots[index].NodeID.Load()] = true
 		}
 	}
@@ -142,21 +146,22 @@ func newFileTable(shared *supervisor.HandleTable) *fileTable {
 			table.freeIndexes = append(table.freeIndexes, index)
 			continue
 		}
-		if slot.HoldsLock.Load() {
-			table.lostLockCount.Add(1)
-		}
-		table.inheritedInodes[client.Inode(nodeID)] = true
-		table.files[index] = &openFile{
+		file := &openFile{
 			number: uint64(index) + 1,
 			inode:  client.Inode(nodeID),
 			flags:  int(slot.OpenFlags.Load()),
 			slot:   slot,
 			isLost: slot.IsLost.Load() || isDirty[nodeID] || slot.HoldsLock.Load(),
 		}
-		slot.IsLost.Store(table.files[index].isLost)
-	}
-	for index := range slots {
-		slots[index].IsDirty.Store(false)
+		slot.IsLost.Store(file.isLost)
+		if slot.OpenFlags.Load() == releasedFlags {
+			table.releasedFiles = append(table.releasedFiles, file)
+			continue
+		}
+		if slot.HoldsLock.Load() {
+			table.lostLockCount.Add(1)
+		}
+		table.files[index], table.inheritedInodes[file.inode] = file, true
 	}
 	return table
 }
@@ -166,7 +171,9 @@ func freeReleasedSlots(shared *supervisor.HandleTable) {
 	slots := shared.GetSlots()
 	for _, prefix := range shared.GetRequestPrefixes() {
 		if index := prefix.FileHandle - 1; prefix.Header.Opcode == opcodeRelease && index < uint64(len(slots)) {
-			slots[index].Free()
+			if !retainDirtySlot(&slots[index]) {
+				slots[index].Free()
+			}
 		}
 	}
 	shared.ResetRequestPrefixes()
@@ -237,9 +244,12 @@ func (table *fileTable) removeFile(file *openFile) {
 	if file.endRetention != nil {
 		file.endRetention()
 	}
-	file.slot.Free()
 	table.files[file.number-1] = nil
-	table.freeIndexes = append(table.freeIndexes, int(file.number-1))
+	if retainDirtySlot(file.slot) {
+		table.releasedFiles = append(table.releasedFiles, file)
+	} else {
+		table.freeSlotLocked(file)
+	}
 }
 
 // forgetLostLock is called when the application has given up the locks of file.

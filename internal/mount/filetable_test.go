@@ -71,3 +71,38 @@ func TestRestartCompletesReleaseThatWasRead(t *testing.T) {
 		assert.NotNil(t, newFileTable(shared).getFile(reused.number), "a RELEASE is applied once")
 	})
 }
+
+func TestSlotStaysDirtyUntilItsFileIsSettled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shared := newTestTable(t)
+		table := newFileTable(shared)
+		addDirtyFile := func(inode client.Inode) *openFile {
+			file, err := table.addFile(inode, syscall.O_RDWR, nil)
+			require.NoError(t, err)
+			require.NoError(t, file.bufferChange(func() error { return nil }))
+			return file
+		}
+		listDirtyInodes := func() (inodes []client.Inode) {
+			for _, file := range table.getDirtyFiles() {
+				inodes = append(inodes, file.inode)
+			}
+			return inodes
+		}
+		committed, open, released := addDirtyFile(2), addDirtyFile(3), addDirtyFile(4)
+		table.removeFile(released)
+		require.Equal(t, 2, table.settleFiles(func(file *openFile) bool { return file == committed }))
+
+		// A daemon can die before it has committed the marks.
+		for range 2 {
+			table = newFileTable(shared)
+			assert.Equal(t, []client.Inode{3, 4}, listDirtyInodes())
+			assert.False(t, table.getFile(committed.number).isLost)
+			assert.Nil(t, table.getFile(released.number))
+		}
+		require.Zero(t, table.settleFiles(func(*openFile) bool { return true }))
+		assert.Equal(t, released.number, addDirtyFile(5).number)
+		table = newFileTable(shared)
+		assert.Equal(t, []client.Inode{5}, listDirtyInodes())
+		assert.True(t, table.getFile(open.number).isLost)
+	})
+}

@@ -41,6 +41,8 @@ func (handler *handler) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byt
 		return uint32(len(data)), fuse.OK
 	}
 	if isWriteBack && file != nil {
+		// The stores have succeeded already, and the kernel does not write their pages again.
+		handler.markLostWrites(file)
 		handler.refuseMapping(file, err)
 	}
 	return 0, getStatus(err)
