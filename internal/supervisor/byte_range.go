@@ -17,7 +17,8 @@ type byteRange struct {
 }
 
 // split returns smaller ranges that cover whole except for locked. If nothing
-// in whole is known to be locked they have equal sizes. A single page has none.
+// in whole is known to be locked they have equal sizes, or from offset 0 growing ones, because most
+// files are far below the largest size. A single page has none.
 func (whole byteRange) split(locked []byteRange) (parts []byteRange) {
 	slices.SortFunc(locked, func(left, right byteRange) int { return cmp.Compare(left.start, right.start) })
 	start := whole.start
@@ -34,6 +35,12 @@ func (whole byteRange) split(locked []byteRange) (parts []byteRange) {
 	if start == whole.start {
 		if partSize == pageSize {
 			return nil
+		}
+		if start == 0 && partSize > splitFactor*pageSize {
+			for end := splitFactor * pageSize; start < whole.end; start, end = end, end*splitFactor {
+				parts = append(parts, byteRange{start, min(end, whole.end)})
+			}
+			return parts
 		}
 		partSize = roundUpToPage(partSize / splitFactor)
 	}

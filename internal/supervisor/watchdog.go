@@ -149,9 +149,13 @@ func (watchdog *watchdog) startDrop(nodeID uint64, dropped byteRange) <-chan str
 	go func() {
 		defer close(done)
 		defer watchdog.dropCount.Add(-1)
-		// The thread exits with the goroutine; otherwise the runtime would keep all that were blocked.
+		// A thread that was blocked exits with the goroutine; otherwise the runtime would keep them all.
 		runtime.LockOSThread()
+		startTime := time.Now()
 		_ = watchdog.dropPages(nodeID, dropped.start, dropped.end-dropped.start) // Fails only if the node or the mount is gone.
+		if time.Since(startTime) < blockedDropTimeout {
+			runtime.UnlockOSThread()
+		}
 	}()
 	return done
 }
@@ -167,8 +171,13 @@ func (watchdog *watchdog) dropParts(nodeID uint64, blocked byteRange, done <-cha
 	var group sync.WaitGroup
 	for _, part := range parts {
 		group.Go(func() {
-			if done := watchdog.startDrop(nodeID, part); !wait.UntilClosed(done, blockedDropTimeout) {
-				watchdog.dropParts(nodeID, part, done)
+			partDone := watchdog.startDrop(nodeID, part)
+			select {
+			case <-partDone:
+			case <-done:
+				// The drop was only slow. Splitting further would multiply the drops, and slow them more.
+			case <-time.After(blockedDropTimeout):
+				watchdog.dropParts(nodeID, part, partDone)
 			}
 		})
 	}

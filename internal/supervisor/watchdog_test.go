@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,6 +18,9 @@ const testDropLimit = 128
 
 // fakePageCache drops pages in order, and waits at a locked one, as the kernel does.
 type fakePageCache struct {
+	dropCount    atomic.Int32
+	dropDuration atomic.Int64
+
 	mutex sync.Mutex
 	// isLocked has a key for each cached page.
 	isLocked map[int64]bool
@@ -30,6 +34,8 @@ func (cache *fakePageCache) getPages() []int64 {
 }
 
 func (cache *fakePageCache) dropPages(_ uint64, offset, length int64) error {
+	cache.dropCount.Add(1)
+	time.Sleep(time.Duration(cache.dropDuration.Load()))
 	for _, page := range cache.getPages() {
 		if position := page * pageSize; position < offset || position >= offset+length {
 			continue
@@ -85,6 +91,26 @@ func TestWatchdogDropsPagesBehindLockedOnes(t *testing.T) {
 		time.Sleep(50 * time.Millisecond)
 		assert.Equal(t, []int64{1, 700}, cache.getPages())
 	})
+}
+
+func TestWatchdogNeedsFewDropsOnASlowHost(t *testing.T) {
+	for name, test := range map[string]struct {
+		isLocked     map[int64]bool
+		dropDuration time.Duration
+	}{
+		"slow drops":  {map[int64]bool{0: false}, 3 * blockedDropTimeout / 2},
+		"locked page": {map[int64]bool{0: false, 1: true, 2: false}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				_, cache, _ := startTestWatchdog(t, test.isLocked, time.Now().Add(time.Second))
+				cache.dropDuration.Store(int64(test.dropDuration))
+				time.Sleep(time.Second + 50*time.Millisecond)
+				assert.Subset(t, []int64{1}, cache.getPages())
+				assert.LessOrEqual(t, cache.dropCount.Load(), int32(2*splitFactor))
+			})
+		})
+	}
 }
 
 // lockScatteredPages returns more locked pages than the watchdog can isolate by splitting, each followed by a cached one.
