@@ -30,8 +30,10 @@ func (handler *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name st
 		entry, err = handler.inodes.LookupPermissions(handler.ctx, directory, name)
 	}
 	if errors.Is(err, syscall.ENOENT) {
-		// Node ID 0 lets the kernel cache the absence.
-		out.SetEntryTimeout(handler.cache.grantEntry(&handler.reply, key, &entry))
+		// Node ID 0 lets the kernel cache the absence. A create goes on to hold the directory's lock, which would block its recall.
+		if !entry.NameValidUntil.IsZero() && !readSystemCall(header.Pid).isCreate() {
+			out.SetEntryTimeout(handler.cache.grantEntry(&handler.reply, key, &entry))
+		}
 		return fuse.OK
 	}
 	if err == nil {

@@ -94,6 +94,8 @@ func TestSystemCallClasses(t *testing.T) {
 
 	open := parseSystemCall(fmt.Sprintf("%d 0x3 0x1000 0x0 0x0 0x0 0x0 0x1 0x2\n", unix.SYS_OPENAT))
 	assert.False(t, open.mayBeRename())
+	assert.False(t, open.isCreate())
+	assert.True(t, parseSystemCall(fmt.Sprintf("%d 0x3 0x1000 %#x 0x0", unix.SYS_OPENAT, unix.O_CREAT|unix.O_WRONLY)).isCreate())
 	assert.True(t, parseSystemCall(fmt.Sprintf("%d 0x3 0x0 0x1000 0x0", unix.SYS_UTIMENSAT)).isDescriptorChange())
 	assert.False(t, parseSystemCall(fmt.Sprintf("%d 0x3 0x1000 0x1000 0x0", unix.SYS_UTIMENSAT)).isDescriptorChange())
 }

@@ -71,3 +71,8 @@ func (call systemCall) isChown() bool {
 func (call systemCall) isXattrRemoval() bool {
 	return call.isKnown && slices.Contains([]int{unix.SYS_REMOVEXATTR, unix.SYS_LREMOVEXATTR, unix.SYS_FREMOVEXATTR}, call.number)
 }
+
+// isCreate reports whether the call is known to be an openat with O_CREAT.
+func (call systemCall) isCreate() bool {
+	return call.isKnown && call.number == unix.SYS_OPENAT && call.arguments[2]&unix.O_CREAT != 0
+}
