@@ -20,6 +20,72 @@ Three rules came from working through failures:
 - **Nothing is deleted on detection.** The first plan, never built, was to wipe the replicas at once. A whole cluster restored from backups of different
   moments would then have erased itself. Stale state now stays until a snapshot replaces it, which proves a quorum without it.
 
+## A witness that was not there
+
+Check-in accepted the answer of any one other region. So: europe stops; east's disk is copied; east and west save a file; west pauses;
+east restarts on the copy, and europe starts. Europe had seen nothing that the copy lacks, the two elected a leader, and the file was gone.
+
+| Option | Verdict (reasoned) |
+|---|---|
+| Wait for every peer | No restart with a region down. |
+| Trust a disk that was shut down cleanly | A copy of a stopped node is clean too. |
+| The witness must have been running throughout | Two nodes could not resume after all three lost power, and a witness that was running but cut off knows no more. |
+| Compare wall clocks | Safety may not depend on them. |
+| The witness must know the disk almost to its end | Waits needlessly when a region is down and the other two are stopped one after the other. |
+| The witness must know the disk as far as it was when it last heard the absent peer | Chosen. Only with that peer could the node have committed anything behind the witness's back. |
+
+Positions are sync counts, so no clock is compared. The records are themselves synced writes, which keeps an idle node's count moving. The 2 s of
+tolerance cover what is in flight when all nodes lose power. Heartbeats relay the positions of unreachable nodes. Without that, a node that was
+down while the other two swapped roles would wait although the truth is known.
+
+A chunk store had the same fault: one partner's cursors were enough after a restart. It now takes that shortcut only on a confirmed disk. The control
+log is one of the Raft groups, and needed nothing of its own.
+
+**What no protocol can detect.** Take two histories. In the first, west is down, east stops at time T, and east restarts later with europe as its
+witness. In the second, everything is the same until T, and east's disk is copied at T. Then east and west run while europe hears neither, west goes down,
+and east restarts on the copy. East's disk, europe's disk and every message between them are identical in both. The first must resume unaided, so the second
+does too. The same holds for a copy taken as all three lose power. Telling them apart needs a counter that cannot be rolled back, outside the disk.
+What remains is those histories, widened by the tolerance.
+
+**The override** cannot only skip the wait. If the disk was old, the absent peer later proves it, the node discards its replicas, and the other two are left with
+contradicting logs, perhaps of the same term. So `kivo node trust-disk` starts a new generation of the disk, which voids that proof, and makes the absent peer
+rebuild. That is fatal to a group with no second voter, so the command checks for one.
+
+**After an undetected rollback,** the first test showed the cluster converging by itself. That was luck: the test had killed west, and a restarted replica
+forgets its commit index, so it let its log be overwritten. With west only cut off, leader and follower flooded each other with appends and never
+agreed. A follower now recognizes an append that contradicts its applied log, and empties itself under the same ID. Joining under a new ID would need the
+rolled-back node's vote, which is gone just then. A fork within one term passes that check, so the replicas are also compared at once; no test reaches that case.
+
+## A panic in apply
+
+State machines panic with `kv.ErrStorage` at an inconsistent record, and the applier took every such panic for a disk failure that had been reported.
+All three replicas stopped without a word.
+
+| Option | Verdict (reasoned) |
+|---|---|
+| Exit | All three nodes apply the entry, so one shard's bug takes down every shard, and nobody can answer `kivo status`. |
+| Skip the entry | A panic that only one replica has makes them diverge. |
+| Rebuild the replica | If all three do, none is left. |
+| Stop the replica and report it | Chosen. |
+
+## A hung metadata disk
+
+One node's reads, writes or syncs under `metadata/` were blocked, in an in-process cluster in real time on a busy host. Clients in all three regions read
+and saved for 15 s. No call failed. The figures are the slowest read plus save, from one run each, before the change below.
+
+| Blocked | Leader | Follower |
+|---|---|---|
+| Log writes; log syncs | 3.7 s; 3.9 s | 3.7 s; 3.7 s |
+| State reads | 3.3 s | 3.4 s |
+| Everything | 3.9 s | 3.7 s |
+| Log reads; state writes (neither was needed in that time) | 0.2 s | 0.2 s |
+| The node is killed instead, and refuses connections | 1.4 s | 0.4 s |
+
+That is about one lease term, as for a node that dies silently. Reading the code then found what this workload missed. The control log is in memory, so its
+leader kept leading while state reads hung. It ends sessions through its own shard replicas, whose mutex a blocked read holds. So a dead client's lock was
+not released in the 2 minutes that the test waited. Such a node was not replaced either, because the probe only writes. The metadata stores now have the watchdog
+of the chunk store.
+
 ## Corruption
 
 A storage error surfaces as a panic in whichever goroutine was reading, and nothing can be unwound safely from there. So the process

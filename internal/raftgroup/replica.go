@@ -171,6 +171,10 @@ func (replica *replica) receiveMessage(wire *raftgrouppb.RaftMessage) {
 	}
 	if wire.Term >= replica.record.Term {
 		replica.election.observeMessage(messageType, wire.From)
+		if messageType == raftpb.MsgApp && replica.contradictsAppliedLog(wire) {
+			replica.host.resetReplica(replica)
+			return
+		}
 		if messageType == raftpb.MsgHeartbeat {
 			if wire.Commit > replica.submittedIndex {
 				replica.host.retireReplica(replica, "its log lacks entries that it acknowledged")

@@ -22,6 +22,8 @@ type groupSlot struct {
 	busyCount int
 	// failure is set after a panic of the state machine. No replica starts until the map moves the group away.
 	failure *Failure
+	// resetRecord is set between resetReplica and the start of the empty replica.
+	resetRecord *raftgrouppb.ReplicaRecord
 	// comparisonTime, if set, is when to ask for a comparison, unless the running replica has had one.
 	comparisonTime time.Time
 	// onCompared, if set, receives the next comparison of the group's replicas.
@@ -58,20 +60,23 @@ func (host *Host) getReplica(group uint32, id uint64) *replica {
 
 func (host *Host) getOrCreateReplica(group uint32, id uint64) *replica {
 	if slot := host.getSlot(group); slot != nil && id != 0 && slot.joinID == id {
-		record := &raftgrouppb.ReplicaRecord{Replica: id}
-		log := &raftLog{store: host.store, group: slot.group}
-		log.reset(0, 0)
-		host.startReplica(slot, log, record, &raftgrouppb.AppliedState{})
-		slot.replica.submitWrite(encodeLogReset(slot.group, record), func() {})
+		host.startEmptyReplica(slot, &raftgrouppb.ReplicaRecord{Replica: id})
 	}
 	return host.getReplica(group, id)
+}
+
+func (host *Host) startEmptyReplica(slot *groupSlot, record *raftgrouppb.ReplicaRecord) {
+	log := &raftLog{store: host.store, group: slot.group}
+	log.reset(0, 0)
+	host.startReplica(slot, log, record, &raftgrouppb.AppliedState{})
+	slot.replica.submitWrite(encodeLogReset(slot.group, record), func() {})
 }
 
 // loadSlot starts the replica that the stores hold, unless it is stale.
 func (host *Host) loadSlot(slot *groupSlot) {
 	record, applied := &raftgrouppb.ReplicaRecord{}, host.store.readAppliedState(slot.group, false)
 	hasRecord := host.store.readLogRecord(getReplicaRecordKey(slot.group), record)
-	slot.failure = nil
+	slot.failure, slot.resetRecord = nil, nil
 	slot.hasData = hasRecord || applied.Index > 0
 	if !hasRecord || record.IsStale || host.getFactory(slot.group) == nil {
 		return
@@ -164,6 +169,9 @@ func (host *Host) maintainSlot(slot *groupSlot) {
 	isMember := clustermap.IsMember(GetPlacement(host.clusterMap, slot.group), host.config.Node)
 	switch replica := slot.replica; {
 	case slot.busyCount > 0 || host.getFactory(slot.group) == nil || slot.failure != nil && isMember:
+	case slot.resetRecord != nil:
+		host.startEmptyReplica(slot, slot.resetRecord)
+		slot.resetRecord = nil
 	case replica == nil && isMember:
 		if slot.joinID == 0 {
 			slot.joinID = newReplicaID(host.config.Node)

@@ -88,6 +88,7 @@ func TestRelayedPositionConfirmsOrExposesADisk(t *testing.T) {
 		if cluster.losePower(0, east); isRolledBack {
 			cluster.replaceDisk(east, disk)
 		}
+		time.Sleep(time.Second) // No envelope of east is still on its way to europe.
 		cluster.start(europe)
 		cluster.write(europe, 0, 5, 100)
 		time.Sleep(time.Second)

@@ -90,18 +90,25 @@ func TestOperatorStartsANodeWithoutItsWitness(t *testing.T) {
 // A copy from the moment at which the witness stopped is the disk of a plain restart, so east resumes on it.
 func TestReplicasConvergeAfterAnUndetectableRollback(t *testing.T) {
 	t.Parallel()
+	// The lost history is shorter than the new one, or longer.
+	for _, lostDuration := range []time.Duration{3 * time.Second, 30 * time.Second} {
+		t.Run(lostDuration.String(), func(t *testing.T) { requireConvergence(t, lostDuration) })
+	}
+}
+
+func requireConvergence(t *testing.T, lostDuration time.Duration) {
 	testcluster.Run(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
 		writer := testclient.ConnectForFaults(t, testclient.GetOptions(cluster, cluster.NewClient("west")))
 		cluster.Kill("europe")
 		oldDisk := cluster.CopyDisk("east-node-0")
 		require.NoError(t, writer.WriteFile(t.Context(), "file", []byte("content"), 0o644))
-		time.Sleep(10 * time.Second)
-		cluster.Kill("west")
+		time.Sleep(lostDuration)
+		cluster.Partition("west") // After a restart, it would no longer know that its entries are committed.
 		cluster.RestoreDisk("east-node-0", oldDisk)
 		cluster.Start("east")
 		cluster.Start("europe")
 		time.Sleep(15 * time.Second)
-		cluster.Start("west")
+		cluster.Heal("all")
 		time.Sleep(20 * time.Second)
 		cluster.WaitUntilHealthy()
 
