@@ -59,3 +59,9 @@ is from the source. Narrowing the exemption was rejected, because a page drop wa
 attributes itself before it answers, which waits for no request.
 
 The same reading found that 6.1 stores the replies to `SETATTR`, `LINK` and `CREATE` with their timeouts even after a notification. They now get none.
+
+## A chown that the kernel had not stored yet
+
+With write leases, `kivo verify` saw a former owner's `open` succeed once. A `GETATTR` had waited for the commit of a local `chown`, and both were answered together.
+The daemon counted the `SETATTR` as stored when it answered, so it neither reloaded the permissions nor checked the `OPEN`. The inferred rest: a write had made
+the kernel discard the `GETATTR`, whose caller ran first. A unit test shows the daemon's half. Permissions now stay pending after a `SETATTR` too.
