@@ -25,7 +25,7 @@ type WriteRequest struct {
 	Mode   metapb.WriteMode
 	// Key is an inode, or a name that is about to be added. See FollowCreate.
 	Key volume.Key
-	// IsTransient ends the lease right after its grant. An operation that commits before it returns needs no more.
+	// IsTransient ends the lease right after its grant. An operation that commits before it returns needs no more. OnGrant may set it.
 	IsTransient bool
 	// Condition holds the confirmations of the regions that had the right before.
 	Condition Condition
@@ -150,11 +150,25 @@ func (table *WriteLeases) Return(holder *Holder, id uint64, now time.Time) {
 	}
 }
 
+// EndSessions ends the granted leases of the sessions that can commit nothing any more.
+func (table *WriteLeases) EndSessions(isFenced func(volume.SessionID) bool, now time.Time) {
+	table.end(slices.DeleteFunc(slices.Collect(table.All()), func(lease *WriteLease) bool { return !lease.IsGranted || !isFenced(lease.GetSession()) }), now)
+}
+
 // FollowCreate moves the lease with this token from name to the file that has just been created under it.
+// If inode is 0, the create has failed and the lease ends.
+//
+// The creator's region has the right to that file, so no transfer waits for the lease any more. It must not: the commit is
+// answered only after other mounts have dropped names, and one that waits for the directory's right holds the lock that this needs.
 func (table *WriteLeases) FollowCreate(name volume.Key, session volume.SessionID, token uint64, inode volume.InodeID, now time.Time) {
 	for _, lease := range table.queues[name] {
 		if lease.Token == token && lease.GetSession() == session && lease.IsGranted {
+			if inode == 0 {
+				table.end([]*WriteLease{lease}, now)
+				return
+			}
 			table.dequeue(lease)
+			table.unblock(lease)
 			lease.Key, lease.Right = volume.InodeKey(inode), ModeExclusive
 			table.queues[lease.Key] = append(table.queues[lease.Key], lease)
 			table.advance(name, now)
@@ -287,11 +301,9 @@ func (table *WriteLeases) advance(key volume.Key, now time.Time) {
 
 func (table *WriteLeases) grant(lease *WriteLease) {
 	lease.IsGranted, lease.epoch = true, lease.Holder.epoch
-	if lease.IsTransient {
+	if lease.OnGrant(lease); lease.IsTransient {
 		table.remove(lease)
-	}
-	lease.OnGrant(lease)
-	if lease.IsRecalled() && !lease.IsTransient {
+	} else if lease.IsRecalled() {
 		lease.OnRecall(lease)
 	}
 }
@@ -313,12 +325,17 @@ func (table *WriteLeases) remove(lease *WriteLease) {
 		delete(table.byHolder, lease.Holder)
 	}
 	delete(table.recalled, lease)
+	table.unblock(lease)
+}
+
+func (table *WriteLeases) unblock(lease *WriteLease) {
 	for _, index := range lease.blockedIndexes {
 		if table.blockCounts[index]--; table.blockCounts[index] == 0 {
 			delete(table.blockCounts, index)
 			table.isUnblocked = true
 		}
 	}
+	lease.blockedIndexes = nil
 }
 
 func (table *WriteLeases) dequeue(lease *WriteLease) {

@@ -140,9 +140,11 @@ func TestLeaseOfACreateCoversTheNameUntilItIsCommitted(t *testing.T) {
 	require.True(t, creator.isRecalled)
 	require.Nil(t, renamer.granted)
 
+	f.table.Recall(creator.granted, 5, startTime)
 	f.table.FollowCreate(name, 1, creator.granted.Token, leasedFile, startTime)
 	require.NotNil(t, renamer.granted)
 	require.Empty(t, f.table.Find(volume.RootInode))
+	require.Empty(t, f.table.GetBlockedIndexes())
 	writer := f.add(f.connect(3), lease.WriteRequest{})
 	require.Nil(t, writer.granted)
 	f.table.CancelWaiting()

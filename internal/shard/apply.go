@@ -100,7 +100,7 @@ func (replica *Replica) processOutcome(entry *appliedEntry) {
 	if len(entry.Changes) > 0 {
 		replica.countWrite(entry)
 	}
-	replica.processTransfers(entry)
+	replica.updateWriteLeases(entry)
 	replica.observeApplied(entry)
 	replica.observeHandoff(entry)
 	replica.observeRegionLease(entry)

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"syscall"
 	"time"
 
@@ -20,6 +21,10 @@ type writeClaim struct {
 	onUnneeded func()
 	// isOrdered is set once an entry of this claim has applied, so that an absent inode is really absent.
 	isOrdered bool
+}
+
+func (claim *writeClaim) hasSameKey(other *writeClaim) bool {
+	return claim.request.Key == other.request.Key
 }
 
 // rightRequest identifies an AcquireWriteRight entry in flight.
@@ -72,6 +77,10 @@ func (replica *Replica) newWriteRequest(attachment *Attachment, key volume.Key, 
 				entry, _ := namespace.Lookup(replica.store, key.Inode, key.Name)
 				message.IsNameExclusive, message.IsNamePresent = granted.Right == lease.ModeExclusive, entry.GetInode() != 0
 			}
+			// The create of a present name commits before it returns, and need not delay others.
+			if message.IsNamePresent {
+				message.Id, granted.IsTransient = 0, true
+			}
 			deliver(message)
 		},
 		OnRecall: func(recalled *lease.WriteLease) {
@@ -119,7 +128,9 @@ func (replica *Replica) attemptClaim(claim *writeClaim, now time.Time) {
 		claim.onUnneeded()
 	case !replica.mayGrant(inode, now):
 		park()
-	case !replica.entitle(&request, chain) || !isFound:
+	case slices.ContainsFunc(replica.rights.parked, claim.hasSameKey):
+		park() // The claims of one key keep their order.
+	case !replica.entitle(&request, chain) || !isFound || len(replica.rights.acquiring[rightRequest{inode, request.Right}]) > 0:
 		replica.acquireRight(claim, rightRequest{inode, request.Right}, now)
 	default:
 		request.OnCancel = park
@@ -177,6 +188,23 @@ func (replica *Replica) acquireRight(claim *writeClaim, request rightRequest, no
 			replica.attemptClaim(waiting, applied.now)
 		}
 	}}, now)
+}
+
+// updateWriteLeases acts on an entry that creates a file, fences sessions or moves rights.
+func (replica *Replica) updateWriteLeases(entry *appliedEntry) {
+	operation := entry.GetOperation()
+	if write := operation.GetNamespace().GetWrite(); write.GetCreate() != nil && entry.Disposition == shardstate.Applied {
+		var created volume.InodeID
+		if len(entry.Created) > 0 {
+			created = volume.InodeID(entry.Created[0].Inode)
+		}
+		name := volume.NameKey(volume.InodeID(write.Create.Directory), string(write.Create.Name))
+		replica.writeLeases.FollowCreate(name, volume.SessionID(operation.Session), write.Fence.GetToken(), created, entry.now)
+	}
+	if entry.GetCommand().GetFence() != nil {
+		replica.writeLeases.EndSessions(replica.state.IsFenced, entry.now)
+	}
+	replica.processTransfers(entry)
 }
 
 // advanceWriteLeases continues the requests that waited for the log, the region lease or another region.

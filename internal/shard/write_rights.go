@@ -72,10 +72,6 @@ func (replica *Replica) fenceRight(entry appendedEntry, now time.Time) {
 // processTransfers records the confirmations that the entry needs, and recalls the leases that this region can no longer grant.
 func (replica *Replica) processTransfers(entry *appliedEntry) {
 	tracker := replica.rights.tracker
-	if write := entry.GetOperation().GetNamespace().GetWrite(); write != nil && len(entry.Created) > 0 {
-		name, session := volume.NameKey(volume.InodeID(write.Create.Directory), string(write.Create.Name)), volume.SessionID(entry.GetOperation().Session)
-		replica.writeLeases.FollowCreate(name, session, write.Fence.GetToken(), volume.InodeID(entry.Created[0].Inode), entry.now)
-	}
 	for _, transfer := range entry.Transfers {
 		if transfer.PreviousChain != nil {
 			var inherited lease.Condition

@@ -28,7 +28,7 @@ const (
 //
 // Metadata is the service between a client and the shard replicas of one node.
 type MetadataClient interface {
-	// The first frame carries attach. Operations are proposed in stream order.
+	// The first frame carries attach. Operations are proposed in stream order, unless they wait for a write lease.
 	// A client must process server messages in stream order: an invalidation
 	// cancels exactly the grants that precede it.
 	Attach(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ClientFrame, ServerFrame], error)
@@ -61,7 +61,7 @@ type Metadata_AttachClient = grpc.BidiStreamingClient[ClientFrame, ServerFrame]
 //
 // Metadata is the service between a client and the shard replicas of one node.
 type MetadataServer interface {
-	// The first frame carries attach. Operations are proposed in stream order.
+	// The first frame carries attach. Operations are proposed in stream order, unless they wait for a write lease.
 	// A client must process server messages in stream order: an invalidation
 	// cancels exactly the grants that precede it.
 	Attach(grpc.BidiStreamingServer[ClientFrame, ServerFrame]) error

@@ -140,7 +140,7 @@ func (x *AcquireWriteLease) GetName() []byte {
 // WriteLease lasts until the client acknowledges its id, or the ShardLease of Response.lease_epoch ends.
 type WriteLease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 0 if the inode is no regular file. Its changes are never buffered, so they need no lease.
+	// 0 if the inode is no regular file or the name is present. Such changes are never buffered, so they need no lease.
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Higher than the token of every earlier lease of the file, in any region.
 	Token uint64 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
