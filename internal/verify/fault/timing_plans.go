@@ -74,16 +74,13 @@ func (s *Schedule) planLateWrite() Plan {
 		}
 	}
 	mount := chooseOne(s, s.topology.Mounts...)
-	delay := Action{Verb: Delay, Target: getOutbound(mount), Duration: s.drawBetween(10500*time.Millisecond, 11500*time.Millisecond)}
+	// The session expires 8.5 to 10.5 s from now, and the nodes close a stream that is silent for 10 s.
+	delay := Action{Verb: Delay, Target: getOutbound(mount), Duration: s.drawBetween(9500*time.Millisecond, 9900*time.Millisecond)}
 	return Plan{
 		Target: mount, Impaired: []string{mount},
 		Inject: listActions(Action{Verb: Delay, Duration: s.drawBetween(2*time.Second, 2400*time.Millisecond)}, innerLinks...),
-		Hold: []Action{
-			// The first, shorter delay keeps the nodes from closing the mount's streams as silent.
-			{Verb: Delay, Target: delay.Target, Duration: delay.Duration / 2}, s.sleepBetween(50*time.Millisecond, 150*time.Millisecond),
-			delay, s.sleepBetween(14*time.Second, 15*time.Second),
-		},
-		Undo: listActions(Action{Verb: Heal}, append(innerLinks, delay.Target)...),
+		Hold:   []Action{delay, s.sleepBetween(13*time.Second, 14*time.Second)},
+		Undo:   listActions(Action{Verb: Heal}, append(innerLinks, delay.Target)...),
 	}
 }
 

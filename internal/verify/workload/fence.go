@@ -14,7 +14,11 @@ import (
 // fenceRegisterCount is large enough for many pairs of shards to hold a lock and its register.
 const fenceRegisterCount = 16
 
-const maxFenceHoldTime = 2 * time.Second
+const (
+	maxFenceHoldTime = 1500 * time.Millisecond
+	// A value is the time of its write. One older than expiredHolderAge suggests that the last holder lost its session.
+	expiredHolderAge = 5 * time.Second
+)
 
 // The fence workload holds many locks for long, so that a mount that loses its session has guarded changes
 // in flight. A register is an extended attribute of a directory, which no mount buffers. Its lock file is in another.
@@ -63,10 +67,12 @@ func runFencedSection(c *client, lockFile, key string) {
 	if c.sleepUpTo(maxFenceHoldTime); !first.IsSuccessful() {
 		return
 	}
-	if c.drawChance(0.4) {
-		c.readFencedRegister(key, grant.ID)
-		return
+	if grant.End.Sub(history.Time(first.Result.GetValue())) > expiredHolderAge {
+		c.sleep(maxFenceHoldTime) // A write now would hide one of the previous holder that is still on its way.
+		if !c.readFencedRegister(key, grant.ID).IsSuccessful() {
+			return
+		}
 	}
-	operation := history.Operation{Kind: history.Write, Key: key, Value: c.generateValue(), Previous: first.Result.GetValue(), LockID: grant.ID}
+	operation := history.Operation{Kind: history.Write, Key: key, Value: history.Value(c.Clock.Now()), Previous: first.Result.GetValue(), LockID: grant.ID}
 	c.call(operation, func(*history.Result) error { return setExtendedAttribute(c.getPath(key), operation.Value) })
 }
