@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"syscall"
@@ -39,14 +40,12 @@ func (inodes *InodeClient) sendMark(inode volume.InodeID) error {
 	response, err := session.Execute(session.Context(), inode.Shard(), operation, func(reply router.Reply) {
 		inodes.metadata.InstallResult(reply, stamp, volume.InodeKey(inode))
 	})
-	if err != nil {
-		return err
+	err = cmp.Or(err, response.GetResult().GetNamespace().GetError())
+	// No file needs the mark if its create was lost too, or if inode is no valid number.
+	if err == error(syscall.ESTALE) || errors.Is(err, router.ErrInvalidRequest) { //nolint:errorlint // Only the shard's own errno counts.
+		return nil
 	}
-	// The inode is missing if its create was lost too.
-	if err := response.GetResult().GetNamespace().GetError(); !errors.Is(err, syscall.ESTALE) {
-		return err
-	}
-	return nil
+	return err
 }
 
 // prepareLink implements txn.Backend.PrepareLink. The shard refuses the name after an earlier loss, once it has the mark.

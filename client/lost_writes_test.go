@@ -176,3 +176,15 @@ func TestOverwriteThatDoesNotFitKeepsTheOldContent(t *testing.T) {
 		connectClient(t, cluster, "east").requireContent("file", []byte("old"))
 	})
 }
+
+func TestCreateOnFullVolumeReturnsItsOwnErrno(t *testing.T) {
+	runWithSmallVolume(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		east, west := connectClient(t, cluster, "east"), connectClient(t, cluster, "west")
+		require.NoError(t, west.Mkdir(t.Context(), "removed", 0o755))
+		west.fillVolume()
+		directory := west.stat("removed").Inode
+		require.NoError(t, east.Remove(t.Context(), "removed"))
+		_, _, err := west.Inodes().Create(t.Context(), directory, "file", os.O_WRONLY, client.NewInode{Mode: 0o644})
+		require.Equal(t, syscall.ENOENT, client.GetErrno(err))
+	})
+}

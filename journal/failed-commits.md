@@ -57,3 +57,22 @@ returns the true outcome. It then loses nothing, marks nothing, and works again 
 
 The first `ENOSPC` can still be a loss. Linux reports such an error once per descriptor. Here only `write` does: a child
 process that closes an inherited descriptor, or another thread's `fsync`, would otherwise consume the error of a lost write.
+
+Three wrong guesses, each found by a test or by `kivo verify`:
+
+- A node's weight of 0 was taken to mean full. Peers also report it for a node that has just restarted.
+- A waiting write first had a commit of its own. Other mounts then saw the empty file between `O_TRUNC` and the data, and an
+  overwrite that did not fit destroyed the old content. It now joins a truncation that has no data yet.
+- A create that waits for its commit still hid its errno, so `open` in a removed directory returned `EIO`.
+
+## Cost
+
+East, through a mount of a dev cluster, alternating between `4b00084` and a build with these changes and write leases. The host was
+busy: 32 cores at a load average of 217 to 298.
+
+| Round | p50 of 60 saves of 16 KiB, ms, before / after | One file of 512 MiB, MiB/s, before / after |
+|---|---|---|
+| 1 | 37.7 / 36.8 | 399 / 429 |
+| 2 | 34.9 / 35.1 | 517 / 532 |
+| 3 | 35.4 / 34.5 | 547 / 607 |
+| 4 | 36.6 / 37.4 | 531 / 464 |

@@ -40,7 +40,7 @@ type modelCommit struct {
 
 type modelChunk struct {
 	reference *metapb.ChunkReference
-	// isRefused is set once recovery has found no copy. No store takes the chunk afterwards.
+	// isRefused is set once recovery has found no copy. Only a store that has lost its disk takes the chunk afterwards.
 	isUploading, isStored, isRefused bool
 }
 
@@ -98,7 +98,7 @@ func (s *simulation) startUpload(owner *modelCommit) {
 	s.schedule(func() {
 		// A failed upload may still leave a copy.
 		err := []error{nil, nil, nil, errNoSpace}[s.random.IntN(4)]
-		if chunk.isRefused {
+		if chunk.isRefused && s.random.IntN(3) > 0 {
 			err = errRefused
 		} else if chunk.isStored = err == nil || s.random.IntN(3) == 0; chunk.isStored {
 			_, _ = s.shard.UploadChunk(s.t.Context(), testSession, counter, volume.InodeID(testInode), []byte{owner.number})

@@ -32,8 +32,9 @@ func findConflictingEntry(create *metapb.Create, result *metapb.NamespaceResult)
 }
 
 // wrapCreateError hides the errno of a buffered create. Only open may return it, and open has succeeded.
-func wrapCreateError(create *metapb.Create, err error) error {
-	if err == nil || create.GetIsExclusive() || !create.GetIsNameAbsent() {
+func (owner *commit) wrapCreateError(err error) error {
+	create := owner.create
+	if err == nil || create == nil || !owner.IsBuffered {
 		return err
 	}
 	return fmt.Errorf("the buffered create of %q in directory %d failed: %w", create.GetName(), create.GetDirectory(), err)
@@ -46,7 +47,7 @@ func (file *File) startRelocationLocked(first *commit) {
 		err := file.relocate(first, entry)
 		file.mu.Lock()
 		defer file.mu.Unlock()
-		file.queue.EndRelocation(first, cmp.Or(first.session.Err(), wrapCreateError(first.create, err)))
+		file.queue.EndRelocation(first, cmp.Or(first.session.Err(), first.wrapCreateError(err)))
 		file.advanceLocked()
 	})
 }

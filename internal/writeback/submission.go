@@ -104,7 +104,7 @@ func (file *File) handleReply(answered *commit, operation *metapb.Operation, sta
 	case errors.Is(err, syscall.ECANCELED):
 		file.queue.Answer(answered, errLeaseLapsed)
 	case err != nil:
-		file.queue.Answer(answered, wrapCreateError(create, err))
+		file.queue.Answer(answered, answered.wrapCreateError(err))
 	default:
 		answered.appliedIndex = result.GetIndex()
 		file.queue.Answer(answered, nil)
