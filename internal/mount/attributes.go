@@ -77,7 +77,7 @@ func (handler *handler) fillCurrentAttributes(inode client.Inode, input *fuse.Ge
 		}
 		// A request that names a descriptor is for a read.
 		if attributes.Mode&syscall.S_IFMT == syscall.S_IFREG && input.Flags()&fuse.FUSE_GETATTR_FH == 0 {
-			handler.storeSize(inode, attributes.Size, threadID)
+			handler.cache.raiseSizeForStat(inode, attributes.Size, handler.reply.fetchTime)
 		}
 		// The notification can make the kernel discard this reply, which reloadPermissions must know.
 		handler.finishRecall(inode)

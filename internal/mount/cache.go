@@ -44,7 +44,6 @@ type kernelNotifier interface {
 	DropRange(nodeID, offset, size uint64, waitsForLocks bool) error
 	InvalidateEntry(directoryID uint64, name string, isExpireOnly bool) error
 	ReloadPermissions(nodeID uint64) error
-	ReloadSize(nodeID uint64) (uint64, error)
 }
 
 // kernelCache tracks what the kernel may serve without a request, and revokes
@@ -69,8 +68,6 @@ type kernelCache struct {
 	ownUID uint32
 	// recallSequence counts invalidations. It changes only under mutex.
 	recallSequence atomic.Uint64
-	// isReloadDenied is set once the supervisor has proved to lack the privilege for ReloadSize.
-	isReloadDenied atomic.Bool
 
 	mutex sync.Mutex
 	// lastRecalls holds the sequence of the last invalidation of any key in each bucket.

@@ -66,8 +66,6 @@ func (kernel *fakeKernel) DropRange(nodeID, offset, size uint64, waitsForLocks b
 	return kernel.record(waitsForLocks, "pages %d at %d+%d", nodeID, offset, size)
 }
 
-func (kernel *fakeKernel) ReloadSize(uint64) (uint64, error) { return 0, syscall.EPERM }
-
 func (kernel *fakeKernel) InvalidateEntry(_ uint64, name string, isExpireOnly bool) error {
 	err := kernel.record(true, "entry %s expire_only=%t", name, isExpireOnly)
 	kernel.mutex.Lock()

@@ -64,8 +64,8 @@ type retiredNode struct {
 	pageVersion uint64
 	content     contentStamp
 	// The other fields are those of pageState.
-	knownSize, maxSize uint64
-	hasKnownSize       bool
+	knownSize    uint64
+	hasKnownSize bool
 }
 
 func (cache *kernelCache) useNodeLocked(inode client.Inode, now time.Time) *node {
@@ -78,7 +78,7 @@ func (cache *kernelCache) useNodeLocked(inode client.Inode, now time.Time) *node
 		if retired.hasPages {
 			used.pages = pageState{isTracked: true, hasPages: true, oldestVersion: retired.pageVersion, latestVersion: retired.pageVersion}
 		}
-		used.pages.knownSize, used.pages.maxSize, used.pages.hasKnownSize = retired.knownSize, retired.maxSize, retired.hasKnownSize
+		used.pages.knownSize, used.pages.hasKnownSize = retired.knownSize, retired.hasKnownSize
 		cache.nodes[inode] = used
 	}
 	used.lastUse, used.isForgotten = now, false
@@ -141,7 +141,7 @@ func (cache *kernelCache) retireNodeLocked(inode client.Inode, node *node, now t
 	retired := retiredNode{
 		permissions: node.permissions.latest, content: node.content,
 		hasPages: pages.hasPages && pages.isReusable(), pageVersion: pages.oldestVersion,
-		knownSize: pages.knownSize, maxSize: pages.maxSize, hasKnownSize: pages.hasKnownSize,
+		knownSize: pages.knownSize, hasKnownSize: pages.hasKnownSize,
 	}
 	if node.permissions.updatePending(now); node.permissions.isPending {
 		retired.permissions.mode = math.MaxUint32

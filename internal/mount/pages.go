@@ -42,9 +42,7 @@ type pageState struct {
 	// another one, so only the first reply, truncations, stores and positional writes raise it.
 	knownSize    uint64
 	hasKnownSize bool
-	// maxSize is an upper bound of the kernel's size. Only truncations and reloads lower it.
-	maxSize uint64
-	mapping mappingState
+	mapping      mappingState
 	// recentFills includes every page that was filled since the last write through the page cache.
 	recentFills byteRange
 	// transferCount counts the READ and WRITE requests in progress, which may hold page locks.
@@ -133,7 +131,6 @@ func (cache *kernelCache) beginRefresh(reply *reply, inode client.Inode, attribu
 	if !node.pages.hasKnownSize || attributes.Size < node.pages.knownSize {
 		node.pages.knownSize, node.pages.hasKnownSize = attributes.Size, true
 	}
-	node.pages.maxSize = max(node.pages.maxSize, attributes.Size)
 	return node.pages.dropped
 }
 

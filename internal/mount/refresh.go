@@ -208,6 +208,5 @@ func (cache *kernelCache) notifySize(inode client.Inode, node *node, size uint64
 	node.permissions.noteDiscard(time.Now())
 	if err == nil {
 		node.pages.knownSize = max(node.pages.knownSize, size)
-		node.pages.maxSize = max(node.pages.maxSize, size)
 	}
 }

@@ -12,8 +12,8 @@ import (
 // invisibleThreadDelay is how long a thread that the daemon cannot inspect is given to process a reply.
 const invisibleThreadDelay = time.Millisecond
 
-// truncation is a SETATTR of the size. Until its caller has processed the reply, Linux 7.3
-// answers stat with its old size instead of that in the reply to the GETATTR.
+// truncation is a SETATTR of the size. Until the caller of one that extends the file has processed
+// the reply, Linux 7.3 answers stat with its stored size if the reply to the GETATTR has a larger one.
 type truncation struct {
 	threadID uint32
 	// startTicks is the CPU time of the thread while it waits for the reply.
@@ -114,5 +114,15 @@ func (cache *kernelCache) noteTruncation(inode client.Inode, size uint64) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	node.pages.knownSize, node.pages.hasKnownSize = size, true
-	node.pages.maxSize = size
+}
+
+// raiseSizeForStat precedes the reply to a stat. A truncation can begin before its caller has woken, unseen by waitForTruncation.
+func (cache *kernelCache) raiseSizeForStat(inode client.Inode, size uint64, fetchTime time.Time) {
+	cache.mutex.Lock()
+	node := cache.useNodeLocked(inode, time.Now())
+	isNeeded := node.pages.knownSize < size
+	cache.mutex.Unlock()
+	if isNeeded {
+		cache.notifySize(inode, node, size, fetchTime)
+	}
 }

@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"runtime"
@@ -43,7 +44,7 @@ func startSpinner(t *testing.T) *os.Process {
 }
 
 // statDuringTruncation keeps the caller of stat from running between its reply and the start of a truncation.
-func statDuringTruncation(t *testing.T, spinner *os.Process, file *os.File, truncatedSize int64) int64 {
+func statDuringTruncation(t *testing.T, spinner *os.Process, file *os.File, truncatedSize int64, wakeDelay time.Duration) int64 {
 	const requestTime, replyTime = time.Millisecond, 40 * time.Millisecond
 	var status unix.Stat_t
 	var group sync.WaitGroup
@@ -60,8 +61,8 @@ func statDuringTruncation(t *testing.T, spinner *os.Process, file *os.File, trun
 	time.Sleep(requestTime)
 	require.NoError(t, spinner.Signal(unix.SIGCONT))
 	time.Sleep(replyTime)
-	group.Go(func() { assert.NoError(t, os.Truncate(file.Name(), truncatedSize)) })
-	time.Sleep(requestTime)
+	group.Go(func() { assert.NoError(t, file.Truncate(truncatedSize)) })
+	time.Sleep(wakeDelay)
 	require.NoError(t, spinner.Signal(unix.SIGSTOP))
 	group.Wait()
 	return status.Size
@@ -72,15 +73,17 @@ func TestStatDuringTruncationReturnsNoReplacedSize(t *testing.T) {
 		t.Skip("the real-time process needs root and a second processor")
 	}
 	runOnCluster(t, func(cluster *testCluster) {
-		const truncatedSize = 500
+		const truncatedSize = 1000
 		spinner := startSpinner(t)
 		writeFile(t, cluster.east+"/file", nil)
-		file := openFile(t, cluster.europe+"/file", unix.O_PATH)
-		for round := range int64(20) {
-			size := 100 + round%2*800
-			require.NoError(t, os.Truncate(file.Name(), 600))
+		file := openFile(t, cluster.europe+"/file", os.O_WRONLY)
+		for round := range int64(12) {
+			size := 900 + round
+			require.NoError(t, errors.Join(file.Truncate(600), file.Sync()))
 			require.NoError(t, os.Truncate(cluster.east+"/file", size))
-			require.Contains(t, []int64{size, truncatedSize}, statDuringTruncation(t, spinner, file, truncatedSize), "round %d", round)
+			// The kernel sends other requests before the SETATTR.
+			actual := statDuringTruncation(t, spinner, file, truncatedSize, time.Duration(2*round)*time.Millisecond)
+			assert.Contains(t, []int64{size, truncatedSize}, actual, "round %d", round)
 		}
 	})
 }

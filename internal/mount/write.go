@@ -172,13 +172,8 @@ func (cache *kernelCache) endWrite(file *openFile, request *writeRequest, isSucc
 		lease.limitValidityLocked()
 	}
 	file.node.permissions.noteDiscard(time.Now())
-	if !isSuccessful {
-		return
-	}
-	end := request.getBytes().end
-	pages.maxSize = max(pages.maxSize, end)
-	if !request.isAppend {
-		pages.knownSize = max(pages.knownSize, end)
+	if isSuccessful && !request.isAppend {
+		pages.knownSize = max(pages.knownSize, request.getBytes().end)
 	}
 }
 

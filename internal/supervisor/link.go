@@ -24,7 +24,7 @@ type Link struct {
 
 	mutex   sync.Mutex
 	lastID  uint64
-	results map[uint64]chan messageHeader
+	results map[uint64]chan syscall.Errno
 }
 
 // Attach adopts the descriptors that a daemon inherits from its supervisor.
@@ -48,7 +48,7 @@ func Attach() (*Link, error) {
 		notifier: NewNotifier(device),
 		socket:   socket,
 		done:     make(chan struct{}),
-		results:  make(map[uint64]chan messageHeader),
+		results:  make(map[uint64]chan syscall.Errno),
 	}
 	table.requestScan = func() {
 		_ = sendMessage(socket, message{messageHeader: messageHeader{Kind: kindScan}}) // Fails only if the supervisor has exited.
@@ -122,19 +122,8 @@ func (link *Link) ReloadPermissions(nodeID uint64) error {
 	return link.callSupervisor(messageHeader{Kind: kindReloadPermissions, NodeID: nodeID}, "")
 }
 
-// ReloadSize causes a GETATTR as ReloadPermissions does, and returns the size that the kernel has stored afterwards.
-func (link *Link) ReloadSize(nodeID uint64) (uint64, error) {
-	return link.querySupervisor(messageHeader{Kind: kindReloadSize, NodeID: nodeID}, "")
-}
-
 func (link *Link) callSupervisor(header messageHeader, text string) error {
-	_, err := link.querySupervisor(header, text)
-	return err
-}
-
-// querySupervisor returns the Size of the result.
-func (link *Link) querySupervisor(header messageHeader, text string) (uint64, error) {
-	result := make(chan messageHeader, 1)
+	result := make(chan syscall.Errno, 1)
 	link.mutex.Lock()
 	link.lastID++
 	id := link.lastID
@@ -148,16 +137,16 @@ func (link *Link) querySupervisor(header messageHeader, text string) (uint64, er
 
 	header.ID = id
 	if err := sendMessage(link.socket, message{header, text}); err != nil {
-		return 0, errors.Join(ErrDetached, err)
+		return errors.Join(ErrDetached, err)
 	}
 	select {
-	case answer := <-result:
-		if answer.Errno != 0 {
-			return 0, syscall.Errno(answer.Errno)
+	case errno := <-result:
+		if errno != 0 {
+			return errno
 		}
-		return answer.Size, nil
+		return nil
 	case <-link.done:
-		return 0, ErrDetached
+		return ErrDetached
 	}
 }
 
@@ -165,7 +154,7 @@ func (link *Link) deliverResult(result message) {
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
 	if waiter := link.results[result.ID]; waiter != nil {
-		waiter <- result.messageHeader
+		waiter <- syscall.Errno(result.Errno)
 		delete(link.results, result.ID)
 	}
 }

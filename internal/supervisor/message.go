@@ -37,7 +37,6 @@ const (
 	kindRemoveEntry
 	kindExpireEntry
 	kindReloadPermissions
-	kindReloadSize
 	// The supervisor has completed the notification with the same ID.
 	kindResult
 )

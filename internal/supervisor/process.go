@@ -104,12 +104,10 @@ func (daemon *daemonProcess) serveMessages() (failure error) {
 			go daemon.runNotification(request.ID, daemon.rangeSlots, func() error { return daemon.dropRange(request.messageHeader) })
 		case kindRaiseSize:
 			go daemon.runNotification(request.ID, daemon.storeSlots, func() error {
-				return daemon.supervisor.notifier.RaiseSize(request.NodeID, request.Size, func() { daemon.sendResult(request.ID, 0, nil) })
+				return daemon.supervisor.notifier.RaiseSize(request.NodeID, request.Size, func() { daemon.sendResult(request.ID, nil) })
 			})
 		case kindReloadPermissions:
 			go daemon.runNotification(request.ID, daemon.reloadSlots, func() error { return daemon.supervisor.mount.reloadPermissions(request.NodeID) })
-		case kindReloadSize:
-			go daemon.runQuery(request.ID, daemon.reloadSlots, func() (uint64, error) { return daemon.supervisor.mount.reloadSize(request.NodeID) })
 		default:
 			go daemon.runNotification(request.ID, daemon.entrySlots, func() error {
 				return daemon.supervisor.notifier.InvalidateEntry(request.NodeID, request.text, request.Kind == kindExpireEntry)
@@ -126,27 +124,23 @@ func (daemon *daemonProcess) dropRange(request messageHeader) error {
 	if request.Kind == kindDropRange {
 		return drop()
 	}
-	return runWatched(func() { daemon.sendResult(request.ID, 0, nil) }, drop)
+	return runWatched(func() { daemon.sendResult(request.ID, nil) }, drop)
 }
 
 func (daemon *daemonProcess) runNotification(id uint64, slots chan struct{}, notify func() error) {
-	daemon.runQuery(id, slots, func() (uint64, error) { return 0, notify() })
-}
-
-func (daemon *daemonProcess) runQuery(id uint64, slots chan struct{}, query func() (size uint64, err error)) {
 	slots <- struct{}{}
-	size, err := query()
+	err := notify()
 	<-slots
-	daemon.sendResult(id, size, err)
+	daemon.sendResult(id, err)
 }
 
-func (daemon *daemonProcess) sendResult(id, size uint64, err error) {
+func (daemon *daemonProcess) sendResult(id uint64, err error) {
 	errno, isErrno := errors.AsType[syscall.Errno](err)
 	if err != nil && !isErrno {
 		errno = unix.ENODEV
 	}
 	// Sending fails only if the daemon has exited.
-	_ = sendMessage(daemon.socket, message{messageHeader: messageHeader{Kind: kindResult, ID: id, Size: size, Errno: uint32(errno)}})
+	_ = sendMessage(daemon.socket, message{messageHeader: messageHeader{Kind: kindResult, ID: id, Errno: uint32(errno)}})
 }
 
 // stop asks the daemon to exit, also if it is paused, and kills it after killTimeout.
