@@ -42,4 +42,4 @@ exec switch_root /guest /run/busybox sh -c '
 	/run/busybox cat /run/status >$(echo /dev/vport*p2)
 	# The output ends now, unless a process that holds it open is left.
 	for _ in $(/run/busybox seq 50); do kill -0 $! 2>/dev/null && /run/busybox sleep 0.1; done
-	/run/busybox reboot -f -n'
+	echo b >/proc/sysrq-trigger'
