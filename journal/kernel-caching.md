@@ -68,8 +68,7 @@ overloaded cores broke the assumption twice.
 - **A `stat` beside a local truncation** returned the old size 15 times in 290,000 calls: the wait for the truncating thread ended after 100 ms
   although it had not run. The wait now ends when that thread sleeps or has used 30 ms of CPU time. The same test then failed once in 320,000.
   That call took 80 ms, which fits a truncation that starts after the reply is written. The daemon cannot see that one in time.
-  The last full run on separate machines had one more, in 2.1 million operations, so **this is not fixed**. Untried: when a reply's size differs from
-  the kernel's, first have the supervisor `fstat` the inode until it sees the new size, as it does for permissions. The kernel's own size would then be current.
+  The last full run on separate machines had one more, in 2.1 million operations. [Raising the size first](mapped-pages.md#stat-during-a-truncation) fixed it.
 - **An `open` read a directory that had been exchanged 340 ms earlier**, once in about 40 runs. It was right again 0.5 s later, and an earlier `open`
   had overlapped the recall and taken 455 ms. The inferred cause is that its thread renewed the name's timeout after the notification had expired it.
   A workload aimed at this did not reproduce it, so only a unit test shows the fix: a recall first waits for each runnable thread
