@@ -147,6 +147,16 @@ func (editor *contentEditor) truncate(size uint64) {
 	}
 }
 
+func (editor *contentEditor) allocate(allocation *metapb.Allocation) {
+	attributes := editor.file.Attributes
+	if allocation.IsErasing && allocation.Start < attributes.Size {
+		editor.erase(allocation.Start, min(allocation.End, attributes.Size), maxEagerEraseCount)
+	}
+	if !allocation.KeepsSize {
+		attributes.Size = max(attributes.Size, allocation.End)
+	}
+}
+
 // write places the bytes of extent at offset.
 func (editor *contentEditor) write(extent *metapb.Extent, offset uint64) {
 	extent = &metapb.Extent{Offset: offset, Length: extent.Length, Chunk: extent.Chunk, ChunkOffset: extent.ChunkOffset, InlineData: extent.InlineData}

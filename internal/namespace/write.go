@@ -80,7 +80,7 @@ func (m *mutation) applyWrite(write *metapb.Write, result *metapb.NamespaceResul
 }
 
 func changesContent(write *metapb.Write) bool {
-	return write.TruncateSize != nil || len(write.Extents) > 0 || len(write.Appends) > 0
+	return write.TruncateSize != nil || write.Allocation != nil || len(write.Extents) > 0 || len(write.Appends) > 0
 }
 
 func setsTimes(change *metapb.AttributeChange) bool {
@@ -103,7 +103,7 @@ func (m *mutation) checkWriteFormat(write *metapb.Write) syscall.Errno {
 	if len(write.Extents)+len(write.Appends) > MaxWriteExtentCount || len(write.UnconfirmedChunks) > MaxWriteExtentCount {
 		return syscall.E2BIG
 	}
-	if len(write.UnconfirmedChunks) > 0 && !changesContent(write) {
+	if len(write.UnconfirmedChunks) > 0 && !changesContent(write) || write.Allocation != nil && write.Allocation.Start >= write.Allocation.End {
 		return syscall.EINVAL
 	}
 	for _, chunk := range write.UnconfirmedChunks {
@@ -268,6 +268,7 @@ func (m *mutation) checkContentChange(file *inodeRecord, write *metapb.Write) sy
 	if write.TruncateSize != nil {
 		size = *write.TruncateSize
 	}
+	size = max(size, write.Allocation.GetEnd())
 	for _, extent := range write.Extents {
 		size = max(size, extent.Offset, extent.GetEnd())
 	}
@@ -288,6 +289,9 @@ func (m *mutation) writeContent(file *inodeRecord, write *metapb.Write) (appendO
 	clearLostWrites(file, write, editor.undo)
 	if write.TruncateSize != nil {
 		editor.truncate(*write.TruncateSize)
+	}
+	if write.Allocation != nil {
+		editor.allocate(write.Allocation)
 	}
 	for _, extent := range write.Extents {
 		editor.write(extent, extent.Offset)

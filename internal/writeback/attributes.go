@@ -2,6 +2,7 @@ package writeback
 
 import (
 	"context"
+	"syscall"
 	"time"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
@@ -40,6 +41,26 @@ func (table *Table) SetAttributes(ctx context.Context, inode volume.InodeID, siz
 
 	changed, err := table.applyChange(ctx, inode, newAttributeChange(size, attributes, isBuffered))
 	if err != nil || isBuffered {
+		return err
+	}
+	return changed.wait(ctx)
+}
+
+// Allocate commits allocation after the buffered changes of the file. Unless it erases, it fails with ENOSPC while the volume is nearly full.
+func (descriptor *Descriptor) Allocate(ctx context.Context, allocation *metapb.Allocation) error {
+	table := descriptor.file.table
+	if !allocation.GetIsErasing() && table.config.Chunks.IsNearlyFull() {
+		return syscall.ENOSPC
+	}
+	changed, err := table.applyChange(ctx, descriptor.file.id, change{
+		isAtomic: true, descriptor: descriptor,
+		apply: func(changed *commit) (int, *writebuffer.Pack) {
+			changed.batch.Allocate(allocation)
+			changed.batch.MarkModified(time.Now())
+			return 0, nil
+		},
+	})
+	if err != nil {
 		return err
 	}
 	return changed.wait(ctx)

@@ -56,10 +56,11 @@ func (segment segment) isContinuedBy(next segment) bool {
 	return segment.pack == next.pack && segment.getEnd() == next.offset && segment.packOffset+segment.length == next.packOffset
 }
 
-// Batch is a set of changes that apply in the order truncate, writes, appends,
+// Batch is a set of changes that apply in the order truncate, allocation, writes, appends,
 // attributes. A change that does not fit this order needs a new Batch.
 type Batch struct {
 	truncateSize *uint64
+	allocation   *metapb.Allocation
 	// writes are sorted and disjoint.
 	writes []segment
 	// appends have offsets that count from the first appended byte.
@@ -121,6 +122,9 @@ func (batch *Batch) Truncate(size uint64) {
 	batch.writes = slices.Delete(batch.writes, index, len(batch.writes))
 }
 
+// Allocate sets the allocation of a batch that has no change of the content. Such a batch cannot be overlaid.
+func (batch *Batch) Allocate(allocation *metapb.Allocation) { batch.allocation = allocation }
+
 // SetAttributes merges the set fields of change, which must stay unmodified.
 func (batch *Batch) SetAttributes(change *metapb.AttributeChange) {
 	mergeChange(&batch.attributes, change)
@@ -168,6 +172,7 @@ func (batch *Batch) GetReferencedSize(pack *Pack) int {
 func (batch *Batch) Encode() *metapb.Write {
 	return &metapb.Write{
 		TruncateSize: batch.truncateSize,
+		Allocation:   batch.allocation,
 		Extents:      encodeSegments(batch.writes),
 		Appends:      encodeSegments(batch.appends),
 		Attributes:   &batch.attributes,

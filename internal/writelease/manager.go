@@ -182,6 +182,14 @@ func (manager *Manager) Return(inode volume.InodeID) {
 	}
 }
 
+// IsPinned reports whether inode may have changes that the client cannot see.
+func (manager *Manager) IsPinned(inode volume.InodeID) bool {
+	manager.mu.Lock()
+	defer manager.mu.Unlock()
+	file := manager.files[inode]
+	return file != nil && file.pinned != nil
+}
+
 // HandleRecall implements router.Config.OnWriteRecall.
 func (manager *Manager) HandleRecall(stream router.Stream, number uint64) {
 	manager.mu.Lock()

@@ -946,6 +946,8 @@ type Write struct {
 	UnconfirmedChunks []*ChunkReference `protobuf:"bytes,7,rep,name=unconfirmed_chunks,json=unconfirmedChunks,proto3" json:"unconfirmed_chunks,omitempty"`
 	// Sets InodeRecord.has_lost_writes of a regular file.
 	MarksLostWrites bool `protobuf:"varint,8,opt,name=marks_lost_writes,json=marksLostWrites,proto3" json:"marks_lost_writes,omitempty"`
+	// Applies between truncate_size and extents.
+	Allocation *Allocation `protobuf:"bytes,9,opt,name=allocation,proto3" json:"allocation,omitempty"`
 	// That of the write lease under which the changes were made.
 	Fence         *WriteFence `protobuf:"bytes,15,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1038,11 +1040,89 @@ func (x *Write) GetMarksLostWrites() bool {
 	return false
 }
 
+func (x *Write) GetAllocation() *Allocation {
+	if x != nil {
+		return x.Allocation
+	}
+	return nil
+}
+
 func (x *Write) GetFence() *WriteFence {
 	if x != nil {
 		return x.Fence
 	}
 	return nil
+}
+
+// Allocation is fallocate(2) on the bytes [start, end). It reserves no space, since every write goes to new chunks.
+type Allocation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	End   uint64                 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	// The range becomes a hole.
+	IsErasing bool `protobuf:"varint,3,opt,name=is_erasing,json=isErasing,proto3" json:"is_erasing,omitempty"`
+	// Otherwise the size becomes at least end.
+	KeepsSize     bool `protobuf:"varint,4,opt,name=keeps_size,json=keepsSize,proto3" json:"keeps_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Allocation) Reset() {
+	*x = Allocation{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Allocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Allocation) ProtoMessage() {}
+
+func (x *Allocation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Allocation.ProtoReflect.Descriptor instead.
+func (*Allocation) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Allocation) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *Allocation) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *Allocation) GetIsErasing() bool {
+	if x != nil {
+		return x.IsErasing
+	}
+	return false
+}
+
+func (x *Allocation) GetKeepsSize() bool {
+	if x != nil {
+		return x.KeepsSize
+	}
+	return false
 }
 
 // Create makes Write.inode a new regular file, in the shard of directory.
@@ -1071,7 +1151,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[9]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1163,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[9]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1176,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Create) GetDirectory() uint64 {
@@ -1177,7 +1257,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[10]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1269,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[10]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1282,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Caller) GetUid() uint32 {
@@ -1247,7 +1327,7 @@ type AttributeChange struct {
 
 func (x *AttributeChange) Reset() {
 	*x = AttributeChange{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[11]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1339,7 @@ func (x *AttributeChange) String() string {
 func (*AttributeChange) ProtoMessage() {}
 
 func (x *AttributeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[11]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1352,7 @@ func (x *AttributeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttributeChange.ProtoReflect.Descriptor instead.
 func (*AttributeChange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AttributeChange) GetMode() uint32 {
@@ -1351,7 +1431,7 @@ type ConfirmUpload struct {
 
 func (x *ConfirmUpload) Reset() {
 	*x = ConfirmUpload{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[12]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1443,7 @@ func (x *ConfirmUpload) String() string {
 func (*ConfirmUpload) ProtoMessage() {}
 
 func (x *ConfirmUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[12]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1456,7 @@ func (x *ConfirmUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmUpload.ProtoReflect.Descriptor instead.
 func (*ConfirmUpload) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ConfirmUpload) GetInode() uint64 {
@@ -1408,7 +1488,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1500,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1513,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetXattr) GetInode() uint64 {
@@ -1496,7 +1576,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1588,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1601,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Transaction) GetId() *TransactionID {
@@ -1577,7 +1657,7 @@ type TransactionID struct {
 
 func (x *TransactionID) Reset() {
 	*x = TransactionID{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[15]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1669,7 @@ func (x *TransactionID) String() string {
 func (*TransactionID) ProtoMessage() {}
 
 func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[15]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1682,7 @@ func (x *TransactionID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
 func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TransactionID) GetSession() uint64 {
@@ -1642,7 +1722,7 @@ type EntryStep struct {
 
 func (x *EntryStep) Reset() {
 	*x = EntryStep{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[16]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1734,7 @@ func (x *EntryStep) String() string {
 func (*EntryStep) ProtoMessage() {}
 
 func (x *EntryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[16]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1747,7 @@ func (x *EntryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryStep.ProtoReflect.Descriptor instead.
 func (*EntryStep) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EntryStep) GetDirectory() uint64 {
@@ -1729,7 +1809,7 @@ type ParentCheck struct {
 
 func (x *ParentCheck) Reset() {
 	*x = ParentCheck{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1821,7 @@ func (x *ParentCheck) String() string {
 func (*ParentCheck) ProtoMessage() {}
 
 func (x *ParentCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1834,7 @@ func (x *ParentCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentCheck.ProtoReflect.Descriptor instead.
 func (*ParentCheck) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ParentCheck) GetDirectory() uint64 {
@@ -1782,7 +1862,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +1874,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +1887,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Resolution) GetId() *TransactionID {
@@ -1835,7 +1915,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +1927,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +1940,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Batch) GetOperations() []*NamespaceOperation {
@@ -1884,7 +1964,7 @@ type ObservedEntry struct {
 
 func (x *ObservedEntry) Reset() {
 	*x = ObservedEntry{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +1976,7 @@ func (x *ObservedEntry) String() string {
 func (*ObservedEntry) ProtoMessage() {}
 
 func (x *ObservedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +1989,7 @@ func (x *ObservedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObservedEntry.ProtoReflect.Descriptor instead.
 func (*ObservedEntry) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ObservedEntry) GetDirectory() uint64 {
@@ -1958,7 +2038,7 @@ type NamespaceResult struct {
 
 func (x *NamespaceResult) Reset() {
 	*x = NamespaceResult{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2050,7 @@ func (x *NamespaceResult) String() string {
 func (*NamespaceResult) ProtoMessage() {}
 
 func (x *NamespaceResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2063,7 @@ func (x *NamespaceResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceResult.ProtoReflect.Descriptor instead.
 func (*NamespaceResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NamespaceResult) GetErrno() uint32 {
@@ -2045,7 +2125,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2137,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2150,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DescribeResponse) GetDescriptions() []*EntryDescription {
@@ -2091,7 +2171,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2183,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2196,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DescribeRequest) GetDirectory() uint64 {
@@ -2149,7 +2229,7 @@ type EntryDescription struct {
 
 func (x *EntryDescription) Reset() {
 	*x = EntryDescription{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2241,7 @@ func (x *EntryDescription) String() string {
 func (*EntryDescription) ProtoMessage() {}
 
 func (x *EntryDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2254,7 @@ func (x *EntryDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryDescription.ProtoReflect.Descriptor instead.
 func (*EntryDescription) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *EntryDescription) GetIsAbsent() bool {
@@ -2233,7 +2313,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2325,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2338,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{25}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Usage) GetInodeCount() uint64 {
@@ -2322,7 +2402,7 @@ type QueueItem struct {
 
 func (x *QueueItem) Reset() {
 	*x = QueueItem{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2334,7 +2414,7 @@ func (x *QueueItem) String() string {
 func (*QueueItem) ProtoMessage() {}
 
 func (x *QueueItem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2347,7 +2427,7 @@ func (x *QueueItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueItem.ProtoReflect.Descriptor instead.
 func (*QueueItem) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{26}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *QueueItem) GetQueue() Queue {
@@ -2425,7 +2505,7 @@ type LayerRange struct {
 
 func (x *LayerRange) Reset() {
 	*x = LayerRange{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2517,7 @@ func (x *LayerRange) String() string {
 func (*LayerRange) ProtoMessage() {}
 
 func (x *LayerRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2530,7 @@ func (x *LayerRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayerRange.ProtoReflect.Descriptor instead.
 func (*LayerRange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{27}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LayerRange) GetLayer() uint64 {
@@ -2500,7 +2580,7 @@ type NamespaceCommand struct {
 
 func (x *NamespaceCommand) Reset() {
 	*x = NamespaceCommand{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2512,7 +2592,7 @@ func (x *NamespaceCommand) String() string {
 func (*NamespaceCommand) ProtoMessage() {}
 
 func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2525,7 +2605,7 @@ func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommand.ProtoReflect.Descriptor instead.
 func (*NamespaceCommand) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{28}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *NamespaceCommand) GetQueries() []*TransactionID {
@@ -2610,7 +2690,7 @@ type UploadDecision struct {
 
 func (x *UploadDecision) Reset() {
 	*x = UploadDecision{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2702,7 @@ func (x *UploadDecision) String() string {
 func (*UploadDecision) ProtoMessage() {}
 
 func (x *UploadDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2715,7 @@ func (x *UploadDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadDecision.ProtoReflect.Descriptor instead.
 func (*UploadDecision) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{29}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *UploadDecision) GetUpload() *QueueItem {
@@ -2666,7 +2746,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2678,7 +2758,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2691,7 +2771,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{30}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Merge) GetInode() uint64 {
@@ -2735,7 +2815,7 @@ type Rewrite struct {
 
 func (x *Rewrite) Reset() {
 	*x = Rewrite{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2747,7 +2827,7 @@ func (x *Rewrite) String() string {
 func (*Rewrite) ProtoMessage() {}
 
 func (x *Rewrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2760,7 +2840,7 @@ func (x *Rewrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewrite.ProtoReflect.Descriptor instead.
 func (*Rewrite) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{31}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Rewrite) GetInode() uint64 {
@@ -2798,7 +2878,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2810,7 +2890,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2823,7 +2903,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{32}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Survey) GetItem() *QueueItem {
@@ -2860,7 +2940,7 @@ type NamespaceCommandResult struct {
 
 func (x *NamespaceCommandResult) Reset() {
 	*x = NamespaceCommandResult{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2872,7 +2952,7 @@ func (x *NamespaceCommandResult) String() string {
 func (*NamespaceCommandResult) ProtoMessage() {}
 
 func (x *NamespaceCommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2885,7 +2965,7 @@ func (x *NamespaceCommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommandResult.ProtoReflect.Descriptor instead.
 func (*NamespaceCommandResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{33}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *NamespaceCommandResult) GetStates() []TransactionState {
@@ -2941,7 +3021,7 @@ type InodeRecord struct {
 
 func (x *InodeRecord) Reset() {
 	*x = InodeRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2953,7 +3033,7 @@ func (x *InodeRecord) String() string {
 func (*InodeRecord) ProtoMessage() {}
 
 func (x *InodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2966,7 +3046,7 @@ func (x *InodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeRecord.ProtoReflect.Descriptor instead.
 func (*InodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{34}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *InodeRecord) GetAttributes() *Attributes {
@@ -3078,7 +3158,7 @@ type PendingWrite struct {
 
 func (x *PendingWrite) Reset() {
 	*x = PendingWrite{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3090,7 +3170,7 @@ func (x *PendingWrite) String() string {
 func (*PendingWrite) ProtoMessage() {}
 
 func (x *PendingWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3103,7 +3183,7 @@ func (x *PendingWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
 func (*PendingWrite) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{35}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PendingWrite) GetIndex() uint64 {
@@ -3145,7 +3225,7 @@ type UndoRecord struct {
 
 func (x *UndoRecord) Reset() {
 	*x = UndoRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3157,7 +3237,7 @@ func (x *UndoRecord) String() string {
 func (*UndoRecord) ProtoMessage() {}
 
 func (x *UndoRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3170,7 +3250,7 @@ func (x *UndoRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoRecord.ProtoReflect.Descriptor instead.
 func (*UndoRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{36}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *UndoRecord) GetSize() uint64 {
@@ -3227,7 +3307,7 @@ type ExtentChange struct {
 
 func (x *ExtentChange) Reset() {
 	*x = ExtentChange{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3239,7 +3319,7 @@ func (x *ExtentChange) String() string {
 func (*ExtentChange) ProtoMessage() {}
 
 func (x *ExtentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3252,7 +3332,7 @@ func (x *ExtentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentChange.ProtoReflect.Descriptor instead.
 func (*ExtentChange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{37}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ExtentChange) GetLayer() uint64 {
@@ -3291,7 +3371,7 @@ type TransactionRecord struct {
 
 func (x *TransactionRecord) Reset() {
 	*x = TransactionRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3303,7 +3383,7 @@ func (x *TransactionRecord) String() string {
 func (*TransactionRecord) ProtoMessage() {}
 
 func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3316,7 +3396,7 @@ func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRecord.ProtoReflect.Descriptor instead.
 func (*TransactionRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{38}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *TransactionRecord) GetState() TransactionState {
@@ -3367,7 +3447,7 @@ type KeyClaim struct {
 
 func (x *KeyClaim) Reset() {
 	*x = KeyClaim{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3379,7 +3459,7 @@ func (x *KeyClaim) String() string {
 func (*KeyClaim) ProtoMessage() {}
 
 func (x *KeyClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3392,7 +3472,7 @@ func (x *KeyClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyClaim.ProtoReflect.Descriptor instead.
 func (*KeyClaim) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{39}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *KeyClaim) GetInode() uint64 {
@@ -3433,7 +3513,7 @@ type KeyLock struct {
 
 func (x *KeyLock) Reset() {
 	*x = KeyLock{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[40]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3445,7 +3525,7 @@ func (x *KeyLock) String() string {
 func (*KeyLock) ProtoMessage() {}
 
 func (x *KeyLock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[40]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3458,7 +3538,7 @@ func (x *KeyLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyLock.ProtoReflect.Descriptor instead.
 func (*KeyLock) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{40}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *KeyLock) GetHolders() []*KeyHolder {
@@ -3481,7 +3561,7 @@ type KeyHolder struct {
 
 func (x *KeyHolder) Reset() {
 	*x = KeyHolder{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[41]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3493,7 +3573,7 @@ func (x *KeyHolder) String() string {
 func (*KeyHolder) ProtoMessage() {}
 
 func (x *KeyHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[41]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3506,7 +3586,7 @@ func (x *KeyHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHolder.ProtoReflect.Descriptor instead.
 func (*KeyHolder) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{41}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *KeyHolder) GetTransaction() *TransactionID {
@@ -3605,7 +3685,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x05batch\x18\x06 \x01(\v2\x10.kivo.meta.BatchH\x00R\x05batch\x12/\n" +
 	"\bno_space\x18\x0f \x01(\v2\x12.kivo.meta.NoSpaceH\x00R\anoSpaceB\x06\n" +
 	"\x04kind\"\t\n" +
-	"\aNoSpace\"\xbd\x03\n" +
+	"\aNoSpace\"\xf4\x03\n" +
 	"\x05Write\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12)\n" +
 	"\x06create\x18\x02 \x01(\v2\x11.kivo.meta.CreateR\x06create\x12(\n" +
@@ -3616,9 +3696,20 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"attributes\x18\x06 \x01(\v2\x1a.kivo.meta.AttributeChangeR\n" +
 	"attributes\x12H\n" +
 	"\x12unconfirmed_chunks\x18\a \x03(\v2\x19.kivo.meta.ChunkReferenceR\x11unconfirmedChunks\x12*\n" +
-	"\x11marks_lost_writes\x18\b \x01(\bR\x0fmarksLostWrites\x12+\n" +
+	"\x11marks_lost_writes\x18\b \x01(\bR\x0fmarksLostWrites\x125\n" +
+	"\n" +
+	"allocation\x18\t \x01(\v2\x15.kivo.meta.AllocationR\n" +
+	"allocation\x12+\n" +
 	"\x05fence\x18\x0f \x01(\v2\x15.kivo.meta.WriteFenceR\x05fenceB\x10\n" +
-	"\x0e_truncate_size\"\xeb\x01\n" +
+	"\x0e_truncate_size\"r\n" +
+	"\n" +
+	"Allocation\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x1d\n" +
+	"\n" +
+	"is_erasing\x18\x03 \x01(\bR\tisErasing\x12\x1d\n" +
+	"\n" +
+	"keeps_size\x18\x04 \x01(\bR\tkeepsSize\"\xeb\x01\n" +
 	"\x06Create\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -3865,7 +3956,7 @@ func file_internal_pb_metapb_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_metapb_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_pb_metapb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_internal_pb_metapb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_internal_pb_metapb_namespace_proto_goTypes = []any{
 	(EntryOrigin)(0),               // 0: kivo.meta.EntryOrigin
 	(Queue)(0),                     // 1: kivo.meta.Queue
@@ -3879,41 +3970,42 @@ var file_internal_pb_metapb_namespace_proto_goTypes = []any{
 	(*NamespaceOperation)(nil),     // 9: kivo.meta.NamespaceOperation
 	(*NoSpace)(nil),                // 10: kivo.meta.NoSpace
 	(*Write)(nil),                  // 11: kivo.meta.Write
-	(*Create)(nil),                 // 12: kivo.meta.Create
-	(*Caller)(nil),                 // 13: kivo.meta.Caller
-	(*AttributeChange)(nil),        // 14: kivo.meta.AttributeChange
-	(*ConfirmUpload)(nil),          // 15: kivo.meta.ConfirmUpload
-	(*SetXattr)(nil),               // 16: kivo.meta.SetXattr
-	(*Transaction)(nil),            // 17: kivo.meta.Transaction
-	(*TransactionID)(nil),          // 18: kivo.meta.TransactionID
-	(*EntryStep)(nil),              // 19: kivo.meta.EntryStep
-	(*ParentCheck)(nil),            // 20: kivo.meta.ParentCheck
-	(*Resolution)(nil),             // 21: kivo.meta.Resolution
-	(*Batch)(nil),                  // 22: kivo.meta.Batch
-	(*ObservedEntry)(nil),          // 23: kivo.meta.ObservedEntry
-	(*NamespaceResult)(nil),        // 24: kivo.meta.NamespaceResult
-	(*DescribeResponse)(nil),       // 25: kivo.meta.DescribeResponse
-	(*DescribeRequest)(nil),        // 26: kivo.meta.DescribeRequest
-	(*EntryDescription)(nil),       // 27: kivo.meta.EntryDescription
-	(*Usage)(nil),                  // 28: kivo.meta.Usage
-	(*QueueItem)(nil),              // 29: kivo.meta.QueueItem
-	(*LayerRange)(nil),             // 30: kivo.meta.LayerRange
-	(*NamespaceCommand)(nil),       // 31: kivo.meta.NamespaceCommand
-	(*UploadDecision)(nil),         // 32: kivo.meta.UploadDecision
-	(*Merge)(nil),                  // 33: kivo.meta.Merge
-	(*Rewrite)(nil),                // 34: kivo.meta.Rewrite
-	(*Survey)(nil),                 // 35: kivo.meta.Survey
-	(*NamespaceCommandResult)(nil), // 36: kivo.meta.NamespaceCommandResult
-	(*InodeRecord)(nil),            // 37: kivo.meta.InodeRecord
-	(*PendingWrite)(nil),           // 38: kivo.meta.PendingWrite
-	(*UndoRecord)(nil),             // 39: kivo.meta.UndoRecord
-	(*ExtentChange)(nil),           // 40: kivo.meta.ExtentChange
-	(*TransactionRecord)(nil),      // 41: kivo.meta.TransactionRecord
-	(*KeyClaim)(nil),               // 42: kivo.meta.KeyClaim
-	(*KeyLock)(nil),                // 43: kivo.meta.KeyLock
-	(*KeyHolder)(nil),              // 44: kivo.meta.KeyHolder
-	(*WriteFence)(nil),             // 45: kivo.meta.WriteFence
-	(*LastWrite)(nil),              // 46: kivo.meta.LastWrite
+	(*Allocation)(nil),             // 12: kivo.meta.Allocation
+	(*Create)(nil),                 // 13: kivo.meta.Create
+	(*Caller)(nil),                 // 14: kivo.meta.Caller
+	(*AttributeChange)(nil),        // 15: kivo.meta.AttributeChange
+	(*ConfirmUpload)(nil),          // 16: kivo.meta.ConfirmUpload
+	(*SetXattr)(nil),               // 17: kivo.meta.SetXattr
+	(*Transaction)(nil),            // 18: kivo.meta.Transaction
+	(*TransactionID)(nil),          // 19: kivo.meta.TransactionID
+	(*EntryStep)(nil),              // 20: kivo.meta.EntryStep
+	(*ParentCheck)(nil),            // 21: kivo.meta.ParentCheck
+	(*Resolution)(nil),             // 22: kivo.meta.Resolution
+	(*Batch)(nil),                  // 23: kivo.meta.Batch
+	(*ObservedEntry)(nil),          // 24: kivo.meta.ObservedEntry
+	(*NamespaceResult)(nil),        // 25: kivo.meta.NamespaceResult
+	(*DescribeResponse)(nil),       // 26: kivo.meta.DescribeResponse
+	(*DescribeRequest)(nil),        // 27: kivo.meta.DescribeRequest
+	(*EntryDescription)(nil),       // 28: kivo.meta.EntryDescription
+	(*Usage)(nil),                  // 29: kivo.meta.Usage
+	(*QueueItem)(nil),              // 30: kivo.meta.QueueItem
+	(*LayerRange)(nil),             // 31: kivo.meta.LayerRange
+	(*NamespaceCommand)(nil),       // 32: kivo.meta.NamespaceCommand
+	(*UploadDecision)(nil),         // 33: kivo.meta.UploadDecision
+	(*Merge)(nil),                  // 34: kivo.meta.Merge
+	(*Rewrite)(nil),                // 35: kivo.meta.Rewrite
+	(*Survey)(nil),                 // 36: kivo.meta.Survey
+	(*NamespaceCommandResult)(nil), // 37: kivo.meta.NamespaceCommandResult
+	(*InodeRecord)(nil),            // 38: kivo.meta.InodeRecord
+	(*PendingWrite)(nil),           // 39: kivo.meta.PendingWrite
+	(*UndoRecord)(nil),             // 40: kivo.meta.UndoRecord
+	(*ExtentChange)(nil),           // 41: kivo.meta.ExtentChange
+	(*TransactionRecord)(nil),      // 42: kivo.meta.TransactionRecord
+	(*KeyClaim)(nil),               // 43: kivo.meta.KeyClaim
+	(*KeyLock)(nil),                // 44: kivo.meta.KeyLock
+	(*KeyHolder)(nil),              // 45: kivo.meta.KeyHolder
+	(*WriteFence)(nil),             // 46: kivo.meta.WriteFence
+	(*LastWrite)(nil),              // 47: kivo.meta.LastWrite
 }
 var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	4,  // 0: kivo.meta.Attributes.access_time:type_name -> kivo.meta.Timestamp
@@ -3922,80 +4014,81 @@ var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	5,  // 3: kivo.meta.Extent.chunk:type_name -> kivo.meta.ChunkReference
 	0,  // 4: kivo.meta.DirectoryEntry.origin:type_name -> kivo.meta.EntryOrigin
 	11, // 5: kivo.meta.NamespaceOperation.write:type_name -> kivo.meta.Write
-	15, // 6: kivo.meta.NamespaceOperation.confirm_upload:type_name -> kivo.meta.ConfirmUpload
-	16, // 7: kivo.meta.NamespaceOperation.set_xattr:type_name -> kivo.meta.SetXattr
-	17, // 8: kivo.meta.NamespaceOperation.transaction:type_name -> kivo.meta.Transaction
-	21, // 9: kivo.meta.NamespaceOperation.resolution:type_name -> kivo.meta.Resolution
-	22, // 10: kivo.meta.NamespaceOperation.batch:type_name -> kivo.meta.Batch
+	16, // 6: kivo.meta.NamespaceOperation.confirm_upload:type_name -> kivo.meta.ConfirmUpload
+	17, // 7: kivo.meta.NamespaceOperation.set_xattr:type_name -> kivo.meta.SetXattr
+	18, // 8: kivo.meta.NamespaceOperation.transaction:type_name -> kivo.meta.Transaction
+	22, // 9: kivo.meta.NamespaceOperation.resolution:type_name -> kivo.meta.Resolution
+	23, // 10: kivo.meta.NamespaceOperation.batch:type_name -> kivo.meta.Batch
 	10, // 11: kivo.meta.NamespaceOperation.no_space:type_name -> kivo.meta.NoSpace
-	12, // 12: kivo.meta.Write.create:type_name -> kivo.meta.Create
+	13, // 12: kivo.meta.Write.create:type_name -> kivo.meta.Create
 	6,  // 13: kivo.meta.Write.extents:type_name -> kivo.meta.Extent
 	6,  // 14: kivo.meta.Write.appends:type_name -> kivo.meta.Extent
-	14, // 15: kivo.meta.Write.attributes:type_name -> kivo.meta.AttributeChange
+	15, // 15: kivo.meta.Write.attributes:type_name -> kivo.meta.AttributeChange
 	5,  // 16: kivo.meta.Write.unconfirmed_chunks:type_name -> kivo.meta.ChunkReference
-	45, // 17: kivo.meta.Write.fence:type_name -> kivo.meta.WriteFence
-	4,  // 18: kivo.meta.AttributeChange.access_time:type_name -> kivo.meta.Timestamp
-	4,  // 19: kivo.meta.AttributeChange.modify_time:type_name -> kivo.meta.Timestamp
-	4,  // 20: kivo.meta.AttributeChange.change_time:type_name -> kivo.meta.Timestamp
-	8,  // 21: kivo.meta.SetXattr.xattr:type_name -> kivo.meta.Xattr
-	13, // 22: kivo.meta.SetXattr.caller:type_name -> kivo.meta.Caller
-	18, // 23: kivo.meta.Transaction.id:type_name -> kivo.meta.TransactionID
-	19, // 24: kivo.meta.Transaction.entries:type_name -> kivo.meta.EntryStep
-	3,  // 25: kivo.meta.Transaction.new_inode:type_name -> kivo.meta.Attributes
-	20, // 26: kivo.meta.Transaction.parent_checks:type_name -> kivo.meta.ParentCheck
-	13, // 27: kivo.meta.Transaction.caller:type_name -> kivo.meta.Caller
-	18, // 28: kivo.meta.Resolution.id:type_name -> kivo.meta.TransactionID
-	9,  // 29: kivo.meta.Batch.operations:type_name -> kivo.meta.NamespaceOperation
-	7,  // 30: kivo.meta.ObservedEntry.entry:type_name -> kivo.meta.DirectoryEntry
-	23, // 31: kivo.meta.NamespaceResult.entries:type_name -> kivo.meta.ObservedEntry
-	3,  // 32: kivo.meta.NamespaceResult.inodes:type_name -> kivo.meta.Attributes
-	24, // 33: kivo.meta.NamespaceResult.results:type_name -> kivo.meta.NamespaceResult
-	27, // 34: kivo.meta.DescribeResponse.descriptions:type_name -> kivo.meta.EntryDescription
-	3,  // 35: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
-	8,  // 36: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
-	6,  // 37: kivo.meta.EntryDescription.extents:type_name -> kivo.meta.Extent
-	1,  // 38: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
-	18, // 39: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
-	5,  // 40: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
-	30, // 41: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
-	18, // 42: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
-	21, // 43: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
-	32, // 44: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
-	29, // 45: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
-	5,  // 46: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
-	33, // 47: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
-	34, // 48: kivo.meta.NamespaceCommand.rewrite:type_name -> kivo.meta.Rewrite
-	35, // 49: kivo.meta.NamespaceCommand.survey:type_name -> kivo.meta.Survey
-	29, // 50: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
-	5,  // 51: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
-	5,  // 52: kivo.meta.Rewrite.chunk:type_name -> kivo.meta.ChunkReference
-	6,  // 53: kivo.meta.Rewrite.sources:type_name -> kivo.meta.Extent
-	29, // 54: kivo.meta.Survey.item:type_name -> kivo.meta.QueueItem
-	29, // 55: kivo.meta.Survey.findings:type_name -> kivo.meta.QueueItem
-	2,  // 56: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
-	3,  // 57: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
-	30, // 58: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
-	38, // 59: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
-	46, // 60: kivo.meta.InodeRecord.last_change:type_name -> kivo.meta.LastWrite
-	46, // 61: kivo.meta.InodeRecord.last_append:type_name -> kivo.meta.LastWrite
-	4,  // 62: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
-	30, // 63: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
-	40, // 64: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
-	30, // 65: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
-	6,  // 66: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
-	2,  // 67: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
-	17, // 68: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
-	4,  // 69: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
-	42, // 70: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
-	44, // 71: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
-	18, // 72: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
-	26, // 73: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
-	25, // 74: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
-	74, // [74:75] is the sub-list for method output_type
-	73, // [73:74] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	12, // 17: kivo.meta.Write.allocation:type_name -> kivo.meta.Allocation
+	46, // 18: kivo.meta.Write.fence:type_name -> kivo.meta.WriteFence
+	4,  // 19: kivo.meta.AttributeChange.access_time:type_name -> kivo.meta.Timestamp
+	4,  // 20: kivo.meta.AttributeChange.modify_time:type_name -> kivo.meta.Timestamp
+	4,  // 21: kivo.meta.AttributeChange.change_time:type_name -> kivo.meta.Timestamp
+	8,  // 22: kivo.meta.SetXattr.xattr:type_name -> kivo.meta.Xattr
+	14, // 23: kivo.meta.SetXattr.caller:type_name -> kivo.meta.Caller
+	19, // 24: kivo.meta.Transaction.id:type_name -> kivo.meta.TransactionID
+	20, // 25: kivo.meta.Transaction.entries:type_name -> kivo.meta.EntryStep
+	3,  // 26: kivo.meta.Transaction.new_inode:type_name -> kivo.meta.Attributes
+	21, // 27: kivo.meta.Transaction.parent_checks:type_name -> kivo.meta.ParentCheck
+	14, // 28: kivo.meta.Transaction.caller:type_name -> kivo.meta.Caller
+	19, // 29: kivo.meta.Resolution.id:type_name -> kivo.meta.TransactionID
+	9,  // 30: kivo.meta.Batch.operations:type_name -> kivo.meta.NamespaceOperation
+	7,  // 31: kivo.meta.ObservedEntry.entry:type_name -> kivo.meta.DirectoryEntry
+	24, // 32: kivo.meta.NamespaceResult.entries:type_name -> kivo.meta.ObservedEntry
+	3,  // 33: kivo.meta.NamespaceResult.inodes:type_name -> kivo.meta.Attributes
+	25, // 34: kivo.meta.NamespaceResult.results:type_name -> kivo.meta.NamespaceResult
+	28, // 35: kivo.meta.DescribeResponse.descriptions:type_name -> kivo.meta.EntryDescription
+	3,  // 36: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
+	8,  // 37: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
+	6,  // 38: kivo.meta.EntryDescription.extents:type_name -> kivo.meta.Extent
+	1,  // 39: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
+	19, // 40: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
+	5,  // 41: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
+	31, // 42: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
+	19, // 43: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
+	22, // 44: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
+	33, // 45: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
+	30, // 46: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
+	5,  // 47: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
+	34, // 48: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
+	35, // 49: kivo.meta.NamespaceCommand.rewrite:type_name -> kivo.meta.Rewrite
+	36, // 50: kivo.meta.NamespaceCommand.survey:type_name -> kivo.meta.Survey
+	30, // 51: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
+	5,  // 52: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
+	5,  // 53: kivo.meta.Rewrite.chunk:type_name -> kivo.meta.ChunkReference
+	6,  // 54: kivo.meta.Rewrite.sources:type_name -> kivo.meta.Extent
+	30, // 55: kivo.meta.Survey.item:type_name -> kivo.meta.QueueItem
+	30, // 56: kivo.meta.Survey.findings:type_name -> kivo.meta.QueueItem
+	2,  // 57: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
+	3,  // 58: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
+	31, // 59: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
+	39, // 60: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
+	47, // 61: kivo.meta.InodeRecord.last_change:type_name -> kivo.meta.LastWrite
+	47, // 62: kivo.meta.InodeRecord.last_append:type_name -> kivo.meta.LastWrite
+	4,  // 63: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
+	31, // 64: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
+	41, // 65: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
+	31, // 66: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
+	6,  // 67: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
+	2,  // 68: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
+	18, // 69: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
+	4,  // 70: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
+	43, // 71: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
+	45, // 72: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
+	19, // 73: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
+	27, // 74: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
+	26, // 75: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
+	75, // [75:76] is the sub-list for method output_type
+	74, // [74:75] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_namespace_proto_init() }
@@ -4014,14 +4107,14 @@ func file_internal_pb_metapb_namespace_proto_init() {
 		(*NamespaceOperation_NoSpace)(nil),
 	}
 	file_internal_pb_metapb_namespace_proto_msgTypes[8].OneofWrappers = []any{}
-	file_internal_pb_metapb_namespace_proto_msgTypes[11].OneofWrappers = []any{}
+	file_internal_pb_metapb_namespace_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_metapb_namespace_proto_rawDesc), len(file_internal_pb_metapb_namespace_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

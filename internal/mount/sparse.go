@@ -1,0 +1,65 @@
+package mount
+
+import (
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/kivane/kivo/client"
+)
+
+// Fallocate takes the modes that Linux passes on.
+func (handler *handler) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse.Status {
+	const erasingModes = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_ZERO_RANGE
+	if input.Mode&^(erasingModes|unix.FALLOC_FL_KEEP_SIZE) != 0 {
+		return fuse.ENOTSUP
+	}
+	file, handle, err := handler.getOpenFile(input.Fh)
+	if err == nil {
+		err = handler.checkWritable()
+	}
+	if err != nil {
+		return getStatus(err)
+	}
+	allocation := client.Allocation{
+		Offset: int64(input.Offset), Length: int64(input.Length),
+		IsErasing: input.Mode&erasingModes != 0, KeepsSize: input.Mode&unix.FALLOC_FL_KEEP_SIZE != 0,
+	}
+	cache := handler.cache
+	cache.beginWrite(file, false)
+	outdated, err := handler.allocate(file, handle, allocation)
+	cache.dropRange(file.inode, file.node, outdated)
+	// The kernel extends its size as it does after a write.
+	cache.endWrite(file, &writeRequest{offset: input.Offset + input.Length}, err == nil && !allocation.KeepsSize)
+	return getStatus(err)
+}
+
+// allocate returns the bytes whose pages must be dropped. To the page cache, an erasure is a direct write of zeros.
+func (handler *handler) allocate(file *openFile, handle *client.Handle, allocation client.Allocation) (outdated byteRange, _ error) {
+	mapping := &file.node.pages.mapping
+	mapping.writes.Lock()
+	defer mapping.writes.Unlock()
+	if err := handle.Allocate(handler.ctx, allocation); err != nil || !allocation.IsErasing {
+		return byteRange{}, err
+	}
+	attributes, err := handler.getAttributes(handler.ctx, file.inode)
+	erased := byteRange{uint64(allocation.Offset), min(uint64(allocation.Offset+allocation.Length), attributes.Size)}
+	if err != nil || erased.isEmpty() {
+		return byteRange{}, err
+	}
+	return handler.cache.noteDirectWrite(file.node, erased), nil
+}
+
+// Lseek serves SEEK_DATA and SEEK_HOLE. The kernel handles the other kinds itself.
+func (handler *handler) Lseek(_ <-chan struct{}, input *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
+	_, handle, err := handler.getOpenFile(input.Fh)
+	if err != nil {
+		return getStatus(err)
+	}
+	seek := handle.SeekHole
+	if input.Whence == unix.SEEK_DATA {
+		seek = handle.SeekData
+	}
+	offset, err := seek(handler.ctx, int64(input.Offset))
+	out.Offset = uint64(offset)
+	return getStatus(err)
+}
