@@ -82,7 +82,8 @@ func TestFileThatLostWritesWithItsSessionReplacesNothing(t *testing.T) {
 		waitUntil(t, "the loss is marked without any call", func() bool { return west.Inodes().IsSettled(inode) })
 		east.requireNoNewName()
 		west.requireNoNewName()
-		require.NoError(t, west.Remove(t.Context(), "temporary"))
+		east.save("temporary", []byte("rewritten"))
+		require.NoError(t, west.Rename(t.Context(), "temporary", "file"))
 	})
 }
 

@@ -15,8 +15,6 @@ const (
 	MaxHolderWriteLeaseCount = 32 << 10
 	// AllIndexes, as a blocked index, stands for every entry.
 	AllIndexes = 0
-	// tokenCounterBits leaves room for the tokens that one replica issues between two entries.
-	tokenCounterBits = 20
 )
 
 // WriteRequest asks for a write lease.
@@ -103,7 +101,7 @@ func NewWriteLeases(subleases *Subleases, isMet func(Requirement) bool) *WriteLe
 func (table *WriteLeases) Add(request WriteRequest, appliedIndex uint64, now time.Time) {
 	holder := request.Holder
 	// Other regions issued their tokens for the key at lower indexes, and will issue the next at higher ones.
-	table.lastToken = max(table.lastToken+1, appliedIndex<<tokenCounterBits)
+	table.lastToken = max(table.lastToken+1, volume.GetFirstWriteToken(appliedIndex))
 	added := &WriteLease{WriteRequest: request, ID: holder.client.NextID(), Token: table.lastToken}
 	if table.byHolder[holder] == nil {
 		table.byHolder[holder] = &holderLeases{byID: map[uint64]*WriteLease{}, epoch: holder.epoch}

@@ -15,12 +15,15 @@ import (
 func (m *mutation) markLostWrites(file *inodeRecord, write *metapb.Write) {
 	if write.MarksLostWrites && m.Version >= volume.ClusterVersion2 && file.fileType() == syscall.S_IFREG {
 		file.HasLostWrites = true
+		file.LastLoss = &metapb.LastWrite{Token: volume.GetFirstWriteToken(m.Index), Session: uint64(m.Session)}
 	}
 }
 
 // clearLostWrites clears the mark if write replaces the whole content. A rollback restores it from undo.
-func clearLostWrites(file *inodeRecord, write *metapb.Write, undo *metapb.UndoRecord) {
-	if write.TruncateSize != nil && *write.TruncateSize == 0 {
+func (m *mutation) clearLostWrites(file *inodeRecord, write *metapb.Write, undo *metapb.UndoRecord) {
+	// A Write of the session that lost the data may arrive after its successor's mark, without the Writes that followed it.
+	precedesLoss := write.Fence != nil && write.Fence.Token < file.LastLoss.GetToken() && file.LastLoss.Session != uint64(m.Session)
+	if write.TruncateSize != nil && *write.TruncateSize == 0 && !precedesLoss {
 		undo.HadLostWrites, file.HasLostWrites = file.HasLostWrites, false
 	}
 }

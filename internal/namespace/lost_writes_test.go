@@ -36,6 +36,10 @@ func TestFileWithLostWritesGainsNoName(t *testing.T) {
 	f.requireErrno(0, f.write(writer, &metapb.Write{Inode: 10, TruncateSize: new(uint64(1)), Appends: newInlineExtent(0, "more")}))
 	requireMarked()
 
+	lateWrite := &metapb.Write{Inode: 10, TruncateSize: new(uint64), Extents: newInlineExtent(0, "prefix"), Fence: &metapb.WriteFence{Token: 1, IsBuffered: true}}
+	f.requireErrno(0, f.write(other, lateWrite))
+	requireMarked()
+
 	f.requireErrno(0, f.write(writer, f.newUpload(10, 1, "rolled back")))
 	f.execute(&metapb.NamespaceCommand{UploadDecisions: []*metapb.UploadDecision{{Upload: f.listQueue(metapb.Queue_QUEUE_UPLOADS)[0]}}})
 	requireMarked()

@@ -286,7 +286,7 @@ func (m *mutation) checkContentChange(file *inodeRecord, write *metapb.Write) sy
 
 func (m *mutation) writeContent(file *inodeRecord, write *metapb.Write) (appendOffset uint64) {
 	editor := m.newContentEditor(file)
-	clearLostWrites(file, write, editor.undo)
+	m.clearLostWrites(file, write, editor.undo)
 	if write.TruncateSize != nil {
 		editor.truncate(*write.TruncateSize)
 	}

@@ -3010,6 +3010,8 @@ type InodeRecord struct {
 	RemoteLinkCount uint32 `protobuf:"varint,10,opt,name=remote_link_count,json=remoteLinkCount,proto3" json:"remote_link_count,omitempty"`
 	// Changes that a call had accepted were lost, so the file cannot be renamed or linked. A truncation to 0 clears it.
 	HasLostWrites bool `protobuf:"varint,16,opt,name=has_lost_writes,json=hasLostWrites,proto3" json:"has_lost_writes,omitempty"`
+	// The session that last set has_lost_writes, and the lowest token of a lease that was granted afterwards.
+	LastLoss *LastWrite `protobuf:"bytes,20,opt,name=last_loss,json=lastLoss,proto3" json:"last_loss,omitempty"`
 	// The last changes of a regular file after its create, under exclusive and under append leases.
 	LastChange *LastWrite `protobuf:"bytes,12,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
 	LastAppend *LastWrite `protobuf:"bytes,13,opt,name=last_append,json=lastAppend,proto3" json:"last_append,omitempty"`
@@ -3124,6 +3126,13 @@ func (x *InodeRecord) GetHasLostWrites() bool {
 		return x.HasLostWrites
 	}
 	return false
+}
+
+func (x *InodeRecord) GetLastLoss() *LastWrite {
+	if x != nil {
+		return x.LastLoss
+	}
+	return nil
 }
 
 func (x *InodeRecord) GetLastChange() *LastWrite {
@@ -3861,7 +3870,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x16NamespaceCommandResult\x123\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x1b.kivo.meta.TransactionStateR\x06states\x12#\n" +
 	"\ris_referenced\x18\x02 \x03(\bR\fisReferenced\x12.\n" +
-	"\x13first_merge_counter\x18\x03 \x01(\x04R\x11firstMergeCounter\"\xdd\x04\n" +
+	"\x13first_merge_counter\x18\x03 \x01(\x04R\x11firstMergeCounter\"\x90\x05\n" +
 	"\vInodeRecord\x125\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x15.kivo.meta.AttributesR\n" +
@@ -3879,7 +3888,8 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x0funmerged_offset\x18\t \x01(\x04R\x0eunmergedOffset\x12*\n" +
 	"\x11remote_link_count\x18\n" +
 	" \x01(\rR\x0fremoteLinkCount\x12&\n" +
-	"\x0fhas_lost_writes\x18\x10 \x01(\bR\rhasLostWrites\x125\n" +
+	"\x0fhas_lost_writes\x18\x10 \x01(\bR\rhasLostWrites\x121\n" +
+	"\tlast_loss\x18\x14 \x01(\v2\x14.kivo.meta.LastWriteR\blastLoss\x125\n" +
 	"\vlast_change\x18\f \x01(\v2\x14.kivo.meta.LastWriteR\n" +
 	"lastChange\x125\n" +
 	"\vlast_append\x18\r \x01(\v2\x14.kivo.meta.LastWriteR\n" +
@@ -4069,26 +4079,27 @@ var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	3,  // 58: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
 	31, // 59: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
 	39, // 60: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
-	47, // 61: kivo.meta.InodeRecord.last_change:type_name -> kivo.meta.LastWrite
-	47, // 62: kivo.meta.InodeRecord.last_append:type_name -> kivo.meta.LastWrite
-	4,  // 63: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
-	31, // 64: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
-	41, // 65: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
-	31, // 66: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
-	6,  // 67: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
-	2,  // 68: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
-	18, // 69: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
-	4,  // 70: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
-	43, // 71: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
-	45, // 72: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
-	19, // 73: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
-	27, // 74: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
-	26, // 75: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
-	75, // [75:76] is the sub-list for method output_type
-	74, // [74:75] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	47, // 61: kivo.meta.InodeRecord.last_loss:type_name -> kivo.meta.LastWrite
+	47, // 62: kivo.meta.InodeRecord.last_change:type_name -> kivo.meta.LastWrite
+	47, // 63: kivo.meta.InodeRecord.last_append:type_name -> kivo.meta.LastWrite
+	4,  // 64: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
+	31, // 65: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
+	41, // 66: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
+	31, // 67: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
+	6,  // 68: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
+	2,  // 69: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
+	18, // 70: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
+	4,  // 71: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
+	43, // 72: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
+	45, // 73: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
+	19, // 74: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
+	27, // 75: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
+	26, // 76: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
+	76, // [76:77] is the sub-list for method output_type
+	75, // [75:76] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_namespace_proto_init() }

@@ -1031,6 +1031,7 @@ func (m *InodeRecord) CloneVT() *InodeRecord {
 	r.UnmergedOffset = m.UnmergedOffset
 	r.RemoteLinkCount = m.RemoteLinkCount
 	r.HasLostWrites = m.HasLostWrites
+	r.LastLoss = m.LastLoss.CloneVT()
 	r.LastChange = m.LastChange.CloneVT()
 	r.LastAppend = m.LastAppend.CloneVT()
 	r.DeadSize = m.DeadSize
@@ -3878,6 +3879,18 @@ func (m *InodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastLoss != nil {
+		size, err := m.LastLoss.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.HasLostWrites {
 		i--
 		if m.HasLostWrites {
@@ -5549,6 +5562,10 @@ func (m *InodeRecord) SizeVT() (n int) {
 	}
 	if m.HasLostWrites {
 		n += 3
+	}
+	if m.LastLoss != nil {
+		l = m.LastLoss.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12602,6 +12619,42 @@ func (m *InodeRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.HasLostWrites = bool(v != 0)
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastLoss", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LastLoss == nil {
+				m.LastLoss = &LastWrite{}
+			}
+			if err := m.LastLoss.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
