@@ -115,12 +115,40 @@ func (e *execution) prepareStep(s step) *mismatch {
 	for {
 		blocker, isFound := e.unsaved.findBlocker(s, []inode{target, newTarget})
 		if !isFound {
-			return nil
+			break
 		}
 		if found := e.saveChange(blocker); found != nil {
 			return found
 		}
 	}
+	if !e.usesKernelAttributes(s) {
+		return nil
+	}
+	for _, c := range e.unsaved.listForeign(s.mount, target) {
+		if s.kind != callPread && c.kind.isAnyOf(callFchmod, callFchown) {
+			if found := e.saveChange(c); found != nil {
+				return found
+			}
+		}
+	}
+	return e.compareStep(step{kind: callFstat, mount: s.mount, descriptor: s.descriptor})
+}
+
+// usesKernelAttributes reports whether Linux decides s from the attributes that it has, without asking FUSE for newer ones.
+func (e *execution) usesKernelAttributes(s step) bool {
+	var status unix.Stat_t
+	if s.path != "" || unix.Fstat(int(e.local.files[s.descriptor].Fd()), &status) != nil {
+		return false
+	}
+	switch s.kind {
+	case callPread: // It stops at the old size.
+		return s.name == workload.MethodSendfile
+	case callFchmod, callFchown, callFutimens: // It denies a new owner. A former owner must be denied without an fstat.
+		return s.user != 0 && s.user == int(status.Uid)
+	case callWrite, callPwrite, callFtruncate: // Only the kernel knows whether the caller is in the file's group.
+		return s.user != 0 && status.Mode&(unix.S_ISGID|unix.S_IXGRP) == unix.S_ISGID
+	}
+	return false
 }
 
 // isPlainReplacement reports whether s is a rename that succeeds whether or not its mount sees a file at newPath.

@@ -121,12 +121,6 @@ func (t *tree) runDescriptorStep(s step, file *os.File) (outcome result) {
 		delete(t.files, s.descriptor)
 		outcome.err = file.Close()
 	case callPread:
-		if s.name == workload.MethodSendfile {
-			// sendfile stops at the size that the kernel has, and sends FUSE no request for a newer one.
-			if _, err := file.Stat(); err != nil {
-				return result{err: err}
-			}
-		}
 		return describeData(workload.ReadContent(file, s.name, 0))
 	case callFstat:
 		var status unix.Stat_t
