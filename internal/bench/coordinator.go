@@ -217,7 +217,7 @@ func (c *coordinator) removeMount(ctx context.Context, mount *mountProcess) erro
 	if mount == nil {
 		return nil
 	}
-	counters, err := mount.scrapeCounters(context.WithoutCancel(ctx))
+	counters, err := mount.ScrapeCounters(context.WithoutCancel(ctx))
 	c.updateResult(func(result *Result) {
 		result.MountCounters.add(counters)
 		result.MaxMountCounters.keepMaximum(counters)

@@ -40,7 +40,7 @@ func measureNodeCounters(ctx context.Context, url string, start, end time.Time) 
 	growth := make(Counters)
 	var previous Counters
 	for next := start; sleepUntil(ctx, next); {
-		if current, err := scrapeCounters(ctx, url); err != nil {
+		if current, err := ScrapeCounters(ctx, url); err != nil {
 			slog.Debug("skipping a node's metrics", "url", url, "error", err)
 		} else {
 			for name, value := range current {
@@ -63,7 +63,8 @@ func measureNodeCounters(ctx context.Context, url string, start, end time.Time) 
 	return growth, nil
 }
 
-func scrapeCounters(ctx context.Context, url string) (Counters, error) {
+// ScrapeCounters returns the counters above 0 of the metrics endpoint at url.
+func ScrapeCounters(ctx context.Context, url string) (Counters, error) {
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 	defer cancel()
 	query, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)

@@ -94,8 +94,8 @@ func (m *mounter) reserveMetricsAddress() (string, error) {
 	}
 }
 
-func (p *mountProcess) scrapeCounters(ctx context.Context) (Counters, error) {
-	return scrapeCounters(ctx, "http://"+p.metricsAddress+"/metrics")
+func (p *mountProcess) ScrapeCounters(ctx context.Context) (Counters, error) {
+	return ScrapeCounters(ctx, "http://"+p.metricsAddress+"/metrics")
 }
 
 func (p *mountProcess) unmount() error {

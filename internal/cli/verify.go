@@ -228,9 +228,10 @@ func (options *verifyOptions) runAllSteps(command *cobra.Command) (err error) {
 }
 
 func (options *verifyOptions) newInjector(layout *devcluster.Layout, recorder *verify.Recorder) (*fault.Injector, error) {
-	targets, dataDirectories := fault.Topology{Regions: layout.Regions, Hub: layout.RoundTrips.FindHub()}, make(map[string]string)
+	targets, dataDirectories, metricsURLs := fault.Topology{Regions: layout.Regions, Hub: layout.RoundTrips.FindHub()}, make(map[string]string), make(map[string]string)
 	for _, node := range layout.Nodes {
 		targets.Nodes, dataDirectories[node.Name] = append(targets.Nodes, node.Name), node.Path
+		metricsURLs[node.Name] = "http://" + node.HTTPAddress + "/metrics"
 	}
 	for _, mount := range layout.Mounts {
 		targets.Mounts = append(targets.Mounts, mount.Name)
@@ -246,7 +247,8 @@ func (options *verifyOptions) newInjector(layout *devcluster.Layout, recorder *v
 	schedule, err := fault.NewSchedule(targets, options.faults, options.seed, options.maxFaultDuration)
 	return &fault.Injector{
 		Schedule: schedule, Executable: recorder.WorkerCommand[0], Directory: layout.Directory, AdminConfigPath: layout.AdminConfig,
-		DataDirectories: dataDirectories, FillerDirectory: filepath.Join(recorder.Mounts[0].Path, recorder.Template.RunDirectory, "filler"),
+		DataDirectories: dataDirectories, MetricsURLs: metricsURLs,
+		FillerDirectory: filepath.Join(recorder.Mounts[0].Path, recorder.Template.RunDirectory, "filler"),
 	}, err
 }
 

@@ -2,6 +2,7 @@ package fault
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kivane/kivo/internal/bench"
 	"github.com/kivane/kivo/internal/verify/history"
 	"github.com/kivane/kivo/internal/wait"
 )
@@ -21,6 +23,8 @@ const (
 	tryTimeout      = 10 * time.Second
 	recoveryTimeout = 30 * time.Second
 	healthTimeout   = 100 * time.Second
+
+	divergenceMetric = "kivo_raft_checksum_mismatches_total"
 )
 
 // Injector runs plans against a dev cluster, through the kivo command.
@@ -32,6 +36,8 @@ type Injector struct {
 	Directory, AdminConfigPath string
 	// DataDirectories maps the name of each node to its data directory.
 	DataDirectories map[string]string
+	// MetricsURLs maps the name of each node to its metrics endpoint.
+	MetricsURLs map[string]string
 	// FillerDirectory is a path in a mount, for the files that take up space.
 	FillerDirectory string
 
@@ -71,8 +77,12 @@ func (i *Injector) Run(ctx context.Context, clock history.Clock, outputDirectory
 func (i *Injector) runPlan(ctx context.Context, plan Plan) error {
 	fault := history.Fault{Kind: plan.Kind, Target: plan.Target, Impaired: plan.Impaired, Isolated: plan.Isolated, IsVolumeFull: plan.IsVolumeFull}
 	slog.Info("injecting fault", "kind", plan.Kind, "target", plan.Target)
+	divergenceCount, err := i.countDivergences(ctx, plan.Witnesses)
+	if err != nil {
+		return err
+	}
 	fault.Start = i.clock.Now()
-	err := i.runActions(ctx, plan.Inject)
+	err = i.runActions(ctx, plan.Inject)
 	fault.Injected = i.clock.Now()
 	if err == nil {
 		err = i.runActions(ctx, plan.Hold)
@@ -82,10 +92,27 @@ func (i *Injector) runPlan(ctx context.Context, plan Plan) error {
 		err = errors.Join(err, i.runAction(ctx, action))
 	}
 	fault.End = i.clock.Now()
+	if count, countErr := i.countDivergences(ctx, plan.Witnesses); countErr != nil || count > divergenceCount {
+		err = errors.Join(err, cmp.Or(countErr, fmt.Errorf("a replica on %v had applied entries that were not committed: %s grew", plan.Witnesses, divergenceMetric)))
+	}
 	if err := errors.Join(err, i.writer.WriteFault(&fault)); err != nil {
 		return fmt.Errorf("fault %s of %s: %w", plan.Kind, plan.Target, err)
 	}
 	return nil
+}
+
+func (i *Injector) countDivergences(ctx context.Context, nodes []string) (count float64, err error) {
+	for _, node := range nodes {
+		var counters bench.Counters
+		if err := retryUntilRecovered(func() (err error) {
+			counters, err = bench.ScrapeCounters(context.WithoutCancel(ctx), i.MetricsURLs[node])
+			return err
+		}); err != nil {
+			return 0, fmt.Errorf("reading the metrics of %s: %w", node, err)
+		}
+		count += counters[divergenceMetric]
+	}
+	return count, nil
 }
 
 func (i *Injector) runActions(ctx context.Context, actions []Action) error {
@@ -116,9 +143,9 @@ func (i *Injector) runAction(ctx context.Context, action Action) error {
 	case Nest:
 		return i.runPlan(ctx, *action.Plan)
 	case Fill:
-		return retryOnMount(func() error { return fillVolume(ctx, i.FillerDirectory) })
+		return retryUntilRecovered(func() error { return fillVolume(ctx, i.FillerDirectory) })
 	case WriteGarbage:
-		return retryOnMount(func() error {
+		return retryUntilRecovered(func() error {
 			_, err := writeFillerFiles(ctx, i.FillerDirectory, garbageBytes)
 			return err
 		})
@@ -142,8 +169,8 @@ func (i *Injector) runAction(ctx context.Context, action Action) error {
 	}
 }
 
-// retryOnMount repeats run while it fails, because an earlier fault may still impair the mount.
-func retryOnMount(run func() error) error {
+// retryUntilRecovered repeats run while it fails, because an earlier fault may still impair its mount or node.
+func retryUntilRecovered(run func() error) error {
 	for deadline := time.Now().Add(recoveryTimeout); ; {
 		if err := run(); err == nil || time.Now().After(deadline) {
 			return err

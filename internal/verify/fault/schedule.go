@@ -65,6 +65,8 @@ type Plan struct {
 	// Impaired, Isolated and IsVolumeFull are as in history.Fault.
 	Impaired, Isolated []string
 	IsVolumeFull       bool
+	// Witnesses are nodes that run throughout, and must not find that a replica has diverged.
+	Witnesses []string
 	// Gap is the time without faults before this one.
 	Gap time.Duration
 }

@@ -119,14 +119,15 @@ func (s *Schedule) planUnsyncedLeader() Plan {
 	hub, followers := s.topology.Hub, s.listOtherRegions(s.topology.Hub)
 	informed, uninformed := followers[0], followers[1]
 	return Plan{
-		Target: hub + " and " + informed, Impaired: []string{history.AllMounts},
+		Target: hub + " and " + informed, Impaired: []string{history.AllMounts}, Witnesses: s.listNodes(informed),
 		Inject: []Action{
 			{Verb: Partition, Target: getInbound(uninformed)}, {Verb: FailDisk, Target: hub}, s.sleepBetween(100*time.Millisecond, 300*time.Millisecond),
 			{Verb: Kill, Target: hub}, {Verb: Partition, Target: informed},
 			// A restart discards the entries that the partition holds.
 			{Verb: Kill, Target: uninformed}, {Verb: Heal, Target: getInbound(uninformed)}, {Verb: Start, Target: uninformed}, {Verb: Start, Target: hub},
 		},
-		Hold: []Action{s.sleepBetween(6*time.Second, 9*time.Second)},
+		// After a longer time the follower gets a snapshot, which hides what it had applied.
+		Hold: []Action{s.sleepBetween(1500*time.Millisecond, 3*time.Second)},
 		Undo: []Action{{Verb: Heal, Target: informed}, {Verb: WaitHealthy}},
 	}
 }
