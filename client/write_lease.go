@@ -15,13 +15,24 @@ type LeasePin struct{ pin *writelease.Pin }
 // another client needs the lease or it has lapsed. It must write the changes with [Handle.WritePinned] and release the pin.
 // No call on the file waits for the recall meanwhile. A pin that is taken during a recall is recalled at once.
 func (inodes *InodeClient) PinWriteLease(ctx context.Context, inode Inode, onRecall func()) (*LeasePin, error) {
-	lease, err := inodes.writes.AcquireLease(ctx, volume.InodeID(inode), writelease.ModeExclusive)
+	// A buffered create could still be bound to an existing file, whose content the caller has not read.
+	committed, err := inodes.writes.CommitInode(ctx, volume.InodeID(inode))
+	if err != nil {
+		return nil, convertError(err)
+	}
+	lease, err := inodes.writes.AcquireLease(ctx, committed, writelease.ModeExclusive)
 	if err != nil {
 		return nil, convertError(err)
 	}
 	inodes.discardUnleasedState()
 	return &LeasePin{lease.Pin(onRecall)}, nil
 }
+
+// Inode returns the pinned file, whose number differs from the requested one if its create was bound.
+func (pin *LeasePin) Inode() Inode { return Inode(pin.pin.Lease().Inode()) }
+
+// IsValid reports whether the lease has not lapsed, so that no other client has changed the file under the pin.
+func (pin *LeasePin) IsValid() bool { return pin.pin.Lease().IsValid() }
 
 // Release ends the pin. Later calls do nothing.
 func (pin *LeasePin) Release() { pin.pin.Release() }

@@ -40,6 +40,11 @@ one arrives. Before 6.16 no notification waits for write-back that is already un
 Writes through the page cache at first took the lease too. That would have kept it until `close` for every file that 6.1 writes through
 `O_RDWR`. Without the lease they now drop the pages that they have made valid.
 
+A remote write to a file with 1 GiB of dirty pages made the supervisor kill the daemon. The mount's own commits changed the content version, which
+started a drop of all pages under their old deadline; writing them back took longer than that. Under a valid lease a new version now drops nothing.
+
+A file that another mount renames can have two node IDs, and so two page caches, on one mount. They take the lease from each other as two mounts do.
+
 Measured on a busy host, one run each: three processes on one mount made 120 WAL commits in 4.4 s, before and after. In five runs on two mounts with
 `synchronous=normal`, the second process got `SIGBUS` in three and finished in two, which started later; no acknowledged commit was lost.
 

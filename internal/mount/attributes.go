@@ -90,6 +90,7 @@ func (handler *handler) fillCurrentAttributes(inode client.Inode, input *fuse.Ge
 func (handler *handler) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	inode := handler.cache.getIdentity(input.NodeId)
 	if input.Valid&fuse.FATTR_SIZE != 0 {
+		handler.cache.evictOtherIdentity(handler.aliases.getInode(inode), inode)
 		handler.cache.beginTruncation(&handler.reply, inode, input.Pid)
 	}
 	attributes, err := handler.changeAttributes(inode, input)

@@ -91,8 +91,8 @@ type kernelCache struct {
 	retiredNodes map[client.Inode]retiredNode
 	// unleasedFiles holds the inodes that are open for reading, and whose pages or size may be outdated.
 	unleasedFiles map[client.Inode]struct{}
-	// mappedNodes holds the nodes that have a [mappingLease].
-	mappedNodes map[client.Inode]*node
+	// mappingLeases holds the leases for pages, by the inode that the cluster knows.
+	mappingLeases map[client.Inode]*mappingLease
 	// recipients holds the last timeouts that each thread was sent, until it is known to have processed them.
 	recipients     map[uint32]*recipient
 	readScheduling func(threadID uint32) schedulingState
@@ -162,7 +162,7 @@ func newKernelCache(kernel kernelNotifier, table *supervisor.HandleTable, metric
 		renameSources:   make(map[client.Name]time.Time),
 		busyDirectories: make(map[client.Inode]time.Time),
 		retiredNodes:    make(map[client.Inode]retiredNode),
-		mappedNodes:     make(map[client.Inode]*node),
+		mappingLeases:   make(map[client.Inode]*mappingLease),
 		unleasedFiles:   make(map[client.Inode]struct{}),
 
 		refusedRenames: make(map[renameCall]time.Time),

@@ -47,6 +47,7 @@ func (handler *handler) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Op
 		return getStatus(err)
 	}
 	if flags&syscall.O_TRUNC != 0 {
+		handler.cache.evictOtherIdentity(handler.aliases.getInode(inode), inode)
 		if err := handler.checkWritable(); err != nil {
 			return getStatus(err)
 		}

@@ -46,6 +46,11 @@ type mappingState struct {
 // mappingLease is one period in which the mount holds the write lease for a file's pages.
 type mappingLease struct {
 	pin *client.LeasePin
+	// identity and node are the kernel's inode whose pages the lease covers.
+	identity client.Inode
+	node     *node
+	// evicted is closed when the kernel has no such pages any more.
+	evicted chan struct{}
 	// end starts the eviction.
 	end context.CancelFunc
 	// fills counts the READ requests in progress.
@@ -75,6 +80,17 @@ func (lease *mappingLease) finishFill() {
 	}
 }
 
+// coversAllPagesLocked reports whether the pages reflect every commit, because only this mount can have made one.
+// A store proves that the open which drops the pages from before the lease has returned. It accepts nil.
+func (lease *mappingLease) coversAllPagesLocked() bool {
+	return lease != nil && lease.hasStores && lease.pin.IsValid()
+}
+
+func (lease *mappingLease) startEvictionLocked() {
+	lease.isEvicting = true
+	lease.end()
+}
+
 // noteSizeLocked takes the end of a read or write.
 func (lease *mappingLease) noteSizeLocked(end uint64) {
 	lease.checkedSize = max(lease.checkedSize, end)
@@ -83,8 +99,7 @@ func (lease *mappingLease) noteSizeLocked(end uint64) {
 // limitValidityLocked ends a lease whose validity has too many ranges. The next one starts with none.
 func (lease *mappingLease) limitValidityLocked() {
 	if !lease.isEvicting && !lease.validity.compact() {
-		lease.isEvicting = true
-		lease.end()
+		lease.startEvictionLocked()
 	}
 }
 
@@ -134,13 +149,15 @@ func (fileSystem *fileSystem) runMappingLeases(inode client.Inode, node *node) {
 		held, end := context.WithCancel(context.Background())
 		pin, err := fileSystem.inodes.PinWriteLease(context.Background(), fileSystem.aliases.getInode(inode), end)
 		if err != nil {
-			cache.admitWaiters(inode, node, nil, err)
+			cache.failWaiters(mapping, err)
 			end()
 		} else {
-			lease := &mappingLease{pin: pin, end: end}
-			cache.admitWaiters(inode, node, lease, nil)
+			lease := &mappingLease{pin: pin, identity: inode, node: node, evicted: make(chan struct{}), end: end}
+			for !cache.installLease(pin.Inode(), lease) {
+				cache.evictOtherIdentity(pin.Inode(), inode)
+			}
 			<-held.Done()
-			fileSystem.evictPages(inode, node, lease)
+			fileSystem.evictPages(lease)
 			pin.Release()
 		}
 		cache.mutex.Lock()
@@ -150,33 +167,59 @@ func (fileSystem *fileSystem) runMappingLeases(inode client.Inode, node *node) {
 	}
 }
 
-// admitWaiters takes either a lease or an error.
-func (cache *kernelCache) admitWaiters(inode client.Inode, node *node, lease *mappingLease, err error) {
+func (cache *kernelCache) failWaiters(mapping *mappingState, err error) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	mapping := &node.pages.mapping
-	if lease != nil {
-		lease.fills.Add(len(mapping.waiters))
-		cache.mappedNodes[inode] = node
+	mapping.wakeWaitersLocked(nil, err)
+}
+
+// installLease admits the waiters. It reports false if another identity of inode has the lease.
+func (cache *kernelCache) installLease(inode client.Inode, lease *mappingLease) bool {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if cache.mappingLeases[inode] != nil {
+		return false
 	}
+	mapping := &lease.node.pages.mapping
+	cache.mappingLeases[inode], mapping.lease = lease, lease
+	lease.fills.Add(len(mapping.waiters))
+	mapping.wakeWaitersLocked(lease, nil)
+	mapping.endUnusedLeaseLocked()
+	return true
+}
+
+func (mapping *mappingState) wakeWaitersLocked(lease *mappingLease, err error) {
 	for _, waiter := range mapping.waiters {
 		waiter.lease, waiter.err = lease, err
 		close(waiter.done)
 	}
-	mapping.lease, mapping.waiters = lease, nil
-	mapping.endUnusedLeaseLocked()
+	mapping.waiters = nil
+}
+
+// evictOtherIdentity precedes an access to the content of inode through identity. An alias, and the
+// first number of a bound create, have a page cache of their own, which is treated like another mount's.
+func (cache *kernelCache) evictOtherIdentity(inode, identity client.Inode) {
+	cache.mutex.Lock()
+	lease := cache.mappingLeases[inode]
+	isOther := lease != nil && lease.identity != identity
+	if isOther {
+		lease.startEvictionLocked()
+	}
+	cache.mutex.Unlock()
+	if isOther {
+		<-lease.evicted
+	}
 }
 
 func (mapping *mappingState) endUnusedLeaseLocked() {
 	if mapping.lease != nil && mapping.fileCount == 0 {
-		mapping.lease.isEvicting = true
-		mapping.lease.end()
+		mapping.lease.startEvictionLocked()
 	}
 }
 
 // evictPages returns when the client has buffered every store that was made under lease, and no further one is possible.
-func (fileSystem *fileSystem) evictPages(inode client.Inode, node *node, lease *mappingLease) {
-	cache, mapping := fileSystem.cache, &node.pages.mapping
+func (fileSystem *fileSystem) evictPages(lease *mappingLease) {
+	cache, mapping := fileSystem.cache, &lease.node.pages.mapping
 	cache.mutex.Lock()
 	lease.isEvicting = true
 	// A mapping and its write-back each keep their file open.
@@ -185,87 +228,33 @@ func (fileSystem *fileSystem) evictPages(inode client.Inode, node *node, lease *
 	if mayBeDirty {
 		lease.fills.Wait()
 		time.Sleep(fillUseTime)
-		cache.dropRange(inode, node, wholeFile)
-		mapping.waitForWriteBacks()
+		cache.writeBackPages(lease)
 	}
 	mapping.writeBacks.Lock()
 	cache.mutex.Lock()
 	mapping.lease = nil
-	delete(cache.mappedNodes, inode)
+	delete(cache.mappingLeases, lease.pin.Inode())
 	hasStores := lease.hasStores
 	cache.mutex.Unlock()
 	mapping.writeBacks.Unlock()
+	close(lease.evicted)
 	if mayBeDirty && hasStores {
 		// A store can publish writes to other files without a lock, as SQLite's WAL index does.
 		_ = fileSystem.inodes.CommitBuffered(context.Background()) // It fails only if its context ends.
 	}
 }
 
-// waitForWriteBacks follows a drop.
-func (mapping *mappingState) waitForWriteBacks() {
+// writeBackPages returns when the client has buffered the stores that were made before the call.
+func (cache *kernelCache) writeBackPages(lease *mappingLease) {
+	cache.dropRange(lease.identity, lease.node, wholeFile)
 	time.Sleep(writeBackDelay)
-	mapping.writeBacks.Lock()
-	defer mapping.writeBacks.Unlock()
+	writeBacks := &lease.node.pages.mapping.writeBacks
+	writeBacks.Lock()
+	defer writeBacks.Unlock()
 }
 
 func (cache *kernelCache) getMappingLease(node *node) *mappingLease {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	return node.pages.mapping.lease
-}
-
-// dropRange has the kernel write back and drop the pages that bytes touches. It skips those that wait
-// for a lease: they are locked, and get their content later.
-func (cache *kernelCache) dropRange(inode client.Inode, node *node, bytes byteRange) {
-	if bytes.isEmpty() {
-		return
-	}
-	pages := bytes.roundToPages()
-	var dropped chan struct{}
-	for {
-		locked, waiterAdded := cache.findWaiter(&node.pages.mapping, pages)
-		if !locked.isEmpty() {
-			var parts sync.WaitGroup
-			parts.Go(func() { cache.dropRange(inode, node, byteRange{pages.start, locked.start}) })
-			cache.dropRange(inode, node, byteRange{locked.end, pages.end})
-			parts.Wait()
-			return
-		}
-		if dropped == nil {
-			dropped = make(chan struct{})
-			go func() {
-				defer close(dropped)
-				cache.notifyDrop(inode, node, pages, true)
-			}()
-		}
-		select {
-		case <-dropped:
-			return
-		case <-waiterAdded:
-		}
-	}
-}
-
-// findWaiter returns the pages of a waiter that overlaps pages, or else a channel that is closed when a waiter is added.
-func (cache *kernelCache) findWaiter(mapping *mappingState, pages byteRange) (byteRange, <-chan struct{}) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	for _, waiter := range mapping.waiters {
-		if waiter.pages.overlaps(pages) {
-			return waiter.pages, nil
-		}
-	}
-	if mapping.waiterAdded == nil {
-		mapping.waiterAdded = make(chan struct{})
-	}
-	return byteRange{}, mapping.waiterAdded
-}
-
-func (cache *kernelCache) notifyDrop(inode client.Inode, node *node, pages byteRange, waitsForLocks bool) {
-	cache.metrics.countNotification("pages")
-	// This fails only if the inode or the connection is gone.
-	_ = cache.kernel.DropRange(cache.getNodeID(inode), pages.start, pages.end-pages.start, waitsForLocks)
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	node.permissions.noteDiscard(time.Now())
 }

@@ -22,6 +22,8 @@ func TestMappingsOnSeveralMounts(t *testing.T) {
 		cluster.runInDirectory(t, "second_writable_mapping", testSecondWritableMapping)
 		cluster.runInDirectory(t, "read_only_mappings", testReadOnlyMappings)
 		cluster.runInDirectory(t, "store_publishes_other_file", testStorePublishesOtherFile)
+		cluster.runInDirectory(t, "remote_rename", testMappingOfRemotelyRenamedFile)
+		cluster.runInDirectory(t, "own_commits", testOwnCommitsKeepMappedPages)
 	})
 }
 
@@ -120,6 +122,33 @@ func testStorePublishesOtherFile(t *testing.T, cluster *testCluster) {
 	require.NoError(t, errors.Join(writeAt(log, []byte("record"), 0), index.storeData([]byte{6}, 0)))
 	requireMapping(t, openMapping(t, cluster.west+"/index", testPageSize).memory, []byte{6})
 	requireContent(t, cluster.west+"/log", []byte("record"))
+}
+
+// The new name gets another node ID, and so another page cache.
+func testMappingOfRemotelyRenamedFile(t *testing.T, cluster *testCluster) {
+	writeFile(t, cluster.east+"/old", []byte("....."))
+	first := openMapping(t, cluster.west+"/old", testPageSize)
+	require.NoError(t, os.Rename(cluster.east+"/old", cluster.east+"/new"))
+	second := openMapping(t, cluster.west+"/new", testPageSize)
+	require.NoError(t, errors.Join(first.storeData([]byte("a"), 0), second.storeData([]byte("b"), 1), first.storeData([]byte("c"), 2)))
+	require.NoError(t, errors.Join(writeAt(second.file, []byte("d"), 3), first.storeData([]byte("e"), 4)))
+	require.NoError(t, errors.Join(first.syncPages(), second.syncPages()))
+	requireContent(t, cluster.europe+"/new", []byte("abcde"))
+}
+
+// A drop of many dirty pages would outlast their deadline, and the supervisor would then kill the daemon.
+func testOwnCommitsKeepMappedPages(t *testing.T, cluster *testCluster) {
+	writeFile(t, cluster.east+"/file", []byte("."))
+	mapping := openMapping(t, cluster.west+"/file", testPageSize)
+	const drops = `kivo_mount_notifications_total\{kind="pages"\}`
+	require.NoError(t, mapping.storeData([]byte("a"), 0))
+	dropCount := cluster.sumMetric(t, drops)
+	for round := range byte(3) {
+		require.NoError(t, errors.Join(mapping.storeData([]byte{round}, 0), mapping.syncPages()))
+		_, err := mapping.file.Stat()
+		require.NoError(t, err)
+	}
+	assert.Equal(t, dropCount, cluster.sumMetric(t, drops))
 }
 
 func TestStoresFromBeforeALostLeaseNeverLand(t *testing.T) {

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -29,11 +30,8 @@ func (writes *mappedWrites) record() {
 // WriteBackMappings implements [client.MappingObserver]. The kernel writes a dirty page before it drops it.
 func (fileSystem *fileSystem) WriteBackMappings() time.Time {
 	var drops sync.WaitGroup
-	for inode, node := range fileSystem.cache.getMappedNodes() {
-		drops.Go(func() {
-			fileSystem.cache.dropRange(inode, node, wholeFile)
-			node.pages.mapping.waitForWriteBacks()
-		})
+	for _, lease := range fileSystem.cache.listMappingLeases() {
+		drops.Go(func() { fileSystem.cache.writeBackPages(lease) })
 	}
 	drops.Wait()
 	fileSystem.mappedWrites.mutex.Lock()
@@ -41,9 +39,8 @@ func (fileSystem *fileSystem) WriteBackMappings() time.Time {
 	return fileSystem.mappedWrites.lastTime
 }
 
-// getMappedNodes returns the nodes that may have dirty pages.
-func (cache *kernelCache) getMappedNodes() map[client.Inode]*node {
+func (cache *kernelCache) listMappingLeases() []*mappingLease {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	return maps.Clone(cache.mappedNodes)
+	return slices.Collect(maps.Values(cache.mappingLeases))
 }

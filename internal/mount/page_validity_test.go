@@ -64,7 +64,7 @@ func TestDropSkipsPagesThatWaitForTheLease(t *testing.T) {
 		}()
 		expected := []string{fmt.Sprint("pages 7 at 0+", pageSize), fmt.Sprint("pages 7 at ", 2*pageSize, "+", pageSize)}
 		assert.ElementsMatch(t, expected, fixture.kernel.takeNotifications())
-		fixture.admitWaiters(testInode, file.node, nil, syscall.EIO)
+		fixture.failWaiters(&file.node.pages.mapping, syscall.EIO)
 	})
 }
 
@@ -73,8 +73,8 @@ func TestCachedWriteDropsOnlyPagesThatMayLackIt(t *testing.T) {
 		file, _ := fixture.open(syscall.O_RDWR, 1)
 		copied := byteRange{0, pageSize + 10}
 		assert.Equal(t, byteRange{0, pageSize}, fixture.noteCachedWrite(file.node, copied, copied), "no lease")
-		lease := &mappingLease{}
-		fixture.admitWaiters(testInode, file.node, lease, nil)
+		lease := &mappingLease{node: file.node}
+		fixture.installLease(testInode, lease)
 		fixture.noteFill(file.node, lease, byteRange{0, pageSize})
 		assert.Equal(t, copied, fixture.noteCachedWrite(file.node, copied, copied), "a fill may have replaced the page")
 		assert.Zero(t, fixture.noteCachedWrite(file.node, copied, copied))

@@ -80,6 +80,11 @@ type pageDrop struct {
 // observeVersionLocked notes attributes that were current during the request of reply, and starts to drop older pages of an open file.
 func (cache *kernelCache) observeVersionLocked(reply *reply, inode client.Inode, node *node, attributes *client.Attributes) {
 	node.pages.latestVersion = max(node.pages.latestVersion, attributes.ContentVersion)
+	// A drop of many dirty pages would outlast their deadline.
+	isCurrent := node.pages.mapping.lease.coversAllPagesLocked()
+	if isCurrent {
+		node.pages.oldestVersion = node.pages.latestVersion
+	}
 	if now := time.Now(); node.pages.readerCount > 0 && node.pages.hasPages && node.pages.deadline.Before(now) {
 		// The supervisor is dropping the pages.
 		node.permissions.noteDiscard(now)
@@ -95,6 +100,9 @@ func (cache *kernelCache) observeVersionLocked(reply *reply, inode client.Inode,
 	// The request may have begun before a suspend.
 	deadline = suspend.AdjustDeadline(deadline, volume.LeaseTerm, time.Now())
 	if deadline = deadline.Add(-replySlack); deadline.After(node.pages.deadline) && !cache.isRevoked {
+		if isCurrent {
+			node.pages.dropDeadline = deadline
+		}
 		cache.setPageDeadlineLocked(node, deadline)
 	}
 }

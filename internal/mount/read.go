@@ -35,6 +35,7 @@ func (handler *handler) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byt
 	}
 	handler.cache.beginTransfer(file)
 	defer handler.cache.endTransfer(file)
+	handler.cache.evictOtherIdentity(handle.Inode(), file.inode)
 	read := handler.readDirect
 	if handler.prefix.IsPageRead() {
 		read = handler.fillPages

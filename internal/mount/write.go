@@ -63,8 +63,11 @@ func (request *writeRequest) getBytes() byteRange {
 // writeData returns when no cached page lacks the data.
 func (handler *handler) writeData(file *openFile, handle *client.Handle, request writeRequest) error {
 	cache := handler.cache
+	cache.evictOtherIdentity(handle.Inode(), file.inode)
 	cache.beginWrite(file, !request.isDirect)
 	outdated, err := handler.bufferWrite(file, handle, &request)
+	// A fill may have overlapped the write.
+	cache.evictOtherIdentity(handle.Inode(), file.inode)
 	if !outdated.isEmpty() {
 		cache.dropAfterWrite(file, outdated, &request)
 	}

@@ -45,6 +45,9 @@ func (lease *Lease) Session() *router.Session { return lease.session }
 // IsRecalled reports whether the changes under the lease must commit at once.
 func (lease *Lease) IsRecalled() bool { return lease.isRecalled.Load() }
 
+// IsValid reports whether the lease excludes other sessions now.
+func (lease *Lease) IsValid() bool { return lease.term.IsValid() }
+
 // IsNameExclusive reports whether the lease of a create keeps all other sessions from adding the name.
 func (lease *Lease) IsNameExclusive() bool { return lease.grant.GetIsNameExclusive() }
 

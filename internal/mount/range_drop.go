@@ -1,0 +1,64 @@
+package mount
+
+import (
+	"sync"
+	"time"
+
+	"github.com/kivane/kivo/client"
+)
+
+// dropRange has the kernel write back and drop the pages that bytes touches. It skips those that wait
+// for a lease: they are locked, and get their content later.
+func (cache *kernelCache) dropRange(inode client.Inode, node *node, bytes byteRange) {
+	if bytes.isEmpty() {
+		return
+	}
+	pages := bytes.roundToPages()
+	var dropped chan struct{}
+	for {
+		locked, waiterAdded := cache.findWaiter(&node.pages.mapping, pages)
+		if !locked.isEmpty() {
+			var parts sync.WaitGroup
+			parts.Go(func() { cache.dropRange(inode, node, byteRange{pages.start, locked.start}) })
+			cache.dropRange(inode, node, byteRange{locked.end, pages.end})
+			parts.Wait()
+			return
+		}
+		if dropped == nil {
+			dropped = make(chan struct{})
+			go func() {
+				defer close(dropped)
+				cache.notifyDrop(inode, node, pages, true)
+			}()
+		}
+		select {
+		case <-dropped:
+			return
+		case <-waiterAdded:
+		}
+	}
+}
+
+// findWaiter returns the pages of a waiter that overlaps pages, or else a channel that is closed when a waiter is added.
+func (cache *kernelCache) findWaiter(mapping *mappingState, pages byteRange) (byteRange, <-chan struct{}) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	for _, waiter := range mapping.waiters {
+		if waiter.pages.overlaps(pages) {
+			return waiter.pages, nil
+		}
+	}
+	if mapping.waiterAdded == nil {
+		mapping.waiterAdded = make(chan struct{})
+	}
+	return byteRange{}, mapping.waiterAdded
+}
+
+func (cache *kernelCache) notifyDrop(inode client.Inode, node *node, pages byteRange, waitsForLocks bool) {
+	cache.metrics.countNotification("pages")
+	// This fails only if the inode or the connection is gone.
+	_ = cache.kernel.DropRange(cache.getNodeID(inode), pages.start, pages.end-pages.start, waitsForLocks)
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	node.permissions.noteDiscard(time.Now())
+}
