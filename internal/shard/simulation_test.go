@@ -86,6 +86,11 @@ func (batch memoryBatch) Defer() raftgroup.Checkpoint {
 // runSimulation calls test once every region holds its lease. East leads, and owns everything.
 func runSimulation(t *testing.T, test func(t *testing.T, sim *simulation)) {
 	t.Parallel()
+	runSimulationAlone(t, test)
+}
+
+// runSimulationAlone is runSimulation for a test that changes the state of the process.
+func runSimulationAlone(t *testing.T, test func(t *testing.T, sim *simulation)) {
 	synctest.Test(t, func(t *testing.T) {
 		sim := &simulation{t: t, term: 1, lastInode: 100, checker: checker{t: t, observations: map[volume.Key][]observation{}}}
 		for region := range volume.AllRegions.All() {

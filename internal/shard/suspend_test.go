@@ -11,7 +11,7 @@ import (
 )
 
 func TestSuspendedTimeCountsAgainstTheRegionLease(t *testing.T) {
-	runSimulation(t, func(t *testing.T, sim *simulation) {
+	runSimulationAlone(t, func(t *testing.T, sim *simulation) {
 		client := sim.connectClient(europe)
 		file := client.createFile(client.makeDirectory(root, "directory"), "a")
 		require.Zero(t, client.execute(newGetInode(file)).duration, "the owner reads locally within its lease")
