@@ -73,9 +73,8 @@ func (replica *Replica) newWriteRequest(attachment *Attachment, key volume.Key, 
 			now := time.Now()
 			replica.subleases.Renew(granted.Holder, replica.regionLease.getEnd(now), now)
 			message := &metapb.WriteLease{Id: granted.ID, Token: granted.Token}
-			if key.Kind == volume.KindName && replica.state != nil {
-				entry, _ := namespace.Lookup(replica.store, key.Inode, key.Name)
-				message.IsNameExclusive, message.IsNamePresent = granted.Right == lease.ModeExclusive, entry.GetInode() != 0
+			if key.Kind == volume.KindName {
+				message.IsNameExclusive, message.IsNamePresent = granted.Right == lease.ModeExclusive, replica.mayHaveName(key)
 			}
 			// The create of a present name commits before it returns, and need not delay others.
 			if message.IsNamePresent {
@@ -88,6 +87,15 @@ func (replica *Replica) newWriteRequest(attachment *Attachment, key volume.Key, 
 			attachment.connection.Send(&metapb.ServerMessage{Kind: &metapb.ServerMessage_WriteRecall{WriteRecall: &metapb.WriteRecall{Id: recalled.ID}}})
 		},
 	}
+}
+
+// mayHaveName is true while a snapshot is installed, because only the create of an absent name may be buffered.
+func (replica *Replica) mayHaveName(name volume.Key) bool {
+	if replica.state == nil {
+		return true
+	}
+	entry, _ := namespace.Lookup(replica.store, name.Inode, name.Name)
+	return entry.GetInode() != 0
 }
 
 // recallConflicts calls propose once other sessions have committed what they buffered for the files and names that the operation

@@ -57,7 +57,8 @@ func (replica *Replica) fenceRight(entry appendedEntry, now time.Time) {
 		replica.progress.await(entry.index)
 	}
 	// A fence would keep this region's claims from using the right that an earlier entry gives it, again and again.
-	if isOwn || replica.rights.isAcquiring(inode) {
+	// The lease of a file whose create has not applied here is still on its name, where Find misses it.
+	if isOwn || replica.rights.isAcquiring(inode) || !replica.hasInode(inode) {
 		replica.rights.unfenced = append(replica.rights.unfenced, entry.fence)
 		return
 	}
@@ -67,6 +68,13 @@ func (replica *Replica) fenceRight(entry appendedEntry, now time.Time) {
 			replica.writeLeases.Recall(held, entry.index, now)
 		}
 	}
+}
+
+func (replica *Replica) hasInode(inode volume.InodeID) (isFound bool) {
+	if replica.state != nil {
+		_, isFound = replica.state.GetParent(replica.store, inode)
+	}
+	return isFound
 }
 
 // processTransfers records the confirmations that the entry needs, and recalls the leases that this region can no longer grant.
