@@ -102,10 +102,8 @@ func (file *File) bindRelocated(first *commit, inode volume.InodeID) (packs []*w
 	}
 	// Only two creates are concurrent. After any other call, the commits must not undo what was written since their own create.
 	if first.IsBuffered && file.conflictingEntry.GetOrigin() != metapb.EntryOrigin_ENTRY_ORIGIN_CREATE {
-		// Tokens of different shards have no order, so there any change counts as later.
-		if file.relocationToken = 1; inode.Shard() == file.id.Shard() {
-			file.relocationToken = first.lease.NewFence(true).GetToken()
-		}
+		// Only the tokens of one file have an order, so any change of the target counts as later.
+		file.relocationToken = 1
 	}
 	return packs, writelease.ModeExclusive, true
 }

@@ -5,11 +5,18 @@ package writelease
 import (
 	"context"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/router"
 	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/wait"
 )
+
+// lapsePollInterval is how often a call checks whether an expired pinned lease has been renewed or has become void.
+// It cannot request another meanwhile: that could wait for the pin, and the pin for the call.
+const lapsePollInterval = 5 * time.Millisecond
 
 // Modes of a lease. An exclusive lease covers the other two.
 const (
@@ -29,6 +36,8 @@ type Config struct {
 // Manager holds the write leases of one client.
 type Manager struct {
 	config Config
+	// requestCount numbers the requests.
+	requestCount atomic.Uint64
 
 	mu    sync.Mutex
 	files map[volume.InodeID]*fileState
@@ -55,6 +64,7 @@ type fileState struct {
 
 // request is an unanswered AcquireWriteLease. The lease starts with one use for each waiter.
 type request struct {
+	number      uint64
 	waiterCount int
 	// done is closed, under the Manager's mutex, once lease or err is set.
 	done  chan struct{}
@@ -82,17 +92,43 @@ func (manager *Manager) AcquireForCreate(ctx context.Context, inode volume.Inode
 }
 
 func (manager *Manager) acquire(ctx context.Context, inode volume.InodeID, message *metapb.AcquireWriteLease) (*Lease, error) {
+	earlierRequestCount := manager.requestCount.Load()
 	for {
 		held, pending, err := manager.useOrRequest(inode, message)
-		if pending == nil {
-			return held, err
+		if pending != nil {
+			held, err = manager.wait(ctx, pending)
 		}
-		// A new lease is used once even if it is recalled or late, so that contention and failover cannot starve a caller.
-		if held, err = manager.wait(ctx, pending); err != nil || held.covers(message.Mode) {
-			return held, err
+		if err != nil {
+			return nil, err
+		}
+		// A lease that was requested during this call is used even if it has lapsed, so that a failover cannot starve the caller.
+		// The call is concurrent with the changes of the next holder. A later call is not, and they could undo its change.
+		isRequested := pending != nil && pending.number > earlierRequestCount
+		if held.covers(message.Mode) && (isRequested || held.IsValid()) {
+			return manager.preferPinned(held), nil
 		}
 		held.Release()
+		if pending == nil {
+			if err := wait.Sleep(ctx, lapsePollInterval); err != nil {
+				return nil, err
+			}
+		}
 	}
+}
+
+// preferPinned exchanges one use of held for one of the file's pinned lease, if there is one.
+// A change under a later token would hide other sessions' changes from the fence of the pinned ones.
+func (manager *Manager) preferPinned(held *Lease) *Lease {
+	manager.mu.Lock()
+	defer manager.mu.Unlock()
+	file := manager.files[held.inode]
+	if file == nil || file.pinned == nil || file.pinned.session != held.session {
+		return held
+	}
+	file.pinned.useCount++
+	held.useCount--
+	held.returnIfUnusedLocked()
+	return file.pinned
 }
 
 func (manager *Manager) useOrRequest(inode volume.InodeID, message *metapb.AcquireWriteLease) (*Lease, *request, error) {
@@ -107,14 +143,14 @@ func (manager *Manager) useOrRequest(inode volume.InodeID, message *metapb.Acqui
 		file = &fileState{}
 	}
 	switch {
-	case file.pinned != nil && file.pinned.session == session:
+	case file.pinned != nil && file.pinned.session == session && !file.pinned.term.IsVoid():
 		file.pinned.useCount++
 		return file.pinned, nil, nil
-	case file.current != nil && file.current.session == session && file.current.covers(message.Mode) && file.current.term.IsValid():
+	case file.current != nil && file.current.session == session && file.current.covers(message.Mode) && file.current.IsValid():
 		file.current.useCount++
 		return file.current, nil, nil
 	case file.request == nil:
-		pending := &request{done: make(chan struct{})}
+		pending := &request{number: manager.requestCount.Add(1), done: make(chan struct{})}
 		sent := &metapb.Request{Shard: uint32(inode.Shard()), Kind: &metapb.Request_AcquireWriteLease{AcquireWriteLease: message}}
 		if err := session.Send(sent, func(reply router.Reply) { manager.handleReply(session, inode, message.Mode, reply) }); err != nil {
 			return nil, nil, err
