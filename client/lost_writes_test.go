@@ -87,6 +87,17 @@ func TestFileThatLostWritesWithItsSessionReplacesNothing(t *testing.T) {
 	})
 }
 
+func TestFileThatLostWritesCanBeRemoved(t *testing.T) {
+	runWithSmallVolume(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		west := connectClient(t, cluster, "west")
+		west.save("file", []byte("old"))
+		require.ErrorIs(t, west.WriteFile(t.Context(), "temporary", make([]byte, chunkstore.MinCapacity), 0o644), syscall.ENOSPC)
+		west.requireNoNewName()
+		require.NoError(t, west.Remove(t.Context(), "temporary"))
+		west.requireAbsent("temporary")
+	})
+}
+
 func TestExchangeSavesBothFilesFirst(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		east, west := connectClient(t, cluster, "east"), connectClient(t, cluster, "west")

@@ -52,6 +52,8 @@ func TestMismatchedCallersGetTheCause(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, nodes *fixture) {
 		olderProtocol := nodes.newPool(nodes.loadAdminEndpoint())
 		olderProtocol.headers[protocolHeader] = "1"
+		newerProtocol := nodes.newPool(nodes.loadAdminEndpoint())
+		newerProtocol.headers[protocolHeader] = "3"
 
 		editedFile := nodes.loadAdminEndpoint()
 		editedFile.Cluster.ShardCount++
@@ -70,6 +72,7 @@ func TestMismatchedCallersGetTheCause(t *testing.T) {
 
 		for expected, pool := range map[string]*Pool{
 			`protocol version "1"`:                  olderProtocol,
+			`protocol version "3"`:                  newerProtocol,
 			"cluster file":                          nodes.newPool(editedFile),
 			"not node-2." + otherCluster.Cluster.ID: nodes.newPool(otherCluster),
 			"signed by unknown authority":           nodes.newPool(otherAuthority),
