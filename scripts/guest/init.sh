@@ -30,8 +30,9 @@ ip link set lo up
 ip address flush dev lo
 ip address add 127.0.0.1/32 dev lo
 echo 1 >/proc/sys/net/ipv4/conf/eth0/route_localnet
-ip address add 127.0.0.15/8 dev eth0
+ip address add 10.0.2.15/24 dev eth0
 ip link set eth0 up
+ip route add 127.0.0.0/8 via 10.0.2.2
 cp /busybox /command /guest/run
 
 # Port 1 carries the command's output, and port 2 its exit status. A command that cannot exit writes /run/status itself.

@@ -24,14 +24,15 @@ mkdir -p "$image_directory"
 
 run_directory=$(mktemp -d)
 trap 'rm -rf "$run_directory"' EXIT
-# With restrict=on, the emulator drops every packet that matches no guestfwd rule.
-network=user,model=virtio-net-pci,restrict=on,ipv6=off,net=127.0.0.0/8,host=127.0.0.2,dns=127.0.0.3,dhcpstart=127.0.0.15
+# The emulator's own guestfwd would fork for each connection, which stalls the guest.
+mkdir "$run_directory/sockets"
 if [[ -n ${KIVO_GUEST_CLUSTER:-} ]]; then
 	readonly control_address=127.0.0.4:80
-	ln -s "$KIVO_GUEST_CLUSTER/run/control.sock" "$run_directory"
-	network+=",guestfwd=tcp:$control_address-cmd:socat STDIO UNIX:control.sock"
-	for address in $(grep -rhoE --include='*.yaml' --exclude-dir=mnt --exclude-dir=data '\b127(\.[0-9]+){3}:[0-9]+' "$KIVO_GUEST_CLUSTER" | sort -u); do
-		network+=",guestfwd=tcp:$address-cmd:socat -b 262144 FD:0,,nodelay TCP:$address,,nodelay"
+	ln -s "$KIVO_GUEST_CLUSTER/run/control.sock" "$run_directory/sockets/${control_address/:/_}"
+	addresses=$(grep -rhoE --include='*.yaml' --exclude-dir=mnt --exclude-dir=data '\b127(\.[0-9]+){3}:[0-9]+' "$KIVO_GUEST_CLUSTER" | sort -u)
+	for address in $addresses; do
+		setpriv --pdeathsig TERM socat -b 262144 "UNIX-LISTEN:$run_directory/sockets/${address/:/_},backlog=128,fork,unlink-close=0" "TCP:$address,nodelay" &>/dev/null &
+		until [[ -S $run_directory/sockets/${address/:/_} ]]; do kill -0 $! && sleep 0.01 || exit 1; done
 	done
 	set -- "${KIVO_TEST_EXECUTABLE:-$script_directory/../../bin/kivo}" dev attach --log-level warn --dir "$KIVO_GUEST_CLUSTER" "$control_address" -- "$@"
 fi
@@ -47,8 +48,11 @@ printf '%s\n' init command | busybox cpio -o -H newc 2>/dev/null | cat "$image_d
 truncate --size 16G disk
 /sbin/mkfs.ext4 -q -O ^has_journal disk
 
+user_options=()
+((EUID == 0)) || user_options=(--map-root-user)
 # QEMU reopens /dev/stdout, which would not share the offset of a redirection to a file. Hence the pipe.
-setpriv --pdeathsig KILL qemu-system-x86_64 -nodefaults -display none -no-reboot -nic "$network" \
+setpriv --pdeathsig KILL unshare --net "${user_options[@]}" "$script_directory/confine.sh" \
+	qemu-system-x86_64 -nodefaults -display none -no-reboot -nic user,model=virtio-net-pci,ipv6=off \
 	-accel tcg,thread=multi -cpu Nehalem -smp "$cpu_count" -m 2G \
 	-kernel "$image_directory/vmlinuz" -initrd initramfs \
 	-append 'kivo_guest cryptomgr.notests console=ttyS0 quiet panic=-1 oops=panic mitigations=off tsc=reliable' \
