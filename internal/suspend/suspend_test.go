@@ -69,10 +69,10 @@ func TestManyShortSuspendsAddUp(t *testing.T) {
 	runWithFakeClocks(t, func(t *testing.T, clocks *fakeClocks) {
 		const count = 100 * maxRecordCount
 		start := Now()
-		for index := range time.Duration(count) {
+		for index := range count {
 			time.Sleep(time.Millisecond)
 			clocks.suspendFor(time.Millisecond)
-			require.InDelta(t, 2*(index+1)*time.Millisecond, Since(start), float64(resolution))
+			require.InDelta(t, time.Duration(index+1)*2*time.Millisecond, Since(start), float64(resolution))
 		}
 		require.Len(t, processTracker.history.Load().records, maxRecordCount)
 	})
