@@ -193,7 +193,12 @@ func TestCreateIsBoundToExistingFile(t *testing.T) {
 
 			handle := createAfterLookup(t, west, name, 0)
 			alias := handle.Inode()
-			require.NoError(t, handle.WriteAt(ctx, data, 8))
+			// No order of changes is known across shards, so there only an append can be bound to a file with content.
+			if directory == "." {
+				require.NoError(t, handle.WriteAt(ctx, data, 8))
+			} else {
+				require.NoError(t, handle.Append(ctx, data))
+			}
 			require.NoError(t, east.Link(ctx, other, name))
 			require.NoError(t, handle.Sync(ctx))
 			require.Equal(t, east.stat(name).Inode, handle.Inode())

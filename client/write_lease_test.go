@@ -292,3 +292,24 @@ func TestPinDelaysOtherWritersUntilItIsReleased(t *testing.T) {
 		second.requireContent(name, []byte("pagewritelater"))
 	})
 }
+
+func TestDelayedCreateUndoesNoLaterSave(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		europe, east := connectClient(t, cluster, "europe"), connectClient(t, cluster, "east")
+		otherShard := makeDirectoryInOtherShard(t, east)
+		for name, source := range map[string]string{"saved": "saved", "linked": "temporary", "linked-across": otherShard + "/temporary"} {
+			delayed := europe.open(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+			writeAll(t, delayed, []byte("early"))
+			cluster.Partition(europe.host.Name)
+			time.Sleep(time.Second)
+			east.save(source, []byte("later"))
+			if source != name {
+				require.NoError(t, east.Link(t.Context(), source, name))
+			}
+			cluster.Heal("all")
+			require.Equal(t, syscall.EIO, client.GetErrno(delayed.Close()), name)
+			east.requireContent(name, []byte("later"))
+			time.Sleep(volume.SessionTerm)
+		}
+	})
+}

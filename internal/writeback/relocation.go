@@ -3,11 +3,14 @@ package writeback
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/kivane/kivo/internal/commitqueue"
+	"github.com/kivane/kivo/internal/metareader"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/router"
 	"github.com/kivane/kivo/internal/volume"
@@ -18,6 +21,11 @@ import (
 // If another client has taken the name of a create, the shard fails the create and the commits chained to it.
 // The client then relocates these commits: it finds the file that open would have returned, takes that file's
 // write lease, copies their chunks and submits them to that file's shard.
+
+// maxCreateTripTime bounds the time from a create to its answer, without a fault.
+const maxCreateTripTime = time.Second
+
+var errNameTaken = errors.New("another client has saved a file under the name since")
 
 // TargetResolver returns the regular file that open would have returned, had it run
 // after entry took the name. It fails if there is none, or the creator may not write it.
@@ -42,9 +50,9 @@ func (owner *commit) wrapCreateError(err error) error {
 
 // startRelocationLocked begins the relocation of all commits. first holds the create.
 func (file *File) startRelocationLocked(first *commit) {
-	entry := file.conflictingEntry
+	entry, isBuffered := file.conflictingEntry, first.IsBuffered
 	file.table.goroutines.Go(func() {
-		err := file.relocate(first, entry)
+		err := file.relocate(first, entry, isBuffered)
 		file.mu.Lock()
 		defer file.mu.Unlock()
 		file.queue.EndRelocation(first, cmp.Or(first.session.Err(), first.wrapCreateError(err)))
@@ -52,7 +60,9 @@ func (file *File) startRelocationLocked(first *commit) {
 	})
 }
 
-func (file *File) relocate(first *commit, entry *metapb.DirectoryEntry) error {
+func (file *File) relocate(first *commit, entry *metapb.DirectoryEntry, isBuffered bool) error {
+	// Only two creates within one trip are concurrent. After any other call, the commits must not undo what was written since their own create.
+	isConcurrent := entry.GetOrigin() == metapb.EntryOrigin_ENTRY_ORIGIN_CREATE && time.Since(first.startTime) < maxCreateTripTime
 	target, err := file.resolveTarget(first.session.Context(), entry)
 	if err != nil {
 		return err
@@ -73,6 +83,11 @@ func (file *File) relocate(first *commit, entry *metapb.DirectoryEntry) error {
 		return err
 	}
 	defer lease.Release()
+	if mode == writelease.ModeExclusive && isBuffered && !isConcurrent {
+		if err := file.requireUnchanged(first, target); err != nil {
+			return err
+		}
+	}
 	file.mu.Lock()
 	defer file.mu.Unlock()
 	for _, relocated := range file.queue.Commits() {
@@ -100,12 +115,27 @@ func (file *File) bindRelocated(first *commit, inode volume.InodeID) (packs []*w
 	if !slices.ContainsFunc(file.queue.Commits(), func(relocated *commit) bool { return relocated.isOverwriting }) {
 		return packs, writelease.ModeAppend, true
 	}
-	// Only two creates are concurrent. After any other call, the commits must not undo what was written since their own create.
-	if first.IsBuffered && file.conflictingEntry.GetOrigin() != metapb.EntryOrigin_ENTRY_ORIGIN_CREATE {
-		// Only the tokens of one file have an order, so any change of the target counts as later.
-		file.relocationToken = 1
-	}
 	return packs, writelease.ModeExclusive, true
+}
+
+// requireUnchanged fails if target has content that may be later than the create of first, and makes apply refuse any other later change.
+func (file *File) requireUnchanged(first *commit, target volume.InodeID) error {
+	metadata := file.table.config.Metadata
+	view, err := metadata.GetInode(first.session.Context(), metareader.Query{Inode: target, After: metadata.Cache().NextTick()})
+	if err != nil {
+		return err
+	}
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	// Log indexes have an order only within a shard.
+	isEarlier := target.Shard() == file.id.Shard() && first.lease != nil &&
+		volume.GetFirstWriteToken(view.Attributes.GetContentVersion()) <= first.lease.NewFence(true).GetToken()
+	if view.Attributes.GetSize() > 0 && !isEarlier {
+		return errNameTaken
+	}
+	// Only the tokens of one file have an order, so any recorded change of the target counts as later.
+	file.relocationToken = 1
+	return nil
 }
 
 // copyPack stores pack as a chunk of target. A pack that is no longer in memory was stored, and is read back.
