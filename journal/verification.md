@@ -171,3 +171,41 @@ Other mistakes in the checker itself:
 
 A later reading found that the workloads no longer recorded the `close` after an `fsync`, and that the `minority` check exempted every `chmod` and
 `chown` within the lease, where only one that changes nothing needs no quorum. Both are strict again. The last runs on separate machines had the weaker forms.
+
+## Five bugs that the checks missed
+
+With five one-line protocol bugs applied together, `kivo verify` passed 332,735 operations, and no test noticed the two about lease timing.
+Every fault either stopped a process or stopped its traffic. None made a message late, or lost one that its sender believed sent.
+Each bug now fails a test, and a run of its own fault. The host was busy, with load averages of 70 to 230 on 32 cores.
+
+| Bug | Test | Fault and run | Result with the bug |
+|---|---|---|---|
+| One region acknowledges a chunk | `TestIsolatedRegionAcknowledgesNothingUntilItHeals` and six more | `lose-region`, 3 faults | Saved files return `EIO`: `availability` 13,185 |
+| Sessions are purged without a fence in every shard | `TestNoShardPurgesBeforeAllHaveFenced` | `late-write`, 6 faults | `fencing` 1 |
+| Early commit ignores the notice's index | `TestEarlyCommitWaitsForBothSyncs` | `unsynced-leader`, first fault of two runs | The follower finds its log forked, so the run is inconclusive |
+| A region lease counts from apply | `TestRegionLeaseIsCountedFromTheSendTimeOfItsRenewal` | `late-reply-region`, 5 faults | `minority` 142, `overwrite` 29, `attributes` 4, `replace` 1 |
+| A sublease counts from receipt | `TestLeaseIsCountedFromTheSendTimeOfItsHeartbeat` | `late-reply-mount`, 5 faults | `minority` 41, `overwrite` 28, `attributes` 2, `replace` 1 |
+
+Three of the faults missed at first:
+
+- **`lose-region`** delayed a region's nodes by 1 to 4 s and then wiped them. Commits were as slow as chunks, so nothing was acknowledged
+  early. The region's leases must end first, so that its mounts commit elsewhere while they still upload locally.
+- **`late-write`** delayed a mount by 10.5 to 11.5 s, and caught the bug in one run of two. Its writes mostly arrived after the slow shards
+  had been purged too, or the next holder overwrote them. It now uses 9.5 to 9.9 s, and a holder that finds an old value reads twice. It
+  remains the weakest: one violation in six faults. A buffered write would not do as the guarded change, because its lease condition fails it anyway.
+- **`unsynced-leader`** needs a leader that sends an entry and never writes it. `SIGKILL` cannot do that, since the write is issued long
+  before the entry arrives. `RLIMIT_FSIZE` of 0 does, with no hook in the node. It loses one batch, which rarely holds an acknowledged call,
+  and after 6 s a snapshot replaced the follower's forked state. The fault is now shorter, and reads the follower's divergence counter.
+
+## Comparing with a local directory
+
+The workloads closed each file soon after writing it, so they never saw a late `close` undo another mount's change. `kivo verify compare`
+needs no model of POSIX, because ext4 is the model; it only tracks what is unsaved. Before write leases, 8 of 32 programs differed. After them,
+9 of 200 did, from set-ID bits and `sendfile`. On one mount it also found a buffered `fchown` that `fsetxattr` ignored. With the allowances
+in the manual, 1,500 programs and 97,747 results were equal.
+
+It was too strict once. Two programs in 1,400 read old data through a descriptor that was opened before another mount's save. Such a
+read of a changing file may be 500 ms old, and promise 2 starts at an `open`, a `stat` or a lock.
+
+The new `ordering` check had 785 violations in 70 s before write leases, and `lock-handover` 2. `publish` found empty files in place of good ones after
+`ENOSPC`, after a lost session and after a killed daemon. The last needed a fix of its own, since the new daemon knew of no loss.

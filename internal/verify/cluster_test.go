@@ -21,6 +21,12 @@ func TestDevClusterServesNothingStaleAfterLateReplies(t *testing.T) {
 	requireVerifyPasses(t, []string{"late-reply-region", "late-reply-mount"}, "--duration", "10s", "--workloads", "overwrite,attributes,heartbeat")
 }
 
+// A failure prints a shortened program and the command that replays it.
+func TestRandomProgramsOnMountsMatchALocalDirectory(t *testing.T) {
+	cluster := devtest.Start(t, "--shards", "4")
+	t.Log(cluster.Run("verify", "compare", "--dir", cluster.Directory, "--seed", "1", "--programs", "64", "--shrink-timeout", "30s"))
+}
+
 // requireVerifyPasses runs kivo verify until every one of kinds has been injected and every check has its evidence.
 func requireVerifyPasses(t *testing.T, kinds []string, flags ...string) {
 	cluster := devtest.Start(t, "--shards", "4")

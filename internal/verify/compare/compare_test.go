@@ -75,6 +75,20 @@ func TestShrinkingKeepsOnlyTheStepsThatMatter(t *testing.T) {
 	require.Equal(t, needed, steps)
 }
 
+func TestReadNeedsAStatOnlyAfterAChangeOfAnotherMount(t *testing.T) {
+	const file = 1
+	for _, refresh := range []step{{kind: callFstat, descriptor: 1}, {kind: callFlock, descriptor: 1, flags: unix.LOCK_SH}} {
+		unsaved := newUnsavedChanges()
+		unsaved.recordStep(step{kind: callOpen, descriptor: 1}, file, false)
+		unsaved.recordStep(step{kind: callTruncate, path: "a"}, file, false)
+		require.Empty(t, unsaved.staleDescriptors)
+		unsaved.recordStep(step{kind: callTruncate, path: "a", mount: 1}, file, false)
+		require.True(t, unsaved.staleDescriptors[1])
+		unsaved.recordStep(refresh, file, false)
+		require.Empty(t, unsaved.staleDescriptors, "%v", refresh)
+	}
+}
+
 func TestOnlyUnsavedChangesOfOtherMountsAreUnspecified(t *testing.T) {
 	const file, lockFile = 1, 2
 	read := step{kind: callReadFile, path: "a", mount: 1}

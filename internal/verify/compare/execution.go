@@ -121,7 +121,7 @@ func (e *execution) prepareStep(s step) *mismatch {
 			return found
 		}
 	}
-	if !e.usesKernelAttributes(s) {
+	if !e.needsStat(s) {
 		return nil
 	}
 	for _, c := range e.unsaved.listForeign(s.mount, target) {
@@ -134,16 +134,16 @@ func (e *execution) prepareStep(s step) *mismatch {
 	return e.compareStep(step{kind: callFstat, mount: s.mount, descriptor: s.descriptor})
 }
 
-// usesKernelAttributes reports whether Linux decides s from the attributes that it has, without asking FUSE for newer ones.
-func (e *execution) usesKernelAttributes(s step) bool {
+// needsStat reports whether s may otherwise use the old state of an open file. Linux asks FUSE for no newer attributes before these calls.
+func (e *execution) needsStat(s step) bool {
 	var status unix.Stat_t
 	if s.path != "" || unix.Fstat(int(e.local.files[s.descriptor].Fd()), &status) != nil {
 		return false
 	}
 	switch s.kind {
-	case callPread: // It stops at the old size.
-		return s.name == workload.MethodSendfile
-	case callFchmod, callFchown, callFutimens: // It denies a new owner. A former owner must be denied without an fstat.
+	case callPread:
+		return e.unsaved.staleDescriptors[s.descriptor]
+	case callFchmod, callFchown, callFutimens: // Linux denies a new owner. A former owner must be denied without an fstat.
 		return s.user != 0 && s.user == int(status.Uid)
 	case callWrite, callPwrite, callFtruncate: // Only the kernel knows whether the caller is in the file's group.
 		return s.user != 0 && status.Mode&(unix.S_ISGID|unix.S_IXGRP) == unix.S_ISGID

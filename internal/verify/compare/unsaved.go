@@ -22,19 +22,25 @@ type change struct {
 type unsavedChanges struct {
 	changes   []change
 	stepCount int
-	// openFlags has the flags of each descriptor.
-	openFlags map[int]int
+	// opens has the step that opened each descriptor.
+	opens map[int]change
+	// staleDescriptors have had no open, stat or lock since another mount changed or saved their file.
+	// Promise 2 does not cover a read through them.
+	staleDescriptors map[int]bool
 	// exclusiveHolders has the descriptor that holds LOCK_EX on each inode, and lastUnlocks the step that last released it.
 	exclusiveHolders map[inode]int
 	lastUnlocks      map[inode]change
 }
 
 func newUnsavedChanges() *unsavedChanges {
-	return &unsavedChanges{openFlags: make(map[int]int), exclusiveHolders: make(map[inode]int), lastUnlocks: make(map[inode]change)}
+	return &unsavedChanges{
+		opens: make(map[int]change), staleDescriptors: make(map[int]bool),
+		exclusiveHolders: make(map[inode]int), lastUnlocks: make(map[inode]change),
+	}
 }
 
 func (u *unsavedChanges) isAppend(s step) bool {
-	return s.kind.isAnyOf(callWrite, callPwrite) && u.openFlags[s.descriptor]&unix.O_APPEND != 0
+	return s.kind.isAnyOf(callWrite, callPwrite) && u.opens[s.descriptor].flags&unix.O_APPEND != 0
 }
 
 func (u *unsavedChanges) markSaved(isSaved func(change) bool) {
@@ -45,14 +51,15 @@ func (u *unsavedChanges) markSaved(isSaved func(change) bool) {
 func (u *unsavedChanges) recordStep(s step, target inode, isCreate bool) {
 	u.stepCount++
 	next := change{step: s, inode: target, index: u.stepCount, isAppend: u.isAppend(s)}
+	u.updateStaleDescriptors(next)
 	switch s.kind {
 	case callOpen:
-		u.openFlags[s.descriptor] = s.flags
+		u.opens[s.descriptor] = next
 		if next.isCreate = isCreate; s.flags&unix.O_EXCL == 0 && (isCreate || s.flags&unix.O_TRUNC != 0) {
 			u.changes = append(u.changes, next)
 		}
 	case callWrite, callPwrite:
-		if u.openFlags[s.descriptor]&unix.O_DSYNC == 0 {
+		if u.opens[s.descriptor].flags&unix.O_DSYNC == 0 {
 			u.changes = append(u.changes, next)
 		}
 	case callFtruncate, callFchmod, callFchown, callFutimens, callFsetxattr:
@@ -64,6 +71,19 @@ func (u *unsavedChanges) recordStep(s step, target inode, isCreate bool) {
 		u.recordUnlock(next)
 	case callFlock:
 		u.recordFlock(next)
+	}
+}
+
+func (u *unsavedChanges) updateStaleDescriptors(c change) {
+	isLock := c.kind == callFlock && c.flags != unix.LOCK_UN || c.kind == callLockRange && c.flags != unix.F_UNLCK
+	isChange := c.kind.isAnyOf(callWrite, callPwrite, callFtruncate, callTruncate, callFsync, callClose) || c.kind == callOpen && c.flags&unix.O_TRUNC != 0
+	for descriptor, open := range u.opens {
+		// A lock that passes on saves changes of any file.
+		if open.mount != c.mount && (isLock || isChange && open.inode == c.inode) {
+			u.staleDescriptors[descriptor] = true
+		} else if open.mount == c.mount && (isLock || c.kind == callFstat && descriptor == c.descriptor) {
+			delete(u.staleDescriptors, descriptor)
+		}
 	}
 }
 
