@@ -87,19 +87,14 @@ func testSendfileAfterLock(t *testing.T, cluster *testCluster) {
 	}
 }
 
-// The kernel splits a cached write at a page that it does not hold, and another append could land in between.
+// Linux 6.1 splits these writes at a page that it does not hold, and O_DSYNC commits each part.
 func testLateAppendFlag(t *testing.T, cluster *testCluster) {
-	writeFile(t, cluster.east+"/log", generateData(1, 4000))
-	waitUntilCached(t, cluster, cluster.west+"/log")
-	log := openFile(t, cluster.west+"/log", os.O_RDWR)
-	require.NoError(t, unix.Fadvise(int(log.Fd()), 0, 0, unix.FADV_DONTNEED))
-	_, err := unix.FcntlInt(log.Fd(), unix.F_SETFL, unix.O_APPEND)
-	require.NoError(t, err)
-	writeCount := cluster.countRequests(t, "write")
-	_, err = log.Write(generateData(2, 200))
-	require.NoError(t, err)
-	require.NoError(t, log.Close())
-	assert.Equal(t, writeCount+1, cluster.countRequests(t, "write"))
+	requireWholeAppends(t, cluster, 3000, os.O_RDWR, func(descriptor int, record []byte) (int, error) {
+		if _, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, unix.O_APPEND); err != nil {
+			return 0, err
+		}
+		return unix.Write(descriptor, record)
+	})
 }
 
 // writeMapping has the kernel write mapping, because a page fault in Go code would block the garbage collector.
@@ -193,7 +188,6 @@ func testShortAppends(t *testing.T, cluster *testCluster) {
 
 // Each call fills one request. If the kernel split it, O_DSYNC would commit each part.
 func testLargestAppends(t *testing.T, cluster *testCluster) {
-	const recordCount = 8
 	for size, write := range map[int]func(descriptor int, record []byte) (int, error){
 		1020 << 10: func(descriptor int, record []byte) (int, error) {
 			return unix.Write(descriptor, append([]byte{0}, record...)[1:])
@@ -203,33 +197,39 @@ func testLargestAppends(t *testing.T, cluster *testCluster) {
 			return unix.Writev(descriptor, slices.Collect(slices.Chunk(record, 256)))
 		},
 	} {
-		name := fmt.Sprint("/", size)
-		writeFile(t, cluster.east+name, nil)
-		var writers sync.WaitGroup
-		var expected []byte
-		for writer, directory := range []string{cluster.east, cluster.west, cluster.europe} {
-			file := openFile(t, directory+name, os.O_WRONLY|os.O_APPEND|unix.O_DSYNC)
-			for index := range recordCount {
-				expected = append(expected, byte(writer*recordCount+index))
-			}
-			writers.Go(func() {
-				for index := range recordCount {
-					count, err := write(int(file.Fd()), bytes.Repeat([]byte{byte(writer*recordCount + index)}, size))
-					assert.NoError(t, err)
-					assert.Equal(t, size, count)
-				}
-			})
-		}
-		writers.Wait()
-		content, err := os.ReadFile(cluster.east + name)
-		require.NoError(t, err)
-		var actual []byte
-		for record := range slices.Chunk(content, size) {
-			require.Equal(t, size, bytes.Count(record, record[:1]), "record %d of %d bytes is torn", len(actual), size)
-			actual = append(actual, record[0])
-		}
-		assert.ElementsMatch(t, expected, actual)
+		requireWholeAppends(t, cluster, size, os.O_WRONLY|os.O_APPEND, write)
 	}
+}
+
+// requireWholeAppends has three mounts append records of size bytes at once.
+func requireWholeAppends(t *testing.T, cluster *testCluster, size, flags int, write func(descriptor int, record []byte) (int, error)) {
+	const recordCount = 8
+	name := fmt.Sprint("/", size)
+	writeFile(t, cluster.east+name, nil)
+	var writers sync.WaitGroup
+	var expected []byte
+	for writer, directory := range []string{cluster.east, cluster.west, cluster.europe} {
+		file := openFile(t, directory+name, flags|unix.O_DSYNC)
+		for index := range recordCount {
+			expected = append(expected, byte(writer*recordCount+index))
+		}
+		writers.Go(func() {
+			for index := range recordCount {
+				count, err := write(int(file.Fd()), bytes.Repeat([]byte{byte(writer*recordCount + index)}, size))
+				assert.NoError(t, err)
+				assert.Equal(t, size, count)
+			}
+		})
+	}
+	writers.Wait()
+	content, err := os.ReadFile(cluster.east + name)
+	require.NoError(t, err)
+	var actual []byte
+	for record := range slices.Chunk(content, size) {
+		require.Equal(t, size, bytes.Count(record, record[:1]), "record %d of %d bytes is torn", len(actual), size)
+		actual = append(actual, record[0])
+	}
+	assert.ElementsMatch(t, expected, actual)
 }
 
 // The first READ raises the size while it locks the last page. The supervisor must

@@ -65,7 +65,12 @@ func (handler *handler) writeData(file *openFile, handle *client.Handle, request
 	cache := handler.cache
 	cache.evictOtherIdentity(handle.Inode(), file.inode)
 	cache.beginWrite(file, !request.isDirect)
-	outdated, err := handler.bufferWrite(file, handle, &request)
+	var outdated byteRange
+	finishAppend, err := handler.excludeOtherAppends(file, handle, &request)
+	if err == nil {
+		outdated, err = handler.bufferWrite(file, handle, &request)
+	}
+	finishAppend()
 	// A fill may have overlapped the write.
 	cache.evictOtherIdentity(handle.Inode(), file.inode)
 	if !outdated.isEmpty() {
