@@ -42,7 +42,10 @@ func (inodes *InodeClient) SetAttributes(ctx context.Context, inode Inode, chang
 
 func (inodes *InodeClient) applyAttributeChange(ctx context.Context, inode volume.InodeID, change AttributeChange) error {
 	now := writebuffer.EncodeTime(time.Now())
-	encoded := &metapb.AttributeChange{ChangeTime: now, ClearsPrivileges: change.ClearsPrivileges, ClearsSetGroupId: change.ClearsSetGroupID}
+	encoded := &metapb.AttributeChange{
+		ChangeTime: now, ClearsPrivileges: change.ClearsPrivileges, ClearsSetGroupId: change.ClearsSetGroupID,
+		RetainingGroups: (*metapb.GroupSet)(change.RetainingGroups),
+	}
 	isRedundant := inodes.isRedundant(inode, change)
 	if caller := txn.GetCaller(ctx); !namespace.IsExempt(caller, uint64(inode)) {
 		if change.needsOwnership() {
@@ -117,6 +120,7 @@ func (inodes *InodeClient) isRedundant(inode volume.InodeID, change AttributeCha
 	current := decodeAttributes(view.Attributes, view.ValidUntil)
 	// The modification time of a directory may lag behind other clients' changes.
 	return (!change.ClearsPrivileges || namespace.ClearPrivileges(current.Mode) == current.Mode) &&
+		(current.Mode&syscall.S_ISGID == 0 || !change.RetainingGroups.Excludes(current.GID)) &&
 		(change.Mode == nil || (*change.Mode^current.Mode)&permissionBits == 0) &&
 		(change.UID == nil || *change.UID == current.UID) &&
 		(change.GID == nil || *change.GID == current.GID) &&

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/txn"
@@ -30,4 +31,18 @@ func WithCaller(ctx context.Context, caller Caller) context.Context {
 
 // WithoutPrivileges returns a context under which a write or a truncation clears the set-ID bits and the
 // capabilities that the file has when the change commits, as Linux does for a caller without CAP_FSETID.
-func WithoutPrivileges(ctx context.Context) context.Context { return writeback.WithoutPrivileges(ctx) }
+// retainingGroups is that of [AttributeChange].
+func WithoutPrivileges(ctx context.Context, retainingGroups *GroupSet) context.Context {
+	return writeback.WithoutPrivileges(ctx, (*metapb.GroupSet)(retainingGroups))
+}
+
+// GroupSet is an immutable set of group IDs.
+type GroupSet metapb.GroupSet
+
+// NewGroupSet returns the set of groups, which must stay unmodified.
+func NewGroupSet(groups []uint32) *GroupSet { return &GroupSet{Ids: groups} }
+
+// Excludes reports whether set is not nil and lacks group.
+func (set *GroupSet) Excludes(group uint32) bool {
+	return set != nil && !slices.Contains(set.Ids, group)
+}

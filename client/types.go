@@ -93,6 +93,8 @@ type AttributeChange struct {
 	ClearsPrivileges bool
 	// ClearsSetGroupID extends ClearsPrivileges to the set-group-ID bit of a file that its group cannot execute.
 	ClearsSetGroupID bool
+	// RetainingGroups, if not nil, implies ClearsSetGroupID unless it has the group that the inode has at the commit.
+	RetainingGroups *GroupSet
 }
 
 // RenameFlags holds the flags of renameat2.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/supervisor"
@@ -14,16 +15,17 @@ import (
 
 // fileSystem is the state that all requests share.
 type fileSystem struct {
-	options     Options
-	logger      *slog.Logger
-	metrics     *metrics
-	table       *supervisor.HandleTable
-	cache       *kernelCache
-	names       *nameHistory
-	aliases     *aliasTable
-	tree        *directoryTree
-	files       *fileTable
-	directories *directoryTable
+	options      Options
+	logger       *slog.Logger
+	metrics      *metrics
+	table        *supervisor.HandleTable
+	cache        *kernelCache
+	names        *nameHistory
+	aliases      *aliasTable
+	tree         *directoryTree
+	files        *fileTable
+	directories  *directoryTable
+	threadGroups *lru.Cache[fuse.Caller, threadGroups]
 	// lockWaiters has one element for each blocking lock request in progress.
 	lockWaiters  chan struct{}
 	mappedWrites mappedWrites
@@ -39,20 +41,21 @@ type fileSystem struct {
 func newFileSystem(kernel kernelNotifier, table *supervisor.HandleTable, options Options) *fileSystem {
 	metrics := newMetrics(options.Client.Registerer)
 	return &fileSystem{
-		options:     options,
-		logger:      options.Client.Logger,
-		metrics:     metrics,
-		table:       table,
-		cache:       newKernelCache(kernel, table, metrics),
-		names:       newNameHistory(),
-		aliases:     newAliasTable(table),
-		tree:        newDirectoryTree(table),
-		files:       newFileTable(table),
-		directories: newDirectoryTable(),
-		lockWaiters: make(chan struct{}, maxLockWaiterCount),
-		isRestart:   table.GetCapabilities() != 0,
-		startTime:   time.Now(),
-		attached:    make(chan struct{}),
+		options:      options,
+		logger:       options.Client.Logger,
+		metrics:      metrics,
+		table:        table,
+		cache:        newKernelCache(kernel, table, metrics),
+		names:        newNameHistory(),
+		aliases:      newAliasTable(table),
+		tree:         newDirectoryTree(table),
+		files:        newFileTable(table),
+		directories:  newDirectoryTable(),
+		threadGroups: newGroupsCache(),
+		lockWaiters:  make(chan struct{}, maxLockWaiterCount),
+		isRestart:    table.GetCapabilities() != 0,
+		startTime:    time.Now(),
+		attached:     make(chan struct{}),
 	}
 }
 

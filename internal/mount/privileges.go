@@ -1,25 +1,74 @@
 package mount
 
 import (
-	"slices"
 	"syscall"
+	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/namespace"
 )
 
+const (
+	// groupsLifetime is how long the groups of a thread are reused for files that are not known to have the set-group-ID bit.
+	groupsLifetime = time.Second
+	// maxCachedThreadCount bounds the threads whose groups are remembered.
+	maxCachedThreadCount = 4096
+)
+
+// threadGroups is a result of readRetainingGroups.
+type threadGroups struct {
+	groups   *client.GroupSet
+	readTime time.Time
+}
+
+// newGroupsCache returns a cache by thread, user and primary group, which spares each write a read of /proc.
+func newGroupsCache() *lru.Cache[fuse.Caller, threadGroups] {
+	// New fails only for a size below 1.
+	cache, _ := lru.New[fuse.Caller, threadGroups](maxCachedThreadCount)
+	return cache
+}
+
+// readRetainingGroups returns the groups in whose files the caller's changes keep a set-group-ID bit without group execute
+// permission. It returns nil if they keep it in all files, or if /proc does not show the caller.
+func (handler *handler) readRetainingGroups() *client.GroupSet {
+	header := handler.prefix.Header
+	status := readThreadStatus(header.Pid)
+	if status == "" || status.hasCapability(unix.CAP_FSETID) {
+		return nil
+	}
+	if header.Gid == unknownID {
+		header.Gid = readIDMap(header.Pid, "gid_map").translate(status.getFileSystemID("Gid"))
+	}
+	return client.NewGroupSet(append(handler.getVolumeGroups(header.Pid, status), header.Gid))
+}
+
+func (handler *handler) getRetainingGroups(maxAge time.Duration) *client.GroupSet {
+	caller := handler.prefix.Header.Caller
+	cached, isCached := handler.threadGroups.Get(caller)
+	if !isCached || time.Since(cached.readTime) >= maxAge {
+		cached = threadGroups{handler.readRetainingGroups(), time.Now()}
+		handler.threadGroups.Add(caller, cached)
+	}
+	return cached.groups
+}
+
 // addClearing makes change clear the set-ID bits for the caller of the request. It reports whether inode is known to have such bits.
 func (handler *handler) addClearing(inode client.Inode, change *client.AttributeChange) (hasPrivileges bool) {
 	mode, _ := handler.cache.getModeAndParent(inode)
 	change.ClearsPrivileges = true
-	if mode&(syscall.S_ISGID|syscall.S_IXGRP) == syscall.S_ISGID {
-		// This bit grants nothing, so the last known group decides.
-		latest, _ := handler.cache.getPermissions(inode)
-		status := readThreadStatus(handler.prefix.Header.Pid)
-		isGroupMember := slices.Contains(append(status.getGroups(), handler.prefix.Header.Gid), latest.gid)
-		change.ClearsSetGroupID = status != "" && !isGroupMember && !status.hasCapability(unix.CAP_FSETID)
+	if mode&(syscall.S_ISGID|syscall.S_IXGRP) != syscall.S_ISGID {
+		change.RetainingGroups = handler.getRetainingGroups(groupsLifetime)
+		return namespace.ClearPrivileges(mode) != mode
+	}
+	change.RetainingGroups = handler.getRetainingGroups(0)
+	if latest, _ := handler.cache.getPermissions(inode); change.RetainingGroups.Excludes(latest.gid) {
+		// The bit may be in a buffered mode, which RetainingGroups does not affect. After an error the commit decides alone.
+		current, err := handler.inodes.GetPermissions(handler.ctx, handler.aliases.getInode(inode))
+		change.ClearsSetGroupID = err == nil && change.RetainingGroups.Excludes(current.GID)
 	}
 	return change.ClearsSetGroupID || namespace.ClearPrivileges(mode) != mode
 }
@@ -27,14 +76,15 @@ func (handler *handler) addClearing(inode client.Inode, change *client.Attribute
 // clearPrivileges precedes an unprivileged write or truncation, whose commit then clears the set-ID bits that the file has at that time.
 // Bits that the kernel knows are cleared at once, because it would keep reporting them.
 func (handler *handler) clearPrivileges(inode client.Inode) error {
-	if change := (client.AttributeChange{IsBufferable: true}); handler.addClearing(inode, &change) {
+	change := client.AttributeChange{IsBufferable: true}
+	if handler.addClearing(inode, &change) {
 		attributes, err := handler.inodes.SetAttributes(handler.ctx, handler.aliases.getInode(inode), change)
 		if err != nil {
 			return err
 		}
 		handler.cache.replaceMode(inode, attributes.Mode)
 	}
-	handler.ctx = client.WithoutPrivileges(handler.ctx)
+	handler.ctx = client.WithoutPrivileges(handler.ctx, change.RetainingGroups)
 	return nil
 }
 
@@ -42,7 +92,9 @@ func (handler *handler) clearPrivileges(inode client.Inode) error {
 func (handler *handler) addEmptyChown(inode client.Inode, change *client.AttributeChange) error {
 	current, err := handler.inodes.GetPermissions(handler.ctx, handler.aliases.getInode(inode))
 	if err == nil && !current.IsDirectory() {
-		change.ClearsPrivileges = handler.addClearing(inode, change) || namespace.ClearPrivileges(current.Mode) != current.Mode
+		handler.addClearing(inode, change)
+		change.ClearsSetGroupID = current.Mode&syscall.S_ISGID != 0 && change.RetainingGroups.Excludes(current.GID)
+		change.ClearsPrivileges = change.ClearsSetGroupID || namespace.ClearPrivileges(current.Mode) != current.Mode
 	}
 	return err
 }

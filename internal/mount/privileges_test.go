@@ -45,9 +45,16 @@ func TestUnprivilegedChangeClearsCurrentPrivileges(t *testing.T) {
 				require.NoError(t, errors.Join(change(file), unix.Fsync(file.descriptor)))
 				assert.EqualValues(t, unix.S_IFREG|0o6777, getStatus(t, file.remotePath).Mode, "root keeps the bits")
 
-				require.NoError(t, unix.Chmod(file.remotePath, 0o2666))
+				require.NoError(t, errors.Join(unix.Chown(file.remotePath, -1, nobodyID+1), unix.Chmod(file.remotePath, 0o2666)))
 				getStatus(t, cluster.west+"/file")
 				assert.EqualValues(t, 0o666, runChange(0o2666), "the caller is outside the group")
+				getStatus(t, cluster.west+"/file")
+				assert.EqualValues(t, 0o666, runChange(0o2666), "the mount has not seen the bit")
+
+				require.NoError(t, unix.Chmod(file.remotePath, 0o2666))
+				getStatus(t, cluster.west+"/file")
+				require.NoError(t, unix.Chown(file.remotePath, -1, nobodyID))
+				assert.EqualValues(t, 0o2666, runChange(0o2666), "the mount has not seen the caller's group")
 			})
 		}
 		cluster.runInDirectory(t, "chown", func(t *testing.T, cluster *testCluster) {

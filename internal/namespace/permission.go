@@ -81,12 +81,12 @@ func ClearPrivileges(mode uint32) uint32 {
 	return mode &^ syscall.S_ISUID
 }
 
-// ClearChangedPrivileges returns mode without the bits that change clears.
-func ClearChangedPrivileges(mode uint32, change *metapb.AttributeChange) uint32 {
+// ClearChangedPrivileges returns mode without the bits that change clears. group is that of the file before the change.
+func ClearChangedPrivileges(mode, group uint32, change *metapb.AttributeChange) uint32 {
 	if !change.GetClearsPrivileges() {
 		return mode
 	}
-	if change.ClearsSetGroupId {
+	if change.ClearsSetGroupId || change.RetainingGroups != nil && !slices.Contains(change.RetainingGroups.Ids, group) {
 		mode &^= syscall.S_ISGID
 	}
 	return ClearPrivileges(mode)

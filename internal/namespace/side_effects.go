@@ -9,13 +9,13 @@ import (
 const CapabilityXattr = "security.capability"
 
 // applySideEffects follows changeAttributes, and decides what the client of write cannot know when it buffers the change.
-func (m *mutation) applySideEffects(file *inodeRecord, write *metapb.Write, previousChangeTime *metapb.Timestamp) {
+func (m *mutation) applySideEffects(file *inodeRecord, write *metapb.Write, previousChangeTime *metapb.Timestamp, previousGroup uint32) {
 	if m.Version < volume.ClusterVersion2 {
 		return
 	}
 	attributes, change := file.Attributes, write.Attributes
 	if change != nil && change.Mode == nil {
-		attributes.Mode = ClearChangedPrivileges(attributes.Mode, change)
+		attributes.Mode = ClearChangedPrivileges(attributes.Mode, previousGroup, change)
 	}
 	if change.GetClearsPrivileges() && changesContent(write) && attributes.XattrCount > 0 {
 		key := makeXattrKey(file.id(), []byte(CapabilityXattr))

@@ -53,7 +53,7 @@ func (m *mutation) applyWrite(write *metapb.Write, result *metapb.NamespaceResul
 		m.announceChanges(claims...)
 		m.raiseFence(file, write)
 	}
-	previousChangeTime := file.Attributes.ChangeTime
+	previousChangeTime, previousGroup := file.Attributes.ChangeTime, file.Attributes.Gid
 	m.touchInode(file)
 	if changesContent(write) {
 		result.AppendOffset = m.writeContent(file, write)
@@ -66,7 +66,7 @@ func (m *mutation) applyWrite(write *metapb.Write, result *metapb.NamespaceResul
 	if setsOnlyChangeTime(write) && isEarlier(file.Attributes.ChangeTime, previousChangeTime) {
 		file.Attributes.ChangeTime = previousChangeTime
 	}
-	m.applySideEffects(file, write, previousChangeTime)
+	m.applySideEffects(file, write, previousChangeTime, previousGroup)
 	if !target.isNew {
 		m.saveInode(file)
 		return 0

@@ -2,6 +2,7 @@ package writebuffer
 
 import (
 	"cmp"
+	"slices"
 	"syscall"
 
 	"github.com/kivane/kivo/internal/namespace"
@@ -54,7 +55,7 @@ func (summary *Summary) Apply(base *metapb.Attributes) *metapb.Attributes {
 	if change.Mode != nil {
 		result.Mode = base.GetMode()&syscall.S_IFMT | change.GetMode()
 	} else {
-		result.Mode = namespace.ClearChangedPrivileges(base.GetMode(), change)
+		result.Mode = namespace.ClearChangedPrivileges(base.GetMode(), base.GetGid(), change)
 	}
 	result.Uid = *cmp.Or(change.Uid, &result.Uid)
 	result.Gid = *cmp.Or(change.Gid, &result.Gid)
@@ -72,11 +73,7 @@ func isAfter(first, second *metapb.Timestamp) bool {
 }
 
 func mergeChange(target, later *metapb.AttributeChange) {
-	if later.GetClearsPrivileges() && target.Mode != nil {
-		target.Mode = new(namespace.ClearChangedPrivileges(target.GetMode(), later))
-	}
-	target.ClearsPrivileges = target.GetClearsPrivileges() || later.GetClearsPrivileges()
-	target.ClearsSetGroupId = target.GetClearsSetGroupId() || later.GetClearsSetGroupId()
+	mergeClearing(target, later)
 	// After a change of the owner in target, later's requirement concerns that change and not the committed inode.
 	if target.Uid == nil {
 		target.RequiredOwner = cmp.Or(target.RequiredOwner, later.RequiredOwner)
@@ -87,6 +84,32 @@ func mergeChange(target, later *metapb.AttributeChange) {
 	target.AccessTime = cmp.Or(later.AccessTime, target.AccessTime)
 	target.ModifyTime = cmp.Or(later.ModifyTime, target.ModifyTime)
 	target.ChangeTime = cmp.Or(later.ChangeTime, target.ChangeTime)
+}
+
+// mergeClearing precedes the merge of the mode and the group. A caller that has buffered a mode knows
+// its set-group-ID bit, and so decides it with ClearsSetGroupId.
+func mergeClearing(target, later *metapb.AttributeChange) {
+	if !later.GetClearsPrivileges() {
+		return
+	}
+	clearsSetGroupID := later.ClearsSetGroupId
+	switch groups := later.RetainingGroups; {
+	case groups == nil || groups == target.RetainingGroups && target.Gid == nil:
+	case target.Gid != nil:
+		clearsSetGroupID = clearsSetGroupID || !slices.Contains(groups.Ids, *target.Gid)
+	case target.RetainingGroups == nil:
+		target.RetainingGroups = groups
+	default:
+		isMissing := func(group uint32) bool { return !slices.Contains(groups.Ids, group) }
+		target.RetainingGroups = &metapb.GroupSet{Ids: slices.DeleteFunc(slices.Clone(target.RetainingGroups.Ids), isMissing)}
+	}
+	target.ClearsPrivileges, target.ClearsSetGroupId = true, target.ClearsSetGroupId || clearsSetGroupID
+	if target.Mode != nil {
+		target.Mode = new(namespace.ClearPrivileges(*target.Mode))
+		if clearsSetGroupID {
+			*target.Mode &^= syscall.S_ISGID
+		}
+	}
 }
 
 // Range is the byte range [Start, End) of a file.

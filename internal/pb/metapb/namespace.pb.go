@@ -1321,8 +1321,10 @@ type AttributeChange struct {
 	ClearsPrivileges bool `protobuf:"varint,8,opt,name=clears_privileges,json=clearsPrivileges,proto3" json:"clears_privileges,omitempty"`
 	// With clears_privileges, clears the set-group-ID bit of any file, as for a caller outside its group. Needs cluster version 2.
 	ClearsSetGroupId bool `protobuf:"varint,9,opt,name=clears_set_group_id,json=clearsSetGroupId,proto3" json:"clears_set_group_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If present, implies clears_set_group_id unless it has the group of the inode before this change. Needs cluster version 2.
+	RetainingGroups *GroupSet `protobuf:"bytes,10,opt,name=retaining_groups,json=retainingGroups,proto3" json:"retaining_groups,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AttributeChange) Reset() {
@@ -1418,6 +1420,57 @@ func (x *AttributeChange) GetClearsSetGroupId() bool {
 	return false
 }
 
+func (x *AttributeChange) GetRetainingGroups() *GroupSet {
+	if x != nil {
+		return x.RetainingGroups
+	}
+	return nil
+}
+
+type GroupSet struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           []uint32               `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupSet) Reset() {
+	*x = GroupSet{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupSet) ProtoMessage() {}
+
+func (x *GroupSet) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupSet.ProtoReflect.Descriptor instead.
+func (*GroupSet) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GroupSet) GetIds() []uint32 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
 // ConfirmUpload states that two regions have synced the unconfirmed chunks of
 // the session's Write with this sequence. It fails with EIO if that Write was rolled
 // back. In cluster version 1 it also confirms the earlier Writes of the inode.
@@ -1431,7 +1484,7 @@ type ConfirmUpload struct {
 
 func (x *ConfirmUpload) Reset() {
 	*x = ConfirmUpload{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1496,7 @@ func (x *ConfirmUpload) String() string {
 func (*ConfirmUpload) ProtoMessage() {}
 
 func (x *ConfirmUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1509,7 @@ func (x *ConfirmUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmUpload.ProtoReflect.Descriptor instead.
 func (*ConfirmUpload) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ConfirmUpload) GetInode() uint64 {
@@ -1488,7 +1541,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1553,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1566,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetXattr) GetInode() uint64 {
@@ -1576,7 +1629,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[15]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1641,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[15]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1654,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Transaction) GetId() *TransactionID {
@@ -1657,7 +1710,7 @@ type TransactionID struct {
 
 func (x *TransactionID) Reset() {
 	*x = TransactionID{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[16]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1722,7 @@ func (x *TransactionID) String() string {
 func (*TransactionID) ProtoMessage() {}
 
 func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[16]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1735,7 @@ func (x *TransactionID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
 func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TransactionID) GetSession() uint64 {
@@ -1722,7 +1775,7 @@ type EntryStep struct {
 
 func (x *EntryStep) Reset() {
 	*x = EntryStep{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1787,7 @@ func (x *EntryStep) String() string {
 func (*EntryStep) ProtoMessage() {}
 
 func (x *EntryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1800,7 @@ func (x *EntryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryStep.ProtoReflect.Descriptor instead.
 func (*EntryStep) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EntryStep) GetDirectory() uint64 {
@@ -1809,7 +1862,7 @@ type ParentCheck struct {
 
 func (x *ParentCheck) Reset() {
 	*x = ParentCheck{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +1874,7 @@ func (x *ParentCheck) String() string {
 func (*ParentCheck) ProtoMessage() {}
 
 func (x *ParentCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +1887,7 @@ func (x *ParentCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentCheck.ProtoReflect.Descriptor instead.
 func (*ParentCheck) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ParentCheck) GetDirectory() uint64 {
@@ -1862,7 +1915,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +1927,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +1940,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Resolution) GetId() *TransactionID {
@@ -1915,7 +1968,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +1980,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +1993,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Batch) GetOperations() []*NamespaceOperation {
@@ -1964,7 +2017,7 @@ type ObservedEntry struct {
 
 func (x *ObservedEntry) Reset() {
 	*x = ObservedEntry{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2029,7 @@ func (x *ObservedEntry) String() string {
 func (*ObservedEntry) ProtoMessage() {}
 
 func (x *ObservedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2042,7 @@ func (x *ObservedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObservedEntry.ProtoReflect.Descriptor instead.
 func (*ObservedEntry) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ObservedEntry) GetDirectory() uint64 {
@@ -2038,7 +2091,7 @@ type NamespaceResult struct {
 
 func (x *NamespaceResult) Reset() {
 	*x = NamespaceResult{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +2103,7 @@ func (x *NamespaceResult) String() string {
 func (*NamespaceResult) ProtoMessage() {}
 
 func (x *NamespaceResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +2116,7 @@ func (x *NamespaceResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceResult.ProtoReflect.Descriptor instead.
 func (*NamespaceResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NamespaceResult) GetErrno() uint32 {
@@ -2125,7 +2178,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2137,7 +2190,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2150,7 +2203,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DescribeResponse) GetDescriptions() []*EntryDescription {
@@ -2171,7 +2224,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2236,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2249,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DescribeRequest) GetDirectory() uint64 {
@@ -2229,7 +2282,7 @@ type EntryDescription struct {
 
 func (x *EntryDescription) Reset() {
 	*x = EntryDescription{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2241,7 +2294,7 @@ func (x *EntryDescription) String() string {
 func (*EntryDescription) ProtoMessage() {}
 
 func (x *EntryDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2254,7 +2307,7 @@ func (x *EntryDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryDescription.ProtoReflect.Descriptor instead.
 func (*EntryDescription) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{25}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *EntryDescription) GetIsAbsent() bool {
@@ -2313,7 +2366,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2325,7 +2378,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2338,7 +2391,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{26}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Usage) GetInodeCount() uint64 {
@@ -2402,7 +2455,7 @@ type QueueItem struct {
 
 func (x *QueueItem) Reset() {
 	*x = QueueItem{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2414,7 +2467,7 @@ func (x *QueueItem) String() string {
 func (*QueueItem) ProtoMessage() {}
 
 func (x *QueueItem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2427,7 +2480,7 @@ func (x *QueueItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueItem.ProtoReflect.Descriptor instead.
 func (*QueueItem) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{27}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *QueueItem) GetQueue() Queue {
@@ -2505,7 +2558,7 @@ type LayerRange struct {
 
 func (x *LayerRange) Reset() {
 	*x = LayerRange{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2570,7 @@ func (x *LayerRange) String() string {
 func (*LayerRange) ProtoMessage() {}
 
 func (x *LayerRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2583,7 @@ func (x *LayerRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayerRange.ProtoReflect.Descriptor instead.
 func (*LayerRange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{28}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LayerRange) GetLayer() uint64 {
@@ -2580,7 +2633,7 @@ type NamespaceCommand struct {
 
 func (x *NamespaceCommand) Reset() {
 	*x = NamespaceCommand{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +2645,7 @@ func (x *NamespaceCommand) String() string {
 func (*NamespaceCommand) ProtoMessage() {}
 
 func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +2658,7 @@ func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommand.ProtoReflect.Descriptor instead.
 func (*NamespaceCommand) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{29}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NamespaceCommand) GetQueries() []*TransactionID {
@@ -2690,7 +2743,7 @@ type UploadDecision struct {
 
 func (x *UploadDecision) Reset() {
 	*x = UploadDecision{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2702,7 +2755,7 @@ func (x *UploadDecision) String() string {
 func (*UploadDecision) ProtoMessage() {}
 
 func (x *UploadDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2715,7 +2768,7 @@ func (x *UploadDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadDecision.ProtoReflect.Descriptor instead.
 func (*UploadDecision) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{30}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *UploadDecision) GetUpload() *QueueItem {
@@ -2746,7 +2799,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2758,7 +2811,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2771,7 +2824,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{31}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Merge) GetInode() uint64 {
@@ -2815,7 +2868,7 @@ type Rewrite struct {
 
 func (x *Rewrite) Reset() {
 	*x = Rewrite{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2827,7 +2880,7 @@ func (x *Rewrite) String() string {
 func (*Rewrite) ProtoMessage() {}
 
 func (x *Rewrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2840,7 +2893,7 @@ func (x *Rewrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewrite.ProtoReflect.Descriptor instead.
 func (*Rewrite) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{32}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Rewrite) GetInode() uint64 {
@@ -2878,7 +2931,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2890,7 +2943,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2903,7 +2956,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{33}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Survey) GetItem() *QueueItem {
@@ -2940,7 +2993,7 @@ type NamespaceCommandResult struct {
 
 func (x *NamespaceCommandResult) Reset() {
 	*x = NamespaceCommandResult{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2952,7 +3005,7 @@ func (x *NamespaceCommandResult) String() string {
 func (*NamespaceCommandResult) ProtoMessage() {}
 
 func (x *NamespaceCommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2965,7 +3018,7 @@ func (x *NamespaceCommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommandResult.ProtoReflect.Descriptor instead.
 func (*NamespaceCommandResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{34}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *NamespaceCommandResult) GetStates() []TransactionState {
@@ -3023,7 +3076,7 @@ type InodeRecord struct {
 
 func (x *InodeRecord) Reset() {
 	*x = InodeRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3035,7 +3088,7 @@ func (x *InodeRecord) String() string {
 func (*InodeRecord) ProtoMessage() {}
 
 func (x *InodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3048,7 +3101,7 @@ func (x *InodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeRecord.ProtoReflect.Descriptor instead.
 func (*InodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{35}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *InodeRecord) GetAttributes() *Attributes {
@@ -3167,7 +3220,7 @@ type PendingWrite struct {
 
 func (x *PendingWrite) Reset() {
 	*x = PendingWrite{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3179,7 +3232,7 @@ func (x *PendingWrite) String() string {
 func (*PendingWrite) ProtoMessage() {}
 
 func (x *PendingWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3192,7 +3245,7 @@ func (x *PendingWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
 func (*PendingWrite) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{36}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PendingWrite) GetIndex() uint64 {
@@ -3234,7 +3287,7 @@ type UndoRecord struct {
 
 func (x *UndoRecord) Reset() {
 	*x = UndoRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3246,7 +3299,7 @@ func (x *UndoRecord) String() string {
 func (*UndoRecord) ProtoMessage() {}
 
 func (x *UndoRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3259,7 +3312,7 @@ func (x *UndoRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoRecord.ProtoReflect.Descriptor instead.
 func (*UndoRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{37}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *UndoRecord) GetSize() uint64 {
@@ -3316,7 +3369,7 @@ type ExtentChange struct {
 
 func (x *ExtentChange) Reset() {
 	*x = ExtentChange{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3328,7 +3381,7 @@ func (x *ExtentChange) String() string {
 func (*ExtentChange) ProtoMessage() {}
 
 func (x *ExtentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3341,7 +3394,7 @@ func (x *ExtentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentChange.ProtoReflect.Descriptor instead.
 func (*ExtentChange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{38}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ExtentChange) GetLayer() uint64 {
@@ -3380,7 +3433,7 @@ type TransactionRecord struct {
 
 func (x *TransactionRecord) Reset() {
 	*x = TransactionRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3392,7 +3445,7 @@ func (x *TransactionRecord) String() string {
 func (*TransactionRecord) ProtoMessage() {}
 
 func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3405,7 +3458,7 @@ func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRecord.ProtoReflect.Descriptor instead.
 func (*TransactionRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{39}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *TransactionRecord) GetState() TransactionState {
@@ -3456,7 +3509,7 @@ type KeyClaim struct {
 
 func (x *KeyClaim) Reset() {
 	*x = KeyClaim{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[40]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3468,7 +3521,7 @@ func (x *KeyClaim) String() string {
 func (*KeyClaim) ProtoMessage() {}
 
 func (x *KeyClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[40]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3481,7 +3534,7 @@ func (x *KeyClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyClaim.ProtoReflect.Descriptor instead.
 func (*KeyClaim) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{40}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *KeyClaim) GetInode() uint64 {
@@ -3522,7 +3575,7 @@ type KeyLock struct {
 
 func (x *KeyLock) Reset() {
 	*x = KeyLock{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[41]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3534,7 +3587,7 @@ func (x *KeyLock) String() string {
 func (*KeyLock) ProtoMessage() {}
 
 func (x *KeyLock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[41]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3547,7 +3600,7 @@ func (x *KeyLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyLock.ProtoReflect.Descriptor instead.
 func (*KeyLock) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{41}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *KeyLock) GetHolders() []*KeyHolder {
@@ -3570,7 +3623,7 @@ type KeyHolder struct {
 
 func (x *KeyHolder) Reset() {
 	*x = KeyHolder{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[42]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3582,7 +3635,7 @@ func (x *KeyHolder) String() string {
 func (*KeyHolder) ProtoMessage() {}
 
 func (x *KeyHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[42]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3595,7 +3648,7 @@ func (x *KeyHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHolder.ProtoReflect.Descriptor instead.
 func (*KeyHolder) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{42}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *KeyHolder) GetTransaction() *TransactionID {
@@ -3732,7 +3785,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x06Caller\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\x12'\n" +
-	"\x0fapproved_inodes\x18\x03 \x03(\x06R\x0eapprovedInodes\"\xb1\x03\n" +
+	"\x0fapproved_inodes\x18\x03 \x03(\x06R\x0eapprovedInodes\"\xf1\x03\n" +
 	"\x0fAttributeChange\x12\x17\n" +
 	"\x04mode\x18\x01 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x15\n" +
 	"\x03uid\x18\x02 \x01(\rH\x01R\x03uid\x88\x01\x01\x12\x15\n" +
@@ -3745,11 +3798,15 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"changeTime\x12*\n" +
 	"\x0erequired_owner\x18\a \x01(\rH\x03R\rrequiredOwner\x88\x01\x01\x12+\n" +
 	"\x11clears_privileges\x18\b \x01(\bR\x10clearsPrivileges\x12-\n" +
-	"\x13clears_set_group_id\x18\t \x01(\bR\x10clearsSetGroupIdB\a\n" +
+	"\x13clears_set_group_id\x18\t \x01(\bR\x10clearsSetGroupId\x12>\n" +
+	"\x10retaining_groups\x18\n" +
+	" \x01(\v2\x13.kivo.meta.GroupSetR\x0fretainingGroupsB\a\n" +
 	"\x05_modeB\x06\n" +
 	"\x04_uidB\x06\n" +
 	"\x04_gidB\x11\n" +
-	"\x0f_required_owner\"A\n" +
+	"\x0f_required_owner\"\x1c\n" +
+	"\bGroupSet\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\rR\x03ids\"A\n" +
 	"\rConfirmUpload\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xa8\x01\n" +
@@ -3966,7 +4023,7 @@ func file_internal_pb_metapb_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_metapb_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_pb_metapb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_internal_pb_metapb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_internal_pb_metapb_namespace_proto_goTypes = []any{
 	(EntryOrigin)(0),               // 0: kivo.meta.EntryOrigin
 	(Queue)(0),                     // 1: kivo.meta.Queue
@@ -3984,38 +4041,39 @@ var file_internal_pb_metapb_namespace_proto_goTypes = []any{
 	(*Create)(nil),                 // 13: kivo.meta.Create
 	(*Caller)(nil),                 // 14: kivo.meta.Caller
 	(*AttributeChange)(nil),        // 15: kivo.meta.AttributeChange
-	(*ConfirmUpload)(nil),          // 16: kivo.meta.ConfirmUpload
-	(*SetXattr)(nil),               // 17: kivo.meta.SetXattr
-	(*Transaction)(nil),            // 18: kivo.meta.Transaction
-	(*TransactionID)(nil),          // 19: kivo.meta.TransactionID
-	(*EntryStep)(nil),              // 20: kivo.meta.EntryStep
-	(*ParentCheck)(nil),            // 21: kivo.meta.ParentCheck
-	(*Resolution)(nil),             // 22: kivo.meta.Resolution
-	(*Batch)(nil),                  // 23: kivo.meta.Batch
-	(*ObservedEntry)(nil),          // 24: kivo.meta.ObservedEntry
-	(*NamespaceResult)(nil),        // 25: kivo.meta.NamespaceResult
-	(*DescribeResponse)(nil),       // 26: kivo.meta.DescribeResponse
-	(*DescribeRequest)(nil),        // 27: kivo.meta.DescribeRequest
-	(*EntryDescription)(nil),       // 28: kivo.meta.EntryDescription
-	(*Usage)(nil),                  // 29: kivo.meta.Usage
-	(*QueueItem)(nil),              // 30: kivo.meta.QueueItem
-	(*LayerRange)(nil),             // 31: kivo.meta.LayerRange
-	(*NamespaceCommand)(nil),       // 32: kivo.meta.NamespaceCommand
-	(*UploadDecision)(nil),         // 33: kivo.meta.UploadDecision
-	(*Merge)(nil),                  // 34: kivo.meta.Merge
-	(*Rewrite)(nil),                // 35: kivo.meta.Rewrite
-	(*Survey)(nil),                 // 36: kivo.meta.Survey
-	(*NamespaceCommandResult)(nil), // 37: kivo.meta.NamespaceCommandResult
-	(*InodeRecord)(nil),            // 38: kivo.meta.InodeRecord
-	(*PendingWrite)(nil),           // 39: kivo.meta.PendingWrite
-	(*UndoRecord)(nil),             // 40: kivo.meta.UndoRecord
-	(*ExtentChange)(nil),           // 41: kivo.meta.ExtentChange
-	(*TransactionRecord)(nil),      // 42: kivo.meta.TransactionRecord
-	(*KeyClaim)(nil),               // 43: kivo.meta.KeyClaim
-	(*KeyLock)(nil),                // 44: kivo.meta.KeyLock
-	(*KeyHolder)(nil),              // 45: kivo.meta.KeyHolder
-	(*WriteFence)(nil),             // 46: kivo.meta.WriteFence
-	(*LastWrite)(nil),              // 47: kivo.meta.LastWrite
+	(*GroupSet)(nil),               // 16: kivo.meta.GroupSet
+	(*ConfirmUpload)(nil),          // 17: kivo.meta.ConfirmUpload
+	(*SetXattr)(nil),               // 18: kivo.meta.SetXattr
+	(*Transaction)(nil),            // 19: kivo.meta.Transaction
+	(*TransactionID)(nil),          // 20: kivo.meta.TransactionID
+	(*EntryStep)(nil),              // 21: kivo.meta.EntryStep
+	(*ParentCheck)(nil),            // 22: kivo.meta.ParentCheck
+	(*Resolution)(nil),             // 23: kivo.meta.Resolution
+	(*Batch)(nil),                  // 24: kivo.meta.Batch
+	(*ObservedEntry)(nil),          // 25: kivo.meta.ObservedEntry
+	(*NamespaceResult)(nil),        // 26: kivo.meta.NamespaceResult
+	(*DescribeResponse)(nil),       // 27: kivo.meta.DescribeResponse
+	(*DescribeRequest)(nil),        // 28: kivo.meta.DescribeRequest
+	(*EntryDescription)(nil),       // 29: kivo.meta.EntryDescription
+	(*Usage)(nil),                  // 30: kivo.meta.Usage
+	(*QueueItem)(nil),              // 31: kivo.meta.QueueItem
+	(*LayerRange)(nil),             // 32: kivo.meta.LayerRange
+	(*NamespaceCommand)(nil),       // 33: kivo.meta.NamespaceCommand
+	(*UploadDecision)(nil),         // 34: kivo.meta.UploadDecision
+	(*Merge)(nil),                  // 35: kivo.meta.Merge
+	(*Rewrite)(nil),                // 36: kivo.meta.Rewrite
+	(*Survey)(nil),                 // 37: kivo.meta.Survey
+	(*NamespaceCommandResult)(nil), // 38: kivo.meta.NamespaceCommandResult
+	(*InodeRecord)(nil),            // 39: kivo.meta.InodeRecord
+	(*PendingWrite)(nil),           // 40: kivo.meta.PendingWrite
+	(*UndoRecord)(nil),             // 41: kivo.meta.UndoRecord
+	(*ExtentChange)(nil),           // 42: kivo.meta.ExtentChange
+	(*TransactionRecord)(nil),      // 43: kivo.meta.TransactionRecord
+	(*KeyClaim)(nil),               // 44: kivo.meta.KeyClaim
+	(*KeyLock)(nil),                // 45: kivo.meta.KeyLock
+	(*KeyHolder)(nil),              // 46: kivo.meta.KeyHolder
+	(*WriteFence)(nil),             // 47: kivo.meta.WriteFence
+	(*LastWrite)(nil),              // 48: kivo.meta.LastWrite
 }
 var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	4,  // 0: kivo.meta.Attributes.access_time:type_name -> kivo.meta.Timestamp
@@ -4024,11 +4082,11 @@ var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	5,  // 3: kivo.meta.Extent.chunk:type_name -> kivo.meta.ChunkReference
 	0,  // 4: kivo.meta.DirectoryEntry.origin:type_name -> kivo.meta.EntryOrigin
 	11, // 5: kivo.meta.NamespaceOperation.write:type_name -> kivo.meta.Write
-	16, // 6: kivo.meta.NamespaceOperation.confirm_upload:type_name -> kivo.meta.ConfirmUpload
-	17, // 7: kivo.meta.NamespaceOperation.set_xattr:type_name -> kivo.meta.SetXattr
-	18, // 8: kivo.meta.NamespaceOperation.transaction:type_name -> kivo.meta.Transaction
-	22, // 9: kivo.meta.NamespaceOperation.resolution:type_name -> kivo.meta.Resolution
-	23, // 10: kivo.meta.NamespaceOperation.batch:type_name -> kivo.meta.Batch
+	17, // 6: kivo.meta.NamespaceOperation.confirm_upload:type_name -> kivo.meta.ConfirmUpload
+	18, // 7: kivo.meta.NamespaceOperation.set_xattr:type_name -> kivo.meta.SetXattr
+	19, // 8: kivo.meta.NamespaceOperation.transaction:type_name -> kivo.meta.Transaction
+	23, // 9: kivo.meta.NamespaceOperation.resolution:type_name -> kivo.meta.Resolution
+	24, // 10: kivo.meta.NamespaceOperation.batch:type_name -> kivo.meta.Batch
 	10, // 11: kivo.meta.NamespaceOperation.no_space:type_name -> kivo.meta.NoSpace
 	13, // 12: kivo.meta.Write.create:type_name -> kivo.meta.Create
 	6,  // 13: kivo.meta.Write.extents:type_name -> kivo.meta.Extent
@@ -4036,70 +4094,71 @@ var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	15, // 15: kivo.meta.Write.attributes:type_name -> kivo.meta.AttributeChange
 	5,  // 16: kivo.meta.Write.unconfirmed_chunks:type_name -> kivo.meta.ChunkReference
 	12, // 17: kivo.meta.Write.allocation:type_name -> kivo.meta.Allocation
-	46, // 18: kivo.meta.Write.fence:type_name -> kivo.meta.WriteFence
+	47, // 18: kivo.meta.Write.fence:type_name -> kivo.meta.WriteFence
 	4,  // 19: kivo.meta.AttributeChange.access_time:type_name -> kivo.meta.Timestamp
 	4,  // 20: kivo.meta.AttributeChange.modify_time:type_name -> kivo.meta.Timestamp
 	4,  // 21: kivo.meta.AttributeChange.change_time:type_name -> kivo.meta.Timestamp
-	8,  // 22: kivo.meta.SetXattr.xattr:type_name -> kivo.meta.Xattr
-	14, // 23: kivo.meta.SetXattr.caller:type_name -> kivo.meta.Caller
-	19, // 24: kivo.meta.Transaction.id:type_name -> kivo.meta.TransactionID
-	20, // 25: kivo.meta.Transaction.entries:type_name -> kivo.meta.EntryStep
-	3,  // 26: kivo.meta.Transaction.new_inode:type_name -> kivo.meta.Attributes
-	21, // 27: kivo.meta.Transaction.parent_checks:type_name -> kivo.meta.ParentCheck
-	14, // 28: kivo.meta.Transaction.caller:type_name -> kivo.meta.Caller
-	19, // 29: kivo.meta.Resolution.id:type_name -> kivo.meta.TransactionID
-	9,  // 30: kivo.meta.Batch.operations:type_name -> kivo.meta.NamespaceOperation
-	7,  // 31: kivo.meta.ObservedEntry.entry:type_name -> kivo.meta.DirectoryEntry
-	24, // 32: kivo.meta.NamespaceResult.entries:type_name -> kivo.meta.ObservedEntry
-	3,  // 33: kivo.meta.NamespaceResult.inodes:type_name -> kivo.meta.Attributes
-	25, // 34: kivo.meta.NamespaceResult.results:type_name -> kivo.meta.NamespaceResult
-	28, // 35: kivo.meta.DescribeResponse.descriptions:type_name -> kivo.meta.EntryDescription
-	3,  // 36: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
-	8,  // 37: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
-	6,  // 38: kivo.meta.EntryDescription.extents:type_name -> kivo.meta.Extent
-	1,  // 39: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
-	19, // 40: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
-	5,  // 41: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
-	31, // 42: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
-	19, // 43: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
-	22, // 44: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
-	33, // 45: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
-	30, // 46: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
-	5,  // 47: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
-	34, // 48: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
-	35, // 49: kivo.meta.NamespaceCommand.rewrite:type_name -> kivo.meta.Rewrite
-	36, // 50: kivo.meta.NamespaceCommand.survey:type_name -> kivo.meta.Survey
-	30, // 51: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
-	5,  // 52: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
-	5,  // 53: kivo.meta.Rewrite.chunk:type_name -> kivo.meta.ChunkReference
-	6,  // 54: kivo.meta.Rewrite.sources:type_name -> kivo.meta.Extent
-	30, // 55: kivo.meta.Survey.item:type_name -> kivo.meta.QueueItem
-	30, // 56: kivo.meta.Survey.findings:type_name -> kivo.meta.QueueItem
-	2,  // 57: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
-	3,  // 58: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
-	31, // 59: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
-	39, // 60: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
-	47, // 61: kivo.meta.InodeRecord.last_loss:type_name -> kivo.meta.LastWrite
-	47, // 62: kivo.meta.InodeRecord.last_change:type_name -> kivo.meta.LastWrite
-	47, // 63: kivo.meta.InodeRecord.last_append:type_name -> kivo.meta.LastWrite
-	4,  // 64: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
-	31, // 65: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
-	41, // 66: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
-	31, // 67: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
-	6,  // 68: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
-	2,  // 69: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
-	18, // 70: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
-	4,  // 71: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
-	43, // 72: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
-	45, // 73: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
-	19, // 74: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
-	27, // 75: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
-	26, // 76: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
-	76, // [76:77] is the sub-list for method output_type
-	75, // [75:76] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	16, // 22: kivo.meta.AttributeChange.retaining_groups:type_name -> kivo.meta.GroupSet
+	8,  // 23: kivo.meta.SetXattr.xattr:type_name -> kivo.meta.Xattr
+	14, // 24: kivo.meta.SetXattr.caller:type_name -> kivo.meta.Caller
+	20, // 25: kivo.meta.Transaction.id:type_name -> kivo.meta.TransactionID
+	21, // 26: kivo.meta.Transaction.entries:type_name -> kivo.meta.EntryStep
+	3,  // 27: kivo.meta.Transaction.new_inode:type_name -> kivo.meta.Attributes
+	22, // 28: kivo.meta.Transaction.parent_checks:type_name -> kivo.meta.ParentCheck
+	14, // 29: kivo.meta.Transaction.caller:type_name -> kivo.meta.Caller
+	20, // 30: kivo.meta.Resolution.id:type_name -> kivo.meta.TransactionID
+	9,  // 31: kivo.meta.Batch.operations:type_name -> kivo.meta.NamespaceOperation
+	7,  // 32: kivo.meta.ObservedEntry.entry:type_name -> kivo.meta.DirectoryEntry
+	25, // 33: kivo.meta.NamespaceResult.entries:type_name -> kivo.meta.ObservedEntry
+	3,  // 34: kivo.meta.NamespaceResult.inodes:type_name -> kivo.meta.Attributes
+	26, // 35: kivo.meta.NamespaceResult.results:type_name -> kivo.meta.NamespaceResult
+	29, // 36: kivo.meta.DescribeResponse.descriptions:type_name -> kivo.meta.EntryDescription
+	3,  // 37: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
+	8,  // 38: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
+	6,  // 39: kivo.meta.EntryDescription.extents:type_name -> kivo.meta.Extent
+	1,  // 40: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
+	20, // 41: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
+	5,  // 42: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
+	32, // 43: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
+	20, // 44: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
+	23, // 45: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
+	34, // 46: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
+	31, // 47: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
+	5,  // 48: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
+	35, // 49: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
+	36, // 50: kivo.meta.NamespaceCommand.rewrite:type_name -> kivo.meta.Rewrite
+	37, // 51: kivo.meta.NamespaceCommand.survey:type_name -> kivo.meta.Survey
+	31, // 52: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
+	5,  // 53: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
+	5,  // 54: kivo.meta.Rewrite.chunk:type_name -> kivo.meta.ChunkReference
+	6,  // 55: kivo.meta.Rewrite.sources:type_name -> kivo.meta.Extent
+	31, // 56: kivo.meta.Survey.item:type_name -> kivo.meta.QueueItem
+	31, // 57: kivo.meta.Survey.findings:type_name -> kivo.meta.QueueItem
+	2,  // 58: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
+	3,  // 59: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
+	32, // 60: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
+	40, // 61: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
+	48, // 62: kivo.meta.InodeRecord.last_loss:type_name -> kivo.meta.LastWrite
+	48, // 63: kivo.meta.InodeRecord.last_change:type_name -> kivo.meta.LastWrite
+	48, // 64: kivo.meta.InodeRecord.last_append:type_name -> kivo.meta.LastWrite
+	4,  // 65: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
+	32, // 66: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
+	42, // 67: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
+	32, // 68: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
+	6,  // 69: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
+	2,  // 70: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
+	19, // 71: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
+	4,  // 72: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
+	44, // 73: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
+	46, // 74: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
+	20, // 75: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
+	28, // 76: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
+	27, // 77: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
+	77, // [77:78] is the sub-list for method output_type
+	76, // [76:77] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_namespace_proto_init() }
@@ -4125,7 +4184,7 @@ func file_internal_pb_metapb_namespace_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_metapb_namespace_proto_rawDesc), len(file_internal_pb_metapb_namespace_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
