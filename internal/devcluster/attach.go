@@ -1,7 +1,6 @@
 package devcluster
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"log/slog"
@@ -66,7 +65,13 @@ func (cluster attachment) callRemote(ctx context.Context, method, path string) (
 func (cluster attachment) startAll(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	return cmp.Or(applyToAll(ctx, cluster.members, (*member).start), applyToAll(ctx, cluster.members, (*member).waitUntilWritable))
+	// Under emulation, mounts that connect at once slow each other's handshakes.
+	for mounts := range slices.Chunk(cluster.members, 1) {
+		if err := applyToAll(ctx, mounts, (*member).start); err != nil {
+			return err
+		}
+	}
+	return applyToAll(ctx, cluster.members, (*member).waitUntilWritable)
 }
 
 func (cluster attachment) injectFault(ctx context.Context, action Action, target string, delay time.Duration) error {
