@@ -28,7 +28,7 @@ var (
 	xattrNames      = []string{"user.a", "user.b"}
 
 	descriptorWeights = map[kind]int{
-		callWrite: 10, callPwrite: 7, callFtruncate: 4, callFchmod: 3, callFchown: 1, callFutimens: 3, callFsetxattr: 1,
+		callWrite: 10, callPwrite: 7, callFtruncate: 4, callFallocate: 3, callFchmod: 3, callFchown: 1, callFutimens: 3, callFsetxattr: 1,
 		callFlock: 4, callLockRange: 3, callFsync: 3, callClose: 8, callPread: 5, callFstat: 4,
 	}
 	pathWeights = map[kind]int{
@@ -130,6 +130,9 @@ func (g *generator) drawArguments(next *step) {
 		next.descriptor, next.flags, next.mode = g.openCount, g.drawOpenFlags(), chooseOne[uint32](g, 0o666, 0o644, 0o600)
 	case callWrite, callPwrite:
 		next.size, next.offset, next.value = 1+g.drawSize(), g.drawSize(), chooseOne(g, 0, 1+g.random.Int64N(1000))
+	case callFallocate:
+		next.size, next.offset = 1+g.drawSize(), g.drawSize()
+		next.flags = chooseOne(g, 0, 0, unix.FALLOC_FL_KEEP_SIZE, unix.FALLOC_FL_KEEP_SIZE|unix.FALLOC_FL_PUNCH_HOLE)
 	case callTruncate, callFtruncate:
 		next.size = chooseOne(g, 0, g.drawSize(), g.drawSize())
 	case callChmod, callFchmod, callMkdir:

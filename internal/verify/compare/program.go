@@ -18,6 +18,7 @@ const (
 	callWrite     kind = "write"
 	callPwrite    kind = "pwrite"
 	callFtruncate kind = "ftruncate"
+	callFallocate kind = "fallocate"
 	callFchmod    kind = "fchmod"
 	callFchown    kind = "fchown"
 	callFutimens  kind = "futimens"
@@ -64,7 +65,7 @@ type step struct {
 	// descriptor numbers the open calls of a program from 1.
 	descriptor    int
 	path, newPath string
-	// flags are those of open, renameat2, setxattr or flock, or the type of a range lock.
+	// flags are those of open, fallocate, renameat2, setxattr or flock, or the type of a range lock.
 	flags        int
 	mode         uint32
 	owner, group int
@@ -109,6 +110,8 @@ func (s step) String() string {
 		arguments = fmt.Sprintf("size=%d, data=%d", s.size, s.value)
 	case callPwrite:
 		arguments = fmt.Sprintf("size=%d, data=%d, offset=%d", s.size, s.value, s.offset)
+	case callFallocate:
+		arguments = fmt.Sprintf("mode=%#x, offset=%d, size=%d", s.flags, s.offset, s.size)
 	case callTruncate, callFtruncate:
 		arguments = fmt.Sprint(s.size)
 	case callChmod, callFchmod, callMkdir:

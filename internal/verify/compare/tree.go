@@ -103,6 +103,8 @@ func (t *tree) runDescriptorStep(s step, file *os.File) (outcome result) {
 		return describeCount(unix.Pwrite(descriptor, generateData(s), s.offset))
 	case callFtruncate:
 		outcome.err = unix.Ftruncate(descriptor, s.size)
+	case callFallocate:
+		outcome.err = unix.Fallocate(descriptor, uint32(s.flags), s.offset, s.size)
 	case callFchmod:
 		outcome.err = unix.Fchmod(descriptor, s.mode)
 	case callFchown:

@@ -62,7 +62,7 @@ func (u *unsavedChanges) recordStep(s step, target inode, isCreate bool) {
 		if u.opens[s.descriptor].flags&unix.O_DSYNC == 0 {
 			u.changes = append(u.changes, next)
 		}
-	case callFtruncate, callFchmod, callFchown, callFutimens, callFsetxattr:
+	case callFtruncate, callFallocate, callFchmod, callFchown, callFutimens, callFsetxattr:
 		u.changes = append(u.changes, next)
 	case callFsync:
 		u.markSaved(func(c change) bool { return c.mount == s.mount && c.inode == target })
@@ -76,7 +76,7 @@ func (u *unsavedChanges) recordStep(s step, target inode, isCreate bool) {
 
 func (u *unsavedChanges) updateStaleDescriptors(c change) {
 	isLock := c.kind == callFlock && c.flags != unix.LOCK_UN || c.kind == callLockRange && c.flags != unix.F_UNLCK
-	isChange := c.kind.isAnyOf(callWrite, callPwrite, callFtruncate, callTruncate, callFsync, callClose) || c.kind == callOpen && c.flags&unix.O_TRUNC != 0
+	isChange := c.kind.isAnyOf(callWrite, callPwrite, callFtruncate, callFallocate, callTruncate, callFsync, callClose) || c.kind == callOpen && c.flags&unix.O_TRUNC != 0
 	for descriptor, open := range u.opens {
 		// A lock that passes on saves changes of any file.
 		if open.mount != c.mount && (isLock || isChange && open.inode == c.inode) {
@@ -117,7 +117,7 @@ func (u *unsavedChanges) isResultUnspecified(s step, target inode) bool {
 		case callStat, callFstat:
 			return c.kind != callFsetxattr
 		case callPread, callReadFile:
-			return c.kind.isAnyOf(callOpen, callWrite, callPwrite, callFtruncate)
+			return c.kind.isAnyOf(callOpen, callWrite, callPwrite, callFtruncate, callFallocate)
 		default:
 			return s.kind == callGetxattrs && c.kind == callFsetxattr
 		}
