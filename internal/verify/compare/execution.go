@@ -145,8 +145,6 @@ func (e *execution) needsStat(s step) bool {
 		return e.unsaved.staleDescriptors[s.descriptor]
 	case callFchmod, callFchown, callFutimens: // Linux denies a new owner. A former owner must be denied without an fstat.
 		return s.user != 0 && s.user == int(status.Uid)
-	case callWrite, callPwrite, callFtruncate, callFallocate: // Only the kernel knows whether the caller is in the file's group.
-		return s.user != 0 && status.Mode&(unix.S_ISGID|unix.S_IXGRP) == unix.S_ISGID
 	}
 	return false
 }
