@@ -36,7 +36,8 @@ func checkMinority(finding *Finding, run *history.History) {
 			}
 			isChange := o.Kind.IsMutation() && o.Result.Errno == "" && !mayKeepPermissions(run, o)
 			isForbidden := isChange || o.Start > fault.Injected.Add(leaseLimit)
-			if !isForbidden {
+			// Such a close neither saves nor observes anything.
+			if !isForbidden || o.Kind == history.Browse && o.Method == history.MethodCloseSaved {
 				continue
 			}
 			finding.EvidenceCount++

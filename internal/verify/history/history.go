@@ -60,6 +60,8 @@ const (
 	MovedDirectoryCount = 6
 	// MethodRemove marks a Stage of the Removals workload that removes or replaces the directory Key.
 	MethodRemove = "remove"
+	// MethodCloseSaved marks a Browse that closes a descriptor whose writes an fsync has saved.
+	MethodCloseSaved = "close"
 	// MethodUnlock marks a locked Write that nothing but the unlock saves before the next holder reads.
 	MethodUnlock = "unlock"
 )

@@ -63,6 +63,10 @@ func (c *client) call(operation history.Operation, run func(*history.Result) err
 }
 
 func (c *client) callOnce(operation history.Operation, run func(*history.Result) error) *history.Operation {
+	if c.IsAudit {
+		c.auditSlots <- struct{}{}
+		defer func() { <-c.auditSlots }()
+	}
 	operation.ID, operation.Workload, operation.IsAudit = c.generateValue(), c.workload, c.IsAudit
 	operation.Mount, operation.Region = c.Mount.Name, c.Mount.Region
 	operation.Start, operation.Outcome = c.Clock.Now(), history.Pending
@@ -181,7 +185,7 @@ func (c *client) writeFile(operation history.Operation, name string, flags int, 
 	if file != nil {
 		c.sleepUpTo(400 * time.Millisecond)
 		// Nothing is left to save, so only the availability check judges this call.
-		c.callOnce(history.Operation{Kind: history.Browse, Key: operation.Key, Method: "close"}, func(*history.Result) error { return file.Close() })
+		c.callOnce(history.Operation{Kind: history.Browse, Key: operation.Key, Method: history.MethodCloseSaved}, func(*history.Result) error { return file.Close() })
 	}
 }
 
