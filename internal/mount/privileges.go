@@ -46,6 +46,14 @@ func (handler *handler) readRetainingGroups() *client.GroupSet {
 	return client.NewGroupSet(append(handler.getVolumeGroups(header.Pid, status), header.Gid))
 }
 
+// keepsPrivileges reports whether the caller has CAP_FSETID, for requests in which the kernel does not say.
+func (handler *handler) keepsPrivileges() bool {
+	if status := readThreadStatus(handler.prefix.Header.Pid); status != "" {
+		return status.hasCapability(unix.CAP_FSETID)
+	}
+	return handler.prefix.Header.Uid == 0
+}
+
 func (handler *handler) getRetainingGroups(maxAge time.Duration) *client.GroupSet {
 	caller := handler.prefix.Header.Caller
 	cached, isCached := handler.threadGroups.Get(caller)

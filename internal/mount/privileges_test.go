@@ -22,6 +22,7 @@ func TestUnprivilegedChangeClearsCurrentPrivileges(t *testing.T) {
 		for name, change := range map[string]func(ownedFile) error{
 			"write":     write,
 			"ftruncate": func(file ownedFile) error { return unix.Ftruncate(file.descriptor, 1) },
+			"fallocate": func(file ownedFile) error { return unix.Fallocate(file.descriptor, unix.FALLOC_FL_KEEP_SIZE, 0, 1) },
 			"open": func(file ownedFile) error {
 				descriptor, err := unix.Openat(file.directory, "file", unix.O_WRONLY|unix.O_TRUNC|unix.O_CLOEXEC, 0)
 				return errors.Join(err, unix.Close(descriptor))

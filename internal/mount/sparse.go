@@ -17,6 +17,12 @@ func (handler *handler) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fu
 	if err == nil {
 		err = handler.checkWritable()
 	}
+	if err == nil && !handler.keepsPrivileges() {
+		err = handler.clearPrivileges(file.inode)
+	}
+	if err == nil && !file.hasClearedCapabilities.Load() {
+		err = handler.clearCapabilities(file)
+	}
 	if err != nil {
 		return getStatus(err)
 	}
