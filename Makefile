@@ -20,9 +20,8 @@ test:
 test-short:
 	$(TEST) -short ./...
 
-# Go 1.26 gives all timers of a synctest bubble one race context. Two threads that run them at once crash the detector.
 test-race:
-	GOMAXPROCS=1 $(TEST) -p $(shell nproc) -short -race ./...
+	scripts/test-race.sh ./...
 
 # Runs one mount test on nodes and mounts that have the race detector. Their reports go to files, because a race fails no call.
 test-race-mount:
