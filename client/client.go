@@ -178,9 +178,6 @@ func connectInodeClient(ctx context.Context, endpoint transport.Endpoint, region
 		notifier: newNotifier(options.Observer),
 	}
 	inodes.mappings.observer, _ = options.Observer.(MappingObserver)
-	inodes.locks = lockclient.NewManager(lockclient.Config{
-		CommitChanges: inodes.commitChanges, ListOpenInodes: func() []volume.InodeID { return inodes.writes.ListInodes() }, Logger: options.Logger,
-	})
 	inodes.chunks = chunkclient.New(chunkclient.Config{
 		Region: region, ClusterMap: getClusterMap, Pool: inodes.pool, Logger: options.Logger, Registerer: options.Registerer,
 	})
@@ -189,6 +186,10 @@ func connectInodeClient(ctx context.Context, endpoint transport.Endpoint, region
 	inodes.writeLeases = writelease.NewManager(writelease.Config{
 		GetSession: func() *router.Session { return inodes.router.Session() },
 		OnRecall:   func(inode volume.InodeID) { inodes.writes.HandleRecall(inode) },
+	})
+	inodes.locks = lockclient.NewManager(lockclient.Config{
+		CommitChanges: inodes.commitChanges, ListOpenInodes: func() []volume.InodeID { return inodes.writes.ListInodes() },
+		Leases: inodes.writeLeases, Logger: options.Logger,
 	})
 	inodes.marks = lostwrites.NewMarker(inodes.sendMark)
 	inodes.writes = writeback.NewTable(writeback.Config{

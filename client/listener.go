@@ -31,6 +31,7 @@ func (listener listener) OnLeaseRenewed(lease *router.Lease) {
 
 func (listener listener) OnLeaseVoided(lease *router.Lease) {
 	listener.inodes.writeLeases.HandleVoid(lease)
+	listener.inodes.locks.HandleVoid(lease)
 	listener.inodes.notifier.watchLease(lease)
 }
 

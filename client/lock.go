@@ -60,8 +60,17 @@ func (lock Lock) getRange() (lockrange.Range, error) {
 	return bytes, nil
 }
 
+// getLockInode returns the file's inode, or its alias while that has locks. Those were lost when the create bound to another file.
+func (handle *Handle) getLockInode() volume.InodeID {
+	inode, alias := handle.descriptor.Inode(), handle.descriptor.ID()
+	if inode != alias && handle.getLockManager().HasOwners(alias) {
+		return alias
+	}
+	return inode
+}
+
 func (handle *Handle) getLockTarget(kind LockKind) lockclient.Target {
-	return lockclient.Target{Inode: volume.InodeID(handle.Inode()), Kind: metapb.LockKind(kind)}
+	return lockclient.Target{Inode: handle.getLockInode(), Kind: metapb.LockKind(kind)}
 }
 
 func (handle *Handle) getLockOwner(lock Lock) lockclient.Owner {
@@ -89,8 +98,10 @@ func (handle *Handle) lockRange(ctx context.Context, lock Lock, bytes lockrange.
 	if !handle.isAccessModeSufficient(lock) {
 		return syscall.EBADF
 	}
-	if err := handle.commitCreateForLock(ctx, lock, bytes); err != nil {
-		return err
+	if !handle.adoptCreateLease(lock.Kind) {
+		if err := handle.commitCreateForLock(ctx, lock, bytes); err != nil {
+			return err
+		}
 	}
 	locks, target := handle.getLockManager(), handle.getLockTarget(lock.Kind)
 	if locks.HoldsMoreThan(target, lock.Owner, bytes) {
@@ -109,6 +120,12 @@ func (handle *Handle) lockRange(ctx context.Context, lock Lock, bytes lockrange.
 	return handle.acquireLock(ctx, lock, bytes, isBlocking)
 }
 
+// adoptCreateLease reports whether the file is new, and the lease of its create covers its locks.
+func (handle *Handle) adoptCreateLease(kind LockKind) bool {
+	lease, waitForCreate := handle.inodes.writes.RetainCreateLease(handle.descriptor.ID())
+	return lease != nil && handle.getLockManager().AdoptCreateLease(handle.getLockSession(), handle.getLockTarget(kind), lease, waitForCreate)
+}
+
 // commitCreateForLock commits a buffered create, because the shard locks only inodes that exist, and the create may
 // bind to another one. Usually it does not, and a request that follows it without waiting saves a round trip.
 func (handle *Handle) commitCreateForLock(ctx context.Context, lock Lock, bytes lockrange.Range) error {
@@ -121,10 +138,16 @@ func (handle *Handle) commitCreateForLock(ctx context.Context, lock Lock, bytes 
 
 func (handle *Handle) acquireLock(ctx context.Context, lock Lock, bytes lockrange.Range, isBlocking bool) error {
 	locks, target := handle.getLockManager(), handle.getLockTarget(lock.Kind)
-	if err := locks.Acquire(ctx, handle.getLockSession(), target, handle.getLockOwner(lock), bytes, isBlocking); err != nil {
+	err := locks.Acquire(ctx, handle.getLockSession(), target, handle.getLockOwner(lock), bytes, isBlocking)
+	if errors.Is(err, lockclient.ErrInodeMissing) && handle.getLockInode() != target.Inode {
+		// The create has bound to another file during the wait.
+		return handle.acquireLock(ctx, lock, bytes, isBlocking)
+	} else if err != nil {
 		return err
 	}
-	handle.recallWriters(ctx, lock.Mode)
+	if !locks.IsLeased(target) {
+		handle.recallWriters(ctx, lock.Mode)
+	}
 	if handle.isReleased.Load() {
 		// Release ran during the wait, and did not see this lock.
 		locks.ReleaseDescriptor(target.Inode, handle)
@@ -186,11 +209,11 @@ func (handle *Handle) ReleaseOwnerLocks(ctx context.Context, owner uint64) error
 
 // HoldsLocks reports whether an owner holds a flock or a record lock that it last set through this handle.
 func (handle *Handle) HoldsLocks() bool {
-	return handle.getLockManager().HasDescriptor(volume.InodeID(handle.Inode()), handle, metapb.LockKind_LOCK_KIND_FLOCK, metapb.LockKind_LOCK_KIND_RECORD)
+	return handle.getLockManager().HasDescriptor(handle.getLockInode(), handle, metapb.LockKind_LOCK_KIND_FLOCK, metapb.LockKind_LOCK_KIND_RECORD)
 }
 
 func (handle *Handle) holdsAnyLock() bool {
-	return handle.getLockManager().HasDescriptor(volume.InodeID(handle.Inode()), handle, locktable.Kinds[:]...)
+	return handle.getLockManager().HasDescriptor(handle.getLockInode(), handle, locktable.Kinds[:]...)
 }
 
 // ReleaseLocks saves the file's buffered writes, and releases the mapping lock and the owners
@@ -200,7 +223,7 @@ func (handle *Handle) ReleaseLocks(ctx context.Context) error {
 		return nil
 	}
 	err := handle.prepareUnlock(ctx)
-	handle.getLockManager().ReleaseDescriptor(volume.InodeID(handle.Inode()), handle)
+	handle.getLockManager().ReleaseDescriptor(handle.getLockInode(), handle)
 	return err
 }
 

@@ -39,6 +39,9 @@ type WriteLease struct {
 	WriteRequest
 	ID, Token uint64
 	IsGranted bool
+	// OnGrant sets LockEnrollment if the lease covers locks in LockScope. Such a lease is not revoked; see EndIf.
+	LockEnrollment uint64
+	LockScope      volume.InodeID
 	// RecallTime is zero until the lease is recalled. A waiting lease that is recalled is still granted, for one use.
 	RecallTime     time.Time
 	blockedIndexes []uint64
@@ -51,6 +54,8 @@ func (lease *WriteLease) GetSession() volume.SessionID { return lease.Holder.cli
 
 // IsRecalled reports whether the holder has to return the lease.
 func (lease *WriteLease) IsRecalled() bool { return !lease.RecallTime.IsZero() }
+
+func (lease *WriteLease) isRevocable() bool { return lease.IsGranted && lease.LockEnrollment == 0 }
 
 // conflictsWith is false within one session, whose client commits the changes of a file in order.
 func (lease *WriteLease) conflictsWith(other *WriteLease) bool {
@@ -112,7 +117,7 @@ func (table *WriteLeases) Add(request WriteRequest, appliedIndex uint64, now tim
 	}
 	table.queues[added.Key] = append(table.queues[added.Key], added)
 	if len(table.byHolder[holder].byID) > MaxHolderWriteLeaseCount {
-		table.recall(added, now)
+		table.RecallLease(added, now)
 	}
 	table.advance(added.Key, now)
 }
@@ -148,9 +153,9 @@ func (table *WriteLeases) Return(holder *Holder, id uint64, now time.Time) {
 	}
 }
 
-// EndSessions ends the granted leases of the sessions that can commit nothing any more.
-func (table *WriteLeases) EndSessions(isFenced func(volume.SessionID) bool, now time.Time) {
-	table.end(slices.DeleteFunc(slices.Collect(table.All()), func(lease *WriteLease) bool { return !lease.IsGranted || !isFenced(lease.GetSession()) }), now)
+// EndIf ends the granted leases that satisfy isObsolete.
+func (table *WriteLeases) EndIf(isObsolete func(*WriteLease) bool, now time.Time) {
+	table.end(slices.DeleteFunc(slices.Collect(table.All()), func(lease *WriteLease) bool { return !lease.IsGranted || !isObsolete(lease) }), now)
 }
 
 // FollowCreate moves the lease with this token from name to the file that has just been created under it.
@@ -162,7 +167,10 @@ func (table *WriteLeases) FollowCreate(name volume.Key, session volume.SessionID
 	for _, lease := range table.queues[name] {
 		if lease.Token == token && lease.GetSession() == session && lease.IsGranted {
 			if inode == 0 {
-				table.end([]*WriteLease{lease}, now)
+				// A lock on the failed file must be known to be lost before another client can lock the name.
+				if lease.LockEnrollment == 0 {
+					table.end([]*WriteLease{lease}, now)
+				}
 				return
 			}
 			table.dequeue(lease)
@@ -181,8 +189,11 @@ func (table *WriteLeases) Recall(lease *WriteLease, index uint64, now time.Time)
 		lease.blockedIndexes = append(lease.blockedIndexes, index)
 		table.blockCounts[index]++
 	}
-	table.recall(lease, now)
+	table.RecallLease(lease, now)
 }
+
+// IsBlocking reports whether the entry at index waits for a lease to end.
+func (table *WriteLeases) IsBlocking(index uint64) bool { return table.blockCounts[index] > 0 }
 
 // GetBlockedIndexes returns the entries that wait for a lease to end, in ascending order.
 func (table *WriteLeases) GetBlockedIndexes() []uint64 {
@@ -207,7 +218,7 @@ func (table *WriteLeases) GrantConfirmed(now time.Time) {
 // Expire revokes the recalled leases of holders whose term has run out, and returns them. It also ends the leases of past epochs.
 func (table *WriteLeases) Expire(now time.Time) (revoked []*WriteLease) {
 	for lease := range table.recalled {
-		if lease.IsGranted && lease.epoch == lease.Holder.epoch && lease.Holder.isExpired(now) {
+		if lease.isRevocable() && lease.epoch == lease.Holder.epoch && lease.Holder.isExpired(now) {
 			revoked = append(revoked, lease)
 		}
 	}
@@ -232,7 +243,7 @@ func (table *WriteLeases) Prune(holder *Holder, now time.Time) {
 	leases.epoch = holder.epoch
 	var ended []*WriteLease
 	for _, lease := range leases.byID {
-		if lease.IsGranted && lease.epoch != holder.epoch || !lease.IsGranted && holder.isDisconnected {
+		if lease.isRevocable() && lease.epoch != holder.epoch || !lease.IsGranted && holder.isDisconnected {
 			ended = append(ended, lease)
 		}
 	}
@@ -281,7 +292,7 @@ func (table *WriteLeases) advance(key volume.Key, now time.Time) {
 		for _, granted := range queue[:position] {
 			if next.conflictsWith(granted) {
 				hasConflict = true
-				table.recall(granted, now)
+				table.RecallLease(granted, now)
 			}
 		}
 		if hasConflict {
@@ -306,7 +317,8 @@ func (table *WriteLeases) grant(lease *WriteLease) {
 	}
 }
 
-func (table *WriteLeases) recall(lease *WriteLease, now time.Time) {
+// RecallLease asks the holder to return lease.
+func (table *WriteLeases) RecallLease(lease *WriteLease, now time.Time) {
 	if lease.IsRecalled() {
 		return
 	}

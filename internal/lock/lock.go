@@ -35,6 +35,11 @@ type Context struct {
 	// HasInode reports whether the shard stores the inode, with or without a link.
 	HasInode func(volume.InodeID) bool
 	Notify   Notify
+	// Region has proposed the entry. OnGrant, if set, follows each grant of a flock or record lock to a request of region.
+	Region  volume.Region
+	OnGrant func(inode volume.InodeID, region volume.Region, mode lockrange.Mode)
+	// IsDelegated and IsEnrolled describe the file's directory and the session; see Delegations.
+	IsDelegated, IsEnrolled bool
 }
 
 // Apply executes operation for session, which has not been fenced.
@@ -43,9 +48,13 @@ func Apply(ctx Context, store kv.Writer, session volume.SessionID, operation *me
 		return &metapb.LockResult{Error: err.Error()}
 	}
 	table := loadTable(store, tableID{volume.InodeID(operation.GetInode()), operation.GetKind()})
+	isEmpty := len(table.holders) == 0
 	actor := table.ensureHolder(session)
 	actor.clientID = operation.GetClientId()
 
+	if operation.GetClaim() != lockrange.None && ctx.IsEnrolled {
+		table.claim(actor, lockrange.WholeFile(operation.GetClaim()))
+	}
 	table.reclaim(actor, lockrange.DecodeAll(operation.GetReclaims()))
 	for _, downgrade := range operation.GetDowngrades() {
 		actor.ranges.Lower(lockrange.Decode(downgrade))
@@ -57,15 +66,17 @@ func Apply(ctx Context, store kv.Writer, session volume.SessionID, operation *me
 		table.refuseNonblocking(actor, refusal)
 	}
 	requests := operation.GetRequests()
-	if ctx.Version >= volume.ClusterVersion2 && len(requests) > 0 && !ctx.HasInode(table.id.inode) {
-		// The lock would exclude nobody: other clients reach another inode, or none, through the file's name.
+	// A lock on a missing inode would exclude nobody: other clients reach another inode, or none, through the file's name.
+	isMissing := ctx.Version >= volume.ClusterVersion2 && len(requests) > 0 && !ctx.HasInode(table.id.inode)
+	if isDelegated := ctx.IsDelegated && isEmpty; isMissing || isDelegated {
 		for _, request := range requests {
-			actor.refusals = append(actor.refusals, &metapb.LockRefusal{Session: uint64(session), RequestId: request.GetId(), IsInodeMissing: true})
+			actor.refusals = append(actor.refusals,
+				&metapb.LockRefusal{Session: uint64(session), RequestId: request.GetId(), IsInodeMissing: isMissing, IsDelegated: isDelegated})
 		}
 		requests = nil
 	}
-	table.replaceRequests(session, requests)
-	table.grantWaiters()
+	table.replaceRequests(session, ctx.Region, requests)
+	table.grantWaiters(ctx)
 	// Repeating a request repeats the recall, which recovers from a lost event.
 	table.markBlockersChanged(session)
 
@@ -76,13 +87,13 @@ func Apply(ctx Context, store kv.Writer, session volume.SessionID, operation *me
 
 // PurgeSession cancels the requests of session and gives its locks away. The
 // session must have been fenced in every shard.
-func PurgeSession(store kv.Writer, session volume.SessionID, notify Notify) {
+func PurgeSession(ctx Context, store kv.Writer, session volume.SessionID) {
 	for _, id := range listSessionTables(store, session) {
 		table := loadTable(store, id)
-		table.replaceRequests(session, nil)
+		table.replaceRequests(session, ctx.Region, nil)
 		holder := table.abandonHolder(session)
-		table.grantWaiters()
-		table.notifyChanged(saveTable(store, table), session, notify)
+		table.grantWaiters(ctx)
+		table.notifyChanged(saveTable(store, table), session, ctx.Notify)
 		if len(holder.ranges) > 0 {
 			trackAbandoned(store, id, session)
 		}
@@ -127,6 +138,9 @@ func validateOperation(operation *metapb.LockOperation, version volume.ClusterVe
 	kind := operation.GetKind()
 	if !slices.Contains(Kinds[:], kind) || kind == metapb.LockKind_LOCK_KIND_MAPPING && version < volume.ClusterVersion2 {
 		return fmt.Errorf("unknown lock kind %d", kind)
+	}
+	if claim := lockrange.WholeFile(operation.GetClaim()); !claim.IsValid() {
+		return fmt.Errorf("invalid lock claim %+v", claim)
 	}
 	ranges := slices.Concat(operation.GetReclaims(), operation.GetDowngrades())
 	if len(ranges) > MaxRangeCount {

@@ -166,7 +166,7 @@ func TestReclaim(t *testing.T) {
 			for _, held := range test.held {
 				f.lock(1, held)
 			}
-			PurgeSession(f.store, 1, f.notify)
+			PurgeSession(Context{Notify: f.notify}, f.store, 1)
 			for _, taken := range test.taken {
 				f.lock(2, taken)
 				f.requireHeld(2, taken)
@@ -188,8 +188,8 @@ func TestPurgeGrantsWaitersAndCancelsRequests(t *testing.T) {
 	for session := range volume.SessionID(3) {
 		f.lock(session+1, exclusive)
 	}
-	PurgeSession(f.store, 2, f.notify)
-	PurgeSession(f.store, 1, f.notify)
+	PurgeSession(Context{Notify: f.notify}, f.store, 2)
+	PurgeSession(Context{Notify: f.notify}, f.store, 1)
 	f.requireHeld(3, exclusive)
 	require.Equal(t, 1, countKeys(f.store, sessionPrefix))
 	RemoveInode(f.store, testInode)
@@ -205,7 +205,7 @@ func TestAbandonedHoldersAreBounded(t *testing.T) {
 	require.True(t, isTruncated)
 	require.Less(t, len(listing), 100)
 
-	PurgeSession(f.store, 1, f.notify)
+	PurgeSession(Context{Notify: f.notify}, f.store, 1)
 	require.Equal(t, maxAbandonedCount, countKeys(f.store, tablePrefix))
 	listing, _ = List(f.store, 1000)
 	require.Empty(t, listing)
@@ -215,7 +215,7 @@ func TestChurnOfReadersDoesNotGrowATable(t *testing.T) {
 	f := newFixture(t)
 	for session := range volume.SessionID(maxAbandonedHolderCount + 10) {
 		f.lock(session+1, shared)
-		PurgeSession(f.store, session+1, f.notify)
+		PurgeSession(Context{Notify: f.notify}, f.store, session+1)
 	}
 	holders := loadTable(f.store, tableID{inode: testInode}).holders
 	require.Len(t, holders, maxAbandonedHolderCount)

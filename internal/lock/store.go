@@ -22,6 +22,10 @@ const (
 	versionKey
 	// abandonedCountKey: the number of holders ever abandoned.
 	abandonedCountKey
+	// delegationPrefix, directory: a LockDelegation.
+	delegationPrefix
+	// enrollmentPrefix, session: a LockEnrollment.
+	enrollmentPrefix
 )
 
 // maxAbandonedCount bounds the abandoned holders of a shard. Older ones can no longer be reclaimed.
@@ -50,6 +54,17 @@ func incrementCounter(store kv.Writer, key byte) uint64 {
 	}
 	store.Set([]byte{key}, binary.BigEndian.AppendUint64(nil, count))
 	return count
+}
+
+// HasTable reports whether any session holds, awaits or can reclaim a lock of this kind on inode.
+func HasTable(store kv.Reader, inode volume.InodeID, kind metapb.LockKind) bool {
+	_, isFound := store.Get(appendTableID([]byte{tablePrefix}, tableID{inode, kind}))
+	return isFound
+}
+
+// HasWaiters reports whether any session awaits a lock of this kind on inode.
+func HasWaiters(store kv.Reader, inode volume.InodeID, kind metapb.LockKind) bool {
+	return len(loadTable(store, tableID{inode, kind}).waiters) > 0
 }
 
 func loadTable(store kv.Reader, id tableID) *table {

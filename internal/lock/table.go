@@ -104,6 +104,13 @@ func (table *table) reclaim(actor *holder, ranges []lockrange.Range) {
 	}
 }
 
+func (table *table) claim(actor *holder, target lockrange.Range) {
+	request := &metapb.LockWaiter{Session: uint64(actor.session), Request: &metapb.LockRequest{Range: target.Encode()}}
+	if !slices.ContainsFunc(table.holders, func(holder *holder) bool { return holder.blocks(request) }) {
+		table.grantRange(actor, target)
+	}
+}
+
 func (table *table) grantRange(grantee *holder, target lockrange.Range) {
 	grantee.ranges.Raise(target)
 	grantee.isChanged = true
@@ -134,7 +141,7 @@ func (table *table) refuseNonblocking(actor *holder, refusal *metapb.LockRefusal
 	}
 }
 
-func (table *table) replaceRequests(session volume.SessionID, requests []*metapb.LockRequest) {
+func (table *table) replaceRequests(session volume.SessionID, region volume.Region, requests []*metapb.LockRequest) {
 	unqueued := make(map[uint64]*metapb.LockRequest, len(requests))
 	for _, request := range requests {
 		unqueued[request.GetId()] = request
@@ -152,7 +159,7 @@ func (table *table) replaceRequests(session volume.SessionID, requests []*metapb
 		if unqueued[request.GetId()] != request {
 			continue
 		}
-		if waiter := (&metapb.LockWaiter{Session: uint64(session), Request: request}); len(table.waiters) < MaxWaiterCount {
+		if waiter := (&metapb.LockWaiter{Session: uint64(session), Request: request, Region: uint32(region)}); len(table.waiters) < MaxWaiterCount {
 			table.waiters = append(table.waiters, waiter)
 		} else {
 			table.refuseWaiter(waiter, nil)
@@ -162,7 +169,7 @@ func (table *table) replaceRequests(session volume.SessionID, requests []*metapb
 
 // grantWaiters grants, in order of arrival, each request that conflicts with no
 // holder and, unless it may overtake, with no earlier request of another session.
-func (table *table) grantWaiters() {
+func (table *table) grantWaiters(ctx Context) {
 	var remaining []*metapb.LockWaiter
 	for _, waiter := range table.waiters {
 		if slices.ContainsFunc(table.holders, func(holder *holder) bool { return holder.blocks(waiter) }) {
@@ -180,11 +187,15 @@ func (table *table) grantWaiters() {
 			remaining = append(remaining, waiter)
 		case table.countRanges() >= MaxRangeCount:
 			table.refuseWaiter(waiter, nil)
-		case table.id.kind == metapb.LockKind_LOCK_KIND_RECORD && len(table.holders) == 1:
-			// No other session uses the file, so the grantee's next ranges need no round trip.
-			table.grantRange(grantee, lockrange.WholeFile(target.Mode))
 		default:
+			if table.id.kind == metapb.LockKind_LOCK_KIND_RECORD && len(table.holders) == 1 {
+				// No other session uses the file, so the grantee's next ranges need no round trip.
+				target = lockrange.WholeFile(target.Mode)
+			}
 			table.grantRange(grantee, target)
+			if ctx.OnGrant != nil && table.id.kind != metapb.LockKind_LOCK_KIND_MAPPING {
+				ctx.OnGrant(table.id.inode, volume.Region(waiter.GetRegion()), target.Mode)
+			}
 		}
 	}
 	table.waiters = remaining

@@ -102,6 +102,8 @@ func (session *fakeSession) Err() error            { return context.Cause(sessio
 func (session *fakeSession) Done() <-chan struct{} { return session.ctx.Done() }
 func (session *fakeSession) FollowsEviction() bool { return session.followsEviction }
 
+func (*fakeSession) Lease(volume.ShardID) *router.Lease { return nil }
+
 func (session *fakeSession) Submit(_ volume.ShardID, operation *metapb.Operation, callback func(router.Reply)) (uint64, error) {
 	shard := session.shard
 	shard.mu.Lock()
@@ -134,7 +136,7 @@ func (session *fakeSession) expire() {
 	session.end(router.ErrSessionEnded)
 	session.shard.mu.Lock()
 	defer session.shard.mu.Unlock()
-	lock.PurgeSession(session.shard.store, session.id, session.shard.notifyLocked)
+	lock.PurgeSession(lock.Context{Notify: session.shard.notifyLocked}, session.shard.store, session.id)
 }
 
 func (session *fakeSession) lock(ctx context.Context, ownerID uint64, bytes lockrange.Range) error {

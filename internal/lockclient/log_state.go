@@ -67,6 +67,12 @@ func (log *logState) isHeld(target lockrange.Range) bool {
 	return lockrange.Set(lockrange.DecodeAll(log.getView().GetHeld())).Covers(target)
 }
 
+// isBlank reports whether the session has nothing in the log's table, and nothing to send.
+func (log *logState) isBlank() bool {
+	view := log.getView()
+	return len(view.GetHeld())+len(view.GetWaitingRequestIds())+len(log.inFlight)+len(log.deferredDowngrades)+len(log.unsentDowngrades) == 0 && !log.isCommitting
+}
+
 // getLastInFlight returns nil if every operation is answered.
 func (log *logState) getLastInFlight() *metapb.Operation {
 	if len(log.inFlight) == 0 {

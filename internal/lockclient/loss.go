@@ -50,7 +50,7 @@ func (manager *Manager) loseOwnersLocked(table *table) (isChanged bool) {
 			owner.isLost, isChanged = true, true
 			manager.mu.lostOwners[owner] = table.target.Inode
 			manager.config.Logger.Error(
-				"a lock was lost with its session; all writes, and reads of the files that are open now, fail until it is released or its file is closed",
+				"a lock was lost with its session or its new file; all writes, and reads of the files that are open now, fail until it is released or its file is closed",
 				"inode", table.target.Inode, "pid", owner.PID)
 		}
 	}
@@ -60,6 +60,10 @@ func (manager *Manager) loseOwnersLocked(table *table) (isChanged bool) {
 func (manager *Manager) recordLoss(openInodes []volume.InodeID) {
 	manager.mu.Lock()
 	defer manager.mu.Unlock()
+	manager.recordLossLocked(openInodes)
+}
+
+func (manager *Manager) recordLossLocked(openInodes []volume.InodeID) {
 	inodes := make(map[volume.InodeID]bool, len(openInodes))
 	maps.Copy(inodes, manager.loss.Load().getInodes())
 	for _, inode := range openInodes {

@@ -18,6 +18,7 @@ import (
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/router"
 	"github.com/kivane/kivo/internal/volume"
+	"github.com/kivane/kivo/internal/writelease"
 )
 
 const (
@@ -39,7 +40,7 @@ var (
 	// ErrInodeMissing ends a request for an inode whose create did not commit, or that has been collected.
 	ErrInodeMissing = errors.New("the inode to lock does not exist")
 	// ErrLockLost is wrapped by the errors of CheckWritable and CheckReadable, and returned to the owner of a lost lock.
-	ErrLockLost = errors.New("a lock was lost with its session")
+	ErrLockLost = errors.New("a lock was lost with its session or its new file")
 )
 
 // Session is the part of router.Session that locks need.
@@ -48,6 +49,7 @@ type Session interface {
 	Err() error
 	Done() <-chan struct{}
 	FollowsEviction() bool
+	Lease(shard volume.ShardID) *router.Lease
 	Submit(shard volume.ShardID, operation *metapb.Operation, callback func(router.Reply)) (uint64, error)
 }
 
@@ -78,7 +80,9 @@ type Config struct {
 	CommitChanges func(cutoff time.Time)
 	// ListOpenInodes returns the files that a lock may guard. It must not call the manager.
 	ListOpenInodes func() []volume.InodeID
-	Logger         *slog.Logger
+	// Leases is used only in a shard that has delegated locks to a region.
+	Leases *writelease.Manager
+	Logger *slog.Logger
 }
 
 // Manager holds the locks of one client. It is safe for concurrent use.
@@ -96,6 +100,7 @@ type Manager struct {
 		clientID      uint64
 		lastRequestID uint64
 		tables        map[Target]*table
+		enrollments   map[volume.ShardID]*enrollment
 		// lostOwners maps each lost owner to the inode that it had locked.
 		lostOwners map[*owner]volume.InodeID
 	}
@@ -105,6 +110,7 @@ type Manager struct {
 func NewManager(config Config) *Manager {
 	manager := &Manager{config: config}
 	manager.mu.tables = make(map[Target]*table)
+	manager.mu.enrollments = make(map[volume.ShardID]*enrollment)
 	manager.mu.lostOwners = make(map[*owner]volume.InodeID)
 	return manager
 }
@@ -131,7 +137,8 @@ func (manager *Manager) returnAllUnusedRanges() (answers chan struct{}, count in
 	for _, table := range manager.mu.tables {
 		table.failRequests()
 		table.lastUseTime = time.Time{}
-		if manager.mu.session.Err() == nil {
+		// A local grant ends with the session.
+		if manager.mu.session.Err() == nil && table.grant == nil {
 			table.returnUnusedRanges(time.Now())
 			table.log.admitDowngrades(len(table.log.deferredDowngrades))
 			if operation := table.reconcile(time.Now()); operation != nil {
@@ -200,14 +207,9 @@ func (manager *Manager) addRequest(session Session, target Target, request *requ
 	if session != manager.mu.session {
 		return nil, router.ErrSessionEnded
 	}
-	locks := manager.mu.tables[target]
-	if locks == nil {
-		if len(manager.mu.tables) >= MaxTableCount {
-			return nil, fmt.Errorf("%w: the client has locked %d files", ErrLimit, MaxTableCount)
-		}
-		locks = &table{target: target, owners: make(map[uint64]*owner)}
-		manager.mu.tables[target] = locks
-		manager.tableCount.Add(1)
+	locks, err := manager.ensureTableLocked(target)
+	if err != nil {
+		return nil, err
 	}
 	if locks.isLostFor(request.owner.ID) {
 		return nil, ErrLockLost
@@ -220,6 +222,20 @@ func (manager *Manager) addRequest(session Session, target Target, request *requ
 	locks.requests = append(locks.requests, request)
 	manager.reconcileLocked(locks)
 	return locks, nil
+}
+
+func (manager *Manager) ensureTableLocked(target Target) (*table, error) {
+	if known := manager.mu.tables[target]; known != nil {
+		return known, nil
+	}
+	if len(manager.mu.tables) >= MaxTableCount {
+		return nil, fmt.Errorf("%w: the client has locked %d files", ErrLimit, MaxTableCount)
+	}
+	added := &table{target: target, owners: make(map[uint64]*owner)}
+	added.needsLease = !added.isMapping() && manager.mu.enrollments[target.Inode.Shard()].isUsable()
+	manager.mu.tables[target] = added
+	manager.tableCount.Add(1)
+	return added, nil
 }
 
 // Release takes the bytes from start to end, inclusive, from an owner. It makes no round trip.
@@ -266,6 +282,12 @@ func (manager *Manager) ReleaseDescriptor(inode volume.InodeID, descriptor any) 
 		}
 		manager.reconcileLocked(table)
 	})
+}
+
+// HasOwners reports whether any process holds or has lost a lock on inode.
+func (manager *Manager) HasOwners(inode volume.InodeID) (isFound bool) {
+	manager.visitTables(inode, func(table *table) { isFound = isFound || len(table.owners) > 0 })
+	return isFound
 }
 
 // HasDescriptor reports whether ReleaseDescriptor would release a lock of one of kinds.
@@ -315,7 +337,10 @@ func (manager *Manager) reconcileLocked(table *table) {
 	// The time is read first, so the session was alive at it.
 	now := time.Now()
 	isAlive := manager.mu.session != nil && manager.mu.session.Err() == nil
-	if isAlive {
+	if isAlive && table.grant != nil {
+		manager.serveGrantLocked(table, now)
+	}
+	if isAlive && table.grant == nil && !manager.requestLeaseLocked(table) {
 		if operation := table.reconcile(now); operation != nil {
 			manager.submitLocked(table, operation, nil)
 		}
@@ -349,6 +374,7 @@ func (manager *Manager) deleteTableLocked(table *table) {
 func (manager *Manager) submitLocked(table *table, operation *metapb.LockOperation, onDone func()) {
 	session := manager.mu.session
 	operation.Inode, operation.Kind, operation.ClientId = uint64(table.target.Inode), table.target.Kind, manager.mu.clientID
+	enrolling := manager.startEnrollingLocked(table, operation)
 	message := table.log.startOperation(operation)
 	finishLocked := func(result *metapb.LockResult, err error) {
 		if err == nil && result.GetView() == nil {
@@ -360,6 +386,9 @@ func (manager *Manager) submitLocked(table *table, operation *metapb.LockOperati
 			} else {
 				manager.config.Logger.Error("lock operation failed", "inode", table.target.Inode, "error", err)
 			}
+		}
+		if enrolling != nil {
+			manager.finishEnrollingLocked(enrolling, result)
 		}
 		if onDone != nil {
 			onDone()

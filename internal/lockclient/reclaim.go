@@ -24,12 +24,16 @@ func (manager *Manager) AdoptSession(session Session) {
 	manager.mu.Lock()
 	defer manager.mu.Unlock()
 	manager.mu.session = session
+	clear(manager.mu.enrollments)
 	if manager.mu.clientID == 0 {
 		manager.mu.clientID = uint64(session.ID())
 	}
 	for _, table := range manager.mu.tables {
 		table.failRequests()
-		table.log = logState{}
+		if table.grant != nil {
+			manager.endGrantLocked(table)
+		}
+		table.log, table.needsLease, table.isLeaseRequested = logState{}, false, false
 		owned := table.mergeOwnedRanges()
 		if session.FollowsEviction() {
 			hasLostLock = manager.loseOwnersLocked(table) || hasLostLock

@@ -28,13 +28,18 @@ const (
 // clock or I/O: the manager calls reconcile after every change.
 //
 // The safety invariant is that usable covers the ranges of every owner that is
-// not lost, and that the log holds at least usable for the session.
+// not lost, and that the log holds at least usable for the session, unless grant is set.
 type table struct {
 	target Target
 	owners map[uint64]*owner
 	// requests is in order of arrival.
 	requests []*request
 	log      logState
+	// grant is set while a write lease stands in for the log. usedMode is the strongest mode that a process has had under it.
+	grant    *localGrant
+	usedMode lockrange.Mode
+	// needsLease is set if the file's directory is probably delegated.
+	needsLease, isLeaseRequested bool
 	// lastUseTime is the time of the last local grant or release.
 	lastUseTime time.Time
 	// timer is set while a check is scheduled.
@@ -74,6 +79,16 @@ func (table *table) countRanges() int {
 		count += len(owner.ranges)
 	}
 	return count
+}
+
+// hasOwners ignores the lost ones.
+func (table *table) hasOwners() bool {
+	for _, owner := range table.owners {
+		if !owner.isLost {
+			return true
+		}
+	}
+	return false
 }
 
 // mergeOwnedRanges returns the strongest mode in which an owner holds each byte.
@@ -138,6 +153,8 @@ func (table *table) acceptView(view *metapb.LockView) {
 		case index < 0:
 		case refusal.GetIsInodeMissing():
 			table.finishRequest(table.requests[index], Conflict{}, ErrInodeMissing)
+		case refusal.GetIsDelegated():
+			table.needsLease = true
 		case refusal.GetConflict() == nil:
 			table.finishRequest(table.requests[index], Conflict{}, ErrLimit)
 		default:
@@ -209,7 +226,7 @@ func (table *table) grantRequests(now time.Time, isEligible func(*request) bool)
 			// A downgrade can unblock earlier requests.
 			table.log.mayHaveUnused, index = true, -1
 		}
-		grantee.Owner = request.owner
+		grantee.Owner, table.usedMode = request.owner, max(table.usedMode, request.target.Mode)
 		grantee.ranges.Assign(request.target)
 	}
 }
@@ -283,11 +300,12 @@ func (table *table) listLogRequests(now time.Time) (requests []*metapb.LockReque
 
 // needsTimer reports whether the passing of time alone can change what reconcile does.
 func (table *table) needsTimer(now time.Time) bool {
-	return len(table.requests) > 0 || table.log.mayHaveUnused || now.Before(table.log.retryTime)
+	return len(table.requests) > 0 || table.grant != nil || table.log.mayHaveUnused || now.Before(table.log.retryTime)
 }
 
 // isEmpty reports whether neither a process nor the log needs the table.
 func (table *table) isEmpty() bool {
 	view := table.log.getView()
-	return len(table.owners)+len(table.requests)+len(view.GetHeld())+len(view.GetWaitingRequestIds()) == 0 && len(table.log.inFlight) == 0
+	return len(table.owners)+len(table.requests)+len(view.GetHeld())+len(view.GetWaitingRequestIds()) == 0 && len(table.log.inFlight) == 0 &&
+		table.grant == nil && !table.isLeaseRequested
 }

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"bytes"
+	"cmp"
 	"syscall"
 
 	"github.com/kivane/kivo/internal/kv"
@@ -22,6 +23,16 @@ func GetAttributes(store kv.Reader, inode volume.InodeID) (attributes *metapb.At
 func GetParent(store kv.Reader, inode volume.InodeID) (parent volume.InodeID, isFound bool) {
 	attributes, isFound := GetAttributes(store, inode)
 	return volume.InodeID(attributes.GetParent()), isFound
+}
+
+// GetLockScope returns the directory whose delegation governs the locks of a regular file. No rename or unlink changes it.
+func GetLockScope(store kv.Reader, inode volume.InodeID) (scope volume.InodeID, isFound bool) {
+	record := loadInode(store, inode)
+	if record == nil || record.fileType() != syscall.S_IFREG {
+		return 0, false
+	}
+	scope = volume.InodeID(cmp.Or(record.FirstParent, record.Attributes.Parent))
+	return scope, scope != 0
 }
 
 // GetEntryCount returns the number of names in directory, or 0 if it does not exist.

@@ -198,6 +198,9 @@ func (s *stage) changeLinks(change linkChange) syscall.Errno {
 		record.RemoteLinkCount++
 	}
 	if attributes := record.Attributes; attributes.Parent == uint64(change.from) || attributes.Parent == 0 {
+		if s.Version >= volume.ClusterVersion2 && record.fileType() == syscall.S_IFREG && attributes.Parent != uint64(change.to) {
+			record.FirstParent = cmp.Or(record.FirstParent, attributes.Parent)
+		}
 		attributes.Parent = uint64(change.to)
 	}
 	s.touchInode(record)

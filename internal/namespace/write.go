@@ -195,6 +195,7 @@ func (m *mutation) findCreateTarget(write *metapb.Write, result *metapb.Namespac
 	file := m.newInode(&metapb.Attributes{Inode: write.Inode, Mode: syscall.S_IFREG | create.Mode&permissionBits, Uid: create.Uid, Gid: create.Gid})
 	InheritGroup(directory.Attributes, file.Attributes)
 	if isReplaced {
+		file.FirstParent = create.Directory
 		return writeTarget{file: file, isNew: true}, 0
 	}
 	file.Attributes.LinkCount, file.Attributes.Parent = 1, create.Directory

@@ -68,6 +68,7 @@ type Replica struct {
 	subleases     *lease.Subleases
 	writeLeases   *lease.WriteLeases
 	rights        rightState
+	locks         lockLeaseState
 	advisor       *lease.Advisor
 	attachments   map[volume.SessionID][]*Attachment
 	migration     migrationState
@@ -92,6 +93,7 @@ func NewReplica(group raftgroup.Group, environment Environment) *Replica {
 		fences:      fenceTable{byKey: map[volume.Key]fence{}},
 		subleases:   lease.NewSubleases(),
 		rights:      newRightState(),
+		locks:       newLockLeaseState(),
 		advisor:     lease.NewAdvisor(),
 		flush:       newFlushState(),
 		attachments: map[volume.SessionID][]*Attachment{},
@@ -184,6 +186,7 @@ func (replica *Replica) tick(tickCount int) {
 	now := time.Now()
 	replica.expireSubleases(now)
 	replica.expireWriteLeases(now)
+	replica.yieldDelegations(now)
 	replica.maintainRegionLease(now)
 	replica.expirePeers(now)
 	replica.resendLostProposals(now)

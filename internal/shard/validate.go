@@ -72,6 +72,9 @@ func validateWriteLease(shard volume.ShardID, request *metapb.AcquireWriteLease)
 	if _, isKnown := metapb.WriteMode_name[int32(request.GetMode())]; !isKnown {
 		return fmt.Errorf("write lease mode %d is unknown", request.GetMode())
 	}
+	if request.LockKind != nil && (len(request.Name) > 0 || request.Mode != metapb.WriteMode_WRITE_MODE_EXCLUSIVE) {
+		return errors.New("a write lease with locks must be exclusive, and of an existing file")
+	}
 	return validateName(shard, request.GetInode(), request.GetName())
 }
 

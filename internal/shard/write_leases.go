@@ -35,6 +35,14 @@ type rightRequest struct {
 
 // startWriteLease serves an AcquireWriteLease request.
 func (replica *Replica) startWriteLease(current *call, now time.Time) {
+	if current.GetAcquireWriteLease().LockKind != nil {
+		replica.startLockLease(current, now)
+	} else {
+		replica.claimWriteLease(current, now)
+	}
+}
+
+func (replica *Replica) claimWriteLease(current *call, now time.Time) {
 	asked := current.GetAcquireWriteLease()
 	key, mode := volume.InodeKey(volume.InodeID(asked.Inode)), asked.Mode
 	if len(asked.Name) > 0 {
@@ -44,7 +52,7 @@ func (replica *Replica) startWriteLease(current *call, now time.Time) {
 		current.respond(&metapb.Response{WriteLease: message, LeaseEpoch: current.attachment.holder.GetEpoch()})
 	}
 	replica.attemptClaim(&writeClaim{
-		call: current, request: replica.newWriteRequest(current.attachment, key, mode, respond),
+		call: current, request: replica.newWriteRequest(current, key, mode, respond),
 		onUnneeded: func() { respond(&metapb.WriteLease{}) },
 	}, now)
 }
@@ -57,7 +65,7 @@ func (replica *Replica) offerNameLease(current *call, response *metapb.Response)
 		return
 	}
 	now, key := time.Now(), volume.NameKey(volume.InodeID(lookup.Directory), string(lookup.Name))
-	request := replica.newWriteRequest(current.attachment, key, lease.ModeExclusive, func(message *metapb.WriteLease) { response.WriteLease = message })
+	request := replica.newWriteRequest(current, key, lease.ModeExclusive, func(message *metapb.WriteLease) { response.WriteLease = message })
 	chain, isFound := replica.state.GetChain(replica.store, key.Inode)
 	if isFound && replica.mayGrant(key.Inode, now) && replica.entitle(&request, chain) && replica.writeLeases.IsGrantable(request) {
 		replica.writeLeases.Add(request, replica.appliedIndex, now)
@@ -65,7 +73,8 @@ func (replica *Replica) offerNameLease(current *call, response *metapb.Response)
 }
 
 // newWriteRequest returns a request for a lease that deliver gives to the client.
-func (replica *Replica) newWriteRequest(attachment *Attachment, key volume.Key, mode metapb.WriteMode, deliver func(*metapb.WriteLease)) lease.WriteRequest {
+func (replica *Replica) newWriteRequest(current *call, key volume.Key, mode metapb.WriteMode, deliver func(*metapb.WriteLease)) lease.WriteRequest {
+	attachment, asked := current.attachment, current.GetAcquireWriteLease()
 	return lease.WriteRequest{
 		Holder: attachment.holder, Key: key, Mode: mode,
 		OnGrant: func(granted *lease.WriteLease) {
@@ -76,8 +85,12 @@ func (replica *Replica) newWriteRequest(attachment *Attachment, key volume.Key, 
 			if key.Kind == volume.KindName {
 				message.IsNameExclusive, message.IsNamePresent = granted.Right == lease.ModeExclusive, replica.mayHaveName(key)
 			}
-			// The create of a present name commits before it returns, and need not delay others.
-			if message.IsNamePresent {
+			if !message.IsNamePresent {
+				replica.coverLocks(granted, asked, now)
+				message.LockEnrollment = granted.LockEnrollment
+			}
+			// The create of a present name commits before it returns, and a lock that goes to the log takes its lease afterwards.
+			if message.IsNamePresent || asked != nil && asked.LockKind != nil && granted.LockEnrollment == 0 {
 				message.Id, granted.IsTransient = 0, true
 			}
 			deliver(message)
@@ -209,8 +222,8 @@ func (replica *Replica) updateWriteLeases(entry *appliedEntry) {
 		name := volume.NameKey(volume.InodeID(write.Create.Directory), string(write.Create.Name))
 		replica.writeLeases.FollowCreate(name, volume.SessionID(operation.Session), write.Fence.GetToken(), created, entry.now)
 	}
-	if entry.GetCommand().GetFence() != nil {
-		replica.writeLeases.EndSessions(replica.state.IsFenced, entry.now)
+	if command := entry.GetCommand(); command.GetFence() != nil || command.GetPurge() != nil || operation.GetLock().GetIsWithdrawal() || entry.GetExpire() != nil {
+		replica.endObsoleteLeases(entry.now)
 	}
 	replica.processTransfers(entry)
 }
@@ -222,6 +235,7 @@ func (replica *Replica) advanceWriteLeases(now time.Time) {
 	for _, claim := range parked {
 		replica.attemptClaim(claim, now)
 	}
+	replica.resumeLockLeases(now)
 	replica.writeLeases.GrantConfirmed(now)
 	replica.observeUnblockedTransfers()
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/lease"
+	"github.com/kivane/kivo/internal/lock"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -41,30 +42,41 @@ func (replica *Replica) restoreRights(now time.Time) {
 	replica.rights.tracker = lease.NewTracker(replica.appliedIndex)
 	// A waiting lease that blocked all entries could wait for a region that waits for it.
 	replica.writeLeases.CancelWaiting()
+	replica.endObsoleteLeases(now)
 	for granted := range replica.writeLeases.All() {
 		replica.writeLeases.Recall(granted, lease.AllIndexes, now)
 	}
 }
 
-// fenceRight is the early confirmation of another region's request for a right.
+// getRequestedRight returns the inode whose right entry may move, and the mode that the losers may keep. The inode is 0 for other entries.
+func getRequestedRight(entry *metapb.LogEntry) (volume.InodeID, metapb.WriteMode) {
+	if request := entry.GetAcquireWriteRight(); request != nil {
+		return volume.InodeID(request.Inode), request.Mode
+	}
+	return volume.InodeID(entry.GetOperation().GetLock().GetInode()), lease.ModeExclusive
+}
+
+// fenceRight is the early confirmation of a request for a right, and of a lock operation, whose grants move it.
 func (replica *Replica) fenceRight(entry appendedEntry, now time.Time) {
-	request := entry.GetAcquireWriteRight()
-	if request == nil {
+	inode, mode := getRequestedRight(entry.LogEntry)
+	if inode == 0 {
 		return
 	}
-	inode, isOwn := volume.InodeID(request.Inode), volume.Region(entry.Region) == replica.Region
-	if !isOwn {
+	locking, isOwn, leases := entry.GetOperation().GetLock(), volume.Region(entry.Region) == replica.Region, replica.writeLeases.Find(inode)
+	isHandover := len(locking.GetDowngrades()) > 0 && replica.state != nil && lock.HasWaiters(replica.store, inode, locking.Kind)
+	if !isOwn || isHandover {
 		replica.progress.await(entry.index)
 	}
 	// A fence would keep this region's claims from using the right that an earlier entry gives it, again and again.
 	// The lease of a file whose create has not applied here is still on its name, where Find misses it.
-	if isOwn || replica.rights.isAcquiring(inode) || !replica.hasInode(inode) {
+	// Any other lock operation usually leaves the holder in place, so its lease is not recalled in advance.
+	if isOwn && !isHandover || replica.rights.isAcquiring(inode) || !replica.hasInode(inode) || locking != nil && !isHandover && len(leases) > 0 {
 		replica.rights.unfenced = append(replica.rights.unfenced, entry.fence)
 		return
 	}
 	replica.rights.fences[inode] = entry.fence
-	for _, held := range replica.writeLeases.Find(inode) {
-		if held.Right != request.Mode || held.Right == lease.ModeExclusive {
+	for _, held := range leases {
+		if held.Right != mode || held.Right == lease.ModeExclusive {
 			replica.writeLeases.Recall(held, entry.index, now)
 		}
 	}
@@ -87,7 +99,7 @@ func (replica *Replica) processTransfers(entry *appliedEntry) {
 			tracker.Inherit(transfer.Key, inherited)
 		}
 		var fenceTerm uint64
-		if entry.GetAcquireWriteRight() != nil {
+		if requested, _ := getRequestedRight(entry.LogEntry); requested != 0 {
 			fenceTerm = entry.term
 		}
 		tracker.RecordIndirect(transfer.Key, transfer.Regions.Without(replica.Region), entry.index, fenceTerm)

@@ -2,7 +2,6 @@ package shardstate
 
 import (
 	"github.com/kivane/kivo/internal/kv"
-	"github.com/kivane/kivo/internal/lock"
 	"github.com/kivane/kivo/internal/namespace"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
@@ -77,7 +76,9 @@ func (state *State) Apply(store kv.Writer, index uint64, entry *metapb.LogEntry)
 	case *metapb.LogEntry_Relinquish:
 		apply.applyRelinquish(kind.Relinquish)
 	case *metapb.LogEntry_AcquireWriteRight:
-		apply.applyAcquireWriteRight(kind.AcquireWriteRight)
+		apply.extendWriteRight(volume.InodeID(kind.AcquireWriteRight.Inode), apply.origin, kind.AcquireWriteRight.Mode)
+	case *metapb.LogEntry_YieldLocks:
+		state.Delegations.Yield(store, volume.InodeID(kind.YieldLocks.Scope), kind.YieldLocks.Index)
 	case *metapb.LogEntry_Join:
 		isAccepted = state.Regions.Join(store, apply.origin, kind.Join.Generation, entry.Incarnation, index)
 	case *metapb.LogEntry_Renew:
@@ -122,7 +123,7 @@ func (apply *application) applyOperation(operation *metapb.Operation) Dispositio
 	result := &metapb.OperationResult{Index: apply.index}
 	switch kind := operation.Kind.(type) {
 	case *metapb.Operation_Lock:
-		result.Lock = lock.Apply(lock.Context{Version: apply.Version, HasInode: apply.hasInode, Notify: apply.notifyLockEvent}, apply.store, session, kind.Lock)
+		result.Lock = apply.applyLockOperation(session, kind.Lock)
 	case *metapb.Operation_Namespace:
 		context := apply.newNamespaceContext()
 		context.Session, context.Sequence, context.Predecessor = session, operation.Sequence, predecessor.GetNamespace()
@@ -150,7 +151,7 @@ func (apply *application) applyCommand(command *metapb.Command) *metapb.CommandR
 	case *metapb.Command_Purge:
 		for _, session := range kind.Purge.GetSessions() {
 			apply.fence(volume.SessionID(session))
-			lock.PurgeSession(apply.store, volume.SessionID(session), apply.notifyLockEvent)
+			apply.purgeSession(volume.SessionID(session))
 		}
 	}
 	return result
@@ -174,13 +175,4 @@ func (apply *application) newNamespaceContext() *namespace.Context {
 		Observer: apply,
 		Presence: apply.presence,
 	}
-}
-
-func (apply *application) hasInode(inode volume.InodeID) bool {
-	_, isFound := namespace.GetAttributes(apply.store, inode)
-	return isFound
-}
-
-func (apply *application) notifyLockEvent(session volume.SessionID, event *metapb.LockEvent) {
-	apply.LockEvents = append(apply.LockEvents, LockEvent{session, event})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kivane/kivo/internal/kv"
 	"github.com/kivane/kivo/internal/lease"
+	"github.com/kivane/kivo/internal/lock"
 	"github.com/kivane/kivo/internal/namespace"
 	"github.com/kivane/kivo/internal/ownership"
 	"github.com/kivane/kivo/internal/volume"
@@ -32,10 +33,11 @@ const (
 
 // State is the in-memory part of a shard's state. Its methods take the store that it was loaded from.
 type State struct {
-	Regions *ownership.Regions
-	Records *ownership.Records
-	Leases  *lease.Table
-	Version volume.ClusterVersion
+	Regions     *ownership.Regions
+	Records     *ownership.Records
+	Leases      *lease.Table
+	Delegations *lock.Delegations
+	Version     volume.ClusterVersion
 
 	shard         volume.ShardID
 	isInitialized bool
@@ -61,8 +63,12 @@ func Load(shard volume.ShardID, store kv.Reader) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
+	regions := ownership.LoadRegions(store)
 	return &State{
-		Regions:       ownership.LoadRegions(store),
+		Regions: regions,
+		Delegations: lock.LoadDelegations(store, func(region volume.Region, generation uint64) bool {
+			return regions.Get(region).IsActive && regions.Get(region).Generation == generation
+		}),
 		Records:       ownership.LoadRecords(store),
 		Leases:        lease.LoadTable(store),
 		Version:       clusterVersion,

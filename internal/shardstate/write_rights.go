@@ -39,14 +39,13 @@ func (state *State) GetNameRight(chain Chain) lease.WriteRight {
 	return state.GetWriteRight(chain)
 }
 
-func (apply *application) applyAcquireWriteRight(request *metapb.AcquireWriteRight) {
-	inode := volume.InodeID(request.Inode)
+func (apply *application) extendWriteRight(inode volume.InodeID, region volume.Region, mode metapb.WriteMode) {
 	chain, isFound := apply.GetChain(apply.store, inode)
 	if !isFound {
 		return
 	}
 	previous := apply.GetWriteRight(chain)
-	next := previous.Extend(apply.origin, request.Mode)
+	next := previous.Extend(region, mode)
 	if next == lease.NewExclusiveRight(apply.GetOwner(chain)) {
 		apply.writeRights.Remove(apply.store, inode)
 	} else {

@@ -44,6 +44,20 @@ func (file *File) retainCreateLease() (lease *writelease.Lease, isCreating bool)
 	return first.lease, true
 }
 
+// RetainCreateLease submits an unfinished create of inode, and returns one use of its lease, or nil.
+// waitForCreate reports whether the file has committed under the number inode.
+func (table *Table) RetainCreateLease(inode volume.InodeID) (lease *writelease.Lease, waitForCreate func() bool) {
+	file := table.findFile(inode)
+	if file == nil {
+		return nil, nil
+	}
+	create := file.startCreate()
+	if lease, _ = file.retainCreateLease(); lease == nil {
+		return nil, nil
+	}
+	return lease, func() bool { return create.wait(context.Background()) == nil && file.binding.Load() == nil }
+}
+
 // setLease makes owner keep a use of lease instead of its previous one. Either may be nil.
 func (owner *commit) setLease(lease *writelease.Lease) {
 	if lease != nil {

@@ -92,13 +92,19 @@ type Pin struct {
 // Pin turns one use of an exclusive lease into a pin. onRecall runs at most once, on its
 // own goroutine, when the lease is recalled or has lapsed. It must lead to Pin.Release.
 func (lease *Lease) Pin(onRecall func()) *Pin {
-	manager, pin := lease.manager, &Pin{lease: lease, onRecall: onRecall}
+	manager := lease.manager
 	manager.mu.Lock()
 	defer manager.mu.Unlock()
 	if manager.files[lease.inode] == nil {
 		manager.files[lease.inode] = &fileState{}
 	}
-	manager.files[lease.inode].pinned, lease.pins = lease, append(lease.pins, pin)
+	manager.files[lease.inode].pinned = lease
+	return lease.addPinLocked(onRecall)
+}
+
+func (lease *Lease) addPinLocked(onRecall func()) *Pin {
+	pin := &Pin{lease: lease, onRecall: onRecall}
+	lease.pins = append(lease.pins, pin)
 	if lease.IsRecalled() {
 		go onRecall()
 	}

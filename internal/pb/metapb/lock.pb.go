@@ -257,9 +257,11 @@ func (x *LockRequest) GetMayOvertake() bool {
 }
 
 type LockWaiter struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
-	Request       *LockRequest           `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Session uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	Request *LockRequest           `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	// The region that proposed the request. Since cluster version 2.
+	Region        uint32 `protobuf:"varint,3,opt,name=region,proto3" json:"region,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,17 +310,26 @@ func (x *LockWaiter) GetRequest() *LockRequest {
 	return nil
 }
 
+func (x *LockWaiter) GetRegion() uint32 {
+	if x != nil {
+		return x.Region
+	}
+	return 0
+}
+
 // LockRefusal ends a request without a grant.
 type LockRefusal struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Session   uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
 	RequestId uint64                 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// A lock that a process held while the request waited. Unset if the table is full or the inode is missing.
+	// A lock that a process held while the request waited. Unset if the table is full, or one of the next fields is set.
 	Conflict *LockRange `protobuf:"bytes,3,opt,name=conflict,proto3" json:"conflict,omitempty"`
 	// The inode was never created, or has been collected. Since cluster version 2.
 	IsInodeMissing bool `protobuf:"varint,4,opt,name=is_inode_missing,json=isInodeMissing,proto3" json:"is_inode_missing,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The table is empty and its directory is delegated. The client asks for a write lease with locks. Since cluster version 2.
+	IsDelegated   bool `protobuf:"varint,5,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LockRefusal) Reset() {
@@ -379,6 +390,13 @@ func (x *LockRefusal) GetIsInodeMissing() bool {
 	return false
 }
 
+func (x *LockRefusal) GetIsDelegated() bool {
+	if x != nil {
+		return x.IsDelegated
+	}
+	return false
+}
+
 // LockOperation changes a session's part of one lock table. Its parts apply in field order.
 type LockOperation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -395,7 +413,14 @@ type LockOperation struct {
 	Refusals []*LockRefusal `protobuf:"bytes,6,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	// All waiting requests of the session. One that is listed again keeps its
 	// position in the queue, and one that is omitted is cancelled.
-	Requests      []*LockRequest `protobuf:"bytes,7,rep,name=requests,proto3" json:"requests,omitempty"`
+	Requests []*LockRequest `protobuf:"bytes,7,rep,name=requests,proto3" json:"requests,omitempty"`
+	// The mode in which an enrolled session has locked the file under a write lease. It applies first,
+	// and grants the whole file unless another session holds a conflicting range.
+	Claim LockMode `protobuf:"varint,8,opt,name=claim,proto3,enum=kivo.meta.LockMode" json:"claim,omitempty"`
+	// The client withdraws when it loses its lease from the replica, so a request may enroll its session.
+	MayEnroll bool `protobuf:"varint,9,opt,name=may_enroll,json=mayEnroll,proto3" json:"may_enroll,omitempty"`
+	// The session has claimed all its locks in the shard, and ends its enrollment. No other field is used.
+	IsWithdrawal  bool `protobuf:"varint,10,opt,name=is_withdrawal,json=isWithdrawal,proto3" json:"is_withdrawal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -477,6 +502,27 @@ func (x *LockOperation) GetRequests() []*LockRequest {
 		return x.Requests
 	}
 	return nil
+}
+
+func (x *LockOperation) GetClaim() LockMode {
+	if x != nil {
+		return x.Claim
+	}
+	return LockMode_LOCK_MODE_NONE
+}
+
+func (x *LockOperation) GetMayEnroll() bool {
+	if x != nil {
+		return x.MayEnroll
+	}
+	return false
+}
+
+func (x *LockOperation) GetIsWithdrawal() bool {
+	if x != nil {
+		return x.IsWithdrawal
+	}
+	return false
 }
 
 // LockView is what a session may know of one lock table.
@@ -563,9 +609,12 @@ type LockResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	View  *LockView              `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`
 	// Set if the operation was malformed and changed nothing.
-	Error         string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Error string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	// The session has an enrollment. Its index is set only if it is with the generation that proposed the operation.
+	IsEnrolled      bool   `protobuf:"varint,3,opt,name=is_enrolled,json=isEnrolled,proto3" json:"is_enrolled,omitempty"`
+	EnrollmentIndex uint64 `protobuf:"varint,4,opt,name=enrollment_index,json=enrollmentIndex,proto3" json:"enrollment_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LockResult) Reset() {
@@ -610,6 +659,20 @@ func (x *LockResult) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *LockResult) GetIsEnrolled() bool {
+	if x != nil {
+		return x.IsEnrolled
+	}
+	return false
+}
+
+func (x *LockResult) GetEnrollmentIndex() uint64 {
+	if x != nil {
+		return x.EnrollmentIndex
+	}
+	return 0
 }
 
 // LockEvent reports a change that another session made. It may be lost, late or duplicated.
@@ -797,6 +860,207 @@ func (x *LockHolder) GetIsAbandoned() bool {
 	return false
 }
 
+// LockDelegation is the stored right of one generation to let its clients lock, without the log, the files that were created in a directory.
+type LockDelegation struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Region     uint32                 `protobuf:"varint,1,opt,name=region,proto3" json:"region,omitempty"`
+	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The entry that began the delegation.
+	Index uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// Another region has asked for a lock, last at this time.
+	IsContested            bool  `protobuf:"varint,4,opt,name=is_contested,json=isContested,proto3" json:"is_contested,omitempty"`
+	ContestUnixNanoseconds int64 `protobuf:"fixed64,5,opt,name=contest_unix_nanoseconds,json=contestUnixNanoseconds,proto3" json:"contest_unix_nanoseconds,omitempty"`
+	IsYielded              bool  `protobuf:"varint,6,opt,name=is_yielded,json=isYielded,proto3" json:"is_yielded,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
+}
+
+func (x *LockDelegation) Reset() {
+	*x = LockDelegation{}
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockDelegation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockDelegation) ProtoMessage() {}
+
+func (x *LockDelegation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockDelegation.ProtoReflect.Descriptor instead.
+func (*LockDelegation) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *LockDelegation) GetRegion() uint32 {
+	if x != nil {
+		return x.Region
+	}
+	return 0
+}
+
+func (x *LockDelegation) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *LockDelegation) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *LockDelegation) GetIsContested() bool {
+	if x != nil {
+		return x.IsContested
+	}
+	return false
+}
+
+func (x *LockDelegation) GetContestUnixNanoseconds() int64 {
+	if x != nil {
+		return x.ContestUnixNanoseconds
+	}
+	return 0
+}
+
+func (x *LockDelegation) GetIsYielded() bool {
+	if x != nil {
+		return x.IsYielded
+	}
+	return false
+}
+
+// LockEnrollment is the stored right of a session to use the delegations of one generation.
+type LockEnrollment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Region        uint32                 `protobuf:"varint,1,opt,name=region,proto3" json:"region,omitempty"`
+	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockEnrollment) Reset() {
+	*x = LockEnrollment{}
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockEnrollment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockEnrollment) ProtoMessage() {}
+
+func (x *LockEnrollment) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockEnrollment.ProtoReflect.Descriptor instead.
+func (*LockEnrollment) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *LockEnrollment) GetRegion() uint32 {
+	if x != nil {
+		return x.Region
+	}
+	return 0
+}
+
+func (x *LockEnrollment) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *LockEnrollment) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+// YieldLocks ends the delegation of a directory that began at index.
+type YieldLocks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Scope         uint64                 `protobuf:"fixed64,1,opt,name=scope,proto3" json:"scope,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *YieldLocks) Reset() {
+	*x = YieldLocks{}
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *YieldLocks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*YieldLocks) ProtoMessage() {}
+
+func (x *YieldLocks) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use YieldLocks.ProtoReflect.Descriptor instead.
+func (*YieldLocks) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *YieldLocks) GetScope() uint64 {
+	if x != nil {
+		return x.Scope
+	}
+	return 0
+}
+
+func (x *YieldLocks) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // InodeLocks is one entry of a listing.
 type InodeLocks struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -809,7 +1073,7 @@ type InodeLocks struct {
 
 func (x *InodeLocks) Reset() {
 	*x = InodeLocks{}
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[10]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +1085,7 @@ func (x *InodeLocks) String() string {
 func (*InodeLocks) ProtoMessage() {}
 
 func (x *InodeLocks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_lock_proto_msgTypes[10]
+	mi := &file_internal_pb_metapb_lock_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +1098,7 @@ func (x *InodeLocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeLocks.ProtoReflect.Descriptor instead.
 func (*InodeLocks) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_metapb_lock_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *InodeLocks) GetInode() uint64 {
@@ -871,17 +1135,19 @@ const file_internal_pb_metapb_lock_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x05range\x18\x02 \x01(\v2\x14.kivo.meta.LockRangeR\x05range\x12%\n" +
 	"\x0eis_nonblocking\x18\x03 \x01(\bR\risNonblocking\x12!\n" +
-	"\fmay_overtake\x18\x04 \x01(\bR\vmayOvertake\"X\n" +
+	"\fmay_overtake\x18\x04 \x01(\bR\vmayOvertake\"p\n" +
 	"\n" +
 	"LockWaiter\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x120\n" +
-	"\arequest\x18\x02 \x01(\v2\x16.kivo.meta.LockRequestR\arequest\"\xa2\x01\n" +
+	"\arequest\x18\x02 \x01(\v2\x16.kivo.meta.LockRequestR\arequest\x12\x16\n" +
+	"\x06region\x18\x03 \x01(\rR\x06region\"\xc5\x01\n" +
 	"\vLockRefusal\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\x04R\trequestId\x120\n" +
 	"\bconflict\x18\x03 \x01(\v2\x14.kivo.meta.LockRangeR\bconflict\x12(\n" +
-	"\x10is_inode_missing\x18\x04 \x01(\bR\x0eisInodeMissing\"\xbb\x02\n" +
+	"\x10is_inode_missing\x18\x04 \x01(\bR\x0eisInodeMissing\x12!\n" +
+	"\fis_delegated\x18\x05 \x01(\bR\visDelegated\"\xaa\x03\n" +
 	"\rLockOperation\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12'\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x13.kivo.meta.LockKindR\x04kind\x12\x1b\n" +
@@ -891,7 +1157,12 @@ const file_internal_pb_metapb_lock_proto_rawDesc = "" +
 	"downgrades\x18\x05 \x03(\v2\x14.kivo.meta.LockRangeR\n" +
 	"downgrades\x122\n" +
 	"\brefusals\x18\x06 \x03(\v2\x16.kivo.meta.LockRefusalR\brefusals\x122\n" +
-	"\brequests\x18\a \x03(\v2\x16.kivo.meta.LockRequestR\brequests\"\xe9\x01\n" +
+	"\brequests\x18\a \x03(\v2\x16.kivo.meta.LockRequestR\brequests\x12)\n" +
+	"\x05claim\x18\b \x01(\x0e2\x13.kivo.meta.LockModeR\x05claim\x12\x1d\n" +
+	"\n" +
+	"may_enroll\x18\t \x01(\bR\tmayEnroll\x12#\n" +
+	"\ris_withdrawal\x18\n" +
+	" \x01(\bR\fisWithdrawal\"\xe9\x01\n" +
 	"\bLockView\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12(\n" +
 	"\x04held\x18\x02 \x03(\v2\x14.kivo.meta.LockRangeR\x04held\x12.\n" +
@@ -899,11 +1170,14 @@ const file_internal_pb_metapb_lock_proto_rawDesc = "" +
 	"\n" +
 	"contenders\x18\x04 \x03(\v2\x15.kivo.meta.LockWaiterR\n" +
 	"contenders\x122\n" +
-	"\brefusals\x18\x05 \x03(\v2\x16.kivo.meta.LockRefusalR\brefusals\"K\n" +
+	"\brefusals\x18\x05 \x03(\v2\x16.kivo.meta.LockRefusalR\brefusals\"\x97\x01\n" +
 	"\n" +
 	"LockResult\x12'\n" +
 	"\x04view\x18\x01 \x01(\v2\x13.kivo.meta.LockViewR\x04view\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error\"s\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\x12\x1f\n" +
+	"\vis_enrolled\x18\x03 \x01(\bR\n" +
+	"isEnrolled\x12)\n" +
+	"\x10enrollment_index\x18\x04 \x01(\x04R\x0fenrollmentIndex\"s\n" +
 	"\tLockEvent\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12'\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x13.kivo.meta.LockKindR\x04kind\x12'\n" +
@@ -916,7 +1190,27 @@ const file_internal_pb_metapb_lock_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\x04R\bclientId\x12,\n" +
 	"\x06ranges\x18\x03 \x03(\v2\x14.kivo.meta.LockRangeR\x06ranges\x12!\n" +
-	"\fis_abandoned\x18\x04 \x01(\bR\visAbandoned\"w\n" +
+	"\fis_abandoned\x18\x04 \x01(\bR\visAbandoned\"\xda\x01\n" +
+	"\x0eLockDelegation\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\rR\x06region\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12!\n" +
+	"\fis_contested\x18\x04 \x01(\bR\visContested\x128\n" +
+	"\x18contest_unix_nanoseconds\x18\x05 \x01(\x10R\x16contestUnixNanoseconds\x12\x1d\n" +
+	"\n" +
+	"is_yielded\x18\x06 \x01(\bR\tisYielded\"^\n" +
+	"\x0eLockEnrollment\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\rR\x06region\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"8\n" +
+	"\n" +
+	"YieldLocks\x12\x14\n" +
+	"\x05scope\x18\x01 \x01(\x06R\x05scope\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"w\n" +
 	"\n" +
 	"InodeLocks\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12'\n" +
@@ -944,21 +1238,24 @@ func file_internal_pb_metapb_lock_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_metapb_lock_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_pb_metapb_lock_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_pb_metapb_lock_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_pb_metapb_lock_proto_goTypes = []any{
-	(LockKind)(0),         // 0: kivo.meta.LockKind
-	(LockMode)(0),         // 1: kivo.meta.LockMode
-	(*LockRange)(nil),     // 2: kivo.meta.LockRange
-	(*LockRequest)(nil),   // 3: kivo.meta.LockRequest
-	(*LockWaiter)(nil),    // 4: kivo.meta.LockWaiter
-	(*LockRefusal)(nil),   // 5: kivo.meta.LockRefusal
-	(*LockOperation)(nil), // 6: kivo.meta.LockOperation
-	(*LockView)(nil),      // 7: kivo.meta.LockView
-	(*LockResult)(nil),    // 8: kivo.meta.LockResult
-	(*LockEvent)(nil),     // 9: kivo.meta.LockEvent
-	(*LockTable)(nil),     // 10: kivo.meta.LockTable
-	(*LockHolder)(nil),    // 11: kivo.meta.LockHolder
-	(*InodeLocks)(nil),    // 12: kivo.meta.InodeLocks
+	(LockKind)(0),          // 0: kivo.meta.LockKind
+	(LockMode)(0),          // 1: kivo.meta.LockMode
+	(*LockRange)(nil),      // 2: kivo.meta.LockRange
+	(*LockRequest)(nil),    // 3: kivo.meta.LockRequest
+	(*LockWaiter)(nil),     // 4: kivo.meta.LockWaiter
+	(*LockRefusal)(nil),    // 5: kivo.meta.LockRefusal
+	(*LockOperation)(nil),  // 6: kivo.meta.LockOperation
+	(*LockView)(nil),       // 7: kivo.meta.LockView
+	(*LockResult)(nil),     // 8: kivo.meta.LockResult
+	(*LockEvent)(nil),      // 9: kivo.meta.LockEvent
+	(*LockTable)(nil),      // 10: kivo.meta.LockTable
+	(*LockHolder)(nil),     // 11: kivo.meta.LockHolder
+	(*LockDelegation)(nil), // 12: kivo.meta.LockDelegation
+	(*LockEnrollment)(nil), // 13: kivo.meta.LockEnrollment
+	(*YieldLocks)(nil),     // 14: kivo.meta.YieldLocks
+	(*InodeLocks)(nil),     // 15: kivo.meta.InodeLocks
 }
 var file_internal_pb_metapb_lock_proto_depIdxs = []int32{
 	1,  // 0: kivo.meta.LockRange.mode:type_name -> kivo.meta.LockMode
@@ -970,22 +1267,23 @@ var file_internal_pb_metapb_lock_proto_depIdxs = []int32{
 	2,  // 6: kivo.meta.LockOperation.downgrades:type_name -> kivo.meta.LockRange
 	5,  // 7: kivo.meta.LockOperation.refusals:type_name -> kivo.meta.LockRefusal
 	3,  // 8: kivo.meta.LockOperation.requests:type_name -> kivo.meta.LockRequest
-	2,  // 9: kivo.meta.LockView.held:type_name -> kivo.meta.LockRange
-	4,  // 10: kivo.meta.LockView.contenders:type_name -> kivo.meta.LockWaiter
-	5,  // 11: kivo.meta.LockView.refusals:type_name -> kivo.meta.LockRefusal
-	7,  // 12: kivo.meta.LockResult.view:type_name -> kivo.meta.LockView
-	0,  // 13: kivo.meta.LockEvent.kind:type_name -> kivo.meta.LockKind
-	7,  // 14: kivo.meta.LockEvent.view:type_name -> kivo.meta.LockView
-	11, // 15: kivo.meta.LockTable.holders:type_name -> kivo.meta.LockHolder
-	4,  // 16: kivo.meta.LockTable.waiters:type_name -> kivo.meta.LockWaiter
-	2,  // 17: kivo.meta.LockHolder.ranges:type_name -> kivo.meta.LockRange
-	0,  // 18: kivo.meta.InodeLocks.kind:type_name -> kivo.meta.LockKind
-	10, // 19: kivo.meta.InodeLocks.table:type_name -> kivo.meta.LockTable
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	1,  // 9: kivo.meta.LockOperation.claim:type_name -> kivo.meta.LockMode
+	2,  // 10: kivo.meta.LockView.held:type_name -> kivo.meta.LockRange
+	4,  // 11: kivo.meta.LockView.contenders:type_name -> kivo.meta.LockWaiter
+	5,  // 12: kivo.meta.LockView.refusals:type_name -> kivo.meta.LockRefusal
+	7,  // 13: kivo.meta.LockResult.view:type_name -> kivo.meta.LockView
+	0,  // 14: kivo.meta.LockEvent.kind:type_name -> kivo.meta.LockKind
+	7,  // 15: kivo.meta.LockEvent.view:type_name -> kivo.meta.LockView
+	11, // 16: kivo.meta.LockTable.holders:type_name -> kivo.meta.LockHolder
+	4,  // 17: kivo.meta.LockTable.waiters:type_name -> kivo.meta.LockWaiter
+	2,  // 18: kivo.meta.LockHolder.ranges:type_name -> kivo.meta.LockRange
+	0,  // 19: kivo.meta.InodeLocks.kind:type_name -> kivo.meta.LockKind
+	10, // 20: kivo.meta.InodeLocks.table:type_name -> kivo.meta.LockTable
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_lock_proto_init() }
@@ -999,7 +1297,7 @@ func file_internal_pb_metapb_lock_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_metapb_lock_proto_rawDesc), len(file_internal_pb_metapb_lock_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3069,7 +3069,9 @@ type InodeRecord struct {
 	LastChange *LastWrite `protobuf:"bytes,12,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
 	LastAppend *LastWrite `protobuf:"bytes,13,opt,name=last_append,json=lastAppend,proto3" json:"last_append,omitempty"`
 	// The bytes that have died in surviving chunks since the last QUEUE_REWRITES item.
-	DeadSize      uint64 `protobuf:"varint,15,opt,name=dead_size,json=deadSize,proto3" json:"dead_size,omitempty"`
+	DeadSize uint64 `protobuf:"varint,15,opt,name=dead_size,json=deadSize,proto3" json:"dead_size,omitempty"`
+	// The first parent of a regular file, once it has another one or none.
+	FirstParent   uint64 `protobuf:"fixed64,14,opt,name=first_parent,json=firstParent,proto3" json:"first_parent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3205,6 +3207,13 @@ func (x *InodeRecord) GetLastAppend() *LastWrite {
 func (x *InodeRecord) GetDeadSize() uint64 {
 	if x != nil {
 		return x.DeadSize
+	}
+	return 0
+}
+
+func (x *InodeRecord) GetFirstParent() uint64 {
+	if x != nil {
+		return x.FirstParent
 	}
 	return 0
 }
@@ -3927,7 +3936,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x16NamespaceCommandResult\x123\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x1b.kivo.meta.TransactionStateR\x06states\x12#\n" +
 	"\ris_referenced\x18\x02 \x03(\bR\fisReferenced\x12.\n" +
-	"\x13first_merge_counter\x18\x03 \x01(\x04R\x11firstMergeCounter\"\x90\x05\n" +
+	"\x13first_merge_counter\x18\x03 \x01(\x04R\x11firstMergeCounter\"\xb3\x05\n" +
 	"\vInodeRecord\x125\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x15.kivo.meta.AttributesR\n" +
@@ -3951,7 +3960,8 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"lastChange\x125\n" +
 	"\vlast_append\x18\r \x01(\v2\x14.kivo.meta.LastWriteR\n" +
 	"lastAppend\x12\x1b\n" +
-	"\tdead_size\x18\x0f \x01(\x04R\bdeadSize\"v\n" +
+	"\tdead_size\x18\x0f \x01(\x04R\bdeadSize\x12!\n" +
+	"\ffirst_parent\x18\x0e \x01(\x06R\vfirstParent\"v\n" +
 	"\fPendingWrite\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x124\n" +

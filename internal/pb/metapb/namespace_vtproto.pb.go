@@ -1057,6 +1057,7 @@ func (m *InodeRecord) CloneVT() *InodeRecord {
 	r.LastChange = m.LastChange.CloneVT()
 	r.LastAppend = m.LastAppend.CloneVT()
 	r.DeadSize = m.DeadSize
+	r.FirstParent = m.FirstParent
 	if rhs := m.Layers; rhs != nil {
 		tmpContainer := make([]*LayerRange, len(rhs))
 		for k, v := range rhs {
@@ -3993,6 +3994,12 @@ func (m *InodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
+	if m.FirstParent != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FirstParent))
+		i--
+		dAtA[i] = 0x71
+	}
 	if m.LastAppend != nil {
 		size, err := m.LastAppend.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5662,6 +5669,9 @@ func (m *InodeRecord) SizeVT() (n int) {
 	if m.LastAppend != nil {
 		l = m.LastAppend.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FirstParent != 0 {
+		n += 9
 	}
 	if m.DeadSize != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeadSize))
@@ -12857,6 +12867,16 @@ func (m *InodeRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstParent", wireType)
+			}
+			m.FirstParent = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FirstParent = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DeadSize", wireType)

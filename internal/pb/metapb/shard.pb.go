@@ -106,6 +106,7 @@ type LogEntry struct {
 	//	*LogEntry_Expire
 	//	*LogEntry_Failback
 	//	*LogEntry_AcquireWriteRight
+	//	*LogEntry_YieldLocks
 	Kind          isLogEntry_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -264,6 +265,15 @@ func (x *LogEntry) GetAcquireWriteRight() *AcquireWriteRight {
 	return nil
 }
 
+func (x *LogEntry) GetYieldLocks() *YieldLocks {
+	if x != nil {
+		if x, ok := x.Kind.(*LogEntry_YieldLocks); ok {
+			return x.YieldLocks
+		}
+	}
+	return nil
+}
+
 type isLogEntry_Kind interface {
 	isLogEntry_Kind()
 }
@@ -304,6 +314,10 @@ type LogEntry_AcquireWriteRight struct {
 	AcquireWriteRight *AcquireWriteRight `protobuf:"bytes,13,opt,name=acquire_write_right,json=acquireWriteRight,proto3,oneof"`
 }
 
+type LogEntry_YieldLocks struct {
+	YieldLocks *YieldLocks `protobuf:"bytes,14,opt,name=yield_locks,json=yieldLocks,proto3,oneof"`
+}
+
 func (*LogEntry_Operation) isLogEntry_Kind() {}
 
 func (*LogEntry_Command) isLogEntry_Kind() {}
@@ -321,6 +335,8 @@ func (*LogEntry_Expire) isLogEntry_Kind() {}
 func (*LogEntry_Failback) isLogEntry_Kind() {}
 
 func (*LogEntry_AcquireWriteRight) isLogEntry_Kind() {}
+
+func (*LogEntry_YieldLocks) isLogEntry_Kind() {}
 
 // Command is an idempotent change that any node can ask for.
 type Command struct {
@@ -2037,7 +2053,7 @@ var File_internal_pb_metapb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/pb/metapb/shard.proto\x12\tkivo.meta\x1a!internal/pb/metapb/metadata.proto\x1a\"internal/pb/metapb/namespace.proto\x1a$internal/pb/metapb/write_lease.proto\"\x8c\x05\n" +
+	"\x1einternal/pb/metapb/shard.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\x1a!internal/pb/metapb/metadata.proto\x1a\"internal/pb/metapb/namespace.proto\x1a$internal/pb/metapb/write_lease.proto\"\xc6\x05\n" +
 	"\bLogEntry\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -2055,7 +2071,9 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	" \x01(\v2\x10.kivo.meta.RenewH\x00R\x05renew\x12+\n" +
 	"\x06expire\x18\v \x01(\v2\x11.kivo.meta.ExpireH\x00R\x06expire\x121\n" +
 	"\bfailback\x18\f \x01(\v2\x13.kivo.meta.FailbackH\x00R\bfailback\x12N\n" +
-	"\x13acquire_write_right\x18\r \x01(\v2\x1c.kivo.meta.AcquireWriteRightH\x00R\x11acquireWriteRightB\x06\n" +
+	"\x13acquire_write_right\x18\r \x01(\v2\x1c.kivo.meta.AcquireWriteRightH\x00R\x11acquireWriteRight\x128\n" +
+	"\vyield_locks\x18\x0e \x01(\v2\x15.kivo.meta.YieldLocksH\x00R\n" +
+	"yieldLocksB\x06\n" +
 	"\x04kind\"\xe5\x01\n" +
 	"\aCommand\x12;\n" +
 	"\tnamespace\x18\x01 \x01(\v2\x1b.kivo.meta.NamespaceCommandH\x00R\tnamespace\x12.\n" +
@@ -2246,12 +2264,13 @@ var file_internal_pb_metapb_shard_proto_goTypes = []any{
 	(*SlowRequest)(nil),            // 29: kivo.meta.SlowRequest
 	(*Operation)(nil),              // 30: kivo.meta.Operation
 	(*AcquireWriteRight)(nil),      // 31: kivo.meta.AcquireWriteRight
-	(*NamespaceCommand)(nil),       // 32: kivo.meta.NamespaceCommand
-	(*NamespaceCommandResult)(nil), // 33: kivo.meta.NamespaceCommandResult
-	(*Key)(nil),                    // 34: kivo.meta.Key
-	(*Lookup)(nil),                 // 35: kivo.meta.Lookup
-	(*ListWriteLeasesRequest)(nil), // 36: kivo.meta.ListWriteLeasesRequest
-	(*WriteLeaseListing)(nil),      // 37: kivo.meta.WriteLeaseListing
+	(*YieldLocks)(nil),             // 32: kivo.meta.YieldLocks
+	(*NamespaceCommand)(nil),       // 33: kivo.meta.NamespaceCommand
+	(*NamespaceCommandResult)(nil), // 34: kivo.meta.NamespaceCommandResult
+	(*Key)(nil),                    // 35: kivo.meta.Key
+	(*Lookup)(nil),                 // 36: kivo.meta.Lookup
+	(*ListWriteLeasesRequest)(nil), // 37: kivo.meta.ListWriteLeasesRequest
+	(*WriteLeaseListing)(nil),      // 38: kivo.meta.WriteLeaseListing
 }
 var file_internal_pb_metapb_shard_proto_depIdxs = []int32{
 	30, // 0: kivo.meta.LogEntry.operation:type_name -> kivo.meta.Operation
@@ -2263,46 +2282,47 @@ var file_internal_pb_metapb_shard_proto_depIdxs = []int32{
 	10, // 6: kivo.meta.LogEntry.expire:type_name -> kivo.meta.Expire
 	11, // 7: kivo.meta.LogEntry.failback:type_name -> kivo.meta.Failback
 	31, // 8: kivo.meta.LogEntry.acquire_write_right:type_name -> kivo.meta.AcquireWriteRight
-	32, // 9: kivo.meta.Command.namespace:type_name -> kivo.meta.NamespaceCommand
-	3,  // 10: kivo.meta.Command.fence:type_name -> kivo.meta.SessionList
-	3,  // 11: kivo.meta.Command.purge:type_name -> kivo.meta.SessionList
-	15, // 12: kivo.meta.Command.set_record:type_name -> kivo.meta.SetRecord
-	33, // 13: kivo.meta.CommandResult.namespace:type_name -> kivo.meta.NamespaceCommandResult
-	2,  // 14: kivo.meta.ExecuteRequest.command:type_name -> kivo.meta.Command
-	34, // 15: kivo.meta.Acquire.keys:type_name -> kivo.meta.Key
-	35, // 16: kivo.meta.Acquire.if_present:type_name -> kivo.meta.Lookup
-	34, // 17: kivo.meta.Relinquish.keys:type_name -> kivo.meta.Key
-	13, // 18: kivo.meta.Renew.progress:type_name -> kivo.meta.Progress
-	0,  // 19: kivo.meta.Record.reason:type_name -> kivo.meta.Reason
-	14, // 20: kivo.meta.SetRecord.record:type_name -> kivo.meta.Record
-	17, // 21: kivo.meta.TrafficRequest.children:type_name -> kivo.meta.ChildTraffic
-	14, // 22: kivo.meta.TrafficResponse.parent_records:type_name -> kivo.meta.Record
-	14, // 23: kivo.meta.Location.record:type_name -> kivo.meta.Record
-	22, // 24: kivo.meta.Owner.location:type_name -> kivo.meta.Location
-	28, // 25: kivo.meta.Activity.busy_subtrees:type_name -> kivo.meta.BusySubtree
-	29, // 26: kivo.meta.Activity.slow_requests:type_name -> kivo.meta.SlowRequest
-	22, // 27: kivo.meta.BusySubtree.location:type_name -> kivo.meta.Location
-	5,  // 28: kivo.meta.Shards.Execute:input_type -> kivo.meta.ExecuteRequest
-	16, // 29: kivo.meta.Shards.ExchangeTraffic:input_type -> kivo.meta.TrafficRequest
-	21, // 30: kivo.meta.Shards.Locate:input_type -> kivo.meta.LocateRequest
-	19, // 31: kivo.meta.Shards.Prefetch:input_type -> kivo.meta.PrefetchRequest
-	23, // 32: kivo.meta.Ownership.GetOwner:input_type -> kivo.meta.GetOwnerRequest
-	24, // 33: kivo.meta.Ownership.SetOwner:input_type -> kivo.meta.SetOwnerRequest
-	26, // 34: kivo.meta.Ownership.GetActivity:input_type -> kivo.meta.GetActivityRequest
-	36, // 35: kivo.meta.Ownership.ListWriteLeases:input_type -> kivo.meta.ListWriteLeasesRequest
-	4,  // 36: kivo.meta.Shards.Execute:output_type -> kivo.meta.CommandResult
-	18, // 37: kivo.meta.Shards.ExchangeTraffic:output_type -> kivo.meta.TrafficResponse
-	22, // 38: kivo.meta.Shards.Locate:output_type -> kivo.meta.Location
-	20, // 39: kivo.meta.Shards.Prefetch:output_type -> kivo.meta.PrefetchResponse
-	25, // 40: kivo.meta.Ownership.GetOwner:output_type -> kivo.meta.Owner
-	25, // 41: kivo.meta.Ownership.SetOwner:output_type -> kivo.meta.Owner
-	27, // 42: kivo.meta.Ownership.GetActivity:output_type -> kivo.meta.Activity
-	37, // 43: kivo.meta.Ownership.ListWriteLeases:output_type -> kivo.meta.WriteLeaseListing
-	36, // [36:44] is the sub-list for method output_type
-	28, // [28:36] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	32, // 9: kivo.meta.LogEntry.yield_locks:type_name -> kivo.meta.YieldLocks
+	33, // 10: kivo.meta.Command.namespace:type_name -> kivo.meta.NamespaceCommand
+	3,  // 11: kivo.meta.Command.fence:type_name -> kivo.meta.SessionList
+	3,  // 12: kivo.meta.Command.purge:type_name -> kivo.meta.SessionList
+	15, // 13: kivo.meta.Command.set_record:type_name -> kivo.meta.SetRecord
+	34, // 14: kivo.meta.CommandResult.namespace:type_name -> kivo.meta.NamespaceCommandResult
+	2,  // 15: kivo.meta.ExecuteRequest.command:type_name -> kivo.meta.Command
+	35, // 16: kivo.meta.Acquire.keys:type_name -> kivo.meta.Key
+	36, // 17: kivo.meta.Acquire.if_present:type_name -> kivo.meta.Lookup
+	35, // 18: kivo.meta.Relinquish.keys:type_name -> kivo.meta.Key
+	13, // 19: kivo.meta.Renew.progress:type_name -> kivo.meta.Progress
+	0,  // 20: kivo.meta.Record.reason:type_name -> kivo.meta.Reason
+	14, // 21: kivo.meta.SetRecord.record:type_name -> kivo.meta.Record
+	17, // 22: kivo.meta.TrafficRequest.children:type_name -> kivo.meta.ChildTraffic
+	14, // 23: kivo.meta.TrafficResponse.parent_records:type_name -> kivo.meta.Record
+	14, // 24: kivo.meta.Location.record:type_name -> kivo.meta.Record
+	22, // 25: kivo.meta.Owner.location:type_name -> kivo.meta.Location
+	28, // 26: kivo.meta.Activity.busy_subtrees:type_name -> kivo.meta.BusySubtree
+	29, // 27: kivo.meta.Activity.slow_requests:type_name -> kivo.meta.SlowRequest
+	22, // 28: kivo.meta.BusySubtree.location:type_name -> kivo.meta.Location
+	5,  // 29: kivo.meta.Shards.Execute:input_type -> kivo.meta.ExecuteRequest
+	16, // 30: kivo.meta.Shards.ExchangeTraffic:input_type -> kivo.meta.TrafficRequest
+	21, // 31: kivo.meta.Shards.Locate:input_type -> kivo.meta.LocateRequest
+	19, // 32: kivo.meta.Shards.Prefetch:input_type -> kivo.meta.PrefetchRequest
+	23, // 33: kivo.meta.Ownership.GetOwner:input_type -> kivo.meta.GetOwnerRequest
+	24, // 34: kivo.meta.Ownership.SetOwner:input_type -> kivo.meta.SetOwnerRequest
+	26, // 35: kivo.meta.Ownership.GetActivity:input_type -> kivo.meta.GetActivityRequest
+	37, // 36: kivo.meta.Ownership.ListWriteLeases:input_type -> kivo.meta.ListWriteLeasesRequest
+	4,  // 37: kivo.meta.Shards.Execute:output_type -> kivo.meta.CommandResult
+	18, // 38: kivo.meta.Shards.ExchangeTraffic:output_type -> kivo.meta.TrafficResponse
+	22, // 39: kivo.meta.Shards.Locate:output_type -> kivo.meta.Location
+	20, // 40: kivo.meta.Shards.Prefetch:output_type -> kivo.meta.PrefetchResponse
+	25, // 41: kivo.meta.Ownership.GetOwner:output_type -> kivo.meta.Owner
+	25, // 42: kivo.meta.Ownership.SetOwner:output_type -> kivo.meta.Owner
+	27, // 43: kivo.meta.Ownership.GetActivity:output_type -> kivo.meta.Activity
+	38, // 44: kivo.meta.Ownership.ListWriteLeases:output_type -> kivo.meta.WriteLeaseListing
+	37, // [37:45] is the sub-list for method output_type
+	29, // [29:37] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_shard_proto_init() }
@@ -2310,6 +2330,7 @@ func file_internal_pb_metapb_shard_proto_init() {
 	if File_internal_pb_metapb_shard_proto != nil {
 		return
 	}
+	file_internal_pb_metapb_lock_proto_init()
 	file_internal_pb_metapb_metadata_proto_init()
 	file_internal_pb_metapb_namespace_proto_init()
 	file_internal_pb_metapb_write_lease_proto_init()
@@ -2323,6 +2344,7 @@ func file_internal_pb_metapb_shard_proto_init() {
 		(*LogEntry_Expire)(nil),
 		(*LogEntry_Failback)(nil),
 		(*LogEntry_AcquireWriteRight)(nil),
+		(*LogEntry_YieldLocks)(nil),
 	}
 	file_internal_pb_metapb_shard_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_Namespace)(nil),

@@ -126,6 +126,15 @@ func (m *LogEntry_AcquireWriteRight) CloneVT() isLogEntry_Kind {
 	return r
 }
 
+func (m *LogEntry_YieldLocks) CloneVT() isLogEntry_Kind {
+	if m == nil {
+		return (*LogEntry_YieldLocks)(nil)
+	}
+	r := new(LogEntry_YieldLocks)
+	r.YieldLocks = m.YieldLocks.CloneVT()
+	return r
+}
+
 func (m *Command) CloneVT() *Command {
 	if m == nil {
 		return (*Command)(nil)
@@ -1038,6 +1047,29 @@ func (m *LogEntry_AcquireWriteRight) MarshalToSizedBufferVT(dAtA []byte) (int, e
 		i = protohelpers.EncodeVarint(dAtA, i, 0)
 		i--
 		dAtA[i] = 0x6a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *LogEntry_YieldLocks) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *LogEntry_YieldLocks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.YieldLocks != nil {
+		size, err := m.YieldLocks.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x72
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x72
 	}
 	return len(dAtA) - i, nil
 }
@@ -2782,6 +2814,20 @@ func (m *LogEntry_AcquireWriteRight) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *LogEntry_YieldLocks) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.YieldLocks != nil {
+		l = m.YieldLocks.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 2
+	}
+	return n
+}
 func (m *Command) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3849,6 +3895,47 @@ func (m *LogEntry) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					return err
 				}
 				m.Kind = &LogEntry_AcquireWriteRight{AcquireWriteRight: v}
+			}
+			iNdEx = postIndex
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field YieldLocks", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*LogEntry_YieldLocks); ok {
+				if err := oneof.YieldLocks.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &YieldLocks{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &LogEntry_YieldLocks{YieldLocks: v}
 			}
 			iNdEx = postIndex
 		case 15:

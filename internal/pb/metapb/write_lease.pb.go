@@ -81,7 +81,9 @@ type AcquireWriteLease struct {
 	Mode  WriteMode              `protobuf:"varint,2,opt,name=mode,proto3,enum=kivo.meta.WriteMode" json:"mode,omitempty"`
 	// If set, inode is a directory in which the client is about to create a file. The lease
 	// is exclusive. It covers the name until the create applies, and then the new file.
-	Name          []byte `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Name []byte `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	// If set, the client needs an exclusive lease that covers locks of this kind. It gets id 0 if it must ask the log instead.
+	LockKind      *LockKind `protobuf:"varint,10,opt,name=lock_kind,json=lockKind,proto3,enum=kivo.meta.LockKind,oneof" json:"lock_kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,6 +139,13 @@ func (x *AcquireWriteLease) GetName() []byte {
 	return nil
 }
 
+func (x *AcquireWriteLease) GetLockKind() LockKind {
+	if x != nil && x.LockKind != nil {
+		return *x.LockKind
+	}
+	return LockKind_LOCK_KIND_FLOCK
+}
+
 // WriteLease lasts until the client acknowledges its id, or the ShardLease of Response.lease_epoch ends.
 type WriteLease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -148,8 +157,11 @@ type WriteLease struct {
 	IsNameExclusive bool `protobuf:"varint,3,opt,name=is_name_exclusive,json=isNameExclusive,proto3" json:"is_name_exclusive,omitempty"`
 	// For a create: the name exists.
 	IsNamePresent bool `protobuf:"varint,4,opt,name=is_name_present,json=isNamePresent,proto3" json:"is_name_present,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If set, the client may lock the file without the log while it has the enrollment of this index: with the
+	// requested kind, or with both until its create is answered.
+	LockEnrollment uint64 `protobuf:"varint,10,opt,name=lock_enrollment,json=lockEnrollment,proto3" json:"lock_enrollment,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WriteLease) Reset() {
@@ -208,6 +220,13 @@ func (x *WriteLease) GetIsNamePresent() bool {
 		return x.IsNamePresent
 	}
 	return false
+}
+
+func (x *WriteLease) GetLockEnrollment() uint64 {
+	if x != nil {
+		return x.LockEnrollment
+	}
+	return 0
 }
 
 // WriteRecall asks the client to commit the changes that it buffered under a lease, and then to acknowledge the id.
@@ -670,17 +689,23 @@ var File_internal_pb_metapb_write_lease_proto protoreflect.FileDescriptor
 
 const file_internal_pb_metapb_write_lease_proto_rawDesc = "" +
 	"\n" +
-	"$internal/pb/metapb/write_lease.proto\x12\tkivo.meta\"g\n" +
+	"$internal/pb/metapb/write_lease.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\"\xac\x01\n" +
 	"\x11AcquireWriteLease\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12(\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x14.kivo.meta.WriteModeR\x04mode\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\fR\x04name\"\x86\x01\n" +
+	"\x04name\x18\x03 \x01(\fR\x04name\x125\n" +
+	"\tlock_kind\x18\n" +
+	" \x01(\x0e2\x13.kivo.meta.LockKindH\x00R\blockKind\x88\x01\x01B\f\n" +
+	"\n" +
+	"_lock_kind\"\xaf\x01\n" +
 	"\n" +
 	"WriteLease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12*\n" +
 	"\x11is_name_exclusive\x18\x03 \x01(\bR\x0fisNameExclusive\x12&\n" +
-	"\x0fis_name_present\x18\x04 \x01(\bR\risNamePresent\"\x1d\n" +
+	"\x0fis_name_present\x18\x04 \x01(\bR\risNamePresent\x12'\n" +
+	"\x0flock_enrollment\x18\n" +
+	" \x01(\x04R\x0elockEnrollment\"\x1d\n" +
 	"\vWriteRecall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"`\n" +
 	"\n" +
@@ -745,18 +770,20 @@ var file_internal_pb_metapb_write_lease_proto_goTypes = []any{
 	(*ListWriteLeasesRequest)(nil), // 8: kivo.meta.ListWriteLeasesRequest
 	(*WriteLeaseListing)(nil),      // 9: kivo.meta.WriteLeaseListing
 	(*WriteLeaseHolder)(nil),       // 10: kivo.meta.WriteLeaseHolder
+	(LockKind)(0),                  // 11: kivo.meta.LockKind
 }
 var file_internal_pb_metapb_write_lease_proto_depIdxs = []int32{
 	0,  // 0: kivo.meta.AcquireWriteLease.mode:type_name -> kivo.meta.WriteMode
-	0,  // 1: kivo.meta.AcquireWriteRight.mode:type_name -> kivo.meta.WriteMode
-	0,  // 2: kivo.meta.WriteRight.mode:type_name -> kivo.meta.WriteMode
-	10, // 3: kivo.meta.WriteLeaseListing.holders:type_name -> kivo.meta.WriteLeaseHolder
-	0,  // 4: kivo.meta.WriteLeaseHolder.mode:type_name -> kivo.meta.WriteMode
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	11, // 1: kivo.meta.AcquireWriteLease.lock_kind:type_name -> kivo.meta.LockKind
+	0,  // 2: kivo.meta.AcquireWriteRight.mode:type_name -> kivo.meta.WriteMode
+	0,  // 3: kivo.meta.WriteRight.mode:type_name -> kivo.meta.WriteMode
+	10, // 4: kivo.meta.WriteLeaseListing.holders:type_name -> kivo.meta.WriteLeaseHolder
+	0,  // 5: kivo.meta.WriteLeaseHolder.mode:type_name -> kivo.meta.WriteMode
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_write_lease_proto_init() }
@@ -764,6 +791,8 @@ func file_internal_pb_metapb_write_lease_proto_init() {
 	if File_internal_pb_metapb_write_lease_proto != nil {
 		return
 	}
+	file_internal_pb_metapb_lock_proto_init()
+	file_internal_pb_metapb_write_lease_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -32,6 +32,10 @@ func (m *AcquireWriteLease) CloneVT() *AcquireWriteLease {
 		copy(tmpBytes, rhs)
 		r.Name = tmpBytes
 	}
+	if rhs := m.LockKind; rhs != nil {
+		tmpVal := *rhs
+		r.LockKind = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -52,6 +56,7 @@ func (m *WriteLease) CloneVT() *WriteLease {
 	r.Token = m.Token
 	r.IsNameExclusive = m.IsNameExclusive
 	r.IsNamePresent = m.IsNamePresent
+	r.LockEnrollment = m.LockEnrollment
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -247,6 +252,11 @@ func (m *AcquireWriteLease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LockKind != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LockKind))
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.Name) > 0 {
 		i -= len(m.Name)
 		copy(dAtA[i:], m.Name)
@@ -297,6 +307,11 @@ func (m *WriteLease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LockEnrollment != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockEnrollment))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.IsNamePresent {
 		i--
@@ -746,6 +761,9 @@ func (m *AcquireWriteLease) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LockKind != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.LockKind))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -767,6 +785,9 @@ func (m *WriteLease) SizeVT() (n int) {
 	}
 	if m.IsNamePresent {
 		n += 2
+	}
+	if m.LockEnrollment != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LockEnrollment))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1015,6 +1036,26 @@ func (m *AcquireWriteLease) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Name = []byte{}
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockKind", wireType)
+			}
+			var v LockKind
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= LockKind(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LockKind = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1152,6 +1193,25 @@ func (m *WriteLease) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsNamePresent = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockEnrollment", wireType)
+			}
+			m.LockEnrollment = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LockEnrollment |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,188 @@
+package client_test
+
+import (
+	"context"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/testcluster"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// lockIdleTime is longer than a client keeps a lock that no process holds.
+const lockIdleTime = 2 * time.Second
+
+var exclusiveLock = client.Lock{Mode: client.LockModeExclusive}
+
+// openLocked returns the file with an exclusive lock, and the round trips between east and west that the lock took.
+func (c *testClient) openLocked(name string) (file *client.File, tripCount int) {
+	c.t.Helper()
+	file = c.open(name, os.O_RDWR|os.O_CREATE)
+	return file, countTrips(westRoundTrip, func() { require.NoError(c.t, file.Handle().SetLock(c.t.Context(), exclusiveLock, true)) })
+}
+
+func (c *testClient) countLockTrips(name string) int {
+	c.t.Helper()
+	file, tripCount := c.openLocked(name)
+	require.NoError(c.t, file.Close())
+	return tripCount
+}
+
+func (c *testClient) tryLock(name string) error {
+	c.t.Helper()
+	file := c.open(name, os.O_RDWR)
+	defer func() { require.NoError(c.t, file.Close()) }()
+	return file.Handle().SetLock(c.t.Context(), exclusiveLock, false)
+}
+
+// connectEnrolled returns a client of west that grants itself the locks of the directory "west", which has the files "a" and "b".
+func connectEnrolled(t *testing.T, cluster *testcluster.Cluster) *testClient {
+	west := connectClient(t, cluster, "west")
+	require.NoError(t, west.MkdirAll(t.Context(), "west", 0o755))
+	west.save("west/a", nil)
+	west.save("west/b", nil)
+	west.countLockTrips("west/a")
+	time.Sleep(lockIdleTime)
+	require.Zero(t, west.countLockTrips("west/a"))
+	time.Sleep(lockIdleTime)
+	return west
+}
+
+func TestLocksInADirectoryOfOneRegionTakeNoTrip(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		first, second := connectEnrolled(t, cluster), connectEnrolled(t, cluster)
+		for _, name := range []string{"west/b", "west/new"} {
+			for _, locker := range []*testClient{first, second, first} {
+				require.Zero(t, locker.countLockTrips(name), name)
+			}
+		}
+	})
+}
+
+func TestLocalLockExcludesEveryOtherClient(t *testing.T) {
+	for _, region := range regionNames {
+		for _, name := range []string{"a", "new"} {
+			t.Run(region+"-"+name, func(t *testing.T) {
+				runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+					holder, other := connectEnrolled(t, cluster), connectClient(t, cluster, region)
+					file, tripCount := holder.openLocked("west/" + name)
+					require.Zero(t, tripCount)
+					// The lock follows the file out of the delegated directory.
+					require.NoError(t, holder.Rename(t.Context(), "west/"+name, "moved"))
+					require.ErrorIs(t, other.tryLock("moved"), syscall.EAGAIN)
+					require.NoError(t, file.Close())
+					require.NoError(t, other.tryLock("moved"))
+				})
+			})
+		}
+	}
+}
+
+func TestNextHolderOfALocalLockSeesChangesOfOtherFiles(t *testing.T) {
+	for _, region := range regionNames {
+		t.Run(region, func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+				holder, other := connectEnrolled(t, cluster), connectClient(t, cluster, region)
+				other.countLockTrips("west/new")
+				if region != "west" {
+					// The lock of another region has ended the delegation for a minute.
+					time.Sleep(time.Minute)
+					holder.countLockTrips("west/b")
+				}
+				time.Sleep(lockIdleTime)
+				guarded, reader := holder.open("west/b", os.O_WRONLY), other.open("west/b", os.O_RDONLY)
+				file, tripCount := holder.openLocked("west/a")
+				require.Zero(t, tripCount)
+				writeAll(t, guarded, []byte("buffered"))
+				require.NoError(t, file.Close())
+
+				other.countLockTrips("west/a")
+				buffer := make([]byte, 8)
+				_, err := reader.ReadAt(buffer, 0)
+				require.NoError(t, err)
+				require.Equal(t, "buffered", string(buffer))
+			})
+		})
+	}
+}
+
+func TestDirectoryThatAnotherRegionLocksInIsNotDelegated(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		west, east := connectEnrolled(t, cluster), connectClient(t, cluster, "east")
+		east.countLockTrips("west/b")
+		for range 3 {
+			for _, locker := range []*testClient{west, east} {
+				time.Sleep(lockIdleTime)
+				require.Equal(t, 1, locker.countLockTrips("west/a"))
+			}
+		}
+	})
+}
+
+func TestLocalLockOutlastsTheReplicaThatGrantedIt(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		holder, other := connectEnrolled(t, cluster), connectClient(t, cluster, "east")
+		file, _ := holder.openLocked("west/a")
+		cluster.Kill("west")
+		startTime := time.Now()
+		require.ErrorIs(t, other.tryLock("west/a"), syscall.EAGAIN)
+		require.NoError(t, other.tryLock("west/b"))
+		require.Less(t, time.Since(startTime), 5*time.Second)
+		writeAll(t, file, []byte("under the lock"))
+		require.NoError(t, file.Close())
+		other.requireContent("west/a", []byte("under the lock"))
+	})
+}
+
+func TestLocalLockOfACutOffClientLastsForItsSession(t *testing.T) {
+	for _, isRegionCutOff := range []bool{false, true} {
+		t.Run(map[bool]string{false: "client", true: "region"}[isRegionCutOff], func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+				holder, other := connectEnrolled(t, cluster), connectClient(t, cluster, "east")
+				awaited, target := other.open("west/a", os.O_RDWR), holder.host.Name
+				if isRegionCutOff {
+					target = "west"
+				}
+				file, _ := holder.openLocked("west/a")
+				cluster.Partition(target)
+				ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+				defer cancel()
+				require.NoError(t, other.WriteFile(ctx, "west/b", []byte("another file"), 0o644))
+				require.Error(t, awaited.Handle().SetLock(ctx, exclusiveLock, true))
+
+				// A client that returns in time keeps its lock.
+				cluster.Heal("all")
+				time.Sleep(volume.SessionTerm)
+				require.ErrorIs(t, other.tryLock("west/a"), syscall.EAGAIN)
+				writeAll(t, file, []byte("kept"))
+				require.NoError(t, file.Close())
+				other.requireContent("west/a", []byte("kept"))
+			})
+		})
+	}
+}
+
+func TestLocalLockIsLostWithItsSession(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		holder, other := connectEnrolled(t, cluster), connectEnrolled(t, cluster)
+		file, _ := holder.openLocked("west/a")
+		cluster.Partition(holder.host.Name)
+		startTime := time.Now()
+		require.Zero(t, other.countLockTrips("west/b"))
+		other.countLockTrips("west/a")
+		require.Greater(t, time.Since(startTime), volume.SessionTerm/2)
+
+		cluster.Heal("all")
+		waitUntil(t, "the next session", func() bool { return holder.getMetric("kivo_client_sessions_opened_total") == 2 })
+		time.Sleep(time.Second)
+		_, err := file.Write([]byte("late"))
+		require.ErrorIs(t, err, syscall.EIO)
+		require.ErrorIs(t, file.Handle().SetLock(t.Context(), client.Lock{}, false), syscall.EIO)
+		holder.save("west/a", []byte("after the unlock"))
+	})
+}

@@ -1,0 +1,144 @@
+package shard
+
+import (
+	"maps"
+	"time"
+
+	"github.com/kivane/kivo/internal/lease"
+	"github.com/kivane/kivo/internal/lock"
+	"github.com/kivane/kivo/internal/namespace"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// delegationIdleTime is the time without a lock after which a replica yields a directory, so that a failure does not freeze it.
+const delegationIdleTime = time.Minute
+
+// lockLeaseState is the replica's part in the directories whose locks are delegated to it.
+//
+// A write lease that covers locks lets its holder lock the file without the log. Nobody else knows
+// whether it has, so the lease is never revoked. It ends with its return, or with the holder's enrollment.
+type lockLeaseState struct {
+	// useTimes holds when each directory last got such a lease, and isYielding those whose yield is in flight.
+	useTimes   map[volume.InodeID]time.Time
+	isYielding map[volume.InodeID]bool
+	// parked holds the requests that wait for a yield, or for the end of a freeze.
+	parked []*call
+}
+
+func newLockLeaseState() lockLeaseState {
+	return lockLeaseState{useTimes: map[volume.InodeID]time.Time{}, isYielding: map[volume.InodeID]bool{}}
+}
+
+// startLockLease answers with a lease that covers locks, or with none if the client must ask the log.
+func (replica *Replica) startLockLease(current *call, now time.Time) {
+	asked := current.GetAcquireWriteLease()
+	scope, isUnlocked := replica.findUnlockedScope(asked)
+	switch status, region := replica.state.Delegations.GetStatus(scope); {
+	case isUnlocked && (status == lock.Contested || status == lock.Frozen || status == lock.Delegated && region == replica.Region && replica.locks.isYielding[scope]):
+		replica.locks.parked = append(replica.locks.parked, current)
+	case isUnlocked && replica.getLockEnrollment(current.attachment.connection.GetSession(), scope) != 0:
+		replica.claimWriteLease(current, now)
+	default:
+		current.respond(&metapb.Response{WriteLease: &metapb.WriteLease{}, LeaseEpoch: current.attachment.holder.GetEpoch()})
+	}
+}
+
+// findUnlockedScope returns the directory that governs the locks of a file, and whether the file exists and the log has none of them.
+func (replica *Replica) findUnlockedScope(asked *metapb.AcquireWriteLease) (scope volume.InodeID, isUnlocked bool) {
+	inode := volume.InodeID(asked.Inode)
+	scope, isFound := namespace.GetLockScope(replica.store, inode)
+	return scope, isFound && !lock.HasTable(replica.store, inode, asked.GetLockKind())
+}
+
+// getLockEnrollment returns the index of the enrollment under which session may get leases with locks in scope, or 0.
+func (replica *Replica) getLockEnrollment(session volume.SessionID, scope volume.InodeID) uint64 {
+	status, region := replica.state.Delegations.GetStatus(scope)
+	if status != lock.Delegated || region != replica.Region || !replica.holdsGeneration() || replica.locks.isYielding[scope] {
+		return 0
+	}
+	if replica.writeLeases.IsBlocking(lease.AllIndexes) {
+		// The lease of a create that a snapshot covers is still on its name, where it excludes nobody from the file.
+		return 0
+	}
+	return replica.state.Delegations.GetEnrollmentIndex(session, replica.Region)
+}
+
+// coverLocks makes granted cover locks if that is possible now. asked is nil for the lease of a lookup.
+func (replica *Replica) coverLocks(granted *lease.WriteLease, asked *metapb.AcquireWriteLease, now time.Time) {
+	if replica.state == nil {
+		return
+	}
+	// Nobody can lock a file that does not exist, or another one of its name.
+	scope, isUnlocked := granted.Key.Inode, granted.Key.Kind == volume.KindName && granted.Right == lease.ModeExclusive
+	if asked != nil && asked.LockKind != nil {
+		scope, isUnlocked = replica.findUnlockedScope(asked)
+	}
+	if !isUnlocked {
+		return
+	}
+	if granted.LockEnrollment = replica.getLockEnrollment(granted.GetSession(), scope); granted.LockEnrollment == 0 {
+		return
+	}
+	granted.LockScope = scope
+	if granted.Key.Kind == volume.KindInode {
+		replica.locks.useTimes[scope] = now
+	}
+}
+
+// endObsoleteLeases ends the leases of fenced sessions, and those with locks whose enrollment has ended.
+func (replica *Replica) endObsoleteLeases(now time.Time) {
+	replica.writeLeases.EndIf(func(granted *lease.WriteLease) bool {
+		if granted.LockEnrollment != 0 {
+			return replica.state.Delegations.GetEnrollmentIndex(granted.GetSession(), replica.Region) != granted.LockEnrollment
+		}
+		return replica.state.IsFenced(granted.GetSession())
+	}, now)
+}
+
+func (replica *Replica) resumeLockLeases(now time.Time) {
+	parked := replica.locks.parked
+	replica.locks.parked = nil
+	for _, current := range parked {
+		if !current.attachment.isAbandoned() {
+			replica.startLockLease(current, now)
+		}
+	}
+}
+
+// yieldDelegations gives back the directories that are contested or idle, once their leases with locks have ended.
+func (replica *Replica) yieldDelegations(now time.Time) {
+	state, due := &replica.locks, map[volume.InodeID]uint64{}
+	for scope, index := range replica.state.Delegations.All() {
+		switch status, region := replica.state.Delegations.GetStatus(scope); {
+		case status != lock.Delegated && status != lock.Contested || region != replica.Region || !replica.holdsGeneration():
+			delete(state.useTimes, scope)
+		case state.useTimes[scope].IsZero() && status == lock.Delegated:
+			state.useTimes[scope] = now
+		case !state.isYielding[scope] && (status == lock.Contested || now.Sub(state.useTimes[scope]) >= delegationIdleTime):
+			due[scope] = index
+		}
+	}
+	if len(due) == 0 {
+		return
+	}
+	unused := maps.Clone(due)
+	for granted := range replica.writeLeases.All() {
+		if _, isDue := due[granted.LockScope]; isDue && granted.LockEnrollment != 0 {
+			delete(unused, granted.LockScope)
+			if status, _ := replica.state.Delegations.GetStatus(granted.LockScope); status == lock.Contested {
+				replica.writeLeases.RecallLease(granted, now)
+			} else {
+				state.useTimes[granted.LockScope] = now
+			}
+		}
+	}
+	for scope, index := range unused {
+		state.isYielding[scope] = true
+		entry := &metapb.LogEntry{Kind: &metapb.LogEntry_YieldLocks{YieldLocks: &metapb.YieldLocks{Scope: uint64(scope), Index: index}}}
+		replica.propose(entry, &proposal{onApplied: func(*appliedEntry) {
+			delete(state.isYielding, scope)
+			delete(state.useTimes, scope)
+		}}, now)
+	}
+}
