@@ -20,6 +20,15 @@ use the copy, however old it is. `kivo verify` found each of these once it check
 A steady local writer made the kernel discard all 16 attempts, so direct writes wait for a reload. One more wrong denial in about
 600,000 followed a stall of 7 s; by reading, the note of the overlapping notification had been removed after 1 s.
 
+Requests of user 0 skipped the reload, because no permission restricts root and the supervisor is root. But `fchmod` by *another* user checks
+the copy that root's `fstat` left behind: 2 of 3,000 random programs got `EPERM` right after an `fstat` had shown the new owner. The first
+guess was a race with a recall. It needs no race: the file had grown, and the daemon's own notification of the size, sent just before the
+reply, raised `attr_version`. A test with that sequence failed at once.
+
+Reloading for root whenever a reply may be discarded would add a request to `write`, `fchmod`, `stat`, as archivers issue them, and
+another thread's notification can still follow the check (both reasoned). So the first `GETATTR` after *another mount* has changed the user or group
+always reloads, for any caller. The supervisor is recognized by its thread ID.
+
 ## Sizes
 
 A wrong assumption was that direct I/O frees a descriptor from the kernel's size. On Linux 7.3 `sendfile` uses the page cache even then (measured).

@@ -2,7 +2,6 @@ package mount
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -58,7 +57,7 @@ func (node *node) noteContent(attributes *client.Attributes, now time.Time) {
 
 // retiredNode is what the kernel keeps of an inode after its timeouts.
 type retiredNode struct {
-	// permissions has an impossible mode if the kernel's are unknown.
+	// permissions has unknownMode if the kernel's are unknown.
 	permissions permissions
 	hasPages    bool
 	pageVersion uint64
@@ -144,7 +143,7 @@ func (cache *kernelCache) retireNodeLocked(inode client.Inode, node *node, now t
 		knownSize: pages.knownSize, hasKnownSize: pages.hasKnownSize,
 	}
 	if node.permissions.updatePending(now); node.permissions.isPending {
-		retired.permissions.mode = math.MaxUint32
+		retired.permissions.mode = unknownMode
 	}
 	cache.retiredNodes[inode] = retired
 }

@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"fmt"
 	"os"
 	"testing"
 
@@ -74,6 +75,31 @@ func TestFormerOwnerChangesNothingThroughADescriptor(t *testing.T) {
 				require.NoError(t, unix.Fsync(file.descriptor))
 				assert.EqualValues(t, unix.S_IFREG|0o644, getStatus(t, file.remotePath).Mode)
 			})
+		}
+	})
+}
+
+// A larger size takes a notification, which makes the kernel discard the reply to the same fstat.
+func TestNewOwnerChangesModeAfterAnFstatOfAnyUser(t *testing.T) {
+	runOnCluster(t, func(cluster *testCluster) {
+		for name, runAsUser := range map[string]func(*testing.T, func() error) error{
+			"root":  func(_ *testing.T, call func() error) error { return call() },
+			"owner": runAsNobody,
+		} {
+			for _, isUnlinked := range []bool{false, true} {
+				cluster.runInDirectory(t, fmt.Sprintf("%s_unlinked_%t", name, isUnlinked), func(t *testing.T, cluster *testCluster) {
+					file := newOwnedFile(t, cluster, 0)
+					require.NoError(t, os.Truncate(file.remotePath, 9))
+					require.NoError(t, os.Chown(file.remotePath, nobodyID, nobodyID))
+					if isUnlinked {
+						require.NoError(t, os.Remove(file.remotePath))
+					}
+					var status unix.Stat_t
+					require.NoError(t, runAsUser(t, func() error { return unix.Fstat(file.descriptor, &status) }))
+					require.EqualValues(t, nobodyID, status.Uid)
+					require.NoError(t, runAsNobody(t, func() error { return unix.Fchmod(file.descriptor, 0o600) }))
+				})
+			}
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"math"
 	"slices"
 	"syscall"
 	"time"
@@ -21,6 +22,13 @@ type permissions struct {
 	mode, uid, gid uint32
 }
 
+// unknownMode marks permissions that the kernel may not have stored.
+const unknownMode = math.MaxUint32
+
+func (known permissions) hasOwnerOf(other permissions) bool {
+	return known.mode != unknownMode && known.uid == other.uid && known.gid == other.gid
+}
+
 // permissionState tracks whether the kernel has the latest permissions of an inode.
 //
 // The kernel discards a reply with attributes if its copy of the inode changed since the request
@@ -29,12 +37,16 @@ type permissions struct {
 //
 //   - Replies have no timeout, so that no recall needs a notification.
 //   - A GETATTR that may be discarded waits until the supervisor has made the kernel accept another one.
-//   - OPEN repeats the check, because that needs privileges.
+//   - After another mount has changed the owner, so does the first GETATTR, whoever sends it. Calls on
+//     a descriptor check the owner without a request, and may come from any user.
+//   - OPEN repeats the check, because a reload needs privileges.
 type permissionState struct {
 	latest     permissions
 	changeTime time.Time
 	// isPending is set while the kernel may have older permissions than latest.
 	isPending bool
+	// isOwnerPending is set, together with isPending, while the kernel may have an older user or group than latest.
+	isOwnerPending bool
 	// discardTime is the last event that can make the kernel discard a reply and keep older permissions.
 	discardTime time.Time
 	// unrecalledReplyTime is the last reply without a timeout. No recall orders it before the next change.
@@ -50,7 +62,7 @@ func (state *permissionState) noteDiscard(now time.Time) {
 
 func (state *permissionState) updatePending(now time.Time) {
 	if state.isPending && !state.acceptTime.IsZero() && now.Sub(state.acceptTime) > replySlack {
-		state.isPending = false
+		state.isPending, state.isOwnerPending = false, false
 	}
 }
 
@@ -75,6 +87,9 @@ func (state *permissionState) noteReply(reply *reply, attributes *client.Attribu
 	case !isForced && state.changeTime.After(reply.fetchTime):
 		return false
 	default:
+		if !isForced && !state.latest.hasOwnerOf(replied) {
+			state.isOwnerPending = true
+		}
 		state.latest, state.changeTime, state.isPending, state.acceptTime = replied, now, true, time.Time{}
 		if state.unrecalledReplyTime.After(state.discardTime) {
 			state.discardTime = state.unrecalledReplyTime
@@ -86,23 +101,33 @@ func (state *permissionState) noteReply(reply *reply, attributes *client.Attribu
 	return true
 }
 
-// reloadPermissions precedes the reply to a GETATTR, and follows its grantAttributes.
-// Requests of the daemon's own user pass: they may be the supervisor's, and no permission restricts root.
+// reloadPermissions precedes the reply to a GETATTR of user uid, and follows its grantAttributes.
 func (cache *kernelCache) reloadPermissions(reply *reply, inode client.Inode, uid uint32) error {
-	if uid == 0 || uid == cache.ownUID {
-		return nil
-	}
 	cache.mutex.Lock()
 	node := cache.useNodeLocked(inode, time.Now())
-	mayDiscard := node.permissions.mayDiscard(reply)
+	state := &node.permissions
+	// No permission restricts root.
+	isNeeded, changeTime := state.isOwnerPending || uid != 0 && state.mayDiscard(reply), state.changeTime
 	cache.mutex.Unlock()
-	if !mayDiscard {
+	if !isNeeded || cache.mayBeSupervisor(uid, reply.threadID) {
 		return nil
 	}
 	node.reloads.RLock()
 	defer node.reloads.RUnlock()
 	cache.metrics.countNotification("permissions")
-	return cache.kernel.ReloadPermissions(cache.getNodeID(inode))
+	err := cache.kernel.ReloadPermissions(cache.getNodeID(inode))
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if err == nil && state.changeTime.Equal(changeTime) {
+		state.isOwnerPending = false
+	}
+	return err
+}
+
+// mayBeSupervisor reports whether a request may be part of a reload, which must not wait for another one.
+// The supervisor is the daemon's parent. If it is unprivileged, fusermount3 has determined the namespace of threadID.
+func (cache *kernelCache) mayBeSupervisor(uid, threadID uint32) bool {
+	return uid == cache.ownUID && uid != 0 || unix.Tgkill(unix.Getppid(), int(threadID), 0) == nil
 }
 
 // waitForReloads precedes the reply to a direct write, which would make the kernel discard the reloaded permissions.

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"fmt"
+	"os"
 	"syscall"
 	"testing"
 	"time"
@@ -13,11 +14,11 @@ import (
 const testCallerID = 60001
 
 // answerGetAttr returns the timeout, and whether the kernel was made to reload the permissions.
-func (fixture *cacheFixture) answerGetAttr(started *reply, uid uint32, isLeased bool) (time.Duration, bool) {
+func (fixture *cacheFixture) answerGetAttr(started *reply, mode uint32, isLeased bool) (time.Duration, bool) {
 	defer fixture.finishReply(started)
 	started.opcode = opcodeGetAttr
 	attributes := &newLeasedEntry(syscall.S_IFDIR, 1).Attributes
-	if attributes.UID = uid; !isLeased {
+	if attributes.Mode |= mode; !isLeased {
 		attributes.ValidUntil = time.Time{}
 	}
 	timeout, _ := fixture.grantAttributes(started, testInode, attributes, 0)
@@ -58,14 +59,14 @@ func TestReplyThatOverlapsOlderPermissionsWaitsForReload(t *testing.T) {
 	})
 }
 
-func TestReplyThatOvertakesAChownWaitsForReload(t *testing.T) {
+func TestReplyThatOvertakesAChmodWaitsForReload(t *testing.T) {
 	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
 		entry := newLeasedEntry(syscall.S_IFDIR, 1)
 		fixture.answerLookup(fixture.newReply(), entry)
-		overlapping, chown := fixture.newReply(), fixture.newReply()
+		overlapping, chmod := fixture.newReply(), fixture.newReply()
 		fixture.recall()
-		chown.opcode, entry.UID = opcodeSetAttr, 1
-		fixture.grantAttributes(chown, testInode, &entry.Attributes, 0)
+		chmod.opcode, entry.Mode = opcodeSetAttr, syscall.S_IFDIR|1
+		fixture.grantAttributes(chmod, testInode, &entry.Attributes, 0)
 		_, isReloaded := fixture.answerGetAttr(overlapping, 1, false)
 		assert.True(t, isReloaded)
 
@@ -83,8 +84,29 @@ func TestOlderPermissionsDoNotFollowNewerOnes(t *testing.T) {
 		timeout, isUnchanged := fixture.grantAttributes(older, testInode, &entry.Attributes, 1)
 		assert.Zero(t, timeout)
 		assert.False(t, isUnchanged)
-		assert.EqualValues(t, 1, entry.UID)
+		assert.EqualValues(t, syscall.S_IFDIR|1, entry.Mode)
 	})
+}
+
+func TestFirstGetAttrAfterAChownOfAnotherMountWaitsForReload(t *testing.T) {
+	for opcode, expectedCount := range map[uint32]int{opcodeLookup: 1, opcodeGetAttr: 1, opcodeSetAttr: 0} {
+		runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+			entry := newLeasedEntry(syscall.S_IFDIR, 1)
+			fixture.answerLookup(fixture.newReply(), entry)
+			revealing := fixture.newReply()
+			revealing.opcode, entry.UID = opcode, testCallerID
+			fixture.grantAttributes(revealing, testInode, &entry.Attributes, 0)
+			countReloads := func(threadID int) int {
+				started := fixture.newReply()
+				started.threadID = uint32(threadID)
+				assert.NoError(t, fixture.reloadPermissions(started, testInode, 0))
+				return len(fixture.kernel.takeNotifications())
+			}
+			assert.Zero(t, countReloads(os.Getppid()), "the supervisor's request")
+			assert.Equal(t, expectedCount, countReloads(0), "opcode %d", opcode)
+			assert.Zero(t, countReloads(0), "the kernel has the owner")
+		})
+	}
 }
 
 func TestSystemCallClasses(t *testing.T) {
