@@ -38,6 +38,19 @@ The kernel sends LOOKUP, GETATTR and OPEN for one `open`. Without a lease, each 
 outdated attributes with a zero timeout, and OPEN and READ use what GETATTR fetched, for up to 500 ms and never across a
 lock acquisition. That leaves one trip (reasoned; an append to a shared file measured two, the other being its commit).
 
+The price is that a descriptor can miss a save on a file without a lease. `kivo verify compare` met that in 3 of 3,000 programs. On dev clusters
+on a busy host, east overwrote a file that europe had open. The table has the start of europe's last stale read after east's `fsync`, in three runs.
+
+| Read | Leased file | After 8 recalls, version 1 | After 8 recalls, version 2 | Bound |
+|---|---|---|---|---|
+| `pread` | never stale | 382 to 393 ms | 387 to 392 ms | 500 ms, `maxRecentAge` |
+| `sendfile` | never stale | 1,783 to 1,877 ms | 1,493 to 1,868 ms | 3 s, the deadline of the pages |
+| mapping | never stale | 1,414 to 1,815 ms | 1,740 to 1,819 ms | the same |
+
+Neither way to remove it was built. A query per `read` adds two trips to reading a small changing file outside its owner's region, and cannot cover
+pages. Leasing every open file makes each save wait for the farthest reader: 70 ms instead of 30 ms in east. Promise 2 is close-to-open, so the
+bound is documented and checked. `compare` at first put an `fstat` before such reads, which checked no bound at all.
+
 An open that pays no trip could miss a collection round. Revalidating after each round was the first design, but a reader
 racing with a rename over its file would still have seen `ESTALE`. Instead, rounds ignore inodes unlinked in the last 10 s,
 and a first open needs evidence under 2 s old that the inode had a link. That evidence was first kept in the cache entry, which

@@ -125,7 +125,7 @@ func (e *execution) prepareStep(s step) *mismatch {
 		return nil
 	}
 	for _, c := range e.unsaved.listForeign(s.mount, target) {
-		if s.kind != callPread && c.kind.isAnyOf(callFchmod, callFchown) {
+		if c.kind.isAnyOf(callFchmod, callFchown) {
 			if found := e.saveChange(c); found != nil {
 				return found
 			}
@@ -134,19 +134,11 @@ func (e *execution) prepareStep(s step) *mismatch {
 	return e.compareStep(step{kind: callFstat, mount: s.mount, descriptor: s.descriptor})
 }
 
-// needsStat reports whether s may otherwise use the old state of an open file. Linux asks FUSE for no newer attributes before these calls.
+// needsStat reports whether s is a call that Linux denies to a new owner until an fstat. A former owner must be denied without one.
 func (e *execution) needsStat(s step) bool {
 	var status unix.Stat_t
-	if s.path != "" || unix.Fstat(int(e.local.files[s.descriptor].Fd()), &status) != nil {
-		return false
-	}
-	switch s.kind {
-	case callPread:
-		return e.unsaved.staleDescriptors[s.descriptor]
-	case callFchmod, callFchown, callFutimens: // Linux denies a new owner. A former owner must be denied without an fstat.
-		return s.user != 0 && s.user == int(status.Uid)
-	}
-	return false
+	return s.kind.isAnyOf(callFchmod, callFchown, callFutimens) && s.user != 0 &&
+		unix.Fstat(int(e.local.files[s.descriptor].Fd()), &status) == nil && s.user == int(status.Uid)
 }
 
 // isPlainReplacement reports whether s is a rename that succeeds whether or not its mount sees a file at newPath.
@@ -199,7 +191,13 @@ func (e *execution) compareStep(s step) *mismatch {
 	e.mu.Lock()
 	e.currentStep = s
 	e.mu.Unlock()
-	expected, actual := e.local.runStep(s), e.mounted.runStep(s)
+	var actual result
+	expected := e.local.runStep(s)
+	if s.kind == callPread && !isUnspecified {
+		actual = e.repeatStaleRead(s, expected)
+	} else {
+		actual = e.mounted.runStep(s)
+	}
 	switch {
 	case s.path == "" && e.lostInodes[target] && (actual.err != nil || s.kind.isAnyOf(callFlock, callLockRange)):
 		e.addTrace(s, "%v -> %v (its create may be lost)", s, actual)

@@ -1,7 +1,9 @@
 package compare
 
 import (
+	"maps"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,15 +20,19 @@ type change struct {
 	isAppend, isCreate bool
 }
 
+func (c change) changesContent() bool {
+	return c.kind.isAnyOf(callOpen, callWrite, callPwrite, callTruncate, callFtruncate, callFallocate)
+}
+
 // unsavedChanges tracks which changes the promises do not yet make visible to other mounts.
 type unsavedChanges struct {
 	changes   []change
 	stepCount int
 	// opens has the step that opened each descriptor.
 	opens map[int]change
-	// staleDescriptors have had no open, stat or lock since another mount changed or saved their file.
-	// Promise 2 does not cover a read through them.
-	staleDescriptors map[int]bool
+	// foreignSaveTimes has, by descriptor, when another mount last saved a change of the file's content.
+	// An open, stat or lock on the descriptor's mount removes the entry, because promise 2 then covers a read.
+	foreignSaveTimes map[int]time.Time
 	// exclusiveHolders has the descriptor that holds LOCK_EX on each inode, and lastUnlocks the step that last released it.
 	exclusiveHolders map[inode]int
 	lastUnlocks      map[inode]change
@@ -34,7 +40,7 @@ type unsavedChanges struct {
 
 func newUnsavedChanges() *unsavedChanges {
 	return &unsavedChanges{
-		opens: make(map[int]change), staleDescriptors: make(map[int]bool),
+		opens: make(map[int]change), foreignSaveTimes: make(map[int]time.Time),
 		exclusiveHolders: make(map[inode]int), lastUnlocks: make(map[inode]change),
 	}
 }
@@ -44,6 +50,11 @@ func (u *unsavedChanges) isAppend(s step) bool {
 }
 
 func (u *unsavedChanges) markSaved(isSaved func(change) bool) {
+	for _, c := range u.changes {
+		if isSaved(c) {
+			u.recordSave(c)
+		}
+	}
 	u.changes = slices.DeleteFunc(u.changes, isSaved)
 }
 
@@ -51,7 +62,6 @@ func (u *unsavedChanges) markSaved(isSaved func(change) bool) {
 func (u *unsavedChanges) recordStep(s step, target inode, isCreate bool) {
 	u.stepCount++
 	next := change{step: s, inode: target, index: u.stepCount, isAppend: u.isAppend(s)}
-	u.updateStaleDescriptors(next)
 	switch s.kind {
 	case callOpen:
 		u.opens[s.descriptor] = next
@@ -61,7 +71,11 @@ func (u *unsavedChanges) recordStep(s step, target inode, isCreate bool) {
 	case callWrite, callPwrite:
 		if u.opens[s.descriptor].flags&unix.O_DSYNC == 0 {
 			u.changes = append(u.changes, next)
+		} else {
+			u.recordSave(next)
 		}
+	case callTruncate:
+		u.recordSave(next)
 	case callFtruncate, callFallocate, callFchmod, callFchown, callFutimens, callFsetxattr:
 		u.changes = append(u.changes, next)
 	case callFsync:
@@ -72,19 +86,25 @@ func (u *unsavedChanges) recordStep(s step, target inode, isCreate bool) {
 	case callFlock:
 		u.recordFlock(next)
 	}
+	u.recordRefresh(next)
 }
 
-func (u *unsavedChanges) updateStaleDescriptors(c change) {
-	isLock := c.kind == callFlock && c.flags != unix.LOCK_UN || c.kind == callLockRange && c.flags != unix.F_UNLCK
-	isChange := c.kind.isAnyOf(callWrite, callPwrite, callFtruncate, callFallocate, callTruncate, callFsync, callClose) || c.kind == callOpen && c.flags&unix.O_TRUNC != 0
+func (u *unsavedChanges) recordSave(c change) {
 	for descriptor, open := range u.opens {
-		// A lock that passes on saves changes of any file.
-		if open.mount != c.mount && (isLock || isChange && open.inode == c.inode) {
-			u.staleDescriptors[descriptor] = true
-		} else if open.mount == c.mount && (isLock || c.kind == callFstat && descriptor == c.descriptor) {
-			delete(u.staleDescriptors, descriptor)
+		if c.changesContent() && open.mount != c.mount && open.inode == c.inode {
+			u.foreignSaveTimes[descriptor] = time.Now()
 		}
 	}
+}
+
+// recordRefresh applies promise 2. A lock refreshes every file of its mount.
+func (u *unsavedChanges) recordRefresh(c change) {
+	isLock := c.kind == callFlock && c.flags != unix.LOCK_UN || c.kind == callLockRange && c.flags != unix.F_UNLCK
+	isRefresh := c.kind.isAnyOf(callOpen, callReadFile, callStat, callFstat)
+	maps.DeleteFunc(u.foreignSaveTimes, func(descriptor int, _ time.Time) bool {
+		open := u.opens[descriptor]
+		return open.mount == c.mount && (isLock || isRefresh && open.inode == c.inode)
+	})
 }
 
 func (u *unsavedChanges) recordUnlock(unlock change) {
@@ -117,7 +137,7 @@ func (u *unsavedChanges) isResultUnspecified(s step, target inode) bool {
 		case callStat, callFstat:
 			return c.kind != callFsetxattr
 		case callPread, callReadFile:
-			return c.kind.isAnyOf(callOpen, callWrite, callPwrite, callFtruncate, callFallocate)
+			return c.changesContent()
 		default:
 			return s.kind == callGetxattrs && c.kind == callFsetxattr
 		}
