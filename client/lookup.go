@@ -196,6 +196,11 @@ func (inodes *InodeClient) getBase(ctx context.Context, overlay *writeback.Overl
 
 // getAttributes returns the answer to query with this client's buffered changes.
 func (inodes *InodeClient) getAttributes(ctx context.Context, query metareader.Query) (Attributes, error) {
+	return inodes.readAttributes(ctx, query, false)
+}
+
+// readAttributes is getAttributes, and GetContentAttributes if isForContent is set.
+func (inodes *InodeClient) readAttributes(ctx context.Context, query metareader.Query, isForContent bool) (Attributes, error) {
 	if inodes.recentLinks.beginCall(query.Inode) {
 		defer inodes.recentLinks.endCall(query.Inode, time.Now())
 	}
@@ -206,11 +211,13 @@ func (inodes *InodeClient) getAttributes(ctx context.Context, query metareader.Q
 	if err != nil {
 		return Attributes{}, err
 	}
+	query.AcceptsOutdated = query.AcceptsOutdated || isForContent && overlay.PredictedSize != 0
 	base, err := inodes.getBase(ctx, &overlay, query)
 	if err != nil {
 		return Attributes{}, err
 	}
 	attributes := decodeLeasedAttributes(overlay.Apply(base.Attributes), base)
+	attributes.HasUnsavedAppends = overlay.PredictedSize != 0
 	if overlay.Inode != query.Inode {
 		attributes.ValidUntil, attributes.PermissionsValidUntil = time.Time{}, time.Time{}
 	}

@@ -45,7 +45,7 @@ func (handler *handler) fillAttributes(inode client.Inode, attributes *client.At
 }
 
 func (handler *handler) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	if input.Flags()&fuse.FUSE_GETATTR_FH != 0 {
+	if isForRead(input) {
 		if file := handler.files.getFile(input.Fh()); file != nil && file.isLost {
 			return getStatus(errStateLost)
 		}
@@ -63,7 +63,7 @@ func (handler *handler) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *f
 func (handler *handler) fillCurrentAttributes(inode client.Inode, input *fuse.GetAttrIn, out *fuse.AttrOut) error {
 	threadID, hasWaited := input.Pid, false
 	for ; ; handler.reply.fetchTime = time.Now() {
-		attributes, err := handler.getRequestedAttributes(inode, threadID)
+		attributes, err := handler.getRequestedAttributes(inode, input)
 		if err != nil {
 			return err
 		}
@@ -75,8 +75,7 @@ func (handler *handler) fillCurrentAttributes(inode client.Inode, input *fuse.Ge
 				continue
 			}
 		}
-		// A request that names a descriptor is for a read.
-		if attributes.Mode&syscall.S_IFMT == syscall.S_IFREG && input.Flags()&fuse.FUSE_GETATTR_FH == 0 {
+		if attributes.Mode&syscall.S_IFMT == syscall.S_IFREG && !isForRead(input) {
 			handler.cache.raiseSizeForStat(inode, attributes.Size, handler.reply.fetchTime)
 		}
 		// The notification can make the kernel discard this reply, which reloadPermissions must know.

@@ -55,6 +55,9 @@ type pageState struct {
 	isWritten bool
 	// oldestVersion is the oldest content version that a page can reflect. latestVersion is the newest one seen.
 	oldestVersion, latestVersion uint64
+	// appendedSize is the last size seen that included unsaved appends, which change no version. lacksAppends is set if a page may be older.
+	appendedSize uint64
+	lacksAppends bool
 	// dropped is closed when the latest drop has completed. It is nil if none is in progress.
 	dropped chan struct{}
 	// deadline is when the pages must go unless their version is confirmed again.
@@ -65,7 +68,7 @@ type pageState struct {
 }
 
 func (pages *pageState) isStale() bool {
-	return pages.hasPages && pages.oldestVersion < pages.latestVersion
+	return pages.hasPages && (pages.oldestVersion < pages.latestVersion || pages.lacksAppends)
 }
 
 func (pages *pageState) isReusable() bool {
@@ -80,10 +83,13 @@ type pageDrop struct {
 // observeVersionLocked notes attributes that were current during the request of reply, and starts to drop older pages of an open file.
 func (cache *kernelCache) observeVersionLocked(reply *reply, inode client.Inode, node *node, attributes *client.Attributes) {
 	node.pages.latestVersion = max(node.pages.latestVersion, attributes.ContentVersion)
+	if attributes.HasUnsavedAppends && attributes.Size != node.pages.appendedSize {
+		node.pages.appendedSize, node.pages.lacksAppends = attributes.Size, true
+	}
 	// A drop of many dirty pages would outlast their deadline.
 	isCurrent := node.pages.mapping.lease.coversAllPagesLocked()
 	if isCurrent {
-		node.pages.oldestVersion = node.pages.latestVersion
+		node.pages.oldestVersion, node.pages.lacksAppends = node.pages.latestVersion, false
 	}
 	if now := time.Now(); node.pages.readerCount > 0 && node.pages.hasPages && node.pages.deadline.Before(now) {
 		// The supervisor is dropping the pages.
@@ -369,7 +375,7 @@ func (cache *kernelCache) addPagesLocked(node *node, version uint64) {
 		node.pages.oldestVersion = min(node.pages.oldestVersion, version)
 		return
 	}
-	node.pages.hasPages, node.pages.oldestVersion = true, version
+	node.pages.hasPages, node.pages.oldestVersion, node.pages.lacksAppends = true, version, false
 	cache.setPageDeadlineLocked(node, node.pages.deadline)
 }
 

@@ -6,6 +6,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"github.com/kivane/kivo/client"
 )
 
@@ -17,12 +19,18 @@ var timelessCalls = []int{
 
 // getRequestedAttributes answers a thread's GETATTR. The times of a directory under frequent writes have
 // no lease, so every path through it would cost a request, although a walk reads only its permissions.
-func (handler *handler) getRequestedAttributes(identity client.Inode, threadID uint32) (client.Attributes, error) {
-	if inode := handler.aliases.getInode(identity); handler.inodes.LacksTimes(inode) && isCheckingPermissions(threadID) {
+func (handler *handler) getRequestedAttributes(identity client.Inode, input *fuse.GetAttrIn) (client.Attributes, error) {
+	if isForRead(input) {
+		return handler.refreshContent(identity)
+	}
+	if inode := handler.aliases.getInode(identity); handler.inodes.LacksTimes(inode) && isCheckingPermissions(input.Pid) {
 		return handler.inodes.GetPermissions(handler.ctx, inode)
 	}
 	return handler.refreshFile(identity)
 }
+
+// isForRead reports whether the request names a descriptor, which Linux does for a regular file before a read or a seek, and never for stat.
+func isForRead(input *fuse.GetAttrIn) bool { return input.Flags()&fuse.FUSE_GETATTR_FH != 0 }
 
 // isCheckingPermissions reports whether a thread is known to wait for a directory's GETATTR that returns no attributes
 // to the program. The request does not say so, and in a stat call only the kernel stack tells the walk from its end.

@@ -54,7 +54,7 @@ func (handler *handler) readDirect(file *openFile, handle *client.Handle, buffer
 		cache.dropRange(file.inode, file.node, newByteRange(offset, len(buffer)))
 	}
 	if file.refreshesReads {
-		if _, err := handler.getAttributes(handler.ctx, file.inode); err != nil {
+		if _, err := handler.inodes.GetContentAttributes(handler.ctx, handle.Inode()); err != nil {
 			return 0, err
 		}
 	}

@@ -53,22 +53,32 @@ func (handler *handler) refreshAfterOpen(file *openFile, size uint64) {
 
 // refreshFile is refreshPages with the current attributes, which it returns.
 func (handler *handler) refreshFile(inode client.Inode) (client.Attributes, error) {
+	return handler.refreshFileWith(inode, handler.inodes.GetAttributes)
+}
+
+// refreshContent is refreshFile for a request that returns no link count or change time to the program.
+func (handler *handler) refreshContent(inode client.Inode) (client.Attributes, error) {
+	return handler.refreshFileWith(inode, handler.inodes.GetContentAttributes)
+}
+
+func (handler *handler) refreshFileWith(inode client.Inode, getAttributes func(context.Context, client.Inode) (client.Attributes, error)) (client.Attributes, error) {
 	fetchTime := time.Now()
-	attributes, err := handler.getAttributes(handler.ctx, inode)
+	attributes, err := getAttributes(handler.ctx, handler.aliases.getInode(inode))
 	if err == nil {
 		err = handler.refreshPages(inode, &attributes, fetchTime)
 	}
 	return attributes, err
 }
 
-// refreshAfterAppend commits an append if the mount has readers that go through the page cache.
+// refreshAfterAppend determines the size after an append if the mount has readers that go through the page cache.
+// That commits the append, unless its lease is exclusive.
 //
 // After the reply the kernel adds the length of the append to its cached size. If other
 // mounts append too, that lies inside a record, so the size must be beyond it first.
 // An error here is left to the next fsync or close, since the append may still commit.
 func (handler *handler) refreshAfterAppend(file *openFile) {
 	if handler.cache.noteAppend(file) {
-		_, _ = handler.refreshFile(file.inode)
+		_, _ = handler.refreshContent(file.inode)
 	}
 }
 

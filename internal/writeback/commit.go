@@ -41,6 +41,10 @@ type commit struct {
 	isAtomic bool
 	// appliedIndex is the log index at which the Write last applied, or 0.
 	appliedIndex uint64
+	// appendOffset is where the appends then began. If isPredicted is set, an overlay has shown them at predictedOffset.
+	appendOffset, predictedOffset uint64
+	// isRead is set if that overlay included their data.
+	isPredicted, isRead bool
 
 	done chan struct{}
 	err  error
@@ -129,6 +133,7 @@ func (file *File) repeatLocked(repeated *commit) {
 func (file *File) finishLocked(finished *commit, err error) {
 	file.committedIndex = max(file.committedIndex, finished.appliedIndex)
 	file.table.space.recordOutcome(err)
+	file.recordAppendsLocked(finished, err)
 	file.endUnsealedLocked(finished)
 	finished.cancelUploads()
 	file.endCreateLocked(finished)

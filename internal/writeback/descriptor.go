@@ -22,6 +22,8 @@ type Descriptor struct {
 	opened *File
 	// knownLoss is the file's last loss before the open. After any later one, Sync always fails.
 	knownLoss *loss
+	// knownMovedAppendCount is the file's movedAppendCount at the open.
+	knownMovedAppendCount uint64
 	// reportedLoss is the last transient loss that has refused a change.
 	reportedLoss atomic.Pointer[loss]
 	// changeCount counts the descriptor's own buffered changes. savedCount is a result of getChangeCount whose changes are durable.
@@ -40,7 +42,7 @@ func (table *Table) Open(ctx context.Context, inode volume.InodeID, isWriter boo
 		table.releaseFile(opened)
 		return nil, err
 	}
-	descriptor := &Descriptor{file: file, opened: opened, knownLoss: file.loss.Load(), isWriter: isWriter}
+	descriptor := &Descriptor{file: file, opened: opened, knownLoss: file.loss.Load(), knownMovedAppendCount: file.movedAppendCount.Load(), isWriter: isWriter}
 	descriptor.savedCount.Store(descriptor.getChangeCount())
 	file.mu.Lock()
 	isOpen := file.openCount > 0

@@ -38,6 +38,8 @@ type File struct {
 	loss atomic.Pointer[loss]
 	// sharedChangeCount counts the buffered changes that may stem from any descriptor.
 	sharedChangeCount atomic.Uint64
+	// movedAppendCount counts the commits that were read at a predicted offset, and did not land there.
+	movedAppendCount atomic.Uint64
 
 	mu sync.Mutex
 	// queue holds the commits, which are of one session. Only the last may be unsealed.
@@ -52,6 +54,9 @@ type File struct {
 	relocationToken uint64
 	// openCount counts descriptors whose inode was validated, and writerCount those that may write.
 	openCount, writerCount int
+	run                    appendRun
+	// requiredRunTime, if not 0, replaces minRunTime.
+	requiredRunTime time.Duration
 }
 
 // binding holds a reference to the existing file that a create was bound to.
@@ -129,7 +134,7 @@ func (file *File) tryLeasedChange(ctx context.Context, requested change) (change
 	lease := requested.pinned
 	// A pin on a create that was bound to another file does not cover that file.
 	if !requested.isLeaseUnneeded && (lease == nil || lease.Inode() != file.id) {
-		if lease, err = file.acquireLease(ctx, requested.mode); lease == nil {
+		if lease, err = file.acquireLease(ctx, file.selectLeaseMode(requested.mode)); lease == nil {
 			return nil, err
 		}
 		defer lease.Release()

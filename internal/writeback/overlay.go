@@ -12,8 +12,8 @@ import (
 // Overlay is what a client must add to the committed state of an inode to see its own changes.
 //
 // It is taken before that state is fetched. The state may then include some of the changes
-// already, which is harmless because they are idempotent. Appends are never overlaid: apply
-// chooses their offset, so a predicted size could end inside another client's record.
+// already, which is harmless because they are idempotent. Appends are overlaid only under an
+// exclusive lease: apply chooses their offset, so a predicted size could otherwise end inside another client's record.
 type Overlay struct {
 	writebuffer.Summary
 	// Inode is the number under which the cluster knows the inode.
@@ -24,6 +24,8 @@ type Overlay struct {
 	MinimumIndex uint64
 	// EntryChangeTime is the time of the last unanswered create in a directory, or nil.
 	EntryChangeTime *metapb.Timestamp
+	// PredictedSize is 0 unless the changes are appends. No other client can then have changed the content since MinimumIndex.
+	PredictedSize uint64
 	// HasWriter is set if the file is open for writing.
 	HasWriter bool
 }
@@ -106,11 +108,15 @@ func (table *Table) GetOverlay(ctx context.Context, inode volume.InodeID, read *
 func (file *File) captureOverlay(read *writebuffer.Read) (overlay Overlay, isCaptured bool) {
 	file.mu.Lock()
 	defer file.mu.Unlock()
-	isHidden := func(unfinished *commit) bool { return unfinished.isAtomic || unfinished.batch.HasAppends() }
-	if file.binding.Load() != nil || slices.ContainsFunc(file.queue.Commits(), isHidden) {
+	if file.binding.Load() != nil || slices.ContainsFunc(file.queue.Commits(), func(unfinished *commit) bool { return unfinished.isAtomic }) {
 		return Overlay{}, false
 	}
 	overlay = file.getBaseOverlayLocked()
+	if slices.ContainsFunc(file.queue.Commits(), func(unfinished *commit) bool { return unfinished.batch.HasAppends() }) {
+		file.run.isFollowed = true
+		isCaptured = file.predictAppendsLocked(&overlay, read)
+		return overlay, isCaptured
+	}
 	for _, unfinished := range file.queue.Commits() {
 		overlay.Add(&unfinished.batch)
 	}

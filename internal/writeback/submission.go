@@ -31,6 +31,8 @@ func (file *File) submitLocked(submitted *commit, predecessor uint64) (sequence 
 	if submitted.lease != nil {
 		write.Fence = submitted.lease.NewFence(submitted.IsBuffered)
 		write.Fence.Token = cmp.Or(file.relocationToken, write.Fence.Token)
+		// Appends survive another client's appends even if their exclusive lease lapses.
+		write.Fence.IsAppend = write.Fence.IsAppend || submitted.isAppendOnly()
 	}
 	for _, upload := range submitted.uploads {
 		write.UnconfirmedChunks = append(write.UnconfirmedChunks, upload.pack.Chunk)
@@ -106,7 +108,7 @@ func (file *File) handleReply(answered *commit, operation *metapb.Operation, sta
 	case err != nil:
 		file.queue.Answer(answered, answered.wrapCreateError(err))
 	default:
-		answered.appliedIndex = result.GetIndex()
+		answered.appliedIndex, answered.appendOffset = result.GetIndex(), result.GetNamespace().GetAppendOffset()
 		file.queue.Answer(answered, nil)
 	}
 	file.advanceLocked()
