@@ -73,13 +73,27 @@ func (handler *handler) refreshFileWith(inode client.Inode, getAttributes func(c
 // refreshAfterAppend determines the size after an append if the mount has readers that go through the page cache.
 // That commits the append, unless its lease is exclusive.
 //
-// After the reply the kernel adds the length of the append to its cached size. If other
+// After the reply the kernel raises its cached size to kernelEnd. If other
 // mounts append too, that lies inside a record, so the size must be beyond it first.
 // An error here is left to the next fsync or close, since the append may still commit.
-func (handler *handler) refreshAfterAppend(file *openFile) {
-	if handler.cache.noteAppend(file) {
-		_, _ = handler.refreshContent(file.inode)
+func (handler *handler) refreshAfterAppend(file *openFile, kernelEnd uint64) {
+	if !handler.cache.noteAppend(file) {
+		return
 	}
+	_, _ = handler.refreshFileWith(file.inode, func(ctx context.Context, inode client.Inode) (client.Attributes, error) {
+		attributes, err := handler.inodes.GetContentAttributes(ctx, inode)
+		if err == nil && attributes.Size == kernelEnd {
+			handler.cache.noteKernelSize(file.node, kernelEnd)
+		}
+		return attributes, err
+	})
+}
+
+// noteKernelSize precedes a reply that raises the kernel's size, which then needs no notification.
+func (cache *kernelCache) noteKernelSize(node *node, size uint64) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	node.pages.knownSize = max(node.pages.knownSize, size)
 }
 
 // refreshBeforeFill raises a size that is known to be doubtful when a READ shows that it limits a reader.

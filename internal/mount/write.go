@@ -81,7 +81,7 @@ func (handler *handler) writeData(file *openFile, handle *client.Handle, request
 		file.node.waitForReloads()
 	}
 	if err == nil && request.isAppend && request.isDirect {
-		handler.refreshAfterAppend(file)
+		handler.refreshAfterAppend(file, request.getBytes().end)
 	}
 	return err
 }
