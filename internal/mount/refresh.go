@@ -78,6 +78,7 @@ func (handler *handler) refreshFileWith(inode client.Inode, getAttributes func(c
 // An error here is left to the next fsync or close, since the append may still commit.
 func (handler *handler) refreshAfterAppend(file *openFile, kernelEnd uint64) {
 	if !handler.cache.noteAppend(file) {
+		handler.cache.noteKernelSize(file.node, kernelEnd)
 		return
 	}
 	_, _ = handler.refreshFileWith(file.inode, func(ctx context.Context, inode client.Inode) (client.Attributes, error) {
