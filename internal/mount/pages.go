@@ -245,7 +245,9 @@ func (cache *kernelCache) openFile(reply *reply, file *openFile, attributes *cli
 	// Direct I/O delivers each write whole, also after fcntl has set O_APPEND, and without a request for security.capability.
 	isWriteOnly := !file.isReadable() || file.isAppender()
 	isChanging := !isLeasedAs(file.inode, attributes) || now.Sub(pages.recallTime) < quietTime || pages.appenderCount > 0
-	if isWriteOnly || (isChanging || file.isWritable()) && cache.canMapDirectFiles() {
+	// A file that this mount has just created empty is likely a log whose appender comes next.
+	isAboutToChange := attributes.Size == 0 && now.Sub(node.saveTime) < quietTime
+	if isWriteOnly || (isChanging || isAboutToChange || file.isWritable()) && cache.canMapDirectFiles() {
 		flags |= fuse.FOPEN_DIRECT_IO
 		file.isDirect, file.refreshesReads = true, !isWriteOnly && (!isChanging || isCreated)
 	}
