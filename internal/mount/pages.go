@@ -58,6 +58,8 @@ type pageState struct {
 	// appendedSize is the last size seen that included unsaved appends, which change no version. lacksAppends is set if a page may be older.
 	appendedSize uint64
 	lacksAppends bool
+	// followedSize is the last appendedSize at which a fill has ended.
+	followedSize uint64
 	// dropped is closed when the latest drop has completed. It is nil if none is in progress.
 	dropped chan struct{}
 	// deadline is when the pages must go unless their version is confirmed again.

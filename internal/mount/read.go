@@ -154,6 +154,10 @@ func (cache *kernelCache) finishFill(file *openFile, lease pageLease, read byteR
 	if isShort {
 		// The kernel takes a short read for the end of the file.
 		pages.knownSize = min(pages.knownSize, read.end)
+		if read.end == pages.appendedSize && read.end != pages.followedSize && pages.mapping.fileCount == 0 {
+			pages.followedSize = read.end
+			time.AfterFunc(fillUseTime, func() { cache.dropFollowedPages(file.inode, file.node, read.end) })
+		}
 	}
 	if writeLease := pages.mapping.lease; writeLease != nil && !read.isEmpty() {
 		writeLease.noteSizeLocked(read.end)
@@ -162,4 +166,13 @@ func (cache *kernelCache) finishFill(file *openFile, lease pageLease, read byteR
 		return pages.deadline
 	}
 	return lease.deadline
+}
+
+// dropFollowedPages spares the next append the wait for a drop, after a follower has read the file up to size.
+func (cache *kernelCache) dropFollowedPages(inode client.Inode, node *node, size uint64) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if pages := &node.pages; pages.appendedSize == size && pages.hasPages && pages.readerCount > 0 && pages.mapping.fileCount == 0 {
+		cache.startDropLocked(inode, node)
+	}
 }
