@@ -23,7 +23,7 @@ func TestReadersSeeUnsavedAppendsOfTheirMount(t *testing.T) {
 // openPredictedLog returns a reader that uses the page cache, and an appender whose records need no commit to be read.
 func openPredictedLog(t *testing.T, cluster *testCluster) (reader, appender *os.File) {
 	path := cluster.west + "/log"
-	writeFile(t, path, nil)
+	writeFile(t, path, []byte("previous"))
 	waitUntilCached(t, cluster, path)
 	// The truncation takes the exclusive lease.
 	return openFile(t, path, os.O_RDONLY), openFile(t, path, os.O_WRONLY|os.O_APPEND|os.O_TRUNC)

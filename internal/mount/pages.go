@@ -84,7 +84,10 @@ type pageDrop struct {
 
 // observeVersionLocked notes attributes that were current during the request of reply, and starts to drop older pages of an open file.
 func (cache *kernelCache) observeVersionLocked(reply *reply, inode client.Inode, node *node, attributes *client.Attributes) {
-	node.pages.latestVersion = max(node.pages.latestVersion, attributes.ContentVersion)
+	if attributes.ContentVersion > node.pages.latestVersion {
+		// After a truncation, appends can reach the same size again.
+		node.pages.latestVersion, node.pages.appendedSize = attributes.ContentVersion, 0
+	}
 	if attributes.HasUnsavedAppends && attributes.Size != node.pages.appendedSize {
 		node.pages.appendedSize, node.pages.lacksAppends = attributes.Size, true
 	}
