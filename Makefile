@@ -32,7 +32,8 @@ test-race-mount:
 
 # Runs the mount tests that match RUN with their mounts in Debian's kernel, under emulation. See scripts/guest/run.sh.
 test-guest:
-	GUEST_SCRIPT=$(CURDIR)/scripts/guest/run.sh $(TEST) -timeout 80m -parallel $(GUEST_COUNT) -run '$(RUN)' $(FLAGS) ./internal/mount
+	GUEST_SCRIPT=$(CURDIR)/scripts/guest/run.sh $(TEST) -timeout 80m -parallel $(GUEST_COUNT) -run '$(RUN)' $(FLAGS) \
+		./internal/mount ./internal/lockclient ./internal/csi
 
 demo: build
 	bin/kivo dev demo

@@ -146,7 +146,10 @@ func TestPublishedVolumeOutlivesThePlugin(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("the node service needs root")
 	}
-	cluster := devtest.Start(t, "--shards", "4", "--rtt", "east-west=3ms,east-europe=7ms,west-europe=8ms")
+	devtest.Run(t, func(cluster *devtest.Cluster) { testPluginRestart(t, cluster) }, "--shards", "4", "--rtt", "east-west=3ms,east-europe=7ms,west-europe=8ms")
+}
+
+func testPluginRestart(t *testing.T, cluster *devtest.Cluster) {
 	ctx, directory := t.Context(), t.TempDir()
 	require.NoError(t, os.Chmod(filepath.Dir(directory), 0o755))
 	mountCgroup := createCgroup(t)
@@ -216,8 +219,10 @@ func TestRepublishingReplacesOnlyADeadMount(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("the node service needs root")
 	}
-	cluster := devtest.Start(t, "--shards", "2", "--mounts-per-region", "0")
-	devtest.RequireFUSE(t)
+	devtest.Run(t, func(cluster *devtest.Cluster) { testRepublishing(t, cluster) }, "--shards", "2", "--mounts-per-region", "0")
+}
+
+func testRepublishing(t *testing.T, cluster *devtest.Cluster) {
 	directory := t.TempDir()
 	target, started := filepath.Join(directory, "pod"), startPlugin(t, cluster, directory, "")
 	t.Cleanup(func() { assert.NoError(t, supervisor.ForceUnmount(target)) })

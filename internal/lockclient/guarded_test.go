@@ -58,8 +58,10 @@ func TestNextHolderSeesOtherFilesBesideAContinuousWriter(t *testing.T) {
 }
 
 func TestGuardedFilesOnMounts(t *testing.T) {
-	devtest.RequireFUSE(t)
-	m := mounts{devtest.Start(t, "--shards", "2")}
+	devtest.Run(t, func(cluster *devtest.Cluster) { testGuardedFilesOnMounts(t, mounts{cluster}) }, "--shards", "2")
+}
+
+func testGuardedFilesOnMounts(t *testing.T, m mounts) {
 	t.Run("handover of mapped stores", func(t *testing.T) { testMappedHandover(t, m) })
 	t.Run("eviction", func(t *testing.T) {
 		testLostLock(t, m, "west", func() { m.Run("evict", strconv.FormatUint(m.waitForLock(t, "held", "west"), 10)) })

@@ -62,8 +62,10 @@ var setters = map[string]func(descriptor int, isLocking bool) error{
 }
 
 func TestLocksOnMounts(t *testing.T) {
-	devtest.RequireFUSE(t)
-	m := mounts{devtest.Start(t, "--shards", "4")}
+	devtest.Run(t, func(cluster *devtest.Cluster) { testLocksOnMounts(t, mounts{cluster}) }, "--shards", "4")
+}
+
+func testLocksOnMounts(t *testing.T, m mounts) {
 	// A child process holds this one's descriptors until it executes, and closing
 	// them flushes. The tests that start processes therefore run apart from the others.
 	t.Run("without child processes", func(t *testing.T) {

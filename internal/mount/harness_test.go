@@ -3,7 +3,6 @@ package mount_test
 import (
 	"bytes"
 	"errors"
-	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -15,7 +14,6 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -31,7 +29,6 @@ import (
 )
 
 const (
-	isolatedVariable = "KIVO_TEST_ISOLATED"
 	// waitTimeout only bounds a test that has failed.
 	waitTimeout  = 30 * time.Second
 	pollInterval = 20 * time.Millisecond
@@ -44,29 +41,12 @@ type testCluster struct {
 	east, west, europe string
 }
 
-// runOnCluster runs test in parallel with others, in a process of its own. A shared process
-// would hand every test's descriptors to the children of the others, which flush them on exec.
+// runOnCluster runs test in parallel with others.
 func runOnCluster(t *testing.T, test func(*testCluster)) {
-	if os.Getenv(isolatedVariable) != "" {
-		devtest.Run(t, func(cluster *devtest.Cluster) {
-			test(&testCluster{cluster, cluster.GetMountPath("east-0"), cluster.GetMountPath("west-0"), cluster.GetMountPath("europe-0")})
-		}, "--shards", "4", "--rtt", "east-west=3ms,east-europe=7ms,west-europe=8ms")
-		return
-	}
-	if testing.Short() {
-		t.Skip("dev clusters do not run with -short")
-	}
-	devtest.RequireFUSE(t)
 	t.Parallel()
-	pattern := "^" + t.Name() + "$"
-	if _, subtests, isFiltered := strings.Cut(flag.Lookup("test.run").Value.String(), "/"); isFiltered {
-		pattern += "/" + subtests
-	}
-	command := exec.Command(os.Args[0], "-test.v", "-test.timeout=5m", "-test.run="+pattern)
-	command.Env = append(os.Environ(), isolatedVariable+"=1")
-	output, err := command.CombinedOutput()
-	t.Logf("%s", output)
-	require.NoError(t, err)
+	devtest.Run(t, func(cluster *devtest.Cluster) {
+		test(&testCluster{cluster, cluster.GetMountPath("east-0"), cluster.GetMountPath("west-0"), cluster.GetMountPath("europe-0")})
+	}, "--shards", "4", "--rtt", "east-west=3ms,east-europe=7ms,west-europe=8ms")
 }
 
 // runInDirectory runs a subtest with paths that lead to a new directory.

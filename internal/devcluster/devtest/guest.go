@@ -1,9 +1,11 @@
 package devtest
 
 import (
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -14,18 +16,25 @@ import (
 )
 
 const (
+	// isolatedVariable is set in the process that Run starts for one test.
+	isolatedVariable = "KIVO_TEST_ISOLATED"
 	// guestScriptVariable is the path of scripts/guest/run.sh. If it is set, Run uses a guest kernel.
 	guestScriptVariable = "GUEST_SCRIPT"
 	// guestClusterVariable is the directory of the cluster whose mounts the guest runs.
 	guestClusterVariable = "KIVO_GUEST_CLUSTER"
 )
 
-// Run calls test with a cluster from Start. It must be the only test that this process runs.
+// Run calls test with a cluster from Start, in a process of its own, which executes the calling test from its start.
+// A shared process would hand every test's descriptors to the children of the others, which flush them on exec.
 //
 // Under `make test-guest`, the nodes stay on this kernel, because emulation is too slow for them. The mounts
 // run in a guest, where the process is executed again with the same arguments and test is called.
 func Run(t *testing.T, test func(*Cluster), flags ...string) {
 	t.Helper()
+	if os.Getenv(isolatedVariable) == "" {
+		runInChildProcess(t)
+		return
+	}
 	if directory := os.Getenv(guestClusterVariable); directory != "" {
 		layout, err := devcluster.GetLayout(t.Context(), directory)
 		require.NoError(t, err)
@@ -44,6 +53,23 @@ func Run(t *testing.T, test func(*Cluster), flags ...string) {
 	command.Env = append(os.Environ(), guestClusterVariable+"="+cluster.Directory, ExecutableVariable+"="+cluster.Executable)
 	command.Stdout, command.Stderr, command.SysProcAttr = os.Stdout, os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	require.NoError(t, command.Run(), "the test failed in the guest")
+}
+
+func runInChildProcess(t *testing.T) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("dev clusters do not run with -short")
+	}
+	RequireFUSE(t)
+	pattern := "^" + t.Name() + "$"
+	if _, subtests, isFiltered := strings.Cut(flag.Lookup("test.run").Value.String(), "/"); isFiltered {
+		pattern += "/" + subtests
+	}
+	command := exec.Command(os.Args[0], "-test.v", "-test.timeout=5m", "-test.run="+pattern)
+	command.Env = append(os.Environ(), isolatedVariable+"=1")
+	output, err := command.CombinedOutput()
+	t.Logf("%s", output)
+	require.NoError(t, err)
 }
 
 // RequireGuest skips the test unless Run would execute it in a guest.
