@@ -45,10 +45,10 @@ func (log *followedLog) appendAndRead(record string) error {
 	return nil
 }
 
-// countCommits appends and reads records for duration.
-func (log *followedLog) countCommits(duration time.Duration) int {
+// countCommits appends and reads records for 3 s, which is between the first two upgrade times.
+func (log *followedLog) countCommits() int {
 	before := log.getMetric("kivo_client_commits_total")
-	for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(recordInterval) {
+	for deadline := time.Now().Add(3 * time.Second); time.Now().Before(deadline); time.Sleep(recordInterval) {
 		require.NoError(log.t, log.appendAndRead(fmt.Sprintln("record", len(log.content))))
 	}
 	return int(log.getMetric("kivo_client_commits_total") - before)
@@ -73,16 +73,16 @@ func TestOnlyAppenderReadsItsAppendsWithoutCommits(t *testing.T) {
 	runInAllRegionPairs(t, func(t *testing.T, first, second *testClient, name string) {
 		second.save(name, nil)
 		log := first.followLog(name)
-		log.countCommits(3 * time.Second)
-		require.LessOrEqual(t, log.countCommits(3*time.Second), 3)
+		log.countCommits()
+		require.LessOrEqual(t, log.countCommits(), 3)
 		require.EqualValues(t, len(log.content), first.stat(name).Size)
 
 		// The other client's append recalls the lease, so it follows the records that were read.
 		require.NoError(t, log.appendAndRead("unsaved\n"))
 		second.appendRecord(name, "other\n")
-		require.Greater(t, log.countCommits(3*time.Second), 10, "the second upgrade takes longer")
-		log.countCommits(3 * time.Second)
-		require.LessOrEqual(t, log.countCommits(3*time.Second), 3)
+		require.Greater(t, log.countCommits(), 10, "the second upgrade takes longer")
+		log.countCommits()
+		require.LessOrEqual(t, log.countCommits(), 3)
 		require.NoError(t, log.writer.Close())
 		second.requireContent(name, []byte(log.content))
 	})
@@ -122,7 +122,7 @@ func TestAppendsThatWereReadSurviveALapsedLease(t *testing.T) {
 		for _, name := range []string{"moved", "unchanged"} {
 			other.save(name, nil)
 			logs[name] = silent.followLog(name)
-			logs[name].countCommits(3 * time.Second)
+			logs[name].countCommits()
 		}
 		for _, log := range logs {
 			require.NoError(t, log.writer.Sync())

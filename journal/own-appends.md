@@ -1,0 +1,53 @@
+# Reading a mount's own appends
+
+## Problem
+
+Apply chooses the offset of an append, so a read or `stat` on the appending mount committed the buffer first. With `tail -f` on an access
+log, an append and its read took 34 / 34 / 74 ms. The goal was 0.3 ms.
+
+## Which lease
+
+Offsets can be predicted only under an exclusive lease, and 300 appenders must not recall each other for it.
+
+| Option | Outcome |
+|---|---|
+| The replica grants "exclusive if that recalls nobody and needs no transfer" | Not built. An append from outside the owner's region stores a shared right, so that mount would never qualify. Appenders that close the file after each record hold no lease to be seen by. |
+| **The client upgrades after its commits have been adjacent for 2 s** | Chosen. Each result has the append's offset, so it needs no change of the protocol, and sees every appender. It costs 2 s of slow reads, and one recall when a rare appender returns. The time doubles up to 64 s. |
+| Commit predicted appends as writes at an offset | Not built. A lapse beside another appender would lose them. |
+
+A wrong prediction needs a lapsed lease or a loss. Dropping the pages is not enough then: a follower's offset is inside another
+record. Its reads fail instead.
+
+## Measured
+
+A dev cluster on a 32-core AMD EPYC virtual machine with no other load, old and new alternately, three runs. Each cell is the range of p50 over runs and
+regions, in ms. Other guests kept the CPUs waiting for 0.2 to 34 s in runs of 37 s, so the ranges are wide. The first row is from an earlier sitting.
+
+| Step | Reader opened after the appender | Before it, on a new empty file | Before it, on an older file |
+|---|---|---|---|
+| Commit before the read | 34–76 | 34–77 | not run |
+| Predict offsets | not run | not run | 1.10–1.49 |
+| No size notification if the kernel's offset was right | 0.63–1.68 | 0.61–2.37 | 0.65–1.31 |
+| No size notification after a direct read | **0.17–0.30** | | |
+| That, and direct I/O for readers of a new empty file | | **0.23–0.39** | |
+| Drop a follower's pages 5 ms after its read | | | **0.39–0.53** |
+
+The last three steps were measured together, and each column is the case that its step changes. A `write` and a `read` at an offset, which are also two FUSE requests,
+took 0.18–0.38 ms in the same runs, so what remains is the cost of waking the daemon after 20 ms of idleness. A reader that uses the page cache needs a third request, and misses the goal.
+
+The rule for empty files is narrow: it helps `: > log; tail -f log`, and no follower of an older file. The early drop saves no CPU time. It moves the drop out of the next append.
+
+Synced appends from 300 clients in three regions ran at the offered 5,400/s before and after: 5,340–5,390 and 5,364–5,415. Their p50 in east was 34–40 ms before, and
+34, 37 and 103 ms after; the host kept the CPUs waiting for 178 s in that last run.
+
+## Wrong guesses
+
+- Direct readers were expected to be fast at once. They were as slow as cached ones: the daemon did not count an append into the
+  kernel's size, so each read sent a size notification through the supervisor.
+- Unsaved appends change no content version, so pages are compared by size too. The first comparison missed appends that reach the same size again after a truncation.
+- The test on real mounts passes on Linux 7.3 without that comparison, presumably because the kernel drops the pages of a direct write itself. A test with a fake kernel guards it.
+
+## Not done
+
+`stat` still waits while the background commit is in flight, and needs a request where the region has no read lease, because another mount may change the link
+count without a recall. Direct reads of unsaved appends do not wait for it.
