@@ -3,7 +3,9 @@ package shardstate_test
 import (
 	"bytes"
 	"crypto/sha256"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -75,8 +77,12 @@ func (g *generator) newEntry() *metapb.LogEntry {
 	entry.ClusterVersion = uint32(volume.LatestClusterVersion)
 	lease := g.state.Regions.Get(volume.Region(entry.Region))
 	switch kind := g.IntN(100); {
-	case kind < 72:
+	case kind < 68:
 		entry.Kind = &metapb.LogEntry_Operation{Operation: g.newOperation()}
+	case kind < 71:
+		entry.Kind = &metapb.LogEntry_AcquireWriteRight{AcquireWriteRight: &metapb.AcquireWriteRight{Inode: g.pickInode(0), Mode: metapb.WriteMode(g.IntN(4))}}
+	case kind < 72:
+		entry.Kind = &metapb.LogEntry_YieldLocks{YieldLocks: g.newYield()}
 	case kind < 88:
 		entry.Kind = &metapb.LogEntry_Command{Command: g.newCommand()}
 	case kind < 92:
@@ -95,6 +101,12 @@ func (g *generator) newEntry() *metapb.LogEntry {
 		entry.Kind = &metapb.LogEntry_Failback{Failback: &metapb.Failback{Generation: lease.Generation}}
 	}
 	return entry
+}
+
+func (g *generator) newYield() *metapb.YieldLocks {
+	indexes := maps.Collect(g.state.Delegations.All())
+	scope := pickValue(g, append(slices.Sorted(maps.Keys(indexes)), volume.RootInode)...)
+	return &metapb.YieldLocks{Scope: uint64(scope), Index: pickRarely(g, 8, g.index, indexes[scope])}
 }
 
 // pickInode usually returns an existing inode of fileType, or of any type for 0.
@@ -163,7 +175,8 @@ func (g *generator) newLockOperation() *metapb.LockOperation {
 		start := g.Uint64N(4)
 		return &metapb.LockRange{Start: start, End: pickRarely(g, 40, 0, start+g.Uint64N(3)), Mode: metapb.LockMode(pickRarely(g, 20, 0, 1+g.IntN(2)))}
 	}
-	operation := &metapb.LockOperation{Inode: pickRarely(g, 3, g.pickInode(0), 1), Kind: metapb.LockKind(g.IntN(2)), ClientId: 1 + g.session%3}
+	operation := &metapb.LockOperation{Inode: pickValue(g, g.pickInode(0), g.pickInode(syscall.S_IFREG), 1), Kind: metapb.LockKind(g.IntN(3)), ClientId: 1 + g.session%3}
+	operation.MayEnroll, operation.IsWithdrawal, operation.Claim = g.IntN(4) > 0, g.IntN(20) == 0, metapb.LockMode(pickRarely(g, 4, g.IntN(4), 0))
 	operation.Reclaims = pickRarely(g, 4, makeList(g, 2, newRange), nil)
 	operation.Downgrades = pickValue(g, nil, makeList(g, 2, newRange), []*metapb.LockRange{{End: g.Uint64N(8)}})
 	operation.Refusals = makeList(g, 1, func() *metapb.LockRefusal {
@@ -210,6 +223,7 @@ func (g *generator) newWrite() *metapb.Write {
 	if last := g.lastWrites[g.session]; g.IntN(3) == 0 {
 		write.Inode, write.Create = g.allocateInode(), &metapb.Create{
 			Directory: g.pickInode(syscall.S_IFDIR), Name: g.pickName(), Mode: g.pickMode(), Uid: g.pickUser(), Gid: g.pickUser(), IsExclusive: g.IntN(4) == 0,
+			IsNameAbsent: g.IntN(2) == 0,
 		}
 	} else if last != nil && g.IntN(2) == 0 {
 		write.Inode = last.Inode
@@ -239,6 +253,10 @@ func (g *generator) newWrite() *metapb.Write {
 	case kind < 45:
 		write.Appends = makeList(g, 3, newExtent)
 	}
+	token := volume.GetFirstWriteToken(g.index - g.Uint64N(min(g.index, 60)+1))
+	write.Fence = pickRarely(g, 4, nil, &metapb.WriteFence{Token: token, IsAppend: len(write.Appends) > 0, IsBuffered: g.IntN(4) > 0})
+	write.Allocation = pickRarely(g, 15, &metapb.Allocation{Start: g.Uint64N(9000), End: g.Uint64N(40_000), IsErasing: g.IntN(2) == 0, KeepsSize: g.IntN(2) == 0}, nil)
+	write.MarksLostWrites = g.IntN(40) == 0
 	write.TruncateSize = pickRarely(g, 5, new(pickValue(g, 0, g.Uint64N(30_000))), nil)
 	newTime := func() *metapb.Timestamp {
 		return pickRarely(g, 3, &metapb.Timestamp{Seconds: g.Int64N(2e9), Nanoseconds: g.Uint32N(102e7)}, nil)
@@ -247,6 +265,7 @@ func (g *generator) newWrite() *metapb.Write {
 		Mode: pickRarely(g, 3, new(g.pickMode()), nil), Uid: pickRarely(g, 5, new(g.pickUser()), nil), Gid: pickRarely(g, 5, new(g.pickUser()), nil),
 		AccessTime: newTime(), ModifyTime: newTime(), ChangeTime: newTime(),
 		RequiredOwner: pickRarely(g, 6, new(g.pickUser()), nil), ClearsPrivileges: g.IntN(4) == 0,
+		ClearsSetGroupId: g.IntN(8) == 0, RetainingGroups: pickValue(g, nil, &metapb.GroupSet{Ids: []uint32{g.pickUser()}}),
 	}, nil)
 	return write
 }
