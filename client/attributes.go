@@ -6,11 +6,13 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kivane/kivo/internal/metacache"
 	"github.com/kivane/kivo/internal/namespace"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/txn"
 	"github.com/kivane/kivo/internal/volume"
 	"github.com/kivane/kivo/internal/writebuffer"
+	"github.com/kivane/kivo/internal/writelease"
 )
 
 // permissionBits are the bits of a mode that chmod sets.
@@ -46,7 +48,19 @@ func (inodes *InodeClient) applyAttributeChange(ctx context.Context, inode volum
 		ChangeTime: now, ClearsPrivileges: change.ClearsPrivileges, ClearsSetGroupId: change.ClearsSetGroupID,
 		RetainingGroups: (*metapb.GroupSet)(change.RetainingGroups),
 	}
-	isRedundant := inodes.isRedundant(inode, change)
+	view, _ := inodes.cache.GetInode(inode)
+	isRedundant := inodes.isRedundant(inode, view, change)
+	var lease *writelease.Lease
+	if isRedundant && view.Attributes.GetMode()&syscall.S_IFMT == syscall.S_IFREG {
+		// Another client may have buffered other values, which this change must follow.
+		var err error
+		if lease, err = inodes.writes.AcquireLease(ctx, inode, writelease.ModeExclusive); err != nil {
+			return err
+		}
+		defer lease.Release()
+		view, _ = inodes.cache.GetInode(inode)
+		isRedundant = inodes.isRedundant(inode, view, change)
+	}
 	if caller := txn.GetCaller(ctx); !namespace.IsExempt(caller, uint64(inode)) {
 		if change.needsOwnership() {
 			encoded.RequiredOwner = new(caller.GetUid())
@@ -58,8 +72,8 @@ func (inodes *InodeClient) applyAttributeChange(ctx context.Context, inode volum
 			}
 		}
 	}
-	if isRedundant {
-		return inodes.writes.SetChangeTime(ctx, inode, now)
+	if isRedundant && lease == nil {
+		return inodes.writes.SetRedundantAttributes(ctx, inode, &metapb.AttributeChange{ChangeTime: now}, nil)
 	}
 	if change.Mode != nil {
 		encoded.Mode = new(*change.Mode & permissionBits)
@@ -75,6 +89,9 @@ func (inodes *InodeClient) applyAttributeChange(ctx context.Context, inode volum
 	}
 	if change.ModifyTime != nil {
 		encoded.ModifyTime = writebuffer.EncodeTime(*change.ModifyTime)
+	}
+	if isRedundant {
+		return inodes.writes.SetRedundantAttributes(ctx, inode, encoded, lease)
 	}
 	return inodes.writes.SetAttributes(ctx, inode, change.Size, encoded, change.IsBufferable)
 }
@@ -109,12 +126,8 @@ func (inodes *InodeClient) restrictChange(ctx context.Context, inode volume.Inod
 }
 
 // isRedundant reports whether a lease proves that inode durably has all values of change.
-func (inodes *InodeClient) isRedundant(inode volume.InodeID, change AttributeChange) bool {
-	if change.Size != nil || change.ClearsSetGroupID || inodes.writes.HasChangesBeyondChangeTime(inode) {
-		return false
-	}
-	view, _ := inodes.cache.GetInode(inode)
-	if !view.IsLeased() {
+func (inodes *InodeClient) isRedundant(inode volume.InodeID, view metacache.InodeView, change AttributeChange) bool {
+	if !view.IsLeased() || change.Size != nil || change.ClearsSetGroupID || inodes.writes.HasChangesBeyondChangeTime(inode) {
 		return false
 	}
 	current := decodeAttributes(view.Attributes, view.ValidUntil)

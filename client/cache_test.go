@@ -262,7 +262,10 @@ func TestRedundantChmodCommitsInBackground(t *testing.T) {
 		west.save("file", nil)
 		west.waitUntilWarm(func() { west.stat("file") })
 		before := west.stat("file").ChangeTime
-		require.Zero(t, west.countRequests(func() { require.NoError(t, west.Chmod(t.Context(), "file", 0o644)) }))
+		// The one request is for the write lease, which the region has.
+		require.Equal(t, 1, west.countRequests(func() {
+			require.Zero(t, countTrips(westRoundTrip, func() { require.NoError(t, west.Chmod(t.Context(), "file", 0o644)) }))
+		}))
 		after := west.stat("file").ChangeTime
 		require.True(t, after.After(before))
 

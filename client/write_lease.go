@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 
+	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
 	"github.com/kivane/kivo/internal/writelease"
 )
@@ -50,7 +51,18 @@ func (handle *Handle) recallWriters(ctx context.Context, mode LockMode) {
 	if mode == LockModeExclusive {
 		leaseMode = writelease.ModeExclusive
 	}
-	if lease, err := handle.inodes.writes.AcquireLease(ctx, handle.descriptor.ID(), leaseMode); err == nil {
+	_ = handle.inodes.recallWriters(ctx, handle.descriptor.ID(), leaseMode)
+}
+
+// RecallWriters returns when other clients have committed what they buffered for a regular file.
+func (inodes *InodeClient) RecallWriters(ctx context.Context, inode Inode) error {
+	return inodes.recallWriters(ctx, volume.InodeID(inode), writelease.ModeObserve)
+}
+
+func (inodes *InodeClient) recallWriters(ctx context.Context, inode volume.InodeID, mode metapb.WriteMode) error {
+	lease, err := inodes.writes.AcquireLease(ctx, inode, mode)
+	if err == nil {
 		lease.Release()
 	}
+	return convertError(err)
 }

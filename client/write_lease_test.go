@@ -313,3 +313,32 @@ func TestDelayedCreateUndoesNoLaterSave(t *testing.T) {
 		}
 	})
 }
+
+func TestChangeToTheCommittedValueFollowsABufferedOne(t *testing.T) {
+	for _, isLapsed := range []bool{false, true} {
+		t.Run(fmt.Sprint("lapsed=", isLapsed), func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+				for _, region := range regionNames {
+					first, second, ctx := connectClient(t, cluster, "west"), connectClient(t, cluster, region), t.Context()
+					second.save(region, nil)
+					file := first.open(region, os.O_WRONLY)
+					time.Sleep(15 * time.Second) // The second client may lease the attributes again.
+					inode := second.stat(region).Inode
+					writeAll(t, file, []byte("data"))
+					_, err := first.Inodes().SetAttributes(ctx, inode, client.AttributeChange{Mode: new(uint32(0o777)), IsBufferable: true})
+					require.NoError(t, err)
+					if isLapsed {
+						cluster.Partition(first.host.Name)
+					}
+					require.NoError(t, second.Chmod(ctx, region, 0o644))
+					cluster.Heal("all")
+					if err := file.Close(); !isLapsed {
+						require.NoError(t, err)
+					}
+					time.Sleep(5 * time.Second)
+					require.EqualValues(t, 0o644, first.stat(region).Mode&0o777, region)
+				}
+			})
+		})
+	}
+}

@@ -98,6 +98,12 @@ func (handler *handler) clearPrivileges(inode client.Inode) error {
 
 // addEmptyChown makes change clear the set-ID bits if there are any, since only then must the caller own the file.
 func (handler *handler) addEmptyChown(inode client.Inode, change *client.AttributeChange) error {
+	if mode, _ := handler.cache.getModeAndParent(inode); mode&syscall.S_IFMT == syscall.S_IFREG {
+		// Another mount may have buffered a mode with such bits.
+		if err := handler.inodes.RecallWriters(handler.ctx, handler.aliases.getInode(inode)); err != nil {
+			return err
+		}
+	}
 	current, err := handler.inodes.GetPermissions(handler.ctx, handler.aliases.getInode(inode))
 	if err == nil && !current.IsDirectory() {
 		handler.addClearing(inode, change)

@@ -8,6 +8,7 @@ import (
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
 	"github.com/kivane/kivo/internal/writebuffer"
+	"github.com/kivane/kivo/internal/writelease"
 )
 
 // newAttributeChange sets size, which may be nil, and then attributes, which may be nil too.
@@ -66,11 +67,18 @@ func (descriptor *Descriptor) Allocate(ctx context.Context, allocation *metapb.A
 	return changed.wait(ctx)
 }
 
-// SetChangeTime sets nothing but the ctime of inode, in the background. Its failure is no loss.
-func (table *Table) SetChangeTime(ctx context.Context, inode volume.InodeID, changeTime *metapb.Timestamp) error {
-	_, err := table.applyChange(ctx, inode, change{isLeaseUnneeded: true, apply: func(changed *commit) (int, *writebuffer.Pack) {
-		changed.batch.SetAttributes(&metapb.AttributeChange{ChangeTime: changeTime})
+// SetRedundantAttributes sets the ctime of inode, and other attributes to the values that it has, in the background. Its failure
+// is no loss. The values replace those that a client with a lapsed lease commits first. They need lease, which is otherwise nil.
+func (table *Table) SetRedundantAttributes(ctx context.Context, inode volume.InodeID, attributes *metapb.AttributeChange, lease *writelease.Lease) error {
+	_, err := table.applyChange(ctx, inode, change{isLeaseUnneeded: true, pinned: lease, apply: func(changed *commit) (int, *writebuffer.Pack) {
+		changed.hasRedundantValues = changed.hasRedundantValues || lease != nil
+		changed.batch.SetAttributes(attributes)
 		return 0, nil
 	}})
 	return err
+}
+
+// isRedundant reports whether owner holds only changes of SetRedundantAttributes.
+func (owner *commit) isRedundant() bool {
+	return !owner.IsBuffered && !owner.isAtomic && owner.create == nil
 }

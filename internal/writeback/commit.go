@@ -19,7 +19,7 @@ type commit struct {
 	session *router.Session
 	batch   writebuffer.Batch
 	create  *metapb.Create
-	// lease is nil if the commit changes nothing but ctime.
+	// lease is nil if the commit sets only the ctime of an inode that takes no leases.
 	lease *writelease.Lease
 	// isOverwriting is set if a change needs an exclusive lease.
 	isOverwriting bool
@@ -39,6 +39,8 @@ type commit struct {
 	hasData bool
 	// isAtomic is set if a change must not be visible before it commits, because its call is still waiting.
 	isAtomic bool
+	// hasRedundantValues is set if a call has returned before these attributes commit. They must undo no later change either.
+	hasRedundantValues bool
 	// appliedIndex is the log index at which the Write last applied, or 0.
 	appliedIndex uint64
 	// appendOffset is where the appends then began. If isPredicted is set, an overlay has shown them at predictedOffset.

@@ -61,9 +61,9 @@ func (table *Table) HasChanges(inode volume.InodeID) bool {
 	return hasPendingNames || table.hasCommit(inode, func(*commit) bool { return true })
 }
 
-// HasChangesBeyondChangeTime reports whether inode has unfinished changes other than those of SetChangeTime.
+// HasChangesBeyondChangeTime reports whether inode has unfinished changes other than those of SetRedundantAttributes.
 func (table *Table) HasChangesBeyondChangeTime(inode volume.InodeID) bool {
-	return table.hasCommit(inode, func(unfinished *commit) bool { return unfinished.lease != nil })
+	return table.hasCommit(inode, func(unfinished *commit) bool { return !unfinished.isRedundant() })
 }
 
 func (table *Table) hasCommit(inode volume.InodeID, isMatch func(*commit) bool) bool {

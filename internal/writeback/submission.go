@@ -29,7 +29,7 @@ func (file *File) submitLocked(submitted *commit, predecessor uint64) (sequence 
 		write.Create, write.Attributes = submitted.create, addInitialTimes(write.Attributes, file.initial)
 	}
 	if submitted.lease != nil {
-		write.Fence = submitted.lease.NewFence(submitted.IsBuffered)
+		write.Fence = submitted.lease.NewFence(submitted.IsBuffered || submitted.hasRedundantValues)
 		write.Fence.Token = cmp.Or(file.relocationToken, write.Fence.Token)
 		// Appends survive another client's appends even if their exclusive lease lapses.
 		write.Fence.IsAppend = write.Fence.IsAppend || submitted.isAppendOnly()
