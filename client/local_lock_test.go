@@ -167,6 +167,22 @@ func TestLocalLockOfACutOffClientLastsForItsSession(t *testing.T) {
 	}
 }
 
+func TestUnlockedFileOfADelegatedDirectoryWaitsOnlyForALease(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		silent, other := connectEnrolled(t, cluster), connectClient(t, cluster, "west")
+		file := silent.open("west/new", os.O_WRONLY|os.O_CREATE)
+		require.NoError(t, file.Sync())
+		writeAll(t, file, []byte("unsaved"))
+		time.Sleep(100 * time.Millisecond)
+		cluster.Partition(silent.host.Name)
+		startTime := time.Now()
+		other.save("west/new", []byte("later"))
+		require.Less(t, time.Since(startTime), 5*time.Second)
+		cluster.Heal("all")
+		require.ErrorIs(t, file.Close(), syscall.EIO)
+	})
+}
+
 func TestLocalLockIsLostWithItsSession(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		holder, other := connectEnrolled(t, cluster), connectEnrolled(t, cluster)
