@@ -17,7 +17,12 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-const fillerSize = 3 << 20
+const (
+	fillerSize = 3 << 20
+	// overflowSize fits in the write buffer, but never in the small volume. One store's capacity is not enough:
+	// a chunk is saved once two of the three stores have it, and concurrent uploads can fill them with different chunks.
+	overflowSize = chunkstore.MinCapacity * volume.RegionCount / 2
+)
 
 func runWithSmallVolume(t *testing.T, test func(*testing.T, *testcluster.Cluster)) {
 	t.Parallel()
@@ -55,7 +60,7 @@ func TestFileThatLostWritesToFullVolumeReplacesNothing(t *testing.T) {
 		west.save("file", []byte("old"))
 		// The buffer accepts more than the whole volume can take.
 		temporary := west.open("temporary", os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
-		writeAll(t, temporary, make([]byte, chunkstore.MinCapacity))
+		writeAll(t, temporary, make([]byte, overflowSize))
 		require.ErrorIs(t, temporary.Close(), syscall.ENOSPC)
 		east.requireNoNewName()
 		west.requireNoNewName()
@@ -91,7 +96,7 @@ func TestFileThatLostWritesCanBeRemoved(t *testing.T) {
 	runWithSmallVolume(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		west := connectClient(t, cluster, "west")
 		west.save("file", []byte("old"))
-		require.ErrorIs(t, west.WriteFile(t.Context(), "temporary", make([]byte, chunkstore.MinCapacity), 0o644), syscall.ENOSPC)
+		require.ErrorIs(t, west.WriteFile(t.Context(), "temporary", make([]byte, overflowSize), 0o644), syscall.ENOSPC)
 		west.requireNoNewName()
 		require.NoError(t, west.Remove(t.Context(), "temporary"))
 		west.requireAbsent("temporary")
@@ -142,7 +147,7 @@ func TestAppendResumesAfterLossForLackOfSpace(t *testing.T) {
 	runWithSmallVolume(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		east, west := connectClient(t, cluster, "east"), connectClient(t, cluster, "west")
 		log := west.open("log", os.O_WRONLY|os.O_CREATE|os.O_APPEND)
-		writeAll(t, log, make([]byte, chunkstore.MinCapacity))
+		writeAll(t, log, make([]byte, overflowSize))
 		waitUntil(t, "the commit has failed", func() bool { return west.getMetric("kivo_client_lost_writes_total") > 0 })
 		_, err := log.Write([]byte("refused"))
 		require.ErrorIs(t, err, syscall.ENOSPC, "the next write reports the loss")
@@ -160,7 +165,7 @@ func TestRenameByAnotherClientFailsIfTheRecalledWritesAreLost(t *testing.T) {
 		east.save("file", []byte("old"))
 		temporary := europe.open("temporary", os.O_WRONLY|os.O_CREATE|os.O_EXCL)
 		time.Sleep(15 * time.Second) // Nodes that have just started wait for collection.
-		writeAll(t, temporary, make([]byte, chunkstore.MinCapacity))
+		writeAll(t, temporary, make([]byte, overflowSize))
 		east.requireNoNewName()
 	})
 }
@@ -172,7 +177,7 @@ func TestCloseReportsOnlyTheLossOfItsOwnWrites(t *testing.T) {
 		writeAll(t, saved, []byte("record"))
 		require.NoError(t, saved.Sync())
 		failing := west.open("log", os.O_WRONLY|os.O_APPEND)
-		writeAll(t, failing, make([]byte, chunkstore.MinCapacity))
+		writeAll(t, failing, make([]byte, overflowSize))
 		require.ErrorIs(t, failing.Close(), syscall.ENOSPC)
 		require.NoError(t, saved.Close())
 		west.requireContent("log", []byte("record"))
