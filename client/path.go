@@ -29,6 +29,8 @@ type walker struct {
 	// ancestors ends with the current directory.
 	ancestors    []Inode
 	symlinkCount int
+	// needsTimes asks for the current times and link count of a directory, which can cost a round trip.
+	needsTimes bool
 }
 
 func (client *Client) newWalker() *walker {
@@ -109,14 +111,18 @@ func (walker *walker) followSymlink(ctx context.Context, symlink Inode) (locatio
 
 // resolve returns the attributes at path. With ENOENT, the location has a name if only the last component is absent.
 func (walker *walker) resolve(ctx context.Context, path string, followsSymlink bool) (location, Attributes, error) {
+	getAttributes, lookup := walker.inodes.GetPermissions, walker.inodes.LookupPermissions
+	if walker.needsTimes {
+		getAttributes, lookup = walker.inodes.GetAttributes, walker.inodes.Lookup
+	}
 	found, err := walker.walk(ctx, path)
 	for err == nil {
 		if found.name == "" {
-			attributes, err := walker.inodes.GetAttributes(ctx, found.directory)
+			attributes, err := getAttributes(ctx, found.directory)
 			return found, attributes, err
 		}
 		var entry Entry
-		if entry, err = walker.inodes.Lookup(ctx, found.directory, found.name); err != nil {
+		if entry, err = lookup(ctx, found.directory, found.name); err != nil {
 			return found, Attributes{}, err
 		}
 		if entry.Mode&syscall.S_IFMT != syscall.S_IFLNK || !followsSymlink && !found.mustBeDirectory {
@@ -149,7 +155,7 @@ func wrapPathError(operation, path string, err error) error {
 	return &fs.PathError{Op: operation, Path: path, Err: convertError(err)}
 }
 
-// runOnInode calls run with the attributes at path.
+// runOnInode calls run with the attributes at path, as [InodeClient.GetPermissions] returns them.
 func (client *Client) runOnInode(ctx context.Context, operation, path string, followsSymlink bool, run func(Attributes) error) error {
 	return wrapPathError(operation, path, retryStale(func() error {
 		_, attributes, err := client.newWalker().resolve(ctx, path, followsSymlink)

@@ -14,11 +14,13 @@ func (client *Client) Resolve(ctx context.Context, name string) (Attributes, err
 }
 
 func (client *Client) getPathAttributes(ctx context.Context, operation, name string, followsSymlink bool) (found Attributes, err error) {
-	err = client.runOnInode(ctx, operation, name, followsSymlink, func(attributes Attributes) error {
-		found = attributes
-		return nil
+	err = retryStale(func() (err error) {
+		walker := client.newWalker()
+		walker.needsTimes = true
+		_, found, err = walker.resolve(ctx, name, followsSymlink)
+		return err
 	})
-	return found, err
+	return found, wrapPathError(operation, name, err)
 }
 
 // Stat describes the file at name, following symbolic links. FileInfo.Sys returns an [*Attributes].

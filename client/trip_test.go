@@ -124,6 +124,23 @@ func TestListingPrefetchesInodesOfOtherShards(t *testing.T) {
 	})
 }
 
+func TestPathCallsOnABusyDirectoryDoNotFetchItsTimes(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		east, europe, ctx := connectClient(t, cluster, "east"), connectClient(t, cluster, "europe"), t.Context()
+		require.NoError(t, east.Mkdir(ctx, "directory", 0o755))
+		directory := europe.stat("directory").Inode
+		for _, name := range []string{"directory", "directory/."} {
+			waitUntil(t, "the times of the directory are not leased", func() bool {
+				east.save("directory/file", nil)
+				require.NoError(t, east.Remove(ctx, "directory/file"))
+				return europe.stat("directory").ValidUntil.IsZero() && europe.Inodes().LacksTimes(directory)
+			})
+			require.Zero(t, countTrips(europeRoundTrip, func() { require.NoError(t, europe.open(name, os.O_RDONLY).Close()) }), name)
+			require.LessOrEqual(t, countTrips(europeRoundTrip, func() { europe.listNames(name) }), 1, name)
+		}
+	})
+}
+
 func TestSettledSubdirectoryOfBusyDirectoryMayBeCached(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		east, west, ctx := connectClient(t, cluster, "east"), connectClient(t, cluster, "west"), t.Context()
