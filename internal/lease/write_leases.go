@@ -57,6 +57,9 @@ func (lease *WriteLease) IsRecalled() bool { return !lease.RecallTime.IsZero() }
 
 func (lease *WriteLease) isRevocable() bool { return lease.IsGranted && lease.LockEnrollment == 0 }
 
+// HasLapsed reports whether the epoch in which lease was granted has ended.
+func (lease *WriteLease) HasLapsed() bool { return lease.epoch != lease.Holder.epoch }
+
 // conflictsWith is false within one session, whose client commits the changes of a file in order.
 func (lease *WriteLease) conflictsWith(other *WriteLease) bool {
 	return (lease.Mode != other.Mode || lease.Mode == ModeExclusive) && lease.GetSession() != other.GetSession()
@@ -218,7 +221,7 @@ func (table *WriteLeases) GrantConfirmed(now time.Time) {
 // Expire revokes the recalled leases of holders whose term has run out, and returns them. It also ends the leases of past epochs.
 func (table *WriteLeases) Expire(now time.Time) (revoked []*WriteLease) {
 	for lease := range table.recalled {
-		if lease.isRevocable() && lease.epoch == lease.Holder.epoch && lease.Holder.isExpired(now) {
+		if lease.isRevocable() && !lease.HasLapsed() && lease.Holder.isExpired(now) {
 			revoked = append(revoked, lease)
 		}
 	}
@@ -243,7 +246,7 @@ func (table *WriteLeases) Prune(holder *Holder, now time.Time) {
 	leases.epoch = holder.epoch
 	var ended []*WriteLease
 	for _, lease := range leases.byID {
-		if lease.isRevocable() && lease.epoch != holder.epoch || !lease.IsGranted && holder.isDisconnected {
+		if lease.isRevocable() && lease.HasLapsed() || !lease.IsGranted && holder.isDisconnected {
 			ended = append(ended, lease)
 		}
 	}

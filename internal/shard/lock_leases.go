@@ -17,7 +17,7 @@ const delegationIdleTime = time.Minute
 // lockLeaseState is the replica's part in the directories whose locks are delegated to it.
 //
 // A write lease that covers locks lets its holder lock the file without the log. Nobody else knows
-// whether it has, so the lease is never revoked. It ends with its return, or with the holder's enrollment.
+// whether it has, so the lease is never revoked. That lasts until its return, or the end of the holder's enrollment.
 type lockLeaseState struct {
 	// useTimes holds when each directory last got such a lease, and isYielding those whose yield is in flight.
 	useTimes   map[volume.InodeID]time.Time
@@ -66,7 +66,8 @@ func (replica *Replica) getLockEnrollment(session volume.SessionID, scope volume
 
 // coverLocks makes granted cover locks if that is possible now. asked is nil for the lease of a lookup.
 func (replica *Replica) coverLocks(granted *lease.WriteLease, asked *metapb.AcquireWriteLease, now time.Time) {
-	if replica.state == nil {
+	// A request may have waited beyond the region lease, and the previous holder may have claimed the file through another replica.
+	if replica.state == nil || !replica.hasLease(now) {
 		return
 	}
 	// Nobody can lock a file that does not exist, or another one of its name.
@@ -86,13 +87,14 @@ func (replica *Replica) coverLocks(granted *lease.WriteLease, asked *metapb.Acqu
 	}
 }
 
-// endObsoleteLeases ends the leases of fenced sessions, and those with locks whose enrollment has ended.
+// endObsoleteLeases ends the leases of fenced sessions. One with locks lasts as long as its enrollment, and is an
+// ordinary lease afterwards: the client may have got it for a create while the withdrawal was in flight.
 func (replica *Replica) endObsoleteLeases(now time.Time) {
 	replica.writeLeases.EndIf(func(granted *lease.WriteLease) bool {
-		if granted.LockEnrollment != 0 {
-			return replica.state.Delegations.GetEnrollmentIndex(granted.GetSession(), replica.Region) != granted.LockEnrollment
+		if granted.LockEnrollment != replica.state.Delegations.GetEnrollmentIndex(granted.GetSession(), replica.Region) {
+			granted.LockEnrollment = 0
 		}
-		return replica.state.IsFenced(granted.GetSession())
+		return granted.LockEnrollment == 0 && (granted.HasLapsed() || replica.state.IsFenced(granted.GetSession()))
 	}, now)
 }
 

@@ -75,6 +75,9 @@ func validateWriteLease(shard volume.ShardID, request *metapb.AcquireWriteLease)
 	if request.LockKind != nil && (len(request.Name) > 0 || request.Mode != metapb.WriteMode_WRITE_MODE_EXCLUSIVE) {
 		return errors.New("a write lease with locks must be exclusive, and of an existing file")
 	}
+	if kind := request.GetLockKind(); kind != metapb.LockKind_LOCK_KIND_FLOCK && kind != metapb.LockKind_LOCK_KIND_RECORD {
+		return fmt.Errorf("a write lease cannot cover locks of kind %d", kind)
+	}
 	return validateName(shard, request.GetInode(), request.GetName())
 }
 

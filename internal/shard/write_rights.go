@@ -40,6 +40,10 @@ func (rights *rightState) isAcquiring(inode volume.InodeID) bool {
 // restoreRights recalls every write lease, because the snapshot does not say which rights have moved.
 func (replica *Replica) restoreRights(now time.Time) {
 	replica.rights.tracker = lease.NewTracker(replica.appliedIndex)
+	if !replica.holdsGeneration() {
+		// The snapshot may cover the Expire entry. Enrolled clients withdraw only when their epoch ends.
+		replica.subleases.Reset()
+	}
 	// A waiting lease that blocked all entries could wait for a region that waits for it.
 	replica.writeLeases.CancelWaiting()
 	replica.endObsoleteLeases(now)

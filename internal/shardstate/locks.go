@@ -23,7 +23,7 @@ func (apply *application) applyLockOperation(session volume.SessionID, operation
 	status, _ := apply.Delegations.GetStatus(scope)
 	context.IsDelegated, context.IsEnrolled = isDelegable && status != lock.Undelegated, apply.Delegations.IsEnrolled(session)
 	result := lock.Apply(context, apply.store, session, operation)
-	if isDelegable {
+	if isDelegable && result.Error == "" {
 		apply.updateDelegation(session, operation, scope)
 	}
 	result.IsEnrolled = apply.Delegations.IsEnrolled(session)
