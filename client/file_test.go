@@ -179,6 +179,20 @@ func makeDirectoryInOtherShard(t *testing.T, c *testClient) string {
 	return ""
 }
 
+func TestOverwriteIsBoundToAnEmptyFileOfAnotherShard(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		west, east, ctx := connectClient(t, cluster, "west"), connectClient(t, cluster, "east"), t.Context()
+		other, data := makeDirectoryInOtherShard(t, east)+"/temporary", generateData("bound", 5<<20)
+		east.save(other, nil)
+		handle := createAfterLookup(t, west, "file", 0)
+		require.NoError(t, handle.WriteAt(ctx, data, 8))
+		require.NoError(t, east.Link(ctx, other, "file"))
+		require.NoError(t, handle.Flush(ctx))
+		require.Equal(t, east.stat(other).Inode, handle.Inode())
+		east.requireContent(other, slices.Concat(make([]byte, 8), data))
+	})
+}
+
 func TestCreateIsBoundToExistingFile(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		west, east, ctx := connectClient(t, cluster, "west"), connectClient(t, cluster, "east"), t.Context()
