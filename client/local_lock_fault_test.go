@@ -18,6 +18,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
@@ -238,6 +239,21 @@ func (round *lockRound) runWorker(locker *lockingClient, random *rand.Rand, isIn
 	}
 }
 
+// setHome hands directory to the region with the index home.
+func setHome(t *testing.T, cluster *testcluster.Cluster, directory client.Inode, home uint32) error {
+	pool := transport.NewPool(cluster.Admin().Endpoint, func() *clusterpb.ClusterMap { return nil })
+	defer pool.Close()
+	node := cluster.Node("east")
+	if node == nil {
+		node = cluster.Node("west")
+	}
+	request := &metapb.SetOwnerRequest{Inode: uint64(directory), Home: &home}
+	ctx, cancel := context.WithTimeout(t.Context(), volume.SessionTerm)
+	defer cancel()
+	_, err := metapb.NewOwnershipClient(pool.Get(node.ID, transport.ClassMetadata)).SetOwner(ctx, request, grpc.WaitForReady(true))
+	return err
+}
+
 // injectLockFault applies one fault, calls probe during it, and returns when it has ended. victims are the clients of west.
 func injectLockFault(cluster *testcluster.Cluster, random *rand.Rand, victims []*lockingClient, probe func()) {
 	duration := []time.Duration{500 * time.Millisecond, 2 * time.Second, 4 * time.Second, volume.SessionTerm + 3*time.Second}[random.IntN(4)]
@@ -276,9 +292,6 @@ func runLockRounds(t *testing.T, cluster *testcluster.Cluster, seed uint64) {
 		lockers = append(lockers, connectLockingClient(t, cluster, "west"))
 	}
 	remote, prober := connectLockingClient(t, cluster, "east"), connectLockingClient(t, cluster, "east")
-	pool := transport.NewPool(cluster.Admin().Endpoint, func() *clusterpb.ClusterMap { return nil })
-	defer pool.Close()
-	ownership := metapb.NewOwnershipClient(pool.Get(cluster.Node("east").ID, transport.ClassMetadata))
 	lockCount, localCount := 0, 0
 	for roundIndex := range roundCount {
 		round := newLockRound(t, lockers[0], fmt.Sprint("round-", roundIndex))
@@ -296,11 +309,11 @@ func runLockRounds(t *testing.T, cluster *testcluster.Cluster, seed uint64) {
 			})
 		}
 		if delay, home := time.Duration(random.IntN(8000))*time.Millisecond, uint32(random.IntN(volume.RegionCount)); random.IntN(3) == 0 {
-			request := &metapb.SetOwnerRequest{Inode: uint64(prober.stat(round.directory).Inode), Home: &home}
+			directory := prober.stat(round.directory).Inode
 			workers.Go(func() {
 				time.Sleep(2*time.Second + delay)
 				round.isUndisturbed.Store(false)
-				_, _ = ownership.SetOwner(t.Context(), request) // It fails if the region home is down.
+				_ = setHome(t, cluster, directory, home) // It fails if the region home is down.
 			})
 		}
 		time.Sleep(faultDelay)

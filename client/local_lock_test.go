@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/client"
@@ -180,6 +181,30 @@ func TestUnlockedFileOfADelegatedDirectoryWaitsOnlyForALease(t *testing.T) {
 		require.Less(t, time.Since(startTime), 5*time.Second)
 		cluster.Heal("all")
 		require.ErrorIs(t, file.Close(), syscall.EIO)
+	})
+}
+
+func TestSilentHolderOfALocalLockDelaysNoOtherFileOfAHandoff(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		holder, waiter, other := connectEnrolled(t, cluster), connectEnrolled(t, cluster), connectClient(t, cluster, "east")
+		directory, awaited := other.stat("west").Inode, waiter.open("west/a", os.O_RDWR)
+		file, _ := holder.openLocked("west/a")
+		cluster.Partition(holder.host.Name)
+		startTime, lockResult := time.Now(), make(chan error, 1)
+		go func() { lockResult <- awaited.Handle().SetLock(t.Context(), exclusiveLock, true) }()
+		time.Sleep(100 * time.Millisecond)
+		go func() { assert.NoError(t, setHome(t, cluster, directory, 0)) }()
+		time.Sleep(500 * time.Millisecond)
+		other.save("west/b", []byte("another file"))
+		require.Less(t, time.Since(startTime), 5*time.Second)
+
+		cluster.Heal("all")
+		time.Sleep(volume.SessionTerm)
+		require.Empty(t, lockResult, "two clients have the lock")
+		writeAll(t, file, []byte("kept"))
+		require.NoError(t, file.Close())
+		require.NoError(t, <-lockResult)
+		waiter.requireContent("west/a", []byte("kept"))
 	})
 }
 

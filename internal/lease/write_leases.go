@@ -221,7 +221,7 @@ func (table *WriteLeases) GrantConfirmed(now time.Time) {
 // Expire revokes the recalled leases of holders whose term has run out, and returns them. It also ends the leases of past epochs.
 func (table *WriteLeases) Expire(now time.Time) (revoked []*WriteLease) {
 	for lease := range table.recalled {
-		if lease.isRevocable() && !lease.HasLapsed() && lease.Holder.isExpired(now) {
+		if lease.IsGranted && !lease.HasLapsed() && lease.Holder.isExpired(now) {
 			revoked = append(revoked, lease)
 		}
 	}
@@ -234,7 +234,21 @@ func (table *WriteLeases) Expire(now time.Time) (revoked []*WriteLease) {
 			table.Prune(holder, now)
 		}
 	}
+	for lease := range table.recalled {
+		if lease.IsGranted && lease.HasLapsed() && lease.Key.Kind == volume.KindInode {
+			table.unblockTransfers(lease)
+		}
+	}
 	return revoked
+}
+
+// unblockTransfers lets rights move past a lapsed lease with locks, since one transfer may cover a whole subtree.
+// The lease stays queued, which is enough to exclude other locks: no other replica grants any on its file.
+func (table *WriteLeases) unblockTransfers(lapsed *WriteLease) {
+	table.unblock(lapsed)
+	table.cancel(slices.DeleteFunc(slices.Clone(table.queues[lapsed.Key]), func(lease *WriteLease) bool {
+		return lease.IsGranted || len(lease.blockedIndexes) == 0
+	}))
 }
 
 // Prune ends the leases that holder had in a past epoch, and its waiting ones if it is disconnected.
@@ -265,7 +279,10 @@ func (table *WriteLeases) IsQuiescent(now time.Time) bool {
 
 // CancelWaiting starts all waiting requests again. The region's generation has ended, and their tokens with it.
 func (table *WriteLeases) CancelWaiting() {
-	waiting := slices.DeleteFunc(slices.Collect(table.All()), func(lease *WriteLease) bool { return lease.IsGranted })
+	table.cancel(slices.DeleteFunc(slices.Collect(table.All()), func(lease *WriteLease) bool { return lease.IsGranted }))
+}
+
+func (table *WriteLeases) cancel(waiting []*WriteLease) {
 	for _, lease := range waiting {
 		table.remove(lease)
 	}
