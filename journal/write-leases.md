@@ -50,3 +50,33 @@ refused. It now travels in the response to the lookup. For that, the lease no lo
   Found on paper. The leader now confirms late if it has a request of its own in flight.
 - Operations of one session overtook each other while a right was on its way. Two admission tests failed in up to 5 of 8 runs.
 - A fenced session's leases stayed listed until they were recalled.
+
+## A slowdown in europe that was not the leases
+
+On VMs, the first two rounds of version 2 were about 10 ms slower than version 1 in europe alone. The guess was a wait for west (80 ms) where east
+(70 ms) sufficed. The rounds, in the order run, with europe's p50 in ms:
+
+| Case | 4b00084 | f963cee | e56d132 | 4b00084 | 4b00084 | 1347f3f |
+|---|---|---|---|---|---|---|
+| `bench append` | 78 | 87 | 88 | 76 | 77 | 76 |
+| Publisher `fsync` | 79 | 90 | 86 | 81 | 77 | 77 |
+| Publisher save | 83 | 99 | 95 | 87 | 81 | 82 |
+| Owned overwrite | 79 | 92 | 84 | 78 | 77 | 80 |
+
+- The last round shows no slowdown, and no commit between e56d132 and 1347f3f changes the log, the mesh or the replicas. East led every shard in every round.
+- In virtual time the versions have the same p50, within 0.1 ms, in 51 cases: saves, overwrites, `fsync` and appends, from each region, with and without chunks.
+- On dev clusters on a busy host, four alternating runs gave europe 73.4 to 76.0 ms per append with version 1 and 73.8 to 76.0 with version 2. Overwrites took
+  73.8 to 76.7 and 74.2 to 75.2 ms. The nodes used 34 to 39 and 30 to 37 s of CPU time for the appends.
+
+The slow rounds were consecutive, and west was as slow in the first round of version 1. So the likely cause is contention on the VM's host; it was not observed directly.
+A first local comparison showed 11 to 22% more CPU time, all of it garbage collection. That build had cgo, with which Pebble's memory leaves the Go heap and no longer paces the collector.
+
+The search did find calls that take more trips than in version 1. From europe, in ms:
+
+| Call | Version 1 | Version 2 | Reason |
+|---|---|---|---|
+| First save in a directory that east owns (virtual time) | 160 | 230 | the right to add names |
+| First synced append to a file that three regions share (virtual time) | 80 | 211 | the right to append |
+| `ReadDir` of a spool, Go API | 82 | 160; 73 after the fix, at a lower host load | Path resolution fetched the directory's times. Now only `Stat` does. |
+| `opendir` and `readdir` of a spool | 73 | 146 | glibc's `fstat` needs [current times](stale-attributes.md) |
+| Claim by `rename` on a mount | 147 | 220 | [the target's lookup](client-cache.md#the-target-of-a-rename) |
