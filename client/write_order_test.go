@@ -72,6 +72,32 @@ func TestWriteBesideALapsedPinIsNotUndone(t *testing.T) {
 	})
 }
 
+func TestBufferedCreateUndoesNoLaterTimeOfItsDirectory(t *testing.T) {
+	runInAllRegionPairs(t, func(t *testing.T, first, second *testClient, name string) {
+		ctx, explicitTime := t.Context(), time.Unix(1000, 0)
+		require.NoError(t, first.Mkdir(ctx, name, 0o755))
+		second.stat(name)
+		var files []*client.File
+		for index := range 2 {
+			files = append(files, first.open(fmt.Sprint(name, "/early-", index), os.O_WRONLY|os.O_CREATE))
+		}
+		require.NoError(t, second.Chtimes(ctx, name, explicitTime, explicitTime))
+		for _, file := range files {
+			require.NoError(t, file.Close())
+		}
+		time.Sleep(volume.LeaseTerm)
+		require.Equal(t, explicitTime.Unix(), second.stat(name).ModifyTime.Unix())
+
+		// The lookup's lease precedes the explicit time, and the create follows it.
+		_, err := first.OpenFile(ctx, name+"/late", os.O_RDONLY, 0)
+		require.ErrorIs(t, err, syscall.ENOENT)
+		require.NoError(t, second.Chtimes(ctx, name, explicitTime.Add(time.Second), explicitTime.Add(time.Second)))
+		first.save(name+"/late", nil)
+		time.Sleep(volume.LeaseTerm)
+		require.WithinDuration(t, time.Now(), second.stat(name).ModifyTime, 2*volume.LeaseTerm)
+	})
+}
+
 // changedFile is a file that clients change in turn, and the content that a local disk would have.
 type changedFile struct {
 	path     string

@@ -123,6 +123,7 @@ func (m *mutation) accountEntry(directory *inodeRecord, oldType, newType uint32)
 		directory.Attributes.SpreadLevelCount = 0
 	}
 	m.touchContent(directory)
+	directory.LastChange = nil
 }
 
 func (m *mutation) saveEntry(directory volume.InodeID, name string, inode volume.InodeID, fileType uint32, origin metapb.EntryOrigin) {

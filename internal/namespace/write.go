@@ -46,7 +46,7 @@ func (m *mutation) applyWrite(write *metapb.Write, result *metapb.NamespaceResul
 	if target.directory != nil {
 		directory, name := target.directory, string(write.Create.Name)
 		m.announceChanges(newEntryClaims(directory.id(), name, true)...)
-		m.accountEntry(directory, 0, syscall.S_IFREG)
+		m.accountCreate(directory, write)
 		m.saveEntry(directory.id(), name, file.id(), syscall.S_IFREG, getCreateOrigin(write.Create))
 		m.saveInode(directory)
 	} else if !target.isNew {

@@ -66,8 +66,25 @@ func (m *mutation) checkFence(file *inodeRecord, write *metapb.Write) syscall.Er
 	return 0
 }
 
-// raiseFence records the token of a Write that has changed an existing file. Version 1 wrote no fences.
+// accountCreate adds the entry of a create to directory. It keeps an explicit mtime that was set while the create was buffered.
+//
+// The token proves only that the name's lease preceded that change, and the lease may have come with an earlier lookup.
+// So the clients' clocks must agree on the order too. The initial atime is the time of the open.
+func (m *mutation) accountCreate(directory *inodeRecord, write *metapb.Write) {
+	explicit, modifyTime := directory.LastChange, directory.Attributes.ModifyTime
+	isEarlierCreate := write.Fence.GetIsBuffered() && explicit.GetToken() > write.Fence.GetToken() &&
+		!isEarlier(directory.Attributes.ChangeTime, write.Attributes.GetAccessTime())
+	m.accountEntry(directory, 0, syscall.S_IFREG)
+	if isEarlierCreate {
+		directory.LastChange, directory.Attributes.ModifyTime = explicit, modifyTime
+	}
+}
+
+// raiseFence records the token of a Write that has changed an existing file, or the mtime of a directory. Version 1 wrote no fences.
 func (m *mutation) raiseFence(file *inodeRecord, write *metapb.Write) {
+	if m.Version >= volume.ClusterVersion2 && isDirectory(file.fileType()) && write.Attributes.GetModifyTime() != nil {
+		file.LastChange = &metapb.LastWrite{Token: volume.GetFirstWriteToken(m.Index), Session: uint64(m.Session)}
+	}
 	last := &file.LastChange
 	if write.Fence.GetIsAppend() {
 		last = &file.LastAppend

@@ -3066,6 +3066,7 @@ type InodeRecord struct {
 	// The session that last set has_lost_writes, and the lowest token of a lease that was granted afterwards.
 	LastLoss *LastWrite `protobuf:"bytes,20,opt,name=last_loss,json=lastLoss,proto3" json:"last_loss,omitempty"`
 	// The last changes of a regular file after its create, under exclusive and under append leases.
+	// A directory has last_change while its mtime is one that a Write has set.
 	LastChange *LastWrite `protobuf:"bytes,12,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
 	LastAppend *LastWrite `protobuf:"bytes,13,opt,name=last_append,json=lastAppend,proto3" json:"last_append,omitempty"`
 	// The bytes that have died in surviving chunks since the last QUEUE_REWRITES item.
