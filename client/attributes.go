@@ -57,9 +57,13 @@ func (inodes *InodeClient) applyAttributeChange(ctx context.Context, inode volum
 		if lease, err = inodes.writes.AcquireLease(ctx, inode, writelease.ModeExclusive); err != nil {
 			return err
 		}
-		defer lease.Release()
 		view, _ = inodes.cache.GetInode(inode)
-		isRedundant = inodes.isRedundant(inode, view, change)
+		if isRedundant = inodes.isRedundant(inode, view, change); isRedundant {
+			defer lease.Release()
+		} else {
+			// The change takes its own lease, which may queue behind a client that waits for this one.
+			lease.Release()
+		}
 	}
 	if caller := txn.GetCaller(ctx); !namespace.IsExempt(caller, uint64(inode)) {
 		if change.needsOwnership() {

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"os"
 	"sync"
@@ -341,4 +342,31 @@ func TestChangeToTheCommittedValueFollowsABufferedOne(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestContendedChangesToTheCommittedValueFinish(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		writer, changers := connectClient(t, cluster, "east"), []*testClient{connectClient(t, cluster, "east"), connectClient(t, cluster, "east")}
+		for round := range 5 {
+			name := fmt.Sprint(round)
+			writer.save(name, nil)
+			file := writer.open(name, os.O_WRONLY)
+			time.Sleep(15 * time.Second) // The changers may lease the attributes again.
+			for _, changer := range changers {
+				changer.stat(name)
+			}
+			writeAll(t, file, []byte("data"))
+			_, err := writer.Inodes().SetAttributes(ctx, file.Handle().Inode(), client.AttributeChange{Mode: new(uint32(0o777)), IsBufferable: true})
+			require.NoError(t, err)
+			// The first one's lease is recalled at its grant, and its change is then no longer redundant.
+			var calls sync.WaitGroup
+			for _, changer := range changers {
+				calls.Go(func() { assert.NoError(t, changer.Chmod(ctx, name, 0o644)) })
+			}
+			calls.Wait()
+			require.NoError(t, file.Close())
+		}
+	})
 }
