@@ -45,6 +45,9 @@ type lockSlot struct {
 	index int
 }
 
+// existingSlot names a slot of one of the files that a round begins with.
+type existingSlot struct{ fileIndex, slotIndex int }
+
 // lockHold is one successful lock.
 type lockHold struct {
 	description string
@@ -60,6 +63,7 @@ type lockRound struct {
 	directory string
 	inodes    []client.Inode
 	startTime time.Time
+	faultTime atomic.Pointer[time.Time]
 	// isUndisturbed is set until the fault, or the first lock of another region.
 	isUndisturbed, isStopped atomic.Bool
 
@@ -175,6 +179,10 @@ func (round *lockRound) runHold(ctx context.Context, locker *lockingClient, rand
 		round.checkValue(hold, lastWrite, binary.BigEndian.Uint64(buffer))
 	}
 	time.Sleep(time.Duration([]int{0, 0, 1, 5, 20, 100, 240, 600}[random.IntN(8)]) * time.Millisecond)
+	if faultTime := round.faultTime.Load(); faultTime != nil && startTime.Before(*faultTime) {
+		// The lock outlasts a takeover.
+		time.Sleep(time.Until(faultTime.Add(2 * volume.LeaseTerm)))
+	}
 	hasWritten := hold.isExclusive && locker.checkCall("write", guarded.WriteAt(ctx, binary.BigEndian.AppendUint64(nil, hold.value), offset))
 	round.endHold(slot, hold, hasWritten)
 	lock.Mode = client.LockModeUnlock
@@ -183,16 +191,37 @@ func (round *lockRound) runHold(ctx context.Context, locker *lockingClient, rand
 	hold.isSaved = locker.checkCall("close", guarded.Flush(ctx))
 }
 
-func (round *lockRound) lockExistingFile(ctx context.Context, locker *lockingClient, random *rand.Rand) {
-	fileIndex, slotIndex := random.IntN(1+random.IntN(lockFileCount)), random.IntN(slotsPerFile)
-	guarded, err := locker.OpenFile(ctx, round.getGuardedPath(fileIndex, slotIndex), os.O_RDWR, 0)
+// listHeldSlots returns the locked slots of existing files.
+func (round *lockRound) listHeldSlots() (held []existingSlot) {
+	round.mu.Lock()
+	defer round.mu.Unlock()
+	for fileIndex, inode := range round.inodes {
+		for slotIndex := range slotsPerFile {
+			if len(round.holders[lockSlot{inode, slotIndex}]) > 0 {
+				held = append(held, existingSlot{fileIndex, slotIndex})
+			}
+		}
+	}
+	return held
+}
+
+// pickSlot returns a slot of an existing file. If prefersHeld is set, it is a locked one, if there is any.
+func (round *lockRound) pickSlot(random *rand.Rand, prefersHeld bool) existingSlot {
+	if held := round.listHeldSlots(); prefersHeld && len(held) > 0 {
+		return held[random.IntN(len(held))]
+	}
+	return existingSlot{random.IntN(lockFileCount), random.IntN(slotsPerFile)}
+}
+
+func (round *lockRound) lockExistingFile(ctx context.Context, locker *lockingClient, random *rand.Rand, slot existingSlot) {
+	guarded, err := locker.OpenFile(ctx, round.getGuardedPath(slot.fileIndex, slot.slotIndex), os.O_RDWR, 0)
 	if !locker.checkCall("open", err) {
 		return
 	}
 	defer guarded.Handle().Release()
-	if handle, _, err := locker.Inodes().Open(ctx, round.inodes[fileIndex], os.O_RDWR); locker.checkCall("open", err) {
+	if handle, _, err := locker.Inodes().Open(ctx, round.inodes[slot.fileIndex], os.O_RDWR); locker.checkCall("open", err) {
 		defer handle.Release()
-		round.runHold(ctx, locker, random, handle, guarded.Handle(), slotIndex)
+		round.runHold(ctx, locker, random, handle, guarded.Handle(), slot.slotIndex)
 	}
 }
 
@@ -213,14 +242,15 @@ func (round *lockRound) lockNewFile(ctx context.Context, locker *lockingClient, 
 	}
 }
 
-// moveLockFile renames a file out of the delegated directory, or back.
+// moveLockFile renames a locked file out of the delegated directory, or back, and then locks it.
 func (round *lockRound) moveLockFile(ctx context.Context, mover *lockingClient, random *rand.Rand) {
-	fileIndex := random.IntN(lockFileCount)
-	paths := []string{fmt.Sprint(round.directory, "/", fileIndex), fmt.Sprint(round.directory, "-data/", fileIndex)}
+	slot := round.pickSlot(random, true)
+	paths := []string{fmt.Sprint(round.directory, "/", slot.fileIndex), fmt.Sprint(round.directory, "-data/", slot.fileIndex)}
 	sourceIndex := random.IntN(2)
 	if err := mover.Rename(ctx, paths[sourceIndex], paths[1-sourceIndex]); !errors.Is(err, syscall.ENOENT) {
 		mover.checkCall("rename", err)
 	}
+	round.lockExistingFile(ctx, mover, random, slot)
 }
 
 func (round *lockRound) runWorker(locker *lockingClient, random *rand.Rand, isInOwnerRegion bool) {
@@ -232,7 +262,7 @@ func (round *lockRound) runWorker(locker *lockingClient, random *rand.Rand, isIn
 		case choice == 3:
 			round.moveLockFile(ctx, locker, random)
 		default:
-			round.lockExistingFile(ctx, locker, random)
+			round.lockExistingFile(ctx, locker, random, round.pickSlot(random, !isInOwnerRegion))
 		}
 		cancel()
 		time.Sleep(time.Duration(random.IntN(700)) * time.Millisecond)
@@ -256,10 +286,10 @@ func setHome(t *testing.T, cluster *testcluster.Cluster, directory client.Inode,
 
 // injectLockFault applies one fault, calls probe during it, and returns when it has ended. victims are the clients of west.
 func injectLockFault(cluster *testcluster.Cluster, random *rand.Rand, victims []*lockingClient, probe func()) {
-	duration := []time.Duration{500 * time.Millisecond, 2 * time.Second, 4 * time.Second, volume.SessionTerm + 3*time.Second}[random.IntN(4)]
+	duration := []time.Duration{500 * time.Millisecond, 2 * time.Second, 5 * time.Second, 5 * time.Second, volume.SessionTerm + 3*time.Second}[random.IntN(5)]
 	var probes sync.WaitGroup
 	defer probes.Wait()
-	switch choice := random.IntN(7); choice {
+	switch choice := random.IntN(8); choice {
 	case 0:
 		cluster.Stop("west")
 		defer cluster.Start("west")
@@ -269,7 +299,7 @@ func injectLockFault(cluster *testcluster.Cluster, random *rand.Rand, victims []
 		defer cluster.Start(region)
 	default:
 		target := "west"
-		if choice > 4 {
+		if choice > 5 {
 			victims = victims[random.IntN(len(victims)):][:1]
 			target = victims[0].host.Name
 		}
@@ -292,6 +322,7 @@ func runLockRounds(t *testing.T, cluster *testcluster.Cluster, seed uint64) {
 		lockers = append(lockers, connectLockingClient(t, cluster, "west"))
 	}
 	remote, prober := connectLockingClient(t, cluster, "east"), connectLockingClient(t, cluster, "east")
+	contenders := slices.Concat(lockers, []*lockingClient{remote, remote, remote})
 	lockCount, localCount := 0, 0
 	for roundIndex := range roundCount {
 		round := newLockRound(t, lockers[0], fmt.Sprint("round-", roundIndex))
@@ -301,9 +332,9 @@ func runLockRounds(t *testing.T, cluster *testcluster.Cluster, seed uint64) {
 			workers.Go(func() { round.runWorker(locker, workerRandom, true) })
 		}
 		faultDelay := 4*time.Second + time.Duration(random.IntN(1000))*time.Millisecond
-		if remoteRandom := newRandom(); random.IntN(2) == 0 {
+		if remoteRandom := newRandom(); random.IntN(3) == 0 {
 			workers.Go(func() {
-				time.Sleep(faultDelay + time.Duration(remoteRandom.IntN(3000)-500)*time.Millisecond)
+				time.Sleep(faultDelay + time.Duration(remoteRandom.IntN(2000)-1000)*time.Millisecond)
 				round.isUndisturbed.Store(false)
 				round.runWorker(remote, remoteRandom, false)
 			})
@@ -318,6 +349,16 @@ func runLockRounds(t *testing.T, cluster *testcluster.Cluster, seed uint64) {
 		}
 		time.Sleep(faultDelay)
 		round.isUndisturbed.Store(false)
+		round.faultTime.Store(new(time.Now()))
+		for _, slot := range round.listHeldSlots() {
+			contender, contenderRandom := contenders[random.IntN(len(contenders))], newRandom()
+			workers.Go(func() {
+				time.Sleep(time.Millisecond)
+				ctx, cancel := context.WithTimeout(t.Context(), lockCallTimeout)
+				defer cancel()
+				round.lockExistingFile(ctx, contender, contenderRandom, slot)
+			})
+		}
 		injectLockFault(cluster, random, lockers, func() {
 			startTime := time.Now()
 			assert.NoError(t, prober.WriteFile(t.Context(), round.directory+"/unlocked", []byte("probe"), 0o644))
@@ -337,7 +378,7 @@ func runLockRounds(t *testing.T, cluster *testcluster.Cluster, seed uint64) {
 		lockCount, localCount = lockCount+round.lockCount, localCount+round.localCount
 	}
 	t.Logf("%d of %d locks before the faults took no round trip", localCount, lockCount)
-	require.Greater(t, localCount, lockCount/3)
+	require.Greater(t, localCount, lockCount/4)
 }
 
 func TestRandomLocalLocksUnderFaults(t *testing.T) {
