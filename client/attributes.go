@@ -49,7 +49,7 @@ func (inodes *InodeClient) applyAttributeChange(ctx context.Context, inode volum
 		RetainingGroups: (*metapb.GroupSet)(change.RetainingGroups),
 	}
 	view, _ := inodes.cache.GetInode(inode)
-	isRedundant := inodes.isRedundant(inode, view, change)
+	isRedundant := inodes.isRedundant(ctx, inode, view, change)
 	var lease *writelease.Lease
 	if isRedundant && view.Attributes.GetMode()&syscall.S_IFMT == syscall.S_IFREG {
 		// Another client may have buffered other values, which this change must follow.
@@ -58,7 +58,7 @@ func (inodes *InodeClient) applyAttributeChange(ctx context.Context, inode volum
 			return err
 		}
 		view, _ = inodes.cache.GetInode(inode)
-		if isRedundant = inodes.isRedundant(inode, view, change); isRedundant {
+		if isRedundant = inodes.isRedundant(ctx, inode, view, change); isRedundant {
 			defer lease.Release()
 		} else {
 			// The change takes its own lease, which may queue behind a client that waits for this one.
@@ -130,11 +130,14 @@ func (inodes *InodeClient) restrictChange(ctx context.Context, inode volume.Inod
 }
 
 // isRedundant reports whether a lease proves that inode durably has all values of change.
-func (inodes *InodeClient) isRedundant(inode volume.InodeID, view metacache.InodeView, change AttributeChange) bool {
+func (inodes *InodeClient) isRedundant(ctx context.Context, inode volume.InodeID, view metacache.InodeView, change AttributeChange) bool {
 	if !view.IsLeased() || change.Size != nil || change.ClearsSetGroupID || inodes.writes.HasChangesBeyondChangeTime(inode) {
 		return false
 	}
 	current := decodeAttributes(view.Attributes, view.ValidUntil)
+	if caller := txn.GetCaller(ctx); change.setsGroupID() && !namespace.IsExempt(caller, uint64(inode)) && !slices.Contains(caller.GetGroups(), current.GID) {
+		return false // restrictChange may remove that bit.
+	}
 	// The modification time of a directory may lag behind other clients' changes.
 	return (!change.ClearsPrivileges || namespace.ClearPrivileges(current.Mode) == current.Mode) &&
 		(current.Mode&syscall.S_ISGID == 0 || !change.RetainingGroups.Excludes(current.GID)) &&

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/testcluster"
 )
 
@@ -33,6 +34,18 @@ func TestAttributeChangeByPathIsDurableDespiteBufferedWrites(t *testing.T) {
 		attributes := east.stat("log")
 		require.Equal(t, modifyTime, attributes.ModifyTime)
 		require.Equal(t, []uint32{0o600, 7, 8}, []uint32{attributes.Mode & 0o777, attributes.UID, attributes.GID})
+	})
+}
+
+func TestChmodToTheCurrentModeClearsTheSetGroupIDBitOfAnotherGroup(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		west, ctx, mode := connectClient(t, cluster, "west"), t.Context(), 0o755|fs.ModeSetgid
+		require.NoError(t, west.Mkdir(ctx, "directory", 0o755))
+		require.NoError(t, west.Chown(ctx, "directory", 7, 8))
+		require.NoError(t, west.Chmod(ctx, "directory", mode))
+		west.waitUntilWarm(func() { west.stat("directory") })
+		require.NoError(t, west.Chmod(client.WithCaller(ctx, client.Caller{UID: 7}), "directory", mode))
+		require.EqualValues(t, 0o755, west.stat("directory").Mode&0o7777)
 	})
 }
 
