@@ -227,3 +227,16 @@ func TestLocalLockIsLostWithItsSession(t *testing.T) {
 		holder.save("west/a", []byte("after the unlock"))
 	})
 }
+
+func TestLockAfterAnotherRegionWaitsForNoTransferOfTheWriteRight(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		europe, west := connectClient(t, cluster, "europe"), connectClient(t, cluster, "west")
+		connectClient(t, cluster, "east").save("file", nil)
+		for range 3 {
+			europe.countLockTrips("file")
+			time.Sleep(lockIdleTime)
+			require.Equal(t, 1, west.countLockTrips("file"))
+			time.Sleep(lockIdleTime)
+		}
+	})
+}

@@ -33,7 +33,7 @@ const (
 	ModeObserve   = metapb.WriteMode_WRITE_MODE_OBSERVE
 )
 
-// WriteRight names the regions whose replicas may grant write leases on one inode. An exclusive right has one region.
+// WriteRight names the regions whose replicas may grant write leases on one inode. An exclusive right has at most one region.
 type WriteRight struct {
 	Mode    metapb.WriteMode
 	Regions volume.RegionSet

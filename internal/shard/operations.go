@@ -29,10 +29,13 @@ func (replica *Replica) startOperation(current *call, now time.Time) {
 }
 
 func (replica *Replica) proposeOperation(current *call, now time.Time) {
-	replica.propose(&metapb.LogEntry{Kind: &metapb.LogEntry_Operation{Operation: current.GetOperation()}}, &proposal{
+	entry := &metapb.LogEntry{Kind: &metapb.LogEntry_Operation{Operation: current.GetOperation()}}
+	pending := &proposal{
 		isAbandoned: current.attachment.isAbandoned,
 		onApplied:   func(entry *appliedEntry) { replica.completeOperation(current, entry) },
-	}, now)
+	}
+	replica.offerIdleRight(entry, pending)
+	replica.propose(entry, pending, now)
 }
 
 func (replica *Replica) completeOperation(current *call, entry *appliedEntry) {

@@ -20,6 +20,8 @@ type rightState struct {
 	tracker *lease.Tracker
 	// fences holds, for each inode, the last request for its right that this replica confirmed when it appended it.
 	fences map[volume.InodeID]fence
+	// offered holds the inodes of the entries in flight that say that their right is idle.
+	offered map[volume.InodeID]bool
 	// unfenced holds the appended requests that this replica confirms only after they have applied.
 	unfenced []fence
 	// parked holds the claims that wait for the region lease or a fence, and acquiring those that wait for an entry.
@@ -28,7 +30,7 @@ type rightState struct {
 }
 
 func newRightState() rightState {
-	return rightState{fences: map[volume.InodeID]fence{}, acquiring: map[rightRequest][]*writeClaim{}}
+	return rightState{fences: map[volume.InodeID]fence{}, offered: map[volume.InodeID]bool{}, acquiring: map[rightRequest][]*writeClaim{}}
 }
 
 func (rights *rightState) isAcquiring(inode volume.InodeID) bool {
@@ -49,6 +51,22 @@ func (replica *Replica) restoreRights(now time.Time) {
 	replica.endObsoleteLeases(now)
 	for granted := range replica.writeLeases.All() {
 		replica.writeLeases.Recall(granted, lease.AllIndexes, now)
+	}
+}
+
+// offerIdleRight lets an entry that returns a lock carry this region's confirmation, so that the next holder need not wait for one.
+// Without a predecessor, only the first copy of the entry has an effect.
+func (replica *Replica) offerIdleRight(entry *metapb.LogEntry, pending *proposal) {
+	operation := entry.GetOperation()
+	inode, onApplied := volume.InodeID(operation.GetLock().GetInode()), pending.onApplied
+	if len(operation.GetLock().GetDowngrades()) == 0 || operation.Predecessor != 0 || replica.rights.offered[inode] || !replica.hasInode(inode) ||
+		len(replica.writeLeases.Find(inode)) > 0 || replica.writeLeases.IsBlocking(lease.AllIndexes) {
+		return
+	}
+	entry.IsWriteRightIdle, replica.rights.offered[inode] = true, true
+	pending.isAbandoned, pending.onApplied = nil, func(applied *appliedEntry) {
+		delete(replica.rights.offered, inode)
+		onApplied(applied)
 	}
 }
 

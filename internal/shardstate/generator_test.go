@@ -79,6 +79,7 @@ func (g *generator) newEntry() *metapb.LogEntry {
 	switch kind := g.IntN(100); {
 	case kind < 68:
 		entry.Kind = &metapb.LogEntry_Operation{Operation: g.newOperation()}
+		entry.IsWriteRightIdle = g.IntN(4) == 0
 	case kind < 71:
 		entry.Kind = &metapb.LogEntry_AcquireWriteRight{AcquireWriteRight: &metapb.AcquireWriteRight{Inode: g.pickInode(0), Mode: metapb.WriteMode(g.IntN(4))}}
 	case kind < 72:

@@ -23,6 +23,9 @@ func (apply *application) applyLockOperation(session volume.SessionID, operation
 	status, _ := apply.Delegations.GetStatus(scope)
 	context.IsDelegated, context.IsEnrolled = isDelegable && status != lock.Undelegated, apply.Delegations.IsEnrolled(session)
 	result := lock.Apply(context, apply.store, session, operation)
+	if apply.entry.IsWriteRightIdle && apply.Regions.IsHeldBy(apply.origin, apply.entry.Incarnation) {
+		apply.takeIdleRight(inode, len(result.GetView().GetHeld()) > 0)
+	}
 	if isDelegable && result.Error == "" {
 		apply.updateDelegation(session, operation, scope)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/lease"
+	"github.com/kivane/kivo/internal/namespace"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -52,6 +53,19 @@ func (apply *application) extendWriteRight(inode volume.InodeID, region volume.R
 		apply.writeRights.Set(apply.store, inode, next, apply.index, apply.getTime())
 	}
 	apply.addTransfer(volume.InodeKey(inode), previous.GetLosers(next))
+}
+
+// takeIdleRight counts the entry as its region's confirmation. A region that neither owns nor locks the file also gives up its right.
+func (apply *application) takeIdleRight(inode volume.InodeID, isLocked bool) {
+	if _, isFile := namespace.GetLockScope(apply.store, inode); !isFile {
+		return
+	}
+	for index := range apply.Transfers {
+		apply.Transfers[index].Regions = apply.Transfers[index].Regions.Without(apply.origin)
+	}
+	if right, isStored := apply.writeRights.Get(inode); isStored && !isLocked && right == lease.NewExclusiveRight(apply.origin) {
+		apply.writeRights.Set(apply.store, inode, lease.WriteRight{}, apply.index, apply.getTime())
+	}
 }
 
 func (apply *application) addTransfer(key volume.Key, regions volume.RegionSet) {

@@ -95,6 +95,8 @@ type LogEntry struct {
 	UnixNanoseconds int64 `protobuf:"fixed64,4,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
 	// The shard's volume.ClusterVersion rises to this one before the entry applies.
 	ClusterVersion uint32 `protobuf:"varint,15,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// The proposer has no write lease on the file of the lock operation, and grants none until this entry has applied.
+	IsWriteRightIdle bool `protobuf:"varint,16,opt,name=is_write_right_idle,json=isWriteRightIdle,proto3" json:"is_write_right_idle,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*LogEntry_Operation
@@ -175,6 +177,13 @@ func (x *LogEntry) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *LogEntry) GetIsWriteRightIdle() bool {
+	if x != nil {
+		return x.IsWriteRightIdle
+	}
+	return false
 }
 
 func (x *LogEntry) GetKind() isLogEntry_Kind {
@@ -2053,13 +2062,14 @@ var File_internal_pb_metapb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/pb/metapb/shard.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\x1a!internal/pb/metapb/metadata.proto\x1a\"internal/pb/metapb/namespace.proto\x1a$internal/pb/metapb/write_lease.proto\"\xc6\x05\n" +
+	"\x1einternal/pb/metapb/shard.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\x1a!internal/pb/metapb/metadata.proto\x1a\"internal/pb/metapb/namespace.proto\x1a$internal/pb/metapb/write_lease.proto\"\xf5\x05\n" +
 	"\bLogEntry\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bproposal\x18\x03 \x01(\x04R\bproposal\x12)\n" +
 	"\x10unix_nanoseconds\x18\x04 \x01(\x10R\x0funixNanoseconds\x12'\n" +
-	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x124\n" +
+	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x12-\n" +
+	"\x13is_write_right_idle\x18\x10 \x01(\bR\x10isWriteRightIdle\x124\n" +
 	"\toperation\x18\x05 \x01(\v2\x14.kivo.meta.OperationH\x00R\toperation\x12.\n" +
 	"\acommand\x18\x06 \x01(\v2\x12.kivo.meta.CommandH\x00R\acommand\x12.\n" +
 	"\aacquire\x18\a \x01(\v2\x12.kivo.meta.AcquireH\x00R\aacquire\x127\n" +

@@ -31,6 +31,7 @@ func (m *LogEntry) CloneVT() *LogEntry {
 	r.Proposal = m.Proposal
 	r.UnixNanoseconds = m.UnixNanoseconds
 	r.ClusterVersion = m.ClusterVersion
+	r.IsWriteRightIdle = m.IsWriteRightIdle
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isLogEntry_Kind }).CloneVT()
 	}
@@ -812,6 +813,18 @@ func (m *LogEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.IsWriteRightIdle {
+		i--
+		if m.IsWriteRightIdle {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.ClusterVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
@@ -2684,6 +2697,9 @@ func (m *LogEntry) SizeVT() (n int) {
 	if m.ClusterVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
 	}
+	if m.IsWriteRightIdle {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3957,6 +3973,26 @@ func (m *LogEntry) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsWriteRightIdle", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsWriteRightIdle = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
