@@ -107,7 +107,10 @@ func (daemon *daemonProcess) serveMessages() (failure error) {
 				return daemon.supervisor.notifier.RaiseSize(request.NodeID, request.Size, func() { daemon.sendResult(request.ID, nil) })
 			})
 		case kindReloadPermissions:
-			go daemon.runNotification(request.ID, daemon.reloadSlots, func() error { return daemon.supervisor.mount.reloadPermissions(request.NodeID) })
+			go daemon.runNotification(request.ID, daemon.reloadSlots, func() error {
+				mount := daemon.supervisor.mount
+				return mount.runWithoutDevice(func() error { return mount.reloadPermissions(request.NodeID) })
+			})
 		default:
 			go daemon.runNotification(request.ID, daemon.entrySlots, func() error {
 				return daemon.supervisor.notifier.InvalidateEntry(request.NodeID, request.text, request.Kind == kindExpireEntry)
