@@ -50,6 +50,11 @@ refused. It now travels in the response to the lookup. For that, the lease no lo
   Found on paper. The leader now confirms late if it has a request of its own in flight.
 - Operations of one session overtook each other while a right was on its way. Two admission tests failed in up to 5 of 8 runs.
 - A fenced session's leases stayed listed until they were recalled.
+- **A `chmod` to the committed mode took no lease**, since it changed only ctime, so another mount's buffered `fchmod` landed after it.
+  `kivo verify compare` found it in 2 of 4,000 programs. A ctime-only commit under the lease is not enough: a lapsed holder can commit first.
+  The background commit now carries the values.
+- **That fix deadlocked.** When the recall showed that the change was not redundant, the call kept its lease and queued for another, behind the
+  client that waited for the first. Handoffs then spread the stall to the subtree. No unit test met it; two runs on separate machines both did.
 
 ## A slowdown in europe that was not the leases
 
