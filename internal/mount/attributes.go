@@ -51,6 +51,11 @@ func (handler *handler) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *f
 		}
 	}
 	inode := handler.cache.getIdentity(input.NodeId)
+	// A reload of the permissions is nested in another GETATTR, which may hold the gate.
+	mayBeReload := func() bool { return !isForRead(input) && handler.cache.mayBeSupervisor(input.Uid, input.Pid) }
+	if handler.cache.enterGateForAttributes(handler.ctx, &handler.reply, inode, mayBeReload) != nil {
+		return fuse.EINTR
+	}
 	if err := handler.fillCurrentAttributes(inode, input, out); err != nil {
 		return getStatus(err)
 	}

@@ -147,6 +147,7 @@ type reply struct {
 	answered     chan struct{}
 	// recipient is nil unless the reply grants a timeout to a known thread.
 	recipient *recipient
+	gateHold  gateHold
 }
 
 func newKernelCache(kernel kernelNotifier, table *supervisor.HandleTable, metrics *metrics) *kernelCache {
@@ -282,7 +283,7 @@ func (cache *kernelCache) grantAttributes(reply *reply, inode client.Inode, attr
 	node.noteContent(attributes, now)
 	// The kernel stores these replies even after a notification. A truncation's also starts the timeout before it sets the size.
 	isForced := reply.opcode == opcodeSetAttr || reply.opcode == opcodeLink || reply.opcode == opcodeCreate
-	if isUnchanged && !state.isPending && !isForced && isLeasedAs(inode, attributes) {
+	if isUnchanged && !state.isPending && !isForced && !node.mayHaveExcessSize(now) && isLeasedAs(inode, attributes) {
 		timeout = cache.getTimeoutLocked(reply, client.Name{Directory: inode}, attributes.ValidUntil, now)
 	}
 	if timeout > 0 {
@@ -320,6 +321,7 @@ func (cache *kernelCache) suspendTimeoutsLocked(directory client.Inode, duration
 
 // finishReply is called after reply has been written.
 func (cache *kernelCache) finishReply(reply *reply) {
+	cache.releaseGate(reply)
 	if reply.recipient != nil {
 		reply.recipient.isWritten.Store(true)
 		reply.recipient = nil

@@ -39,6 +39,7 @@ type node struct {
 	// truncationTime is when this mount last truncated the file.
 	truncationTime time.Time
 	pages          pageState
+	sizeGate       sizeGate
 }
 
 // contentStamp is what the kernel compares to decide whether a reply drops the pages of a file.

@@ -147,6 +147,9 @@ func (cache *kernelCache) beginRefresh(reply *reply, inode client.Inode, attribu
 	defer cache.mutex.Unlock()
 	node := cache.useNodeLocked(inode, time.Now())
 	cache.observeVersionLocked(reply, inode, node, attributes)
+	if attributes.ContentVersion == node.pages.latestVersion {
+		node.noteCurrentSize(attributes.Size, reply.truncation != nil)
+	}
 	if !node.pages.hasKnownSize || attributes.Size < node.pages.knownSize {
 		node.pages.knownSize, node.pages.hasKnownSize = attributes.Size, true
 	}
@@ -160,12 +163,16 @@ func (cache *kernelCache) startDropLocked(inode client.Inode, node *node) {
 	dropped := make(chan struct{})
 	node.pages.dropped = dropped
 	node.pages.hasPages, node.pages.isWritten = false, false
+	// The fill of a log waits for its appends, so it can return the result of the truncation that this drop is for.
+	mayHideShortFill := node.mayHaveExcessSize(time.Now()) || node.pages.appenderCount > 0 && node.sizeGate.fillCount > 0
 	go func() {
 		defer close(dropped)
+		cache.enterGateForDrop(&node.sizeGate, mayHideShortFill)
 		cache.metrics.countNotification("pages")
 		err := cache.kernel.DropPages(cache.getNodeID(inode))
 		cache.mutex.Lock()
 		defer cache.mutex.Unlock()
+		node.sizeGate.dropCount--
 		node.permissions.noteDiscard(time.Now())
 		if !isNotified(err) {
 			node.pages.isTracked = false

@@ -83,6 +83,7 @@ func (handler *handler) fillPages(file *openFile, handle *client.Handle, buffer 
 	if file.isMappingRefused.Load() {
 		return 0, errMappingRefused
 	}
+	previousSize := handler.cache.enterGateForFill(&handler.reply, file.node)
 	requested := newByteRange(offset, len(buffer))
 	writeLease, err := handler.enterMappingLease(handler.ctx, file, requested)
 	if err != nil {
@@ -98,6 +99,10 @@ func (handler *handler) fillPages(file *openFile, handle *client.Handle, buffer 
 	}
 	handler.cache.noteFill(file.node, writeLease, requested)
 	size, err := handle.ReadAt(handler.ctx, buffer, int64(offset))
+	if err == nil && size < len(buffer) && handler.cache.exposesPadding(&handler.reply, file.node, offset+uint64(size), previousSize) {
+		// The kernel repeats a failed readahead. Otherwise the program repeats its read.
+		return 0, syscall.EINTR
+	}
 	if err == nil {
 		handler.reply.pageDeadline = handler.cache.finishFill(file, lease, newByteRange(offset, size), size < len(buffer))
 	}

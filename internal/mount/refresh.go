@@ -75,19 +75,39 @@ func (handler *handler) refreshFileWith(inode client.Inode, getAttributes func(c
 //
 // After the reply the kernel raises its cached size to kernelEnd. If other
 // mounts append too, that lies inside a record, so the size must be beyond it first.
+// After another mount's truncation it lies beyond the end of the file; see [sizeGate].
 // An error here is left to the next fsync or close, since the append may still commit.
 func (handler *handler) refreshAfterAppend(file *openFile, kernelEnd uint64) {
 	if !handler.cache.noteAppend(file) {
 		handler.cache.noteKernelSize(file.node, kernelEnd)
 		return
 	}
-	_, _ = handler.refreshFileWith(file.inode, func(ctx context.Context, inode client.Inode) (client.Attributes, error) {
-		attributes, err := handler.inodes.GetContentAttributes(ctx, inode)
-		if err == nil && attributes.Size == kernelEnd {
+	fetchTime := time.Now()
+	attributes, err := handler.inodes.GetContentAttributes(handler.ctx, handler.aliases.getInode(file.inode))
+	if err == nil && attributes.Size >= kernelEnd {
+		if attributes.Size == kernelEnd {
 			handler.cache.noteKernelSize(file.node, kernelEnd)
 		}
-		return attributes, err
-	})
+		// A reader may have seen a truncation during the refresh.
+		if handler.refreshPages(file.inode, &attributes, fetchTime) == nil && handler.cache.isSizeKnown(file.node, kernelEnd) {
+			return
+		}
+	}
+	ctx := handler.ctx
+	if ctx.Err() != nil {
+		// The reply to an interrupted append raises the size too.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), replySlack)
+		defer cancel()
+	}
+	_ = handler.cache.enterGateForAppend(ctx, &handler.reply, file)
+}
+
+// isSizeKnown reports whether the kernel's size is known to be at least size.
+func (cache *kernelCache) isSizeKnown(node *node, size uint64) bool {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	return node.pages.knownSize >= size
 }
 
 // noteKernelSize precedes a reply that raises the kernel's size, which then needs no notification.

@@ -247,7 +247,8 @@ func (cache *kernelCache) orderOpen(inode client.Inode, flags int, open func() e
 		return open()
 	}
 	cache.mutex.Lock()
-	mapping := &cache.useNodeLocked(inode, time.Now()).pages.mapping
+	node := cache.useNodeLocked(inode, time.Now())
+	mapping := &node.pages.mapping
 	cache.mutex.Unlock()
 	mapping.writes.Lock()
 	defer mapping.writes.Unlock()
@@ -256,6 +257,7 @@ func (cache *kernelCache) orderOpen(inode client.Inode, flags int, open func() e
 	}
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
+	node.noteCurrentSize(0, true)
 	if mapping.lease != nil {
 		mapping.lease.validity.markSuperseded(wholeFile)
 	}
