@@ -281,7 +281,7 @@ func (cache *kernelCache) tryRevokeAttributes(inode client.Inode) bool {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	node.lastUse = time.Now()
-	node.permissions.noteDiscard(node.lastUse)
+	node.noteDiscard(node.lastUse)
 	if errors.Is(err, syscall.ENOENT) && node.lookupCount > 0 && isInTransit {
 		return false
 	}

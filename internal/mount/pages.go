@@ -98,7 +98,7 @@ func (cache *kernelCache) observeVersionLocked(reply *reply, inode client.Inode,
 	}
 	if now := time.Now(); node.pages.readerCount > 0 && node.pages.hasPages && node.pages.deadline.Before(now) {
 		// The supervisor is dropping the pages.
-		node.permissions.noteDiscard(now)
+		node.noteDiscard(now)
 	}
 	// The drop comes first, because the new deadline does not cover the older pages.
 	if node.pages.readerCount > 0 && node.pages.isStale() {
@@ -173,7 +173,7 @@ func (cache *kernelCache) startDropLocked(inode client.Inode, node *node) {
 		cache.mutex.Lock()
 		defer cache.mutex.Unlock()
 		node.sizeGate.dropCount--
-		node.permissions.noteDiscard(time.Now())
+		node.noteDiscard(time.Now())
 		if !isNotified(err) {
 			node.pages.isTracked = false
 		}

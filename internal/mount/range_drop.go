@@ -60,5 +60,5 @@ func (cache *kernelCache) notifyDrop(inode client.Inode, node *node, pages byteR
 	_ = cache.kernel.DropRange(cache.getNodeID(inode), pages.start, pages.end-pages.start, waitsForLocks)
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	node.permissions.noteDiscard(time.Now())
+	node.noteDiscard(time.Now())
 }

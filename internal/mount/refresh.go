@@ -84,15 +84,10 @@ func (handler *handler) refreshAfterAppend(file *openFile, kernelEnd uint64) {
 	}
 	fetchTime := time.Now()
 	attributes, err := handler.inodes.GetContentAttributes(handler.ctx, handler.aliases.getInode(file.inode))
-	if err == nil && attributes.Size >= kernelEnd {
-		if attributes.Size == kernelEnd {
-			handler.cache.noteKernelSize(file.node, kernelEnd)
-		}
-		// A reader may have seen a truncation during the refresh.
-		if handler.refreshPages(file.inode, &attributes, fetchTime) == nil && handler.cache.isSizeKnown(file.node, kernelEnd) {
-			return
-		}
+	if err == nil && attributes.Size == kernelEnd {
+		handler.cache.noteKernelSize(file.node, kernelEnd)
 	}
+	isWithinFile := err == nil && attributes.Size >= kernelEnd && handler.refreshPages(file.inode, &attributes, fetchTime) == nil
 	ctx := handler.ctx
 	if ctx.Err() != nil {
 		// The reply to an interrupted append raises the size too.
@@ -100,14 +95,7 @@ func (handler *handler) refreshAfterAppend(file *openFile, kernelEnd uint64) {
 		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), replySlack)
 		defer cancel()
 	}
-	_ = handler.cache.enterGateForAppend(ctx, &handler.reply, file)
-}
-
-// isSizeKnown reports whether the kernel's size is known to be at least size.
-func (cache *kernelCache) isSizeKnown(node *node, size uint64) bool {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	return node.pages.knownSize >= size
+	_ = handler.cache.enterGateForAppend(ctx, &handler.reply, file, kernelEnd, isWithinFile)
 }
 
 // noteKernelSize precedes a reply that raises the kernel's size, which then needs no notification.
@@ -250,7 +238,7 @@ func (cache *kernelCache) notifySize(inode client.Inode, node *node, size uint64
 	err := cache.kernel.RaiseSize(cache.getNodeID(inode), size)
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	node.permissions.noteDiscard(time.Now())
+	node.noteDiscard(time.Now())
 	if err == nil {
 		node.pages.knownSize = max(node.pages.knownSize, size)
 	}

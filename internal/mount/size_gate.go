@@ -42,6 +42,8 @@ type sizeGate struct {
 	// failedThreadID and failureTime describe the last fill that exposesPadding rejected. The kernel sends its retry after that time.
 	failedThreadID uint32
 	failureTime    time.Time
+	// discardTime is the last notification or WRITE that may have overlapped a fill.
+	discardTime time.Time
 	// lastSize is the last size seen of the latest content version.
 	lastSize uint64
 	// hasExcessSize is set from such an append or truncation until the next GETATTR, which sets exclusiveDeadline.
@@ -55,6 +57,12 @@ type gateHold struct {
 	gate *sizeGate
 	// weight is 0 for a READ, which holds page locks and so must not wait.
 	weight int64
+}
+
+// noteDiscard records an event that makes the kernel ignore the attributes or the end of file in an overlapping reply.
+func (node *node) noteDiscard(now time.Time) {
+	node.permissions.noteDiscard(now)
+	node.sizeGate.discardTime = now
 }
 
 // noteCurrentSize detects another mount's truncation.
@@ -120,16 +128,26 @@ func (cache *kernelCache) enterGateForDrop(gate *sizeGate, waitsForReads bool) {
 	gate.dropCount++
 }
 
-// enterGateForAppend precedes the reply to an append that may raise the kernel's size beyond the end of the file.
-// It returns when the file has no pages and no read is in progress.
-func (cache *kernelCache) enterGateForAppend(ctx context.Context, reply *reply, file *openFile) error {
+// enterGateForAppend precedes the reply to an append, after which the kernel's size is at least kernelEnd. Unless isWithinFile
+// is set and no reader has seen a truncation since, it returns when the file has no pages and no read is in progress.
+func (cache *kernelCache) enterGateForAppend(ctx context.Context, reply *reply, file *openFile, kernelEnd uint64, isWithinFile bool) error {
 	gate, pages := &file.node.sizeGate, &file.node.pages
+	cache.mutex.Lock()
+	isNeeded := !isWithinFile || pages.knownSize < kernelEnd || file.node.mayHaveExcessSize(time.Now())
+	cache.mutex.Unlock()
+	if !isNeeded {
+		return nil
+	}
 	if err := cache.acquireGate(ctx, reply, gate, exclusiveWeight); err != nil {
 		return err
 	}
 	cache.mutex.Lock()
-	gate.hasExcessSize = true
+	isWithinFile = isWithinFile && pages.knownSize >= kernelEnd
+	gate.hasExcessSize = gate.hasExcessSize || !isWithinFile
 	cache.mutex.Unlock()
+	if isWithinFile {
+		return nil
+	}
 	for range maxExcessDropCount {
 		// The drop also expires the attributes.
 		select {
@@ -255,10 +273,10 @@ func (cache *kernelCache) exposesPadding(reply *reply, node *node, end, previous
 	sendTime := reply.startTime
 	if gate.failedThreadID == reply.threadID && sendTime.Sub(gate.failureTime) < replySlack {
 		sendTime, gate.failureTime = gate.failureTime, time.Time{}
-	} else if isTruncated && node.pages.appenderCount > 0 {
+	} else if isTruncated && node.pages.appenderCount > 0 && !node.mayHaveExcessSize(now) {
 		sendTime = sendTime.Add(-replySlack)
 	}
-	isOverlapped := gate.dropCount > 0 || node.permissions.discardTime.After(sendTime)
+	isOverlapped := gate.dropCount > 0 || gate.discardTime.After(sendTime)
 	isAtRisk := isOverlapped && (isTruncated || node.mayHaveExcessSize(now))
 	if isAtRisk {
 		gate.failedThreadID, gate.failureTime = reply.threadID, now

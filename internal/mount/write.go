@@ -179,7 +179,12 @@ func (cache *kernelCache) endWrite(file *openFile, request *writeRequest, isSucc
 	if lease := pages.mapping.lease; lease != nil {
 		lease.limitValidityLocked()
 	}
-	file.node.permissions.noteDiscard(time.Now())
+	if now := time.Now(); request.isAppend && request.isDirect && file.node.mayHaveExcessSize(now) {
+		// The gate keeps the reply from overlapping a fill.
+		file.node.permissions.noteDiscard(now)
+	} else {
+		file.node.noteDiscard(now)
+	}
 	if isSuccessful && !request.isAppend {
 		pages.knownSize = max(pages.knownSize, request.getBytes().end)
 	}
