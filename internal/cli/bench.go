@@ -213,7 +213,7 @@ func parseMount(value string) (region, path string, err error) {
 	return region, path, nil
 }
 
-func generateRunID() string { return strconv.FormatInt(time.Now().UnixMilli(), 36) }
+func generateRunID() string { return strconv.FormatInt(time.Now().UnixNano(), 36) }
 
 func printReport(command *cobra.Command, report fmt.Stringer, isJSON bool) error {
 	if isJSON {
