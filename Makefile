@@ -2,7 +2,7 @@ PREFIX ?= /usr/local
 GOLANGCI_LINT ?= golangci-lint
 VERSION ?= $(shell git describe --match 'v*' --always --dirty 2>/dev/null || echo unknown)
 BUILD = CGO_ENABLED=0 go build -trimpath
-LDFLAGS = -X github.com/kivane/kivo/internal/version.linked=$(VERSION)
+LDFLAGS = -X github.com/kivane/kivo/internal/process/version.linked=$(VERSION)
 # Tests that start the kivo binary have inputs that the test cache does not track.
 TEST = go test -count=1 -timeout 30m
 # Each guest and its cluster keep about three cores busy.
@@ -33,7 +33,7 @@ test-race-mount:
 # Runs the mount tests that match RUN with their mounts in Debian's kernel, under emulation. See scripts/guest/run.sh.
 test-guest:
 	GUEST_SCRIPT=$(CURDIR)/scripts/guest/run.sh $(TEST) -timeout 80m -parallel $(GUEST_COUNT) -run '$(RUN)' $(FLAGS) \
-		./internal/mount ./internal/lockclient ./internal/csi
+		./internal/mount ./internal/client/lockclient ./internal/csi
 
 demo: build
 	bin/kivo dev demo

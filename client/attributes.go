@@ -6,13 +6,13 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/kivane/kivo/internal/metacache"
-	"github.com/kivane/kivo/internal/namespace"
+	"github.com/kivane/kivo/internal/client/metacache"
+	"github.com/kivane/kivo/internal/client/txn"
+	"github.com/kivane/kivo/internal/client/writebuffer"
+	"github.com/kivane/kivo/internal/client/writelease"
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/txn"
+	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
 	"github.com/kivane/kivo/internal/volume"
-	"github.com/kivane/kivo/internal/writebuffer"
-	"github.com/kivane/kivo/internal/writelease"
 )
 
 // permissionBits are the bits of a mode that chmod sets.

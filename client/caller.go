@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
+	"github.com/kivane/kivo/internal/client/txn"
+	"github.com/kivane/kivo/internal/client/writeback"
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/txn"
-	"github.com/kivane/kivo/internal/writeback"
 )
 
 // Caller is an unprivileged user on whose behalf a change is made.

@@ -9,12 +9,12 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/kivane/kivo/internal/chunkclient"
-	"github.com/kivane/kivo/internal/namespace"
+	"github.com/kivane/kivo/internal/chunk/chunkclient"
+	"github.com/kivane/kivo/internal/client/router"
+	"github.com/kivane/kivo/internal/client/writebuffer"
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/router"
+	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
 	"github.com/kivane/kivo/internal/volume"
-	"github.com/kivane/kivo/internal/writebuffer"
 )
 
 // MaxNewFileSize is the largest content of a [NewFile], in bytes.

@@ -7,9 +7,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/kivane/kivo/internal/metareader"
+	"github.com/kivane/kivo/internal/client/metareader"
+	"github.com/kivane/kivo/internal/client/txn"
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/txn"
 	"github.com/kivane/kivo/internal/volume"
 )
 

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"syscall"
 
-	"github.com/kivane/kivo/internal/chunkclient"
+	"github.com/kivane/kivo/internal/chunk/chunkclient"
 )
 
 // ErrAbandoned is a cancellation cause for a caller that will not look at the result, such as a

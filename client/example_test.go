@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/devcluster/devtest"
+	"github.com/kivane/kivo/internal/tools/devcluster/devtest"
 )
 
 // The examples need a cluster, so they have no Output comments. TestExamples runs them.

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/kivane/kivo/internal/testcluster"
+	"github.com/kivane/kivo/internal/testing/testcluster"
 )
 
 // versionedFile is rewritten by one client with contents that identify their version.

@@ -8,12 +8,12 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/kivane/kivo/internal/metareader"
-	"github.com/kivane/kivo/internal/namespace"
+	"github.com/kivane/kivo/internal/client/metareader"
+	"github.com/kivane/kivo/internal/client/writeback"
+	"github.com/kivane/kivo/internal/client/writelease"
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
 	"github.com/kivane/kivo/internal/volume"
-	"github.com/kivane/kivo/internal/writeback"
-	"github.com/kivane/kivo/internal/writelease"
 )
 
 // Handle is an open regular file. The file stays usable after it is unlinked.

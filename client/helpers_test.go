@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/testcluster"
-	"github.com/kivane/kivo/internal/testcluster/testclient"
+	"github.com/kivane/kivo/internal/testing/testcluster"
+	"github.com/kivane/kivo/internal/testing/testcluster/testclient"
 )
 
 // testClient is a client whose helpers fail the test on errors.

@@ -4,8 +4,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kivane/kivo/internal/client/router"
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/router"
 	"github.com/kivane/kivo/internal/volume"
 )
 

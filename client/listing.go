@@ -6,8 +6,8 @@ import (
 	"sort"
 	"syscall"
 
-	"github.com/kivane/kivo/internal/metacache"
-	"github.com/kivane/kivo/internal/metareader"
+	"github.com/kivane/kivo/internal/client/metacache"
+	"github.com/kivane/kivo/internal/client/metareader"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
 )

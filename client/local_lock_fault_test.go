@@ -23,8 +23,8 @@ import (
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/testcluster"
-	"github.com/kivane/kivo/internal/testcluster/testclient"
+	"github.com/kivane/kivo/internal/testing/testcluster"
+	"github.com/kivane/kivo/internal/testing/testcluster/testclient"
 	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
 )

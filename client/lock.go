@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"syscall"
 
-	locktable "github.com/kivane/kivo/internal/lock"
-	"github.com/kivane/kivo/internal/lockclient"
-	"github.com/kivane/kivo/internal/lockrange"
+	"github.com/kivane/kivo/internal/client/lockclient"
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/posix/lockrange"
+	locktable "github.com/kivane/kivo/internal/shard/shardstate/lock"
 	"github.com/kivane/kivo/internal/volume"
 )
 

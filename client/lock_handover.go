@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kivane/kivo/internal/router"
+	"github.com/kivane/kivo/internal/client/router"
 	"github.com/kivane/kivo/internal/volume"
 )
 

@@ -7,11 +7,11 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/kivane/kivo/internal/metacache"
-	"github.com/kivane/kivo/internal/metareader"
+	"github.com/kivane/kivo/internal/client/metacache"
+	"github.com/kivane/kivo/internal/client/metareader"
+	"github.com/kivane/kivo/internal/client/writeback"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
-	"github.com/kivane/kivo/internal/writeback"
 )
 
 // maxAttemptCount bounds how often a call starts again because another client removed what it had found.

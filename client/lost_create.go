@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"syscall"
 
-	"github.com/kivane/kivo/internal/namespace"
+	"github.com/kivane/kivo/internal/client/txn"
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/txn"
+	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
 	"github.com/kivane/kivo/internal/volume"
 )
 

@@ -6,8 +6,8 @@ import (
 	"errors"
 	"syscall"
 
+	"github.com/kivane/kivo/internal/client/router"
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/router"
 	"github.com/kivane/kivo/internal/volume"
 )
 

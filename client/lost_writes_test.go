@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/chunkstore"
-	"github.com/kivane/kivo/internal/config"
-	"github.com/kivane/kivo/internal/testcluster"
+	"github.com/kivane/kivo/internal/chunk/chunkstore"
+	"github.com/kivane/kivo/internal/cluster/config"
+	"github.com/kivane/kivo/internal/testing/testcluster"
 	"github.com/kivane/kivo/internal/volume"
 )
 

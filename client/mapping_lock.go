@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"github.com/kivane/kivo/internal/lockclient"
-	"github.com/kivane/kivo/internal/lockrange"
+	"github.com/kivane/kivo/internal/client/lockclient"
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/posix/lockrange"
 )
 
 const lockKindMapping = LockKind(metapb.LockKind_LOCK_KIND_MAPPING)

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/testcluster"
+	"github.com/kivane/kivo/internal/testing/testcluster"
 )
 
 func TestFileSystemPassesStandardChecks(t *testing.T) {

@@ -6,14 +6,14 @@ import (
 	"sort"
 	"syscall"
 
-	"github.com/kivane/kivo/internal/chunkclient"
-	"github.com/kivane/kivo/internal/datacache"
-	"github.com/kivane/kivo/internal/metacache"
-	"github.com/kivane/kivo/internal/metareader"
+	"github.com/kivane/kivo/internal/chunk/chunkclient"
+	"github.com/kivane/kivo/internal/client/datacache"
+	"github.com/kivane/kivo/internal/client/metacache"
+	"github.com/kivane/kivo/internal/client/metareader"
+	"github.com/kivane/kivo/internal/client/writeback"
+	"github.com/kivane/kivo/internal/client/writebuffer"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
-	"github.com/kivane/kivo/internal/writeback"
-	"github.com/kivane/kivo/internal/writebuffer"
 )
 
 // errVersionChanged restarts a read whose extents would come from two versions of the file.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kivane/kivo/internal/testcluster"
+	"github.com/kivane/kivo/internal/testing/testcluster"
 )
 
 func TestReadWithoutALeaseMissesASaveForABoundedTime(t *testing.T) {

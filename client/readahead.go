@@ -3,7 +3,7 @@ package client
 import (
 	"sync"
 
-	"github.com/kivane/kivo/internal/metacache"
+	"github.com/kivane/kivo/internal/client/metacache"
 )
 
 // readahead detects sequential reads. The kernel's own readahead sends them slightly out of order.

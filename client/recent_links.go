@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kivane/kivo/internal/suspend"
+	"github.com/kivane/kivo/internal/process/suspend"
 	"github.com/kivane/kivo/internal/volume"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"syscall"
 
-	"github.com/kivane/kivo/internal/metareader"
+	"github.com/kivane/kivo/internal/client/metareader"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
 )

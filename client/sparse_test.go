@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/testcluster"
+	"github.com/kivane/kivo/internal/testing/testcluster"
 	"github.com/kivane/kivo/internal/volume"
 )
 

@@ -3,10 +3,10 @@ package client
 import (
 	"context"
 
-	"github.com/kivane/kivo/internal/metacache"
+	"github.com/kivane/kivo/internal/client/metacache"
+	"github.com/kivane/kivo/internal/client/router"
+	"github.com/kivane/kivo/internal/client/txn"
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/router"
-	"github.com/kivane/kivo/internal/txn"
 	"github.com/kivane/kivo/internal/volume"
 )
 

@@ -3,9 +3,9 @@ package client
 import (
 	"context"
 
+	"github.com/kivane/kivo/internal/client/writelease"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
-	"github.com/kivane/kivo/internal/writelease"
 )
 
 // LeasePin keeps the exclusive write lease of a file for changes that the client cannot see, such as stores through a mapping.

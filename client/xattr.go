@@ -6,11 +6,11 @@ import (
 	"context"
 	"syscall"
 
-	"github.com/kivane/kivo/internal/metareader"
-	"github.com/kivane/kivo/internal/namespace"
+	"github.com/kivane/kivo/internal/client/metareader"
+	"github.com/kivane/kivo/internal/client/router"
+	"github.com/kivane/kivo/internal/client/txn"
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/router"
-	"github.com/kivane/kivo/internal/txn"
+	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
 	"github.com/kivane/kivo/internal/volume"
 )
 

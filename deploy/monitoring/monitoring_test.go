@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
 
-	"github.com/kivane/kivo/internal/devcluster"
-	"github.com/kivane/kivo/internal/devcluster/devtest"
+	"github.com/kivane/kivo/internal/tools/devcluster"
+	"github.com/kivane/kivo/internal/tools/devcluster/devtest"
 )
 
 var metricNamePattern = regexp.MustCompile(`kivo_[a-z0-9_]+`)

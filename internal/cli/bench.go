@@ -12,10 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kivane/kivo/internal/bench"
-	"github.com/kivane/kivo/internal/config"
-	"github.com/kivane/kivo/internal/devcluster"
-	"github.com/kivane/kivo/internal/topology"
+	"github.com/kivane/kivo/internal/cluster/config"
+	"github.com/kivane/kivo/internal/tools/bench"
+	"github.com/kivane/kivo/internal/tools/devcluster"
+	"github.com/kivane/kivo/internal/tools/netsim"
 )
 
 func init() { register(groupTest, newBenchCommand) }
@@ -64,7 +64,7 @@ It runs on the dev cluster in --dir, unless --mount or --region is given. Files 
 	flags.StringArrayVar(&options.mounts, "mount", nil, "run on the mount `REGION=PATH`; repeatable")
 	flags.StringSliceVar(&options.regions, "region", nil, "run in these `regions` through the Go API, with --config")
 	flags.StringVar(&options.MountDirectory, "mount-each", "", "give each client process its own mount below `directory`, for as long as it runs")
-	flags.StringVar(&options.roundTrips, "rtt", topology.DefaultRoundTrips().String(), "round-trip times for the floors, with --mount or --region")
+	flags.StringVar(&options.roundTrips, "rtt", netsim.DefaultRoundTrips().String(), "round-trip times for the floors, with --mount or --region")
 	flags.StringSliceVar(&options.MetricsURLs, "metrics", nil, "`URLs` of the nodes' metrics, to count server requests; name each node on one host only")
 	flags.Float64Var(&options.Rate, "rate", 0, "requests per second from each region on this host (default 100; bulk 0.5)")
 	flags.IntVar(&options.ClientCount, "clients", 4, "clients in each region on this host")

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kivane/kivo/internal/membership"
-	"github.com/kivane/kivo/internal/provision"
+	"github.com/kivane/kivo/internal/node/membership"
+	"github.com/kivane/kivo/internal/node/provision"
 )
 
 func init() { register(groupRun, newBootstrapCommand) }

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kivane/kivo/internal/config"
-	"github.com/kivane/kivo/internal/pki"
-	"github.com/kivane/kivo/internal/provision"
+	"github.com/kivane/kivo/internal/cluster/config"
+	"github.com/kivane/kivo/internal/cluster/pki"
+	"github.com/kivane/kivo/internal/node/provision"
 )
 
 func init() { register(groupOperate, newCertCommand) }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kivane/kivo/internal/config"
+	"github.com/kivane/kivo/internal/cluster/config"
 	"github.com/kivane/kivo/internal/csi"
 )
 

@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kivane/kivo/internal/demo"
-	"github.com/kivane/kivo/internal/devcluster"
-	"github.com/kivane/kivo/internal/supervisor"
-	"github.com/kivane/kivo/internal/topology"
+	"github.com/kivane/kivo/internal/cli/demo"
+	"github.com/kivane/kivo/internal/mount/supervisor"
+	"github.com/kivane/kivo/internal/tools/devcluster"
+	"github.com/kivane/kivo/internal/tools/netsim"
 )
 
 func init() { register(groupTest, newDevCommand) }
@@ -41,7 +41,7 @@ func (dev *devOptions) newUpCommand() *cobra.Command {
 	var (
 		options         devcluster.Options
 		mountsPerRegion int
-		roundTrips      = topology.DefaultRoundTrips()
+		roundTrips      = netsim.DefaultRoundTrips()
 		isDetached      bool
 	)
 	command := &cobra.Command{

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kivane/kivo/internal/devcluster"
+	"github.com/kivane/kivo/internal/tools/devcluster"
 )
 
 // newAttachCommand is what scripts/guest/run.sh runs in the guest.

@@ -8,7 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/kivane/kivo/internal/health"
+	"github.com/kivane/kivo/internal/node/health"
 	"github.com/kivane/kivo/internal/transport"
 )
 

@@ -10,7 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/kivane/kivo/internal/fsck"
+	"github.com/kivane/kivo/internal/node/fsck"
 )
 
 func init() { register(groupInspect, newFsckCommand) }

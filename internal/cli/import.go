@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/importer"
+	"github.com/kivane/kivo/internal/tools/importer"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kivane/kivo/internal/config"
-	"github.com/kivane/kivo/internal/provision"
+	"github.com/kivane/kivo/internal/cluster/config"
+	"github.com/kivane/kivo/internal/node/provision"
 	"github.com/kivane/kivo/internal/volume"
 )
 

@@ -18,10 +18,10 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/config"
-	"github.com/kivane/kivo/internal/diagnostics"
+	"github.com/kivane/kivo/internal/cluster/config"
 	"github.com/kivane/kivo/internal/mount"
-	"github.com/kivane/kivo/internal/supervisor"
+	"github.com/kivane/kivo/internal/mount/supervisor"
+	"github.com/kivane/kivo/internal/process/diagnostics"
 )
 
 const (

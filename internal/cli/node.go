@@ -14,13 +14,13 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/kivane/kivo/internal/clustermap"
-	"github.com/kivane/kivo/internal/config"
-	"github.com/kivane/kivo/internal/membership"
+	"github.com/kivane/kivo/internal/cluster/clustermap"
+	"github.com/kivane/kivo/internal/cluster/config"
+	"github.com/kivane/kivo/internal/node/membership"
+	"github.com/kivane/kivo/internal/node/provision"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/membershippb"
-	"github.com/kivane/kivo/internal/provision"
-	"github.com/kivane/kivo/internal/raftgroup"
+	"github.com/kivane/kivo/internal/storage/raftgroup"
 	"github.com/kivane/kivo/internal/volume"
 )
 

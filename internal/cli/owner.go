@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/config"
+	"github.com/kivane/kivo/internal/cluster/config"
 	"github.com/kivane/kivo/internal/mount"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/transport"

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/bench"
+	"github.com/kivane/kivo/internal/tools/bench"
 )
 
 func init() { register(groupTest, newPopulateCommand) }

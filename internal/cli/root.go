@@ -14,9 +14,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kivane/kivo/internal/config"
+	"github.com/kivane/kivo/internal/cluster/config"
+	"github.com/kivane/kivo/internal/process/version"
 	"github.com/kivane/kivo/internal/transport"
-	"github.com/kivane/kivo/internal/version"
 )
 
 // Groups of commands in the help output.

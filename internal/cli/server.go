@@ -10,11 +10,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"github.com/kivane/kivo/internal/config"
-	"github.com/kivane/kivo/internal/diagnostics"
-	"github.com/kivane/kivo/internal/server"
+	"github.com/kivane/kivo/internal/cluster/config"
+	"github.com/kivane/kivo/internal/node/server"
+	"github.com/kivane/kivo/internal/process/diagnostics"
+	"github.com/kivane/kivo/internal/process/version"
 	"github.com/kivane/kivo/internal/transport"
-	"github.com/kivane/kivo/internal/version"
 )
 
 func init() { register(groupRun, newServerCommand) }

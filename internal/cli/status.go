@@ -13,7 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/kivane/kivo/internal/health"
+	"github.com/kivane/kivo/internal/node/health"
 )
 
 // maxListedMessages bounds each list of problems and warnings in the text output.

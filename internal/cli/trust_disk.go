@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kivane/kivo/internal/membership"
+	"github.com/kivane/kivo/internal/node/membership"
 )
 
 func newNodeTrustDiskCommand(global *globalOptions) *cobra.Command {

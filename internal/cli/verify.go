@@ -17,12 +17,12 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/sys/unix"
 
-	"github.com/kivane/kivo/internal/devcluster"
-	"github.com/kivane/kivo/internal/verify"
-	"github.com/kivane/kivo/internal/verify/check"
-	"github.com/kivane/kivo/internal/verify/fault"
-	"github.com/kivane/kivo/internal/verify/history"
-	"github.com/kivane/kivo/internal/verify/workload"
+	"github.com/kivane/kivo/internal/tools/devcluster"
+	"github.com/kivane/kivo/internal/tools/verify"
+	"github.com/kivane/kivo/internal/tools/verify/check"
+	"github.com/kivane/kivo/internal/tools/verify/fault"
+	"github.com/kivane/kivo/internal/tools/verify/history"
+	"github.com/kivane/kivo/internal/tools/verify/workload"
 )
 
 func init() { register(groupTest, newVerifyCommand) }

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kivane/kivo/internal/devcluster"
-	"github.com/kivane/kivo/internal/verify/compare"
+	"github.com/kivane/kivo/internal/tools/devcluster"
+	"github.com/kivane/kivo/internal/tools/verify/compare"
 )
 
 func (options *verifyOptions) newCompareCommand() *cobra.Command {

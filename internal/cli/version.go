@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kivane/kivo/internal/process/version"
 	"github.com/kivane/kivo/internal/transport"
-	"github.com/kivane/kivo/internal/version"
 )
 
 func init() { register(groupInspect, newVersionCommand) }

@@ -20,9 +20,9 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
-	"github.com/kivane/kivo/internal/devcluster"
-	"github.com/kivane/kivo/internal/devcluster/devtest"
-	"github.com/kivane/kivo/internal/supervisor"
+	"github.com/kivane/kivo/internal/mount/supervisor"
+	"github.com/kivane/kivo/internal/tools/devcluster"
+	"github.com/kivane/kivo/internal/tools/devcluster/devtest"
 )
 
 const nobodyID = 65534

@@ -22,7 +22,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/kivane/kivo/internal/version"
+	"github.com/kivane/kivo/internal/process/version"
 )
 
 // DriverName is the name in StorageClass and PersistentVolume objects.

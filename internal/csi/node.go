@@ -15,7 +15,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/kivane/kivo/internal/supervisor"
+	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
 // probeTimeout is the time after which a mount that does not answer counts as inaccessible.

@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/supervisor"
+	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
 // aliasBit, which no inode number has, marks an additional node ID of an inode; see [handler.chooseIdentity].

@@ -19,7 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/kivane/kivo/internal/devcluster/devtest"
+	"github.com/kivane/kivo/internal/tools/devcluster/devtest"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/supervisor"
+	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
 const (

@@ -20,8 +20,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/supervisor"
-	"github.com/kivane/kivo/internal/suspend"
+	"github.com/kivane/kivo/internal/mount/supervisor"
+	"github.com/kivane/kivo/internal/process/suspend"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/kivane/kivo/internal/devcluster"
+	"github.com/kivane/kivo/internal/tools/devcluster"
 )
 
 // The calls are raw, because package os retries on EINTR.

@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/kivane/kivo/internal/devcluster"
-	"github.com/kivane/kivo/internal/supervisor"
+	"github.com/kivane/kivo/internal/mount/supervisor"
+	"github.com/kivane/kivo/internal/tools/devcluster"
 )
 
 // cachedFile is an open, mapped file in the west whose pages the kernel holds.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/kivane/kivo/internal/supervisor"
-	"github.com/kivane/kivo/internal/wait"
+	"github.com/kivane/kivo/internal/mount/supervisor"
+	"github.com/kivane/kivo/internal/process/wait"
 )
 
 // pageLimitPath holds the largest number of pages in a request. Before Linux 6.13 that is 256, and the file is absent.

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/supervisor"
+	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
 // releaseGraceTime is how long a refused call waits for a RELEASE, which can arrive after close has returned.

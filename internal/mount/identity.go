@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/wait"
+	"github.com/kivane/kivo/internal/process/wait"
 )
 
 // evictionTimeout bounds the wait for the lock of a moved directory's old parent. Its holder may wait for the lookup.

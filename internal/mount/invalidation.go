@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/wait"
+	"github.com/kivane/kivo/internal/process/wait"
 )
 
 const (

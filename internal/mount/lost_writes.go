@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/supervisor"
+	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
 // A file whose writes died with a daemon must not be renamed into place. So a slot of the supervisor's

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/kivane/kivo/internal/devcluster"
+	"github.com/kivane/kivo/internal/tools/devcluster"
 )
 
 func TestFileThatLostWritesWithItsDaemonReplacesNothing(t *testing.T) {

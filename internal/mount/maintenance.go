@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/supervisor"
+	"github.com/kivane/kivo/internal/mount/supervisor"
+	"github.com/kivane/kivo/internal/process/wait"
 	"github.com/kivane/kivo/internal/volume"
-	"github.com/kivane/kivo/internal/wait"
 )
 
 const (

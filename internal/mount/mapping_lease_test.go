@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/kivane/kivo/internal/devcluster"
+	"github.com/kivane/kivo/internal/tools/devcluster"
 )
 
 func TestMappingsOnSeveralMounts(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/testcluster"
-	"github.com/kivane/kivo/internal/testcluster/testclient"
+	"github.com/kivane/kivo/internal/testing/testcluster"
+	"github.com/kivane/kivo/internal/testing/testcluster/testclient"
 )
 
 // delayedObserver stands for a goroutine that gets no processor before it invalidates.

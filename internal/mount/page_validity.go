@@ -3,7 +3,7 @@ package mount
 import (
 	"slices"
 
-	"github.com/kivane/kivo/internal/lockrange"
+	"github.com/kivane/kivo/internal/posix/lockrange"
 )
 
 // maxValidityRangeCount bounds the ranges of one [pageValidity].

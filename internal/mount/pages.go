@@ -8,9 +8,9 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/suspend"
+	"github.com/kivane/kivo/internal/process/suspend"
+	"github.com/kivane/kivo/internal/process/wait"
 	"github.com/kivane/kivo/internal/volume"
-	"github.com/kivane/kivo/internal/wait"
 )
 
 // quietTime is how long after a change by another mount a file is opened for direct I/O.

@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/namespace"
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
 )
 
 // openExecuteFlag is __FMODE_EXEC, which marks the OPEN of an execve.

@@ -18,7 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/internal/mount"
-	"github.com/kivane/kivo/internal/supervisor"
+	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
 // TestOperations changes the volume in one region and checks the result in another.

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/namespace"
+	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
 )
 
 const (

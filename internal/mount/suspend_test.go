@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/kivane/kivo/internal/devcluster"
-	"github.com/kivane/kivo/internal/devcluster/devtest"
-	"github.com/kivane/kivo/internal/suspend"
+	"github.com/kivane/kivo/internal/process/suspend"
+	"github.com/kivane/kivo/internal/tools/devcluster"
+	"github.com/kivane/kivo/internal/tools/devcluster/devtest"
 	"github.com/kivane/kivo/internal/volume"
 )
 

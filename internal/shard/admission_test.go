@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kivane/kivo/internal/kv"
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/storage/kv"
 )
 
 // startAppends starts count appends whose responses carry no facts for the checker to compare.

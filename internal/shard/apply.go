@@ -6,12 +6,12 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/kivane/kivo/internal/kv"
-	"github.com/kivane/kivo/internal/namespace"
-	"github.com/kivane/kivo/internal/ownership"
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/raftgroup"
-	"github.com/kivane/kivo/internal/shardstate"
+	"github.com/kivane/kivo/internal/shard/shardstate"
+	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
+	"github.com/kivane/kivo/internal/shard/shardstate/ownership"
+	"github.com/kivane/kivo/internal/storage/kv"
+	"github.com/kivane/kivo/internal/storage/raftgroup"
 	"github.com/kivane/kivo/internal/volume"
 )
 

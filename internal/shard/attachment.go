@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kivane/kivo/internal/lease"
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shard/shardstate/lease"
 	"github.com/kivane/kivo/internal/volume"
 )
 

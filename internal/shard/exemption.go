@@ -1,8 +1,8 @@
 package shard
 
 import (
-	"github.com/kivane/kivo/internal/lease"
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shard/shardstate/lease"
 	"github.com/kivane/kivo/internal/volume"
 )
 

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/raftgroup"
+	"github.com/kivane/kivo/internal/process/wait"
+	"github.com/kivane/kivo/internal/storage/raftgroup"
 	"github.com/kivane/kivo/internal/volume"
-	"github.com/kivane/kivo/internal/wait"
 )
 
 const (

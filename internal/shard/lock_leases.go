@@ -4,10 +4,10 @@ import (
 	"maps"
 	"time"
 
-	"github.com/kivane/kivo/internal/lease"
-	"github.com/kivane/kivo/internal/lock"
-	"github.com/kivane/kivo/internal/namespace"
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shard/shardstate/lease"
+	"github.com/kivane/kivo/internal/shard/shardstate/lock"
+	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
 	"github.com/kivane/kivo/internal/volume"
 )
 

@@ -5,9 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kivane/kivo/internal/lock"
-	"github.com/kivane/kivo/internal/lockrange"
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/posix/lockrange"
+	"github.com/kivane/kivo/internal/shard/shardstate/lock"
 	"github.com/kivane/kivo/internal/volume"
 )
 

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kivane/kivo/internal/ownership"
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/shardstate"
+	"github.com/kivane/kivo/internal/shard/shardstate"
+	"github.com/kivane/kivo/internal/shard/shardstate/ownership"
 	"github.com/kivane/kivo/internal/volume"
 )
 

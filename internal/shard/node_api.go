@@ -5,10 +5,10 @@ import (
 	"errors"
 	"time"
 
-	"github.com/kivane/kivo/internal/kv"
-	"github.com/kivane/kivo/internal/lease"
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/raftgroup"
+	"github.com/kivane/kivo/internal/shard/shardstate/lease"
+	"github.com/kivane/kivo/internal/storage/kv"
+	"github.com/kivane/kivo/internal/storage/raftgroup"
 	"github.com/kivane/kivo/internal/volume"
 )
 

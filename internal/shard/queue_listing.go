@@ -6,10 +6,10 @@ import (
 	"sort"
 	"syscall"
 
-	"github.com/kivane/kivo/internal/lease"
-	"github.com/kivane/kivo/internal/namespace"
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/shardstate"
+	"github.com/kivane/kivo/internal/shard/shardstate"
+	"github.com/kivane/kivo/internal/shard/shardstate/lease"
+	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
 	"github.com/kivane/kivo/internal/volume"
 )
 

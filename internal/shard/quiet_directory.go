@@ -3,7 +3,7 @@ package shard
 import (
 	"syscall"
 
-	"github.com/kivane/kivo/internal/namespace"
+	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
 	"github.com/kivane/kivo/internal/volume"
 )
 

@@ -3,10 +3,10 @@ package shard
 import (
 	"time"
 
-	"github.com/kivane/kivo/internal/lease"
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/shardstate"
-	"github.com/kivane/kivo/internal/suspend"
+	"github.com/kivane/kivo/internal/process/suspend"
+	"github.com/kivane/kivo/internal/shard/shardstate"
+	"github.com/kivane/kivo/internal/shard/shardstate/lease"
 	"github.com/kivane/kivo/internal/volume"
 )
 

@@ -3,9 +3,9 @@ package shard
 import (
 	"slices"
 
-	"github.com/kivane/kivo/internal/lease"
-	"github.com/kivane/kivo/internal/ownership"
-	"github.com/kivane/kivo/internal/shardstate"
+	"github.com/kivane/kivo/internal/shard/shardstate"
+	"github.com/kivane/kivo/internal/shard/shardstate/lease"
+	"github.com/kivane/kivo/internal/shard/shardstate/ownership"
 	"github.com/kivane/kivo/internal/volume"
 )
 

@@ -3,9 +3,9 @@ package shard
 import (
 	"time"
 
-	"github.com/kivane/kivo/internal/lease"
-	"github.com/kivane/kivo/internal/namespace"
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shard/shardstate/lease"
+	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
 	"github.com/kivane/kivo/internal/volume"
 )
 

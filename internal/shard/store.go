@@ -3,8 +3,8 @@ package shard
 import (
 	"time"
 
-	"github.com/kivane/kivo/internal/raftgroup"
-	"github.com/kivane/kivo/internal/shardstate"
+	"github.com/kivane/kivo/internal/shard/shardstate"
+	"github.com/kivane/kivo/internal/storage/raftgroup"
 )
 
 const (

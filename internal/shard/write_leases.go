@@ -5,10 +5,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/kivane/kivo/internal/lease"
-	"github.com/kivane/kivo/internal/namespace"
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/shardstate"
+	"github.com/kivane/kivo/internal/shard/shardstate"
+	"github.com/kivane/kivo/internal/shard/shardstate/lease"
+	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
 	"github.com/kivane/kivo/internal/volume"
 )
 

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kivane/kivo/internal/lease"
-	"github.com/kivane/kivo/internal/lock"
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shard/shardstate/lease"
+	"github.com/kivane/kivo/internal/shard/shardstate/lock"
 	"github.com/kivane/kivo/internal/volume"
 )
 

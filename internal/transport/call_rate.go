@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
-	"github.com/kivane/kivo/internal/pki"
+	"github.com/kivane/kivo/internal/cluster/pki"
 )
 
 // MaxCallRate is the most calls per second, and in one burst, on a connection of a client or an administrator.

@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
-	"github.com/kivane/kivo/internal/pki"
+	"github.com/kivane/kivo/internal/cluster/pki"
 	"github.com/kivane/kivo/internal/volume"
 )
 

@@ -12,8 +12,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/kivane/kivo/internal/cluster/pki"
 	"github.com/kivane/kivo/internal/pb/meshpb"
-	"github.com/kivane/kivo/internal/pki"
 )
 
 // scriptedService serves the mesh's method with a function of the test.

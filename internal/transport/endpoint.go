@@ -8,8 +8,8 @@ import (
 	"net"
 	"time"
 
-	"github.com/kivane/kivo/internal/config"
-	"github.com/kivane/kivo/internal/pki"
+	"github.com/kivane/kivo/internal/cluster/config"
+	"github.com/kivane/kivo/internal/cluster/pki"
 )
 
 const (

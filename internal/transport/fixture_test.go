@@ -12,13 +12,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/kivane/kivo/internal/config"
-	"github.com/kivane/kivo/internal/memnet"
+	"github.com/kivane/kivo/internal/cluster/config"
+	"github.com/kivane/kivo/internal/cluster/pki"
+	"github.com/kivane/kivo/internal/node/provision"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/statuspb"
-	"github.com/kivane/kivo/internal/pki"
-	"github.com/kivane/kivo/internal/provision"
-	"github.com/kivane/kivo/internal/topology"
+	"github.com/kivane/kivo/internal/testing/memnet"
+	"github.com/kivane/kivo/internal/tools/netsim"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -42,7 +42,7 @@ type fixture struct {
 }
 
 func createDirectory(t *testing.T) *provision.Directory {
-	cluster := provision.NewCluster(topology.Regions())
+	cluster := provision.NewCluster(netsim.Regions())
 	for _, region := range cluster.Regions {
 		provision.AddFounder(cluster, region, region+":7400")
 	}
@@ -51,7 +51,7 @@ func createDirectory(t *testing.T) *provision.Directory {
 	return directory
 }
 
-func newFixture(t *testing.T, roundTrips topology.RoundTrips) *fixture {
+func newFixture(t *testing.T, roundTrips netsim.RoundTrips) *fixture {
 	nodes := &fixture{
 		t: t, network: memnet.New(roundTrips), directory: createDirectory(t),
 		meshes: map[volume.NodeID]*Mesh{}, stops: map[volume.NodeID]func(){},

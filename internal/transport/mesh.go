@@ -13,9 +13,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/kivane/kivo/internal/cluster/pki"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/meshpb"
-	"github.com/kivane/kivo/internal/pki"
 	"github.com/kivane/kivo/internal/volume"
 )
 

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kivane/kivo/internal/pb/meshpb"
-	"github.com/kivane/kivo/internal/wait"
+	"github.com/kivane/kivo/internal/process/wait"
 )
 
 // A new normal link to another region opens its congestion window with padding. The

@@ -12,9 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kivane/kivo/internal/clustermap"
+	"github.com/kivane/kivo/internal/cluster/clustermap"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
-	"github.com/kivane/kivo/internal/topology"
+	"github.com/kivane/kivo/internal/tools/netsim"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -112,7 +112,7 @@ func TestNodesThatShareNoGroupShareAFixedPingRate(t *testing.T) {
 		for index := range uint32(nodeCount) {
 			members = append(members, &clusterpb.Node{Id: index + 1, Name: fmt.Sprint("node-", index), Region: index % volume.RegionCount})
 		}
-		clusterMap, err := clustermap.NewInitial(topology.Regions(), members, 16, 256)
+		clusterMap, err := clustermap.NewInitial(netsim.Regions(), members, 16, 256)
 		require.NoError(t, err)
 		mesh := &Mesh{self: east}
 		mesh.peers.Store(&peerTable{})
@@ -138,7 +138,7 @@ func TestMeshKeepsOrderUnderFlappingLinks(t *testing.T) {
 		for range 100 {
 			require.NoError(t, nodes.network.Partition(targets[random.IntN(len(targets))]))
 			flow.sendFor(time.Duration(random.IntN(1000)) * time.Millisecond)
-			require.NoError(t, nodes.network.Heal(topology.AllTargets))
+			require.NoError(t, nodes.network.Heal(netsim.AllTargets))
 			flow.sendFor(time.Duration(random.IntN(500)) * time.Millisecond)
 		}
 		flow.sendFor(2 * time.Second)
@@ -169,7 +169,7 @@ func TestHubIsOppositeTheLongestLinkAndSurvivesItsFailure(t *testing.T) {
 		"east-west=80ms,east-europe=81ms": 0,
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			roundTrips := topology.DefaultRoundTrips()
+			roundTrips := netsim.DefaultRoundTrips()
 			require.NoError(t, roundTrips.Set(links))
 			nodes := newFixture(t, roundTrips)
 			waitAndCheckHub := func() {
@@ -179,14 +179,14 @@ func TestHubIsOppositeTheLongestLinkAndSurvivesItsFailure(t *testing.T) {
 				}
 			}
 			waitAndCheckHub()
-			require.NoError(t, nodes.network.Partition(topology.Regions()[expected]))
+			require.NoError(t, nodes.network.Partition(netsim.Regions()[expected]))
 			waitAndCheckHub()
 			// A restarted node cannot measure all links now, and adopts its peer's choice.
 			restarted := volume.NodeID(expected+1)%volume.RegionCount + 1
 			nodes.stops[restarted]()
 			nodes.startNode(restarted)
 			waitAndCheckHub()
-			require.NoError(t, nodes.network.Heal(topology.AllTargets))
+			require.NoError(t, nodes.network.Heal(netsim.AllTargets))
 			waitAndCheckHub()
 		})
 	}

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"sync"
 
-	"github.com/kivane/kivo/internal/wait"
+	"github.com/kivane/kivo/internal/process/wait"
 )
 
 var (

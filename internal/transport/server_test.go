@@ -15,15 +15,15 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/kivane/kivo/internal/config"
+	"github.com/kivane/kivo/internal/cluster/config"
+	"github.com/kivane/kivo/internal/cluster/pki"
+	"github.com/kivane/kivo/internal/node/provision"
 	"github.com/kivane/kivo/internal/pb/meshpb"
-	"github.com/kivane/kivo/internal/pki"
-	"github.com/kivane/kivo/internal/provision"
-	"github.com/kivane/kivo/internal/topology"
+	"github.com/kivane/kivo/internal/tools/netsim"
 )
 
 func runWithFixture(t *testing.T, test func(t *testing.T, nodes *fixture)) {
-	synctest.Test(t, func(t *testing.T) { test(t, newFixture(t, topology.DefaultRoundTrips())) })
+	synctest.Test(t, func(t *testing.T) { test(t, newFixture(t, netsim.DefaultRoundTrips())) })
 }
 
 func TestServicesAcceptOnlyTheirRoles(t *testing.T) {

@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
+	"github.com/kivane/kivo/internal/cluster/pki"
+	"github.com/kivane/kivo/internal/node/provision"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/meshpb"
-	"github.com/kivane/kivo/internal/pki"
-	"github.com/kivane/kivo/internal/provision"
 )
 
 // openLoopbackStream calls the mesh service that register adds to a server in this process.

@@ -1,0 +1,116 @@
+package chunkclient
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/cluster/clustermap"
+	"github.com/kivane/kivo/internal/pb/chunkpb"
+	"github.com/kivane/kivo/internal/pb/clusterpb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// Penalties of a group, in increasing order of harm to an upload.
+const (
+	penaltyLeavingNode  = 1
+	penaltyRemoteDown   = 4
+	penaltyLocalDown    = 8
+	penaltyFullNode     = 16
+	penaltyTwoNodesDown = 64
+)
+
+// groupChoices holds the groups of clusterMap with the least penalty.
+type groupChoices struct {
+	clusterMap *clusterpb.ClusterMap
+	groups     []chunk.GroupID
+	// weightSums[index] is the total weight of groups[:index+1].
+	weightSums []uint64
+}
+
+func (choices *groupChoices) drawGroup() chunk.GroupID {
+	index, _ := slices.BinarySearch(choices.weightSums, 1+rand.N(choices.weightSums[len(choices.weightSums)-1]))
+	return choices.groups[index]
+}
+
+// chooseGroup draws two groups by the weights that their nodes report, and takes the one whose local
+// node has less of this client's data waiting. The weights are about a second old but cover all writers
+// and regions. The backlog is current, and keeps one slow node from absorbing the client's whole buffer.
+func (client *Client) chooseGroup(size int) chunk.GroupID {
+	clusterMap := client.config.ClusterMap()
+	client.mu.Lock()
+	defer client.mu.Unlock()
+	view := &client.mu.health
+	if view.choices.clusterMap != clusterMap {
+		view.choices = client.listChoicesLocked(clusterMap)
+	}
+	getBacklogSize := func(group chunk.GroupID) int {
+		if link := client.getLocalLinkLocked(clusterMap, group); link != nil {
+			return link.uploads.GetBacklogSize(chunk.GetSizeClass(size))
+		}
+		return 0
+	}
+	first, second := view.choices.drawGroup(), view.choices.drawGroup()
+	// A node with twice the weight has twice the backlog at the same latency, so small differences mean nothing.
+	if getBacklogSize(first) > 2*(getBacklogSize(second)+size) {
+		return second
+	}
+	return first
+}
+
+// getLocalLinkLocked returns the link to the node of group in the client's region, or nil if it has never been used.
+func (client *Client) getLocalLinkLocked(clusterMap *clusterpb.ClusterMap, group chunk.GroupID) *link {
+	return client.mu.links[volume.NodeID(clusterMap.PlacementGroups[group].Nodes[client.config.Region])]
+}
+
+func (client *Client) listChoicesLocked(clusterMap *clusterpb.ClusterMap) groupChoices {
+	var choices groupChoices
+	leastPenalty, weightSum := math.MaxInt, uint64(0)
+	for index, placement := range clusterMap.PlacementGroups {
+		group := chunk.GroupID(index)
+		penalty, weight := client.rateGroupLocked(clusterMap, group, chunk.ParsePlacement(placement))
+		if penalty < leastPenalty {
+			leastPenalty, weightSum, choices = penalty, 0, groupChoices{clusterMap: clusterMap}
+		}
+		if penalty == leastPenalty {
+			weightSum += weight
+			choices.groups, choices.weightSums = append(choices.groups, group), append(choices.weightSums, weightSum)
+		}
+	}
+	return choices
+}
+
+// rateGroupLocked returns the group's penalty, and the product of the weights of its nodes, which is at least 1.
+func (client *Client) rateGroupLocked(clusterMap *clusterpb.ClusterMap, group chunk.GroupID, placement chunk.Placement) (penalty int, weight uint64) {
+	downCount, weight := 0, uint64(1)
+	for region, id := range placement.Nodes {
+		node, health := clustermap.GetNode(clusterMap, id), client.mu.health.nodes[id]
+		nodeWeight := min(health.GetReport().GetWeight(), chunk.MaxWeight)
+		switch {
+		case client.isDownLocked(id) || !canAcknowledge(health, group, placement.SinceVersions[region]):
+			downCount, nodeWeight = downCount+1, 1
+			if client.isLocal(node) {
+				penalty += penaltyLocalDown
+			} else {
+				penalty += penaltyRemoteDown
+			}
+		case nodeWeight == 0:
+			penalty, nodeWeight = penalty+penaltyFullNode, 1
+		case node.GetState() != clusterpb.NodeState_NODE_STATE_ACTIVE:
+			penalty += penaltyLeavingNode
+		}
+		weight *= uint64(nodeWeight)
+	}
+	if downCount > 1 {
+		penalty += penaltyTwoNodesDown
+	}
+	return penalty, weight
+}
+
+// canAcknowledge reports whether a node is known to acknowledge uploads to group, which it has had since sinceVersion.
+func canAcknowledge(health *chunkpb.NodeHealth, group chunk.GroupID, sinceVersion uint64) bool {
+	report := health.GetReport()
+	return health.GetIsReachable() && !report.GetIsDiskHung() &&
+		sinceVersion <= report.GetMapVersion() && !slices.Contains(report.GetUnreadyGroups(), uint32(group))
+}

@@ -1,0 +1,176 @@
+package chunkclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc/mem"
+
+	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/chunk/chunklink"
+	"github.com/kivane/kivo/internal/pb/chunkpb"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// collectionTimeout is how long uploads wait for the space of deleted files. It
+// exceeds the time that collection waits for a client that was killed.
+const collectionTimeout = time.Minute
+
+// Uploads count as delayed while one is older than delayThreshold, and for delayMemory
+// after such a one. A shard recovers an unconfirmed upload after a second.
+const (
+	delayThreshold = 500 * time.Millisecond
+	delayMemory    = time.Second
+)
+
+// Upload is a chunk on its way to two regions.
+type Upload struct {
+	reference *metapb.ChunkReference
+	done      chan struct{}
+	err       error
+	isDelayed bool
+}
+
+// Reference returns the chunk's reference, which no retry changes. It must not be modified.
+func (upload *Upload) Reference() *metapb.ChunkReference { return upload.reference }
+
+// IsDelayed reports whether uploads of this size were queueing when this one began.
+// Its reference should then be committed only after it is durable.
+func (upload *Upload) IsDelayed() bool { return upload.isDelayed }
+
+// Done is closed when the chunk is durable or the upload has failed.
+func (upload *Upload) Done() <-chan struct{} { return upload.done }
+
+// Err returns why the upload failed, or nil if it is durable or still in progress.
+func (upload *Upload) Err() error {
+	select {
+	case <-upload.done:
+		return upload.err
+	default:
+		return nil
+	}
+}
+
+// Wait returns nil once two regions have synced the chunk.
+func (upload *Upload) Wait(ctx context.Context) error {
+	select {
+	case <-upload.done:
+		return upload.err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// Upload starts storing data as a new chunk of the token's session, and returns
+// without waiting for the network. data must never be modified afterwards.
+// Ending ctx abandons the upload. Counters increase in the order of calls.
+func (client *Client) Upload(ctx context.Context, token *metapb.SessionToken, inode volume.InodeID, data []byte) *Upload {
+	reference := client.makeReference(volume.SessionID(token.GetSession()), client.lastCounter.Add(1), inode, data)
+	upload := &Upload{reference: reference.ToMessage(), done: make(chan struct{})}
+	client.mu.Lock()
+	defer client.mu.Unlock()
+	upload.isDelayed = client.isDelayedLocked(reference)
+	isStarted := client.startWorkerLocked(func() {
+		defer close(upload.done)
+		upload.err = client.storeChunk(ctx, token, reference, data)
+	})
+	if !isStarted {
+		upload.err = errClosed
+		close(upload.done)
+	}
+	return upload
+}
+
+func (client *Client) isDelayedLocked(reference chunk.Reference) bool {
+	class := chunk.GetSizeClass(reference.Size)
+	if lastTime := client.lastDelayTimes[class].Load(); lastTime != nil && time.Since(*lastTime) < delayMemory {
+		return true
+	}
+	link := client.getLocalLinkLocked(client.config.ClusterMap(), reference.Group)
+	return link != nil && link.uploads.GetDelay(class) > delayThreshold
+}
+
+// UploadAs stores data under the given ID and returns once it is durable. It requires a node's credentials.
+func (client *Client) UploadAs(
+	ctx context.Context, session volume.SessionID, counter uint64, inode volume.InodeID, data []byte,
+) (*metapb.ChunkReference, error) {
+	reference := client.makeReference(session, counter, inode, data)
+	if err := client.storeChunk(ctx, nil, reference, data); err != nil {
+		return nil, err
+	}
+	return reference.ToMessage(), nil
+}
+
+func (client *Client) makeReference(session volume.SessionID, counter uint64, inode volume.InodeID, data []byte) chunk.Reference {
+	return chunk.Reference{
+		ID:       chunk.ID{Group: client.chooseGroup(len(data)), Session: session, Counter: counter},
+		Inode:    inode,
+		Size:     len(data),
+		Checksum: chunk.ComputeChecksum(data),
+	}
+}
+
+func (client *Client) storeChunk(ctx context.Context, token *metapb.SessionToken, reference chunk.Reference, data []byte) error {
+	if len(data) == 0 || len(data) > volume.MaxChunkSize {
+		return fmt.Errorf("%w: data has %d bytes, expected 1 to %d", ErrInvalid, len(data), volume.MaxChunkSize)
+	}
+	header := &chunkpb.TransferHeader{Reference: reference.ToMessage(), Token: token}
+	start := time.Now()
+	err := client.retry(ctx, chunk.UploadTimeout, func(ctx context.Context) error {
+		return client.filterNoSpace(client.sendToAnyNode(ctx, reference.Group, header, data), start)
+	})
+	if err != nil {
+		return fmt.Errorf("upload chunk %v: %w", reference.ID, err)
+	}
+	if time.Since(start) > delayThreshold {
+		client.lastDelayTimes[chunk.GetSizeClass(len(data))].Store(new(time.Now()))
+	}
+	if len(data) <= chunk.MaxSmallSize {
+		client.metrics.smallUploadSeconds.Observe(time.Since(start).Seconds())
+	}
+	client.metrics.uploadedBytes.Add(float64(len(data)))
+	return nil
+}
+
+func (client *Client) sendToAnyNode(ctx context.Context, group chunk.GroupID, header *chunkpb.TransferHeader, data []byte) error {
+	placement, err := chunk.GetPlacement(client.config.ClusterMap(), group)
+	if err != nil {
+		return err
+	}
+	var failures []error
+	for _, node := range client.orderNodes(placement) {
+		err := client.useLink(node, func(connections connections) error {
+			return connections.uploads.Call(ctx, &chunklink.Request{Header: header, Data: mem.SliceBuffer(data)})
+		})
+		if !errors.Is(err, ErrUnavailable) || ctx.Err() != nil {
+			return err
+		}
+		client.metrics.uploadRetries.Inc()
+		failures = append(failures, err)
+	}
+	return errors.Join(failures...)
+}
+
+// filterNoSpace makes chunk.ErrAwaitingCollection retryable, which slows a
+// writer to the pace of collection. An unlinked file that stays open is awaited
+// only once: after collectionTimeout with no other result, uploads fail at once.
+func (client *Client) filterNoSpace(err error, start time.Time) error {
+	if err == nil || errors.Is(err, ErrNoSpace) && !errors.Is(err, chunk.ErrAwaitingCollection) {
+		client.waitingSince.Store(nil)
+	}
+	if !errors.Is(err, chunk.ErrAwaitingCollection) {
+		return err
+	}
+	client.metrics.spaceWaits.Inc()
+	if client.waitingSince.CompareAndSwap(nil, new(time.Now())) {
+		client.spaceWarnings.Do(func() { client.config.Logger.Warn("uploads are waiting for space", "error", err) })
+	}
+	waitingSince := client.waitingSince.Load()
+	if waitingSince != nil && time.Since(*waitingSince) >= collectionTimeout || time.Since(start) >= 2*collectionTimeout {
+		return err
+	}
+	return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
+}

@@ -1,0 +1,137 @@
+package chunkserver
+
+import (
+	"context"
+	"io"
+
+	"google.golang.org/grpc"
+
+	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/chunk/chunklink"
+	"github.com/kivane/kivo/internal/chunk/chunkstore"
+	"github.com/kivane/kivo/internal/pb/chunkpb"
+	"github.com/kivane/kivo/internal/storage/disk"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// serveCall runs a call on the replica and converts its error to a status.
+func serveCall[Reply any](server *Server, serve func(*replica) (Reply, error)) (Reply, error) {
+	reply, err := useReplica(server, serve)
+	return reply, chunk.ToStatus(err)
+}
+
+// serveDiskCall is serveCall for a call that a hang of access would block.
+func serveDiskCall[Reply any](server *Server, access disk.Access, serve func(*replica) (Reply, error)) (Reply, error) {
+	reply, err := useDisk(server, access, serve)
+	return reply, chunk.ToStatus(err)
+}
+
+// serveStream passes each request of stream to start, which returns an error or has the request answered later.
+func (replica *replica) serveStream(
+	ctx context.Context, stream grpc.ServerStream, hasData bool, start func(context.Context, *chunklink.Incoming, io.Reader) error,
+) error {
+	return chunklink.Serve(ctx, stream, &replica.users, chunklink.Handler{
+		HasData:         hasData,
+		GetHealthDigest: replica.healthDigest.Load,
+		Handle: func(ctx context.Context, incoming *chunklink.Incoming, data io.Reader) {
+			if err := start(ctx, incoming, data); err != nil {
+				incoming.Answer(replica.qualifyNoSpace(err))
+			}
+		},
+	})
+}
+
+type chunksService struct {
+	chunkpb.UnimplementedChunksServer
+	server *Server
+}
+
+func (service chunksService) Upload(stream chunkpb.Chunks_UploadServer) error {
+	_, err := serveCall(service.server, func(replica *replica) (any, error) {
+		return nil, replica.serveStream(replica.ctx, stream, true, newUploader(stream.Context(), replica).startUpload)
+	})
+	return err
+}
+
+func (service chunksService) Read(stream chunkpb.Chunks_ReadServer) error {
+	_, err := serveCall(service.server, func(replica *replica) (any, error) {
+		// Ending the stream fails the reads that the disk holds, so that their senders turn to another region.
+		ctx, cancel := replica.cancelAtNextHang(replica.ctx)
+		defer cancel(nil)
+		return nil, replica.serveStream(ctx, stream, false, replica.startRead)
+	})
+	return err
+}
+
+func (service chunksService) Locate(_ context.Context, request *chunkpb.ReferenceList) (*chunkpb.LocateReply, error) {
+	return serveDiskCall(service.server, disk.Reads, func(replica *replica) (*chunkpb.LocateReply, error) {
+		references, err := chunk.ParseReferences(request.References)
+		if err != nil {
+			return nil, err
+		}
+		reply := &chunkpb.LocateReply{IsPresent: make([]bool, len(references))}
+		for index, reference := range references {
+			state, err := replica.store.GetState(reference.ID)
+			if err != nil {
+				return nil, err
+			}
+			reply.IsPresent[index] = state == chunkstore.StateStored
+		}
+		return reply, nil
+	})
+}
+
+func (service chunksService) GetHealth(context.Context, *chunkpb.HealthRequest) (*chunkpb.Health, error) {
+	return serveCall(service.server, func(replica *replica) (*chunkpb.Health, error) {
+		replica.state.Lock()
+		defer replica.state.Unlock()
+		return replica.getHealthLocked(), nil
+	})
+}
+
+type replicationService struct {
+	chunkpb.UnimplementedReplicationServer
+	server *Server
+}
+
+func (service replicationService) Put(stream chunkpb.Replication_PutServer) error {
+	_, err := serveCall(service.server, func(replica *replica) (any, error) {
+		return nil, replica.serveStream(replica.ctx, stream, true, replica.startPut)
+	})
+	return err
+}
+
+func (service replicationService) Refuse(ctx context.Context, request *chunkpb.RefuseRequest) (*chunkpb.RefuseReply, error) {
+	return serveDiskCall(service.server, anyAccess, func(replica *replica) (*chunkpb.RefuseReply, error) { return replica.serveRefuse(ctx, request) })
+}
+
+func (service replicationService) Restore(ctx context.Context, request *chunkpb.RestoreRequest) (*chunkpb.RestoreReply, error) {
+	return serveDiskCall(service.server, anyAccess, func(replica *replica) (*chunkpb.RestoreReply, error) {
+		reference, err := chunk.ParseReference(request.Reference)
+		if err != nil {
+			return nil, err
+		}
+		return &chunkpb.RestoreReply{}, replica.fetchChunk(ctx, reference, volume.NodeID(request.SourceNode))
+	})
+}
+
+func (service replicationService) Delete(_ context.Context, request *chunkpb.ReferenceList) (*chunkpb.DeleteReply, error) {
+	return serveDiskCall(service.server, anyAccess, func(replica *replica) (*chunkpb.DeleteReply, error) {
+		references, err := chunk.ParseReferences(request.References)
+		if err == nil {
+			err = replica.deleteLocally(references)
+		}
+		if err == nil {
+			err = replica.store.Sync()
+		}
+		return &chunkpb.DeleteReply{}, err
+	})
+}
+
+func (service replicationService) ListChanges(_ context.Context, request *chunkpb.ChangesRequest) (*chunkpb.ChangesReply, error) {
+	return serveDiskCall(service.server, anyAccess, func(replica *replica) (*chunkpb.ChangesReply, error) { return replica.serveChanges(request) })
+}
+
+func (service replicationService) GetReport(_ context.Context, request *chunkpb.ReportRequest) (*chunkpb.NodeReport, error) {
+	return serveCall(service.server, func(replica *replica) (*chunkpb.NodeReport, error) { return replica.serveReport(request), nil })
+}

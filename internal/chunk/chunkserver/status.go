@@ -1,0 +1,120 @@
+package chunkserver
+
+import (
+	"context"
+	"time"
+
+	"github.com/kivane/kivo/internal/chunk/chunkstore"
+)
+
+const (
+	// currencyTimeout bounds how long GetStatus waits for the peers' logs.
+	currencyTimeout = 2 * time.Second
+	// With a larger backlog, in bytes, GetStatus does not wait.
+	maxCurrentBacklog = 1 << 30
+)
+
+// Status describes a node's chunk store.
+type Status struct {
+	chunkstore.Usage
+	ChunkCount int64
+	// DamagedCount counts the chunks of assigned groups that wait for an intact copy.
+	DamagedCount int64
+	// AssignedGroupCount includes the next two.
+	AssignedGroupCount int
+	// RefillingGroupCount counts the groups that may lack chunks that this region acknowledged.
+	RefillingGroupCount int
+	// LaggingGroupCount counts the other groups that may lack a chunk that another region has.
+	LaggingGroupCount int
+	// LeftoverGroupCount counts the groups that have moved away and whose chunks are still kept.
+	LeftoverGroupCount int
+	// BacklogBytes estimates what repair has yet to copy, and RepairEstimate how long that takes.
+	BacklogBytes   int64
+	RepairEstimate time.Duration
+	// Weight and QueueDelay are those of the node's report to writers.
+	Weight     int64
+	QueueDelay time.Duration
+}
+
+// GetStatus reads the peers' logs afresh. If it reports no refilling or lagging
+// group and no damage, the store has every chunk of its groups that another region stored before the call.
+func (server *Server) GetStatus(ctx context.Context) (Status, error) {
+	return useDisk(server, anyAccess, func(replica *replica) (Status, error) {
+		replica.adoptTopology() // A group that has just been assigned must count as refilling.
+		start := time.Now()
+		ctx, cancel := context.WithTimeout(ctx, currencyTimeout)
+		defer cancel()
+		replica.state.Lock()
+		for _, peer := range replica.state.peers {
+			peer.wake()
+		}
+		replica.state.Unlock()
+		for {
+			replica.state.Lock()
+			status, progressSignal := replica.getStatusLocked(start), replica.state.progressSignal
+			isFinal := status.RefillingGroupCount+status.LaggingGroupCount == 0 ||
+				status.BacklogBytes > maxCurrentBacklog || !replica.arePartnersDirectLocked()
+			replica.state.Unlock()
+			if isFinal || !waitForSignal(ctx, progressSignal, currencyTimeout) {
+				// A refill that is reported as finished must stay so after a power loss.
+				return status, replica.store.Sync()
+			}
+		}
+	})
+}
+
+// GetRecentStatus does not wait. It counts a group as lagging if it has not been current for a few seconds.
+func (server *Server) GetRecentStatus() (Status, error) {
+	return useReplica(server, func(replica *replica) (Status, error) {
+		replica.adoptTopology()
+		replica.state.Lock()
+		defer replica.state.Unlock()
+		return replica.getStatusLocked(time.Now().Add(-5 * pullInterval)), nil
+	})
+}
+
+func (replica *replica) arePartnersDirectLocked() bool {
+	for _, group := range replica.state.groups {
+		for _, node := range group.placement.Nodes {
+			if peer := replica.state.peers[node]; peer != nil && !peer.isDirect() && group.placement.IsAssigned(replica.config.Node) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (replica *replica) getStatusLocked(currentSince time.Time) Status {
+	self := replica.config.Node
+	status := Status{Usage: replica.store.GetUsage(), Weight: int64(replica.getReportLocked().Weight), QueueDelay: replica.state.load.delay}
+	for _, group := range replica.state.groups {
+		summary := replica.store.GetGroupSummary(group.id)
+		status.ChunkCount += summary.ChunkCount
+		if !group.placement.IsAssigned(self) {
+			if summary.ChunkCount > 0 {
+				status.LeftoverGroupCount++
+			}
+			continue
+		}
+		isCurrent := group.isDrainedSince(self, currentSince)
+		status.AssignedGroupCount++
+		status.DamagedCount += summary.DamagedCount
+		if !group.canDeny {
+			status.RefillingGroupCount++
+		} else if !isCurrent {
+			status.LaggingGroupCount++
+		}
+		var largestSize int64
+		for _, source := range group.sources {
+			largestSize = max(largestSize, source.storedBytes)
+		}
+		if !isCurrent {
+			status.BacklogBytes += max(largestSize-summary.DataBytes, 0)
+		}
+	}
+	// Below 1% of the limit, repair has only just started or is blocked.
+	if replica.state.repairRate*100 > float64(replica.config.RepairRate) {
+		status.RepairEstimate = time.Duration(float64(status.BacklogBytes) / replica.state.repairRate * float64(time.Second))
+	}
+	return status
+}

@@ -1,0 +1,124 @@
+package chunkserver
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/chunk/chunklink"
+	"github.com/kivane/kivo/internal/process/wait"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// A node whose backlog of a size class exceeds lagFactor times the budget for
+// uploads is skipped if two others remain. At maxLagFactor it is skipped regardless.
+const (
+	lagFactor    = 2
+	maxLagFactor = 3
+)
+
+// A peer whose backlog is older than maxPacingDelay, or whose disk is hung, is degraded, and no longer sets the pace of uploads.
+const (
+	maxPacingDelay = 4 * time.Second
+	pacingInterval = 10 * time.Millisecond
+)
+
+// waitForPeers slows medium and bulk uploads to the pace of the third copy. Otherwise an overload
+// would leave it to repair, whose backlog would grow without bound. A small upload never waits.
+func (replica *replica) waitForPeers(ctx context.Context, reference chunk.Reference) error {
+	class := chunk.GetSizeClass(reference.Size)
+	if class == chunk.Small {
+		return nil
+	}
+	plan, err := replica.listTargets(reference)
+	isBehind := func(target copyTarget) bool {
+		return target.link != nil && !target.isDiskHung &&
+			target.link.GetBacklogSize(class) >= budgetSizes[class] && target.link.GetDelay(class) < maxPacingDelay
+	}
+	for start := time.Now(); err == nil && slices.ContainsFunc(plan.targets, isBehind) && time.Since(start) < maxPacingDelay; {
+		err = wait.Sleep(ctx, pacingInterval)
+	}
+	return err
+}
+
+// copyTarget is a node that is sent a copy of an upload.
+type copyTarget struct {
+	node volume.NodeID
+	// link is nil for this node.
+	link        *chunklink.Link
+	linkCtx     context.Context
+	backlogSize int
+	isDiskHung  bool
+}
+
+type copyPlan struct {
+	placementVersion uint64
+	targets          []copyTarget
+}
+
+// planCopies returns the nodes of the group that are reachable. It leaves out one that has fallen behind,
+// be it this node's own disk; repair then brings it the chunk. It fails if the upload
+// cannot succeed, or cannot get three copies for lack of space.
+func (replica *replica) planCopies(reference chunk.Reference) (copyPlan, error) {
+	plan, err := replica.listTargets(reference)
+	if err != nil {
+		return copyPlan{}, err
+	}
+	class := chunk.GetSizeClass(reference.Size)
+	for index := range plan.targets {
+		if target := &plan.targets[index]; target.link != nil {
+			target.backlogSize = target.link.GetBacklogSize(class)
+		} else {
+			target.backlogSize = replica.store.GetBacklogSize(class)
+		}
+	}
+	slices.SortFunc(plan.targets, func(left, right copyTarget) int { return cmp.Compare(left.backlogSize, right.backlogSize) })
+	for len(plan.targets) >= acknowledgementCount {
+		last, factor := len(plan.targets)-1, lagFactor
+		if last < acknowledgementCount {
+			factor = maxLagFactor
+		}
+		if plan.targets[last].backlogSize < factor*budgetSizes[class] {
+			return plan, nil
+		}
+		plan.targets = plan.targets[:last]
+		replica.metrics.skippedForwards.Inc()
+	}
+	return copyPlan{}, fmt.Errorf("%w: node %d reaches fewer than %d regions of group %d that keep up",
+		chunk.ErrUnavailable, replica.config.Node, acknowledgementCount, reference.Group)
+}
+
+func (replica *replica) listTargets(reference chunk.Reference) (copyPlan, error) {
+	replica.state.Lock()
+	defer replica.state.Unlock()
+	group, err := replica.getGroupLocked(reference.Group)
+	if err != nil {
+		return copyPlan{}, err
+	}
+	self := replica.config.Node
+	if !group.placement.IsAssigned(self) {
+		return copyPlan{}, fmt.Errorf("%w: node %d is not assigned to group %d", chunk.ErrUnavailable, self, group.id)
+	}
+	plan := copyPlan{placementVersion: group.placement.Version(), targets: make([]copyTarget, 0, volume.RegionCount)}
+	for _, node := range group.placement.Nodes {
+		var freeBytes uint64
+		target := copyTarget{node: node, linkCtx: replica.ctx}
+		switch peer := replica.state.peers[node]; {
+		case node == self:
+			target.isDiskHung, freeBytes = replica.isHung(anyAccess), uint64(replica.store.GetUsage().FreeBytes)
+		case peer == nil || !peer.isDirect():
+			continue
+		default:
+			target.link, target.linkCtx, target.isDiskHung, freeBytes = peer.puts, peer.linkCtx, peer.report.GetIsDiskHung(), peer.getFreeBytes()
+		}
+		plan.targets = append(plan.targets, target)
+		// A rewrite may use the reserve for repair, and a hung store can free nothing.
+		if freeBytes < uint64(reference.Size) && !reference.Session.IsRewrite() && !target.isDiskHung {
+			return copyPlan{}, fmt.Errorf("%w: node %d has %d bytes free, and %v has %d", chunk.ErrNoSpace, node, freeBytes, reference.ID, reference.Size)
+		}
+	}
+	return plan, nil
+}

@@ -1,0 +1,191 @@
+package chunkserver
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/chunk/chunklink"
+	"github.com/kivane/kivo/internal/chunk/chunkstore"
+	"github.com/kivane/kivo/internal/cluster/pki"
+	"github.com/kivane/kivo/internal/pb/chunkpb"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/transport"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// acknowledgementCount is the number of regions that must sync a chunk.
+const acknowledgementCount = 2
+
+// admitChunk waits until budget has room for the chunk, and then copies and verifies it. The caller releases the budget unless it fails.
+func admitChunk(ctx context.Context, budget byteBudget, incoming *chunklink.Incoming, data io.Reader) (*chunkstore.Record, error) {
+	if err := budget.acquire(ctx, incoming.Reference.Size); err != nil {
+		return nil, err
+	}
+	incoming.BeginService()
+	record, err := chunkstore.ReadRecord(incoming.Reference, data)
+	if err != nil {
+		budget.release(incoming.Reference.Size)
+	}
+	return record, err
+}
+
+// storeUpload returns an error, or later calls done, with nil if this node acknowledges the chunk.
+func (replica *replica) storeUpload(record *chunkstore.Record, placementVersion uint64, done func(error)) error {
+	reference, start := record.Reference(), time.Now()
+	endArrival, _ := replica.arrivals.begin(reference.ID)
+	purpose := chunkstore.PurposeUpload
+	if reference.Session.IsRewrite() {
+		purpose = chunkstore.PurposeRepair // A volume that dead bytes have filled can free them only by writing.
+	}
+	err := replica.store.StartPut(record, purpose, func(err error) {
+		endArrival()
+		if err == nil {
+			replica.metrics.writeSeconds.Observe(time.Since(start).Seconds())
+			replica.metrics.writtenBytes.Add(float64(reference.Size))
+			err = replica.checkAcknowledgement(reference.ID, placementVersion)
+		}
+		done(err)
+	})
+	if err != nil {
+		endArrival()
+	}
+	return err
+}
+
+// startPut stores a chunk that another node forwards.
+func (replica *replica) startPut(ctx context.Context, incoming *chunklink.Incoming, data io.Reader) error {
+	reference, placementVersion := incoming.Reference, incoming.Header.PlacementVersion
+	if _, err := replica.checkAssignment(reference.Group, placementVersion); err != nil {
+		return err
+	}
+	record, err := admitChunk(ctx, replica.putBudget, incoming, data)
+	if err != nil {
+		return err
+	}
+	defer record.Free()
+	err = replica.storeUpload(record, placementVersion, func(err error) {
+		replica.putBudget.release(reference.Size)
+		incoming.Answer(err)
+	})
+	if err != nil {
+		replica.putBudget.release(reference.Size)
+	}
+	return err
+}
+
+// uploader is the caller of one Upload stream.
+type uploader struct {
+	replica *replica
+	isNode  bool
+	// token is the last one that was found valid.
+	token *metapb.SessionToken
+}
+
+func newUploader(ctx context.Context, replica *replica) *uploader {
+	return &uploader{replica: replica, isNode: transport.PeerIdentity(ctx).Role == pki.RoleNode}
+}
+
+func (uploader *uploader) authorize(ctx context.Context, token *metapb.SessionToken, id chunk.ID) error {
+	switch {
+	case uploader.isNode:
+		return nil
+	case token == nil || volume.SessionID(token.Session) != id.Session:
+		return fmt.Errorf("%w: chunk %v needs the token of session %d", chunk.ErrUnauthorized, id, id.Session)
+	case uploader.token != nil && token.Session == uploader.token.Session && bytes.Equal(token.Secret, uploader.token.Secret):
+		return nil
+	}
+	err := uploader.replica.config.Authorize(ctx, token)
+	if err == nil {
+		uploader.token = token
+	}
+	return err
+}
+
+// startUpload sends a client's chunk to the group's nodes, and has it answered at the second acknowledgement.
+func (uploader *uploader) startUpload(ctx context.Context, incoming *chunklink.Incoming, data io.Reader) error {
+	replica, reference := uploader.replica, incoming.Reference
+	if err := uploader.authorize(ctx, incoming.Header.Token, reference.ID); err != nil {
+		return err
+	}
+	if err := replica.waitForPeers(ctx, reference); err != nil {
+		return err
+	}
+	record, err := admitChunk(ctx, replica.uploadBudget, incoming, data)
+	if err != nil {
+		return err
+	}
+	defer record.Free()
+	plan, err := replica.planCopies(reference)
+	if err != nil {
+		replica.uploadBudget.release(reference.Size)
+		return err
+	}
+	quorum := &quorum{replica: replica, incoming: incoming, pendingCount: len(plan.targets)}
+	header := &chunkpb.TransferHeader{Reference: incoming.Header.Reference, PlacementVersion: plan.placementVersion}
+	for _, target := range plan.targets {
+		done := func(err error) { quorum.recordResult(target, err) }
+		if target.link != nil {
+			target.link.Send(&chunklink.Request{Header: header, Data: record.ShareData(), Done: done})
+		} else if err := replica.storeUpload(record, plan.placementVersion, done); err != nil {
+			done(err)
+		}
+	}
+	return nil
+}
+
+// quorum collects the results for the copies of one upload. The last copy follows after the client has its answer.
+type quorum struct {
+	replica  *replica
+	incoming *chunklink.Incoming
+
+	mu           sync.Mutex
+	pendingCount int
+	// acknowledgements holds the link context of each node that acknowledged. One counts for as long as that lasts.
+	acknowledgements []context.Context
+	failures         []error
+	isDecided        bool
+}
+
+var errAcknowledgerLost = errors.New("a node restarted or was cut off after it acknowledged")
+
+func (quorum *quorum) recordResult(target copyTarget, err error) {
+	isDecisive, err := quorum.countResult(target, err)
+	if isDecisive {
+		quorum.replica.uploadBudget.release(quorum.incoming.Reference.Size)
+		quorum.incoming.Answer(quorum.replica.qualifyNoSpace(err))
+	}
+}
+
+// countResult reports whether this result decides the upload, and how.
+func (quorum *quorum) countResult(target copyTarget, err error) (isDecisive bool, outcome error) {
+	quorum.mu.Lock()
+	defer quorum.mu.Unlock()
+	if quorum.isDecided {
+		return false, nil
+	}
+	quorum.pendingCount--
+	if err != nil {
+		quorum.failures = append(quorum.failures, fmt.Errorf("node %d: %w", target.node, err))
+	} else {
+		quorum.acknowledgements = append(quorum.acknowledgements, target.linkCtx)
+	}
+	quorum.acknowledgements = slices.DeleteFunc(quorum.acknowledgements, func(linkCtx context.Context) bool {
+		isLost := linkCtx.Err() != nil
+		if isLost {
+			quorum.failures = append(quorum.failures, errAcknowledgerLost)
+		}
+		return isLost
+	})
+	if len(quorum.acknowledgements)+quorum.pendingCount < acknowledgementCount {
+		outcome = fmt.Errorf("fewer than %d regions acknowledged: %w", acknowledgementCount, errors.Join(quorum.failures...))
+	}
+	quorum.isDecided = outcome != nil || len(quorum.acknowledgements) >= acknowledgementCount
+	return quorum.isDecided, outcome
+}

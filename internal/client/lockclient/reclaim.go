@@ -1,0 +1,59 @@
+package lockclient
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/kivane/kivo/internal/client/router"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/posix/lockrange"
+)
+
+// AdoptSession makes session the manager's. It returns when every held lock is
+// reclaimed or lost, or when session has ended. Nothing may be read or written under session before then.
+func (manager *Manager) AdoptSession(session Session) {
+	// One list serves all losses, since nothing can be opened until the reclaims are decided.
+	var reclaims sync.WaitGroup
+	hasLostLock := false
+	defer func() {
+		if reclaims.Wait(); hasLostLock {
+			manager.recordLoss(manager.config.ListOpenInodes())
+		}
+	}()
+
+	manager.mu.Lock()
+	defer manager.mu.Unlock()
+	manager.mu.session = session
+	clear(manager.mu.enrollments)
+	if manager.mu.clientID == 0 {
+		manager.mu.clientID = uint64(session.ID())
+	}
+	for _, table := range manager.mu.tables {
+		table.failRequests()
+		if table.grant != nil {
+			manager.endGrantLocked(table)
+		}
+		table.log, table.needsLease, table.isLeaseRequested = logState{}, false, false
+		owned := table.mergeOwnedRanges()
+		if session.FollowsEviction() {
+			hasLostLock = manager.loseOwnersLocked(table) || hasLostLock
+		} else if len(owned) > 0 {
+			reclaims.Add(1)
+			manager.submitLocked(table, &metapb.LockOperation{Reclaims: lockrange.EncodeAll(owned)}, func() {
+				defer reclaims.Done()
+				// If this session has ended too, the next one tries again.
+				isMissing := func(held lockrange.Range) bool { return !table.log.usable.Covers(held) }
+				if session.Err() == nil && slices.ContainsFunc(owned, isMissing) {
+					hasLostLock = manager.loseOwnersLocked(table) || hasLostLock
+				}
+			})
+		}
+		manager.reconcileLocked(table)
+	}
+}
+
+func (table *table) failRequests() {
+	for len(table.requests) > 0 {
+		table.finishRequest(table.requests[0], Conflict{}, router.ErrSessionEnded)
+	}
+}

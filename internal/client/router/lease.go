@@ -1,0 +1,59 @@
+package router
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/kivane/kivo/internal/process/suspend"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// voidExpiry marks a Lease that is never renewed again.
+const voidExpiry = -1
+
+// Lease covers the grants of one shard that arrived on one stream in one epoch.
+// A cache stores the pointer beside each leased fact. An expired Lease may be
+// renewed; the facts of a void one are usable again only after revalidation.
+// A shard has at most one Lease that is not void. A nil Lease is void.
+type Lease struct {
+	shard volume.ShardID
+	epoch uint64
+	// origin anchors expiry on the monotonic clock.
+	origin time.Time
+	// expiry is in nanoseconds after origin. Writers hold the session's mutex.
+	expiry atomic.Int64
+}
+
+// NewLease returns a Lease of shard that is valid for duration from now.
+func NewLease(shard volume.ShardID, duration time.Duration) *Lease {
+	lease := &Lease{shard: shard, origin: time.Now()}
+	lease.extend(lease.origin.Add(duration))
+	return lease
+}
+
+// Shard returns the shard whose grants the lease covers.
+func (lease *Lease) Shard() volume.ShardID { return lease.shard }
+
+// Age returns the time since the lease was created.
+func (lease *Lease) Age() time.Duration { return time.Since(lease.origin) }
+
+// Remaining returns how long the grants stay valid without another renewal. Time in suspend counts.
+func (lease *Lease) Remaining() time.Duration {
+	if lease == nil {
+		return 0
+	}
+	now, expiry := time.Now(), lease.origin.Add(time.Duration(lease.expiry.Load()))
+	return max(0, suspend.AdjustDeadline(expiry, volume.LeaseTerm, now).Sub(now))
+}
+
+// IsValid reports whether the grants are usable now.
+func (lease *Lease) IsValid() bool { return lease.Remaining() > 0 }
+
+// IsVoid reports whether the lease has ended permanently.
+func (lease *Lease) IsVoid() bool { return lease == nil || lease.expiry.Load() == voidExpiry }
+
+func (lease *Lease) extend(expiry time.Time) {
+	if offset := int64(expiry.Sub(lease.origin)); offset > lease.expiry.Load() {
+		lease.expiry.Store(offset)
+	}
+}

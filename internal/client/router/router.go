@@ -1,0 +1,213 @@
+// Package router is the connection layer of a client. It keeps a session open,
+// follows the cluster map, and routes each request to a usable shard replica.
+//
+// A Session is the unit of exactly-once execution. Its requests are resent, in
+// order, until they are answered or the session ends, and never under another
+// session. A Router replaces a session that has ended with a new one.
+package router
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+
+	"github.com/kivane/kivo/internal/pb/clusterpb"
+	"github.com/kivane/kivo/internal/pb/controlpb"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/process/wait"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+var (
+	// ErrSessionEnded is wrapped by every error of a session that has expired, was
+	// evicted or was closed. An unanswered operation may have applied before that.
+	ErrSessionEnded = errors.New("session has ended")
+	// ErrInvalidRequest is wrapped by the error of a malformed or oversized request.
+	ErrInvalidRequest = errors.New("invalid request")
+	// ErrTooManyRequests is returned while MaxPendingRequestCount requests are unanswered.
+	ErrTooManyRequests = errors.New("too many unanswered requests")
+
+	errClosed = fmt.Errorf("%w: the client is closed", ErrSessionEnded)
+)
+
+// closeTimeout bounds Close when the cluster is unreachable.
+const closeTimeout = time.Second
+
+// Listener receives what replicas send apart from responses. The calls for one
+// stream, and the callbacks of its responses, are made in stream order by one
+// goroutine, with no mutex of the router held. They must not block.
+type Listener interface {
+	// OnInvalidation cancels the grants that preceded it. acknowledge is called
+	// once, from any goroutine, when the client and its kernel have dropped the keys.
+	OnInvalidation(invalidation *metapb.Invalidation, acknowledge func())
+	// OnLeaseRenewed follows each extension of lease.
+	OnLeaseRenewed(lease *Lease)
+	// OnLeaseVoided follows the permanent end of lease.
+	OnLeaseVoided(lease *Lease)
+	// OnLockEvent delivers a hint that may be lost or duplicated.
+	OnLockEvent(event *metapb.LockEvent)
+	// OnSessionEnded follows the last callback of session.
+	OnSessionEnded(session *Session)
+}
+
+// Config holds the parameters of Open.
+type Config struct {
+	// Region is the client's region.
+	Region volume.Region
+	// ClusterMap names the nodes to contact first.
+	ClusterMap *clusterpb.ClusterMap
+	// Connect returns a connection to node without blocking. The caller owns the connection.
+	Connect func(node *clusterpb.Node) (grpc.ClientConnInterface, error)
+	// OnNameLease delivers the write lease in the reply to a lookup, and OnWriteRecall asks for the return of
+	// any write lease. Both run under the rules of Listener. They may be nil if the client asks for none.
+	OnNameLease   func(session *Session, name volume.Key, reply Reply)
+	OnWriteRecall func(origin Stream, id uint64)
+	// HostName and MountName identify the client to operators.
+	HostName, MountName string
+	Listener            Listener
+	// PrepareSession, if set, runs before a session becomes current. It may use
+	// the session, and returns at the latest when the session ends.
+	PrepareSession func(session *Session)
+	// ListOpenInodes, if set, returns the open inodes that may have been unlinked.
+	ListOpenInodes func() []volume.InodeID
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+	// Registerer may be nil.
+	Registerer prometheus.Registerer
+}
+
+// Router keeps one session open until Close.
+type Router struct {
+	config     Config
+	metrics    *metrics
+	control    *controlClient
+	clusterMap atomic.Pointer[clusterpb.ClusterMap]
+	current    atomic.Pointer[Session]
+	cancel     context.CancelFunc
+	stopped    chan struct{}
+}
+
+// Open returns once the first session is open. ctx bounds only that wait.
+func Open(ctx context.Context, config Config) (*Router, error) {
+	if config.Region >= volume.RegionCount {
+		return nil, fmt.Errorf("region index %d is not below %d", config.Region, volume.RegionCount)
+	}
+	if len(config.ClusterMap.GetNodes()) == 0 {
+		return nil, errors.New("the cluster map has no nodes")
+	}
+	if config.Logger == nil {
+		config.Logger = slog.Default()
+	}
+	router := &Router{config: config, metrics: newMetrics(config.Registerer), stopped: make(chan struct{})}
+	router.clusterMap.Store(config.ClusterMap)
+	router.control = newControlClient(router)
+
+	session, err := router.openSession(ctx, nil)
+	if err != nil {
+		return nil, fmt.Errorf("open a session: %w", err)
+	}
+	runContext, cancel := context.WithCancel(context.Background())
+	router.cancel = cancel
+	router.publishSession(session)
+	go router.replaceEndedSessions(runContext, session)
+	return router, nil
+}
+
+// Session returns the current session. Between the end of a session and the
+// opening of the next, it returns the ended one, whose calls fail at once.
+func (router *Router) Session() *Session { return router.current.Load() }
+
+// ClusterMap returns the newest known cluster map, which is immutable.
+func (router *Router) ClusterMap() *clusterpb.ClusterMap { return router.clusterMap.Load() }
+
+// Close returns all leases and ends the session, so that no other client waits
+// for them to expire. The caller and its kernel must have stopped using cached
+// facts. If the cluster is unreachable, Close returns after about one second.
+func (router *Router) Close() {
+	router.cancel()
+	<-router.stopped
+}
+
+func (router *Router) publishSession(session *Session) {
+	if router.config.PrepareSession != nil {
+		router.config.PrepareSession(session)
+	}
+	router.current.Store(session)
+}
+
+func (router *Router) replaceEndedSessions(ctx context.Context, session *Session) {
+	defer close(router.stopped)
+	for isPublished := true; ; isPublished = false {
+		stopClosing := context.AfterFunc(ctx, session.close)
+		if !isPublished {
+			router.publishSession(session)
+		}
+		<-session.stopped
+		stopClosing()
+		if ctx.Err() != nil {
+			return
+		}
+		router.config.Logger.Warn("session ended; opening a new one", "session", session.ID(), "error", session.Err())
+		if session = router.reopenSession(ctx, session.token); session == nil {
+			return
+		}
+	}
+}
+
+// reopenSession returns nil only after ctx has ended.
+func (router *Router) reopenSession(ctx context.Context, previous *metapb.SessionToken) *Session {
+	for {
+		session, err := router.openSession(ctx, previous)
+		if err == nil {
+			router.config.Logger.Info("session opened", "session", session.ID())
+			return session
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+		router.config.Logger.Error("the cluster refused a new session", "error", err)
+		if wait.Sleep(ctx, volume.SessionTerm) != nil {
+			return nil
+		}
+	}
+}
+
+func (router *Router) openSession(ctx context.Context, previous *metapb.SessionToken) (*Session, error) {
+	request := &controlpb.OpenSessionRequest{
+		ProtocolVersion: controlpb.ProtocolVersion,
+		Previous:        previous,
+		Nonce:           rand.Uint64() | 1,
+		Client: &controlpb.ClientIdentity{
+			HostName:  truncateName(router.config.HostName),
+			MountName: truncateName(router.config.MountName),
+			Region:    uint32(router.config.Region),
+		},
+	}
+	// The map of the configuration is never taken for the cluster's own.
+	if previous != nil {
+		request.ClusterMapVersion = router.ClusterMap().GetVersion()
+	}
+	response, sendTime, err := callControl(ctx, router.control, controlpb.ControlClient.OpenSession, request)
+	if err != nil {
+		return nil, err
+	}
+	router.installClusterMap(response.GetClusterMap())
+	router.metrics.sessionsOpened.Inc()
+	return startSession(router, response, sendTime), nil
+}
+
+func truncateName(name string) []byte { return []byte(name[:min(len(name), controlpb.MaxNameSize)]) }
+
+// installClusterMap has one caller at a time: the opener or the renewer of the session.
+func (router *Router) installClusterMap(clusterMap *clusterpb.ClusterMap) {
+	if clusterMap != nil && clusterMap.GetVersion() >= router.ClusterMap().GetVersion() {
+		router.clusterMap.Store(clusterMap)
+	}
+}

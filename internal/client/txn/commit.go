@@ -1,0 +1,121 @@
+package txn
+
+import (
+	"cmp"
+	"context"
+	"syscall"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// outcome combines the results of a transaction's participants.
+type outcome struct {
+	inodes []*metapb.Attributes
+	// observed has one atomic snapshot of names for each participant that found an unexpected inode.
+	observed [][]*metapb.ObservedEntry
+}
+
+// vote is one participant's result. err is set if that is unknown.
+type vote struct {
+	result *metapb.NamespaceResult
+	err    error
+}
+
+// execute runs transaction in all of its participants at once. It returns when
+// the outcome is durable; the resolutions follow without being awaited.
+func (c *Coordinator) execute(ctx context.Context, view *view, transaction *metapb.Transaction) (outcome, error) {
+	if view.hasVerified(transaction) {
+		return outcome{}, nil
+	}
+	if err := ctx.Err(); err != nil {
+		return outcome{}, err
+	}
+	participants := namespace.GetParticipants(transaction)
+	if len(participants) > 1 {
+		transaction.Id = &metapb.TransactionID{Session: uint64(c.backend.SessionID()), Number: c.lastNumber.Add(1)}
+	}
+	replies := make(chan vote, len(participants))
+	operation := &metapb.NamespaceOperation{Kind: &metapb.NamespaceOperation_Transaction{Transaction: transaction}}
+	for _, shard := range participants {
+		c.backend.Submit(shard, operation, func(result *metapb.NamespaceResult, err error) { replies <- vote{result, err} })
+	}
+
+	votes, isComplete := collectVotes(ctx, replies, nil)
+	if !isComplete {
+		c.background.Go(func() {
+			if allVotes, isComplete := collectVotes(c.ctx, replies, votes); isComplete {
+				c.resolve(transaction, participants, allVotes)
+			}
+		})
+		return outcome{}, ctx.Err()
+	}
+	c.resolve(transaction, participants, votes)
+	return combineVotes(votes)
+}
+
+// collectVotes appends to votes until it has cap(replies) of them or ctx ends.
+func collectVotes(ctx context.Context, replies <-chan vote, votes []vote) (_ []vote, isComplete bool) {
+	for len(votes) < cap(replies) {
+		select {
+		case reply := <-replies:
+			votes = append(votes, reply)
+		case <-ctx.Done():
+			return votes, false
+		}
+	}
+	return votes, true
+}
+
+// resolve announces the outcome. If a vote is unknown, that is left to the shards' recovery.
+func (c *Coordinator) resolve(transaction *metapb.Transaction, participants []volume.ShardID, votes []vote) {
+	if len(participants) == 1 {
+		return
+	}
+	resolution := &metapb.Resolution{Id: transaction.Id, IsCommitted: true}
+	for _, vote := range votes {
+		if vote.err != nil {
+			return
+		}
+		if vote.result.Errno != 0 {
+			resolution.IsCommitted = false
+		}
+	}
+	operation := &metapb.NamespaceOperation{Kind: &metapb.NamespaceOperation_Resolution{Resolution: resolution}}
+	for _, shard := range participants {
+		var directories []volume.InodeID
+		for _, step := range transaction.Entries {
+			if directory := volume.InodeID(step.Directory); resolution.IsCommitted && directory.Shard() == shard {
+				directories = append(directories, directory)
+			}
+		}
+		finish := c.unresolved.add(directories)
+		c.backend.Submit(shard, operation, func(*metapb.NamespaceResult, error) { finish() })
+	}
+}
+
+// combineVotes prefers a conflict to an errno, which is meaningful only if all other preconditions held.
+func combineVotes(votes []vote) (outcome, error) {
+	var combined outcome
+	var unknown, conflict, failure error
+	for _, vote := range votes {
+		switch errno := syscall.Errno(vote.result.GetErrno()); {
+		case vote.err != nil:
+			unknown = vote.err
+		case errno == 0:
+			combined.inodes = append(combined.inodes, vote.result.Inodes...)
+		case errno != syscall.EAGAIN:
+			failure = errno
+		default:
+			conflict = errConflict
+			if len(vote.result.Entries) > 0 {
+				combined.observed = append(combined.observed, vote.result.Entries)
+			}
+		}
+	}
+	if err := cmp.Or(unknown, conflict, failure); err != nil {
+		return outcome{observed: combined.observed}, err
+	}
+	return combined, nil
+}

@@ -1,0 +1,84 @@
+package writeback
+
+import (
+	"context"
+	"syscall"
+	"time"
+
+	"github.com/kivane/kivo/internal/client/writebuffer"
+	"github.com/kivane/kivo/internal/client/writelease"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// newAttributeChange sets size, which may be nil, and then attributes, which may be nil too.
+func newAttributeChange(size *uint64, attributes *metapb.AttributeChange, isBuffered bool) change {
+	return change{
+		isAtomic:   !isBuffered,
+		isAccepted: func(batch *writebuffer.Batch) bool { return size == nil || batch.AcceptsTruncate(*size) },
+		apply: func(changed *commit) (int, *writebuffer.Pack) {
+			changed.IsBuffered = changed.IsBuffered || isBuffered
+			if size != nil {
+				changed.batch.Truncate(*size)
+				changed.batch.MarkModified(time.Now())
+			}
+			if attributes != nil {
+				changed.batch.SetAttributes(attributes)
+			}
+			return 0, nil
+		},
+	}
+}
+
+// SetAttributes changes the size, if not nil, and the attributes of inode, after its buffered
+// changes. It waits for the commit, unless isBufferable is set and a descriptor is still writing the file.
+func (table *Table) SetAttributes(ctx context.Context, inode volume.InodeID, size *uint64, attributes *metapb.AttributeChange, isBufferable bool) error {
+	file := table.acquireFile(inode)
+	defer table.releaseFile(file)
+	file.mu.Lock()
+	unsealed := file.getUnsealedLocked()
+	isBuffered := isBufferable && file.writerCount > 0 && unsealed != nil && unsealed.IsBuffered
+	file.mu.Unlock()
+
+	changed, err := table.applyChange(ctx, inode, newAttributeChange(size, attributes, isBuffered))
+	if err != nil || isBuffered {
+		return err
+	}
+	return changed.wait(ctx)
+}
+
+// Allocate commits allocation after the buffered changes of the file. Unless it erases, it fails with ENOSPC while the volume is nearly full.
+func (descriptor *Descriptor) Allocate(ctx context.Context, allocation *metapb.Allocation) error {
+	table := descriptor.file.table
+	if !allocation.GetIsErasing() && table.config.Chunks.IsNearlyFull() {
+		return syscall.ENOSPC
+	}
+	changed, err := table.applyChange(ctx, descriptor.file.id, change{
+		isAtomic: true, descriptor: descriptor,
+		apply: func(changed *commit) (int, *writebuffer.Pack) {
+			changed.batch.Allocate(allocation)
+			changed.batch.MarkModified(time.Now())
+			return 0, nil
+		},
+	})
+	if err != nil {
+		return err
+	}
+	return changed.wait(ctx)
+}
+
+// SetRedundantAttributes sets the ctime of inode, and other attributes to the values that it has, in the background. Its failure
+// is no loss. The values replace those that a client with a lapsed lease commits first. They need lease, which is otherwise nil.
+func (table *Table) SetRedundantAttributes(ctx context.Context, inode volume.InodeID, attributes *metapb.AttributeChange, lease *writelease.Lease) error {
+	_, err := table.applyChange(ctx, inode, change{isLeaseUnneeded: true, pinned: lease, apply: func(changed *commit) (int, *writebuffer.Pack) {
+		changed.hasRedundantValues = changed.hasRedundantValues || lease != nil
+		changed.batch.SetAttributes(attributes)
+		return 0, nil
+	}})
+	return err
+}
+
+// isRedundant reports whether owner holds only changes of SetRedundantAttributes.
+func (owner *commit) isRedundant() bool {
+	return !owner.IsBuffered && !owner.isAtomic && owner.create == nil
+}

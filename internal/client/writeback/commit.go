@@ -1,0 +1,166 @@
+package writeback
+
+import (
+	"context"
+	"time"
+
+	"github.com/kivane/kivo/internal/client/commitqueue"
+	"github.com/kivane/kivo/internal/client/router"
+	"github.com/kivane/kivo/internal/client/writebuffer"
+	"github.com/kivane/kivo/internal/client/writelease"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// commit holds the changes and resources of one Write operation. newCommit begins its life and
+// finishLocked ends it. File.mu guards its fields; err is immutable once done is closed.
+type commit struct {
+	commitqueue.Commit
+	session *router.Session
+	batch   writebuffer.Batch
+	create  *metapb.Create
+	// lease is nil if the commit sets only the ctime of an inode that takes no leases.
+	lease *writelease.Lease
+	// isOverwriting is set if a change needs an exclusive lease.
+	isOverwriting bool
+	// startTime is the time of the first change.
+	startTime time.Time
+	// timer seals the commit. It is nil for one that was never unsealed.
+	timer *time.Timer
+	// reservedSize is the part of the budget that the commit holds, and unsealedSize its share of Table.unsealedSize.
+	reservedSize, unsealedSize int64
+	// uploads are the packs that two regions have not acknowledged yet.
+	uploads []*upload
+	// packs are all that were uploaded.
+	packs []*writebuffer.Pack
+	// retainedPacks are the full packs that were stored before the submission and are still in memory.
+	retainedPacks []*writebuffer.Pack
+	// hasData is set once a change has written or appended.
+	hasData bool
+	// isAtomic is set if a change must not be visible before it commits, because its call is still waiting.
+	isAtomic bool
+	// hasRedundantValues is set if a call has returned before these attributes commit. They must undo no later change either.
+	hasRedundantValues bool
+	// appliedIndex is the log index at which the Write last applied, or 0.
+	appliedIndex uint64
+	// appendOffset is where the appends then began. If isPredicted is set, an overlay has shown them at predictedOffset.
+	appendOffset, predictedOffset uint64
+	// isRead is set if that overlay included their data.
+	isPredicted, isRead bool
+
+	done chan struct{}
+	err  error
+}
+
+func (file *File) newCommit(session *router.Session) *commit {
+	file.table.acquireFile(file.id)
+	return &commit{session: session, startTime: time.Now(), done: make(chan struct{})}
+}
+
+// waitForEnd waits until owner, which may be nil, has finished or failed. It fails only if ctx ends.
+func (owner *commit) waitForEnd(ctx context.Context) error {
+	if owner == nil {
+		return nil
+	}
+	select {
+	case <-owner.done:
+		return nil
+	default:
+	}
+	select {
+	case <-owner.done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// wait is waitForEnd, but also returns the failure of the commit.
+func (owner *commit) wait(ctx context.Context) error {
+	if err := owner.waitForEnd(ctx); err != nil || owner == nil {
+		return err
+	}
+	return owner.err
+}
+
+// advanceLocked performs the actions of the queue. It follows every event.
+func (file *File) advanceLocked() {
+	knownLoss := file.loss.Load()
+	for {
+		switch action := file.queue.Next(file.table.readClock()); action.Kind {
+		case commitqueue.None:
+			return
+		case commitqueue.Submit:
+			action.Commit.EndSubmit(file.submitLocked(action.Commit, action.Predecessor))
+		case commitqueue.AwaitRecovery:
+			file.awaitRecoveryLocked(action.Commit)
+		case commitqueue.Confirm:
+			file.confirmLocked(action.Commit)
+		case commitqueue.Repeat:
+			file.repeatLocked(action.Commit)
+		case commitqueue.Relocate:
+			file.startRelocationLocked(action.Commit)
+		case commitqueue.Finish:
+			if action.Err != nil && action.Commit.IsBuffered && file.loss.Load() == knownLoss {
+				file.recordLossLocked(action.Commit, action.Err)
+			}
+			file.finishLocked(action.Commit, action.Err)
+		}
+	}
+}
+
+// abortSessionLocked fails all commits if they belong to session, which has ended.
+func (file *File) abortSessionLocked(session *router.Session) {
+	if first := file.getFirstLocked(); first != nil && first.session == session {
+		file.queue.Abort(session.Err())
+		file.advanceLocked()
+	}
+}
+
+// repeatLocked prepares a commit that may have been rolled back for another submission.
+func (file *File) repeatLocked(repeated *commit) {
+	file.table.metrics.repeats.Inc()
+	// A rollback keeps the name.
+	file.committedIndex = max(file.committedIndex, repeated.appliedIndex)
+	file.endCreateLocked(repeated)
+	repeated.cancelUploads()
+	packs := repeated.packs
+	repeated.packs, repeated.retainedPacks = nil, nil
+	for _, pack := range packs {
+		file.startUploadLocked(repeated, pack)
+	}
+}
+
+// finishLocked releases what finished holds. Every commit passes through it once, whatever its outcome.
+func (file *File) finishLocked(finished *commit, err error) {
+	file.committedIndex = max(file.committedIndex, finished.appliedIndex)
+	file.table.space.recordOutcome(err)
+	file.recordAppendsLocked(finished, err)
+	file.endUnsealedLocked(finished)
+	finished.cancelUploads()
+	file.endCreateLocked(finished)
+	finished.setLease(nil)
+	file.table.budget.Release(finished.reservedSize)
+	if file.getFirstLocked() == nil {
+		file.table.setDirty(file, false)
+	}
+	file.table.releaseFile(file)
+	finished.err = err
+	close(finished.done)
+}
+
+// endCreateLocked makes lookups and reads use the committed state, if owner holds the file's create.
+func (file *File) endCreateLocked(owner *commit) {
+	if owner.create != nil {
+		file.table.removePendingName(getNameKey(owner.create), file)
+		file.initial, owner.create = nil, nil
+		if owner.lease != nil && owner.lease.GetLockEnrollment() != 0 {
+			// Such a lease outlasts a silent holder, so a file that stays open takes an ordinary one.
+			file.table.config.Leases.Return(file.id)
+		}
+	}
+}
+
+func getNameKey(create *metapb.Create) volume.Key {
+	return volume.NameKey(volume.InodeID(create.GetDirectory()), string(create.GetName()))
+}

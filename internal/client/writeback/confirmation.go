@@ -1,0 +1,48 @@
+package writeback
+
+import (
+	"syscall"
+
+	"github.com/kivane/kivo/internal/client/router"
+	"github.com/kivane/kivo/internal/pb/metapb"
+)
+
+// awaitRecoveryLocked sends an empty Write without a predecessor, which applies only after recovery has
+// decided undecided. A ConfirmUpload that follows it changes nothing, and reports that decision.
+func (file *File) awaitRecoveryLocked(undecided *commit) {
+	operation := newWriteOperation(&metapb.Write{Inode: uint64(file.getInode())})
+	if err := file.submitRequest(undecided, operation, undecided.EndRecovery); err != nil {
+		undecided.EndRecovery(err)
+	}
+}
+
+func (file *File) confirmLocked(confirmed *commit) {
+	operation := metapb.NewOperation(&metapb.NamespaceOperation{Kind: &metapb.NamespaceOperation_ConfirmUpload{
+		ConfirmUpload: &metapb.ConfirmUpload{Inode: uint64(file.getInode()), Sequence: confirmed.Sequence()},
+	}})
+	// The request may outlive the commit. It borrows the commit's share of the budget, which bounds the number of requests.
+	borrowedSize := min(confirmed.reservedSize, file.table.commitOverhead)
+	err := file.submitRequest(confirmed, operation, func(err error) {
+		file.table.budget.Release(borrowedSize)
+		confirmed.EndConfirmation(err == error(syscall.EIO), err) //nolint:errorlint // An errno inside a failure of the session is not the shard's.
+	})
+	if err != nil {
+		confirmed.EndConfirmation(false, err)
+		return
+	}
+	confirmed.reservedSize -= borrowedSize
+}
+
+// submitRequest sends operation on behalf of owner. Unless it fails, reportOutcome runs later with File.mu held.
+func (file *File) submitRequest(owner *commit, operation *metapb.Operation, reportOutcome func(error)) error {
+	metadata := file.table.config.Metadata
+	stamp := metadata.Cache().NewStamp()
+	_, err := owner.session.Submit(file.getInode().Shard(), operation, func(reply router.Reply) {
+		metadata.InstallResult(reply, stamp)
+		file.mu.Lock()
+		defer file.mu.Unlock()
+		reportOutcome(getReplyError(reply))
+		file.advanceLocked()
+	})
+	return err
+}

@@ -1,0 +1,361 @@
+package writeback
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kivane/kivo/internal/client/commitqueue"
+	"github.com/kivane/kivo/internal/client/router"
+	"github.com/kivane/kivo/internal/client/writebuffer"
+	"github.com/kivane/kivo/internal/client/writelease"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+const (
+	// createDelay and dataDelay bound how long a create and other changes stay unsealed. A save that
+	// outlasts createDelay costs a second commit, so a shorter one adds load just when the host is slow.
+	createDelay = 100 * time.Millisecond
+	dataDelay   = time.Second
+	// optimisticCreateDelay replaces createDelay if other regions may take the name meanwhile. It keeps
+	// the time in which they can do so unnoticed within the round trip of a change in a shared directory.
+	optimisticCreateDelay = 25 * time.Millisecond
+)
+
+// File holds the unfinished changes of one inode, of any type.
+type File struct {
+	table *Table
+	id    volume.InodeID
+	// referenceCount counts descriptors, commits, calls in progress and bindings. Table.mu guards it.
+	referenceCount int
+	// resolveTarget is set if the file was created through this File.
+	resolveTarget TargetResolver
+	// binding is set once, if the create met an existing file. The File then accepts no changes.
+	binding atomic.Pointer[binding]
+	// loss is replaced each time that buffered changes are discarded.
+	loss atomic.Pointer[loss]
+	// sharedChangeCount counts the buffered changes that may stem from any descriptor.
+	sharedChangeCount atomic.Uint64
+	// movedAppendCount counts the commits that were read at a predicted offset, and did not land there.
+	movedAppendCount atomic.Uint64
+
+	mu sync.Mutex
+	// queue holds the commits, which are of one session. Only the last may be unsealed.
+	queue commitqueue.Queue[*commit]
+	// initial holds the attributes of a file whose create is unanswered.
+	initial *metapb.Attributes
+	// committedIndex is the log index of the last finished commit.
+	committedIndex uint64
+	// conflictingEntry is set once the create has met an entry.
+	conflictingEntry *metapb.DirectoryEntry
+	// relocationToken, if not 0, replaces the token of the relocated commits' lease.
+	relocationToken uint64
+	// openCount counts descriptors whose inode was validated, and writerCount those that may write.
+	openCount, writerCount int
+	run                    appendRun
+	// requiredRunTime, if not 0, replaces minRunTime.
+	requiredRunTime time.Duration
+}
+
+// binding holds a reference to the existing file that a create was bound to.
+type binding struct {
+	target *File
+	// knownLoss is the target's loss at the time of binding.
+	knownLoss *loss
+}
+
+func (binding *binding) getTarget() *File {
+	if binding == nil {
+		return nil
+	}
+	return binding.target
+}
+
+// change describes one call that modifies a File.
+type change struct {
+	// size bounds the bytes that apply adds.
+	size int
+	// isAccepted reports whether the change fits a batch that already has changes. Nil means always.
+	isAccepted func(*writebuffer.Batch) bool
+	// apply runs with File.mu held, and returns as writebuffer.Batch.Write does.
+	apply func(*commit) (addedSize int, filled *writebuffer.Pack)
+	// isAtomic is set if the call waits for the commit. That holds no buffered data, so its failure loses none.
+	isAtomic bool
+	// descriptor, if set, makes the change. It is refused after the descriptor has lost writes.
+	descriptor *Descriptor
+	// mode is the write lease that the change needs, unless isLeaseUnneeded is set.
+	mode            metapb.WriteMode
+	isLeaseUnneeded bool
+	// pinned, if set, is the lease under which the change was produced.
+	pinned *writelease.Lease
+}
+
+// fits reports whether the change, which is made under lease, may join unsealed.
+func (requested *change) fits(unsealed *commit, lease *writelease.Lease) bool {
+	// A write stays with the truncation before it, so that a file keeps its old content if the new one does not fit.
+	isSeparate := requested.isAtomic && unsealed.IsBuffered && (requested.size == 0 || unsealed.hasData)
+	return !isSeparate && (lease == nil || unsealed.lease == nil || lease == unsealed.lease) &&
+		(requested.isAccepted == nil || requested.isAccepted(&unsealed.batch))
+}
+
+// resolve returns the File that takes the changes of file's inode number. After a binding, it waits for file's own commits.
+func (file *File) resolve(ctx context.Context) (*File, error) {
+	target := file.binding.Load().getTarget()
+	if target == nil {
+		return file, nil
+	}
+	return target, file.startSync().waitForEnd(ctx)
+}
+
+// applyChange adds requested to the unsealed commit of inode, and returns that commit. It waits while the buffer is full.
+func (table *Table) applyChange(ctx context.Context, inode volume.InodeID, requested change) (*commit, error) {
+	requested.addSideEffects(ctx)
+	file := table.acquireFile(inode)
+	defer table.releaseFile(file)
+	for {
+		target, err := file.resolve(ctx)
+		if err != nil {
+			return nil, err
+		}
+		// A truncation clears the mark of a loss, and so must not overtake it.
+		if err := table.config.Marks.Commit(ctx, target.id); err != nil {
+			return nil, err
+		}
+		if changed, err := target.tryLeasedChange(ctx, requested); changed != nil || err != nil {
+			return changed, err
+		}
+	}
+}
+
+// tryLeasedChange is tryChange with the lease and the budget that requested needs.
+func (file *File) tryLeasedChange(ctx context.Context, requested change) (changed *commit, err error) {
+	lease := requested.pinned
+	// A pin on a create that was bound to another file does not cover that file.
+	if !requested.isLeaseUnneeded && (lease == nil || lease.Inode() != file.id) {
+		if lease, err = file.acquireLease(ctx, file.selectLeaseMode(requested.mode)); lease == nil {
+			return nil, err
+		}
+		defer lease.Release()
+	}
+	reservedSize := int64(requested.size) + segmentOverhead + file.table.commitOverhead
+	if err := file.table.reserve(ctx, reservedSize); err != nil {
+		return nil, err
+	}
+	changed, usedSize, err := file.tryChange(requested, lease)
+	file.table.budget.Release(reservedSize - usedSize)
+	return changed, err
+}
+
+// tryChange returns no commit and no error if file has just been bound.
+func (file *File) tryChange(requested change, lease *writelease.Lease) (changed *commit, usedSize int64, err error) {
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	if file.binding.Load() != nil {
+		return nil, 0, nil
+	}
+	session, err := file.table.config.GetSession()
+	if err != nil {
+		return nil, 0, err
+	}
+	if first := file.getFirstLocked(); first != nil && first.session != session {
+		file.abortSessionLocked(first.session)
+	}
+	if lease != nil && lease.Session() != session {
+		return nil, 0, lease.Session().Err()
+	}
+	if changed = file.getUnsealedLocked(); changed != nil && !requested.fits(changed, lease) {
+		file.sealLocked()
+		changed = nil
+	}
+	if requested.descriptor != nil {
+		if err := requested.descriptor.checkChange(); err != nil {
+			return nil, 0, err
+		}
+	}
+	if changed == nil {
+		changed, usedSize = file.addCommitLocked(session, dataDelay), file.table.commitOverhead
+	}
+	if lease != nil {
+		if changed.lease == nil {
+			changed.setLease(lease)
+		}
+		changed.isOverwriting = changed.isOverwriting || requested.mode == writelease.ModeExclusive
+	}
+	addedSize, filled := requested.apply(changed)
+	file.countChange(&requested)
+	if addedSize > 0 {
+		usedSize += int64(addedSize) + segmentOverhead
+	}
+	file.chargeLocked(changed, usedSize)
+	if filled != nil {
+		file.addUnsealedSizeLocked(changed, -int64(len(filled.Data)))
+		file.startUploadLocked(changed, filled)
+	}
+	changed.isAtomic = changed.isAtomic || requested.isAtomic
+	// The recall may have come before this change.
+	if requested.isAtomic || lease != nil && lease.IsRecalled() {
+		file.startSyncLocked()
+	}
+	return changed, usedSize, nil
+}
+
+// chargeLocked adds size to the budget that the unsealed commit holds.
+func (file *File) chargeLocked(unsealed *commit, size int64) {
+	unsealed.reservedSize += size
+	file.addUnsealedSizeLocked(unsealed, size)
+}
+
+func (file *File) addUnsealedSizeLocked(unsealed *commit, size int64) {
+	unsealed.unsealedSize += size
+	file.table.unsealedSize.Add(size)
+}
+
+func (file *File) addCommitLocked(session *router.Session, delay time.Duration) *commit {
+	added := file.newCommit(session)
+	added.timer = time.AfterFunc(delay, func() { file.handleTimer(added) })
+	if file.getFirstLocked() == nil {
+		file.table.setDirty(file, true)
+	}
+	file.queue.Append(added)
+	return added
+}
+
+// handleTimer seals expired. If that holds a create, only the create is committed
+// now, so that a truncate and the data that follows it still commit together.
+func (file *File) handleTimer(expired *commit) {
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	if expired != file.getUnsealedLocked() {
+		return
+	}
+	if expired.create == nil {
+		file.sealLocked()
+		return
+	}
+	file.splitCreateLocked(expired)
+	expired.timer.Reset(dataDelay - createDelay)
+	file.advanceLocked()
+}
+
+// splitCreateLocked moves the create of owner, which is not submitted, to a commit of its own.
+func (file *File) splitCreateLocked(owner *commit) {
+	first := file.newCommit(owner.session)
+	first.create, first.startTime, first.IsBuffered = owner.create, owner.startTime, true
+	first.setLease(owner.lease)
+	owner.create = nil
+	file.queue.Prepend(first)
+}
+
+// getFirstLocked returns the oldest commit, or nil.
+func (file *File) getFirstLocked() *commit {
+	if commits := file.queue.Commits(); len(commits) > 0 {
+		return commits[0]
+	}
+	return nil
+}
+
+// getLastLocked returns the newest commit, or nil.
+func (file *File) getLastLocked() *commit {
+	if commits := file.queue.Commits(); len(commits) > 0 {
+		return commits[len(commits)-1]
+	}
+	return nil
+}
+
+func (file *File) getUnsealedLocked() *commit {
+	if last := file.getLastLocked(); last != nil && last.State() == commitqueue.Unsealed {
+		return last
+	}
+	return nil
+}
+
+// endUnsealedLocked releases what only an unsealed commit needs. It is idempotent.
+func (file *File) endUnsealedLocked(owner *commit) {
+	if owner.timer != nil {
+		owner.timer.Stop()
+	}
+	file.addUnsealedSizeLocked(owner, -owner.unsealedSize)
+}
+
+func (file *File) sealLocked() {
+	sealed := file.getUnsealedLocked()
+	if sealed == nil {
+		return
+	}
+	file.endUnsealedLocked(sealed)
+	sealed.IsSingleUse = sealed.IsSingleUse || sealed.batch.HasAppends()
+	sealed.Seal()
+	if pack := sealed.batch.Seal(); pack != nil {
+		file.startUploadLocked(sealed, pack)
+	}
+	file.advanceLocked()
+}
+
+// seal starts to commit the file's changes, for no waiting caller.
+func (file *File) seal() {
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	file.sealLocked()
+}
+
+// startSync seals the file and returns its last commit, or nil if it has none.
+func (file *File) startSync() *commit {
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	return file.startSyncLocked()
+}
+
+func (file *File) startSyncLocked() *commit {
+	last := file.getLastLocked()
+	file.queue.Await()
+	file.sealLocked()
+	file.advanceLocked()
+	return last
+}
+
+// startCreate returns the sealed commit of an unanswered create, or nil.
+func (file *File) startCreate() *commit {
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	first := file.getFirstLocked()
+	if first == nil || first.create == nil {
+		return nil
+	}
+	if first.State() == commitqueue.Unsealed {
+		file.startSyncLocked()
+	}
+	return first
+}
+
+// pendingSync is a sync that has started.
+type pendingSync struct {
+	file      *File
+	knownLoss *loss
+	last      *commit
+}
+
+func (file *File) newPendingSync() pendingSync {
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	knownLoss := file.loss.Load()
+	return pendingSync{file: file, knownLoss: knownLoss, last: file.startSyncLocked()}
+}
+
+// wait fails if ctx ends or buffered changes were lost. The failure of another caller's atomic change is not a loss.
+func (pending pendingSync) wait(ctx context.Context) error {
+	if err := pending.last.waitForEnd(ctx); err != nil {
+		return err
+	}
+	return pending.file.getLossSince(pending.knownLoss).getError()
+}
+
+// sync waits for the changes made so far, through this inode number and through the one it was bound to.
+func (file *File) sync(ctx context.Context) error {
+	target := file.binding.Load().getTarget()
+	if err := file.newPendingSync().wait(ctx); err != nil || target == nil {
+		return err
+	}
+	return target.newPendingSync().wait(ctx)
+}

@@ -1,0 +1,321 @@
+// Package writeback commits a client's buffered changes of inodes.
+//
+// Each inode with an open descriptor or an unfinished change has a File, which
+// holds a queue of commits. The last commit accepts changes until it is sealed,
+// by a sync, a timer or memory pressure. Package commitqueue decides what happens
+// to each commit, and this package does the I/O.
+//
+// The lock order is File.mu, then Table.mu, then the mutex of the leases.
+package writeback
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kivane/kivo/internal/chunk/chunkclient"
+	"github.com/kivane/kivo/internal/client/datacache"
+	"github.com/kivane/kivo/internal/client/lostwrites"
+	"github.com/kivane/kivo/internal/client/metareader"
+	"github.com/kivane/kivo/internal/client/router"
+	"github.com/kivane/kivo/internal/client/writelease"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/process/suspend"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+const (
+	// MinBufferSize is the smallest Config.BufferSize.
+	MinBufferSize = 4 * volume.MaxChunkSize
+	// minCommitOverhead is charged for each commit, in bytes.
+	minCommitOverhead = 2 << 10
+	// maxCommitCount leaves room for reads and confirmations below the router's limit.
+	maxCommitCount = router.MaxPendingRequestCount / 4
+	// segmentOverhead is charged for each write, in bytes.
+	segmentOverhead = 32
+)
+
+// Config holds the parameters of NewTable.
+type Config struct {
+	// BufferSize bounds the bytes that are neither stored in chunks nor committed.
+	BufferSize int64
+	// GetSession returns the session for a new change, or the reason why changes are refused.
+	GetSession func() (*router.Session, error)
+	Leases     *writelease.Manager
+	Metadata   *metareader.Reader
+	Chunks     *chunkclient.Client
+	Data       *datacache.Cache
+	Marks      *lostwrites.Marker
+	// RunUninterrupted runs the wait for a change that was already sent, which an interrupt of ctx must not end.
+	RunUninterrupted func(ctx context.Context, wait func(context.Context) error) error
+	// OnDiverged reports that the committed state of inode differs from what the client has
+	// shown, because changes were lost or a create was bound to another file. It must not block.
+	OnDiverged func(inode volume.InodeID)
+	Logger     *slog.Logger
+	// Registerer may be nil.
+	Registerer prometheus.Registerer
+}
+
+// Table holds the Files of one client.
+type Table struct {
+	config  Config
+	metrics *metrics
+	// budget counts buffered bytes. Writers wait on it.
+	budget         *semaphore.Weighted
+	commitOverhead int64
+	// unsealedSize is the part of the budget that nothing but sealing will release.
+	unsealedSize atomic.Int64
+	space        spaceHistory
+	startTime    time.Time
+	goroutines   sync.WaitGroup
+
+	mu    sync.RWMutex
+	files map[volume.InodeID]*File
+	// dirtyFiles are the files that have commits.
+	dirtyFiles map[*File]struct{}
+	// directories holds the non-exclusive creates that have not been answered.
+	directories map[volume.InodeID]*pendingDirectory
+}
+
+type pendingDirectory struct {
+	files      map[string]*File
+	changeTime *metapb.Timestamp
+}
+
+// NewTable returns an empty table.
+func NewTable(config Config) *Table {
+	return &Table{
+		config:         config,
+		startTime:      suspend.Now(),
+		metrics:        newMetrics(config.Registerer),
+		budget:         semaphore.NewWeighted(config.BufferSize),
+		commitOverhead: max(minCommitOverhead, config.BufferSize/maxCommitCount),
+		files:          make(map[volume.InodeID]*File),
+		dirtyFiles:     make(map[*File]struct{}),
+		directories:    make(map[volume.InodeID]*pendingDirectory),
+	}
+}
+
+// readClock returns a monotonic time that also advances while the machine is suspended, as the nodes' clocks do meanwhile.
+func (table *Table) readClock() time.Time { return table.startTime.Add(suspend.Since(table.startTime)) }
+
+// Wait returns when all goroutines have stopped. The last session must have ended.
+func (table *Table) Wait() { table.goroutines.Wait() }
+
+// ListInodes returns the inodes that are open or have unfinished changes.
+func (table *Table) ListInodes() []volume.InodeID {
+	table.mu.RLock()
+	defer table.mu.RUnlock()
+	return slices.Collect(maps.Keys(table.files))
+}
+
+// FindPendingName returns the inode that an unanswered create gives to the name in key, or 0.
+func (table *Table) FindPendingName(key volume.Key) volume.InodeID {
+	if file := table.findPendingFile(key); file != nil {
+		return file.id
+	}
+	return 0
+}
+
+// HasPendingNames reports whether any create is unanswered.
+func (table *Table) HasPendingNames() bool {
+	table.mu.RLock()
+	defer table.mu.RUnlock()
+	return len(table.directories) > 0
+}
+
+// CommitName waits until the name in key has no unanswered create. It fails only if ctx ends.
+func (table *Table) CommitName(ctx context.Context, key volume.Key) error {
+	if file := table.findPendingFile(key); file != nil {
+		return file.startCreate().waitForEnd(ctx)
+	}
+	return nil
+}
+
+// CommitDirectory is CommitName for all names in directory.
+func (table *Table) CommitDirectory(ctx context.Context, directory volume.InodeID) error {
+	var files []*File
+	table.mu.RLock()
+	if pending := table.directories[directory]; pending != nil {
+		files = slices.Collect(maps.Values(pending.files))
+	}
+	table.mu.RUnlock()
+	for _, started := range startAll(files, (*File).startCreate) {
+		if err := started.waitForEnd(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CommitInode commits an unanswered create of inode, and returns the number under which the cluster knows the file.
+func (table *Table) CommitInode(ctx context.Context, inode volume.InodeID) (volume.InodeID, error) {
+	file := table.findFile(inode)
+	if file == nil {
+		return inode, nil
+	}
+	if err := file.startCreate().wait(ctx); err != nil {
+		return 0, err
+	}
+	file, err := file.resolve(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return file.id, nil
+}
+
+// SyncInode makes the buffered changes of inode durable.
+func (table *Table) SyncInode(ctx context.Context, inode volume.InodeID) error {
+	if file := table.findFile(inode); file != nil {
+		return file.sync(ctx)
+	}
+	return nil
+}
+
+// SyncAll makes all buffered changes durable, and waits until other clients can read them.
+func (table *Table) SyncAll(ctx context.Context) error {
+	var failures []error
+	for _, started := range startAll(table.listDirtyFiles(), (*File).newPendingSync) {
+		if err := started.last.waitForEnd(ctx); err != nil {
+			return err
+		}
+		failures = append(failures, started.wait(ctx))
+	}
+	// Confirmations hold a part of the budget until they are answered.
+	if table.budget.Acquire(ctx, table.config.BufferSize) == nil {
+		table.budget.Release(table.config.BufferSize)
+	}
+	return errors.Join(failures...)
+}
+
+// FailSession discards the changes that were buffered under session, which has ended.
+func (table *Table) FailSession(session *router.Session) {
+	for _, file := range table.listFiles() {
+		file.mu.Lock()
+		file.abortSessionLocked(session)
+		file.mu.Unlock()
+	}
+}
+
+func startAll[T any](files []*File, start func(*File) T) []T {
+	started := make([]T, len(files))
+	for index, file := range files {
+		started[index] = start(file)
+	}
+	return started
+}
+
+// reserve takes size bytes of the budget. If it must wait while most of the budget is unsealed, it seals all files.
+func (table *Table) reserve(ctx context.Context, size int64) error {
+	if table.budget.TryAcquire(size) {
+		return nil
+	}
+	table.metrics.stalls.Inc()
+	if table.unsealedSize.Load() > table.config.BufferSize/2 {
+		for _, file := range table.listDirtyFiles() {
+			file.seal()
+		}
+	}
+	return table.budget.Acquire(ctx, size)
+}
+
+func (table *Table) listFiles() []*File {
+	table.mu.RLock()
+	defer table.mu.RUnlock()
+	return slices.Collect(maps.Values(table.files))
+}
+
+func (table *Table) listDirtyFiles() []*File {
+	table.mu.RLock()
+	defer table.mu.RUnlock()
+	return slices.Collect(maps.Keys(table.dirtyFiles))
+}
+
+func (table *Table) setDirty(file *File, isDirty bool) {
+	table.mu.Lock()
+	defer table.mu.Unlock()
+	if isDirty {
+		table.dirtyFiles[file] = struct{}{}
+	} else {
+		delete(table.dirtyFiles, file)
+	}
+}
+
+// findFile takes no reference, so the File may leave the table once it has no commits.
+func (table *Table) findFile(inode volume.InodeID) *File {
+	table.mu.RLock()
+	defer table.mu.RUnlock()
+	return table.files[inode]
+}
+
+func (table *Table) findPendingFile(key volume.Key) *File {
+	table.mu.RLock()
+	defer table.mu.RUnlock()
+	if pending := table.directories[key.Inode]; pending != nil {
+		return pending.files[key.Name]
+	}
+	return nil
+}
+
+// acquireFile returns the File of inode with one more reference.
+func (table *Table) acquireFile(inode volume.InodeID) *File {
+	table.mu.Lock()
+	defer table.mu.Unlock()
+	file := table.files[inode]
+	if file == nil {
+		file = &File{table: table, id: inode}
+		table.files[inode] = file
+	}
+	file.referenceCount++
+	return file
+}
+
+func (table *Table) releaseFile(file *File) {
+	table.mu.Lock()
+	defer table.mu.Unlock()
+	for file != nil {
+		file.referenceCount--
+		if file.referenceCount > 0 {
+			return
+		}
+		delete(table.files, file.id)
+		table.config.Leases.Return(file.id)
+		file = file.binding.Load().getTarget()
+	}
+}
+
+// addPendingName fails with EEXIST if the name has an unanswered create.
+func (table *Table) addPendingName(key volume.Key, file *File, changeTime *metapb.Timestamp) error {
+	table.mu.Lock()
+	defer table.mu.Unlock()
+	pending := table.directories[key.Inode]
+	if pending == nil {
+		pending = &pendingDirectory{files: make(map[string]*File)}
+		table.directories[key.Inode] = pending
+	}
+	if pending.files[key.Name] != nil {
+		return syscall.EEXIST
+	}
+	pending.files[key.Name], pending.changeTime = file, changeTime
+	return nil
+}
+
+func (table *Table) removePendingName(key volume.Key, file *File) {
+	table.mu.Lock()
+	defer table.mu.Unlock()
+	if pending := table.directories[key.Inode]; pending != nil && pending.files[key.Name] == file {
+		delete(pending.files, key.Name)
+		if len(pending.files) == 0 {
+			delete(table.directories, key.Inode)
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package writeback
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/kivane/kivo/internal/client/writebuffer"
+	"github.com/kivane/kivo/internal/client/writelease"
+)
+
+// WriteOptions holds the parameters of a write besides its data.
+type WriteOptions struct {
+	// Pinned is the lease under which the data was produced, or nil if that is now.
+	Pinned *writelease.Lease
+	// IsSynchronous makes the call wait until its data is durable.
+	IsSynchronous bool
+}
+
+// addFunc adds data to batch, and returns as writebuffer.Batch.Write does.
+type addFunc func(batch *writebuffer.Batch, data []byte) (int, *writebuffer.Pack)
+
+// Write buffers a copy of data at offset.
+func (descriptor *Descriptor) Write(ctx context.Context, data []byte, offset uint64, options WriteOptions) error {
+	requested := change{isAccepted: (*writebuffer.Batch).AcceptsWrite}
+	return descriptor.writeData(ctx, data, requested, options, func(batch *writebuffer.Batch, part []byte) (int, *writebuffer.Pack) {
+		partOffset := offset
+		offset += uint64(len(part))
+		return batch.Write(part, partOffset)
+	})
+}
+
+// Append buffers a copy of data for the end of the file. Each writebuffer.MaxChangeSize bytes land whole.
+func (descriptor *Descriptor) Append(ctx context.Context, data []byte, options WriteOptions) error {
+	requested := change{isAccepted: (*writebuffer.Batch).AcceptsAppend, mode: writelease.ModeAppend}
+	return descriptor.writeData(ctx, data, requested, options, (*writebuffer.Batch).Append)
+}
+
+// writeData can be interrupted only until the first part is buffered, since EINTR must mean that nothing was written.
+func (descriptor *Descriptor) writeData(ctx context.Context, data []byte, requested change, options WriteOptions, add addFunc) error {
+	table := descriptor.file.table
+	// A pinned write has succeeded already, as a store to a mapping.
+	requested.descriptor, requested.pinned, requested.isAtomic = descriptor, options.Pinned, options.Pinned == nil && table.isSpaceShort()
+	var awaited []*commit
+	partCtx := ctx
+	for part := range slices.Chunk(data, writebuffer.MaxChangeSize) {
+		changed, err := descriptor.addPart(partCtx, part, requested, add)
+		if err == nil && requested.isAtomic {
+			err = table.config.RunUninterrupted(ctx, changed.wait)
+		}
+		if errors.Is(err, syscall.ESTALE) {
+			// The file is missing if its create was lost.
+			return cmp.Or(descriptor.Err(), err)
+		} else if err != nil {
+			return err
+		}
+		if options.IsSynchronous {
+			awaited = append(awaited, changed)
+		}
+		table.metrics.writtenBytes.Add(float64(len(part)))
+		partCtx = context.WithoutCancel(ctx)
+	}
+	if len(awaited) == 0 {
+		return nil
+	}
+	// Unlike Sync, this does not repeat the error of an earlier, transient loss.
+	return table.config.RunUninterrupted(ctx, func(ctx context.Context) error {
+		err := descriptor.file.sync(ctx)
+		for _, changed := range awaited {
+			err = cmp.Or(err, changed.wait(ctx))
+		}
+		return err
+	})
+}
+
+func (descriptor *Descriptor) addPart(ctx context.Context, part []byte, requested change, add addFunc) (*commit, error) {
+	isAtomic := requested.isAtomic
+	requested.size = len(part)
+	requested.apply = func(changed *commit) (int, *writebuffer.Pack) {
+		// An upload that is likely to fail goes first, since a rollback blocks the file for a second.
+		changed.hasData, changed.IsBuffered, changed.IsSingleUse = true, changed.IsBuffered || !isAtomic, changed.IsSingleUse || isAtomic
+		changed.batch.MarkModified(time.Now())
+		return add(&changed.batch, part)
+	}
+	return descriptor.file.table.applyChange(ctx, descriptor.file.id, requested)
+}

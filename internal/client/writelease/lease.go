@@ -1,0 +1,133 @@
+package writelease
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/kivane/kivo/internal/client/router"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// Lease is one grant. It is returned when it is no longer its file's current lease and has no use.
+type Lease struct {
+	manager *Manager
+	id      leaseID
+	// inode is 0 for an offer. It is set before the first use.
+	inode   volume.InodeID
+	mode    metapb.WriteMode
+	grant   *metapb.WriteLease
+	session *router.Session
+	// term is the shard lease with which this one ends. Changes that outlast it fail if another session has changed the file.
+	term       *router.Lease
+	isRecalled atomic.Bool
+
+	// The Manager's mutex guards the remaining fields. Each pin is also a use.
+	useCount int
+	pins     []*Pin
+}
+
+func (lease *Lease) covers(mode metapb.WriteMode) bool {
+	return lease.mode == ModeExclusive || lease.mode == mode
+}
+
+// NewFence returns the fence of a Write of changes that were made under the lease.
+func (lease *Lease) NewFence(isBuffered bool) *metapb.WriteFence {
+	return &metapb.WriteFence{Token: lease.grant.GetToken(), IsAppend: lease.mode == ModeAppend, IsBuffered: isBuffered}
+}
+
+// Inode returns the file of the lease.
+func (lease *Lease) Inode() volume.InodeID { return lease.inode }
+
+// Session returns the session that was granted the lease.
+func (lease *Lease) Session() *router.Session { return lease.session }
+
+// IsRecalled reports whether the changes under the lease must commit at once.
+func (lease *Lease) IsRecalled() bool { return lease.isRecalled.Load() }
+
+// IsValid reports whether the lease excludes other sessions now.
+func (lease *Lease) IsValid() bool { return lease.term.IsValid() }
+
+// IsNameExclusive reports whether the lease of a create keeps all other sessions from adding the name.
+func (lease *Lease) IsNameExclusive() bool { return lease.grant.GetIsNameExclusive() }
+
+// IsNamePresent reports whether the name of a create existed at the grant.
+func (lease *Lease) IsNamePresent() bool { return lease.grant.GetIsNamePresent() }
+
+// Retain adds a use to a lease that has one.
+func (lease *Lease) Retain() {
+	lease.manager.mu.Lock()
+	defer lease.manager.mu.Unlock()
+	lease.useCount++
+}
+
+// Release ends one use.
+func (lease *Lease) Release() {
+	lease.manager.mu.Lock()
+	defer lease.manager.mu.Unlock()
+	lease.useCount--
+	lease.returnIfUnusedLocked()
+}
+
+func (lease *Lease) returnIfUnusedLocked() {
+	manager := lease.manager
+	file := manager.files[lease.inode]
+	if lease.useCount > 0 || file != nil && file.current == lease || manager.granted[lease.id] != lease {
+		return
+	}
+	delete(manager.granted, lease.id)
+	if lease.IsRecalled() {
+		lease.id.stream.Acknowledge(lease.id.number)
+	} else {
+		lease.id.stream.AcknowledgeLater(lease.id.number)
+	}
+}
+
+// Pin keeps an exclusive lease for changes that the client cannot see, which are stores through a mapping.
+type Pin struct {
+	lease    *Lease
+	onRecall func()
+}
+
+// Pin turns one use of an exclusive lease into a pin. onRecall runs at most once, on its
+// own goroutine, when the lease is recalled or has lapsed. It must lead to Pin.Release.
+func (lease *Lease) Pin(onRecall func()) *Pin {
+	manager := lease.manager
+	manager.mu.Lock()
+	defer manager.mu.Unlock()
+	if manager.files[lease.inode] == nil {
+		manager.files[lease.inode] = &fileState{}
+	}
+	manager.files[lease.inode].pinned = lease
+	return lease.addPinLocked(onRecall)
+}
+
+func (lease *Lease) addPinLocked(onRecall func()) *Pin {
+	pin := &Pin{lease: lease, onRecall: onRecall}
+	lease.pins = append(lease.pins, pin)
+	if lease.IsRecalled() {
+		go onRecall()
+	}
+	return pin
+}
+
+// Lease returns the pinned lease.
+func (pin *Pin) Lease() *Lease { return pin.lease }
+
+// Release ends the pin. Later calls do nothing.
+func (pin *Pin) Release() {
+	lease, manager := pin.lease, pin.lease.manager
+	manager.mu.Lock()
+	defer manager.mu.Unlock()
+	position := slices.Index(lease.pins, pin)
+	if position < 0 {
+		return
+	}
+	lease.pins = slices.Delete(lease.pins, position, position+1)
+	if file := manager.files[lease.inode]; len(lease.pins) == 0 && file != nil && file.pinned == lease {
+		file.pinned = nil
+		manager.pruneLocked(lease.inode)
+	}
+	lease.useCount--
+	lease.returnIfUnusedLocked()
+}

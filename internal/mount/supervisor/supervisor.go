@@ -1,0 +1,159 @@
+// Package supervisor keeps a FUSE mount alive across failures of its daemon.
+//
+// The supervisor process mounts, holds the FUSE descriptor and runs the daemon
+// as a child. The daemon serves a clone of the descriptor, so when it dies the
+// kernel fails the requests that it had read and keeps the others queued for
+// its successor. Two channels connect the processes: a [HandleTable] in shared
+// memory, which outlives the daemon, and a socket for notifications that can
+// block in the kernel. The supervisor never opens a regular file on the mount.
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"runtime/debug"
+	"time"
+
+	"github.com/kivane/kivo/internal/process/suspend"
+)
+
+const (
+	minRestartDelay = 10 * time.Millisecond
+	maxRestartDelay = 2 * time.Second
+	// stableRunTime is the run time after which a daemon's exit resets the restart delay.
+	stableRunTime = 5 * time.Second
+	// ShutdownTimeout is how long a daemon may take to commit its buffered writes after an unmount.
+	ShutdownTimeout = 5 * time.Second
+	// maxThreadCount exceeds the blocked notifications of the daemon and the watchdog together.
+	maxThreadCount = 1 << 14
+	// killTimeout is how long after an unmount the supervisor kills a daemon that has not exited.
+	killTimeout = ShutdownTimeout + 2*time.Second
+)
+
+// Options configures [Run].
+type Options struct {
+	// MountPoint is the absolute path of an existing directory.
+	MountPoint string
+	// Source is shown as the device in the mount table.
+	Source     string
+	IsReadOnly bool
+	// DaemonArguments are passed to this executable to run a daemon, which calls [Attach].
+	DaemonArguments []string
+	// StateFile, if not empty, holds the [State] while the mount is ready.
+	StateFile string
+	// OnReady, if not nil, is called once, when the first daemon is ready.
+	OnReady func()
+	Logger  *slog.Logger
+}
+
+type supervisor struct {
+	options  Options
+	mount    *kernelMount
+	table    *HandleTable
+	notifier *Notifier
+	watchdog *watchdog
+	wasReady bool
+}
+
+// Run mounts and supervises daemons until the mount is unmounted or ctx ends.
+// It fails, and leaves nothing mounted, if the first daemon does not become ready.
+func Run(ctx context.Context, options Options) (err error) {
+	debug.SetMaxThreads(maxThreadCount)
+	table, err := NewHandleTable()
+	if err != nil {
+		return err
+	}
+	mount, err := mountDevice(options)
+	if err != nil {
+		return errors.Join(err, table.Close())
+	}
+	notifier := NewNotifier(mount.device)
+	instance := &supervisor{
+		options:  options,
+		mount:    mount,
+		table:    table,
+		notifier: notifier,
+		watchdog: startWatchdog(table, maxBlockedDrops, notifier.DropPages),
+	}
+	defer func() {
+		// Pages cannot be dropped once the unmount has aborted the connection, so it comes after the daemon and the watchdog.
+		instance.watchdog.stop()
+		err = errors.Join(err, mount.unmount(), mount.device.Close(), table.Close(), removeState(options.StateFile))
+	}()
+	// The deadlines are on a clock that omits a suspend.
+	stopWatch, err := suspend.Watch(instance.watchdog.expireDeadlines)
+	if err != nil {
+		return err
+	}
+	defer stopWatch()
+	return instance.restartDaemons(ctx)
+}
+
+func (supervisor *supervisor) restartDaemons(ctx context.Context) error {
+	unmounted := supervisor.mount.watchUnmount()
+	delay := minRestartDelay
+	for {
+		startTime := time.Now()
+		err := supervisor.runDaemon(ctx, unmounted)
+		supervisor.watchdog.expirePages()
+		if ctx.Err() != nil || supervisor.mount.isDisconnected() || !supervisor.wasReady {
+			return err
+		}
+		if time.Since(startTime) > stableRunTime {
+			delay = minRestartDelay
+		}
+		supervisor.options.Logger.Error("mount daemon exited; restarting", "error", err, "delay", delay)
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return nil
+		}
+		delay = min(2*delay, maxRestartDelay)
+	}
+}
+
+// runDaemon returns when the daemon has exited.
+func (supervisor *supervisor) runDaemon(ctx context.Context, unmounted <-chan struct{}) error {
+	daemon, err := supervisor.startDaemon()
+	if err != nil {
+		return err
+	}
+	for {
+		select {
+		case <-daemon.ready:
+			if err := supervisor.announceReady(daemon.process.Pid); err != nil {
+				return errors.Join(err, daemon.kill())
+			}
+		case <-supervisor.watchdog.stuck:
+			supervisor.options.Logger.Error("mount daemon blocks the removal of expired pages; killing it")
+			return daemon.kill()
+		case err := <-daemon.exited:
+			return err
+		case <-unmounted:
+			return daemon.stop()
+		case <-ctx.Done():
+			return daemon.stop()
+		}
+	}
+}
+
+func (supervisor *supervisor) announceReady(daemonPID int) error {
+	if !supervisor.wasReady {
+		supervisor.mount.raiseReadAhead(supervisor.options.Logger)
+	}
+	state := State{SupervisorPID: os.Getpid(), DaemonPID: daemonPID}
+	if err := writeState(supervisor.options.StateFile, state); err != nil {
+		return fmt.Errorf("write the state file: %w", err)
+	}
+	if !supervisor.wasReady && supervisor.options.OnReady != nil {
+		supervisor.options.OnReady()
+	}
+	supervisor.wasReady = true
+	if err := UnmapStartupPages(); err != nil {
+		supervisor.options.Logger.Debug("start-up pages stay mapped", "error", err)
+	}
+	return nil
+}

@@ -1,0 +1,226 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kivane/kivo/internal/pb/controlpb"
+	"github.com/kivane/kivo/internal/process/wait"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+const (
+	// expiryDelay is the session term plus the same relative clock margin as a lease has.
+	expiryDelay = volume.SessionTerm + volume.SessionTerm/(volume.LeaseTerm/volume.LeaseMargin)
+	// maintenanceInterval is the period of the checks for expiry and for the end of a collection round.
+	maintenanceInterval = 250 * time.Millisecond
+	// maxEndingBatchSize bounds the sessions that one entry fences or purges.
+	maxEndingBatchSize = 256
+)
+
+var errNotLeader = errors.New("this node does not lead the control log")
+
+// leader is the soft state of one term of leadership.
+//
+// A client may assume that its session lives for SessionTerm after it sent an
+// acknowledged renewal. Three rules keep that true. A renewal is acknowledged
+// only after a ReadIndex that began after it arrived, so every later leader
+// takes office after the client sent it. A leader starts each session's timer
+// when it first sees the session. And an expiry applies only in the term of the
+// leader that decided it, which acknowledges no renewal from then on.
+//
+// The replica's mutex guards timers and collector.
+type leader struct {
+	replica    *replica
+	term       uint64
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	timers    map[volume.SessionID]*sessionTimer
+	collector collector
+}
+
+type sessionTimer struct {
+	renewalTime time.Time
+	isExpired   bool
+}
+
+func startLeader(replica *replica, term uint64) *leader {
+	started := &leader{replica: replica, term: term, timers: make(map[volume.SessionID]*sessionTimer)}
+	started.ctx, started.cancel = context.WithCancel(context.Background())
+	started.goroutines.Go(started.expireSessions)
+	started.goroutines.Go(started.removeEndingSessions)
+	started.goroutines.Go(started.runRounds)
+	return started
+}
+
+func (leader *leader) stop() {
+	leader.cancel()
+	leader.goroutines.Wait()
+}
+
+// confirmLeadership returns once the state reflects every entry committed before the call.
+func (leader *leader) confirmLeadership(ctx context.Context) error {
+	if _, err := leader.replica.group.ReadIndex(ctx); err != nil {
+		return err
+	}
+	if role := leader.replica.group.GetRole(); !role.IsLeader || role.Term != leader.term {
+		return errNotLeader
+	}
+	return nil
+}
+
+func (leader *leader) getTimerLocked(id volume.SessionID) *sessionTimer {
+	if leader.timers[id] == nil {
+		leader.timers[id] = &sessionTimer{renewalTime: time.Now()}
+	}
+	return leader.timers[id]
+}
+
+func (leader *leader) renewSessions(ctx context.Context, batch *controlpb.RenewalBatch) (*controlpb.RenewalBatchResult, error) {
+	if err := leader.confirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	leader.replica.mu.Lock()
+	defer leader.replica.mu.Unlock()
+	response := &controlpb.RenewalBatchResult{}
+	for _, renewal := range batch.GetRenewals() {
+		id, result := volume.SessionID(renewal.GetSession()), &controlpb.RenewalResult{}
+		if leader.replica.mu.state.isLive(renewal.GetSession()) && !leader.getTimerLocked(id).isExpired {
+			leader.timers[id].renewalTime = time.Now()
+			result.IsRenewed, result.CollectionRound = true, leader.collector.acceptReport(id, renewal.GetReport())
+		}
+		response.Results = append(response.Results, result)
+	}
+	return response, nil
+}
+
+func (leader *leader) listSessions(ctx context.Context) (*controlpb.ListSessionsResponse, error) {
+	if err := leader.confirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	leader.replica.mu.Lock()
+	defer leader.replica.mu.Unlock()
+	state := leader.replica.mu.state
+	response := &controlpb.ListSessionsResponse{LastSession: state.shared.GetLastSession()}
+	if queue := state.shared.GetMoveQueue(); len(queue) > 0 {
+		response.MoveLockHolder = queue[0].GetSession()
+	}
+	for id, record := range state.sessions {
+		idleDuration := time.Since(leader.getTimerLocked(id).renewalTime)
+		record = record.CloneVT()
+		record.Opening.Nonce = 0 // It would yield the session's token.
+		response.Sessions = append(response.Sessions, &controlpb.SessionStatus{Record: record, IdleNanoseconds: int64(idleDuration)})
+	}
+	slices.SortFunc(response.Sessions, func(left, right *controlpb.SessionStatus) int {
+		return cmp.Compare(left.GetRecord().GetId(), right.GetRecord().GetId())
+	})
+	return response, nil
+}
+
+func (leader *leader) expireSessions() {
+	for wait.Sleep(leader.ctx, maintenanceInterval) == nil {
+		overdue := leader.markOverdueSessions()
+		if len(overdue) == 0 {
+			continue
+		}
+		command := &controlpb.Command{Kind: &controlpb.Command_Expire{Expire: &controlpb.ExpireCommand{Term: leader.term, Sessions: overdue}}}
+		// The sessions stay overdue after a failure, so the next iteration repeats the command.
+		_, _ = leader.replica.commitCommand(leader.ctx, command)
+	}
+}
+
+func (leader *leader) markOverdueSessions() (overdue []uint64) {
+	leader.replica.mu.Lock()
+	defer leader.replica.mu.Unlock()
+	state, service := leader.replica.mu.state, leader.replica.service
+	for id := range leader.timers {
+		if state.sessions[id] == nil {
+			delete(leader.timers, id)
+		}
+	}
+	for id, record := range state.sessions {
+		timer := leader.getTimerLocked(id)
+		if isEnding(record) || time.Since(timer.renewalTime) < expiryDelay {
+			continue
+		}
+		overdue = append(overdue, uint64(id))
+		if !timer.isExpired {
+			timer.isExpired = true
+			client := record.GetOpening().GetClient()
+			service.metrics.expiries.Inc()
+			service.config.Logger.Warn("session expired", "session", id, "host", string(client.GetHostName()), "mount", string(client.GetMountName()))
+		}
+	}
+	return overdue
+}
+
+// removeEndingSessions fences sessions in every shard before it purges them in
+// any, because a lock in one shard often guards a file in another.
+func (leader *leader) removeEndingSessions() {
+	shards := leader.replica.service.config.Shards
+	for {
+		ending := leader.waitForEndingSessions()
+		if ending == nil {
+			return
+		}
+		if !leader.runInEveryShard("fence", ending, shards.FenceSessions) || !leader.runInEveryShard("purge", ending, shards.PurgeSessions) {
+			return
+		}
+		removal := &controlpb.RemoveCommand{}
+		for _, id := range ending {
+			removal.Sessions = append(removal.Sessions, uint64(id))
+		}
+		if _, err := leader.replica.commitCommand(leader.ctx, &controlpb.Command{Kind: &controlpb.Command_Remove{Remove: removal}}); err != nil {
+			_ = wait.Sleep(leader.ctx, retryInterval)
+		}
+	}
+}
+
+// waitForEndingSessions returns nil when leadership has ended.
+func (leader *leader) waitForEndingSessions() (ending []volume.SessionID) {
+	err := leader.replica.waitForState(leader.ctx, func(state *state) bool {
+		for id, record := range state.sessions {
+			if isEnding(record) && len(ending) < maxEndingBatchSize {
+				ending = append(ending, id)
+			}
+		}
+		return len(ending) > 0
+	})
+	if err != nil {
+		return nil
+	}
+	slices.Sort(ending)
+	return ending
+}
+
+// runInEveryShard retries step until it has succeeded in all shards. It returns false when leadership has ended.
+func (leader *leader) runInEveryShard(
+	stepName string, sessions []volume.SessionID, step func(context.Context, volume.ShardID, []volume.SessionID) error,
+) bool {
+	config := leader.replica.service.config
+	var steps sync.WaitGroup
+	for shard := range volume.ShardID(len(config.ClusterMap.Get().GetShards())) {
+		steps.Go(func() {
+			for attempt := 0; leader.ctx.Err() == nil; attempt++ {
+				ctx, cancel := context.WithTimeout(leader.ctx, shardAttemptTimeout)
+				err := step(ctx, shard, sessions)
+				cancel()
+				if err == nil {
+					return
+				}
+				if attempt == shardWarningAttempt {
+					config.Logger.Warn("the end of sessions waits for a shard", "step", stepName, "shard", shard, "error", err)
+				}
+				_ = wait.Sleep(leader.ctx, retryInterval)
+			}
+		})
+	}
+	steps.Wait()
+	return leader.ctx.Err() == nil
+}

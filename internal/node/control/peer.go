@@ -1,0 +1,121 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/kivane/kivo/internal/pb/clusterpb"
+	"github.com/kivane/kivo/internal/pb/controlpb"
+	"github.com/kivane/kivo/internal/process/wait"
+	"github.com/kivane/kivo/internal/shard/shardstate/lock"
+	"github.com/kivane/kivo/internal/storage/kv"
+	"github.com/kivane/kivo/internal/transport"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// replicaSelector stays with one region's replica of a group until a call fails there.
+type replicaSelector struct {
+	getNode func(*clusterpb.ClusterMap, volume.Region) volume.NodeID
+	// failureCount modulo RegionCount is the offset of that region from this node's.
+	failureCount atomic.Uint32
+}
+
+type peerMethod[Request, Response any] func(controlpb.ControlPeerClient, context.Context, Request, ...grpc.CallOption) (Response, error)
+
+// callReplica retries method on one replica after another, until it succeeds or ctx ends.
+func callReplica[Request, Response any](
+	ctx context.Context, service *Service, selector *replicaSelector, attemptTimeout time.Duration, method peerMethod[Request, Response], request Request,
+) (response Response, err error) {
+	for attempt := 1; ; attempt++ {
+		failureCount := selector.failureCount.Load()
+		region := volume.Region((uint32(service.config.Region) + failureCount) % volume.RegionCount)
+		connection := service.config.Connect(selector.getNode(service.config.ClusterMap.Get(), region))
+		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+		response, err = method(controlpb.NewControlPeerClient(connection), attemptContext, request)
+		cancel()
+		if err == nil {
+			return response, nil
+		}
+		if ctx.Err() == nil {
+			selector.failureCount.CompareAndSwap(failureCount, failureCount+1)
+			if attempt%volume.RegionCount == 0 {
+				_ = wait.Sleep(ctx, retryInterval)
+			}
+		}
+		if ctx.Err() != nil {
+			return response, fmt.Errorf("no replica answered: %w; last attempt: %s", ctx.Err(), status.Convert(err).Message())
+		}
+	}
+}
+
+func callLeader[Request, Response any](
+	ctx context.Context, service *Service, attemptTimeout time.Duration, method peerMethod[Request, Response], request Request,
+) (Response, error) {
+	return callReplica(ctx, service, &service.leaderReplica, attemptTimeout, method, request)
+}
+
+// executeCommand prefers the replica of this region, where a commit takes one round trip.
+func (service *Service) executeCommand(ctx context.Context, command *controlpb.Command) (*controlpb.CommandResult, error) {
+	if replica := service.replica.Load(); replica != nil && replica.group.GetRole().Leader != 0 {
+		return replica.executeCommand(ctx, command)
+	}
+	return callReplica(ctx, service, &service.anyReplica, peerAttemptTimeout, controlpb.ControlPeerClient.Execute, command)
+}
+
+type peerServer struct {
+	controlpb.UnimplementedControlPeerServer
+	service *Service
+}
+
+// NewPeerServer returns the server that only nodes may call.
+func (service *Service) NewPeerServer() controlpb.ControlPeerServer {
+	return &peerServer{service: service}
+}
+
+func (server *peerServer) Execute(ctx context.Context, command *controlpb.Command) (*controlpb.CommandResult, error) {
+	replica := server.service.replica.Load()
+	if replica == nil || replica.group.GetRole().Leader == 0 {
+		return nil, status.Error(codes.Unavailable, "this node has no control replica that knows a leader")
+	}
+	return replica.executeCommand(ctx, command)
+}
+
+func (server *peerServer) RenewSessions(ctx context.Context, batch *controlpb.RenewalBatch) (*controlpb.RenewalBatchResult, error) {
+	leader, err := server.service.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	return leader.renewSessions(ctx, batch)
+}
+
+func (server *peerServer) CollectOpenInodes(ctx context.Context, request *controlpb.CollectRequest) (*controlpb.CollectResponse, error) {
+	leader, err := server.service.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	return leader.collectOpenInodes(ctx, request.GetCandidates())
+}
+
+func (server *peerServer) ListSessions(ctx context.Context, _ *controlpb.ListSessionsRequest) (*controlpb.ListSessionsResponse, error) {
+	leader, err := server.service.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	return leader.listSessions(ctx)
+}
+
+func (server *peerServer) ListShardLocks(ctx context.Context, request *controlpb.ShardRequest) (*controlpb.ListLocksResponse, error) {
+	// The listings of all shards must fit in one message.
+	maxSize := transport.MaxMessageSize / 2 / len(server.service.config.ClusterMap.Get().GetShards())
+	response := &controlpb.ListLocksResponse{}
+	err := server.service.config.Shards.ViewLocalReplica(ctx, volume.ShardID(request.GetShard()), func(store kv.Reader) {
+		response.Locks, response.IsTruncated = lock.List(store, maxSize)
+	})
+	return response, err
+}

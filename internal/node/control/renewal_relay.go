@@ -1,0 +1,80 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/kivane/kivo/internal/pb/controlpb"
+	"github.com/kivane/kivo/internal/process/wait"
+)
+
+const (
+	// renewalBatchInterval limits the log entries that one node's renewals cause.
+	renewalBatchInterval = 50 * time.Millisecond
+	// maxRenewalBatchSize is the encoded size, in bytes, at which a batch is closed.
+	maxRenewalBatchSize = 1 << 20
+	// renewalBatchTimeout lets a batch try the leader after a replica that does not answer.
+	renewalBatchTimeout = 2 * peerAttemptTimeout
+)
+
+var errRenewalQueueFull = errors.New("the renewal queue is full")
+
+type queuedRenewal struct {
+	renewal *controlpb.Renewal
+	// result or err is set before done is closed.
+	result *controlpb.RenewalResult
+	err    error
+	done   chan struct{}
+}
+
+func (service *Service) renewSession(ctx context.Context, renewal *controlpb.Renewal) (*controlpb.RenewalResult, error) {
+	queued := &queuedRenewal{renewal: renewal, done: make(chan struct{})}
+	select {
+	case service.renewals <- queued:
+	default:
+		return nil, errRenewalQueueFull
+	}
+	select {
+	case <-queued.done:
+		return queued.result, queued.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// relayRenewals sends the queued renewals to the leader, one batch at a time.
+func (service *Service) relayRenewals(ctx context.Context) {
+	for {
+		var waiting []*queuedRenewal
+		select {
+		case first := <-service.renewals:
+			waiting = append(waiting, first)
+		case <-ctx.Done():
+			return
+		}
+		for size := waiting[0].renewal.SizeVT(); size < maxRenewalBatchSize && len(service.renewals) > 0; {
+			next := <-service.renewals
+			waiting, size = append(waiting, next), size+next.renewal.SizeVT()
+		}
+		service.relayBatch(ctx, waiting)
+		_ = wait.Sleep(ctx, renewalBatchInterval)
+	}
+}
+
+func (service *Service) relayBatch(ctx context.Context, waiting []*queuedRenewal) {
+	batch := &controlpb.RenewalBatch{}
+	for _, queued := range waiting {
+		batch.Renewals = append(batch.Renewals, queued.renewal)
+	}
+	ctx, cancel := context.WithTimeout(ctx, renewalBatchTimeout)
+	defer cancel()
+	response, err := callLeader(ctx, service, peerAttemptTimeout, controlpb.ControlPeerClient.RenewSessions, batch)
+	for index, queued := range waiting {
+		if queued.err = err; err == nil {
+			queued.result = response.GetResults()[index]
+		}
+		close(queued.done)
+	}
+	service.metrics.renewals.Add(float64(len(waiting)))
+}

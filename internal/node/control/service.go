@@ -1,0 +1,174 @@
+// Package control implements the control log: the cluster map, client sessions,
+// inode ranges and the directory-move lock. Every node runs a Service, and the
+// three that hold a replica serve the others. docs/sessions-and-locks.md describes the protocols.
+package control
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/grpc"
+
+	"github.com/kivane/kivo/internal/cluster/clustermap"
+	"github.com/kivane/kivo/internal/pb/clusterpb"
+	"github.com/kivane/kivo/internal/pb/controlpb"
+	"github.com/kivane/kivo/internal/process/wait"
+	"github.com/kivane/kivo/internal/storage/kv"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+const (
+	retryInterval = 100 * time.Millisecond
+	// peerAttemptTimeout bounds one call to a control replica. It exceeds maxPendingWait by a few commits.
+	peerAttemptTimeout = time.Second
+	// maxPendingWait bounds how long a replica holds a command that cannot complete yet.
+	maxPendingWait = 500 * time.Millisecond
+	// shardAttemptTimeout lets a fence wait out a region lease.
+	shardAttemptTimeout = 2 * volume.LeaseTerm
+	shardWarningAttempt = 3
+	// roundAttemptTimeout exceeds two collection rounds that both wait for a client that keeps failing.
+	roundAttemptTimeout = (2*maxWaveCount + 1) * (expiryDelay + successorGracePeriod)
+)
+
+// ErrVersionConflict is returned by UpdateClusterMap if another update came first.
+var ErrVersionConflict = errors.New("the cluster map has changed")
+
+// Shards is the access to the shards. Fencing and purging need no local replica.
+type Shards interface {
+	// FenceSessions returns once the shard refuses the sessions' operations,
+	// and has released all that it accepted. It is idempotent.
+	FenceSessions(ctx context.Context, shard volume.ShardID, sessions []volume.SessionID) error
+	// PurgeSessions gives away what the sessions hold in the shard. It is idempotent.
+	PurgeSessions(ctx context.Context, shard volume.ShardID, sessions []volume.SessionID) error
+	// ViewLocalReplica calls view with current state. It fails if this node has no replica of the shard.
+	ViewLocalReplica(ctx context.Context, shard volume.ShardID, view func(kv.Reader)) error
+}
+
+// Config holds the parameters of NewService.
+type Config struct {
+	Region     volume.Region
+	ClusterMap *clustermap.Holder
+	// Connect returns a connection to node, which may be this one, without blocking.
+	Connect    func(node volume.NodeID) grpc.ClientConnInterface
+	Shards     Shards
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Service is one node's access to the control log.
+type Service struct {
+	config  Config
+	metrics metrics
+	tokens  tokenAuthority
+	// replica is nil unless this node has a restored replica.
+	replica                   atomic.Pointer[replica]
+	anyReplica, leaderReplica replicaSelector
+	renewals                  chan *queuedRenewal
+}
+
+type metrics struct {
+	sessions prometheus.Gauge
+	expiries prometheus.Counter
+	renewals prometheus.Counter
+}
+
+// NewService returns a service. The caller registers NewStateMachine and the gRPC servers, and calls Run.
+func NewService(config Config) *Service {
+	factory := promauto.With(config.Registerer)
+	return &Service{
+		config:        config,
+		anyReplica:    replicaSelector{getNode: clustermap.GetControlNode},
+		leaderReplica: replicaSelector{getNode: clustermap.GetControlNode},
+		tokens:        tokenAuthority{isReady: make(chan struct{})},
+		renewals:      make(chan *queuedRenewal, MaxSessionCount),
+		metrics: metrics{
+			sessions: factory.NewGauge(prometheus.GaugeOpts{Name: "kivo_sessions", Help: "Client sessions in this node's replica of the control log."}),
+			expiries: factory.NewCounter(prometheus.CounterOpts{Name: "kivo_session_expiries_total", Help: "Sessions that this node expired as the control leader."}),
+			renewals: factory.NewCounter(prometheus.CounterOpts{Name: "kivo_session_renewals_total", Help: "Session renewals that this node relayed."}),
+		},
+	}
+}
+
+// Run serves until ctx ends. The replica stops with its Raft group.
+func (service *Service) Run(ctx context.Context) {
+	var fetch sync.WaitGroup
+	fetch.Go(func() { service.fetchTokenKey(ctx) })
+	service.relayRenewals(ctx)
+	fetch.Wait()
+}
+
+// IsLeader reports whether this node leads the control log.
+func (service *Service) IsLeader() bool {
+	_, err := service.getLeader()
+	return err == nil
+}
+
+// UpdateClusterMap replaces the map whose version is one below that of next.
+func (service *Service) UpdateClusterMap(ctx context.Context, next *clusterpb.ClusterMap) error {
+	if err := clustermap.Validate(next); err != nil {
+		return err
+	}
+	result, err := service.executeCommand(ctx, &controlpb.Command{Kind: &controlpb.Command_ClusterMap{ClusterMap: next}})
+	if err != nil {
+		return err
+	}
+	if result.GetOutcome() == outcomeVersionConflict {
+		return fmt.Errorf("%w: version %d is not the next", ErrVersionConflict, next.GetVersion())
+	}
+	service.config.ClusterMap.Update(next)
+	return nil
+}
+
+// ListSessions returns every session that is not yet fenced and purged in all shards.
+func (service *Service) ListSessions(ctx context.Context) (*controlpb.ListSessionsResponse, error) {
+	return callLeader(ctx, service, peerAttemptTimeout, controlpb.ControlPeerClient.ListSessions, &controlpb.ListSessionsRequest{})
+}
+
+// CollectOpenInodes waits for a collection round that starts after the call. It
+// returns the candidates that sessions reported open after learning of that
+// round, once every session alive at its start has reported or has been fenced.
+func (service *Service) CollectOpenInodes(ctx context.Context, candidates []volume.InodeID) (map[volume.InodeID]bool, error) {
+	request := &controlpb.CollectRequest{}
+	for _, inode := range candidates {
+		request.Candidates = append(request.Candidates, uint64(inode))
+	}
+	response, err := callLeader(ctx, service, roundAttemptTimeout, controlpb.ControlPeerClient.CollectOpenInodes, request)
+	if err != nil {
+		return nil, err
+	}
+	isOpen := make(map[volume.InodeID]bool, len(response.GetInodes()))
+	for _, inode := range response.GetInodes() {
+		isOpen[volume.InodeID(inode)] = true
+	}
+	return isOpen, nil
+}
+
+func (service *Service) getLeader() (*leader, error) {
+	if replica := service.replica.Load(); replica != nil {
+		if leader := replica.getLeader(); leader != nil {
+			return leader, nil
+		}
+	}
+	return nil, errNotLeader
+}
+
+// fetchTokenKey offers a key, and learns the one that was logged first.
+func (service *Service) fetchTokenKey(ctx context.Context) {
+	key := make([]byte, tokenKeySize)
+	_, _ = rand.Read(key) // crypto/rand.Read never fails.
+	command := &controlpb.Command{Kind: &controlpb.Command_InitializeTokenKey{InitializeTokenKey: key}}
+	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, retryInterval) == nil {
+		if result, err := service.executeCommand(ctx, command); err == nil {
+			service.tokens.setKey(result.GetTokenKey())
+			return
+		}
+	}
+}

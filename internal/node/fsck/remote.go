@@ -1,0 +1,99 @@
+package fsck
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/kivane/kivo/internal/chunk/chunkclient"
+	"github.com/kivane/kivo/internal/cluster/clustermap"
+	"github.com/kivane/kivo/internal/node/health"
+	"github.com/kivane/kivo/internal/pb/fsckpb"
+	"github.com/kivane/kivo/internal/transport"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// probeTimeout is how long a replica has to answer before the next region's is asked.
+const probeTimeout = 10 * time.Second
+
+// remoteSource reads each shard from the first of regions that answers.
+type remoteSource struct {
+	*chunkclient.Client
+	collector *health.Collector
+	regions   []volume.Region
+}
+
+// CheckCluster runs Check with an administrator's endpoint. It reads the replicas in
+// regionName or, if that is empty, in whichever regions can be reached.
+func CheckCluster(ctx context.Context, endpoint transport.Endpoint, regionName string, skipsChunks bool) (*Report, error) {
+	collector, err := health.NewCollector(endpoint)
+	if err != nil {
+		return nil, err
+	}
+	defer collector.Close()
+	source := &remoteSource{collector: collector}
+	if regionName != "" {
+		region, err := endpoint.Cluster.FindRegion(regionName)
+		if err != nil {
+			return nil, err
+		}
+		source.regions = []volume.Region{region}
+	}
+	status := collector.GetStatus(ctx)
+	for region, name := range endpoint.Cluster.Regions {
+		if regionName == "" && slices.ContainsFunc(status.Nodes, func(node health.Node) bool { return node.Region == name && node.IsReachable }) {
+			source.regions = append(source.regions, volume.Region(region))
+		}
+	}
+	if len(source.regions) == 0 {
+		return nil, errors.New("no node answers; `kivo status` shows why")
+	}
+	source.Client = chunkclient.New(chunkclient.Config{Region: source.regions[0], ClusterMap: collector.ClusterMap.Get, Pool: collector.Pool, Logger: slog.Default()})
+	defer source.Close()
+	return Check(ctx, source, Options{ShardCount: endpoint.Cluster.ShardCount, SkipsChunks: skipsChunks})
+}
+
+// probeAnyReplica also returns the client of the replica that answered.
+func (source *remoteSource) probeAnyReplica(ctx context.Context, request *fsckpb.ProbeRequest) (*fsckpb.ProbeResponse, fsckpb.InspectionClient, error) {
+	var failures error
+	for _, region := range source.regions {
+		node := clustermap.GetShardNode(source.collector.ClusterMap.Get(), volume.ShardID(request.Shard), region)
+		client := fsckpb.NewInspectionClient(source.collector.Pool.Get(node, transport.ClassMetadata))
+		probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
+		response, err := client.Probe(probeCtx, request)
+		cancel()
+		if err == nil {
+			return response, client, nil
+		}
+		failures = errors.Join(failures, fmt.Errorf("node %d: %w", node, err))
+	}
+	return nil, nil, failures
+}
+
+func (source *remoteSource) Probe(ctx context.Context, request *fsckpb.ProbeRequest) (*fsckpb.ProbeResponse, error) {
+	response, _, err := source.probeAnyReplica(ctx, request)
+	return response, err
+}
+
+func (source *remoteSource) ScanShard(ctx context.Context, shard volume.ShardID, visit func(*fsckpb.Findings) error) error {
+	_, client, err := source.probeAnyReplica(ctx, &fsckpb.ProbeRequest{Shard: uint32(shard)})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := client.ScanShard(ctx, &fsckpb.ScanRequest{Shard: uint32(shard)})
+	for err == nil {
+		var findings *fsckpb.Findings
+		if findings, err = stream.Recv(); errors.Is(err, io.EOF) {
+			return nil
+		} else if err == nil {
+			err = visit(findings)
+		}
+	}
+	return err
+}

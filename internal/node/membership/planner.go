@@ -1,0 +1,266 @@
+// Package membership changes the cluster map. A controller on the control
+// log's leader marks nodes out and in, and moves replicas between the nodes of
+// a region; administrators add, drain and remove nodes.
+package membership
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kivane/kivo/internal/cluster/clustermap"
+	"github.com/kivane/kivo/internal/pb/clusterpb"
+	"github.com/kivane/kivo/internal/pb/membershippb"
+	"github.com/kivane/kivo/internal/storage/raftgroup"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+const (
+	// DefaultOutTimeout outlasts a reboot, which is far cheaper than copying a node's data.
+	DefaultOutTimeout = 5 * time.Minute
+	// MinOutTimeout is also the time after which an unreachable node is no longer a target or a live source of moves.
+	MinOutTimeout = 10 * time.Second
+	// returnDelay is how long a node that is out must be reachable to become active.
+	returnDelay = 10 * time.Second
+	// maxIncomingGroupCount bounds the Raft groups that one node receives at a time.
+	maxIncomingGroupCount = 4
+	// maxRefillCount bounds the placement groups that one node receives at a time from live nodes.
+	maxRefillCount = 32
+
+	active   = clusterpb.NodeState_NODE_STATE_ACTIVE
+	draining = clusterpb.NodeState_NODE_STATE_DRAINING
+	out      = clusterpb.NodeState_NODE_STATE_OUT
+	removed  = clusterpb.NodeState_NODE_STATE_REMOVED
+)
+
+// GetOutTimeout returns how long a node may be unreachable before it is marked out.
+func GetOutTimeout(clusterMap *clusterpb.ClusterMap) time.Duration {
+	return cmp.Or(time.Duration(clusterMap.OutTimeoutNanoseconds), DefaultOutTimeout)
+}
+
+// observation is what the controller knows about one node.
+type observation struct {
+	// report is nil if the node did not answer.
+	report *membershippb.NodeReport
+	// duration is how long the node has answered, or has not answered while another node of its region did.
+	duration time.Duration
+	// earlierDowntime is what duration continues from if a node that has just returned fails again.
+	earlierDowntime time.Duration
+}
+
+// planner computes the next map. It does no I/O.
+type planner struct {
+	current, next *clusterpb.ClusterMap
+	observations  map[uint32]observation
+}
+
+// planNextMap returns the next step towards a balanced map on active nodes, or
+// nil if there is none now. It moves only what is on a node that is not active,
+// or what must move for the counts within a region to differ by at most one.
+func planNextMap(current *clusterpb.ClusterMap, observations map[uint32]observation) *clusterpb.ClusterMap {
+	plan := &planner{current: current, next: current.CloneVT(), observations: observations}
+	plan.next.Version++
+	isChanged := plan.updateNodeStates()
+	isChanged = plan.finishGroupMoves() || isChanged
+	for region := range volume.Region(volume.RegionCount) {
+		isChanged = plan.startGroupMoves(region) || isChanged
+		isChanged = plan.movePlacementGroups(region) || isChanged
+	}
+	if !isChanged {
+		return nil
+	}
+	return plan.next
+}
+
+func (plan *planner) isReachable(node uint32) bool { return plan.observations[node].report != nil }
+
+func (plan *planner) isDownFor(node uint32, duration time.Duration) bool {
+	return !plan.isReachable(node) && plan.observations[node].duration >= duration
+}
+
+func (plan *planner) getState(node uint32) clusterpb.NodeState {
+	return clustermap.GetNode(plan.next, volume.NodeID(node)).State
+}
+
+// isLost reports whether node is being emptied and cannot help with that.
+func (plan *planner) isLost(node uint32) bool {
+	return plan.getState(node) == out && !plan.isReachable(node) || plan.getState(node) == draining && plan.isDownFor(node, MinOutTimeout)
+}
+
+// getCurrentReport returns nil unless node's report reflects the current map.
+func (plan *planner) getCurrentReport(node uint32) *membershippb.NodeReport {
+	if report := plan.observations[node].report; report.GetIsComplete() && report.MapVersion == plan.current.Version {
+		return report
+	}
+	return nil
+}
+
+func (plan *planner) getReplicaReport(node uint32, group raftgroup.GroupID) *membershippb.ReplicaReport {
+	for _, replica := range plan.getCurrentReport(node).GetReplicas() {
+		if replica.Group == uint32(group) {
+			return replica
+		}
+	}
+	return nil
+}
+
+// getTargets returns the nodes of region that may receive data.
+func (plan *planner) getTargets(region volume.Region) (targets []uint32) {
+	for _, node := range clustermap.GetRegionNodes(plan.next, region) {
+		if node.State == active && plan.isReachable(node.Id) {
+			targets = append(targets, node.Id)
+		}
+	}
+	return targets
+}
+
+func (plan *planner) updateNodeStates() (isChanged bool) {
+	for _, node := range plan.next.Nodes {
+		switch {
+		case node.State == out && plan.isReachable(node.Id) && plan.observations[node.Id].duration >= returnDelay:
+			node.State, isChanged = active, true
+		case node.State == active && plan.isDownFor(node.Id, GetOutTimeout(plan.current)) && len(plan.getTargets(volume.Region(node.Region))) > 0:
+			node.State, isChanged = out, true
+		}
+	}
+	return isChanged
+}
+
+func (plan *planner) assign(placement *clusterpb.Placement, node uint32) {
+	region := clustermap.GetNode(plan.next, volume.NodeID(node)).Region
+	placement.Nodes[region], placement.SinceVersions[region] = node, plan.next.Version
+}
+
+// finishGroupMoves assigns each incoming replica that has caught up, and cancels the moves that cannot finish.
+func (plan *planner) finishGroupMoves() (isChanged bool) {
+	for _, group := range raftgroup.GetGroupIDs(plan.next) {
+		placement := raftgroup.GetPlacement(plan.next, group)
+		switch incoming := placement.IncomingNode; {
+		case incoming == 0:
+		case plan.getState(incoming) != active || plan.isDownFor(incoming, MinOutTimeout):
+			placement.IncomingNode, isChanged = 0, true
+		case plan.getReplicaReport(incoming, group).GetIsCaughtUp():
+			plan.assign(placement, incoming)
+			placement.IncomingNode, isChanged = 0, true
+		}
+	}
+	return isChanged
+}
+
+// balancer chooses the targets of moves within one region.
+type balancer struct {
+	plan    *planner
+	targets []uint32
+	counts  map[uint32]int
+}
+
+// chooseTarget returns the node to which one item of source should move, or 0.
+func (balancer *balancer) chooseTarget(source uint32) uint32 {
+	if len(balancer.targets) == 0 {
+		return 0
+	}
+	compareCounts := func(left, right uint32) int { return cmp.Compare(balancer.counts[left], balancer.counts[right]) }
+	target := slices.MinFunc(balancer.targets, compareCounts)
+	if balancer.plan.getState(source) != active {
+		return target
+	}
+	// Taking only from the fullest nodes moves no item twice.
+	if fullest := slices.MaxFunc(balancer.targets, compareCounts); compareCounts(source, fullest) < 0 || balancer.counts[source] < balancer.counts[target]+2 {
+		return 0
+	}
+	return target
+}
+
+func (balancer *balancer) recordMove(source, target uint32) {
+	balancer.counts[source]--
+	balancer.counts[target]++
+}
+
+// getCandidates returns the indexes of the placements on nodes that are not active,
+// or all if there are none. Moving the former may balance the region by itself.
+func (plan *planner) getCandidates(placements []*clusterpb.Placement, region volume.Region) []int {
+	var urgent, other []int
+	for index, placement := range placements {
+		if plan.getState(placement.Nodes[region]) != active {
+			urgent = append(urgent, index)
+		} else {
+			other = append(other, index)
+		}
+	}
+	if len(urgent) > 0 {
+		return urgent
+	}
+	return other
+}
+
+func (plan *planner) startGroupMoves(region volume.Region) (isChanged bool) {
+	balancer := &balancer{plan: plan, targets: plan.getTargets(region), counts: make(map[uint32]int)}
+	incomingCounts := make(map[uint32]int)
+	groups, placements := raftgroup.GetGroupIDs(plan.next), clustermap.GetRaftPlacements(plan.next)
+	for _, placement := range placements {
+		balancer.counts[placement.Nodes[region]]++
+		if node := clustermap.GetNode(plan.next, volume.NodeID(placement.IncomingNode)); node != nil && node.Region == uint32(region) {
+			balancer.recordMove(placement.Nodes[region], node.Id)
+			incomingCounts[node.Id]++
+		}
+	}
+	for _, index := range plan.getCandidates(placements, region) {
+		placement, source := placements[index], placements[index].Nodes[region]
+		target := balancer.chooseTarget(source)
+		if target != 0 && incomingCounts[target] < maxIncomingGroupCount && plan.canMoveGroup(groups[index], source) {
+			placement.IncomingNode, isChanged = target, true
+			balancer.recordMove(source, target)
+			incomingCounts[target]++
+		}
+	}
+	return isChanged
+}
+
+// canMoveGroup allows one move of a group at a time, and only while all its replicas but a lost source are current voters.
+func (plan *planner) canMoveGroup(group raftgroup.GroupID, source uint32) bool {
+	placement := raftgroup.GetPlacement(plan.next, group)
+	return placement.IncomingNode == 0 && !slices.ContainsFunc(placement.Nodes, func(node uint32) bool {
+		replica := plan.getReplicaReport(node, group)
+		isCurrent := replica.GetIsCaughtUp() && replica.IsSettledVoter
+		return !isCurrent && (node != source || !plan.isLost(source))
+	})
+}
+
+// movePlacementGroups reassigns placement groups at once; their new nodes then refill from the other regions.
+func (plan *planner) movePlacementGroups(region volume.Region) (isChanged bool) {
+	balancer := &balancer{plan: plan, targets: plan.getTargets(region), counts: make(map[uint32]int)}
+	assignedCounts := make(map[uint32]uint32)
+	for _, placement := range plan.current.PlacementGroups {
+		balancer.counts[placement.Nodes[region]]++
+		for _, node := range placement.Nodes {
+			assignedCounts[node]++
+		}
+	}
+	isRefilled := func(node uint32) bool {
+		report := plan.getCurrentReport(node)
+		return report != nil && report.AssignedPlacementGroupCount == assignedCounts[node] && report.RefillingPlacementGroupCount == 0
+	}
+	refillCounts := make(map[uint32]int)
+	for _, index := range plan.getCandidates(plan.next.PlacementGroups, region) {
+		placement := plan.next.PlacementGroups[index]
+		source := placement.Nodes[region]
+		target := balancer.chooseTarget(source)
+		if target == 0 || slices.Contains(placement.SinceVersions, plan.next.Version) {
+			continue
+		}
+		// A refill needs both other regions. While the source lives, nothing is
+		// urgent, so the move also waits until every copy is complete.
+		canMove := !slices.ContainsFunc(placement.Nodes, func(node uint32) bool { return node != source && !plan.isReachable(node) })
+		if !plan.isLost(source) {
+			canMove = refillCounts[target] < maxRefillCount && isRefilled(target) &&
+				!slices.ContainsFunc(placement.Nodes, func(node uint32) bool { return !isRefilled(node) })
+		}
+		if canMove {
+			plan.assign(placement, target)
+			balancer.recordMove(source, target)
+			refillCounts[target]++
+			isChanged = true
+		}
+	}
+	return isChanged
+}

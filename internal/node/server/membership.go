@@ -1,0 +1,49 @@
+package server
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+
+	"github.com/kivane/kivo/internal/cluster/pki"
+	"github.com/kivane/kivo/internal/node/membership"
+	"github.com/kivane/kivo/internal/pb/membershippb"
+	"github.com/kivane/kivo/internal/transport"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+func (node *Node) startMembership() {
+	service := membership.NewService(membership.Config{
+		Node: node.ID, ClusterMap: node.ClusterMap, ControlLog: node.control,
+		Connect:     func(id volume.NodeID) grpc.ClientConnInterface { return node.Pool.Get(id, transport.ClassMetadata) },
+		IsReachable: node.Mesh.IsReachable, GetReport: node.getMembershipReport, CompareReplicas: node.raftHost.CompareReplicas,
+		Founder: node.raftHost, Logger: node.Logger, Registerer: node.Metrics,
+	})
+	membershippb.RegisterMembershipPeerServer(node.Services.Allow(pki.RoleNode), service)
+	membershippb.RegisterMembershipAdminServer(node.Services.Allow(pki.RoleAdmin), service)
+	node.Go(func(ctx context.Context) error {
+		service.Run(ctx)
+		return nil
+	})
+	node.Go(service.WatchForRemoval)
+}
+
+func (node *Node) getMembershipReport() *membershippb.NodeReport {
+	if node.diskProbe.HasFailed() || node.metadataWatchdog.HasFailed() || node.chunks.HasDiskFailed() {
+		return &membershippb.NodeReport{HasDiskFailed: true} // The stores may not answer.
+	}
+	raftStatus := node.raftHost.GetStatus()
+	chunkStatus, err := node.chunks.GetRecentStatus()
+	report := &membershippb.NodeReport{
+		MapVersion: raftStatus.MapVersion, IsComplete: raftStatus.IsCheckedIn && err == nil,
+		AssignedPlacementGroupCount:  uint32(chunkStatus.AssignedGroupCount),
+		RefillingPlacementGroupCount: uint32(chunkStatus.RefillingGroupCount),
+		LeftoverPlacementGroupCount:  uint32(chunkStatus.LeftoverGroupCount),
+	}
+	for _, group := range raftStatus.Groups {
+		report.Replicas = append(report.Replicas, &membershippb.ReplicaReport{
+			Group: uint32(group.ID), IsCaughtUp: group.IsCaughtUp, IsSettledVoter: group.IsVoter && len(group.Voters) == volume.RegionCount,
+		})
+	}
+	return report
+}

@@ -1,0 +1,48 @@
+// Package bulkread serves scans of whole trees from snapshots, so that they
+// neither delay a shard's apply nor fill its lease tables.
+package bulkread
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
+	"github.com/kivane/kivo/internal/storage/kv"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+const (
+	// MaxNameCount bounds the names of one request.
+	MaxNameCount = 256
+	// maxResponseSize is the size, in bytes, after which further names are left undescribed.
+	maxResponseSize = 2 << 20
+)
+
+// Server implements metapb.BulkReadServer.
+type Server struct {
+	metapb.UnimplementedBulkReadServer
+	// View reads a snapshot of shard that includes all preceding changes.
+	View func(ctx context.Context, shard volume.ShardID, read func(kv.Reader)) error
+}
+
+// DescribeEntries implements metapb.BulkReadServer.
+func (server *Server) DescribeEntries(ctx context.Context, request *metapb.DescribeRequest) (*metapb.DescribeResponse, error) {
+	if len(request.Names) > MaxNameCount {
+		return nil, status.Errorf(codes.InvalidArgument, "the request has %d names, limit %d", len(request.Names), MaxNameCount)
+	}
+	directory, response := volume.InodeID(request.Directory), &metapb.DescribeResponse{}
+	err := server.View(ctx, directory.Shard(), func(store kv.Reader) {
+		hasBlockedKeys, size := namespace.HasBlockedKeys(store), 0
+		for _, name := range request.Names {
+			description := &metapb.EntryDescription{}
+			if size < maxResponseSize {
+				description = namespace.DescribeEntry(store, directory, string(name), hasBlockedKeys)
+			}
+			response.Descriptions, size = append(response.Descriptions, description), size+description.SizeVT()
+		}
+	})
+	return response, err
+}

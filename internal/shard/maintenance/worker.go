@@ -1,0 +1,146 @@
+package maintenance
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
+	"github.com/kivane/kivo/internal/storage/kv"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+const (
+	// orphanAge lets a client open an inode, with no request, on recent evidence that it was linked.
+	orphanAge = volume.SessionTerm
+	// garbageAge lets most reads that began before an overwrite finish with the old chunks.
+	garbageAge = 2 * time.Second
+	// tombstoneAge exceeds the time between a chunk's creation and its commit.
+	tombstoneAge = 10 * time.Minute
+
+	// rescanInterval is the time after which a worker returns to the items that it could not finish.
+	rescanInterval = 2 * time.Second
+	// batchTimeout bounds the work on one batch of items. It covers the rest of a running collection round and
+	// the next one, which each wait up to 2 minutes for a client whose sessions keep expiring.
+	batchTimeout = 5 * time.Minute
+)
+
+// task is one kind of work on one queue.
+type task struct {
+	name      string
+	queue     metapb.Queue
+	minAge    time.Duration
+	batchSize int
+	// narrow optionally restricts the range of log indexes.
+	narrow func(usage *metapb.Usage, start, end uint64) (uint64, uint64)
+	// process may leave items in the queue. After an error, it gets the same items again.
+	process func(ctx context.Context, shard volume.ShardID, items []*metapb.QueueItem) error
+	// hasOwnTimeouts exempts process from batchTimeout, because its work grows with the size of a file.
+	hasOwnTimeouts bool
+}
+
+func (s *service) listTasks() []task {
+	return []task{
+		{name: "recover_intents", queue: metapb.Queue_QUEUE_INTENTS, minAge: volume.RecoveryAge, batchSize: 512, process: s.recoverIntents},
+		{name: "recover_uploads", queue: metapb.Queue_QUEUE_UPLOADS, minAge: volume.RecoveryAge, batchSize: 512, process: s.recoverUploads},
+		{name: "forget_outcomes", queue: metapb.Queue_QUEUE_OUTCOMES, minAge: volume.RecoveryAge, batchSize: 512, process: s.forgetOutcomes},
+		{name: "collect_orphans", queue: metapb.Queue_QUEUE_ORPHANS, minAge: orphanAge, batchSize: 65536, process: s.collectOrphans},
+		{name: "reclaim_ranges", queue: metapb.Queue_QUEUE_ERASED_RANGES, batchSize: 16, process: s.completeItems},
+		{name: "merge_extents", queue: metapb.Queue_QUEUE_MERGES, batchSize: 32, process: s.mergeExtents},
+		{name: rewriteTaskName, queue: metapb.Queue_QUEUE_REWRITES, minAge: rewriteAge, batchSize: 256, process: s.rewriteFiles, hasOwnTimeouts: true},
+		{name: "survey_files", queue: metapb.Queue_QUEUE_SURVEYS, batchSize: 1, process: s.surveyFiles},
+		{
+			name: "delete_chunks", queue: metapb.Queue_QUEUE_GARBAGE, minAge: garbageAge, batchSize: maxDeleteCount, process: s.deleteChunks,
+			narrow: func(usage *metapb.Usage, _, end uint64) (uint64, uint64) { return usage.DeletedGarbageIndex, end },
+		},
+		{
+			name: "expire_tombstones", queue: metapb.Queue_QUEUE_GARBAGE, minAge: tombstoneAge, batchSize: maxCompletionCount, process: s.completeItems,
+			narrow: func(usage *metapb.Usage, start, end uint64) (uint64, uint64) {
+				return start, min(end, usage.DeletedGarbageIndex)
+			},
+		},
+	}
+}
+
+// worker runs one task for one shard, in passes over the queue. Its cursor keeps
+// scans off the tombstones of completed items and lets it get past items that must stay.
+type worker struct {
+	*service
+	task  task
+	shard volume.ShardID
+
+	// isRunning passes the remaining fields between poll and run.
+	isRunning atomic.Bool
+	// The pass continues with [cursor, end).
+	cursor, end uint64
+	// The next pass starts at floor, below which the queue is empty.
+	floor        uint64
+	isFloorFixed bool
+	passStart    time.Time
+	isFailing    bool
+}
+
+// prepare sets the range of the next run, and reports whether it can hold items.
+func (w *worker) prepare(now time.Time, usage *metapb.Usage, history *indexHistory) bool {
+	if usage.QueueLengths[w.task.queue] == 0 {
+		w.floor, w.cursor, w.isFloorFixed = usage.Index+1, usage.Index+1, false
+		return false
+	}
+	if now.Sub(w.passStart) >= rescanInterval {
+		w.cursor, w.isFloorFixed, w.passStart = w.floor, false, now
+	}
+	w.end = history.getEndIndex(now.Add(-w.task.minAge))
+	if w.task.narrow != nil {
+		w.cursor, w.end = w.task.narrow(usage, w.cursor, w.end)
+	}
+	return w.cursor < w.end
+}
+
+func (w *worker) run(ctx context.Context) {
+	for w.cursor < w.end && w.Shards.IsLeader(w.shard) {
+		err := w.runBatch(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		if err != nil {
+			w.metrics.failures.WithLabelValues(w.task.name).Inc()
+			if !w.isFailing {
+				w.Logger.Warn("Maintenance task failed and will be retried", "task", w.task.name, "shard", w.shard, "error", err)
+			}
+		}
+		if w.isFailing = err != nil; w.isFailing {
+			return
+		}
+	}
+}
+
+func (w *worker) runBatch(ctx context.Context) error {
+	var items []*metapb.QueueItem
+	err := w.Shards.View(w.shard, func(store kv.Reader) {
+		items = namespace.ListQueue(store, w.task.queue, w.cursor, w.end, w.task.batchSize)
+	})
+	if err != nil {
+		return err
+	}
+	first, next := w.end, w.end
+	if len(items) > 0 {
+		first, next = items[0].Index, items[len(items)-1].Index+1
+	}
+	if !w.isFloorFixed {
+		w.floor, w.isFloorFixed = first, len(items) > 0
+	}
+	if len(items) > 0 {
+		if !w.task.hasOwnTimeouts {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, batchTimeout)
+			defer cancel()
+		}
+		if err := w.task.process(ctx, w.shard, items); err != nil {
+			return err
+		}
+		w.metrics.items.WithLabelValues(w.task.name).Add(float64(len(items)))
+	}
+	w.cursor = next
+	return nil
+}

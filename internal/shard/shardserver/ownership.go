@@ -1,0 +1,148 @@
+package shardserver
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"syscall"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/kivane/kivo/internal/cluster/pki"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
+	"github.com/kivane/kivo/internal/shard/shardstate/ownership"
+	"github.com/kivane/kivo/internal/transport"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+type ownershipService struct {
+	metapb.UnimplementedOwnershipServer
+	host *Host
+}
+
+func (service *ownershipService) GetOwner(ctx context.Context, request *metapb.GetOwnerRequest) (*metapb.Owner, error) {
+	location, err := service.host.locateCurrent(ctx, request.Inode)
+	if err != nil {
+		return nil, err
+	}
+	owner := &metapb.Owner{Location: location}
+	if inode := volume.InodeID(location.RecordInode); inode != ownership.DefaultInode {
+		owner.RecordPath = []byte(service.host.getPath(ctx, inode))
+	}
+	return owner, nil
+}
+
+func (service *ownershipService) SetOwner(ctx context.Context, request *metapb.SetOwnerRequest) (*metapb.Owner, error) {
+	if err := transport.RequireRole(ctx, pki.RoleAdmin); err != nil {
+		return nil, err
+	}
+	for {
+		location, err := service.host.locateCurrent(ctx, request.Inode)
+		if err != nil {
+			return nil, err
+		}
+		record := &metapb.Record{Home: location.Record.Home, IsPinned: request.IsPinned, Reason: metapb.Reason_REASON_OPERATOR}
+		if request.Home != nil {
+			record.Home = *request.Home
+		}
+		change := &metapb.SetRecord{Inode: request.Inode, ExpectedVersion: location.Record.Version, Record: record}
+		result, err := service.host.Execute(ctx, volume.InodeID(request.Inode).Shard(), &metapb.Command{Kind: &metapb.Command_SetRecord{SetRecord: change}})
+		if err != nil {
+			return nil, err
+		}
+		switch errno := syscall.Errno(result.Errno); errno {
+		case 0:
+			return service.GetOwner(ctx, &metapb.GetOwnerRequest{Inode: request.Inode})
+		case syscall.EAGAIN:
+		default:
+			return nil, status.Errorf(codes.FailedPrecondition, "set the record of inode %d: %v", request.Inode, errno)
+		}
+	}
+}
+
+func (service *ownershipService) ListWriteLeases(ctx context.Context, _ *metapb.ListWriteLeasesRequest) (*metapb.WriteLeaseListing, error) {
+	const maxHolderSize = 64
+	if err := transport.RequireRole(ctx, pki.RoleAdmin); err != nil {
+		return nil, err
+	}
+	listing := &metapb.WriteLeaseListing{}
+	for _, replica := range service.host.GetReplicas() {
+		holders, isTruncated := replica.ListWriteLeases(transport.MaxMessageSize/maxHolderSize - len(listing.Holders))
+		listing.Holders, listing.IsTruncated = append(listing.Holders, holders...), listing.IsTruncated || isTruncated
+	}
+	return listing, nil
+}
+
+func (service *ownershipService) GetActivity(ctx context.Context, _ *metapb.GetActivityRequest) (*metapb.Activity, error) {
+	if err := transport.RequireRole(ctx, pki.RoleAdmin); err != nil {
+		return nil, err
+	}
+	host, activity := service.host, &metapb.Activity{}
+	paths := map[volume.InodeID][]byte{0: nil}
+	getPath := func(inode volume.InodeID) []byte {
+		if _, isKnown := paths[inode]; !isKnown {
+			paths[inode] = []byte(host.getPath(ctx, inode))
+		}
+		return paths[inode]
+	}
+	for _, replica := range host.GetReplicas() {
+		report, err := replica.GetReport()
+		if err != nil {
+			continue
+		}
+		for _, inode := range report.BusyInodes {
+			if location, err := replica.Locate(ctx, &metapb.LocateRequest{Inode: uint64(inode)}); err == nil && location.Errno == 0 {
+				activity.BusySubtrees = append(activity.BusySubtrees, &metapb.BusySubtree{Path: getPath(inode), Location: location})
+			}
+		}
+		for _, request := range report.SlowRequests {
+			activity.SlowRequests = append(activity.SlowRequests, &metapb.SlowRequest{
+				Session: uint64(request.Session), Kind: request.Kind, Path: getPath(request.Inode),
+				DurationNanoseconds: int64(request.Duration), AgeNanoseconds: int64(time.Since(request.EndTime)),
+			})
+		}
+	}
+	return activity, nil
+}
+
+// locateCurrent asks the hub first, because only a shard's leader knows the write rates.
+func (host *Host) locateCurrent(ctx context.Context, inode uint64) (*metapb.Location, error) {
+	location, err := host.locate(ctx, host.Mesh.Hub(), &metapb.LocateRequest{Inode: inode, IsCurrent: true})
+	if err == nil && location.Errno != 0 {
+		return nil, status.Errorf(codes.NotFound, "inode %d does not exist", inode)
+	}
+	return location, err
+}
+
+func (host *Host) locate(ctx context.Context, firstRegion volume.Region, request *metapb.LocateRequest) (*metapb.Location, error) {
+	return callShard(ctx, host, volume.InodeID(request.Inode).Shard(), firstRegion, request, (*shardsService).Locate, metapb.ShardsClient.Locate)
+}
+
+// getPath returns a path of inode for a report. A part that cannot be found is shown as an inode number.
+func (host *Host) getPath(ctx context.Context, inode volume.InodeID) string {
+	var suffix string
+	var child volume.InodeID
+	for range namespace.MaxDirectoryDepth {
+		location, err := host.locate(ctx, host.Region, &metapb.LocateRequest{Inode: uint64(inode), Child: uint64(child)})
+		if child != 0 {
+			name := string(location.GetChildName())
+			if name == "" {
+				name = describeInode(child)
+			}
+			suffix = path.Join(name, suffix)
+		}
+		if inode == volume.RootInode {
+			return "/" + suffix
+		}
+		if err != nil || location.Parent == 0 {
+			break
+		}
+		inode, child = volume.InodeID(location.Parent), inode
+	}
+	return path.Join(describeInode(inode), suffix)
+}
+
+func describeInode(inode volume.InodeID) string { return fmt.Sprintf("<inode %d>", inode) }

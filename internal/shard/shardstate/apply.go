@@ -1,0 +1,178 @@
+package shardstate
+
+import (
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
+	"github.com/kivane/kivo/internal/storage/kv"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// Disposition is what apply did with an entry.
+type Disposition uint8
+
+const (
+	// Applied means that the entry took effect, or failed with a result.
+	Applied Disposition = iota
+	// Replayed means that the operation had applied before. The stored result is returned.
+	Replayed
+	// Blocked means that the operation must be proposed again later.
+	Blocked
+	// Fenced means that the operation's session has ended.
+	Fenced
+	// Refused means that the entry is malformed or outdated: its condition no longer holds, or it is below its session's floor.
+	Refused
+)
+
+// Outcome is the effect of one entry. It is the same on every replica.
+type Outcome struct {
+	Disposition Disposition
+	Operation   *metapb.OperationResult
+	Command     *metapb.CommandResult
+	// Changes lists the changed keys, each once.
+	Changes []Change
+	// Losses lists the leases and the ownership that regions lost beyond the changed keys.
+	Losses []Loss
+	// Transfers lists the write rights that regions lost.
+	Transfers []Transfer
+	// Created lists the new inodes.
+	Created    []*metapb.Attributes
+	LockEvents []LockEvent
+}
+
+// LockEvent is a notification for one session.
+type LockEvent struct {
+	Session volume.SessionID
+	Event   *metapb.LockEvent
+}
+
+// application is one entry while it is being applied.
+type application struct {
+	*State
+	Outcome
+	store  kv.Writer
+	index  uint64
+	entry  *metapb.LogEntry
+	origin volume.Region
+	// changedKeys holds the keys of Changes.
+	changedKeys map[volume.Key]struct{}
+}
+
+// Apply executes the entry at index.
+func (state *State) Apply(store kv.Writer, index uint64, entry *metapb.LogEntry) Outcome {
+	state.initialize(store)
+	state.raiseVersion(store, volume.ClusterVersion(entry.ClusterVersion))
+	if state.Version >= volume.ClusterVersion2 && !isWellFormed(entry) {
+		return refuseMalformed(entry)
+	}
+	apply := &application{State: state, store: store, index: index, entry: entry, origin: volume.Region(entry.Region)}
+	isAccepted := true
+	switch kind := entry.Kind.(type) {
+	case *metapb.LogEntry_Operation:
+		apply.Disposition = apply.applyOperation(kind.Operation)
+	case *metapb.LogEntry_Command:
+		apply.Command = apply.applyCommand(kind.Command)
+	case *metapb.LogEntry_Acquire:
+		apply.applyAcquire(kind.Acquire)
+	case *metapb.LogEntry_Relinquish:
+		apply.applyRelinquish(kind.Relinquish)
+	case *metapb.LogEntry_AcquireWriteRight:
+		apply.extendWriteRight(volume.InodeID(kind.AcquireWriteRight.Inode), apply.origin, kind.AcquireWriteRight.Mode)
+	case *metapb.LogEntry_YieldLocks:
+		state.Delegations.Yield(store, volume.InodeID(kind.YieldLocks.Scope), kind.YieldLocks.Index)
+	case *metapb.LogEntry_Join:
+		isAccepted = state.Regions.Join(store, apply.origin, kind.Join.Generation, entry.Incarnation, index)
+	case *metapb.LogEntry_Renew:
+		isAccepted = state.Regions.Renew(store, apply.origin, kind.Renew.Progress, index)
+	case *metapb.LogEntry_Expire:
+		expire := kind.Expire
+		isAccepted = state.Regions.Expire(store, volume.Region(expire.Region), expire.LastRenewalIndex, volume.Region(expire.Successor))
+	case *metapb.LogEntry_Failback:
+		isAccepted = apply.applyFailback(kind.Failback)
+	}
+	if !isAccepted {
+		apply.Disposition = Refused
+	}
+	apply.finishChanges()
+	apply.updateWriteRights()
+	return apply.Outcome
+}
+
+func (apply *application) applyOperation(operation *metapb.Operation) Disposition {
+	session := volume.SessionID(operation.Session)
+	if apply.IsFenced(session) {
+		return Fenced
+	}
+	stored := apply.getSessionResults(apply.store, session)
+	if operation.Sequence < stored.floor {
+		return Refused
+	}
+	if apply.Operation = stored.results[operation.Sequence]; apply.Operation != nil {
+		return Replayed
+	}
+	stored.raiseFloor(apply.store, operation.Floor)
+	predecessor := stored.results[operation.Predecessor]
+	if operation.Predecessor != 0 && operation.Predecessor < stored.floor {
+		return Refused
+	}
+	// The oldest unanswered operation is exempt from the limit, so that the floor can always rise.
+	isOverLimit := len(stored.sequences) >= maxResultCount && operation.Sequence > stored.sequences[0]
+	if isOverLimit || (operation.Predecessor != 0 && predecessor == nil) {
+		return Blocked
+	}
+
+	result := &metapb.OperationResult{Index: apply.index}
+	switch kind := operation.Kind.(type) {
+	case *metapb.Operation_Lock:
+		result.Lock = apply.applyLockOperation(session, kind.Lock)
+	case *metapb.Operation_Namespace:
+		context := apply.newNamespaceContext()
+		context.Session, context.Sequence, context.Predecessor = session, operation.Sequence, predecessor.GetNamespace()
+		var isBlocked bool
+		if result.Namespace, isBlocked = namespace.Apply(context, apply.store, kind.Namespace); isBlocked {
+			return Blocked
+		}
+	}
+	stored.add(apply.store, operation.Sequence, result)
+	apply.Operation = result
+	return Applied
+}
+
+func (apply *application) applyCommand(command *metapb.Command) *metapb.CommandResult {
+	result := &metapb.CommandResult{}
+	switch kind := command.Kind.(type) {
+	case *metapb.Command_Namespace:
+		result.Namespace = namespace.ApplyCommand(apply.newNamespaceContext(), apply.store, kind.Namespace)
+	case *metapb.Command_SetRecord:
+		result.Errno = uint32(apply.applySetRecord(kind.SetRecord))
+	case *metapb.Command_Fence:
+		for _, session := range kind.Fence.GetSessions() {
+			apply.fence(volume.SessionID(session))
+		}
+	case *metapb.Command_Purge:
+		for _, session := range kind.Purge.GetSessions() {
+			apply.fence(volume.SessionID(session))
+			apply.purgeSession(volume.SessionID(session))
+		}
+	}
+	return result
+}
+
+func (apply *application) fence(session volume.SessionID) {
+	if !apply.IsFenced(session) {
+		apply.fenced.add(apply.store, session)
+		apply.deleteSessionResults(apply.store, session)
+		namespace.PurgeSession(apply.store, session)
+	}
+}
+
+func (apply *application) newNamespaceContext() *namespace.Context {
+	return &namespace.Context{
+		Shard:    apply.shard,
+		Index:    apply.index,
+		Version:  apply.Version,
+		Time:     apply.getTime(),
+		IsFenced: apply.IsFenced,
+		Observer: apply,
+		Presence: apply.presence,
+	}
+}

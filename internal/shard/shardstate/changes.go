@@ -1,0 +1,155 @@
+package shardstate
+
+import (
+	"syscall"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shard/shardstate/lock"
+	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// Change is a key that an entry changed.
+type Change struct {
+	Key volume.Key
+	// Chain is that of Key.Inode before the change.
+	Chain Chain
+	// Holders are the regions that must confirm the change.
+	Holders volume.RegionSet
+	// Revoked are the regions whose lease on exactly this key ended.
+	Revoked volume.RegionSet
+}
+
+// Loss is a listing or subtree that regions no longer hold. They confirm it once
+// their clients have dropped the keys that it alone covered.
+type Loss struct {
+	Key     volume.Key
+	Regions volume.RegionSet
+}
+
+// BeforeChange implements namespace.Observer. A change ends the leases of other regions that cover it.
+func (apply *application) BeforeChange(key volume.Key) {
+	defer apply.forgetParent(key)
+	if _, isKnown := apply.changedKeys[key]; isKnown {
+		return
+	}
+	if apply.changedKeys == nil {
+		apply.changedKeys = map[volume.Key]struct{}{}
+	}
+	apply.changedKeys[key] = struct{}{}
+
+	chain, isFound := apply.GetChain(apply.store, key.Inode)
+	change := Change{Key: key, Chain: chain}
+	// Nobody holds the keys of an inode that does not exist yet: every read of them goes through the log.
+	if isFound {
+		change.Holders = apply.GetHolders(key, chain)
+	}
+	others := volume.AllRegions.Without(apply.origin)
+	switch {
+	case key.Kind == volume.KindSubtree:
+		apply.addLoss(key, change.Holders)
+	case key.Kind == volume.KindListing:
+		change.Revoked = apply.Leases.Revoke(apply.store, key, others)
+		apply.addLoss(key, change.Revoked)
+	case apply.isFileWrite():
+		change.Revoked = apply.Leases.Revoke(apply.store, key, others)
+	default:
+		// After a rename or an unlink the next user of the key is as likely to be elsewhere.
+		change.Revoked = apply.Leases.Revoke(apply.store, key, volume.AllRegions) & others
+	}
+	for _, inode := range chain {
+		subtree := volume.SubtreeKey(inode)
+		apply.addLoss(subtree, apply.Leases.Revoke(apply.store, subtree, others))
+	}
+	apply.Changes = append(apply.Changes, change)
+}
+
+// AfterCreate implements namespace.Observer.
+func (apply *application) AfterCreate(attributes *metapb.Attributes) {
+	apply.Created = append(apply.Created, attributes)
+}
+
+// AfterRemove implements namespace.Observer.
+func (apply *application) AfterRemove(inode volume.InodeID) {
+	apply.parents.Remove(inode)
+	apply.Records.Remove(apply.store, inode)
+	apply.writeRights.Remove(apply.store, inode)
+	lock.RemoveInode(apply.store, inode)
+}
+
+func (apply *application) forgetParent(key volume.Key) {
+	if key.Kind == volume.KindInode || key.Kind == volume.KindSubtree {
+		apply.parents.Remove(key.Inode)
+	}
+}
+
+func (apply *application) isFileWrite() bool {
+	return apply.entry.GetOperation().GetNamespace().GetWrite() != nil
+}
+
+func (apply *application) addLoss(key volume.Key, regions volume.RegionSet) {
+	if regions != 0 {
+		apply.Losses = append(apply.Losses, Loss{key, regions})
+	}
+}
+
+// finishChanges runs once the namespace is in its new state.
+func (apply *application) finishChanges() {
+	// A chain computed between BeforeChange and the write may have cached the old parent.
+	for _, change := range apply.Changes {
+		apply.forgetParent(change.Key)
+	}
+	for _, attributes := range apply.Created {
+		if attributes.Mode&syscall.S_IFMT == syscall.S_IFDIR {
+			apply.assignNewDirectory(volume.InodeID(attributes.Inode), volume.InodeID(attributes.Parent))
+		} else if create := apply.entry.GetOperation().GetNamespace().GetWrite().GetCreate(); create != nil {
+			// The creator usually goes on to stat, chmod or rename its file.
+			apply.grant(volume.NameKey(volume.InodeID(create.Directory), string(create.Name)))
+			apply.grant(volume.InodeKey(volume.InodeID(attributes.Inode)))
+		}
+	}
+}
+
+func (apply *application) applyAcquire(acquire *metapb.Acquire) {
+	for _, key := range acquire.Keys {
+		apply.grant(key.Decode())
+	}
+	lookup := acquire.IfPresent
+	if lookup == nil {
+		return
+	}
+	directory, name := volume.InodeID(lookup.Directory), string(lookup.Name)
+	if entry, errno := namespace.Lookup(apply.store, directory, name); errno == 0 && entry.Inode != 0 {
+		apply.grant(volume.NameKey(directory, name))
+		apply.grant(volume.InodeKey(volume.InodeID(entry.Inode)))
+	}
+}
+
+// grant leases key to the proposer's region, unless the region holds it already.
+func (apply *application) grant(key volume.Key) {
+	if key.Inode.Shard() != apply.shard {
+		return
+	}
+	chain, isFound := apply.GetChain(apply.store, key.Inode)
+	holders := apply.GetHolders(key, chain)
+	if key.Kind == volume.KindSubtree {
+		// Owning a subtree's root is not enough: ownership ends at the next record below, and a lease does not.
+		holders = apply.getSubtreeHolders(chain)
+	}
+	if isFound && !holders.Has(apply.origin) {
+		apply.Leases.Grant(apply.store, key, apply.origin)
+	}
+}
+
+func (apply *application) applyRelinquish(relinquish *metapb.Relinquish) {
+	for _, encoded := range relinquish.Keys {
+		key := encoded.Decode()
+		regions := apply.Leases.Revoke(apply.store, key, volume.RegionSet(0).With(apply.origin))
+		if key.Kind == volume.KindListing || key.Kind == volume.KindSubtree {
+			apply.addLoss(key, regions)
+		}
+		if regions != 0 && key.Kind != volume.KindSubtree {
+			apply.Changes = append(apply.Changes, Change{Key: key, Holders: regions})
+		}
+	}
+}

@@ -1,0 +1,116 @@
+// Package lease tracks who may cache each key of a shard, and when a change
+// of a key is safe to acknowledge. It has no I/O, clock or goroutines of its own.
+package lease
+
+import (
+	"encoding/binary"
+	"iter"
+
+	"github.com/kivane/kivo/internal/storage/kv"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+const (
+	// TargetRegionLeaseCount is the number of keys per shard above which a region relinquishes some.
+	TargetRegionLeaseCount = 32 << 10
+	// MaxRegionLeaseCount is the number of keys per shard at which a region is granted no more.
+	MaxRegionLeaseCount = 2 * TargetRegionLeaseCount
+
+	tablePrefix     = kv.LeaseBase
+	tableNameOffset = 1 + 8 + 1
+)
+
+// Table is the replicated set of read leases that regions hold in one shard.
+//
+// A lease outlives its region's generation. An expired region serves nothing,
+// and by the time it has joined again it has applied every change that it missed.
+type Table struct {
+	holders map[volume.Key]volume.RegionSet
+	// subtrees repeats the few subtree leases, which every request looks up for each ancestor.
+	subtrees map[volume.InodeID]volume.RegionSet
+	counts   [volume.RegionCount]int
+}
+
+// LoadTable reads all leases from store.
+func LoadTable(store kv.Reader) *Table {
+	table := &Table{holders: map[volume.Key]volume.RegionSet{}, subtrees: map[volume.InodeID]volume.RegionSet{}}
+	store.Scan([]byte{tablePrefix}, []byte{tablePrefix + 1}, func(key, value []byte) bool {
+		table.update(volume.Key{
+			Inode: volume.InodeID(binary.BigEndian.Uint64(key[1:])),
+			Kind:  volume.KeyKind(key[tableNameOffset-1]),
+			Name:  string(key[tableNameOffset:]),
+		}, volume.RegionSet(value[0]))
+		return true
+	})
+	return table
+}
+
+// Get returns the regions that lease exactly key.
+func (table *Table) Get(key volume.Key) volume.RegionSet {
+	if key.Kind == volume.KindSubtree {
+		return table.subtrees[key.Inode]
+	}
+	return table.holders[key]
+}
+
+// Count returns the number of keys that region leases.
+func (table *Table) Count(region volume.Region) int { return table.counts[region] }
+
+// Grant leases key to region, unless the region is at its limit.
+func (table *Table) Grant(store kv.Writer, key volume.Key, region volume.Region) {
+	if holders := table.holders[key]; !holders.Has(region) && table.counts[region] < MaxRegionLeaseCount {
+		table.save(store, key, holders.With(region))
+	}
+}
+
+// Revoke ends the leases that regions have on key, and returns the regions that had one.
+func (table *Table) Revoke(store kv.Writer, key volume.Key, regions volume.RegionSet) volume.RegionSet {
+	holders := table.Get(key)
+	if holders&regions != 0 {
+		table.save(store, key, holders&^regions)
+	}
+	return holders & regions
+}
+
+// GetKeys iterates over the keys that region leases, in random order.
+func (table *Table) GetKeys(region volume.Region) iter.Seq[volume.Key] {
+	return func(yield func(volume.Key) bool) {
+		for key, holders := range table.holders {
+			if holders.Has(region) && !yield(key) {
+				return
+			}
+		}
+	}
+}
+
+func (table *Table) save(store kv.Writer, key volume.Key, holders volume.RegionSet) {
+	table.update(key, holders)
+	encoded := append(make([]byte, 0, tableNameOffset+len(key.Name)), tablePrefix)
+	encoded = append(append(binary.BigEndian.AppendUint64(encoded, uint64(key.Inode)), byte(key.Kind)), key.Name...)
+	if holders == 0 {
+		store.Delete(encoded)
+	} else {
+		store.Set(encoded, []byte{byte(holders)})
+	}
+}
+
+func (table *Table) update(key volume.Key, holders volume.RegionSet) {
+	for region := range table.holders[key].All() {
+		table.counts[region]--
+	}
+	for region := range holders.All() {
+		table.counts[region]++
+	}
+	setHolders(table.holders, key, holders)
+	if key.Kind == volume.KindSubtree {
+		setHolders(table.subtrees, key.Inode, holders)
+	}
+}
+
+func setHolders[K comparable](index map[K]volume.RegionSet, key K, holders volume.RegionSet) {
+	if holders == 0 {
+		delete(index, key)
+	} else {
+		index[key] = holders
+	}
+}

@@ -1,0 +1,198 @@
+package lock
+
+import (
+	"encoding/binary"
+	"iter"
+	"maps"
+	"time"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/storage/kv"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+const (
+	// MaxDelegationCount bounds the delegated and the recently contested directories of one shard.
+	MaxDelegationCount = 4096
+	// coolDownTime is how long a directory is not delegated after a region other than the owner has locked in it.
+	coolDownTime = time.Minute
+	// coolDownRenewalInterval is the least time between two stores of one cool-down.
+	coolDownRenewalInterval = 5 * time.Second
+)
+
+// DelegationStatus says who may take the first lock on a file of a directory.
+type DelegationStatus uint8
+
+const (
+	// Undelegated locks are granted by the log.
+	Undelegated DelegationStatus = iota
+	// Delegated locks are granted by enrolled sessions to themselves, under write leases of one replica.
+	Delegated
+	// Contested locks wait until that replica has recalled those leases, and yields.
+	Contested
+	// Frozen locks wait until every session that was enrolled with the ended generation has withdrawn or is fenced.
+	Frozen
+)
+
+// Delegations is the replicated record of where locks may be held that the log does not know.
+//
+// Only a file whose lock table is empty can have such a lock. In a directory that is not Undelegated,
+// the log therefore refuses every request on an empty table, except the claim of an enrolled session.
+type Delegations struct {
+	// isActive reports whether a generation has not expired.
+	isActive    func(region volume.Region, generation uint64) bool
+	byScope     map[volume.InodeID]*metapb.LockDelegation
+	enrollments map[volume.SessionID]*metapb.LockEnrollment
+	counts      map[regionGeneration]int
+}
+
+type regionGeneration struct {
+	region     uint32
+	generation uint64
+}
+
+// LoadDelegations reads all delegations and enrollments from store.
+func LoadDelegations(store kv.Reader, isActive func(region volume.Region, generation uint64) bool) *Delegations {
+	loaded := &Delegations{
+		isActive: isActive, byScope: map[volume.InodeID]*metapb.LockDelegation{},
+		enrollments: map[volume.SessionID]*metapb.LockEnrollment{}, counts: map[regionGeneration]int{},
+	}
+	store.Scan([]byte{delegationPrefix}, []byte{delegationPrefix + 1}, func(key, value []byte) bool {
+		delegation := &metapb.LockDelegation{}
+		kv.Decode(key, value, delegation)
+		loaded.byScope[volume.InodeID(binary.BigEndian.Uint64(key[1:]))] = delegation
+		return true
+	})
+	store.Scan([]byte{enrollmentPrefix}, []byte{enrollmentPrefix + 1}, func(key, value []byte) bool {
+		enrollment := &metapb.LockEnrollment{}
+		kv.Decode(key, value, enrollment)
+		loaded.enrollments[volume.SessionID(binary.BigEndian.Uint64(key[1:]))] = enrollment
+		loaded.counts[regionGeneration{enrollment.Region, enrollment.Generation}]++
+		return true
+	})
+	return loaded
+}
+
+// GetStatus returns the status of scope, and the region that it is delegated to unless it is Undelegated.
+func (delegations *Delegations) GetStatus(scope volume.InodeID) (DelegationStatus, volume.Region) {
+	delegation := delegations.byScope[scope]
+	if delegation == nil || delegation.IsYielded {
+		return Undelegated, 0
+	}
+	region := volume.Region(delegation.Region)
+	switch isActive := delegations.isActive(region, delegation.Generation); {
+	case isActive && delegation.IsContested:
+		return Contested, region
+	case isActive:
+		return Delegated, region
+	case delegations.counts[regionGeneration{delegation.Region, delegation.Generation}] > 0:
+		return Frozen, region
+	default:
+		return Undelegated, 0
+	}
+}
+
+// All iterates over the directories that have a record, with the index of its first entry.
+func (delegations *Delegations) All() iter.Seq2[volume.InodeID, uint64] {
+	return func(yield func(volume.InodeID, uint64) bool) {
+		for scope, delegation := range delegations.byScope {
+			if !yield(scope, delegation.Index) {
+				return
+			}
+		}
+	}
+}
+
+// Delegate gives scope to an active generation, unless it is delegated or cooling down, or the table is full.
+func (delegations *Delegations) Delegate(store kv.Writer, scope volume.InodeID, region volume.Region, generation, index uint64, now time.Time) {
+	if !delegations.isUnused(scope, now) {
+		return
+	}
+	if len(delegations.byScope) >= MaxDelegationCount {
+		maps.DeleteFunc(delegations.byScope, func(other volume.InodeID, _ *metapb.LockDelegation) bool {
+			isUnused := delegations.isUnused(other, now)
+			if isUnused {
+				store.Delete(encodeNumberKey(delegationPrefix, uint64(other)))
+			}
+			return isUnused
+		})
+	}
+	if len(delegations.byScope) < MaxDelegationCount {
+		delegations.save(store, scope, &metapb.LockDelegation{Region: uint32(region), Generation: generation, Index: index})
+	}
+}
+
+func (delegations *Delegations) isUnused(scope volume.InodeID, now time.Time) bool {
+	status, _ := delegations.GetStatus(scope)
+	delegation := delegations.byScope[scope]
+	return status == Undelegated && (!delegation.GetIsYielded() || getContestAge(delegation, now) >= coolDownTime)
+}
+
+// getContestAge also counts a time in the future, which a stepped wall clock leaves behind.
+func getContestAge(delegation *metapb.LockDelegation, now time.Time) time.Duration {
+	return now.Sub(time.Unix(0, delegation.ContestUnixNanoseconds)).Abs()
+}
+
+// Contest records that another region locks in scope. It ends a delegation, and extends the cool-down of one that has ended.
+func (delegations *Delegations) Contest(store kv.Writer, scope volume.InodeID, now time.Time) {
+	if delegation := delegations.byScope[scope]; delegation != nil && getContestAge(delegation, now) >= coolDownRenewalInterval {
+		delegation.IsContested, delegation.ContestUnixNanoseconds = true, now.UnixNano()
+		delegations.save(store, scope, delegation)
+	}
+}
+
+// Yield ends the delegation that the entry at index began. Its replica has no write lease with locks in scope.
+func (delegations *Delegations) Yield(store kv.Writer, scope volume.InodeID, index uint64) {
+	switch delegation := delegations.byScope[scope]; {
+	case delegation == nil || delegation.Index != index:
+	case delegation.IsContested:
+		delegation.IsYielded = true
+		delegations.save(store, scope, delegation)
+	default:
+		delete(delegations.byScope, scope)
+		store.Delete(encodeNumberKey(delegationPrefix, uint64(scope)))
+	}
+}
+
+func (delegations *Delegations) save(store kv.Writer, scope volume.InodeID, delegation *metapb.LockDelegation) {
+	delegations.byScope[scope] = delegation
+	kv.SetMessage(store, encodeNumberKey(delegationPrefix, uint64(scope)), delegation)
+}
+
+// IsEnrolled reports whether session may hold locks that the log does not know.
+func (delegations *Delegations) IsEnrolled(session volume.SessionID) bool {
+	return delegations.enrollments[session] != nil
+}
+
+// GetEnrollmentIndex returns the index at which session enrolled with the active generation of region, or 0.
+func (delegations *Delegations) GetEnrollmentIndex(session volume.SessionID, region volume.Region) uint64 {
+	enrollment := delegations.enrollments[session]
+	if enrollment == nil || volume.Region(enrollment.Region) != region || !delegations.isActive(region, enrollment.Generation) {
+		return 0
+	}
+	return enrollment.Index
+}
+
+// Enroll never replaces an enrollment, because the session may still have to claim locks under it.
+func (delegations *Delegations) Enroll(store kv.Writer, session volume.SessionID, region volume.Region, generation, index uint64) {
+	if !delegations.IsEnrolled(session) {
+		enrollment := &metapb.LockEnrollment{Region: uint32(region), Generation: generation, Index: index}
+		delegations.enrollments[session] = enrollment
+		delegations.counts[regionGeneration{enrollment.Region, generation}]++
+		kv.SetMessage(store, encodeNumberKey(enrollmentPrefix, uint64(session)), enrollment)
+	}
+}
+
+// Withdraw ends the enrollment of a session that has claimed all its locks, or that is fenced in every shard.
+func (delegations *Delegations) Withdraw(store kv.Writer, session volume.SessionID) {
+	enrollment := delegations.enrollments[session]
+	if enrollment == nil {
+		return
+	}
+	delete(delegations.enrollments, session)
+	store.Delete(encodeNumberKey(enrollmentPrefix, uint64(session)))
+	key := regionGeneration{enrollment.Region, enrollment.Generation}
+	if delegations.counts[key]--; delegations.counts[key] == 0 {
+		delete(delegations.counts, key)
+	}
+}

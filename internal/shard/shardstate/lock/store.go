@@ -1,0 +1,143 @@
+package lock
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/posix/lockrange"
+	"github.com/kivane/kivo/internal/storage/kv"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// Key layout. Integers are big-endian, and a table ID is an inode and a kind.
+const (
+	// tablePrefix, table ID: a LockTable.
+	tablePrefix = kv.LockBase + iota
+	// sessionPrefix, session, table ID: the live session holds or waits in the table.
+	sessionPrefix
+	// abandonedPrefix, slot: the session and table ID of an abandoned holder.
+	abandonedPrefix
+	// versionKey: the version of the last change.
+	versionKey
+	// abandonedCountKey: the number of holders ever abandoned.
+	abandonedCountKey
+	// delegationPrefix, directory: a LockDelegation.
+	delegationPrefix
+	// enrollmentPrefix, session: a LockEnrollment.
+	enrollmentPrefix
+)
+
+// maxAbandonedCount bounds the abandoned holders of a shard. Older ones can no longer be reclaimed.
+const maxAbandonedCount = 1 << 16
+
+func appendTableID(key []byte, id tableID) []byte {
+	return append(binary.BigEndian.AppendUint64(key, uint64(id.inode)), byte(id.kind))
+}
+
+func decodeTableID(encoded []byte) tableID {
+	return tableID{volume.InodeID(binary.BigEndian.Uint64(encoded)), metapb.LockKind(encoded[8])}
+}
+
+func encodeNumberKey(prefix byte, number uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{prefix}, number)
+}
+
+func encodeSessionKey(session volume.SessionID, id tableID) []byte {
+	return appendTableID(encodeNumberKey(sessionPrefix, uint64(session)), id)
+}
+
+func incrementCounter(store kv.Writer, key byte) uint64 {
+	count := uint64(1)
+	if value, isFound := store.Get([]byte{key}); isFound {
+		count += binary.BigEndian.Uint64(value)
+	}
+	store.Set([]byte{key}, binary.BigEndian.AppendUint64(nil, count))
+	return count
+}
+
+// HasTable reports whether any session holds, awaits or can reclaim a lock of this kind on inode.
+func HasTable(store kv.Reader, inode volume.InodeID, kind metapb.LockKind) bool {
+	_, isFound := store.Get(appendTableID([]byte{tablePrefix}, tableID{inode, kind}))
+	return isFound
+}
+
+// HasWaiters reports whether any session awaits a lock of this kind on inode.
+func HasWaiters(store kv.Reader, inode volume.InodeID, kind metapb.LockKind) bool {
+	return len(loadTable(store, tableID{inode, kind}).waiters) > 0
+}
+
+func loadTable(store kv.Reader, id tableID) *table {
+	stored := &metapb.LockTable{}
+	kv.GetMessage(store, appendTableID([]byte{tablePrefix}, id), stored)
+	loaded := &table{id: id, waiters: stored.GetWaiters(), indexedSessions: make(map[volume.SessionID]bool)}
+	for _, message := range stored.GetHolders() {
+		session := volume.SessionID(message.GetSession())
+		loaded.holders = append(loaded.holders, &holder{
+			session: session, clientID: message.GetClientId(),
+			ranges: lockrange.DecodeAll(message.GetRanges()), isAbandoned: message.GetIsAbandoned(),
+		})
+		if !message.GetIsAbandoned() {
+			loaded.indexedSessions[session] = true
+		}
+	}
+	return loaded
+}
+
+// saveTable stores table and its index keys, and returns the version of the change.
+func saveTable(store kv.Writer, table *table) (version uint64) {
+	isWaiting := make(map[volume.SessionID]bool)
+	for _, waiter := range table.waiters {
+		isWaiting[volume.SessionID(waiter.GetSession())] = true
+	}
+	stored := &metapb.LockTable{Waiters: table.waiters}
+	departed := table.indexedSessions
+	for _, holder := range table.holders {
+		if len(holder.ranges) == 0 && !isWaiting[holder.session] {
+			continue
+		}
+		stored.Holders = append(stored.Holders, &metapb.LockHolder{
+			Session: uint64(holder.session), ClientId: holder.clientID,
+			Ranges: lockrange.EncodeAll(holder.ranges), IsAbandoned: holder.isAbandoned,
+		})
+		if !holder.isAbandoned {
+			if !departed[holder.session] {
+				store.Set(encodeSessionKey(holder.session, table.id), nil)
+			}
+			delete(departed, holder.session)
+		}
+	}
+	for session := range departed {
+		store.Delete(encodeSessionKey(session, table.id))
+	}
+
+	key := appendTableID([]byte{tablePrefix}, table.id)
+	if len(stored.Holders) == 0 {
+		store.Delete(key)
+	} else {
+		kv.SetMessage(store, key, stored)
+	}
+	return incrementCounter(store, versionKey)
+}
+
+func listSessionTables(store kv.Reader, session volume.SessionID) []tableID {
+	var ids []tableID
+	start := encodeNumberKey(sessionPrefix, uint64(session))
+	store.Scan(start, encodeNumberKey(sessionPrefix, uint64(session)+1), func(key, _ []byte) bool {
+		ids = append(ids, decodeTableID(key[len(start):]))
+		return true
+	})
+	return ids
+}
+
+// trackAbandoned records an abandoned holder in a ring, and deletes the one whose slot it takes.
+func trackAbandoned(store kv.Writer, id tableID, session volume.SessionID) {
+	key := encodeNumberKey(abandonedPrefix, incrementCounter(store, abandonedCountKey)%maxAbandonedCount)
+	if value, isFound := store.Get(key); isFound {
+		oldestSession := volume.SessionID(binary.BigEndian.Uint64(value))
+		oldest := loadTable(store, decodeTableID(value[8:]))
+		oldest.holders = slices.DeleteFunc(oldest.holders, func(holder *holder) bool { return holder.session == oldestSession })
+		saveTable(store, oldest)
+	}
+	store.Set(key, appendTableID(binary.BigEndian.AppendUint64(nil, uint64(session)), id))
+}

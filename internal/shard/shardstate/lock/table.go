@@ -1,0 +1,235 @@
+package lock
+
+import (
+	"slices"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/posix/lockrange"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+type tableID struct {
+	inode volume.InodeID
+	kind  metapb.LockKind
+}
+
+// table is one lock table while an entry applies. The ranges of its live
+// holders never conflict, and every waiter's session has a holder.
+type table struct {
+	id      tableID
+	holders []*holder
+	waiters []*metapb.LockWaiter
+	// indexedSessions had an index key when the table was loaded.
+	indexedSessions map[volume.SessionID]bool
+}
+
+type holder struct {
+	session     volume.SessionID
+	clientID    uint64
+	ranges      lockrange.Set
+	isAbandoned bool
+
+	// isChanged and refusals are not stored. They become the session's event.
+	isChanged bool
+	refusals  []*metapb.LockRefusal
+}
+
+func getWaiterRange(waiter *metapb.LockWaiter) lockrange.Range {
+	return lockrange.Decode(waiter.GetRequest().GetRange())
+}
+
+func (holder *holder) blocks(waiter *metapb.LockWaiter) bool {
+	if holder.isAbandoned || uint64(holder.session) == waiter.GetSession() {
+		return false
+	}
+	_, isFound := holder.ranges.FindConflict(getWaiterRange(waiter))
+	return isFound
+}
+
+func (table *table) ensureHolder(session volume.SessionID) *holder {
+	for _, holder := range table.holders {
+		if holder.session == session {
+			return holder
+		}
+	}
+	added := &holder{session: session}
+	table.holders = append(table.holders, added)
+	return added
+}
+
+// abandonHolder keeps the abandoned holders in the order in which their sessions ended.
+func (table *table) abandonHolder(session volume.SessionID) *holder {
+	ended := table.ensureHolder(session)
+	ended.isAbandoned = true
+	table.holders = append(slices.DeleteFunc(table.holders, func(other *holder) bool { return other == ended }), ended)
+	abandonedCount := 0
+	for _, holder := range slices.Backward(table.holders) {
+		if holder.isAbandoned {
+			if abandonedCount++; abandonedCount > maxAbandonedHolderCount {
+				holder.ranges = nil
+			}
+		}
+	}
+	return ended
+}
+
+func (table *table) countRanges() int {
+	count := 0
+	for _, holder := range table.holders {
+		if !holder.isAbandoned {
+			count += len(holder.ranges)
+		}
+	}
+	return count
+}
+
+// reclaim needs no conflict check: a conflicting grant would have erased the abandoned range.
+func (table *table) reclaim(actor *holder, ranges []lockrange.Range) {
+	if len(ranges) == 0 {
+		return
+	}
+	var abandoned lockrange.Set
+	for _, holder := range table.holders {
+		if holder.isAbandoned && holder.clientID == actor.clientID {
+			for _, held := range holder.ranges {
+				abandoned.Raise(held)
+			}
+			holder.ranges = nil
+		}
+	}
+	if !slices.ContainsFunc(ranges, func(target lockrange.Range) bool { return !abandoned.Covers(target) }) {
+		for _, target := range ranges {
+			table.grantRange(actor, target)
+		}
+	}
+}
+
+func (table *table) claim(actor *holder, target lockrange.Range) {
+	request := &metapb.LockWaiter{Session: uint64(actor.session), Request: &metapb.LockRequest{Range: target.Encode()}}
+	if !slices.ContainsFunc(table.holders, func(holder *holder) bool { return holder.blocks(request) }) {
+		table.grantRange(actor, target)
+	}
+}
+
+func (table *table) grantRange(grantee *holder, target lockrange.Range) {
+	grantee.ranges.Raise(target)
+	grantee.isChanged = true
+	// An abandoned range that a reader has overlapped can still be reclaimed as a shared one.
+	ceiling := lockrange.Range{Start: target.Start, End: target.End, Mode: lockrange.Exclusive - target.Mode}
+	for _, holder := range table.holders {
+		if holder.isAbandoned {
+			holder.ranges.Lower(ceiling)
+		}
+	}
+}
+
+func (table *table) refuseWaiter(waiter *metapb.LockWaiter, conflict *metapb.LockRange) {
+	requester := table.ensureHolder(volume.SessionID(waiter.GetSession()))
+	requester.isChanged = true
+	requester.refusals = append(requester.refusals,
+		&metapb.LockRefusal{Session: waiter.GetSession(), RequestId: waiter.GetRequest().GetId(), Conflict: conflict})
+}
+
+// refuseNonblocking ignores a refusal unless actor still blocks the request.
+func (table *table) refuseNonblocking(actor *holder, refusal *metapb.LockRefusal) {
+	index := slices.IndexFunc(table.waiters, func(waiter *metapb.LockWaiter) bool {
+		return waiter.GetSession() == refusal.GetSession() && waiter.GetRequest().GetId() == refusal.GetRequestId()
+	})
+	if index >= 0 && table.waiters[index].GetRequest().GetIsNonblocking() && actor.blocks(table.waiters[index]) {
+		table.refuseWaiter(table.waiters[index], refusal.GetConflict())
+		table.waiters = slices.Delete(table.waiters, index, index+1)
+	}
+}
+
+func (table *table) replaceRequests(session volume.SessionID, region volume.Region, requests []*metapb.LockRequest) {
+	unqueued := make(map[uint64]*metapb.LockRequest, len(requests))
+	for _, request := range requests {
+		unqueued[request.GetId()] = request
+	}
+	table.waiters = slices.DeleteFunc(table.waiters, func(waiter *metapb.LockWaiter) bool {
+		if waiter.GetSession() != uint64(session) {
+			return false
+		}
+		id := waiter.GetRequest().GetId()
+		waiter.Request = unqueued[id]
+		delete(unqueued, id)
+		return waiter.Request == nil
+	})
+	for _, request := range requests {
+		if unqueued[request.GetId()] != request {
+			continue
+		}
+		if waiter := (&metapb.LockWaiter{Session: uint64(session), Request: request, Region: uint32(region)}); len(table.waiters) < MaxWaiterCount {
+			table.waiters = append(table.waiters, waiter)
+		} else {
+			table.refuseWaiter(waiter, nil)
+		}
+	}
+}
+
+// grantWaiters grants, in order of arrival, each request that conflicts with no
+// holder and, unless it may overtake, with no earlier request of another session.
+func (table *table) grantWaiters(ctx Context) {
+	var remaining []*metapb.LockWaiter
+	for _, waiter := range table.waiters {
+		if slices.ContainsFunc(table.holders, func(holder *holder) bool { return holder.blocks(waiter) }) {
+			remaining = append(remaining, waiter)
+			continue
+		}
+		grantee, target := table.ensureHolder(volume.SessionID(waiter.GetSession())), getWaiterRange(waiter)
+		isBehind := func(earlier *metapb.LockWaiter) bool {
+			return earlier.GetSession() != waiter.GetSession() && getWaiterRange(earlier).ConflictsWith(target)
+		}
+		switch {
+		case grantee.ranges.Covers(target):
+			grantee.isChanged = true
+		case !waiter.GetRequest().GetMayOvertake() && slices.ContainsFunc(remaining, isBehind):
+			remaining = append(remaining, waiter)
+		case table.countRanges() >= MaxRangeCount:
+			table.refuseWaiter(waiter, nil)
+		default:
+			if table.id.kind == metapb.LockKind_LOCK_KIND_RECORD && len(table.holders) == 1 {
+				// No other session uses the file, so the grantee's next ranges need no round trip.
+				target = lockrange.WholeFile(target.Mode)
+			}
+			table.grantRange(grantee, target)
+			if ctx.OnGrant != nil && table.id.kind != metapb.LockKind_LOCK_KIND_MAPPING {
+				ctx.OnGrant(table.id.inode, volume.Region(waiter.GetRegion()), target.Mode)
+			}
+		}
+	}
+	table.waiters = remaining
+}
+
+// markBlockersChanged marks the holders that block a request of session.
+func (table *table) markBlockersChanged(session volume.SessionID) {
+	for _, waiter := range table.waiters {
+		if waiter.GetSession() == uint64(session) {
+			for _, holder := range table.holders {
+				holder.isChanged = holder.isChanged || holder.blocks(waiter)
+			}
+		}
+	}
+}
+
+func (table *table) buildView(viewer *holder, version uint64) *metapb.LockView {
+	view := &metapb.LockView{Version: version, Held: lockrange.EncodeAll(viewer.ranges), Refusals: viewer.refusals}
+	isListed := make(map[lockrange.Range]bool)
+	for _, waiter := range table.waiters {
+		if waiter.GetSession() == uint64(viewer.session) {
+			view.WaitingRequestIds = append(view.WaitingRequestIds, waiter.GetRequest().GetId())
+		} else if target := getWaiterRange(waiter); viewer.blocks(waiter) && (waiter.GetRequest().GetIsNonblocking() || !isListed[target]) {
+			isListed[target] = true
+			view.Contenders = append(view.Contenders, waiter)
+		}
+	}
+	return view
+}
+
+func (table *table) notifyChanged(version uint64, actor volume.SessionID, notify Notify) {
+	for _, holder := range table.holders {
+		if holder.isChanged && holder.session != actor {
+			notify(holder.session, &metapb.LockEvent{Inode: uint64(table.id.inode), Kind: table.id.kind, View: table.buildView(holder, version)})
+		}
+	}
+}

@@ -1,0 +1,83 @@
+package shardstate
+
+import (
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/posix/lockrange"
+	"github.com/kivane/kivo/internal/shard/shardstate/lease"
+	"github.com/kivane/kivo/internal/shard/shardstate/lock"
+	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+func (apply *application) applyLockOperation(session volume.SessionID, operation *metapb.LockOperation) *metapb.LockResult {
+	if operation.GetIsWithdrawal() {
+		apply.Delegations.Withdraw(apply.store, session)
+		return &metapb.LockResult{}
+	}
+	inode, context := volume.InodeID(operation.GetInode()), apply.newLockContext()
+	var scope volume.InodeID
+	var isDelegable bool
+	if apply.Version >= volume.ClusterVersion2 && operation.GetKind() != metapb.LockKind_LOCK_KIND_MAPPING && len(operation.GetRequests()) > 0 {
+		scope, isDelegable = namespace.GetLockScope(apply.store, inode)
+	}
+	status, _ := apply.Delegations.GetStatus(scope)
+	context.IsDelegated, context.IsEnrolled = isDelegable && status != lock.Undelegated, apply.Delegations.IsEnrolled(session)
+	result := lock.Apply(context, apply.store, session, operation)
+	if apply.entry.IsWriteRightIdle && apply.Regions.IsHeldBy(apply.origin, apply.entry.Incarnation) {
+		apply.takeIdleRight(inode, len(result.GetView().GetHeld()) > 0)
+	}
+	if isDelegable && result.Error == "" {
+		apply.updateDelegation(session, operation, scope)
+	}
+	result.IsEnrolled = apply.Delegations.IsEnrolled(session)
+	result.EnrollmentIndex = apply.Delegations.GetEnrollmentIndex(session, apply.origin)
+	return result
+}
+
+// updateDelegation follows a request for a lock in scope. Its owner gets the delegation, and any other region ends it.
+func (apply *application) updateDelegation(session volume.SessionID, operation *metapb.LockOperation, scope volume.InodeID) {
+	chain, _ := apply.GetChain(apply.store, volume.InodeID(operation.Inode))
+	isOwner := apply.GetOwner(chain) == apply.origin
+	mayEnroll, generation := operation.MayEnroll && apply.Regions.IsHeldBy(apply.origin, apply.entry.Incarnation), apply.Regions.Get(apply.origin).Generation
+	if mayEnroll && isOwner {
+		apply.Delegations.Delegate(apply.store, scope, apply.origin, generation, apply.index, apply.getTime())
+	}
+	switch status, region := apply.Delegations.GetStatus(scope); {
+	case status == lock.Delegated && region == apply.origin && mayEnroll:
+		apply.Delegations.Enroll(apply.store, session, apply.origin, generation, apply.index)
+	case status == lock.Delegated && region != apply.origin, status == lock.Undelegated && !isOwner:
+		apply.Delegations.Contest(apply.store, scope, apply.getTime())
+	}
+}
+
+// purgeSession gives away the locks of a session that is fenced in every shard, including those that the log does not know.
+func (apply *application) purgeSession(session volume.SessionID) {
+	apply.Delegations.Withdraw(apply.store, session)
+	lock.PurgeSession(apply.newLockContext(), apply.store, session)
+}
+
+func (apply *application) newLockContext() lock.Context {
+	context := lock.Context{Version: apply.Version, HasInode: apply.hasInode, Notify: apply.notifyLockEvent}
+	if apply.Version >= volume.ClusterVersion2 {
+		context.Region, context.OnGrant = apply.origin, apply.followLockGrant
+	}
+	return context
+}
+
+// followLockGrant moves the write right with a lock, so that the new holder needs no second round trip for its write lease.
+func (apply *application) followLockGrant(inode volume.InodeID, region volume.Region, mode lockrange.Mode) {
+	if mode == lockrange.Exclusive {
+		apply.extendWriteRight(inode, region, lease.ModeExclusive)
+	} else {
+		apply.extendWriteRight(inode, region, lease.ModeObserve)
+	}
+}
+
+func (apply *application) hasInode(inode volume.InodeID) bool {
+	_, isFound := namespace.GetAttributes(apply.store, inode)
+	return isFound
+}
+
+func (apply *application) notifyLockEvent(session volume.SessionID, event *metapb.LockEvent) {
+	apply.LockEvents = append(apply.LockEvents, LockEvent{session, event})
+}

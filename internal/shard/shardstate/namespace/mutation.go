@@ -1,0 +1,178 @@
+package namespace
+
+import (
+	"bytes"
+	"syscall"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/storage/kv"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// mutation is the application of one operation or command. Its methods check
+// every precondition before their first write.
+type mutation struct {
+	*Context
+	store kv.Writer
+	now   *metapb.Timestamp
+	// usage is written once, by saveUsage, if isUsageChanged.
+	usage          *metapb.Usage
+	isUsageChanged bool
+}
+
+func newMutation(ctx *Context, store kv.Writer) *mutation {
+	now := &metapb.Timestamp{Seconds: ctx.Time.Unix(), Nanoseconds: uint32(ctx.Time.Nanosecond())}
+	return &mutation{Context: ctx, store: store, now: now, usage: GetUsage(store)}
+}
+
+// editUsage returns the counters and marks them as changed.
+func (m *mutation) editUsage() *metapb.Usage {
+	m.isUsageChanged = true
+	return m.usage
+}
+
+func (m *mutation) saveUsage() {
+	if m.isUsageChanged {
+		m.usage.Index = m.Index
+		if m.Version < volume.ClusterVersion2 {
+			m.usage.QueueLengths = m.usage.QueueLengths[:metapb.Queue_QUEUE_REWRITES] // Version 1 stores no later queue.
+		}
+		kv.SetMessage(m.store, makeKey(tableUsage), m.usage)
+	}
+}
+
+func (m *mutation) isLocal(inode volume.InodeID) bool { return inode != 0 && inode.Shard() == m.Shard }
+
+// inodeRecord is a decoded inode. Changes take effect with saveInode.
+type inodeRecord struct{ metapb.InodeRecord }
+
+func (record *inodeRecord) id() volume.InodeID { return volume.InodeID(record.Attributes.Inode) }
+func (record *inodeRecord) fileType() uint32   { return record.Attributes.Mode & syscall.S_IFMT }
+
+// loadInode returns nil if the shard has no such inode.
+func loadInode(store kv.Reader, inode volume.InodeID) *inodeRecord {
+	record := &inodeRecord{}
+	if !kv.GetMessage(store, makeInodeKey(inode), record) {
+		return nil
+	}
+	if record.Attributes.GetInode() != uint64(inode) {
+		panicCorrupt("the record of inode %d describes inode %d", inode, record.Attributes.GetInode())
+	}
+	return record
+}
+
+func (m *mutation) saveInode(record *inodeRecord) {
+	record.Attributes.AllocatedSize = min(record.StoredSize, record.Attributes.Size)
+	kv.SetMessage(m.store, makeInodeKey(record.id()), record)
+}
+
+// newInode returns an unsaved inode with no links.
+func (m *mutation) newInode(template *metapb.Attributes) *inodeRecord {
+	record := &inodeRecord{}
+	record.Attributes = &metapb.Attributes{
+		Inode: template.Inode, Mode: template.Mode & (syscall.S_IFMT | permissionBits), Uid: template.Uid, Gid: template.Gid,
+		Device: template.Device, SymlinkTarget: template.SymlinkTarget, Size: uint64(len(template.SymlinkTarget)),
+		AccessTime: m.now, ModifyTime: m.now, ChangeTime: m.now, Version: m.Index, ContentVersion: m.Index,
+		SpreadLevelCount: template.SpreadLevelCount, GroupShard: template.GroupShard,
+	}
+	return record
+}
+
+func (m *mutation) createInode(record *inodeRecord) {
+	m.saveInode(record)
+	m.Presence.add(makeInodeKey(record.id()))
+	m.editUsage().InodeCount++
+}
+
+// touchInode records a change of the inode key.
+func (m *mutation) touchInode(record *inodeRecord) {
+	record.Attributes.Version = m.Index
+	record.Attributes.ChangeTime = m.now
+}
+
+// touchContent records a change of a file's content or a directory's entries.
+func (m *mutation) touchContent(record *inodeRecord) {
+	record.Attributes.ContentVersion = m.Index
+	record.Attributes.ModifyTime = m.now
+	record.Attributes.ChangeTime = m.now
+}
+
+// loadEntry returns an entry with inode 0 if the name is absent.
+func loadEntry(store kv.Reader, directory volume.InodeID, name string) *metapb.DirectoryEntry {
+	entry := &metapb.DirectoryEntry{}
+	kv.GetMessage(store, makeEntryKey(directory, name), entry)
+	entry.Name = []byte(name)
+	return entry
+}
+
+// accountEntry updates directory for the replacement of an entry of type
+// oldType by one of type newType. Type 0 stands for an absent name.
+func (m *mutation) accountEntry(directory *inodeRecord, oldType, newType uint32) {
+	if oldType != 0 {
+		directory.EntryCount--
+	}
+	if newType != 0 {
+		directory.EntryCount++
+	}
+	if isDirectory(oldType) {
+		directory.Attributes.LinkCount--
+	}
+	if isDirectory(newType) {
+		directory.Attributes.LinkCount++
+	} else if newType != 0 {
+		directory.Attributes.SpreadLevelCount = 0
+	}
+	m.touchContent(directory)
+	directory.LastChange = nil
+}
+
+func (m *mutation) saveEntry(directory volume.InodeID, name string, inode volume.InodeID, fileType uint32, origin metapb.EntryOrigin) {
+	if inode == 0 {
+		m.store.Delete(makeEntryKey(directory, name))
+		return
+	}
+	entry := &metapb.DirectoryEntry{Inode: uint64(inode), Type: fileType}
+	if m.Version >= volume.ClusterVersion2 {
+		entry.Origin = origin
+	}
+	kv.SetMessage(m.store, makeEntryKey(directory, name), entry)
+}
+
+const permissionBits = 0o7777
+
+func isDirectory(mode uint32) bool { return mode&syscall.S_IFMT == syscall.S_IFDIR }
+
+// checkDirectory returns the error of changing an entry of directory, which may be nil.
+func checkDirectory(directory *inodeRecord) syscall.Errno {
+	switch {
+	case directory == nil:
+		return syscall.ENOENT
+	case !isDirectory(directory.fileType()):
+		return syscall.ENOTDIR
+	case directory.Attributes.LinkCount == 0:
+		return syscall.ENOENT
+	}
+	return 0
+}
+
+// CheckName returns the error of giving name to a directory entry, or 0.
+func CheckName(name []byte) syscall.Errno {
+	switch {
+	case len(name) > volume.MaxNameSize:
+		return syscall.ENAMETOOLONG
+	case len(name) == 0, string(name) == ".", string(name) == "..", bytes.IndexByte(name, '/') >= 0, bytes.IndexByte(name, 0) >= 0:
+		return syscall.EINVAL
+	}
+	return 0
+}
+
+// InheritGroup gives a new inode the group of a set-group-ID directory, and a new subdirectory the bit too.
+func InheritGroup(directory, child *metapb.Attributes) {
+	if directory.Mode&syscall.S_ISGID == 0 {
+		return
+	}
+	child.Gid = directory.Gid
+	if isDirectory(child.Mode) {
+		child.Mode |= syscall.S_ISGID
+	}
+}

@@ -1,0 +1,175 @@
+// Package namespace is the file system state machine of one shard.
+//
+// It is deterministic and does no I/O beyond the kv store that it is given. An
+// operation that fails or is blocked writes nothing, and the cost of an
+// operation does not depend on the size of the files or directories involved:
+// work of unbounded size goes to queues, which commands complete in steps.
+package namespace
+
+import (
+	"syscall"
+	"time"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/storage/kv"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// Limits of one operation and of one inode.
+const (
+	// MaxWriteExtentCount bounds the extents and appends of one Write together.
+	MaxWriteExtentCount = 4096
+	// MaxBatchOperationCount bounds the operations of one Batch.
+	MaxBatchOperationCount = 1024
+	// MaxDirectoryDepth bounds the ancestors that a directory move checks.
+	MaxDirectoryDepth = 4096
+	// MaxLinkCount bounds the hard links of a non-directory.
+	MaxLinkCount = 65000
+	// MaxXattrCount keeps the list of names within the kernel's 64 KiB.
+	MaxXattrCount = 255
+	// MaxXattrTotalSize bounds the names and values of one inode's extended attributes.
+	MaxXattrTotalSize = 512 << 10
+)
+
+// errBlocked is the internal outcome of an operation that must be proposed again.
+const errBlocked = syscall.EINPROGRESS
+
+// Observer learns which keys an entry changes.
+type Observer interface {
+	// BeforeChange precedes the first write that affects key. It may be called
+	// more than once for a key, and for an inode that an intent will create.
+	BeforeChange(key volume.Key)
+	// AfterCreate follows the write of a new inode.
+	AfterCreate(attributes *metapb.Attributes)
+	// AfterRemove follows the deletion of an inode.
+	AfterRemove(inode volume.InodeID)
+}
+
+// Context describes the log entry that is being applied.
+type Context struct {
+	Shard volume.ShardID
+	Index uint64
+	// Version selects the rules by which the entry applies.
+	Version volume.ClusterVersion
+	// Time is the wall clock time that the proposer recorded in the entry.
+	Time time.Time
+	// Session and Sequence identify an operation. They are 0 for a command.
+	Session  volume.SessionID
+	Sequence uint64
+	// Predecessor is the result of the operation's predecessor, if it has one.
+	Predecessor *metapb.NamespaceResult
+	// IsFenced reports whether the shard refuses all further operations of a session.
+	IsFenced func(volume.SessionID) bool
+	Observer Observer
+	// Presence may be nil.
+	Presence *PresenceFilter
+}
+
+// Initialize writes the initial state of a shard.
+func Initialize(store kv.Writer, shard volume.ShardID) {
+	if shard != volume.RootInode.Shard() {
+		return
+	}
+	m := newMutation(&Context{Shard: shard, Time: time.Unix(0, 0)}, store)
+	root := m.newInode(&metapb.Attributes{Inode: uint64(volume.RootInode), Mode: syscall.S_IFDIR | 0o755})
+	root.Attributes.LinkCount = 2
+	m.createInode(root)
+	m.saveUsage()
+}
+
+// Apply executes a client's operation. A blocked operation met an intent or an
+// unconfirmed upload; it has no result and must be proposed again.
+func Apply(ctx *Context, store kv.Writer, operation *metapb.NamespaceOperation) (result *metapb.NamespaceResult, isBlocked bool) {
+	if errno := ctx.Predecessor.GetErrno(); errno != 0 {
+		return &metapb.NamespaceResult{Errno: errno}, false
+	}
+	m := newMutation(ctx, store)
+	result = m.applyOperation(operation)
+	if result.Errno == uint32(errBlocked) {
+		return nil, true
+	}
+	m.saveUsage()
+	return result, false
+}
+
+func (m *mutation) applyOperation(operation *metapb.NamespaceOperation) *metapb.NamespaceResult {
+	result := &metapb.NamespaceResult{}
+	errno := syscall.EINVAL
+	switch {
+	case operation.GetWrite() != nil:
+		errno = m.applyWrite(operation.GetWrite(), result)
+	case operation.GetConfirmUpload() != nil:
+		errno = m.applyConfirmUpload(operation.GetConfirmUpload(), result)
+	case operation.GetSetXattr() != nil:
+		errno = m.applySetXattr(operation.GetSetXattr(), result)
+	case operation.GetTransaction() != nil:
+		errno = m.applyTransaction(operation.GetTransaction(), result)
+	case operation.GetResolution() != nil:
+		errno = m.applyClientResolution(operation.GetResolution())
+	case operation.GetBatch() != nil:
+		errno = m.applyBatch(operation.GetBatch(), result)
+	case operation.GetNoSpace() != nil:
+		errno = syscall.ENOSPC
+	}
+	result.Errno = uint32(errno)
+	return result
+}
+
+func (m *mutation) applyBatch(batch *metapb.Batch, result *metapb.NamespaceResult) syscall.Errno {
+	if len(batch.Operations) > MaxBatchOperationCount {
+		return syscall.E2BIG
+	}
+	if m.Predecessor.GetInode() != 0 {
+		return syscall.EINVAL
+	}
+	for _, operation := range batch.Operations {
+		if operation.GetBatch() != nil || len(operation.GetWrite().GetUnconfirmedChunks()) > 0 {
+			return syscall.EINVAL
+		}
+	}
+	for _, operation := range batch.Operations {
+		operationResult := m.applyOperation(operation)
+		if operationResult.Errno == uint32(errBlocked) {
+			operationResult = &metapb.NamespaceResult{Errno: uint32(syscall.EAGAIN)}
+		}
+		result.Results = append(result.Results, operationResult)
+	}
+	return 0
+}
+
+// PredictKeys returns the keys of shard that operation names. They include the
+// keys that it changes, unless it meets another inode than the client expected.
+func PredictKeys(shard volume.ShardID, operation *metapb.NamespaceOperation) []volume.Key {
+	var keys []volume.Key
+	add := func(key volume.Key) {
+		if key.Inode != 0 && key.Inode.Shard() == shard {
+			keys = append(keys, key)
+		}
+	}
+	addName := func(directory uint64, name []byte) {
+		add(volume.NameKey(volume.InodeID(directory), string(name)))
+		add(volume.ListingKey(volume.InodeID(directory)))
+	}
+	if write := operation.GetWrite(); write != nil {
+		add(volume.InodeKey(volume.InodeID(write.Inode)))
+		if write.Create != nil {
+			addName(write.Create.Directory, write.Create.Name)
+		}
+	}
+	add(volume.InodeKey(volume.InodeID(operation.GetSetXattr().GetInode())))
+	for _, step := range operation.GetTransaction().GetEntries() {
+		addName(step.GetDirectory(), step.GetName())
+	}
+	for _, change := range deriveLinkChanges(operation.GetTransaction().GetEntries()) {
+		add(volume.InodeKey(change.inode))
+		if change.isMove() && isDirectory(change.fileType) {
+			add(volume.SubtreeKey(change.inode))
+		}
+	}
+	for _, nested := range operation.GetBatch().GetOperations() {
+		if nested.GetBatch() == nil {
+			keys = append(keys, PredictKeys(shard, nested)...)
+		}
+	}
+	return keys
+}

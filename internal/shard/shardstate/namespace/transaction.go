@@ -1,0 +1,167 @@
+package namespace
+
+import (
+	"slices"
+	"syscall"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/storage/kv"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// A transaction with several participants is committed exactly when each has
+// prepared it. There is no coordinator record: anyone can learn the outcome by
+// querying all participants, because each answer is final.
+//
+//   - A participant that has not prepared logs a refusal, and then never prepares.
+//   - A participant that has committed remembers it until all others have resolved.
+//   - A participant that has discarded its intent answers like one that never prepared.
+
+func (m *mutation) applyTransaction(transaction *metapb.Transaction, result *metapb.NamespaceResult) syscall.Errno {
+	if errno := checkTransactionFormat(transaction); errno != 0 {
+		return errno
+	}
+	participants := GetParticipants(transaction)
+	if !slices.Contains(participants, m.Shard) {
+		return syscall.EINVAL
+	}
+	result.Inode = transaction.NewInode.GetInode()
+	if len(participants) > 1 {
+		return m.prepare(transaction, result)
+	}
+	staged := &stage{mutation: m, transaction: transaction}
+	errno := staged.build(result)
+	if errno == 0 {
+		staged.flush()
+	}
+	return errno
+}
+
+func (m *mutation) prepare(transaction *metapb.Transaction, result *metapb.NamespaceResult) syscall.Errno {
+	id := transaction.Id
+	if id == nil || m.loadTransaction(id) != nil {
+		return syscall.EINVAL
+	}
+	// Fencing the session in the ID must end all prepares of the transaction.
+	if id.Session != uint64(m.Session) {
+		return syscall.EIO
+	}
+	if _, isRefused := m.store.Get(makeTransactionKey(tableRefusals, id)); isRefused {
+		return syscall.EAGAIN
+	}
+	staged := &stage{mutation: m, transaction: transaction, preparing: id}
+	if errno := staged.build(result); errno != 0 {
+		return errno
+	}
+
+	m.announceChanges(staged.claims...)
+	intent := &metapb.TransactionRecord{State: metapb.TransactionState_TRANSACTION_STATE_PREPARED, Transaction: transaction, Index: m.Index, Time: m.now}
+	for _, claim := range staged.claims {
+		m.lockKey(id, claim)
+		intent.Claims = append(intent.Claims, &metapb.KeyClaim{
+			Inode: uint64(claim.key.Inode), Kind: uint32(claim.key.Kind), Name: []byte(claim.key.Name), IsChanged: claim.isChanged,
+		})
+	}
+	kv.SetMessage(m.store, makeTransactionKey(tableIntents, id), intent)
+	m.enqueue(newTransactionItem(metapb.Queue_QUEUE_INTENTS, transaction))
+	return 0
+}
+
+func newTransactionItem(queue metapb.Queue, transaction *metapb.Transaction) *metapb.QueueItem {
+	item := &metapb.QueueItem{Queue: queue, Transaction: transaction.Id}
+	for _, shard := range GetParticipants(transaction) {
+		item.Participants = append(item.Participants, uint32(shard))
+	}
+	return item
+}
+
+// loadTransaction returns the intent or the committed outcome, or nil.
+func (m *mutation) loadTransaction(id *metapb.TransactionID) *metapb.TransactionRecord {
+	record := &metapb.TransactionRecord{}
+	if !kv.GetMessage(m.store, makeTransactionKey(tableIntents, id), record) {
+		return nil
+	}
+	return record
+}
+
+func decodeClaims(intent *metapb.TransactionRecord) []claim {
+	claims := make([]claim, len(intent.Claims))
+	for position, stored := range intent.Claims {
+		key := volume.Key{Inode: volume.InodeID(stored.Inode), Kind: volume.KeyKind(stored.Kind), Name: string(stored.Name)}
+		claims[position] = claim{key: key, isChanged: stored.IsChanged}
+	}
+	return claims
+}
+
+// applyClientResolution also drops the refusal: a client resolves a transaction
+// only after each of its prepares has a result, so none can apply later.
+func (m *mutation) applyClientResolution(resolution *metapb.Resolution) syscall.Errno {
+	if resolution.Id.GetSession() != uint64(m.Session) {
+		return syscall.EPERM
+	}
+	m.resolve(resolution)
+	if !resolution.IsCommitted {
+		m.store.Delete(makeTransactionKey(tableRefusals, resolution.Id))
+	}
+	return 0
+}
+
+func (m *mutation) resolve(resolution *metapb.Resolution) {
+	id := resolution.GetId()
+	intent := m.loadTransaction(id)
+	if intent.GetState() != metapb.TransactionState_TRANSACTION_STATE_PREPARED {
+		return
+	}
+	claims := decodeClaims(intent)
+	if resolution.IsCommitted {
+		m.commitIntent(intent)
+	} else {
+		m.announceChanges(claims...)
+		m.store.Delete(makeTransactionKey(tableIntents, id))
+	}
+	for _, claim := range claims {
+		m.unlockKey(id, claim.key)
+	}
+	m.dequeue(&metapb.QueueItem{Queue: metapb.Queue_QUEUE_INTENTS, Index: intent.Index, Transaction: id})
+}
+
+func (m *mutation) commitIntent(intent *metapb.TransactionRecord) {
+	// Inodes get the times that the prepare reported to the client.
+	entryTime := m.now
+	m.now = intent.Time
+	staged := &stage{mutation: m, transaction: intent.Transaction, isResolving: true}
+	if errno := staged.build(&metapb.NamespaceResult{}); errno != 0 {
+		panicCorrupt("transaction %v no longer applies despite its locks: %v", intent.Transaction.Id, errno)
+	}
+	m.now = entryTime
+	// Other names of a directory may have changed since the prepare, and its times must not go back.
+	for _, directory := range staged.directories {
+		m.touchContent(directory)
+	}
+	staged.flush()
+	outcome := &metapb.TransactionRecord{State: metapb.TransactionState_TRANSACTION_STATE_COMMITTED}
+	kv.SetMessage(m.store, makeTransactionKey(tableIntents, intent.Transaction.Id), outcome)
+	m.enqueue(newTransactionItem(metapb.Queue_QUEUE_OUTCOMES, intent.Transaction))
+}
+
+// query announces the keys of an intent again, so that its answer is not
+// released before the prepare is. Otherwise recovery could make one half of a
+// rename visible while some client still caches the other half.
+func (m *mutation) query(id *metapb.TransactionID) metapb.TransactionState {
+	if record := m.loadTransaction(id); record != nil {
+		m.announceChanges(decodeClaims(record)...)
+		return record.State
+	}
+	if !m.IsFenced(volume.SessionID(id.GetSession())) {
+		m.store.Set(makeTransactionKey(tableRefusals, id), nil)
+	}
+	return metapb.TransactionState_TRANSACTION_STATE_ABORTED
+}
+
+// PurgeSession deletes the records that only guard against a session's late
+// operations. The session must be fenced. Recovery decides its intents and uploads.
+func PurgeSession(store kv.Writer, session volume.SessionID) {
+	deletePrefix(store, makeKey(tableRefusals, uint64(session)))
+	deletePrefix(store, makeKey(tableRollbacks, uint64(session)))
+	store.Delete(makeKey(tableSweepFloors, uint64(session)))
+}

@@ -1,0 +1,149 @@
+package namespace
+
+import (
+	"slices"
+	"syscall"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/storage/kv"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// A Write with unconfirmed chunks takes effect at once, locks its inode key and
+// stores an undo record. So does each chained Write that follows it while the
+// lock is held. A Write is final once it and all earlier ones are confirmed, which
+// drops undo records from the front of the inode's pending Writes. A rollback
+// applies them from the back. The first pending Write always has unconfirmed chunks.
+
+func makeUndoKey(file *inodeRecord, pending *metapb.PendingWrite) []byte {
+	return makeKey(tableUndo, uint64(file.id()), pending.Sequence)
+}
+
+func newUploadItem(file *inodeRecord, pending *metapb.PendingWrite) *metapb.QueueItem {
+	return &metapb.QueueItem{Queue: metapb.Queue_QUEUE_UPLOADS, Index: pending.Index, Inode: uint64(file.id()), Sequence: pending.Sequence}
+}
+
+func (m *mutation) addPendingWrite(file *inodeRecord, undo *metapb.UndoRecord, unconfirmedChunks []*metapb.ChunkReference) {
+	if len(file.PendingWrites) == 0 {
+		file.Uploader = uint64(m.Session)
+		m.lockForUpload(file.id())
+	}
+	pending := &metapb.PendingWrite{Index: m.Index, Sequence: m.Sequence, HasUnconfirmedChunks: len(unconfirmedChunks) > 0}
+	file.PendingWrites = append(file.PendingWrites, pending)
+	kv.SetMessage(m.store, makeUndoKey(file, pending), undo)
+	if pending.HasUnconfirmedChunks {
+		item := newUploadItem(file, pending)
+		item.Chunks = unconfirmedChunks
+		m.enqueue(item)
+	}
+}
+
+// takeUndoRecord removes the records of a pending Write.
+func (m *mutation) takeUndoRecord(file *inodeRecord, pending *metapb.PendingWrite) *metapb.UndoRecord {
+	undo, key := &metapb.UndoRecord{}, makeUndoKey(file, pending)
+	if !kv.GetMessage(m.store, key, undo) {
+		panicCorrupt("inode %d has no undo record for sequence %d", file.id(), pending.Sequence)
+	}
+	m.store.Delete(key)
+	if pending.HasUnconfirmedChunks {
+		m.dequeue(newUploadItem(file, pending))
+	}
+	return undo
+}
+
+func (m *mutation) savePendingWrites(file *inodeRecord, remaining []*metapb.PendingWrite) {
+	file.PendingWrites = remaining
+	if len(remaining) == 0 {
+		file.Uploader = 0
+		m.store.Delete(makeLockKey(volume.InodeKey(file.id())))
+	}
+	m.saveInode(file)
+}
+
+// confirmWrites makes the Writes through sequence final, and those after them that have no unconfirmed chunks.
+func (m *mutation) confirmWrites(file *inodeRecord, sequence uint64) {
+	remaining := file.PendingWrites
+	for len(remaining) > 0 && (remaining[0].Sequence <= sequence || !remaining[0].HasUnconfirmedChunks) {
+		m.commitFileContent(file, m.takeUndoRecord(file, remaining[0]))
+		remaining = remaining[1:]
+	}
+	if len(remaining) < len(file.PendingWrites) {
+		m.savePendingWrites(file, remaining)
+	}
+}
+
+// confirmOneWrite confirms the chunks of the Write with this sequence, and of no other.
+func (m *mutation) confirmOneWrite(file *inodeRecord, sequence uint64) {
+	position := slices.IndexFunc(file.PendingWrites, func(pending *metapb.PendingWrite) bool {
+		return pending.Sequence == sequence && pending.HasUnconfirmedChunks
+	})
+	if position == 0 {
+		m.confirmWrites(file, sequence)
+	} else if position > 0 {
+		m.dequeue(newUploadItem(file, file.PendingWrites[position]))
+		file.PendingWrites[position].HasUnconfirmedChunks = false
+		m.saveInode(file)
+	}
+}
+
+// isRolledBack reports whether recovery has undone the session's Write of file with this sequence. file may be nil.
+func (m *mutation) isRolledBack(file *inodeRecord, sequence uint64) bool {
+	isPending := file != nil && file.Uploader == uint64(m.Session) &&
+		slices.ContainsFunc(file.PendingWrites, func(pending *metapb.PendingWrite) bool { return pending.Sequence == sequence })
+	if isPending {
+		return false
+	}
+	_, isRecorded := m.store.Get(makeKey(tableRollbacks, uint64(m.Session), sequence))
+	return isRecorded
+}
+
+// applyConfirmUpload fails if recovery has rolled the Write back. That is possible
+// despite two acknowledgements if a chunk store lost its disk, and with it a refusal.
+func (m *mutation) applyConfirmUpload(confirm *metapb.ConfirmUpload, result *metapb.NamespaceResult) syscall.Errno {
+	result.Inode = confirm.Inode
+	if m.Predecessor.GetInode() != 0 {
+		result.Inode = m.Predecessor.Inode
+	}
+	file := loadInode(m.store, volume.InodeID(result.Inode))
+	if m.isRolledBack(file, confirm.Sequence) {
+		return syscall.EIO
+	}
+	switch {
+	case file == nil || file.Uploader != uint64(m.Session):
+	case m.Version >= volume.ClusterVersion2:
+		m.confirmOneWrite(file, confirm.Sequence)
+	default:
+		m.confirmWrites(file, confirm.Sequence)
+	}
+	return 0
+}
+
+// applyUploadDecision confirms a Write only if it is the inode's first pending
+// one, because the decision says nothing about the chunks of earlier Writes.
+func (m *mutation) applyUploadDecision(decision *metapb.UploadDecision) {
+	upload := decision.GetUpload()
+	file := loadInode(m.store, volume.InodeID(upload.GetInode()))
+	if file == nil {
+		return
+	}
+	position := slices.IndexFunc(file.PendingWrites, func(pending *metapb.PendingWrite) bool {
+		return pending.Index == upload.Index && pending.Sequence == upload.Sequence && pending.HasUnconfirmedChunks
+	})
+	switch {
+	case position == 0 && decision.IsConfirmed:
+		m.confirmWrites(file, upload.Sequence)
+	case position >= 0 && !decision.IsConfirmed:
+		m.Observer.BeforeChange(volume.InodeKey(file.id()))
+		for _, pending := range slices.Backward(file.PendingWrites[position:]) {
+			undo := m.takeUndoRecord(file, pending)
+			m.revertContent(file, undo)
+			file.HasLostWrites = file.HasLostWrites || undo.HadLostWrites
+			if !m.IsFenced(volume.SessionID(file.Uploader)) {
+				m.store.Set(makeKey(tableRollbacks, file.Uploader, pending.Sequence), nil)
+			}
+		}
+		m.touchInode(file)
+		file.Attributes.ContentVersion = m.Index
+		m.savePendingWrites(file, file.PendingWrites[:position])
+	}
+}

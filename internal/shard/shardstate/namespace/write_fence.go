@@ -1,0 +1,95 @@
+package namespace
+
+import (
+	"syscall"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/storage/kv"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// UnleasedTarget is a file that an operation changes, or a name that it adds, without a write lease.
+type UnleasedTarget struct {
+	Key volume.Key
+	// Write is set if it changes the file, and needs a fence.
+	Write *metapb.Write
+}
+
+// ListUnleasedTargets returns the files and names of shard for which operation must recall other sessions' write leases.
+func ListUnleasedTargets(store kv.Reader, shard volume.ShardID, operation *metapb.NamespaceOperation) (targets []UnleasedTarget) {
+	add := func(key volume.Key, write *metapb.Write) {
+		if key.Inode != 0 && key.Inode.Shard() == shard {
+			targets = append(targets, UnleasedTarget{key, write})
+		}
+	}
+	switch write := operation.GetWrite(); {
+	case write == nil || write.Fence != nil:
+	case write.Create != nil:
+		add(volume.NameKey(volume.InodeID(write.Create.Directory), string(write.Create.Name)), nil)
+	case needsLease(write):
+		add(volume.InodeKey(volume.InodeID(write.Inode)), write)
+	}
+	add(volume.InodeKey(volume.InodeID(operation.GetSetXattr().GetInode())), nil)
+	for _, step := range operation.GetTransaction().GetEntries() {
+		if step.GetInode() == 0 || isCheckOnly(step) {
+			continue
+		}
+		name := volume.NameKey(volume.InodeID(step.Directory), string(step.Name))
+		add(name, nil)
+		// A file that replaces another must not appear without the data written so far.
+		if step.ExpectedInode != 0 || step.ReplacesAnyLocalFile && loadEntry(store, name.Inode, name.Name).Inode != 0 {
+			add(volume.InodeKey(volume.InodeID(step.Inode)), nil)
+		}
+	}
+	for _, nested := range operation.GetBatch().GetOperations() {
+		if nested.GetBatch() == nil {
+			targets = append(targets, ListUnleasedTargets(store, shard, nested)...)
+		}
+	}
+	return targets
+}
+
+// needsLease is false for a Write that changes nothing but ctime, which never moves back.
+func needsLease(write *metapb.Write) bool {
+	return changesContent(write) || write.Attributes.SizeVT() > 0 && !setsOnlyChangeTime(write)
+}
+
+// checkFence refuses buffered changes whose lease has lapsed, if they would undo a later change of another session.
+func (m *mutation) checkFence(file *inodeRecord, write *metapb.Write) syscall.Errno {
+	fence := write.Fence
+	isLater := func(last *metapb.LastWrite) bool {
+		return last.GetToken() > fence.Token && last.Session != uint64(m.Session)
+	}
+	if fence.GetIsBuffered() && needsLease(write) && (isLater(file.LastChange) || !fence.IsAppend && isLater(file.LastAppend)) {
+		return syscall.ECANCELED
+	}
+	return 0
+}
+
+// accountCreate adds the entry of a create to directory. It keeps an explicit mtime that was set while the create was buffered.
+//
+// The token proves only that the name's lease preceded that change, and the lease may have come with an earlier lookup.
+// So the clients' clocks must agree on the order too. The initial atime is the time of the open.
+func (m *mutation) accountCreate(directory *inodeRecord, write *metapb.Write) {
+	explicit, modifyTime := directory.LastChange, directory.Attributes.ModifyTime
+	isEarlierCreate := write.Fence.GetIsBuffered() && explicit.GetToken() > write.Fence.GetToken() &&
+		!isEarlier(directory.Attributes.ChangeTime, write.Attributes.GetAccessTime())
+	m.accountEntry(directory, 0, syscall.S_IFREG)
+	if isEarlierCreate {
+		directory.LastChange, directory.Attributes.ModifyTime = explicit, modifyTime
+	}
+}
+
+// raiseFence records the token of a Write that has changed an existing file, or the mtime of a directory. Version 1 wrote no fences.
+func (m *mutation) raiseFence(file *inodeRecord, write *metapb.Write) {
+	if m.Version >= volume.ClusterVersion2 && isDirectory(file.fileType()) && write.Attributes.GetModifyTime() != nil {
+		file.LastChange = &metapb.LastWrite{Token: volume.GetFirstWriteToken(m.Index), Session: uint64(m.Session)}
+	}
+	last := &file.LastChange
+	if write.Fence.GetIsAppend() {
+		last = &file.LastAppend
+	}
+	if token := write.Fence.GetToken(); token > (*last).GetToken() && needsLease(write) && file.fileType() == syscall.S_IFREG {
+		*last = &metapb.LastWrite{Token: token, Session: uint64(m.Session)}
+	}
+}

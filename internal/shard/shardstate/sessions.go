@@ -1,0 +1,130 @@
+package shardstate
+
+import (
+	"encoding/binary"
+	"slices"
+	"sort"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/storage/kv"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// maxResultCount bounds the stored results of one session. Further operations are blocked until its floor rises.
+const maxResultCount = 64 << 10
+
+// sessionResults is what makes one session's operations run exactly once. It is loaded on first use.
+type sessionResults struct {
+	session volume.SessionID
+	floor   uint64
+	// sequences lists the stored results in ascending order.
+	sequences []uint64
+	results   map[uint64]*metapb.OperationResult
+}
+
+func (state *State) getSessionResults(store kv.Reader, session volume.SessionID) *sessionResults {
+	if loaded := state.sessions[session]; loaded != nil {
+		return loaded
+	}
+	loaded := &sessionResults{session: session, results: map[uint64]*metapb.OperationResult{}}
+	if value, isFound := store.Get(encodeSessionKey(floorPrefix, session)); isFound {
+		loaded.floor = binary.BigEndian.Uint64(value)
+	}
+	store.Scan(loaded.encodeResultKey(loaded.floor), encodeSessionKey(resultPrefix, session+1), func(key, value []byte) bool {
+		sequence, result := binary.BigEndian.Uint64(key[len(key)-8:]), &metapb.OperationResult{}
+		kv.Decode(key, value, result)
+		loaded.sequences, loaded.results[sequence] = append(loaded.sequences, sequence), result
+		return true
+	})
+	state.sessions[session] = loaded
+	return loaded
+}
+
+// raiseFloor forgets the results below floor.
+func (stored *sessionResults) raiseFloor(store kv.Writer, floor uint64) {
+	if floor <= stored.floor {
+		return
+	}
+	stored.floor = floor
+	store.Set(encodeSessionKey(floorPrefix, stored.session), binary.BigEndian.AppendUint64(nil, floor))
+	count, _ := slices.BinarySearch(stored.sequences, floor)
+	stored.deleteOldest(store, count)
+}
+
+func (stored *sessionResults) add(store kv.Writer, sequence uint64, result *metapb.OperationResult) {
+	position, _ := slices.BinarySearch(stored.sequences, sequence)
+	stored.sequences, stored.results[sequence] = slices.Insert(stored.sequences, position, sequence), result
+	kv.SetMessage(store, stored.encodeResultKey(sequence), result)
+}
+
+func (stored *sessionResults) deleteOldest(store kv.Writer, count int) {
+	for _, sequence := range stored.sequences[:count] {
+		delete(stored.results, sequence)
+		store.Delete(stored.encodeResultKey(sequence))
+	}
+	stored.sequences = stored.sequences[count:]
+}
+
+func (stored *sessionResults) encodeResultKey(sequence uint64) []byte {
+	return binary.BigEndian.AppendUint64(encodeSessionKey(resultPrefix, stored.session), sequence)
+}
+
+func (state *State) deleteSessionResults(store kv.Writer, session volume.SessionID) {
+	stored := state.getSessionResults(store, session)
+	stored.deleteOldest(store, len(stored.sequences))
+	if stored.floor != 0 {
+		store.Delete(encodeSessionKey(floorPrefix, session))
+	}
+	delete(state.sessions, session)
+}
+
+func encodeSessionKey(prefix byte, session volume.SessionID) []byte {
+	const resultKeySize = 1 + 8 + 8
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, resultKeySize), prefix), uint64(session))
+}
+
+// sessionRange is the sessions from first to last, inclusive.
+type sessionRange struct{ first, last volume.SessionID }
+
+// sessionSet is the fenced sessions, as ascending ranges that do not touch.
+// Session IDs are consecutive, so there is at most one range per live session.
+type sessionSet []sessionRange
+
+func loadSessionSet(store kv.Reader) sessionSet {
+	var set sessionSet
+	store.Scan([]byte{fencedPrefix}, []byte{fencedPrefix + 1}, func(key, value []byte) bool {
+		set = append(set, sessionRange{volume.SessionID(binary.BigEndian.Uint64(key[1:])), volume.SessionID(binary.BigEndian.Uint64(value))})
+		return true
+	})
+	return set
+}
+
+// find returns the position of the first range that does not end before session.
+func (set *sessionSet) find(session volume.SessionID) int {
+	return sort.Search(len(*set), func(position int) bool { return (*set)[position].last >= session })
+}
+
+func (set *sessionSet) contains(session volume.SessionID) bool {
+	position := set.find(session)
+	return position < len(*set) && (*set)[position].first <= session
+}
+
+func (set *sessionSet) add(store kv.Writer, session volume.SessionID) {
+	if set.contains(session) {
+		return
+	}
+	ranges, merged := *set, sessionRange{session, session}
+	start := set.find(session)
+	end := start
+	if end < len(ranges) && ranges[end].first == session+1 {
+		merged.last = ranges[end].last
+		store.Delete(encodeSessionKey(fencedPrefix, ranges[end].first))
+		end++
+	}
+	if start > 0 && ranges[start-1].last == session-1 {
+		start--
+		merged.first = ranges[start].first
+	}
+	*set = slices.Replace(ranges, start, end, merged)
+	store.Set(encodeSessionKey(fencedPrefix, merged.first), binary.BigEndian.AppendUint64(nil, uint64(merged.last)))
+}

@@ -1,0 +1,155 @@
+// Package shardstate is the replicated state machine of one shard. It combines
+// the namespace, locks, sessions, ownership and regional leases, and computes
+// which regions must confirm each change. It has no I/O, clock or goroutines of its own.
+package shardstate
+
+import (
+	"fmt"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/kivane/kivo/internal/shard/shardstate/lease"
+	"github.com/kivane/kivo/internal/shard/shardstate/lock"
+	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
+	"github.com/kivane/kivo/internal/shard/shardstate/ownership"
+	"github.com/kivane/kivo/internal/storage/kv"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+const (
+	formatPrefix = kv.ShardBase + iota
+	floorPrefix
+	resultPrefix
+	fencedPrefix
+	versionPrefix
+)
+
+const (
+	formatVersion   = 1
+	parentCacheSize = 64 << 10
+	// maxChainLength stops a walk through a parent cycle, which only a faulty client can make.
+	maxChainLength = 64 << 10
+)
+
+// State is the in-memory part of a shard's state. Its methods take the store that it was loaded from.
+type State struct {
+	Regions     *ownership.Regions
+	Records     *ownership.Records
+	Leases      *lease.Table
+	Delegations *lock.Delegations
+	Version     volume.ClusterVersion
+
+	shard         volume.ShardID
+	isInitialized bool
+	sessions      map[volume.SessionID]*sessionResults
+	fenced        sessionSet
+	writeRights   *lease.WriteRights
+	presence      *namespace.PresenceFilter
+	// parents caches the parents of existing inodes.
+	parents *simplelru.LRU[volume.InodeID, volume.InodeID]
+}
+
+// Load reads the state of shard from store, which may be empty.
+func Load(shard volume.ShardID, store kv.Reader) (*State, error) {
+	version, isInitialized := store.Get([]byte{formatPrefix})
+	if isInitialized && (len(version) != 1 || version[0] != formatVersion) {
+		return nil, fmt.Errorf("shard %d has format version %v, and this release reads only version %d", shard, version, formatVersion)
+	}
+	clusterVersion := loadVersion(store)
+	if err := clusterVersion.CheckSupported(); err != nil {
+		return nil, fmt.Errorf("shard %d: %w", shard, err)
+	}
+	parents, err := simplelru.NewLRU[volume.InodeID, volume.InodeID](parentCacheSize, nil)
+	if err != nil {
+		return nil, err
+	}
+	regions := ownership.LoadRegions(store)
+	return &State{
+		Regions: regions,
+		Delegations: lock.LoadDelegations(store, func(region volume.Region, generation uint64) bool {
+			return regions.Get(region).IsActive && regions.Get(region).Generation == generation
+		}),
+		Records:       ownership.LoadRecords(store),
+		Leases:        lease.LoadTable(store),
+		Version:       clusterVersion,
+		shard:         shard,
+		isInitialized: isInitialized,
+		sessions:      map[volume.SessionID]*sessionResults{},
+		fenced:        loadSessionSet(store),
+		writeRights:   lease.LoadWriteRights(store),
+		parents:       parents,
+		presence:      namespace.NewPresenceFilter(),
+	}, nil
+}
+
+// GetResidentPrefixes returns the key prefixes of the small tables whose records are short-lived or usually absent.
+func GetResidentPrefixes() [][]byte {
+	return append(namespace.GetResidentPrefixes(), []byte{resultPrefix}, []byte{kv.LockBase})
+}
+
+// IsFenced reports whether the shard refuses all further operations of session.
+func (state *State) IsFenced(session volume.SessionID) bool { return state.fenced.contains(session) }
+
+// Chain lists an inode and then its ancestors, as far as they are in its shard.
+type Chain []volume.InodeID
+
+// GetParent returns the second inode of the chain, or 0.
+func (chain Chain) GetParent() volume.InodeID {
+	if len(chain) < 2 {
+		return 0
+	}
+	return chain[1]
+}
+
+// GetChain returns the chain of inode, and whether the inode exists.
+func (state *State) GetChain(store kv.Reader, inode volume.InodeID) (chain Chain, isFound bool) {
+	const typicalDepth = 8
+	chain = append(make(Chain, 0, typicalDepth), inode)
+	parent, isFound := state.GetParent(store, inode)
+	for parent != 0 && parent != inode && parent.Shard() == state.shard && len(chain) < maxChainLength {
+		inode, chain = parent, append(chain, parent)
+		parent, _ = state.GetParent(store, inode)
+	}
+	return chain, isFound
+}
+
+// GetParent returns a directory that has an entry for inode, or 0. It may be in another shard.
+func (state *State) GetParent(store kv.Reader, inode volume.InodeID) (parent volume.InodeID, isFound bool) {
+	if parent, isFound = state.parents.Get(inode); !isFound {
+		if parent, isFound = namespace.GetParent(store, inode); isFound {
+			state.parents.Add(inode, parent)
+		}
+	}
+	return parent, isFound
+}
+
+// GetOwner returns the region that owns the first inode of chain.
+func (state *State) GetOwner(chain Chain) volume.Region {
+	_, record := state.Records.Find(chain)
+	return state.Regions.GetOwner(volume.Region(record.Home))
+}
+
+// GetHolders returns the active regions that may read and sublease key. chain is that of key.Inode.
+func (state *State) GetHolders(key volume.Key, chain Chain) volume.RegionSet {
+	holders := state.Leases.Get(key).With(state.GetOwner(chain))
+	if key.Kind == volume.KindName {
+		holders |= state.Leases.Get(volume.ListingKey(key.Inode))
+	}
+	return (holders | state.getSubtreeHolders(chain)) & state.Regions.GetActive()
+}
+
+// getSubtreeHolders returns the regions that lease a subtree on chain.
+func (state *State) getSubtreeHolders(chain Chain) (holders volume.RegionSet) {
+	for _, inode := range chain {
+		holders |= state.Leases.Get(volume.SubtreeKey(inode))
+	}
+	return holders
+}
+
+func (state *State) initialize(store kv.Writer) {
+	if !state.isInitialized {
+		state.isInitialized = true
+		store.Set([]byte{formatPrefix}, []byte{formatVersion})
+		namespace.Initialize(store, state.shard)
+	}
+}

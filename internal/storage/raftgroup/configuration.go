@@ -1,0 +1,105 @@
+package raftgroup
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kivane/kivo/internal/cluster/clustermap"
+	"github.com/kivane/kivo/internal/pb/raftgrouppb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// A group always has one voter per region. Replacing one, whether the cluster
+// map moved the group or the node lost its disk, takes three steps:
+//
+//  1. The node asks to join under a new replica ID, and the leader adds a learner.
+//  2. The learner gets a snapshot and catches up.
+//  3. Once the map assigns the node, one joint change swaps the learner for its
+//     region's voter. The group can lose any one region throughout.
+
+// removalQueryDelay is the silence after which a replica asks whether it has been removed.
+const removalQueryDelay = 2 * time.Second
+
+// maintainConfiguration proposes at most one change towards the cluster map.
+func (replica *replica) maintainConfiguration() {
+	configuration, leadership := replica.configuration, replica.leadership
+	// Raft refuses a change until the leader has applied its first entry and every earlier change.
+	appliedIndex := replica.applier.appliedIndex.Load()
+	if replica.lastChangeIndex > appliedIndex || replica.getTerm(appliedIndex) != leadership.term || len(configuration.OutgoingVoters) > 0 {
+		return
+	}
+	// A map that lacks a voter's node is behind the configuration, and cannot tell the voter's region.
+	if slices.ContainsFunc(configuration.Voters, func(voter uint64) bool {
+		return clustermap.GetNode(replica.host.clusterMap, getReplicaNode(voter)) == nil
+	}) {
+		return
+	}
+	placement := GetPlacement(replica.host.clusterMap, replica.group)
+	for _, learner := range configuration.Learners {
+		node := getReplicaNode(learner)
+		if requested, hasRequest := leadership.joinRequests[node]; !clustermap.IsMember(placement, node) || hasRequest && requested != learner {
+			replica.proposeChange(newChange(raftpb.ConfChangeRemoveNode, learner))
+			return
+		}
+		voter := replica.getRegionVoter(replica.host.getReplicaRegion(learner))
+		// A leader that is being replaced first transfers its leadership.
+		if clustermap.IsAssigned(placement, node) && leadership.followers[learner].isCaughtUp && voter != replica.id {
+			replica.proposeChange(newChange(raftpb.ConfChangeAddNode, learner), newChange(raftpb.ConfChangeRemoveNode, voter))
+			return
+		}
+	}
+	for node, id := range leadership.joinRequests {
+		delete(leadership.joinRequests, node)
+		if clustermap.IsMember(placement, node) && !replica.isMember(id) {
+			replica.proposeChange(newChange(raftpb.ConfChangeAddLearnerNode, id))
+			return
+		}
+	}
+}
+
+func (replica *replica) getRegionVoter(region volume.Region) uint64 {
+	voters := replica.configuration.Voters
+	return voters[slices.IndexFunc(voters, func(voter uint64) bool { return replica.host.getReplicaRegion(voter) == region })]
+}
+
+func newChange(changeType raftpb.ConfChangeType, id uint64) *raftpb.ConfChangeSingle {
+	return &raftpb.ConfChangeSingle{Type: &changeType, NodeId: &id}
+}
+
+// proposeChange ignores a dropped proposal, because the next maintenance round repeats it.
+func (replica *replica) proposeChange(changes ...*raftpb.ConfChangeSingle) {
+	replica.acknowledgeApplied()
+	replica.isDirty = true
+	_ = replica.node.ProposeConfChange(&raftpb.ConfChangeV2{Changes: changes})
+}
+
+func (replica *replica) applyConfigurationChange(entry *raftpb.Entry) *raftgrouppb.Configuration {
+	change := &raftpb.ConfChangeV2{}
+	replica.store.checkDecoding(proto.Unmarshal(entry.Data, change))
+	replica.configuration, replica.configurationIndex = toConfiguration(replica.node.ApplyConfChange(change)), entry.GetIndex()
+	replica.host.slotsByID[replica.group].endComparison(Comparison{})
+	if replica.leadership != nil {
+		replica.leadership.isProbeDue = true
+		replica.logger.Info("configuration changed", "change", raftpb.ConfChangesToString(change.Changes))
+	}
+	return replica.configuration
+}
+
+// receiveMembershipRequest returns a notice if the requester has been removed.
+func (replica *replica) receiveMembershipRequest(request *raftgrouppb.MembershipRequest) *raftgrouppb.RemovalNotice {
+	if request.AppliedIndex == 0 {
+		if replica.leadership != nil {
+			replica.leadership.joinRequests[getReplicaNode(request.Replica)] = request.Replica
+		}
+		return nil
+	}
+	// The requester was a member at or before its applied index, so a
+	// configuration at that index or later that lacks it has removed it.
+	if replica.dispatchedIndex < request.AppliedIndex || replica.isMember(request.Replica) {
+		return nil
+	}
+	return &raftgrouppb.RemovalNotice{Group: request.Group, Replica: request.Replica}
+}

@@ -1,0 +1,221 @@
+package raftgroup
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/kivane/kivo/internal/cluster/clustermap"
+	"github.com/kivane/kivo/internal/pb/raftgrouppb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+const (
+	// hubTransferDelay is how long the hub's replica must have been healthy to get the leadership.
+	hubTransferDelay = 3 * time.Second
+	// linkTransferDelay is the same for a replica that reaches a voter that the leader does not.
+	linkTransferDelay = 500 * time.Millisecond
+	// transferRetryDelay follows a transfer attempt, during which the group drops proposals.
+	transferRetryDelay = 3 * time.Second
+	// maxLeaderLag is how long a leader may take to apply a committed entry. A leader with a hung
+	// disk still commits through both followers, but drops all proposals once maxUncommittedSize is unapplied.
+	maxLeaderLag = 2 * time.Second
+)
+
+// leadership is what a leader knows about its followers during one term.
+type leadership struct {
+	term      uint64
+	followers map[uint64]*followerState
+	// recentCommitIndexes holds the commit index at the last two maintenance
+	// rounds, oldest first. A follower that has applied the older has caught up.
+	recentCommitIndexes [2]uint64
+	// joinRequests holds each node's latest replica that asked to be added.
+	joinRequests map[volume.NodeID]uint64
+	// snapshotTransfers holds the latest transfer to each follower.
+	snapshotTransfers map[uint64]*snapshotTransfer
+	// isProbeDue is set when Raft may answer a follower with an empty append that detects lost entries.
+	isProbeDue bool
+
+	// lag is the time for which the leader has failed to apply the committed entry at lagIndex.
+	lagIndex uint64
+	lag      time.Duration
+
+	transferTarget uint64
+	// transferDuration is how long transferTarget has been the better leader.
+	transferDuration time.Duration
+	nextChecksumTime time.Time
+}
+
+type followerState struct {
+	matchIndex, appliedIndex uint64
+	// isCaughtUp holds while the follower is connected and applies entries promptly.
+	isCaughtUp bool
+}
+
+func newLeadership(replica *replica) *leadership {
+	return &leadership{
+		term: replica.record.Term, followers: make(map[uint64]*followerState), joinRequests: make(map[volume.NodeID]uint64),
+		recentCommitIndexes: [2]uint64{replica.record.CommitIndex, replica.record.CommitIndex},
+		snapshotTransfers:   make(map[uint64]*snapshotTransfer), isProbeDue: true, nextChecksumTime: replica.host.getNextChecksumTime(),
+	}
+}
+
+func (replica *replica) observeResponse(message *raftgrouppb.RaftMessage) {
+	leadership := replica.leadership
+	isHeartbeatResponse := message.Type == int32(raftpb.MsgHeartbeatResp)
+	leadership.isProbeDue = leadership.isProbeDue || isHeartbeatResponse || message.Reject
+	follower := leadership.followers[message.From]
+	if follower == nil || !isHeartbeatResponse || message.Term != leadership.term {
+		return
+	}
+	follower.appliedIndex = message.AppliedIndex
+	if !follower.isCaughtUp && message.AppliedIndex >= replica.truncatedIndex && replica.needsSnapshot(message.From) {
+		// What a follower has applied is durable there and matches this log. Saying
+		// so spares it a second snapshot when the acknowledgement of the first was lost.
+		// Any other follower may have far more in its log, which Raft would send again.
+		replica.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &message.From, Term: &message.Term, Index: &message.AppliedIndex})
+	}
+}
+
+// needsSnapshot reports whether Raft is sending follower a snapshot, or would.
+func (replica *replica) needsSnapshot(follower uint64) (isNeeded bool) {
+	replica.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		isNeeded = isNeeded || id == follower && (progress.State == tracker.StateSnapshot || progress.Next <= replica.truncatedIndex)
+	})
+	return isNeeded
+}
+
+func (leadership *leadership) cancelSnapshot(follower uint64) {
+	if transfer := leadership.snapshotTransfers[follower]; transfer != nil {
+		transfer.cancel()
+		delete(leadership.snapshotTransfers, follower)
+	}
+}
+
+func (replica *replica) endLeadership() {
+	if replica.leadership != nil {
+		for _, transfer := range replica.leadership.snapshotTransfers {
+			transfer.cancel()
+		}
+		replica.leadership = nil
+	}
+}
+
+// maintainLeadership runs on the leader at every maintenance round.
+func (replica *replica) maintainLeadership() {
+	replica.updateFollowers()
+	replica.updateOwnLag()
+	replica.maintainConfiguration()
+	replica.maintainLeaderPlacement()
+	if now := time.Now(); now.After(replica.leadership.nextChecksumTime) && replica.handle.proposeFrame(entryFrame{kind: entryKindChecksum}) == nil {
+		replica.leadership.nextChecksumTime = replica.host.getNextChecksumTime()
+	}
+}
+
+func (replica *replica) updateOwnLag() {
+	leadership := replica.leadership
+	if leadership.lag += maintenanceInterval; replica.applier.appliedIndex.Load() >= leadership.lagIndex {
+		leadership.lagIndex, leadership.lag = replica.record.CommitIndex, 0
+	}
+}
+
+func (replica *replica) updateFollowers() {
+	leadership := replica.leadership
+	followers := make(map[uint64]*followerState)
+	replica.replicatedIndex = math.MaxUint64
+	replica.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		replica.replicatedIndex = min(replica.replicatedIndex, progress.Match)
+		if id == replica.id {
+			return
+		}
+		follower := leadership.followers[id]
+		if follower == nil {
+			follower = &followerState{}
+		}
+		follower.matchIndex = progress.Match
+		follower.isCaughtUp = progress.State == tracker.StateReplicate && replica.host.isConnected(getReplicaNode(id)) &&
+			follower.appliedIndex >= leadership.recentCommitIndexes[0]
+		followers[id] = follower
+	})
+	leadership.followers = followers
+	for id := range leadership.snapshotTransfers {
+		if followers[id] == nil || followers[id].isCaughtUp {
+			leadership.cancelSnapshot(id)
+		}
+	}
+	leadership.recentCommitIndexes = [2]uint64{leadership.recentCommitIndexes[1], replica.record.CommitIndex}
+}
+
+// leaderScore orders the voters of a group by their fitness to lead. Higher is better.
+type leaderScore [3]int
+
+const (
+	// scoreEligible is 0 for a replica whose node is stopping or is being replaced, and for a leader that lags.
+	scoreEligible = iota
+	// scoreConnectivity is the number of voters that the replica reaches without a relay, itself included.
+	scoreConnectivity
+	// scoreHub is 1 in the hub. The other regions tie: without the hub, a commit
+	// costs both of them the round trip between them, whichever leads.
+	scoreHub
+)
+
+func (replica *replica) getLeaderScore(id uint64) (score leaderScore) {
+	host, node := replica.host, getReplicaNode(id)
+	isLagging := id == replica.id && replica.leadership.lag >= maxLeaderLag
+	if !isLagging && !host.isNodeStopping(node) && clustermap.IsAssigned(GetPlacement(host.clusterMap, replica.group), node) {
+		score[scoreEligible] = 1
+	}
+	for _, voter := range replica.configuration.Voters {
+		if host.hasDirectLink(node, getReplicaNode(voter)) {
+			score[scoreConnectivity]++
+		}
+	}
+	if host.getReplicaRegion(id) == host.regionRanking[0] {
+		score[scoreHub] = 1
+	}
+	return score
+}
+
+// maintainLeaderPlacement transfers the leadership to a voter that has caught
+// up and has been the better leader for long enough.
+func (replica *replica) maintainLeaderPlacement() {
+	leadership := replica.leadership
+	ownScore := replica.getLeaderScore(replica.id)
+	target, bestScore := uint64(0), ownScore
+	for _, voter := range replica.configuration.Voters {
+		if follower := leadership.followers[voter]; follower == nil || !follower.isCaughtUp {
+			continue
+		}
+		if score := replica.getLeaderScore(voter); slices.Compare(score[:], bestScore[:]) > 0 {
+			target, bestScore = voter, score
+		}
+	}
+	if target != leadership.transferTarget {
+		leadership.transferTarget, leadership.transferDuration = target, min(leadership.transferDuration, 0)
+	}
+	leadership.transferDuration += maintenanceInterval
+	delay := hubTransferDelay
+	if bestScore[scoreEligible] > ownScore[scoreEligible] {
+		delay = 0
+	} else if bestScore[scoreConnectivity] > ownScore[scoreConnectivity] {
+		delay = linkTransferDelay
+	}
+	if target != 0 && leadership.transferDuration >= delay {
+		replica.logger.Info("transferring leadership", "peer_id", getReplicaNode(target))
+		leadership.transferDuration = -transferRetryDelay
+		replica.node.TransferLeader(target)
+		replica.isDirty = true
+	}
+}
+
+// canHandOver reports whether the replica leads and has a connected voter to transfer to.
+func (replica *replica) canHandOver() bool {
+	return replica.leadership != nil && slices.ContainsFunc(replica.configuration.Voters, func(voter uint64) bool {
+		node := getReplicaNode(voter)
+		return voter != replica.id && replica.host.isConnected(node) && !replica.host.isNodeStopping(node)
+	})
+}

@@ -1,0 +1,41 @@
+package raftgroup
+
+import (
+	"sync"
+
+	"github.com/kivane/kivo/internal/process/wait"
+)
+
+// queue passes items from any goroutine to one consumer, in batches. Pushing
+// never blocks, so each producer bounds what it has outstanding.
+type queue[Item any] struct {
+	// ready receives a value after a push.
+	ready chan struct{}
+
+	mutex sync.Mutex
+	items []Item
+}
+
+func newQueue[Item any]() *queue[Item] { return &queue[Item]{ready: make(chan struct{}, 1)} }
+
+func (queue *queue[Item]) push(items ...Item) {
+	queue.mutex.Lock()
+	queue.items = append(queue.items, items...)
+	queue.mutex.Unlock()
+	queue.wake()
+}
+
+// wake makes the consumer run, even if the queue is empty.
+func (queue *queue[Item]) wake() {
+	wait.Notify(queue.ready)
+}
+
+// takeAll returns the queued items, and reuses previous, the result of the last call.
+func (queue *queue[Item]) takeAll(previous []Item) []Item {
+	clear(previous)
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	items := queue.items
+	queue.items = previous[:0]
+	return items
+}

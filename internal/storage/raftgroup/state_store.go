@@ -1,0 +1,127 @@
+package raftgroup
+
+import (
+	"context"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kivane/kivo/internal/pb/raftgrouppb"
+	"github.com/kivane/kivo/internal/storage/kv"
+)
+
+// Keys of the state database are the group ID, one of these bytes, and the machine's key.
+const (
+	appliedStateTag = iota
+	machineKeyTag
+)
+
+func getAppliedStateKey(group GroupID) []byte { return []byte{byte(group), appliedStateTag} }
+
+func getStateSpan(group GroupID) pebble.KeyRange {
+	return pebble.KeyRange{Start: []byte{byte(group)}, End: []byte{byte(group) + 1}}
+}
+
+func (store *storage) getMachineKeyspace(group GroupID) kv.Keyspace {
+	return kv.Keyspace{Prefix: []byte{byte(group), machineKeyTag}, OnFailure: store.reportFailure}
+}
+
+// readAppliedState returns the applied state of group, which is empty if there
+// is none. With isDurableOnly it returns the one that a crash would leave.
+func (store *storage) readAppliedState(group GroupID, isDurableOnly bool) *raftgrouppb.AppliedState {
+	iterator, err := store.state.NewIter(&pebble.IterOptions{
+		LowerBound: getAppliedStateKey(group), UpperBound: []byte{byte(group), machineKeyTag},
+		OnlyReadGuaranteedDurable: isDurableOnly,
+	})
+	store.check(err)
+	defer func() { store.check(iterator.Close()) }()
+	applied := &raftgrouppb.AppliedState{}
+	if iterator.First() {
+		store.checkDecoding(applied.UnmarshalVT(iterator.Value()))
+	}
+	return applied
+}
+
+// deleteState removes the state of group. A crash may undo it.
+func (store *storage) deleteState(group GroupID) {
+	span := getStateSpan(group)
+	store.check(store.state.DeleteRange(span.Start, span.End, pebble.NoSync))
+}
+
+// stateView implements Snapshot.
+type stateView struct {
+	*kv.View
+	applied *raftgrouppb.AppliedState
+}
+
+func (store *storage) newStateView(group GroupID) *stateView {
+	groupView := kv.Keyspace{Prefix: []byte{byte(group)}, OnFailure: store.reportFailure}.NewView(store.state)
+	view := &stateView{View: groupView, applied: &raftgrouppb.AppliedState{}}
+	encoded, _ := groupView.Get([]byte{appliedStateTag})
+	store.checkDecoding(view.applied.UnmarshalVT(encoded))
+	groupView.Narrow(machineKeyTag)
+	return view
+}
+
+func (view *stateView) GetIndex() uint64 { return view.applied.Index }
+
+// stateBatch implements Batch.
+type stateBatch struct {
+	kv.Writer
+	store      *storage
+	batch      *pebble.Batch
+	group      GroupID
+	applied    *raftgrouppb.AppliedState
+	isFinished bool
+}
+
+func (store *storage) newStateBatch(group GroupID, keyspace kv.Keyspace, applied *raftgrouppb.AppliedState) *stateBatch {
+	batch := store.state.NewIndexedBatch()
+	return &stateBatch{Writer: keyspace.NewWriter(batch), store: store, batch: batch, group: group, applied: applied}
+}
+
+func (batch *stateBatch) Commit() {
+	batch.finish()
+	batch.store.commitState(batch.batch, batch.group, mustMarshal(batch.applied))
+}
+
+func (batch *stateBatch) Defer() Checkpoint {
+	batch.finish()
+	store, group, applied := batch.store, batch.group, mustMarshal(batch.applied)
+	return func(write func(kv.Writer)) {
+		deferred := store.state.NewBatch()
+		write(store.getMachineKeyspace(group).NewWriter(deferred))
+		store.commitState(deferred, group, applied)
+		store.check(deferred.Close())
+	}
+}
+
+func (batch *stateBatch) finish() {
+	if batch.isFinished {
+		panic("raftgroup: a Batch was committed or deferred twice")
+	}
+	batch.isFinished = true
+}
+
+func (batch *stateBatch) close() { batch.store.check(batch.batch.Close()) }
+
+func (store *storage) commitState(batch *pebble.Batch, group GroupID, encodedAppliedState []byte) {
+	store.check(batch.Set(getAppliedStateKey(group), encodedAppliedState, nil))
+	store.check(batch.Commit(pebble.NoSync))
+}
+
+// resetState replaces the state of group by an empty one at applied. A crash may undo it.
+func (store *storage) resetState(group GroupID, applied *raftgrouppb.AppliedState) {
+	store.deleteState(group)
+	store.check(store.state.Set(getAppliedStateKey(group), mustMarshal(applied), pebble.NoSync))
+}
+
+// flushState makes the state durable. It returns early if ctx ends or the disk fails.
+func (store *storage) flushState(ctx context.Context) {
+	flushed, err := store.state.AsyncFlush()
+	store.check(err)
+	select {
+	case <-flushed:
+	case <-store.failed:
+	case <-ctx.Done():
+	}
+}

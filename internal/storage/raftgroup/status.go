@@ -1,0 +1,122 @@
+package raftgroup
+
+import (
+	"slices"
+
+	"github.com/kivane/kivo/internal/cluster/clustermap"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// Status describes a Host as of its last maintenance round. It is immutable.
+type Status struct {
+	// IsCheckedIn is false while the node waits for its peers to confirm its disk.
+	IsCheckedIn bool `json:"is_checked_in"`
+	// AwaitedNodes are the unreachable nodes that alone can tell whether the disk is an old copy.
+	AwaitedNodes []volume.NodeID `json:"awaited_nodes,omitempty"`
+	// WasRolledBack is set once a peer has proved to this run that the disk is an old copy.
+	WasRolledBack bool `json:"was_rolled_back"`
+	// DiskGeneration rises whenever the disk is found empty or rolled back, or an operator overrides its check-in.
+	DiskGeneration uint64 `json:"disk_generation"`
+	MapVersion     uint64 `json:"map_version"`
+	// Groups lists the groups that the node runs or should run.
+	Groups []GroupStatus `json:"groups"`
+}
+
+// GroupStatus describes one replica.
+type GroupStatus struct {
+	ID GroupID `json:"id"`
+	// IsMember reports whether the cluster map names the node, as assigned or incoming.
+	IsMember bool          `json:"is_member"`
+	IsVoter  bool          `json:"is_voter"`
+	Term     uint64        `json:"term"`
+	Leader   volume.NodeID `json:"leader"`
+	// CommitIndex is the highest that the replica has heard of.
+	CommitIndex uint64 `json:"commit_index"`
+	// AppliedIndex is 0 while the replica waits for its first snapshot.
+	AppliedIndex uint64 `json:"applied_index"`
+	// IsCaughtUp reports whether the replica has a leader and has applied what was committed a maintenance round ago.
+	IsCaughtUp bool   `json:"is_caught_up"`
+	LogSize    uint64 `json:"log_size"`
+	// Comparison is the latest since the replica started.
+	Comparison Comparison      `json:"comparison"`
+	Voters     []volume.NodeID `json:"voters"`
+	Learners   []volume.NodeID `json:"learners,omitempty"`
+	// Failure is set while a panic of the state machine keeps the replica stopped.
+	Failure *Failure `json:"failure,omitempty"`
+	// Followers is set on the leader.
+	Followers []FollowerStatus `json:"followers,omitempty"`
+}
+
+// FollowerStatus is a leader's view of another replica.
+type FollowerStatus struct {
+	Node volume.NodeID `json:"node"`
+	// Lag is the number of committed entries that the follower has not acknowledged.
+	Lag        uint64 `json:"lag"`
+	IsCaughtUp bool   `json:"is_caught_up"`
+}
+
+// GetGroup returns the status of group, which is zero if the node neither runs it nor should.
+func (status *Status) GetGroup(group GroupID) GroupStatus {
+	if index := slices.IndexFunc(status.Groups, func(other GroupStatus) bool { return other.ID == group }); index >= 0 {
+		return status.Groups[index]
+	}
+	return GroupStatus{ID: group}
+}
+
+// GetStatus returns the latest status without blocking.
+func (host *Host) GetStatus() *Status { return host.status.Load() }
+
+func (host *Host) publishStatus() {
+	previous := host.GetStatus()
+	status := &Status{
+		IsCheckedIn: host.isCheckedIn, AwaitedNodes: host.awaitedNodes, WasRolledBack: host.wasRolledBack,
+		DiskGeneration: host.disk.Generation, MapVersion: host.clusterMap.Version,
+	}
+	for _, slot := range host.slots {
+		group := GroupStatus{ID: slot.group, IsMember: clustermap.IsMember(GetPlacement(host.clusterMap, slot.group), host.config.Node)}
+		group.Failure = slot.failure
+		if slot.replica != nil {
+			slot.replica.fillStatus(&group, previous.GetGroup(slot.group))
+		}
+		if host.getFactory(slot.group) != nil && (group.IsMember || slot.replica != nil) {
+			status.Groups = append(status.Groups, group)
+		}
+	}
+	host.status.Store(status)
+}
+
+func (replica *replica) fillStatus(status *GroupStatus, previous GroupStatus) {
+	status.IsVoter = slices.Contains(replica.configuration.GetVoters(), replica.id)
+	status.Term, status.Leader = replica.record.Term, getReplicaNode(replica.leader)
+	status.CommitIndex = max(replica.record.CommitIndex, replica.leaderCommitIndex)
+	status.AppliedIndex = replica.applier.appliedIndex.Load()
+	status.IsCaughtUp = status.Leader != 0 && previous.Leader != 0 && status.AppliedIndex >= max(previous.CommitIndex, 1)
+	status.LogSize, status.Comparison = replica.size, replica.comparison
+	for _, voter := range slices.Concat(replica.configuration.GetVoters(), replica.configuration.GetOutgoingVoters()) {
+		status.Voters = append(status.Voters, getReplicaNode(voter))
+	}
+	slices.Sort(status.Voters)
+	status.Voters = slices.Compact(status.Voters)
+	for _, learner := range replica.configuration.GetLearners() {
+		status.Learners = append(status.Learners, getReplicaNode(learner))
+	}
+	if replica.leadership == nil {
+		return
+	}
+	for id, follower := range replica.leadership.followers {
+		lag := status.CommitIndex - min(follower.matchIndex, status.CommitIndex)
+		status.Followers = append(status.Followers, FollowerStatus{Node: getReplicaNode(id), Lag: lag, IsCaughtUp: follower.isCaughtUp})
+	}
+	slices.SortFunc(status.Followers, func(left, right FollowerStatus) int { return int(left.Node) - int(right.Node) })
+}
+
+// removeQuarantineIfRebuilt deletes the corrupt stores of an earlier boot once nothing depends on them.
+func (host *Host) removeQuarantineIfRebuilt() {
+	status := host.GetStatus()
+	if !status.IsCheckedIn || slices.ContainsFunc(status.Groups, func(group GroupStatus) bool { return !group.IsCaughtUp }) {
+		return
+	}
+	if err := host.config.FileSystem.RemoveAll(host.store.getPath(quarantineDirectoryName)); err != nil {
+		host.config.Logger.Warn("cannot remove the quarantined metadata store", "error", err)
+	}
+}

@@ -1,0 +1,271 @@
+package raftgroup
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+
+	"github.com/kivane/kivo/internal/storage/disk"
+	"github.com/kivane/kivo/internal/storage/kv"
+)
+
+// Names inside Config.Directory.
+const (
+	logDirectoryName     = "log"
+	stateDirectoryName   = "state"
+	stagingDirectoryName = "staging"
+	// corruptMarkerName makes the next Open start from empty stores.
+	corruptMarkerName = "CORRUPT"
+	// quarantineDirectoryName holds corrupt stores until every replica is rebuilt.
+	quarantineDirectoryName = "quarantine"
+)
+
+// storage is the pair of Pebble databases of one node, and their failure handling.
+type storage struct {
+	config *Config
+	// log is synced. state has no WAL: the log is its WAL.
+	log, state   *pebble.DB
+	stateOptions *pebble.Options
+
+	backgroundErrorLog rate.Sometimes
+	failureOnce        sync.Once
+	// failed is closed at the first storage error.
+	failed chan struct{}
+}
+
+// openStorage opens both databases. Corrupt ones are replaced by empty ones,
+// and check-in then treats the node like one with a wiped disk.
+func openStorage(config *Config) (*storage, error) {
+	if err := makeSyncedDirectory(config.FileSystem, config.Directory); err != nil {
+		return nil, err
+	}
+	store := &storage{config: config, failed: make(chan struct{}), backgroundErrorLog: rate.Sometimes{Interval: 10 * time.Second}}
+	if _, err := config.FileSystem.Stat(store.getPath(corruptMarkerName)); errors.Is(err, os.ErrNotExist) {
+		// A damaged manifest makes Pebble look for files that it has deleted.
+		if err = store.openDatabases(); !pebble.IsCorruptionError(err) && !errors.Is(err, os.ErrNotExist) {
+			return store, err
+		}
+		config.Logger.Error("metadata store is corrupt", "error", err)
+		if err := store.writeCorruptMarker(); err != nil {
+			return nil, err
+		}
+	}
+	if err := store.quarantineDatabases(); err != nil {
+		return nil, fmt.Errorf("quarantine corrupt metadata store: %w", err)
+	}
+	return store, store.openDatabases()
+}
+
+func (store *storage) getPath(names ...string) string {
+	return store.config.FileSystem.PathJoin(append([]string{store.config.Directory}, names...)...)
+}
+
+func (store *storage) openDatabases() (err error) {
+	fileSystem := store.config.FileSystem
+	if store.log, err = pebble.Open(store.getPath(logDirectoryName), store.newLogOptions()); err != nil {
+		return fmt.Errorf("open %s: %w", store.getPath(logDirectoryName), err)
+	}
+	store.stateOptions = store.newStateOptions()
+	if store.state, err = pebble.Open(store.getPath(stateDirectoryName), store.stateOptions); err != nil {
+		return errors.Join(fmt.Errorf("open %s: %w", store.getPath(stateDirectoryName), err), store.log.Close())
+	}
+	staging := store.getPath(stagingDirectoryName)
+	if err := errors.Join(fileSystem.RemoveAll(staging), makeSyncedDirectory(fileSystem, staging)); err != nil {
+		return errors.Join(err, store.close())
+	}
+	return nil
+}
+
+func (store *storage) newOptions() *pebble.Options {
+	return &pebble.Options{
+		FS:                 disk.BufferTables(store.config.FileSystem),
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		Logger:             pebbleLogger{store},
+		MemTableSize:       store.config.Limits.MemTableSize,
+		// A write stall stops every group, so a burst may queue memtables and L0 files.
+		MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold:       1000,
+		EventListener: &pebble.EventListener{
+			// Pebble retries a failed flush or compaction at once, which outlasts a full disk.
+			BackgroundError: func(err error) {
+				store.backgroundErrorLog.Do(func() { store.config.Logger.Error("metadata flush or compaction failed", "error", err) })
+			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				store.reportFailure(fmt.Errorf("%w: %s: %w", kv.ErrStorage, info.Path, errors.Join(errCorruption, info.Details)))
+			},
+		},
+	}
+}
+
+// newLogOptions suits keys that are written in order, rarely read and soon deleted.
+func (store *storage) newLogOptions() *pebble.Options {
+	options := store.newOptions()
+	// The WAL keeps several files of the memtable's size, so a small one saves disk space.
+	options.MemTableSize /= 4
+	options.MemTableStopWritesThreshold *= 2
+	options.CacheSize = 3 * int64(options.MemTableSize)
+	options.FlushDelayDeleteRange = time.Minute
+	options.TargetFileSizes[0] = 16 << 20
+	options.Levels[0].BlockSize = 64 << 10
+	// A table with the new entries of only one group overlaps no older table, so it is moved and deleted without being rewritten.
+	options.Experimental.SpanPolicyFunc = func(key []byte) (pebble.SpanPolicy, []byte, error) {
+		if len(key) < 2 || key[0] != entryTag {
+			return pebble.SpanPolicy{}, []byte{entryTag, 0}, nil
+		}
+		return pebble.SpanPolicy{}, []byte{entryTag, key[1] + 1}, nil
+	}
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	return options
+}
+
+// newStateOptions suits point reads of small records, many of them for names that do not exist.
+func (store *storage) newStateOptions() *pebble.Options {
+	options := store.newOptions()
+	options.DisableWAL = true
+	// Pebble charges memtables to the cache.
+	options.CacheSize = store.config.Limits.CacheSize + 2*int64(options.MemTableSize)
+	options.MaxOpenFiles = 8192
+	options.LBaseMaxBytes = 128 << 20
+	options.CompactionConcurrencyRange = func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 4) }
+	// A flushable ingestion is made durable by the WAL, which this database lacks.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	for level := range options.Levels {
+		// A table's filter is one block, which must stay far smaller than a shard of the cache.
+		options.TargetFileSizes[level] = min(int64(4<<20)<<level, 32<<20)
+		options.Levels[level].BlockSize = 8 << 10
+		options.Levels[level].IndexBlockSize = 64 << 10
+		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
+	}
+	// Get never reads the filters of the last level.
+	options.Levels[len(options.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	options.EnsureDefaults()
+	return options
+}
+
+func (store *storage) close() error { return errors.Join(store.state.Close(), store.log.Close()) }
+
+// ErrRebuildPending is wrapped by a storage failure that the next Open repairs.
+var ErrRebuildPending = errors.New("the metadata store will be rebuilt from its peers at the next start")
+
+// errCorruption marks stored data that is readable but wrong.
+var errCorruption = errors.New("corrupt data")
+
+// check reports err and panics with an error that wraps kv.ErrStorage, unless err is nil.
+func (store *storage) check(err error) { kv.Keyspace{OnFailure: store.reportFailure}.Check(err) }
+
+// checkDecoding is check for the error of decoding a stored record.
+func (store *storage) checkDecoding(err error) {
+	if err != nil {
+		store.check(errors.Join(errCorruption, err))
+	}
+}
+
+func (store *storage) reportFailure(err error) {
+	store.failureOnce.Do(func() {
+		store.config.Logger.Error("metadata store failed", "error", err)
+		if errors.Is(err, errCorruption) || pebble.IsCorruptionError(err) {
+			if markerError := store.writeCorruptMarker(); markerError != nil {
+				err = errors.Join(err, markerError)
+			} else {
+				err = errors.Join(err, ErrRebuildPending)
+			}
+		}
+		close(store.failed)
+		store.config.OnStorageFailure(err)
+	})
+}
+
+// isReportedFailure reports whether a panic's value follows from a failure of the store, which stops the node.
+// State machines also panic with kv.ErrStorage, at inconsistent records, and nobody has reported those.
+func (store *storage) isReportedFailure(value any) bool {
+	select {
+	case <-store.failed:
+		err, isError := value.(error)
+		return isError && errors.Is(err, kv.ErrStorage)
+	default:
+		return false
+	}
+}
+
+// runUntilFailure calls function, and returns early if a storage error, which has been reported, panics.
+func (store *storage) runUntilFailure(function func()) (err error) {
+	defer func() {
+		if value := recover(); store.isReportedFailure(value) {
+			err = value.(error)
+		} else if value != nil {
+			panic(value)
+		}
+	}()
+	function()
+	return nil
+}
+
+func (store *storage) writeCorruptMarker() error {
+	marker, err := store.config.FileSystem.Create(store.getPath(corruptMarkerName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(marker.Sync(), marker.Close(), disk.SyncDirectory(store.config.FileSystem, store.config.Directory))
+}
+
+// quarantineDatabases can be repeated after a crash, because it removes the marker last.
+func (store *storage) quarantineDatabases() error {
+	fileSystem := store.config.FileSystem
+	store.config.Logger.Warn("rebuilding the metadata store from its peers", "quarantine", store.getPath(quarantineDirectoryName))
+	if err := makeSyncedDirectory(fileSystem, store.getPath(quarantineDirectoryName)); err != nil {
+		return err
+	}
+	for _, name := range []string{logDirectoryName, stateDirectoryName} {
+		if _, err := fileSystem.Stat(store.getPath(name)); errors.Is(err, os.ErrNotExist) {
+			continue
+		}
+		target := store.getPath(quarantineDirectoryName, name)
+		if err := errors.Join(fileSystem.RemoveAll(target), fileSystem.Rename(store.getPath(name), target)); err != nil {
+			return err
+		}
+	}
+	if err := disk.SyncDirectory(fileSystem, store.config.Directory); err != nil {
+		return err
+	}
+	return errors.Join(fileSystem.Remove(store.getPath(corruptMarkerName)), disk.SyncDirectory(fileSystem, store.config.Directory))
+}
+
+// makeSyncedDirectory creates path and makes every entry on the way to it durable.
+func makeSyncedDirectory(fileSystem vfs.FS, path string) error {
+	parent := fileSystem.PathDir(path)
+	if _, err := fileSystem.Stat(path); parent == path || !errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	if err := makeSyncedDirectory(fileSystem, parent); err != nil {
+		return err
+	}
+	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return disk.SyncDirectory(fileSystem, parent)
+}
+
+// pebbleLogger sends Pebble's messages to slog.
+type pebbleLogger struct{ store *storage }
+
+func (logger pebbleLogger) Infof(format string, arguments ...any) {
+	logFormatted(logger.store.config.Logger, slog.LevelDebug, format, arguments)
+}
+
+func (logger pebbleLogger) Errorf(format string, arguments ...any) {
+	logFormatted(logger.store.config.Logger, slog.LevelError, format, arguments)
+}
+
+func (logger pebbleLogger) Fatalf(format string, arguments ...any) {
+	logger.store.check(fmt.Errorf(format, arguments...))
+}

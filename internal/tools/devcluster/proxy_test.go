@@ -1,0 +1,120 @@
+package devcluster
+
+import (
+	"context"
+	"io"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kivane/kivo/internal/tools/netsim"
+	"github.com/kivane/kivo/internal/transport"
+)
+
+const testRoundTrip = 30 * time.Millisecond
+
+// connectThroughProxy returns both ends of a connection from east to west, and east's dialer.
+func connectThroughProxy(t testing.TB) (proxies *network, dial transport.Dialer, east, west net.Conn) {
+	proxies = &network{Partitions: netsim.NewPartitions(), roundTrips: netsim.DefaultRoundTrips()}
+	ctx, cancel := context.WithCancel(context.Background())
+	t.Cleanup(func() { cancel(); proxies.goroutines.Wait() })
+	proxy, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	proxies.serveProxy(ctx, proxy, netsim.Host{Name: "east-0", Region: "east"})
+	node, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer node.Close()
+	proxies.destinations.Store(node.Addr().String(), netsim.Host{Name: "west-node-0", Region: "west"})
+	dial = transport.NewProxyDialer(proxy.Addr().String())
+	east, err = dial(ctx, node.Addr().String())
+	require.NoError(t, err)
+	west, err = node.Accept()
+	require.NoError(t, err)
+	t.Cleanup(func() { east.Close(); west.Close() })
+	return proxies, dial, east, west
+}
+
+func transferByte(t testing.TB, from, to net.Conn) {
+	_, err := from.Write([]byte{1})
+	require.NoError(t, err)
+	_, err = to.Read(make([]byte, 1))
+	require.NoError(t, err)
+}
+
+func TestProxyAddsADelayAndDiscardsTheDataOfALostHost(t *testing.T) {
+	proxies, _, east, west := connectThroughProxy(t)
+	const delay = 5 * testRoundTrip
+	require.NoError(t, proxies.Delay("east-0>*", delay))
+	startTime := time.Now()
+	transferByte(t, east, west)
+	require.GreaterOrEqual(t, time.Since(startTime), delay)
+
+	require.NoError(t, proxies.Partition("east-0"))
+	_, err := east.Write([]byte("lost"))
+	require.NoError(t, err)
+	require.NoError(t, east.Close())
+	proxies.discardSentData("east-0")
+	require.NoError(t, proxies.Heal(netsim.AllTargets))
+	received, err := io.ReadAll(west)
+	require.NoError(t, err)
+	require.Empty(t, received)
+}
+
+func TestProxyDelaysAndHoldsTraffic(t *testing.T) {
+	proxies, _, east, west := connectThroughProxy(t)
+	startTime := time.Now()
+	transferByte(t, east, west)
+	transferByte(t, west, east)
+	require.GreaterOrEqual(t, time.Since(startTime), testRoundTrip)
+
+	require.NoError(t, proxies.Partition("east>west"))
+	transferByte(t, west, east)
+	_, err := east.Write([]byte("held"))
+	require.NoError(t, err)
+	require.NoError(t, east.Close())
+	require.NoError(t, west.SetReadDeadline(time.Now().Add(5*testRoundTrip)))
+	_, err = west.Read(make([]byte, 1))
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+
+	require.NoError(t, proxies.Heal("east>west"))
+	require.NoError(t, west.SetReadDeadline(time.Time{}))
+	content, err := io.ReadAll(west)
+	require.NoError(t, err)
+	require.Equal(t, "held", string(content))
+}
+
+func TestProxyConnectsOnlyToNodes(t *testing.T) {
+	_, dial, _, _ := connectThroughProxy(t)
+	other, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer other.Close()
+	_, err = dial(t.Context(), other.Addr().String())
+	require.ErrorContains(t, err, "is not a started node")
+}
+
+func BenchmarkProxyRoundTrip(b *testing.B) {
+	_, _, east, west := connectThroughProxy(b)
+	for b.Loop() {
+		transferByte(b, east, west)
+		transferByte(b, west, east)
+	}
+}
+
+func BenchmarkProxyThroughput(b *testing.B) {
+	const transferSize = 1 << 30
+	_, _, east, west := connectThroughProxy(b)
+	b.SetBytes(transferSize)
+	for b.Loop() {
+		go func() {
+			block := make([]byte, 1<<20)
+			for range transferSize / len(block) {
+				_, _ = east.Write(block)
+			}
+		}()
+		_, err := io.CopyN(io.Discard, west, transferSize)
+		require.NoError(b, err)
+	}
+}

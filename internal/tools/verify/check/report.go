@@ -1,0 +1,125 @@
+package check
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/kivane/kivo/internal/tools/verify/history"
+)
+
+// FaultSummary describes all faults of one kind.
+type FaultSummary struct {
+	Count int `json:"count"`
+	// LongestStallSeconds is the longest wait of a call that overlapped such a fault, on a mount that it did
+	// not impair. It leaves out waits for locks, and includes the up to 1.5 s that some operations sleep.
+	LongestStallSeconds float64 `json:"longest_stall_seconds"`
+}
+
+// Report is the result of all checks on one history.
+type Report struct {
+	Verdict         Verdict                 `json:"verdict"`
+	DurationSeconds float64                 `json:"duration_seconds"`
+	OperationCount  int                     `json:"operation_count"`
+	UnknownCount    int                     `json:"unknown_outcome_count"`
+	FaultCount      int                     `json:"fault_count"`
+	Faults          map[string]FaultSummary `json:"faults"`
+	Findings        []Finding               `json:"checks"`
+	// Doubts say why the run as a whole is inconclusive.
+	Doubts []string `json:"doubts,omitempty"`
+}
+
+func newReport(run *history.History) *Report {
+	report := &Report{OperationCount: len(run.Operations), FaultCount: len(run.Faults), Faults: make(map[string]FaultSummary)}
+	for _, o := range run.Operations {
+		report.DurationSeconds = max(report.DurationSeconds, o.End.Sub(run.Operations[0].Start).Seconds())
+		if !o.IsCompleted() {
+			report.UnknownCount++
+		}
+	}
+	for _, fault := range run.Faults {
+		summary := report.Faults[fault.Kind]
+		summary.Count++
+		for _, o := range run.Operations {
+			if o.Start <= fault.End && o.End >= fault.Start && !isLockRequest(o) && !isImpaired(run.Faults, o, o.Start, o.End) {
+				summary.LongestStallSeconds = max(summary.LongestStallSeconds, measureStall(run.Faults, o).Seconds())
+			}
+		}
+		report.Faults[fault.Kind] = summary
+	}
+	if completedCount := report.OperationCount - report.UnknownCount; float64(completedCount) <= minCompletedShare*float64(report.OperationCount) {
+		report.Doubts = append(report.Doubts, fmt.Sprintf("only %d of %d operations completed", completedCount, report.OperationCount))
+	}
+	if first := slices.IndexFunc(run.Operations, func(o *operation) bool { return o.IsAudit }); first >= 0 &&
+		slices.ContainsFunc(run.Operations[first:], func(o *operation) bool { return !o.IsAudit }) {
+		report.Doubts = append(report.Doubts, "an audit started while workers were still running, so violations of the final state may be false")
+	}
+	return report
+}
+
+// NeedsEvidence reports whether only a longer run could decide a check.
+func (r *Report) NeedsEvidence() bool {
+	return slices.ContainsFunc(r.Findings, func(finding Finding) bool {
+		return finding.Verdict != NotApplicable && finding.EvidenceCount+finding.unauditedCount < minEvidenceCount
+	})
+}
+
+// AddDoubt makes a run that has no violation inconclusive.
+func (r *Report) AddDoubt(reason string) {
+	r.Doubts = append(r.Doubts, reason)
+	r.decideVerdict()
+}
+
+func (r *Report) decideVerdict() {
+	hasVerdict := func(verdict Verdict) bool {
+		return slices.ContainsFunc(r.Findings, func(finding Finding) bool { return finding.Verdict == verdict })
+	}
+	switch {
+	case hasVerdict(Violated):
+		r.Verdict = Violated
+	case hasVerdict(Inconclusive) || len(r.Doubts) > 0:
+		r.Verdict = Inconclusive
+	default:
+		r.Verdict = Passed
+	}
+}
+
+// String formats the counter-examples, a table of checks, a table of faults and the verdict.
+func (r *Report) String() string {
+	var text strings.Builder
+	for _, finding := range r.Findings {
+		for _, violation := range finding.Violations {
+			fmt.Fprintf(&text, "%s: %s\n", finding.Check, violation.Message)
+			for _, fault := range violation.Faults {
+				fmt.Fprintf(&text, "  %v\n", fault)
+			}
+			for _, o := range violation.Operations {
+				fmt.Fprintf(&text, "  %v\n", o)
+			}
+			text.WriteString("\n")
+		}
+	}
+	rows := []string{"CHECK\tPROMISES\tEVIDENCE\tVIOLATIONS\tVERDICT"}
+	for _, finding := range r.Findings {
+		rows = append(rows, fmt.Sprintf("%s\t%v\t%d\t%d\t%s", finding.Check, finding.Promises, finding.EvidenceCount,
+			finding.ViolationCount, strings.TrimSuffix(string(finding.Verdict)+": "+finding.Doubt, ": ")))
+	}
+	if r.FaultCount > 0 {
+		rows = append(rows, "", "FAULT\tCOUNT\tLONGEST STALL")
+	}
+	for _, kind := range slices.Sorted(maps.Keys(r.Faults)) {
+		rows = append(rows, fmt.Sprintf("%s\t%d\t%.1fs", kind, r.Faults[kind].Count, r.Faults[kind].LongestStallSeconds))
+	}
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	_, _ = fmt.Fprintln(table, strings.Join(rows, "\n")) // A strings.Builder returns no errors.
+	_ = table.Flush()
+	fmt.Fprintf(&text, "\n%s: %d operations (%d with unknown outcome), %d faults, %v\n", r.Verdict, r.OperationCount,
+		r.UnknownCount, r.FaultCount, time.Duration(r.DurationSeconds)*time.Second)
+	for _, doubt := range r.Doubts {
+		fmt.Fprintf(&text, "  %s\n", doubt)
+	}
+	return text.String()
+}
