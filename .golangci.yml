@@ -5,6 +5,7 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - durationcheck
     - errname
     - errorlint
@@ -22,6 +23,26 @@ linters:
     - usetesting
     - wastedassign
   settings:
+    depguard:
+      rules:
+        # Clients and mounts link no server code. The rule also covers each package that they may import, so it holds transitively.
+        client:
+          files:
+            - ${config-path}/client/**
+            - ${config-path}/internal/{chunk,client,cluster,mount,pb,posix,process,transport,volume}/**
+            - "!${config-path}/internal/chunk/{chunkserver,chunkstore,chunktest}/**"
+            - "!$test"
+          deny:
+            - { pkg: github.com/kivane/kivo/internal/shard, desc: rules that clients and shards share belong in internal/posix }
+            - { pkg: github.com/kivane/kivo/internal/node, desc: server code }
+            - { pkg: github.com/kivane/kivo/internal/storage, desc: server code }
+            - { pkg: github.com/kivane/kivo/internal/chunk/chunkserver, desc: server code }
+            - { pkg: github.com/kivane/kivo/internal/chunk/chunkstore, desc: server code }
+            - { pkg: github.com/kivane/kivo/internal/chunk/chunktest, desc: test support }
+            - { pkg: github.com/kivane/kivo/internal/testing, desc: test support }
+            - { pkg: github.com/kivane/kivo/internal/tools, desc: tools may link server code }
+            - { pkg: github.com/cockroachdb/pebble, desc: only nodes store data }
+            - { pkg: go.etcd.io/raft, desc: only nodes run Raft }
     gocognit:
       min-complexity: 35
     nolintlint:

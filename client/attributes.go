@@ -11,7 +11,7 @@ import (
 	"github.com/kivane/kivo/internal/client/writebuffer"
 	"github.com/kivane/kivo/internal/client/writelease"
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -65,7 +65,7 @@ func (inodes *InodeClient) applyAttributeChange(ctx context.Context, inode volum
 			lease.Release()
 		}
 	}
-	if caller := txn.GetCaller(ctx); !namespace.IsExempt(caller, uint64(inode)) {
+	if caller := txn.GetCaller(ctx); !posix.IsExempt(caller, uint64(inode)) {
 		if change.needsOwnership() {
 			encoded.RequiredOwner = new(caller.GetUid())
 		}
@@ -121,7 +121,7 @@ func (inodes *InodeClient) restrictChange(ctx context.Context, inode volume.Inod
 	switch {
 	case !isOwner && change.needsOwnership():
 		return syscall.EPERM
-	case !isOwner && !namespace.HasAccess(&metapb.Attributes{Mode: current.Mode, Uid: current.UID}, caller.GetUid(), isGroupMember, namespace.AccessWrite):
+	case !isOwner && !posix.HasAccess(&metapb.Attributes{Mode: current.Mode, Uid: current.UID}, caller.GetUid(), isGroupMember, posix.AccessWrite):
 		return syscall.EACCES
 	case change.setsGroupID() && change.GID == nil && !isGroupMember:
 		change.Mode = new(*change.Mode &^ syscall.S_ISGID)
@@ -135,11 +135,11 @@ func (inodes *InodeClient) isRedundant(ctx context.Context, inode volume.InodeID
 		return false
 	}
 	current := decodeAttributes(view.Attributes, view.ValidUntil)
-	if caller := txn.GetCaller(ctx); change.setsGroupID() && !namespace.IsExempt(caller, uint64(inode)) && !slices.Contains(caller.GetGroups(), current.GID) {
+	if caller := txn.GetCaller(ctx); change.setsGroupID() && !posix.IsExempt(caller, uint64(inode)) && !slices.Contains(caller.GetGroups(), current.GID) {
 		return false // restrictChange may remove that bit.
 	}
 	// The modification time of a directory may lag behind other clients' changes.
-	return (!change.ClearsPrivileges || namespace.ClearPrivileges(current.Mode) == current.Mode) &&
+	return (!change.ClearsPrivileges || posix.ClearPrivileges(current.Mode) == current.Mode) &&
 		(current.Mode&syscall.S_ISGID == 0 || !change.RetainingGroups.Excludes(current.GID)) &&
 		(change.Mode == nil || (*change.Mode^current.Mode)&permissionBits == 0) &&
 		(change.UID == nil || *change.UID == current.UID) &&

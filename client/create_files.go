@@ -13,7 +13,7 @@ import (
 	"github.com/kivane/kivo/internal/client/router"
 	"github.com/kivane/kivo/internal/client/writebuffer"
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -71,7 +71,7 @@ func (inodes *InodeClient) CreateFiles(ctx context.Context, directory Inode, fil
 		if creation.outcome.Err != nil {
 			continue
 		}
-		if batchSize >= maxBatchSize || operationCount+len(creation.operations) > namespace.MaxBatchOperationCount {
+		if batchSize >= maxBatchSize || operationCount+len(creation.operations) > posix.MaxBatchOperationCount {
 			inodes.commitCreations(ctx, session, batch)
 			batch, batchSize, operationCount = nil, 0, 0
 		}
@@ -100,7 +100,7 @@ func (inodes *InodeClient) startCreation(ctx context.Context, session *router.Se
 	for _, name := range slices.Sorted(maps.Keys(file.Xattrs)) {
 		xattrs = append(xattrs, &metapb.Xattr{Name: []byte(name), Value: file.Xattrs[name]})
 	}
-	if errno := namespace.CheckXattrs(xattrs); errno != 0 {
+	if errno := posix.CheckXattrs(xattrs); errno != 0 {
 		return errno
 	}
 	name, err := inodes.commitName(ctx, directory, file.Name)

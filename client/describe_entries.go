@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/shard/bulkread"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -35,7 +35,7 @@ type Description struct {
 // buffered changes, and show changes that are not yet acknowledged. The result is in the order of names, with nil for an absent one.
 func (inodes *InodeClient) DescribeEntries(ctx context.Context, directory Inode, names []string) ([]*Description, error) {
 	var described []*metapb.EntryDescription
-	for page := range slices.Chunk(names, bulkread.MaxNameCount) {
+	for page := range slices.Chunk(names, posix.MaxDescribedNameCount) {
 		described = append(described, inodes.describePage(ctx, volume.InodeID(directory), page)...)
 	}
 	descriptions := make([]*Description, len(names))

@@ -12,7 +12,7 @@ import (
 	"github.com/kivane/kivo/internal/client/writeback"
 	"github.com/kivane/kivo/internal/client/writelease"
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -88,7 +88,7 @@ func (inodes *InodeClient) createFile(ctx context.Context, directory Inode, name
 	}
 	inodes.cache.RecordChange(key.Inode)
 	create := &metapb.Create{
-		Directory: uint64(directory), Name: []byte(name), IsExclusive: isExclusive, Access: namespace.GetOpenAccess(flags),
+		Directory: uint64(directory), Name: []byte(name), IsExclusive: isExclusive, Access: posix.GetOpenAccess(flags),
 		Mode: initial.Mode & permissionBits, Uid: initial.UID, Gid: initial.GID, Groups: slices.Clone(initial.Groups),
 	}
 	descriptor, attributes, err := inodes.writes.Create(ctx, create, writeback.CreateOptions{

@@ -9,8 +9,8 @@ import (
 
 	"github.com/kivane/kivo/internal/client/lockclient"
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/posix/lockrange"
-	locktable "github.com/kivane/kivo/internal/shard/shardstate/lock"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -213,7 +213,7 @@ func (handle *Handle) HoldsLocks() bool {
 }
 
 func (handle *Handle) holdsAnyLock() bool {
-	return handle.getLockManager().HasDescriptor(handle.getLockInode(), handle, locktable.Kinds[:]...)
+	return handle.getLockManager().HasDescriptor(handle.getLockInode(), handle, posix.LockKinds[:]...)
 }
 
 // ReleaseLocks saves the file's buffered writes, and releases the mapping lock and the owners

@@ -8,7 +8,7 @@ import (
 
 	"github.com/kivane/kivo/internal/client/txn"
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -38,7 +38,7 @@ func (lost lostCreate) resolveTarget(ctx context.Context, entry *metapb.Director
 			}
 		case entry.GetType() == syscall.S_IFREG:
 			attributes, err := backend.GetAttributes(ctx, inode)
-			if err == nil && !namespace.MayBind(lost.create, attributes) {
+			if err == nil && !posix.MayBind(lost.create, attributes) {
 				err = syscall.EACCES
 			}
 			if !errors.Is(err, syscall.ESTALE) {
@@ -80,7 +80,7 @@ func (lost lostCreate) followSymlink(ctx context.Context, name txn.Name, inode v
 		return name, fmt.Errorf("%q is another user's symbolic link in a sticky directory: %w", name.Name, syscall.EACCES)
 	}
 	target := link.GetSymlinkTarget()
-	if namespace.CheckName(target) != 0 {
+	if posix.CheckName(target) != 0 {
 		return name, fmt.Errorf("%q is a symbolic link to %q, which is no name in the same directory: %w", name.Name, target, syscall.EXDEV)
 	}
 	return txn.Name{Directory: name.Directory, Name: string(target)}, nil

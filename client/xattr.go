@@ -10,7 +10,7 @@ import (
 	"github.com/kivane/kivo/internal/client/router"
 	"github.com/kivane/kivo/internal/client/txn"
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -18,7 +18,7 @@ import (
 func (inodes *InodeClient) GetXattr(ctx context.Context, inode Inode, name string) ([]byte, error) {
 	// The kernel reads the capabilities before each write, in order to remove them.
 	// They have no effect on a file that is open for writing, since that cannot be executed.
-	xattrs, err := inodes.getXattrs(ctx, volume.InodeID(inode), name == namespace.CapabilityXattr)
+	xattrs, err := inodes.getXattrs(ctx, volume.InodeID(inode), name == posix.CapabilityXattr)
 	if err != nil {
 		return nil, convertError(err)
 	}

@@ -11,7 +11,7 @@ import (
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
+	"github.com/kivane/kivo/internal/posix"
 )
 
 // openExecuteFlag is __FMODE_EXEC, which marks the OPEN of an execve.
@@ -147,13 +147,13 @@ func (handler *handler) checkOpen(input *fuse.OpenIn, inode client.Inode) error 
 	if !isRestricted || len(caller.ApprovedInodes) > 0 {
 		return nil
 	}
-	access := namespace.GetOpenAccess(int(input.Flags))
+	access := posix.GetOpenAccess(int(input.Flags))
 	if input.Flags&openExecuteFlag != 0 {
-		access = access&^namespace.AccessRead | namespace.AccessExecute
-	} else if access&namespace.AccessRead != 0 && readThreadStatus(input.Pid).hasCapability(unix.CAP_DAC_READ_SEARCH) {
-		access &^= namespace.AccessRead
+		access = access&^posix.AccessRead | posix.AccessExecute
+	} else if access&posix.AccessRead != 0 && readThreadStatus(input.Pid).hasCapability(unix.CAP_DAC_READ_SEARCH) {
+		access &^= posix.AccessRead
 	}
-	if !namespace.HasAccess(&metapb.Attributes{Mode: latest.mode, Uid: latest.uid}, caller.UID, slices.Contains(caller.Groups, latest.gid), access) {
+	if !posix.HasAccess(&metapb.Attributes{Mode: latest.mode, Uid: latest.uid}, caller.UID, slices.Contains(caller.Groups, latest.gid), access) {
 		return syscall.EACCES
 	}
 	return nil

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
+	"github.com/kivane/kivo/internal/posix"
 )
 
 const (
@@ -70,7 +70,7 @@ func (handler *handler) addClearing(inode client.Inode, change *client.Attribute
 	change.ClearsPrivileges = true
 	if mode&(syscall.S_ISGID|syscall.S_IXGRP) != syscall.S_ISGID {
 		change.RetainingGroups = handler.getRetainingGroups(groupsLifetime)
-		return namespace.ClearPrivileges(mode) != mode
+		return posix.ClearPrivileges(mode) != mode
 	}
 	change.RetainingGroups = handler.getRetainingGroups(0)
 	if latest, _ := handler.cache.getPermissions(inode); change.RetainingGroups.Excludes(latest.gid) {
@@ -78,7 +78,7 @@ func (handler *handler) addClearing(inode client.Inode, change *client.Attribute
 		current, err := handler.inodes.GetPermissions(handler.ctx, handler.aliases.getInode(inode))
 		change.ClearsSetGroupID = err == nil && change.RetainingGroups.Excludes(current.GID)
 	}
-	return change.ClearsSetGroupID || namespace.ClearPrivileges(mode) != mode
+	return change.ClearsSetGroupID || posix.ClearPrivileges(mode) != mode
 }
 
 // clearPrivileges precedes an unprivileged write or truncation, whose commit then clears the set-ID bits that the file has at that time.
@@ -108,7 +108,7 @@ func (handler *handler) addEmptyChown(inode client.Inode, change *client.Attribu
 	if err == nil && !current.IsDirectory() {
 		handler.addClearing(inode, change)
 		change.ClearsSetGroupID = current.Mode&syscall.S_ISGID != 0 && change.RetainingGroups.Excludes(current.GID)
-		change.ClearsPrivileges = change.ClearsSetGroupID || namespace.ClearPrivileges(current.Mode) != current.Mode
+		change.ClearsPrivileges = change.ClearsSetGroupID || posix.ClearPrivileges(current.Mode) != current.Mode
 	}
 	return err
 }

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
-	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
+	"github.com/kivane/kivo/internal/posix"
 )
 
 const (
@@ -109,7 +109,7 @@ func (handler *handler) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, na
 	return handler.changeXattr(name, func() error {
 		err := handler.inodes.RemoveXattr(handler.withCaller(header), handler.getInode(header.NodeId), name)
 		// The kernel removes capabilities for a write or a truncation, and would fail that if a commit had removed them first.
-		if name == namespace.CapabilityXattr && errors.Is(err, unix.ENODATA) && !readSystemCall(header.Pid).isXattrRemoval() {
+		if name == posix.CapabilityXattr && errors.Is(err, unix.ENODATA) && !readSystemCall(header.Pid).isXattrRemoval() {
 			return nil
 		}
 		return err
@@ -129,9 +129,9 @@ func (handler *handler) changeXattr(name string, change func() error) fuse.Statu
 // clearCapabilities precedes the first write of file. For direct writes the kernel leaves that to the daemon.
 func (handler *handler) clearCapabilities(file *openFile) error {
 	inode := handler.aliases.getInode(file.inode)
-	_, err := handler.inodes.GetXattr(handler.ctx, inode, namespace.CapabilityXattr)
+	_, err := handler.inodes.GetXattr(handler.ctx, inode, posix.CapabilityXattr)
 	if err == nil {
-		err = handler.inodes.RemoveXattr(handler.ctx, inode, namespace.CapabilityXattr)
+		err = handler.inodes.RemoveXattr(handler.ctx, inode, posix.CapabilityXattr)
 	}
 	if err != nil && !errors.Is(err, unix.ENODATA) {
 		return err

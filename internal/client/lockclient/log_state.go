@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/posix/lockrange"
-	"github.com/kivane/kivo/internal/shard/shardstate/lock"
 )
 
 // maxInFlightCount bounds the unanswered operations of one table. Further changes share the next operation.
@@ -113,7 +113,7 @@ func (log *logState) buildOperation(requests []*metapb.LockRequest, refusals []*
 	if len(log.unsentDowngrades) == 0 && len(refusals) == 0 && !log.isQueueUpdateDue(requests, now) {
 		return nil
 	}
-	count := min(len(log.unsentDowngrades), lock.MaxRangeCount)
+	count := min(len(log.unsentDowngrades), posix.MaxLockRangeCount)
 	downgrades := lockrange.EncodeAll(log.unsentDowngrades[:count])
 	log.unsentDowngrades, log.sendTime = log.unsentDowngrades[count:], now
 	return &metapb.LockOperation{Downgrades: downgrades, Refusals: refusals, Requests: requests}

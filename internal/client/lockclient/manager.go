@@ -16,14 +16,14 @@ import (
 	"github.com/kivane/kivo/internal/client/router"
 	"github.com/kivane/kivo/internal/client/writelease"
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/posix/lockrange"
-	"github.com/kivane/kivo/internal/shard/shardstate/lock"
 	"github.com/kivane/kivo/internal/volume"
 )
 
 const (
 	// MaxRangeCount bounds the ranges that one client's processes lock in one file.
-	MaxRangeCount = lock.MaxRangeCount / 8
+	MaxRangeCount = posix.MaxLockRangeCount / 8
 	// MaxTableCount bounds the files that one client locks at a time.
 	MaxTableCount = router.MaxPendingRequestCount / 2
 	// checkInterval is the resolution of a table's timeouts.
@@ -214,8 +214,8 @@ func (manager *Manager) addRequest(session Session, target Target, request *requ
 	if locks.isLostFor(request.owner.ID) {
 		return nil, ErrLockLost
 	}
-	if len(locks.requests) >= lock.MaxWaiterCount || (!request.isTest && locks.countRanges() >= MaxRangeCount) {
-		return nil, fmt.Errorf("%w: the file has %d ranges or %d waiters", ErrLimit, MaxRangeCount, lock.MaxWaiterCount)
+	if len(locks.requests) >= posix.MaxLockWaiterCount || (!request.isTest && locks.countRanges() >= MaxRangeCount) {
+		return nil, fmt.Errorf("%w: the file has %d ranges or %d waiters", ErrLimit, MaxRangeCount, posix.MaxLockWaiterCount)
 	}
 	manager.mu.lastRequestID++
 	request.id, request.arrivalTime, request.done = manager.mu.lastRequestID, time.Now(), make(chan struct{})
@@ -316,7 +316,7 @@ func (manager *Manager) visitTables(inode volume.InodeID, visit func(*table)) {
 	}
 	manager.mu.Lock()
 	defer manager.mu.Unlock()
-	for _, kind := range lock.Kinds {
+	for _, kind := range posix.LockKinds {
 		if table := manager.mu.tables[Target{inode, kind}]; table != nil {
 			visit(table)
 		}

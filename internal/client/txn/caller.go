@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -30,7 +30,7 @@ func (v *view) addCaller(transaction *metapb.Transaction, caller *metapb.Caller)
 		directory := volume.InodeID(step.Directory)
 		requiresOwnership, isObserved := v.requiresOwnership[directory]
 		if !isObserved {
-			requiresOwnership = namespace.RequiresOwnership(caller, v.backend.PeekAttributes(directory))
+			requiresOwnership = posix.RequiresOwnership(caller, v.backend.PeekAttributes(directory))
 		}
 		step.RequiresOwnership = requiresOwnership
 	}

@@ -6,7 +6,7 @@ import (
 	"syscall"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -32,7 +32,7 @@ func (c *Coordinator) execute(ctx context.Context, view *view, transaction *meta
 	if err := ctx.Err(); err != nil {
 		return outcome{}, err
 	}
-	participants := namespace.GetParticipants(transaction)
+	participants := posix.GetParticipants(transaction)
 	if len(participants) > 1 {
 		transaction.Id = &metapb.TransactionID{Session: uint64(c.backend.SessionID()), Number: c.lastNumber.Add(1)}
 	}

@@ -7,7 +7,7 @@ import (
 	"syscall"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -24,7 +24,7 @@ type NewInode struct {
 
 func checkNames(names ...Name) error {
 	for _, name := range names {
-		if errno := namespace.CheckName([]byte(name.Name)); errno != 0 {
+		if errno := posix.CheckName([]byte(name.Name)); errno != 0 {
 			return errno
 		}
 	}
@@ -63,7 +63,7 @@ func (c *Coordinator) makeDirectory(ctx context.Context, name Name, template *me
 		}
 		// Only the parent's shard can read the parent at apply.
 		if chosen.shard != name.Directory.Shard() {
-			namespace.InheritGroup(parent, attempt)
+			posix.InheritGroup(parent, attempt)
 		}
 		created, err := c.createInode(ctx, name, attempt, chosen)
 		if chosen.siblingLimit == 0 || !errors.Is(err, syscall.EXDEV) {

@@ -6,7 +6,7 @@ import (
 	"syscall"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -115,7 +115,7 @@ func (v *view) hasVerified(transaction *metapb.Transaction) bool {
 func (v *view) traceAncestors(ctx context.Context, directory volume.InodeID, moved fact) (checks []*metapb.ParentCheck, isDescendant bool, err error) {
 	visited := map[volume.InodeID]bool{}
 	for directory != moved.inode && directory != moved.name.Directory && directory != volume.RootInode {
-		if len(checks) == namespace.MaxDirectoryDepth {
+		if len(checks) == posix.MaxDirectoryDepth {
 			return nil, false, syscall.ELOOP
 		}
 		attributes, err := v.backend.GetAttributes(ctx, directory)

@@ -6,7 +6,7 @@ import (
 	"syscall"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
+	"github.com/kivane/kivo/internal/posix"
 )
 
 // Summary is the effect of a sequence of batches on an inode's
@@ -62,7 +62,7 @@ func (summary *Summary) Apply(base *metapb.Attributes) *metapb.Attributes {
 	if change.Mode != nil {
 		result.Mode = base.GetMode()&syscall.S_IFMT | change.GetMode()
 	} else {
-		result.Mode = namespace.ClearChangedPrivileges(base.GetMode(), base.GetGid(), change)
+		result.Mode = posix.ClearChangedPrivileges(base.GetMode(), base.GetGid(), change)
 	}
 	result.Uid = *cmp.Or(change.Uid, &result.Uid)
 	result.Gid = *cmp.Or(change.Gid, &result.Gid)
@@ -112,7 +112,7 @@ func mergeClearing(target, later *metapb.AttributeChange) {
 	}
 	target.ClearsPrivileges, target.ClearsSetGroupId = true, target.ClearsSetGroupId || clearsSetGroupID
 	if target.Mode != nil {
-		target.Mode = new(namespace.ClearPrivileges(*target.Mode))
+		target.Mode = new(posix.ClearPrivileges(*target.Mode))
 		if clearsSetGroupID {
 			*target.Mode &^= syscall.S_ISGID
 		}

@@ -12,7 +12,7 @@ import (
 	"github.com/kivane/kivo/internal/client/txn"
 	"github.com/kivane/kivo/internal/node/fsck"
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/shard/shardstate/namespace/namespacetest"
 	"github.com/kivane/kivo/internal/testing/fsmodel"
 	"github.com/kivane/kivo/internal/volume"
@@ -124,7 +124,7 @@ func TestCycleAcrossShardsIsFound(t *testing.T) {
 			{Directory: uint64(volume.RootInode), Name: []byte("outer"), ExpectedInode: uint64(f.outer)},
 			{Directory: uint64(f.inner), Name: []byte("outer"), Inode: uint64(f.outer), Type: syscall.S_IFDIR},
 		}}
-		f.commitIn(t, withoutParentChecks, namespace.GetParticipants(withoutParentChecks)...)
+		f.commitIn(t, withoutParentChecks, posix.GetParticipants(withoutParentChecks)...)
 		problems := f.listProblems(t)
 		require.Len(t, problems, 1)
 		require.Contains(t, problems[0].Description, "its own ancestor")

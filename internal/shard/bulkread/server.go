@@ -9,17 +9,14 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
 	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/volume"
 )
 
-const (
-	// MaxNameCount bounds the names of one request.
-	MaxNameCount = 256
-	// maxResponseSize is the size, in bytes, after which further names are left undescribed.
-	maxResponseSize = 2 << 20
-)
+// maxResponseSize is the size, in bytes, after which further names are left undescribed.
+const maxResponseSize = 2 << 20
 
 // Server implements metapb.BulkReadServer.
 type Server struct {
@@ -30,8 +27,8 @@ type Server struct {
 
 // DescribeEntries implements metapb.BulkReadServer.
 func (server *Server) DescribeEntries(ctx context.Context, request *metapb.DescribeRequest) (*metapb.DescribeResponse, error) {
-	if len(request.Names) > MaxNameCount {
-		return nil, status.Errorf(codes.InvalidArgument, "the request has %d names, limit %d", len(request.Names), MaxNameCount)
+	if len(request.Names) > posix.MaxDescribedNameCount {
+		return nil, status.Errorf(codes.InvalidArgument, "the request has %d names, limit %d", len(request.Names), posix.MaxDescribedNameCount)
 	}
 	directory, response := volume.InodeID(request.Directory), &metapb.DescribeResponse{}
 	err := server.View(ctx, directory.Shard(), func(store kv.Reader) {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/kivane/kivo/internal/cluster/pki"
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/shard/shardstate/ownership"
 	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
@@ -125,7 +125,7 @@ func (host *Host) locate(ctx context.Context, firstRegion volume.Region, request
 func (host *Host) getPath(ctx context.Context, inode volume.InodeID) string {
 	var suffix string
 	var child volume.InodeID
-	for range namespace.MaxDirectoryDepth {
+	for range posix.MaxDirectoryDepth {
 		location, err := host.locate(ctx, host.Region, &metapb.LocateRequest{Inode: uint64(inode), Child: uint64(child)})
 		if child != 0 {
 			name := string(location.GetChildName())

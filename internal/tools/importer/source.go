@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
+	"github.com/kivane/kivo/internal/posix"
 )
 
 const permissionBits = 0o7777
@@ -94,8 +94,8 @@ func (source *sourceEntry) readXattrs() error {
 		}
 		source.xattrs[name], xattrs = value, append(xattrs, &metapb.Xattr{Name: []byte(name), Value: value})
 	}
-	if namespace.CheckXattrs(xattrs) != 0 {
-		return fmt.Errorf("there are more than %d, or more than %d bytes", namespace.MaxXattrCount, namespace.MaxXattrTotalSize)
+	if posix.CheckXattrs(xattrs) != 0 {
+		return fmt.Errorf("there are more than %d, or more than %d bytes", posix.MaxXattrCount, posix.MaxXattrTotalSize)
 	}
 	return nil
 }

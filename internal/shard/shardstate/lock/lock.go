@@ -8,23 +8,19 @@ import (
 	"slices"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/posix/lockrange"
 	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// Limits of one lock table. A request past MaxRangeCount or MaxWaiterCount is refused.
+// Limits of one lock table. A request past posix.MaxLockRangeCount or posix.MaxLockWaiterCount is refused.
 const (
-	MaxRangeCount  = 16384
-	MaxWaiterCount = 4096
 	// maxSplitRangeCount leaves room for downgrades, which can split a range of a full table.
-	maxSplitRangeCount = 2 * MaxRangeCount
+	maxSplitRangeCount = 2 * posix.MaxLockRangeCount
 	// maxAbandonedHolderCount bounds the ended sessions that can reclaim from one table. The oldest is dropped.
 	maxAbandonedHolderCount = 1024
 )
-
-// Kinds lists the lock tables of an inode.
-var Kinds = [...]metapb.LockKind{metapb.LockKind_LOCK_KIND_FLOCK, metapb.LockKind_LOCK_KIND_RECORD, metapb.LockKind_LOCK_KIND_MAPPING}
 
 // Notify delivers an event to a session, if it is attached to this replica.
 type Notify func(session volume.SessionID, event *metapb.LockEvent)
@@ -102,7 +98,7 @@ func PurgeSession(ctx Context, store kv.Writer, session volume.SessionID) {
 
 // RemoveInode deletes the locks of an inode that no session has open.
 func RemoveInode(store kv.Writer, inode volume.InodeID) {
-	for _, kind := range Kinds {
+	for _, kind := range posix.LockKinds {
 		if table := loadTable(store, tableID{inode, kind}); len(table.holders) > 0 {
 			table.holders, table.waiters = nil, nil
 			saveTable(store, table)
@@ -136,18 +132,18 @@ func List(store kv.Reader, maxSize int) (listing []*metapb.InodeLocks, isTruncat
 
 func validateOperation(operation *metapb.LockOperation, version volume.ClusterVersion) error {
 	kind := operation.GetKind()
-	if !slices.Contains(Kinds[:], kind) || kind == metapb.LockKind_LOCK_KIND_MAPPING && version < volume.ClusterVersion2 {
+	if !slices.Contains(posix.LockKinds[:], kind) || kind == metapb.LockKind_LOCK_KIND_MAPPING && version < volume.ClusterVersion2 {
 		return fmt.Errorf("unknown lock kind %d", kind)
 	}
 	if claim := lockrange.WholeFile(operation.GetClaim()); !claim.IsValid() {
 		return fmt.Errorf("invalid lock claim %+v", claim)
 	}
 	ranges := slices.Concat(operation.GetReclaims(), operation.GetDowngrades())
-	if len(ranges) > MaxRangeCount {
-		return fmt.Errorf("lock operation has %d ranges, more than %d", len(ranges), MaxRangeCount)
+	if len(ranges) > posix.MaxLockRangeCount {
+		return fmt.Errorf("lock operation has %d ranges, more than %d", len(ranges), posix.MaxLockRangeCount)
 	}
-	if count := max(len(operation.GetRequests()), len(operation.GetRefusals())); count > MaxWaiterCount {
-		return fmt.Errorf("lock operation has %d requests or refusals, more than %d", count, MaxWaiterCount)
+	if count := max(len(operation.GetRequests()), len(operation.GetRefusals())); count > posix.MaxLockWaiterCount {
+		return fmt.Errorf("lock operation has %d requests or refusals, more than %d", count, posix.MaxLockWaiterCount)
 	}
 	for _, request := range operation.GetRequests() {
 		if request.GetRange().GetMode() == lockrange.None {

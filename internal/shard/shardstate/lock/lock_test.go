@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/posix/lockrange"
 	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/volume"
@@ -226,7 +227,7 @@ func TestFullQueueRefuses(t *testing.T) {
 	f := newFixture(t)
 	f.lock(1, exclusive)
 	operation := &metapb.LockOperation{}
-	for id := range uint64(MaxWaiterCount) {
+	for id := range uint64(posix.MaxLockWaiterCount) {
 		operation.Requests = append(operation.Requests, &metapb.LockRequest{Id: id, Range: exclusive.Encode()})
 	}
 	f.apply(2, operation)

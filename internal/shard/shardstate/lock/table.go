@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/posix/lockrange"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -159,7 +160,7 @@ func (table *table) replaceRequests(session volume.SessionID, region volume.Regi
 		if unqueued[request.GetId()] != request {
 			continue
 		}
-		if waiter := (&metapb.LockWaiter{Session: uint64(session), Request: request, Region: uint32(region)}); len(table.waiters) < MaxWaiterCount {
+		if waiter := (&metapb.LockWaiter{Session: uint64(session), Request: request, Region: uint32(region)}); len(table.waiters) < posix.MaxLockWaiterCount {
 			table.waiters = append(table.waiters, waiter)
 		} else {
 			table.refuseWaiter(waiter, nil)
@@ -185,7 +186,7 @@ func (table *table) grantWaiters(ctx Context) {
 			grantee.isChanged = true
 		case !waiter.GetRequest().GetMayOvertake() && slices.ContainsFunc(remaining, isBehind):
 			remaining = append(remaining, waiter)
-		case table.countRanges() >= MaxRangeCount:
+		case table.countRanges() >= posix.MaxLockRangeCount:
 			table.refuseWaiter(waiter, nil)
 		default:
 			if table.id.kind == metapb.LockKind_LOCK_KIND_RECORD && len(table.holders) == 1 {

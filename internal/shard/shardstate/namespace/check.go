@@ -9,6 +9,7 @@ import (
 
 	"github.com/kivane/kivo/internal/pb/fsckpb"
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -166,7 +167,7 @@ func (c *checker) checkInode(record *inodeRecord, links []link) {
 		}
 	}
 	expectedLinkCount := attributes.LinkCount
-	if isDirectory(attributes.Mode) {
+	if posix.IsDirectory(attributes.Mode) {
 		c.checkDirectoryEntries(record)
 		if expectedLinkCount = min(expectedLinkCount, 1); record.id() == volume.RootInode {
 			expectedLinkCount = 0
@@ -280,9 +281,9 @@ func (c *checker) checkQueues(usage *metapb.Usage) queueSummary {
 			intent := &metapb.TransactionRecord{}
 			kv.GetMessage(c.store, makeTransactionKey(tableIntents, item.Transaction), intent)
 			summary.claimCount += uint64(len(intent.Claims))
-			for _, change := range deriveLinkChanges(intent.Transaction.GetEntries()) {
+			for _, change := range posix.DeriveLinkChanges(intent.Transaction.GetEntries()) {
 				part := c.addRow()
-				part.UndecidedInodes = append(part.UndecidedInodes, uint64(change.inode))
+				part.UndecidedInodes = append(part.UndecidedInodes, uint64(change.Inode))
 			}
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -91,7 +92,7 @@ func (m *mutation) removeOrphan(item *metapb.QueueItem, reclaimBudget int) (dele
 		panicCorrupt("orphan %d has no inode record", inode)
 	}
 	claims := []claim{newExclusiveClaim(volume.InodeKey(inode))}
-	if isDirectory(record.fileType()) {
+	if posix.IsDirectory(record.fileType()) {
 		claims = append(claims, newExclusiveClaim(volume.ListingKey(inode)))
 	}
 	if m.checkClaims(nil, claims...) != 0 {

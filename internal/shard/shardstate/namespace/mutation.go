@@ -1,10 +1,10 @@
 package namespace
 
 import (
-	"bytes"
 	"syscall"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -114,10 +114,10 @@ func (m *mutation) accountEntry(directory *inodeRecord, oldType, newType uint32)
 	if newType != 0 {
 		directory.EntryCount++
 	}
-	if isDirectory(oldType) {
+	if posix.IsDirectory(oldType) {
 		directory.Attributes.LinkCount--
 	}
-	if isDirectory(newType) {
+	if posix.IsDirectory(newType) {
 		directory.Attributes.LinkCount++
 	} else if newType != 0 {
 		directory.Attributes.SpreadLevelCount = 0
@@ -140,39 +140,15 @@ func (m *mutation) saveEntry(directory volume.InodeID, name string, inode volume
 
 const permissionBits = 0o7777
 
-func isDirectory(mode uint32) bool { return mode&syscall.S_IFMT == syscall.S_IFDIR }
-
 // checkDirectory returns the error of changing an entry of directory, which may be nil.
 func checkDirectory(directory *inodeRecord) syscall.Errno {
 	switch {
 	case directory == nil:
 		return syscall.ENOENT
-	case !isDirectory(directory.fileType()):
+	case !posix.IsDirectory(directory.fileType()):
 		return syscall.ENOTDIR
 	case directory.Attributes.LinkCount == 0:
 		return syscall.ENOENT
 	}
 	return 0
-}
-
-// CheckName returns the error of giving name to a directory entry, or 0.
-func CheckName(name []byte) syscall.Errno {
-	switch {
-	case len(name) > volume.MaxNameSize:
-		return syscall.ENAMETOOLONG
-	case len(name) == 0, string(name) == ".", string(name) == "..", bytes.IndexByte(name, '/') >= 0, bytes.IndexByte(name, 0) >= 0:
-		return syscall.EINVAL
-	}
-	return 0
-}
-
-// InheritGroup gives a new inode the group of a set-group-ID directory, and a new subdirectory the bit too.
-func InheritGroup(directory, child *metapb.Attributes) {
-	if directory.Mode&syscall.S_ISGID == 0 {
-		return
-	}
-	child.Gid = directory.Gid
-	if isDirectory(child.Mode) {
-		child.Mode |= syscall.S_ISGID
-	}
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -19,16 +20,8 @@ import (
 const (
 	// MaxWriteExtentCount bounds the extents and appends of one Write together.
 	MaxWriteExtentCount = 4096
-	// MaxBatchOperationCount bounds the operations of one Batch.
-	MaxBatchOperationCount = 1024
-	// MaxDirectoryDepth bounds the ancestors that a directory move checks.
-	MaxDirectoryDepth = 4096
 	// MaxLinkCount bounds the hard links of a non-directory.
 	MaxLinkCount = 65000
-	// MaxXattrCount keeps the list of names within the kernel's 64 KiB.
-	MaxXattrCount = 255
-	// MaxXattrTotalSize bounds the names and values of one inode's extended attributes.
-	MaxXattrTotalSize = 512 << 10
 )
 
 // errBlocked is the internal outcome of an operation that must be proposed again.
@@ -116,7 +109,7 @@ func (m *mutation) applyOperation(operation *metapb.NamespaceOperation) *metapb.
 }
 
 func (m *mutation) applyBatch(batch *metapb.Batch, result *metapb.NamespaceResult) syscall.Errno {
-	if len(batch.Operations) > MaxBatchOperationCount {
+	if len(batch.Operations) > posix.MaxBatchOperationCount {
 		return syscall.E2BIG
 	}
 	if m.Predecessor.GetInode() != 0 {
@@ -160,10 +153,10 @@ func PredictKeys(shard volume.ShardID, operation *metapb.NamespaceOperation) []v
 	for _, step := range operation.GetTransaction().GetEntries() {
 		addName(step.GetDirectory(), step.GetName())
 	}
-	for _, change := range deriveLinkChanges(operation.GetTransaction().GetEntries()) {
-		add(volume.InodeKey(change.inode))
-		if change.isMove() && isDirectory(change.fileType) {
-			add(volume.SubtreeKey(change.inode))
+	for _, change := range posix.DeriveLinkChanges(operation.GetTransaction().GetEntries()) {
+		add(volume.InodeKey(change.Inode))
+		if change.IsMove() && posix.IsDirectory(change.FileType) {
+			add(volume.SubtreeKey(change.Inode))
 		}
 	}
 	for _, nested := range operation.GetBatch().GetOperations() {

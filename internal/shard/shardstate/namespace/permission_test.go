@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
 )
 
@@ -33,8 +34,8 @@ func TestInodeChangesMeetTheCurrentOwnerAndMode(t *testing.T) {
 	f.requireErrno(syscall.EPERM, changeAttributes(&metapb.AttributeChange{Mode: new(uint32(0o777)), RequiredOwner: new(uint32(previousOwner))}))
 	f.requireErrno(syscall.EACCES, setXattr(&metapb.Caller{Uid: previousOwner, Groups: []uint32{0}}))
 	f.requireErrno(0, setXattr(&metapb.Caller{Uid: owner}))
-	f.requireErrno(syscall.EACCES, bind(namespace.AccessRead|namespace.AccessWrite))
-	f.requireErrno(0, bind(namespace.AccessWrite))
+	f.requireErrno(syscall.EACCES, bind(posix.AccessRead|posix.AccessWrite))
+	f.requireErrno(0, bind(posix.AccessWrite))
 
 	f.requireErrno(0, changeAttributes(&metapb.AttributeChange{ClearsPrivileges: true, RequiredOwner: new(uint32(owner))}))
 	attributes, _ := namespace.GetAttributes(f.GetStore(0), 10)

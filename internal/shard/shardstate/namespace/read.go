@@ -6,6 +6,7 @@ import (
 	"syscall"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -62,7 +63,7 @@ func checkReadableDirectory(store kv.Reader, directory volume.InodeID) syscall.E
 	switch record := loadInode(store, directory); {
 	case record == nil:
 		return syscall.ESTALE
-	case !isDirectory(record.fileType()):
+	case !posix.IsDirectory(record.fileType()):
 		return syscall.ENOTDIR
 	}
 	return 0

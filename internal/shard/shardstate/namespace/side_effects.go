@@ -2,11 +2,9 @@ package namespace
 
 import (
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/volume"
 )
-
-// CapabilityXattr holds the capabilities that a program gets when it is executed.
-const CapabilityXattr = "security.capability"
 
 // applySideEffects follows changeAttributes, and decides what the client of write cannot know when it buffers the change.
 func (m *mutation) applySideEffects(file *inodeRecord, write *metapb.Write, previousChangeTime *metapb.Timestamp, previousGroup uint32) {
@@ -15,13 +13,13 @@ func (m *mutation) applySideEffects(file *inodeRecord, write *metapb.Write, prev
 	}
 	attributes, change := file.Attributes, write.Attributes
 	if change != nil && change.Mode == nil {
-		attributes.Mode = ClearChangedPrivileges(attributes.Mode, previousGroup, change)
+		attributes.Mode = posix.ClearChangedPrivileges(attributes.Mode, previousGroup, change)
 	}
 	if change.GetClearsPrivileges() && changesContent(write) && attributes.XattrCount > 0 {
-		key := makeXattrKey(file.id(), []byte(CapabilityXattr))
+		key := makeXattrKey(file.id(), []byte(posix.CapabilityXattr))
 		if value, isPresent := m.store.Get(key); isPresent {
 			attributes.XattrCount--
-			file.XattrSize -= uint32(len(CapabilityXattr) + len(value))
+			file.XattrSize -= uint32(len(posix.CapabilityXattr) + len(value))
 			m.store.Delete(key)
 		}
 	}

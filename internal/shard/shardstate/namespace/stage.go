@@ -6,6 +6,7 @@ import (
 	"syscall"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -42,7 +43,7 @@ func (s *stage) build(result *metapb.NamespaceResult) syscall.Errno {
 	if errno := s.checkParents(); errno != 0 {
 		return errno
 	}
-	changes := slices.DeleteFunc(deriveLinkChanges(s.steps), func(change linkChange) bool { return !s.isLocal(change.inode) })
+	changes := slices.DeleteFunc(posix.DeriveLinkChanges(s.steps), func(change posix.LinkChange) bool { return !s.isLocal(change.Inode) })
 	permissionErrno := s.checkPermissions(changes)
 	for _, change := range changes {
 		// A conflict comes first, because the permissions of a locked inode are undecided.
@@ -57,7 +58,7 @@ func (s *stage) build(result *metapb.NamespaceResult) syscall.Errno {
 		return errno
 	}
 	for _, change := range changes {
-		if s.isResolving || !isDirectory(change.fileType) {
+		if s.isResolving || !posix.IsDirectory(change.FileType) {
 			continue
 		}
 		if errno := s.checkAncestors(change); errno != 0 {
@@ -109,13 +110,13 @@ func (s *stage) matchEntries(result *metapb.NamespaceResult) syscall.Errno {
 		if !s.isLocal(directory) {
 			continue
 		}
-		isChanged := !isCheckOnly(step) || step.ReplacesAnyLocalFile
+		isChanged := !posix.IsCheckOnly(step) || step.ReplacesAnyLocalFile
 		if errno := s.addClaims(newEntryClaims(directory, string(step.Name), isChanged)...); errno != 0 {
 			return errno
 		}
 		entry := loadEntry(s.store, directory, string(step.Name))
 		s.entries[position] = entry
-		requiresOwnership := RequiresOwnership(s.transaction.Caller, s.getAttributes(step.Directory))
+		requiresOwnership := posix.RequiresOwnership(s.transaction.Caller, s.getAttributes(step.Directory))
 		observed = append(observed, &metapb.ObservedEntry{Directory: step.Directory, Entry: entry, RequiresOwnership: requiresOwnership})
 		hasOutdatedMode := isChanged && entry.Inode != 0 && !s.isResolving && step.RequiresOwnership != requiresOwnership
 		if hasOutdatedMode || !s.acceptsEntry(step, entry) {
@@ -143,7 +144,7 @@ func (s *stage) acceptsEntry(step *metapb.EntryStep, entry *metapb.DirectoryEntr
 	isInvolved := slices.ContainsFunc(s.steps, func(other *metapb.EntryStep) bool {
 		return other.Inode == entry.Inode || (other != step && other.ExpectedInode == entry.Inode)
 	})
-	return s.isLocal(volume.InodeID(entry.Inode)) && !isDirectory(entry.Type) && !isInvolved
+	return s.isLocal(volume.InodeID(entry.Inode)) && !posix.IsDirectory(entry.Type) && !isInvolved
 }
 
 func (s *stage) checkParents() syscall.Errno {
@@ -162,25 +163,25 @@ func (s *stage) checkParents() syscall.Errno {
 	return 0
 }
 
-func (s *stage) changeLinks(change linkChange) syscall.Errno {
-	if errno := s.addClaims(newExclusiveClaim(volume.InodeKey(change.inode))); errno != 0 {
+func (s *stage) changeLinks(change posix.LinkChange) syscall.Errno {
+	if errno := s.addClaims(newExclusiveClaim(volume.InodeKey(change.Inode))); errno != 0 {
 		return errno
 	}
-	record := s.getRecord(change.inode)
+	record := s.getRecord(change.Inode)
 	switch {
-	case s.transaction.NewInode.GetInode() == uint64(change.inode):
-		if record != nil || !s.isResolving && s.isBeingErased(change.inode) {
+	case s.transaction.NewInode.GetInode() == uint64(change.Inode):
+		if record != nil || !s.isResolving && s.isBeingErased(change.Inode) {
 			return syscall.EINVAL
 		}
 		record = s.newInode(s.transaction.NewInode)
 		s.created = record
 	case record == nil || record.Attributes.LinkCount == 0:
 		return syscall.ENOENT
-	case change.to != 0 && change.fileType != record.fileType():
+	case change.To != 0 && change.FileType != record.fileType():
 		return syscall.EINVAL
 	}
 	changeLinkCount := s.changeFileLinkCount
-	if isDirectory(record.fileType()) {
+	if posix.IsDirectory(record.fileType()) {
 		changeLinkCount = s.changeDirectoryLinkCount
 	}
 	if errno := changeLinkCount(record, change); errno != 0 {
@@ -188,33 +189,33 @@ func (s *stage) changeLinks(change linkChange) syscall.Errno {
 	}
 	// Only the directory's shard can verify a remote entry. Counting them ensures
 	// that a faulty client cannot remove an inode that a local entry names.
-	if change.from != 0 && !s.isLocal(change.from) {
+	if change.From != 0 && !s.isLocal(change.From) {
 		if record.RemoteLinkCount == 0 {
 			return syscall.EAGAIN
 		}
 		record.RemoteLinkCount--
 	}
-	if change.to != 0 && !s.isLocal(change.to) {
+	if change.To != 0 && !s.isLocal(change.To) {
 		record.RemoteLinkCount++
 	}
-	if attributes := record.Attributes; attributes.Parent == uint64(change.from) || attributes.Parent == 0 {
-		if s.Version >= volume.ClusterVersion2 && record.fileType() == syscall.S_IFREG && attributes.Parent != uint64(change.to) {
+	if attributes := record.Attributes; attributes.Parent == uint64(change.From) || attributes.Parent == 0 {
+		if s.Version >= volume.ClusterVersion2 && record.fileType() == syscall.S_IFREG && attributes.Parent != uint64(change.To) {
 			record.FirstParent = cmp.Or(record.FirstParent, attributes.Parent)
 		}
-		attributes.Parent = uint64(change.to)
+		attributes.Parent = uint64(change.To)
 	}
 	s.touchInode(record)
 	s.linked = append(s.linked, record)
 	return 0
 }
 
-func (s *stage) changeFileLinkCount(record *inodeRecord, change linkChange) syscall.Errno {
+func (s *stage) changeFileLinkCount(record *inodeRecord, change posix.LinkChange) syscall.Errno {
 	switch {
-	case change.to == 0:
+	case change.To == 0:
 		record.Attributes.LinkCount--
 	case record.HasLostWrites:
 		return syscall.EIO
-	case change.from != 0:
+	case change.From != 0:
 	case record.Attributes.LinkCount >= MaxLinkCount:
 		return syscall.EMLINK
 	default:
@@ -223,25 +224,25 @@ func (s *stage) changeFileLinkCount(record *inodeRecord, change linkChange) sysc
 	return 0
 }
 
-func (s *stage) changeDirectoryLinkCount(record *inodeRecord, change linkChange) syscall.Errno {
-	listingClaim := newExclusiveClaim(volume.ListingKey(change.inode))
+func (s *stage) changeDirectoryLinkCount(record *inodeRecord, change posix.LinkChange) syscall.Errno {
+	listingClaim := newExclusiveClaim(volume.ListingKey(change.Inode))
 	switch {
 	case record == s.created:
 		record.Attributes.LinkCount = 2
 		return s.addClaims(listingClaim)
-	case change.from == 0:
+	case change.From == 0:
 		return syscall.EPERM
-	case record.Attributes.Parent != uint64(change.from):
+	case record.Attributes.Parent != uint64(change.From):
 		return syscall.EAGAIN
-	case change.to == 0:
+	case change.To == 0:
 		record.Attributes.LinkCount = 0
 		errno := s.addClaims(listingClaim)
 		if record.EntryCount > 0 {
 			return cmp.Or(errno, syscall.ENOTEMPTY)
 		}
 		return errno
-	case change.isMove():
-		return s.addClaims(newExclusiveClaim(volume.SubtreeKey(change.inode)))
+	case change.IsMove():
+		return s.addClaims(newExclusiveClaim(volume.SubtreeKey(change.Inode)))
 	}
 	return 0
 }
@@ -255,14 +256,14 @@ func (s *stage) changeDirectories() syscall.Errno {
 		if errno := checkDirectory(directory); errno != 0 {
 			return errno
 		}
-		if isCheckOnly(step) {
+		if posix.IsCheckOnly(step) {
 			continue
 		}
 		if s.exceedsSiblingLimit(directory) {
 			return syscall.EXDEV
 		}
 		if s.created != nil {
-			InheritGroup(directory.Attributes, s.created.Attributes)
+			posix.InheritGroup(directory.Attributes, s.created.Attributes)
 		}
 		s.accountEntry(directory, s.entries[position].Type, step.Type)
 		s.directories = append(s.directories, directory)
@@ -279,18 +280,18 @@ func (s *stage) exceedsSiblingLimit(parent *inodeRecord) bool {
 // checkAncestors refuses a cycle within the shard, which transactions that lack parent checks
 // could create. Walks up the parent chain rely on there being none. A move also claims the
 // ancestors, as its parent checks should have, so that two undecided moves cannot form one.
-func (s *stage) checkAncestors(change linkChange) syscall.Errno {
-	record, needsClaims := s.getRecord(change.inode), change.isMove()
-	for range MaxDirectoryDepth {
+func (s *stage) checkAncestors(change posix.LinkChange) syscall.Errno {
+	record, needsClaims := s.getRecord(change.Inode), change.IsMove()
+	for range posix.MaxDirectoryDepth {
 		if record == nil || !s.isLocal(volume.InodeID(record.Attributes.Parent)) {
 			return 0
 		}
 		parent := volume.InodeID(record.Attributes.Parent)
-		if record = s.getRecord(parent); record != nil && parent == change.inode {
+		if record = s.getRecord(parent); record != nil && parent == change.Inode {
 			return syscall.EINVAL
 		}
 		// Like parent checks, the claims end below the old parent or the root.
-		needsClaims = needsClaims && parent != change.from && parent != volume.RootInode
+		needsClaims = needsClaims && parent != change.From && parent != volume.RootInode
 		key := volume.SubtreeKey(parent)
 		if needsClaims && !slices.ContainsFunc(s.claims, func(held claim) bool { return held.key == key }) {
 			if errno := s.addClaims(claim{key: key, isShared: true}); errno != 0 {
@@ -317,7 +318,7 @@ func (s *stage) flush() {
 		}
 	}
 	for position, step := range s.steps {
-		if s.entries[position] != nil && !isCheckOnly(step) {
+		if s.entries[position] != nil && !posix.IsCheckOnly(step) {
 			s.saveEntry(volume.InodeID(step.Directory), string(step.Name), volume.InodeID(step.Inode), step.Type, getStepOrigin(s.transaction.Entries[position]))
 		}
 	}

@@ -6,73 +6,14 @@ import (
 	"syscall"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/volume"
 )
-
-const maxEntryStepCount = 2
-
-// linkChange is what the entry steps of a transaction do to one inode.
-type linkChange struct {
-	inode volume.InodeID
-	// from loses an entry for the inode and to gains one. Either may be 0.
-	from, to volume.InodeID
-	// fileType is set if to is.
-	fileType uint32
-}
-
-// isMove reports whether the inode's entry goes to another directory.
-func (change linkChange) isMove() bool {
-	return change.from != 0 && change.to != 0 && change.from != change.to
-}
-
-func isCheckOnly(step *metapb.EntryStep) bool { return step.GetInode() == step.GetExpectedInode() }
-
-// deriveLinkChanges returns the effect of steps on inodes, given that each name holds the expected inode.
-func deriveLinkChanges(steps []*metapb.EntryStep) []linkChange {
-	steps = steps[:min(len(steps), maxEntryStepCount)]
-	var changes []linkChange
-	getChange := func(inode uint64) *linkChange {
-		position := slices.IndexFunc(changes, func(change linkChange) bool { return change.inode == volume.InodeID(inode) })
-		if position < 0 {
-			position, changes = len(changes), append(changes, linkChange{inode: volume.InodeID(inode)})
-		}
-		return &changes[position]
-	}
-	for _, step := range steps {
-		if isCheckOnly(step) {
-			continue
-		}
-		if step.ExpectedInode != 0 {
-			getChange(step.ExpectedInode).from = volume.InodeID(step.Directory)
-		}
-		if step.Inode != 0 {
-			change := getChange(step.Inode)
-			change.to, change.fileType = volume.InodeID(step.Directory), step.Type
-		}
-	}
-	return changes
-}
-
-// GetParticipants returns the shards that must execute transaction, in ascending order.
-func GetParticipants(transaction *metapb.Transaction) []volume.ShardID {
-	var shards []volume.ShardID
-	for _, step := range transaction.Entries {
-		shards = append(shards, volume.InodeID(step.Directory).Shard())
-	}
-	for _, change := range deriveLinkChanges(transaction.Entries) {
-		shards = append(shards, change.inode.Shard())
-	}
-	for _, check := range transaction.ParentChecks {
-		shards = append(shards, volume.InodeID(check.GetDirectory()).Shard())
-	}
-	slices.Sort(shards)
-	return slices.Compact(shards)
-}
 
 // checkTransactionFormat checks what does not depend on the state, so all participants agree on it.
 func checkTransactionFormat(transaction *metapb.Transaction) syscall.Errno {
 	steps := transaction.Entries
-	if len(steps) == 0 || len(steps) > maxEntryStepCount || len(transaction.ParentChecks) > 2*MaxDirectoryDepth {
+	if len(steps) == 0 || len(steps) > posix.MaxEntryStepCount || len(transaction.ParentChecks) > 2*posix.MaxDirectoryDepth {
 		return syscall.EINVAL
 	}
 	for _, step := range steps {
@@ -87,7 +28,7 @@ func checkTransactionFormat(transaction *metapb.Transaction) syscall.Errno {
 		return 0
 	}
 	template := transaction.NewInode
-	if len(steps) != 1 || template.Inode == 0 || steps[0].Inode != template.Inode || steps[0].Type != template.Mode&syscall.S_IFMT || isCheckOnly(steps[0]) {
+	if len(steps) != 1 || template.Inode == 0 || steps[0].Inode != template.Inode || steps[0].Type != template.Mode&syscall.S_IFMT || posix.IsCheckOnly(steps[0]) {
 		return syscall.EINVAL
 	}
 	switch target := template.SymlinkTarget; {
@@ -102,7 +43,7 @@ func checkTransactionFormat(transaction *metapb.Transaction) syscall.Errno {
 }
 
 func checkStepFormat(step *metapb.EntryStep) syscall.Errno {
-	if errno := CheckName(step.GetName()); errno != 0 {
+	if errno := posix.CheckName(step.GetName()); errno != 0 {
 		return errno
 	}
 	fileTypes := []uint32{syscall.S_IFREG, syscall.S_IFDIR, syscall.S_IFLNK, syscall.S_IFIFO, syscall.S_IFSOCK, syscall.S_IFCHR, syscall.S_IFBLK}
@@ -111,7 +52,7 @@ func checkStepFormat(step *metapb.EntryStep) syscall.Errno {
 	case directory == 0,
 		step.Inode == 0 && step.Type != 0,
 		step.Inode != 0 && !slices.Contains(fileTypes, step.Type),
-		step.ReplacesAnyLocalFile && expected != 0 && (expected.Shard() != directory.Shard() || isCheckOnly(step)):
+		step.ReplacesAnyLocalFile && expected != 0 && (expected.Shard() != directory.Shard() || posix.IsCheckOnly(step)):
 		return syscall.EINVAL
 	}
 	return 0
@@ -122,7 +63,7 @@ func areIndependent(first, second *metapb.EntryStep) bool {
 	if first.Directory == second.Directory && bytes.Equal(first.Name, second.Name) {
 		return false
 	}
-	if isCheckOnly(first) || isCheckOnly(second) {
+	if posix.IsCheckOnly(first) || posix.IsCheckOnly(second) {
 		return true
 	}
 	return (first.Inode == 0 || first.Inode != second.Inode) && (first.ExpectedInode == 0 || first.ExpectedInode != second.ExpectedInode)

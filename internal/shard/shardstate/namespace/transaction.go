@@ -5,6 +5,7 @@ import (
 	"syscall"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -21,7 +22,7 @@ func (m *mutation) applyTransaction(transaction *metapb.Transaction, result *met
 	if errno := checkTransactionFormat(transaction); errno != 0 {
 		return errno
 	}
-	participants := GetParticipants(transaction)
+	participants := posix.GetParticipants(transaction)
 	if !slices.Contains(participants, m.Shard) {
 		return syscall.EINVAL
 	}
@@ -69,7 +70,7 @@ func (m *mutation) prepare(transaction *metapb.Transaction, result *metapb.Names
 
 func newTransactionItem(queue metapb.Queue, transaction *metapb.Transaction) *metapb.QueueItem {
 	item := &metapb.QueueItem{Queue: queue, Transaction: transaction.Id}
-	for _, shard := range GetParticipants(transaction) {
+	for _, shard := range posix.GetParticipants(transaction) {
 		item.Participants = append(item.Participants, uint32(shard))
 	}
 	return item

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -29,7 +30,7 @@ func (m *mutation) applyWrite(write *metapb.Write, result *metapb.NamespaceResul
 	}
 	file := target.file
 	claims := []claim{newExclusiveClaim(volume.InodeKey(file.id()))}
-	if isDirectory(file.fileType()) && write.Attributes != nil && setsTimes(write.Attributes) {
+	if posix.IsDirectory(file.fileType()) && write.Attributes != nil && setsTimes(write.Attributes) {
 		claims = append(claims, newExclusiveClaim(volume.ListingKey(file.id())))
 	}
 	if errno := m.checkWriteLocks(file, claims); errno != 0 {
@@ -166,7 +167,7 @@ func (m *mutation) loadOperand(inode uint64) (*inodeRecord, syscall.Errno) {
 
 func (m *mutation) findCreateTarget(write *metapb.Write, result *metapb.NamespaceResult) (writeTarget, syscall.Errno) {
 	create, directoryID := write.Create, volume.InodeID(write.Create.Directory)
-	if errno := CheckName(create.Name); errno != 0 {
+	if errno := posix.CheckName(create.Name); errno != 0 {
 		return writeTarget{}, errno
 	}
 	if !m.isLocal(directoryID) || !m.isLocal(volume.InodeID(write.Inode)) {
@@ -193,7 +194,7 @@ func (m *mutation) findCreateTarget(write *metapb.Write, result *metapb.Namespac
 		return writeTarget{}, syscall.EINVAL
 	}
 	file := m.newInode(&metapb.Attributes{Inode: write.Inode, Mode: syscall.S_IFREG | create.Mode&permissionBits, Uid: create.Uid, Gid: create.Gid})
-	InheritGroup(directory.Attributes, file.Attributes)
+	posix.InheritGroup(directory.Attributes, file.Attributes)
 	if isReplaced {
 		file.FirstParent = create.Directory
 		return writeTarget{file: file, isNew: true}, 0
@@ -216,7 +217,7 @@ func (m *mutation) bindExistingFile(write *metapb.Write, entry *metapb.Directory
 	switch {
 	case create.IsExclusive || write.Fence != nil:
 		return nil, syscall.EEXIST
-	case isDirectory(entry.Type):
+	case posix.IsDirectory(entry.Type):
 		return nil, syscall.EISDIR
 	case entry.Type != syscall.S_IFREG || !m.isLocal(volume.InodeID(entry.Inode)):
 		return nil, syscall.EEXIST
@@ -225,7 +226,7 @@ func (m *mutation) bindExistingFile(write *metapb.Write, entry *metapb.Directory
 	if file == nil {
 		panicCorrupt("entry %q of directory %d names the missing inode %d", entry.Name, create.Directory, entry.Inode)
 	}
-	if !MayBind(create, file.Attributes) {
+	if !posix.MayBind(create, file.Attributes) {
 		return nil, syscall.EACCES
 	}
 	return file, 0
@@ -260,7 +261,7 @@ func (m *mutation) checkContentChange(file *inodeRecord, write *metapb.Write) sy
 	switch {
 	case !changesContent(write):
 		return 0
-	case isDirectory(file.fileType()):
+	case posix.IsDirectory(file.fileType()):
 		return syscall.EISDIR
 	case file.fileType() != syscall.S_IFREG:
 		return syscall.EINVAL
@@ -317,7 +318,7 @@ func changeAttributes(attributes *metapb.Attributes, change *metapb.AttributeCha
 	if change.Mode != nil {
 		attributes.Mode = attributes.Mode&syscall.S_IFMT | *change.Mode&permissionBits
 	} else if change.ClearsPrivileges {
-		attributes.Mode = ClearPrivileges(attributes.Mode)
+		attributes.Mode = posix.ClearPrivileges(attributes.Mode)
 	}
 	if change.Uid != nil {
 		attributes.Uid = *change.Uid

@@ -4,6 +4,7 @@ import (
 	"syscall"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -31,7 +32,7 @@ func ListUnleasedTargets(store kv.Reader, shard volume.ShardID, operation *metap
 	}
 	add(volume.InodeKey(volume.InodeID(operation.GetSetXattr().GetInode())), nil)
 	for _, step := range operation.GetTransaction().GetEntries() {
-		if step.GetInode() == 0 || isCheckOnly(step) {
+		if step.GetInode() == 0 || posix.IsCheckOnly(step) {
 			continue
 		}
 		name := volume.NameKey(volume.InodeID(step.Directory), string(step.Name))
@@ -82,7 +83,7 @@ func (m *mutation) accountCreate(directory *inodeRecord, write *metapb.Write) {
 
 // raiseFence records the token of a Write that has changed an existing file, or the mtime of a directory. Version 1 wrote no fences.
 func (m *mutation) raiseFence(file *inodeRecord, write *metapb.Write) {
-	if m.Version >= volume.ClusterVersion2 && isDirectory(file.fileType()) && write.Attributes.GetModifyTime() != nil {
+	if m.Version >= volume.ClusterVersion2 && posix.IsDirectory(file.fileType()) && write.Attributes.GetModifyTime() != nil {
 		file.LastChange = &metapb.LastWrite{Token: volume.GetFirstWriteToken(m.Index), Session: uint64(m.Session)}
 	}
 	last := &file.LastChange

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
 	"github.com/kivane/kivo/internal/shard/shardstate/namespace/namespacetest"
 	"github.com/kivane/kivo/internal/testing/fsmodel"
@@ -203,11 +204,11 @@ func TestLimitsAreEnforced(t *testing.T) {
 	}
 	f.requireErrno(syscall.E2BIG, setXattr(0, volume.MaxXattrValueSize+1, 0))
 	f.requireErrno(syscall.ENODATA, setXattr(0, 1, 2))
-	for name := range namespace.MaxXattrCount {
+	for name := range posix.MaxXattrCount {
 		f.requireErrno(0, setXattr(name, 1, 1))
 	}
 	f.requireErrno(syscall.EEXIST, setXattr(0, 1, 1))
-	f.requireErrno(syscall.ENOSPC, setXattr(namespace.MaxXattrCount, 1, 0))
+	f.requireErrno(syscall.ENOSPC, setXattr(posix.MaxXattrCount, 1, 0))
 	f.RequireConsistent()
 }
 

@@ -1,10 +1,10 @@
 package namespace
 
 import (
-	"bytes"
 	"syscall"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -14,27 +14,8 @@ const (
 	xattrReplace = 2
 )
 
-// CheckXattrs returns the error of giving xattrs to an inode that has none, or 0.
-func CheckXattrs(xattrs []*metapb.Xattr) syscall.Errno {
-	totalSize := 0
-	for _, xattr := range xattrs {
-		name, value := xattr.GetName(), xattr.GetValue()
-		switch totalSize += len(name) + len(value); {
-		case len(name) == 0 || len(name) > volume.MaxNameSize:
-			return syscall.ERANGE
-		case len(value) > volume.MaxXattrValueSize:
-			return syscall.E2BIG
-		case bytes.IndexByte(name, 0) >= 0:
-			return syscall.EINVAL
-		case len(xattrs) > MaxXattrCount || totalSize > MaxXattrTotalSize:
-			return syscall.ENOSPC
-		}
-	}
-	return 0
-}
-
 func (m *mutation) applySetXattr(request *metapb.SetXattr, result *metapb.NamespaceResult) syscall.Errno {
-	if errno := CheckXattrs([]*metapb.Xattr{request.Xattr}); errno != 0 {
+	if errno := posix.CheckXattrs([]*metapb.Xattr{request.Xattr}); errno != 0 {
 		return errno
 	}
 	if request.Flags&^(xattrCreate|xattrReplace) != 0 {
@@ -49,7 +30,7 @@ func (m *mutation) applySetXattr(request *metapb.SetXattr, result *metapb.Namesp
 	if errno := m.checkClaims(nil, inodeClaim); errno != 0 {
 		return errno
 	}
-	if errno := checkAccess(request.Caller, record.Attributes, AccessWrite); errno != 0 {
+	if errno := checkAccess(request.Caller, record.Attributes, posix.AccessWrite); errno != 0 {
 		return errno
 	}
 	key := makeXattrKey(record.id(), name)
@@ -67,7 +48,7 @@ func (m *mutation) applySetXattr(request *metapb.SetXattr, result *metapb.Namesp
 		record.Attributes.XattrCount++
 		record.XattrSize += uint32(len(name) + len(value))
 	}
-	if record.Attributes.XattrCount > MaxXattrCount || record.XattrSize > MaxXattrTotalSize {
+	if record.Attributes.XattrCount > posix.MaxXattrCount || record.XattrSize > posix.MaxXattrTotalSize {
 		return syscall.ENOSPC
 	}
 
