@@ -7,18 +7,18 @@ type contextMutex chan struct{}
 
 func newContextMutex() contextMutex { return make(contextMutex, 1) }
 
-func (mutex contextMutex) lock(ctx context.Context) error {
+func (mu contextMutex) lock(ctx context.Context) error {
 	select {
-	case mutex <- struct{}{}:
+	case mu <- struct{}{}:
 		return nil
 	default:
 	}
 	select {
-	case mutex <- struct{}{}:
+	case mu <- struct{}{}:
 		return nil
 	case <-ctx.Done():
 		return convertError(ctx.Err())
 	}
 }
 
-func (mutex contextMutex) unlock() { <-mutex }
+func (mu contextMutex) unlock() { <-mu }

@@ -18,7 +18,7 @@ import (
 const (
 	// maxConcurrentDescriptions bounds the names that DescribeEntries reads one by one at a time.
 	maxConcurrentDescriptions = 32
-	// describeTimeout outlasts a failover.
+	// describeTimeout is longer than a failover.
 	describeTimeout = 10 * time.Second
 )
 

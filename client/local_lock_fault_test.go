@@ -180,7 +180,7 @@ func (round *lockRound) runHold(ctx context.Context, locker *lockingClient, rand
 	}
 	time.Sleep(time.Duration([]int{0, 0, 1, 5, 20, 100, 240, 600}[random.IntN(8)]) * time.Millisecond)
 	if faultTime := round.faultTime.Load(); faultTime != nil && startTime.Before(*faultTime) {
-		// The lock outlasts a takeover.
+		// The lock outlives a takeover.
 		time.Sleep(time.Until(faultTime.Add(2 * volume.LeaseTerm)))
 	}
 	hasWritten := hold.isExclusive && locker.checkCall("write", guarded.WriteAt(ctx, binary.BigEndian.AppendUint64(nil, hold.value), offset))
@@ -277,7 +277,7 @@ func setHome(t *testing.T, cluster *testcluster.Cluster, directory client.Inode,
 	if node == nil {
 		node = cluster.Node("west")
 	}
-	request := &metapb.SetOwnerRequest{Inode: uint64(directory), Home: &home}
+	request := &metapb.SetOwnerRequest{Inode: uint64(directory), AssignedRegion: &home}
 	ctx, cancel := context.WithTimeout(t.Context(), volume.SessionTerm)
 	defer cancel()
 	_, err := metapb.NewOwnershipClient(pool.Get(node.ID, transport.ClassMetadata)).SetOwner(ctx, request, grpc.WaitForReady(true))

@@ -52,7 +52,7 @@ func (handle *Handle) read(ctx context.Context, buffer []byte, offset int64, que
 			break
 		}
 	}
-	// The check comes last, because the read may have outlasted the session that held a lock.
+	// The check comes last, because the read may have outlived the session that held a lock.
 	if err := handle.inodes.CheckReadable(handle.Inode()); err != nil {
 		return 0, err
 	}
@@ -70,7 +70,7 @@ type readAttempt struct {
 	read    writebuffer.Read
 	overlay writeback.Overlay
 	base    *metapb.Attributes
-	// isLast admits several versions, so that a reader of a fragmented file outlasts a steady writer.
+	// isLast admits several versions, so that a reader of a fragmented file finishes despite a steady writer.
 	isLast bool
 }
 

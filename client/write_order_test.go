@@ -180,7 +180,7 @@ func runRandomChanges(t *testing.T, cluster *testcluster.Cluster, seed uint64) {
 			stoppedRegion = ""
 		case choice == 0 && stoppedRegion == "":
 			home := uint32(random.IntN(volume.RegionCount))
-			_, err := ownership.SetOwner(ctx, &metapb.SetOwnerRequest{Inode: uint64(clients[index].stat(pickRegion()).Inode), Home: &home}, grpc.WaitForReady(true))
+			_, err := ownership.SetOwner(ctx, &metapb.SetOwnerRequest{Inode: uint64(clients[index].stat(pickRegion()).Inode), AssignedRegion: &home}, grpc.WaitForReady(true))
 			require.NoError(t, err)
 		case choice <= 2:
 			path := fmt.Sprint(pickRegion(), "/file-", step)

@@ -4,7 +4,7 @@
  * Property: once the proposer has answered for a committed write of the key,
  * neither the leader's replica nor its client returns the old version.
  *
- * The leader of term 1 appends an entry and fences the keys that it names. It
+ * The leader of term 1 appends an entry and sets read barriers on its keys. It
  * may then lose the leadership. Its entry may commit all the same, even after
  * its own copy has been overwritten, or another entry may commit at that index.
  */

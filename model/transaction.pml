@@ -17,7 +17,7 @@ bool has_result[SHARD_COUNT]; /* the stored result of the prepare, by (session, 
 byte apply_count[SHARD_COUNT];
 bool was_aborted[SHARD_COUNT];
 
-/* The session has been fenced, or its floor has passed the prepares. */
+/* The session has been fenced, or its low watermark has passed the prepares. */
 bool are_prepares_refused;
 
 /* The shards, as bit masks, that the client and the recovery have heard to be prepared or resolved. */

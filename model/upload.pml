@@ -1,5 +1,5 @@
 /*
- * One chunk that is uploaded beside the entry that refers to it, and the
+ * One chunk that is uploaded concurrently with the entry that refers to it, and the
  * recovery of that entry when its uploader does not confirm it.
  *
  * Properties: an upload whose close has returned is never rolled back, and a

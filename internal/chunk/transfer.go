@@ -12,7 +12,7 @@ import (
 const (
 	// TransferTimeout bounds one attempt to send or read a chunk.
 	TransferTimeout = 30 * time.Second
-	// UploadTimeout bounds all attempts of an upload. A refusal must outlast it.
+	// UploadTimeout bounds all attempts of an upload. A refusal must be retained for longer.
 	UploadTimeout = 10 * time.Minute
 )
 

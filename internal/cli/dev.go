@@ -93,7 +93,7 @@ func (dev *devOptions) startCluster(command *cobra.Command, options devcluster.O
 		if err := options.CheckUnchanged(dev.directory); err != nil {
 			return err
 		}
-		layout, err := devcluster.Revive(ctx, dev.directory)
+		layout, err := devcluster.ClearFaults(ctx, dev.directory)
 		if err != nil {
 			return err
 		}

@@ -34,7 +34,7 @@ Keep ca.key private: it issues all certificates.`,
 		Example: "  kivo init --dir cluster --node east=10.1.0.1 --node west=10.2.0.1 --node europe=10.3.0.1",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := addFounders(cluster, nodes); err != nil {
+			if err := addInitialMembers(cluster, nodes); err != nil {
 				return usageError{err}
 			}
 			if _, err := provision.Create(path, cluster, template); err != nil {
@@ -62,8 +62,8 @@ Keep ca.key private: it issues all certificates.`,
 	return command
 }
 
-// addFounders adds the values of --node to cluster. Regions are numbered in order of appearance.
-func addFounders(cluster *config.Cluster, nodes []string) error {
+// addInitialMembers adds the values of --node to cluster. Regions are numbered in order of appearance.
+func addInitialMembers(cluster *config.Cluster, nodes []string) error {
 	for _, node := range nodes {
 		region, address, hasAddress := strings.Cut(node, "=")
 		if !hasAddress {
@@ -75,7 +75,7 @@ func addFounders(cluster *config.Cluster, nodes []string) error {
 		if !slices.Contains(cluster.Regions, region) {
 			cluster.Regions = append(cluster.Regions, region)
 		}
-		provision.AddFounder(cluster, region, address)
+		provision.AddInitialMember(cluster, region, address)
 	}
 	if len(cluster.Regions) != volume.RegionCount {
 		return fmt.Errorf("--node names %d regions %q: expected nodes in exactly %d", len(cluster.Regions), cluster.Regions, volume.RegionCount)

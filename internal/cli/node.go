@@ -160,11 +160,11 @@ share of the region's data.`,
 	return command
 }
 
-// getAddedMembers returns the nodes of clusterMap that are neither founders nor removed.
+// getAddedMembers returns the nodes of clusterMap that are neither initial members nor removed.
 func getAddedMembers(cluster *config.Cluster, clusterMap *clusterpb.ClusterMap) (members []config.Member) {
 	for _, node := range clusterMap.Nodes {
 		id := volume.NodeID(node.Id)
-		if !clustermap.IsRemoved(node) && !slices.ContainsFunc(cluster.Nodes, func(founder config.Member) bool { return founder.ID == id }) {
+		if !clustermap.IsRemoved(node) && !slices.ContainsFunc(cluster.Nodes, func(initialMember config.Member) bool { return initialMember.ID == id }) {
 			members = append(members, config.Member{ID: id, Name: node.Name, Region: clusterMap.Regions[node.Region], Address: node.Address})
 		}
 	}

@@ -50,7 +50,7 @@ var ownerReasons = map[metapb.Reason]string{
 func newOwnerReport(location *metapb.Location, recordPath []byte, regions []string) ownerReport {
 	record := location.GetRecord()
 	report := ownerReport{
-		Home: regions[record.GetHome()], OwnerRegion: regions[location.GetOwnerRegion()], Epoch: record.GetEpoch(), IsPinned: record.GetIsPinned(),
+		Home: regions[record.GetAssignedRegion()], OwnerRegion: regions[location.GetOwnerRegion()], Epoch: record.GetEpoch(), IsPinned: record.GetIsPinned(),
 		RecordPath: escapeText(recordPath), Reason: ownerReasons[record.GetReason()], WritesPerSecond: map[string]float64{},
 	}
 	if changed := record.GetChangedUnixNanoseconds(); changed != 0 {
@@ -117,7 +117,7 @@ func runOwner(ctx context.Context, global *globalOptions, arguments []string, ch
 		if err != nil {
 			return ownerReport{}, nil, usageError{err}
 		}
-		change.Home = new(uint32(region))
+		change.AssignedRegion = new(uint32(region))
 	}
 	endpoint, err := transport.LoadEndpoint(clientConfig)
 	if err != nil {

@@ -259,7 +259,7 @@ func (options *verifyOptions) checkHistory(command *cobra.Command, directories [
 		return errors.Join(recordingError, err)
 	}
 	if recordingError != nil {
-		report.AddDoubt(recordingError.Error())
+		report.AddInconclusiveReason(recordingError.Error())
 	}
 	if err := printReport(command, report, options.isJSON); err != nil || report.Verdict == check.Passed {
 		return err

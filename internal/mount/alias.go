@@ -26,7 +26,7 @@ type alias struct {
 type aliasTable struct {
 	shared *supervisor.HandleTable
 
-	mutex sync.Mutex
+	mu sync.Mutex
 	// last starts at random, so that aliases differ from those of previous daemons.
 	last        client.Inode
 	aliases     map[client.Inode]*alias
@@ -58,8 +58,8 @@ func (table *aliasTable) getInode(identity client.Inode) client.Inode {
 	if !isAlias(identity) {
 		return identity
 	}
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
+	table.mu.Lock()
+	defer table.mu.Unlock()
 	if alias := table.aliases[identity]; alias != nil {
 		return alias.inode
 	}
@@ -69,8 +69,8 @@ func (table *aliasTable) getInode(identity client.Inode) client.Inode {
 // addAlias returns a new identity with one kernel reference. If name is set, reuseAlias finds it.
 // It fails with ENFILE if the kernel holds supervisor.MaxAliasCount aliases.
 func (table *aliasTable) addAlias(inode client.Inode, name client.Name) (client.Inode, error) {
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
+	table.mu.Lock()
+	defer table.mu.Unlock()
 	index, err := allocateIndex(&table.freeIndexes, table.shared.AddAliasSlot)
 	if err != nil {
 		return 0, err
@@ -88,8 +88,8 @@ func (table *aliasTable) addAlias(inode client.Inode, name client.Name) (client.
 
 // reuseAlias adds a kernel reference to the alias of inode at name. It returns 0 if there is none.
 func (table *aliasTable) reuseAlias(inode client.Inode, name client.Name) client.Inode {
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
+	table.mu.Lock()
+	defer table.mu.Unlock()
 	identity := table.byName[name]
 	if alias := table.aliases[identity]; alias != nil && alias.inode == inode {
 		alias.lookupCount++
@@ -101,15 +101,15 @@ func (table *aliasTable) reuseAlias(inode client.Inode, name client.Name) client
 
 // findAlias returns the alias that lookups of name return, or 0.
 func (table *aliasTable) findAlias(name client.Name) client.Inode {
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
+	table.mu.Lock()
+	defer table.mu.Unlock()
 	return table.byName[name]
 }
 
 // moveAlias follows a rename by this mount. It ignores an unknown identity.
 func (table *aliasTable) moveAlias(identity client.Inode, name client.Name) {
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
+	table.mu.Lock()
+	defer table.mu.Unlock()
 	if alias := table.aliases[identity]; alias != nil {
 		table.unlistAliasLocked(identity)
 		alias.name, table.byName[name] = name, identity
@@ -123,8 +123,8 @@ func (table *aliasTable) unlistAliasLocked(identity client.Inode) {
 }
 
 func (table *aliasTable) forgetAlias(identity client.Inode, lookupCount uint64) {
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
+	table.mu.Lock()
+	defer table.mu.Unlock()
 	alias := table.aliases[identity]
 	if alias == nil {
 		return

@@ -29,8 +29,8 @@ const (
 	maxCachedNameCount = 16
 	// maxRetiredNodeCount bounds the unused inodes whose pages and permissions are remembered.
 	maxRetiredNodeCount = 1 << 18
-	// disguisedRootID replaces the node ID of the root in requests, because go-fuse reserves a name in the root.
-	disguisedRootID = 0
+	// remappedRootID replaces the node ID of the root in requests, because go-fuse reserves a name in the root.
+	remappedRootID = 0
 	// recallBucketCount is the size of the hash table of recent invalidations. A collision costs one zero timeout.
 	// Each page of a long listing overlaps the eviction of about 1,000 subleases.
 	recallBucketCount = 1 << 16
@@ -66,10 +66,10 @@ type kernelCache struct {
 	root   atomic.Uint64
 	seed   maphash.Seed
 	ownUID uint32
-	// recallSequence counts invalidations. It changes only under mutex.
+	// recallSequence counts invalidations. It changes only under mu.
 	recallSequence atomic.Uint64
 
-	mutex sync.Mutex
+	mu sync.Mutex
 	// lastRecalls holds the sequence of the last invalidation of any key in each bucket.
 	lastRecalls [recallBucketCount]uint64
 	isRevoked   bool
@@ -93,8 +93,8 @@ type kernelCache struct {
 	unleasedFiles map[client.Inode]struct{}
 	// mappingLeases holds the leases for pages, by the inode that the cluster knows.
 	mappingLeases map[client.Inode]*mappingLease
-	// recipients holds the last timeouts that each thread was sent, until it is known to have processed them.
-	recipients     map[uint32]*recipient
+	// pendingReplies holds the last timeouts that each thread was sent, until it is known to have processed them.
+	pendingReplies map[uint32]*pendingReply
 	readScheduling func(threadID uint32) schedulingState
 }
 
@@ -123,7 +123,7 @@ type entryGrant struct {
 	grant
 	// isAbsent is set if no reply has reported the name as present since the record was made.
 	isAbsent bool
-	// anonymousTime is the last grant to a thread that has no record as a [recipient].
+	// anonymousTime is the last grant to a thread that has no [pendingReply].
 	anonymousTime time.Time
 }
 
@@ -145,9 +145,9 @@ type reply struct {
 	pageDeadline time.Time
 	mutatedNames []client.Name
 	answered     chan struct{}
-	// recipient is nil unless the reply grants a timeout to a known thread.
-	recipient *recipient
-	gateHold  gateHold
+	// pendingReply is nil unless the reply grants a timeout to a known thread.
+	pendingReply *pendingReply
+	gateHold     gateHold
 }
 
 func newKernelCache(kernel kernelNotifier, table *supervisor.HandleTable, metrics *metrics) *kernelCache {
@@ -167,7 +167,7 @@ func newKernelCache(kernel kernelNotifier, table *supervisor.HandleTable, metric
 		unleasedFiles:   make(map[client.Inode]struct{}),
 
 		refusedRenames: make(map[renameCall]time.Time),
-		recipients:     make(map[uint32]*recipient),
+		pendingReplies: make(map[uint32]*pendingReply),
 		readScheduling: readSchedulingState,
 	}
 	cache.root.Store(uint64(client.RootInode))
@@ -176,7 +176,7 @@ func newKernelCache(kernel kernelNotifier, table *supervisor.HandleTable, metric
 
 // getIdentity returns the key of a node in the cache: its inode number, or an alias.
 func (cache *kernelCache) getIdentity(nodeID uint64) client.Inode {
-	if nodeID == fuse.FUSE_ROOT_ID || nodeID == disguisedRootID {
+	if nodeID == fuse.FUSE_ROOT_ID || nodeID == remappedRootID {
 		return client.Inode(cache.root.Load())
 	}
 	return client.Inode(nodeID)
@@ -209,14 +209,14 @@ func (cache *kernelCache) getTimeoutLocked(reply *reply, key client.Name, validU
 	} else if validUntil.Before(reply.leaseEnd) {
 		reply.leaseEnd = validUntil
 	}
-	cache.recordRecipientLocked(reply, key)
+	cache.recordPendingReplyLocked(reply, key)
 	return min(validUntil.Sub(now)-replySlack, maxKernelTimeout)
 }
 
 // grantEntry returns the timeout of a name, present or absent.
 func (cache *kernelCache) grantEntry(reply *reply, name client.Name, entry *client.Entry) time.Duration {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	now := time.Now()
 	granted, isGranted := cache.entries[name]
 	if granted.isAbsent && entry.Inode != 0 {
@@ -270,8 +270,8 @@ func (cache *kernelCache) canExpireEntries() bool {
 // grantAttributes returns the timeout of the attributes of inode. lookupCount is 1 if the reply is an entry.
 // If an overlapping reply had other permissions, it puts those into attributes and reports false.
 func (cache *kernelCache) grantAttributes(reply *reply, inode client.Inode, attributes *client.Attributes, lookupCount uint64) (timeout time.Duration, isUnchanged bool) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	now := time.Now()
 	node := cache.useNodeLocked(inode, now)
 	node.lookupCount += lookupCount
@@ -305,8 +305,8 @@ func isLeasedAs(inode client.Inode, attributes *client.Attributes) bool {
 func (cache *kernelCache) beginMutation(reply *reply, names ...client.Name) {
 	reply.mutatedNames = append(reply.mutatedNames, names...)
 	reply.answered = make(chan struct{})
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	for _, name := range names {
 		cache.mutations[name] = reply.answered
 		cache.suspendTimeoutsLocked(name.Directory, mutationQuietTime)
@@ -322,23 +322,23 @@ func (cache *kernelCache) suspendTimeoutsLocked(directory client.Inode, duration
 // finishReply is called after reply has been written.
 func (cache *kernelCache) finishReply(reply *reply) {
 	cache.releaseGate(reply)
-	if reply.recipient != nil {
-		reply.recipient.isWritten.Store(true)
-		reply.recipient = nil
+	if reply.pendingReply != nil {
+		reply.pendingReply.isWritten.Store(true)
+		reply.pendingReply = nil
 	}
 	if reply.truncation != nil {
 		reply.truncation.finish()
 		reply.truncation = nil
 	}
 	if reply.answered != nil {
-		cache.mutex.Lock()
+		cache.mu.Lock()
 		for _, name := range reply.mutatedNames {
 			cache.suspendTimeoutsLocked(name.Directory, mutationQuietTime)
 			if cache.mutations[name] == reply.answered {
 				delete(cache.mutations, name)
 			}
 		}
-		cache.mutex.Unlock()
+		cache.mu.Unlock()
 		close(reply.answered)
 	}
 	if !reply.firstGrantTime.IsZero() && time.Since(reply.firstGrantTime) > maxWriteDelay {
@@ -355,7 +355,7 @@ func (reply *reply) clearGrants() {
 
 // forgetEntry records that the reply to a successful mutation expires the name in the kernel.
 func (cache *kernelCache) forgetEntry(name client.Name) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	delete(cache.entries, name)
 }

@@ -25,7 +25,7 @@ var testName = client.Name{Directory: 5, Name: "a"}
 
 // fakeKernel records notifications. Those that can block wait while unblocked is open.
 type fakeKernel struct {
-	mutex           sync.Mutex
+	mu              sync.Mutex
 	notifications   []string
 	unblocked       chan struct{}
 	attributesError error
@@ -33,10 +33,10 @@ type fakeKernel struct {
 }
 
 func (kernel *fakeKernel) record(canBlock bool, format string, arguments ...any) error {
-	kernel.mutex.Lock()
+	kernel.mu.Lock()
 	kernel.notifications = append(kernel.notifications, fmt.Sprintf(format, arguments...))
 	unblocked, err := kernel.unblocked, kernel.attributesError
-	kernel.mutex.Unlock()
+	kernel.mu.Unlock()
 	if !canBlock {
 		return err
 	}
@@ -68,8 +68,8 @@ func (kernel *fakeKernel) DropRange(nodeID, offset, size uint64, waitsForLocks b
 
 func (kernel *fakeKernel) InvalidateEntry(_ uint64, name string, isExpireOnly bool) error {
 	err := kernel.record(true, "entry %s expire_only=%t", name, isExpireOnly)
-	kernel.mutex.Lock()
-	defer kernel.mutex.Unlock()
+	kernel.mu.Lock()
+	defer kernel.mu.Unlock()
 	if len(kernel.entryErrors) > 0 {
 		err, kernel.entryErrors = kernel.entryErrors[0], kernel.entryErrors[1:]
 	}
@@ -78,16 +78,16 @@ func (kernel *fakeKernel) InvalidateEntry(_ uint64, name string, isExpireOnly bo
 
 func (kernel *fakeKernel) takeNotifications() []string {
 	synctest.Wait()
-	kernel.mutex.Lock()
-	defer kernel.mutex.Unlock()
+	kernel.mu.Lock()
+	defer kernel.mu.Unlock()
 	taken := slices.Clone(kernel.notifications)
 	kernel.notifications = nil
 	return taken
 }
 
 func (kernel *fakeKernel) block() (unblock func()) {
-	kernel.mutex.Lock()
-	defer kernel.mutex.Unlock()
+	kernel.mu.Lock()
+	defer kernel.mu.Unlock()
 	kernel.unblocked = make(chan struct{})
 	return func() { close(kernel.unblocked) }
 }

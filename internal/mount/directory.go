@@ -22,8 +22,8 @@ const (
 
 type openDirectory struct {
 	inode client.Inode
-	// mutex serializes the reads, and guards offsets.
-	mutex   sync.Mutex
+	// mu serializes the reads, and guards offsets.
+	mu      sync.Mutex
 	offsets offsetTable
 }
 
@@ -31,7 +31,7 @@ type openDirectory struct {
 type directoryTable struct {
 	offsetMemory atomic.Int64
 
-	mutex sync.Mutex
+	mu sync.Mutex
 	// lastNumber starts at random, so that numbers differ from those of previous daemons.
 	lastNumber  uint64
 	directories map[uint64]*openDirectory
@@ -49,8 +49,8 @@ func (table *directoryTable) addLocked(number uint64, inode client.Inode) {
 
 func (handler *handler) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	table, inode := handler.directories, handler.getInode(input.NodeId)
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
+	table.mu.Lock()
+	defer table.mu.Unlock()
 	table.lastNumber++
 	out.Fh = table.lastNumber
 	table.addLocked(out.Fh, inode)
@@ -60,14 +60,14 @@ func (handler *handler) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse
 // ReleaseDir follows the last read of the directory.
 func (handler *handler) ReleaseDir(input *fuse.ReleaseIn) {
 	table := handler.directories
-	table.mutex.Lock()
+	table.mu.Lock()
 	released := table.directories[input.Fh]
 	delete(table.directories, input.Fh)
 	table.listings.Remove(input.Fh)
-	table.mutex.Unlock()
+	table.mu.Unlock()
 	if released != nil {
-		released.mutex.Lock()
-		defer released.mutex.Unlock()
+		released.mu.Lock()
+		defer released.mu.Unlock()
 		released.offsets.close()
 	}
 }
@@ -75,8 +75,8 @@ func (handler *handler) ReleaseDir(input *fuse.ReleaseIn) {
 // getOpenDirectory returns nil in the middle of a listing that a previous daemon started.
 func (handler *handler) getOpenDirectory(input *fuse.ReadIn) (*openDirectory, *client.Listing) {
 	table := handler.directories
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
+	table.mu.Lock()
+	defer table.mu.Unlock()
 	if table.directories[input.Fh] == nil {
 		if input.Offset != 0 {
 			return nil, nil
@@ -138,8 +138,8 @@ func (handler *handler) listDirectory(input *fuse.ReadIn, withAttributes bool, a
 	if directory == nil {
 		return fuse.EIO
 	}
-	directory.mutex.Lock()
-	defer directory.mutex.Unlock()
+	directory.mu.Lock()
+	defer directory.mu.Unlock()
 	afterName, isKnown := directory.offsets.decodeOffset(input.Offset)
 	if !isKnown && input.Offset > dotEntryCount {
 		return fuse.EINVAL

@@ -52,7 +52,7 @@ type expiryTimer struct {
 	// userCounts keeps an event from being cleared for its next poll while a caller still relies on it.
 	userCounts []atomic.Int32
 
-	mutex sync.Mutex
+	mu sync.Mutex
 	// index is the event of the pending poll if isPolling is set, and of the next poll otherwise.
 	index     int
 	isPolling bool
@@ -104,8 +104,8 @@ func (timer *expiryTimer) close() error {
 
 // acquireFlag returns a flag that is set at most one period after the return, and stays set until it is released.
 func (timer *expiryTimer) acquireFlag() (expiryFlag, error) {
-	timer.mutex.Lock()
-	defer timer.mutex.Unlock()
+	timer.mu.Lock()
+	defer timer.mu.Unlock()
 	if timer.isPolling && timer.events[timer.index].flag.Load() != 0 {
 		if err := timer.consumeEventLocked(); err != nil {
 			return expiryFlag{}, err

@@ -195,7 +195,7 @@ func TestCutOffMountIsInterruptedAndUnmounted(t *testing.T) {
 		// The other mount of the west restarts its daemon meanwhile. The fault would wait until that is ready.
 		require.NoError(t, unix.Kill(cluster.getWestMount().PID, unix.SIGKILL))
 
-		// The session outlasts these steps, so without signals the calls would still be waiting.
+		// The session outlives these steps, so without signals the calls would still be waiting.
 		command := exec.Command("mkdir", mountPoint+"/directory")
 		require.NoError(t, command.Start())
 		waitUntil(t, "mkdir waits for the mount", func() bool {

@@ -35,7 +35,7 @@ type openFile struct {
 	refreshesReads bool
 	// handle is nil until a file of a previous daemon is used again.
 	handle atomic.Pointer[client.Handle]
-	// endRetention is set for a file of a previous daemon. Guarded by fileTable.mutex.
+	// endRetention is set for a file of a previous daemon. Guarded by fileTable.mu.
 	endRetention func()
 	// hasClearedCapabilities is set once the file is known to have no security.capability.
 	hasClearedCapabilities atomic.Bool
@@ -45,7 +45,7 @@ type openFile struct {
 	mappingLockDone  atomic.Pointer[chan struct{}]
 	isMappingRefused atomic.Bool
 
-	// Guarded by kernelCache.mutex.
+	// Guarded by kernelCache.mu.
 	node              *node
 	nodeIndex         int
 	isCreator         bool
@@ -53,8 +53,8 @@ type openFile struct {
 	isDropUnconfirmed bool
 	isReleased        bool
 
-	// mutex orders the updates of slot, and guards the fields below.
-	mutex sync.Mutex
+	// mu orders the updates of slot, and guards the fields below.
+	mu sync.Mutex
 	// startedChanges and finishedChanges count calls that buffer a change.
 	startedChanges, finishedChanges uint64
 	// isSlotFreed is set once slot may belong to another file.
@@ -87,27 +87,27 @@ func (file *openFile) getHandle(ctx context.Context, fileSystem *fileSystem) (*c
 
 // bufferChange runs change, and marks the file as dirty until a later save succeeds.
 func (file *openFile) bufferChange(change func() error) error {
-	file.mutex.Lock()
+	file.mu.Lock()
 	file.startedChanges++
 	file.slot.IsDirty.Store(true)
-	file.mutex.Unlock()
+	file.mu.Unlock()
 	err := change()
-	file.mutex.Lock()
+	file.mu.Lock()
 	file.finishedChanges++
-	file.mutex.Unlock()
+	file.mu.Unlock()
 	return err
 }
 
 // saveChanges runs save, and marks the file as clean if that covered every change.
 func (file *openFile) saveChanges(save func() error) error {
-	file.mutex.Lock()
+	file.mu.Lock()
 	coveredChanges := file.finishedChanges
-	file.mutex.Unlock()
+	file.mu.Unlock()
 	if err := save(); err != nil {
 		return err
 	}
-	file.mutex.Lock()
-	defer file.mutex.Unlock()
+	file.mu.Lock()
+	defer file.mu.Unlock()
 	if file.startedChanges == coveredChanges {
 		file.slot.IsDirty.Store(false)
 	}
@@ -123,7 +123,7 @@ type fileTable struct {
 	// inheritedInodes holds the files that previous daemons left open. Until then they cannot be read either.
 	inheritedInodes map[client.Inode]bool
 
-	mutex       sync.RWMutex
+	mu          sync.RWMutex
 	files       []*openFile
 	freeIndexes []int
 	// releasedFiles are closed, and keep their slots until they are settled.
@@ -183,8 +183,8 @@ func freeReleasedSlots(shared *supervisor.HandleTable) {
 
 // retainInheritedFiles keeps the files of previous daemons usable if they are unlinked. It precedes the first addFile.
 func (table *fileTable) retainInheritedFiles(inodes *client.InodeClient) {
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
+	table.mu.Lock()
+	defer table.mu.Unlock()
 	for _, file := range table.files {
 		if file != nil {
 			file.endRetention = inodes.Retain(file.inode)
@@ -194,8 +194,8 @@ func (table *fileTable) retainInheritedFiles(inodes *client.InodeClient) {
 
 // addFile fails with ENFILE if the mount has supervisor.MaxHandleCount open files.
 func (table *fileTable) addFile(inode client.Inode, flags int, handle *client.Handle) (*openFile, error) {
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
+	table.mu.Lock()
+	defer table.mu.Unlock()
 	index, err := allocateIndex(&table.freeIndexes, table.shared.AddSlot)
 	if err != nil {
 		return nil, err
@@ -226,8 +226,8 @@ func allocateIndex(freeIndexes *[]int, addIndex func() (int, bool)) (int, error)
 
 // getFile returns nil if number is not an open file.
 func (table *fileTable) getFile(number uint64) *openFile {
-	table.mutex.RLock()
-	defer table.mutex.RUnlock()
+	table.mu.RLock()
+	defer table.mu.RUnlock()
 	if number == 0 || number > uint64(len(table.files)) {
 		return nil
 	}
@@ -235,14 +235,14 @@ func (table *fileTable) getFile(number uint64) *openFile {
 }
 
 func (table *fileTable) getAll() []*openFile {
-	table.mutex.RLock()
-	defer table.mutex.RUnlock()
+	table.mu.RLock()
+	defer table.mu.RUnlock()
 	return slices.DeleteFunc(slices.Clone(table.files), func(file *openFile) bool { return file == nil })
 }
 
 func (table *fileTable) removeFile(file *openFile) {
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
+	table.mu.Lock()
+	defer table.mu.Unlock()
 	if file.endRetention != nil {
 		file.endRetention()
 	}

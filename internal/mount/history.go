@@ -17,7 +17,7 @@ type servedName struct {
 
 // nameHistory remembers the last two names under which each inode was served recently with its own node ID.
 type nameHistory struct {
-	mutex   sync.Mutex
+	mu      sync.Mutex
 	byInode map[client.Inode][2]servedName // The latest is first.
 	byName  map[client.Name]client.Inode
 }
@@ -28,8 +28,8 @@ func newNameHistory() *nameHistory {
 
 // addName records that a reply resolves name to inode, with an entry timeout.
 func (history *nameHistory) addName(name client.Name, inode client.Inode, timeout time.Duration) {
-	history.mutex.Lock()
-	defer history.mutex.Unlock()
+	history.mu.Lock()
+	defer history.mu.Unlock()
 	names := history.byInode[inode]
 	if names[0].name != name {
 		names[1] = names[0]
@@ -40,22 +40,22 @@ func (history *nameHistory) addName(name client.Name, inode client.Inode, timeou
 
 // getInode returns the inode that name was last resolved to, or 0.
 func (history *nameHistory) getInode(name client.Name) client.Inode {
-	history.mutex.Lock()
-	defer history.mutex.Unlock()
+	history.mu.Lock()
+	defer history.mu.Unlock()
 	return history.byName[name]
 }
 
 // detachName records that name now resolves to an alias. A rename in progress may still hold its old node.
 func (history *nameHistory) detachName(name client.Name) {
-	history.mutex.Lock()
-	defer history.mutex.Unlock()
+	history.mu.Lock()
+	defer history.mu.Unlock()
 	delete(history.byName, name)
 }
 
 // removeName is called when this mount has changed name. It held the directory lock, so no rename from name is in progress.
 func (history *nameHistory) removeName(name client.Name) {
-	history.mutex.Lock()
-	defer history.mutex.Unlock()
+	history.mu.Lock()
+	defer history.mu.Unlock()
 	inode, isKnown := history.byName[name]
 	if !isKnown {
 		return
@@ -72,8 +72,8 @@ func (history *nameHistory) removeName(name client.Name) {
 
 // getOtherNames returns the names of inode that can be the source of a rename whose lookup of name started at startTime.
 func (history *nameHistory) getOtherNames(name client.Name, inode client.Inode, startTime time.Time) (others []client.Name) {
-	history.mutex.Lock()
-	defer history.mutex.Unlock()
+	history.mu.Lock()
+	defer history.mu.Unlock()
 	for _, served := range history.byInode[inode] {
 		if served.name != name && served.expiry.After(startTime) {
 			others = append(others, served.name)
@@ -84,8 +84,8 @@ func (history *nameHistory) getOtherNames(name client.Name, inode client.Inode, 
 
 // removeLapsedNames keeps what lookups that started at oldestStartTime or later need, and returns its count.
 func (history *nameHistory) removeLapsedNames(oldestStartTime time.Time) int {
-	history.mutex.Lock()
-	defer history.mutex.Unlock()
+	history.mu.Lock()
+	defer history.mu.Unlock()
 	maps.DeleteFunc(history.byInode, func(_ client.Inode, names [2]servedName) bool {
 		return names[0].expiry.Before(oldestStartTime) && names[1].expiry.Before(oldestStartTime)
 	})

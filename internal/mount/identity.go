@@ -93,7 +93,7 @@ func (handler *handler) recordName(name client.Name, identity client.Inode, time
 // The kernel has just looked the name up; see prepareRename.
 func (handler *handler) getDirectoryMove(name client.Name) (moveTo func(client.Name)) {
 	inode := handler.names.getInode(name)
-	handler.tree.doubtPositions(name, inode)
+	handler.tree.invalidatePositions(name, inode)
 	if inode != 0 {
 		return func(target client.Name) { handler.tree.moveDirectory(inode, target) }
 	}

@@ -21,7 +21,7 @@ const (
 // Invalidate implements [client.CacheObserver]. It returns when the kernel has
 // dropped the names and attributes, or their timeouts have lapsed.
 func (cache *kernelCache) Invalidate(invalidation client.Invalidation) {
-	cache.mutex.Lock()
+	cache.mu.Lock()
 	sequence := cache.recallSequence.Add(1)
 	for _, name := range invalidation.Names {
 		*cache.getLastRecallLocked(name) = sequence
@@ -44,7 +44,7 @@ func (cache *kernelCache) Invalidate(invalidation client.Invalidation) {
 	if !invalidation.IsOwn {
 		drops = cache.recallPagesLocked(invalidation.Inodes)
 	}
-	cache.mutex.Unlock()
+	cache.mu.Unlock()
 
 	cache.revokeEntries(names, invalidation.IsOwn)
 	for _, inodes := range [...][]client.Inode{invalidation.Inodes, invalidation.Listings} {
@@ -61,7 +61,7 @@ func (cache *kernelCache) Invalidate(invalidation client.Invalidation) {
 func (cache *kernelCache) ExpireLeases(isAffected func(client.Inode) bool) {
 	// IsOwn leaves the pages to their deadlines.
 	affected := client.Invalidation{IsOwn: true}
-	cache.mutex.Lock()
+	cache.mu.Lock()
 	sequence := cache.recallSequence.Add(1)
 	for bucket := range cache.lastRecalls {
 		cache.lastRecalls[bucket] = sequence
@@ -77,28 +77,28 @@ func (cache *kernelCache) ExpireLeases(isAffected func(client.Inode) bool) {
 			cache.setPageDeadlineLocked(node, time.Now())
 		}
 	}
-	cache.mutex.Unlock()
+	cache.mu.Unlock()
 	cache.Invalidate(affected)
 }
 
 // stopCaching makes later replies grant no timeout and fill no page.
 func (cache *kernelCache) stopCaching() {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	cache.isRevoked = true
 }
 
 // revokeAll follows stopCaching, and returns when the kernel serves nothing from its caches.
 func (cache *kernelCache) revokeAll() {
 	var drops []<-chan struct{}
-	cache.mutex.Lock()
+	cache.mu.Lock()
 	for inode, node := range cache.nodes {
 		if node.pages.readerCount > 0 {
 			cache.startDropLocked(inode, node)
 			drops = append(drops, node.pages.dropped)
 		}
 	}
-	cache.mutex.Unlock()
+	cache.mu.Unlock()
 	cache.ExpireLeases(func(client.Inode) bool { return true })
 	for _, dropped := range drops {
 		<-dropped
@@ -108,7 +108,7 @@ func (cache *kernelCache) revokeAll() {
 // correctLateReply handles a write that returned late. If the whole machine stalled after the kernel had accepted
 // the reply, its timeouts have only now started, so they are revoked unless their leases still cover them.
 func (cache *kernelCache) correctLateReply(reply *reply) {
-	cache.mutex.Lock()
+	cache.mu.Lock()
 	now := time.Now()
 	isCovered := !cache.isRevoked && reply.leaseEnd.After(now.Add(maxKernelTimeout+replySlack))
 	for _, name := range reply.granted.Names {
@@ -124,7 +124,7 @@ func (cache *kernelCache) correctLateReply(reply *reply) {
 		node.lookupCount = max(node.lookupCount, 1)
 		isCovered = isCovered && *cache.getLastRecallLocked(client.Name{Directory: inode}) <= reply.startSequence
 	}
-	cache.mutex.Unlock()
+	cache.mu.Unlock()
 	if isCovered {
 		return
 	}
@@ -137,7 +137,7 @@ func (cache *kernelCache) correctLateReply(reply *reply) {
 // revokeEntries works on directories in parallel, so that a locked one does not delay the others.
 func (cache *kernelCache) revokeEntries(names []client.Name, isOwn bool) {
 	var byDirectory map[client.Inode][]client.Name
-	cache.mutex.Lock()
+	cache.mu.Lock()
 	for _, name := range names {
 		if _, isGranted := cache.entries[name]; isGranted {
 			if byDirectory == nil {
@@ -146,7 +146,7 @@ func (cache *kernelCache) revokeEntries(names []client.Name, isOwn bool) {
 			byDirectory[name.Directory] = append(byDirectory[name.Directory], name)
 		}
 	}
-	cache.mutex.Unlock()
+	cache.mu.Unlock()
 
 	var group sync.WaitGroup
 	for _, siblings := range byDirectory {
@@ -202,8 +202,8 @@ func (cache *kernelCache) revokeEntry(name client.Name, isOwn bool, blocked <-ch
 	// A timeout that was about to lapse anyway says nothing about the lock.
 	if entry.expiry.Sub(now) > 2*replySlack {
 		cache.metrics.lapsedRecalls.Inc()
-		cache.mutex.Lock()
-		defer cache.mutex.Unlock()
+		cache.mu.Lock()
+		defer cache.mu.Unlock()
 		cache.suspendTimeoutsLocked(name.Directory, blockedQuietTime)
 	}
 	return notified
@@ -233,16 +233,16 @@ func isNotified(err error) bool {
 }
 
 func (cache *kernelCache) getEntry(name client.Name) (entry entryGrant, answered <-chan struct{}, isGranted bool) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	entry, isGranted = cache.entries[name]
 	return entry, cache.mutations[name], isGranted
 }
 
 // removeEntry removes the record of name unless it has been granted again.
 func (cache *kernelCache) removeEntry(name client.Name, revoked entryGrant) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	if cache.entries[name].grantTime.Equal(revoked.grantTime) {
 		delete(cache.entries, name)
 	}
@@ -258,10 +258,10 @@ func (cache *kernelCache) revokeAttributes(inode client.Inode) {
 // tryRevokeAttributes reports false if the notification may have overtaken the
 // reply that introduces the inode to the kernel.
 func (cache *kernelCache) tryRevokeAttributes(inode client.Inode) bool {
-	cache.mutex.Lock()
+	cache.mu.Lock()
 	node := cache.nodes[inode]
 	if node == nil || !node.attributes.isRetained(time.Now()) {
-		cache.mutex.Unlock()
+		cache.mu.Unlock()
 		return true
 	}
 	revoked := node.attributes
@@ -269,7 +269,7 @@ func (cache *kernelCache) tryRevokeAttributes(inode client.Inode) bool {
 		// The notification makes the kernel discard that reply.
 		node.pages.knownSize = 0
 	}
-	cache.mutex.Unlock()
+	cache.mu.Unlock()
 
 	isInTransit := cache.checkTransit(client.Name{Directory: inode}, &revoked)
 	cache.metrics.countNotification("attributes")
@@ -278,8 +278,8 @@ func (cache *kernelCache) tryRevokeAttributes(inode client.Inode) bool {
 		time.Sleep(time.Until(revoked.expiry))
 	}
 
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	node.lastUse = time.Now()
 	node.noteDiscard(node.lastUse)
 	if errors.Is(err, syscall.ENOENT) && node.lookupCount > 0 && isInTransit {
@@ -293,18 +293,18 @@ func (cache *kernelCache) tryRevokeAttributes(inode client.Inode) bool {
 
 // replaceMode follows a change of the mode that no reply reports.
 func (cache *kernelCache) replaceMode(inode client.Inode, mode uint32) {
-	cache.mutex.Lock()
+	cache.mu.Lock()
 	cache.useNodeLocked(inode, time.Now()).mode = mode
-	cache.mutex.Unlock()
+	cache.mu.Unlock()
 	cache.expireAttributes(inode)
 }
 
 // expireAttributes returns when the kernel has no attributes of inode with a timeout, and no request in progress can give it any.
 // It waits for no request.
 func (cache *kernelCache) expireAttributes(inode client.Inode) {
-	cache.mutex.Lock()
+	cache.mu.Lock()
 	*cache.getLastRecallLocked(client.Name{Directory: inode}) = cache.recallSequence.Add(1)
-	cache.mutex.Unlock()
+	cache.mu.Unlock()
 	cache.revokeAttributes(inode)
 }
 

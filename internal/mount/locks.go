@@ -96,9 +96,9 @@ func (handler *handler) releaseOwnerLocks(file *openFile, handle *client.Handle,
 
 // releaseSiblingLocks is releaseOwnerLocks for a file that a previous daemon opened, and that has no handle.
 func (handler *handler) releaseSiblingLocks(file *openFile, owner uint64) error {
-	handler.cache.mutex.Lock()
+	handler.cache.mu.Lock()
 	siblings := slices.Clone(file.node.pages.files)
-	handler.cache.mutex.Unlock()
+	handler.cache.mu.Unlock()
 	for _, sibling := range siblings {
 		if handle := sibling.handle.Load(); handle != nil && handle.HoldsLocks() {
 			return handle.ReleaseOwnerLocks(handler.ctx, owner)
@@ -109,8 +109,8 @@ func (handler *handler) releaseSiblingLocks(file *openFile, owner uint64) error 
 
 // recordLocks tells the next daemon whether file holds a lock. It precedes the reply that grants one.
 func (handler *handler) recordLocks(file *openFile) {
-	file.mutex.Lock()
-	defer file.mutex.Unlock()
+	file.mu.Lock()
+	defer file.mu.Unlock()
 	holdsLock := file.handle.Load().HoldsLocks()
 	file.slot.HoldsLock.Store(holdsLock)
 	if !holdsLock {
@@ -126,8 +126,8 @@ func encodeLockOwner(lock client.Lock) uint64 { return lock.Owner ^ uint64(lock.
 
 // recordLockOwner tells the next daemon which unlock ends all locks of file.
 func (file *openFile) recordLockOwner(lock client.Lock) {
-	file.mutex.Lock()
-	defer file.mutex.Unlock()
+	file.mu.Lock()
+	defer file.mu.Unlock()
 	if owner := encodeLockOwner(lock); !file.slot.LockOwner.CompareAndSwap(0, owner) && file.slot.LockOwner.Load() != owner {
 		file.slot.LockOwner.Store(severalLockOwners)
 	}

@@ -27,8 +27,8 @@ func retainDirtySlot(slot *supervisor.Slot) bool {
 
 // getDirtyFiles returns the open and the released files whose slot is dirty.
 func (table *fileTable) getDirtyFiles() (dirty []*openFile) {
-	table.mutex.RLock()
-	defer table.mutex.RUnlock()
+	table.mu.RLock()
+	defer table.mu.RUnlock()
 	for _, files := range [][]*openFile{table.files, table.releasedFiles} {
 		for _, file := range files {
 			if file != nil && file.slot.IsDirty.Load() {
@@ -46,8 +46,8 @@ func (table *fileTable) settleFiles(isSettled func(*openFile) bool) (dirtyCount 
 			dirtyCount++
 		}
 	}
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
+	table.mu.Lock()
+	defer table.mu.Unlock()
 	table.releasedFiles = slices.DeleteFunc(table.releasedFiles, func(file *openFile) bool {
 		isClean := !file.slot.IsDirty.Load()
 		if isClean {
@@ -60,8 +60,8 @@ func (table *fileTable) settleFiles(isSettled func(*openFile) bool) (dirtyCount 
 
 // settle cleans the slot, and reports whether it could.
 func (file *openFile) settle(isSettled func(*openFile) bool) bool {
-	file.mutex.Lock()
-	defer file.mutex.Unlock()
+	file.mu.Lock()
+	defer file.mu.Unlock()
 	if file.isSlotFreed {
 		return true
 	}
@@ -77,8 +77,8 @@ func (file *openFile) settle(isSettled func(*openFile) bool) bool {
 }
 
 func (table *fileTable) freeSlotLocked(file *openFile) {
-	file.mutex.Lock()
-	defer file.mutex.Unlock()
+	file.mu.Lock()
+	defer file.mu.Unlock()
 	file.isSlotFreed = true
 	file.slot.Free()
 	table.freeIndexes = append(table.freeIndexes, int(file.number-1))

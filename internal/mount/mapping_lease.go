@@ -107,14 +107,14 @@ func (lease *mappingLease) limitValidityLocked() {
 // if none is needed, and otherwise the caller must call finishFill.
 func (fileSystem *fileSystem) enterMappingLease(ctx context.Context, file *openFile, bytes byteRange) (*mappingLease, error) {
 	cache, mapping := fileSystem.cache, &file.node.pages.mapping
-	cache.mutex.Lock()
+	cache.mu.Lock()
 	if mapping.fileCount == 0 {
-		cache.mutex.Unlock()
+		cache.mu.Unlock()
 		return nil, nil
 	}
 	if lease := mapping.lease; lease != nil && !lease.isEvicting {
 		lease.fills.Add(1)
-		cache.mutex.Unlock()
+		cache.mu.Unlock()
 		return lease, nil
 	}
 	waiter := &leaseWaiter{pages: bytes.roundToPages(), done: make(chan struct{})}
@@ -127,13 +127,13 @@ func (fileSystem *fileSystem) enterMappingLease(ctx context.Context, file *openF
 		mapping.isLeasing = true
 		go fileSystem.runMappingLeases(file.inode, file.node)
 	}
-	cache.mutex.Unlock()
+	cache.mu.Unlock()
 
 	select {
 	case <-waiter.done:
 	case <-ctx.Done():
-		cache.mutex.Lock()
-		defer cache.mutex.Unlock()
+		cache.mu.Lock()
+		defer cache.mu.Unlock()
 		if index := slices.Index(mapping.waiters, waiter); index >= 0 {
 			mapping.waiters = slices.Delete(mapping.waiters, index, index+1)
 			return nil, syscall.EINTR
@@ -160,23 +160,23 @@ func (fileSystem *fileSystem) runMappingLeases(inode client.Inode, node *node) {
 			fileSystem.evictPages(lease)
 			pin.Release()
 		}
-		cache.mutex.Lock()
+		cache.mu.Lock()
 		isNeeded = len(mapping.waiters) > 0
 		mapping.isLeasing = isNeeded
-		cache.mutex.Unlock()
+		cache.mu.Unlock()
 	}
 }
 
 func (cache *kernelCache) failWaiters(mapping *mappingState, err error) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	mapping.wakeWaitersLocked(nil, err)
 }
 
 // installLease admits the waiters. It reports false if another identity of inode has the lease.
 func (cache *kernelCache) installLease(inode client.Inode, lease *mappingLease) bool {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	if cache.mappingLeases[inode] != nil {
 		return false
 	}
@@ -199,13 +199,13 @@ func (mapping *mappingState) wakeWaitersLocked(lease *mappingLease, err error) {
 // evictOtherIdentity precedes an access to the content of inode through identity. An alias, and the
 // first number of a bound create, have a page cache of their own, which is treated like another mount's.
 func (cache *kernelCache) evictOtherIdentity(inode, identity client.Inode) {
-	cache.mutex.Lock()
+	cache.mu.Lock()
 	lease := cache.mappingLeases[inode]
 	isOther := lease != nil && lease.identity != identity
 	if isOther {
 		lease.startEvictionLocked()
 	}
-	cache.mutex.Unlock()
+	cache.mu.Unlock()
 	if isOther {
 		<-lease.evicted
 	}
@@ -220,22 +220,22 @@ func (mapping *mappingState) endUnusedLeaseLocked() {
 // evictPages returns when the client has buffered every store that was made under lease, and no further one is possible.
 func (fileSystem *fileSystem) evictPages(lease *mappingLease) {
 	cache, mapping := fileSystem.cache, &lease.node.pages.mapping
-	cache.mutex.Lock()
+	cache.mu.Lock()
 	lease.isEvicting = true
 	// A mapping and its write-back each keep their file open.
 	mayBeDirty := mapping.fileCount > 0
-	cache.mutex.Unlock()
+	cache.mu.Unlock()
 	if mayBeDirty {
 		lease.fills.Wait()
 		time.Sleep(fillUseTime)
 		cache.writeBackPages(lease)
 	}
 	mapping.writeBacks.Lock()
-	cache.mutex.Lock()
+	cache.mu.Lock()
 	mapping.lease = nil
 	delete(cache.mappingLeases, lease.pin.Inode())
 	hasStores := lease.hasStores
-	cache.mutex.Unlock()
+	cache.mu.Unlock()
 	mapping.writeBacks.Unlock()
 	close(lease.evicted)
 	if mayBeDirty && hasStores {
@@ -254,7 +254,7 @@ func (cache *kernelCache) writeBackPages(lease *mappingLease) {
 }
 
 func (cache *kernelCache) getMappingLease(node *node) *mappingLease {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	return node.pages.mapping.lease
 }

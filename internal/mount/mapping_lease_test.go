@@ -136,7 +136,7 @@ func testMappingOfRemotelyRenamedFile(t *testing.T, cluster *testCluster) {
 	requireContent(t, cluster.europe+"/new", []byte("abcde"))
 }
 
-// A drop of many dirty pages would outlast their deadline, and the supervisor would then kill the daemon.
+// A drop of many dirty pages would exceed their deadline, and the supervisor would then kill the daemon.
 func testOwnCommitsKeepMappedPages(t *testing.T, cluster *testCluster) {
 	writeFile(t, cluster.east+"/file", []byte("."))
 	mapping := openMapping(t, cluster.west+"/file", testPageSize)

@@ -17,13 +17,13 @@ type observer struct {
 
 // mappedWrites records when the client last buffered a dirty page.
 type mappedWrites struct {
-	mutex    sync.Mutex
+	mu       sync.Mutex
 	lastTime time.Time
 }
 
 func (writes *mappedWrites) record() {
-	writes.mutex.Lock()
-	defer writes.mutex.Unlock()
+	writes.mu.Lock()
+	defer writes.mu.Unlock()
 	writes.lastTime = time.Now()
 }
 
@@ -34,13 +34,13 @@ func (fileSystem *fileSystem) WriteBackMappings() time.Time {
 		drops.Go(func() { fileSystem.cache.writeBackPages(lease) })
 	}
 	drops.Wait()
-	fileSystem.mappedWrites.mutex.Lock()
-	defer fileSystem.mappedWrites.mutex.Unlock()
+	fileSystem.mappedWrites.mu.Lock()
+	defer fileSystem.mappedWrites.mu.Unlock()
 	return fileSystem.mappedWrites.lastTime
 }
 
 func (cache *kernelCache) listMappingLeases() []*mappingLease {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	return slices.Collect(maps.Values(cache.mappingLeases))
 }

@@ -86,8 +86,8 @@ func (cache *kernelCache) useNodeLocked(inode client.Inode, now time.Time) *node
 }
 
 func (cache *kernelCache) forgetNode(inode client.Inode, lookupCount uint64) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	delete(cache.retiredNodes, inode)
 	if node := cache.nodes[inode]; node != nil {
 		node.lookupCount -= min(lookupCount, node.lookupCount)
@@ -97,8 +97,8 @@ func (cache *kernelCache) forgetNode(inode client.Inode, lookupCount uint64) {
 
 // getModeAndParent returns zeros if the inode is neither open nor recently used.
 func (cache *kernelCache) getModeAndParent(inode client.Inode) (uint32, client.Inode) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	if node := cache.nodes[inode]; node != nil {
 		return node.mode, node.parent
 	}
@@ -108,8 +108,8 @@ func (cache *kernelCache) getModeAndParent(inode client.Inode) (uint32, client.I
 // removeLapsedRecords bounds the records by the open files and the requests of the last seconds. It returns the count of the rest.
 // It keeps the nodes with events that requests which started at oldestStartTime or later must know.
 func (cache *kernelCache) removeLapsedRecords(oldestStartTime time.Time) int {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	now := time.Now()
 	maps.DeleteFunc(cache.entries, func(_ client.Name, entry entryGrant) bool { return !entry.isRetained(now) })
 	maps.DeleteFunc(cache.renameSources, func(_ client.Name, deadline time.Time) bool { return now.After(deadline) })
@@ -126,8 +126,8 @@ func (cache *kernelCache) removeLapsedRecords(oldestStartTime time.Time) int {
 		return true
 	})
 	maps.DeleteFunc(cache.busyDirectories, func(_ client.Inode, deadline time.Time) bool { return now.After(deadline) })
-	cache.pruneRecipientsLocked(now)
-	return len(cache.nodes) + len(cache.recipients) + len(cache.entries) + len(cache.renameSources) + len(cache.busyDirectories)
+	cache.prunePendingRepliesLocked(now)
+	return len(cache.nodes) + len(cache.pendingReplies) + len(cache.entries) + len(cache.renameSources) + len(cache.busyDirectories)
 }
 
 func (cache *kernelCache) retireNodeLocked(inode client.Inode, node *node, now time.Time) {

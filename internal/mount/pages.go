@@ -91,7 +91,7 @@ func (cache *kernelCache) observeVersionLocked(reply *reply, inode client.Inode,
 	if attributes.HasUnsavedAppends && attributes.Size != node.pages.appendedSize {
 		node.pages.appendedSize, node.pages.lacksAppends = attributes.Size, true
 	}
-	// A drop of many dirty pages would outlast their deadline.
+	// A drop of many dirty pages would exceed their deadline.
 	isCurrent := node.pages.mapping.lease.coversAllPagesLocked()
 	if isCurrent {
 		node.pages.oldestVersion, node.pages.lacksAppends = node.pages.latestVersion, false
@@ -143,8 +143,8 @@ func (cache *kernelCache) beginRefresh(reply *reply, inode client.Inode, attribu
 	if attributes.Mode&syscall.S_IFMT != syscall.S_IFREG {
 		return nil
 	}
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	node := cache.useNodeLocked(inode, time.Now())
 	cache.observeVersionLocked(reply, inode, node, attributes)
 	if attributes.ContentVersion == node.pages.latestVersion {
@@ -170,8 +170,8 @@ func (cache *kernelCache) startDropLocked(inode client.Inode, node *node) {
 		cache.enterGateForDrop(&node.sizeGate, mayHideShortFill)
 		cache.metrics.countNotification("pages")
 		err := cache.kernel.DropPages(cache.getNodeID(inode))
-		cache.mutex.Lock()
-		defer cache.mutex.Unlock()
+		cache.mu.Lock()
+		defer cache.mu.Unlock()
 		node.sizeGate.dropCount--
 		node.noteDiscard(time.Now())
 		if !isNotified(err) {
@@ -186,8 +186,8 @@ func (cache *kernelCache) startDropLocked(inode client.Inode, node *node) {
 
 // discardPages starts to drop pages that may hold writes that were lost. The result is closed when they are gone.
 func (cache *kernelCache) discardPages(inode client.Inode) <-chan struct{} {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	node := cache.useNodeLocked(inode, time.Now())
 	cache.startDropLocked(inode, node)
 	return node.pages.dropped
@@ -219,9 +219,9 @@ func (cache *kernelCache) recallPagesLocked(inodes []client.Inode) []pageDrop {
 func (cache *kernelCache) waitForRecalledPages(drop pageDrop) {
 	deadline := time.Now().Add(maxKernelTimeout)
 	for !wait.UntilClosed(drop.dropped, blockedNotificationTimeout) {
-		cache.mutex.Lock()
+		cache.mu.Lock()
 		isBlocked := drop.node.pages.transferCount > 0
-		cache.mutex.Unlock()
+		cache.mu.Unlock()
 		if isBlocked || time.Now().After(deadline) {
 			return
 		}
@@ -230,8 +230,8 @@ func (cache *kernelCache) waitForRecalledPages(drop pageDrop) {
 
 // openFile registers file and returns the flags of its reply. It decides whether the kernel keeps its pages.
 func (cache *kernelCache) openFile(reply *reply, file *openFile, attributes *client.Attributes, isCreated bool) uint32 {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	now := time.Now()
 	node := cache.useNodeLocked(file.inode, now)
 	node.mode = attributes.Mode
@@ -283,8 +283,8 @@ func (cache *kernelCache) isMappable(file *openFile) bool {
 
 // adoptFile registers a file that a previous daemon opened, and drops its pages.
 func (cache *kernelCache) adoptFile(file *openFile) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	if file.isReleased {
 		return
 	}
@@ -324,8 +324,8 @@ func (cache *kernelCache) countFileLocked(file *openFile, change int) {
 }
 
 func (cache *kernelCache) closeFile(file *openFile) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	file.isReleased = true
 	if file.node == nil {
 		return
@@ -343,15 +343,15 @@ func (cache *kernelCache) closeFile(file *openFile) {
 
 // confirmOpen is called for a request on file, which proves that its open has returned.
 func (cache *kernelCache) confirmOpen(file *openFile) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	file.confirmOpenLocked()
 }
 
 // noteSave is called after a successful close or fsync of file.
 func (cache *kernelCache) noteSave(file *openFile) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	if file.isCreator {
 		file.node.saveTime = time.Now()
 	}
@@ -365,8 +365,8 @@ func (file *openFile) confirmOpenLocked() {
 
 // beginTransfer is called before a READ or WRITE, and endTransfer after it.
 func (cache *kernelCache) beginTransfer(file *openFile) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	file.confirmOpenLocked()
 	file.node.pages.transferCount++
 }
@@ -374,8 +374,8 @@ func (cache *kernelCache) beginTransfer(file *openFile) {
 // beginWrite is beginTransfer for a WRITE.
 func (cache *kernelCache) beginWrite(file *openFile, fillsPages bool) {
 	cache.beginTransfer(file)
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	pages := &file.node.pages
 	if fillsPages {
 		cache.addPagesLocked(file.node, pages.latestVersion)
@@ -394,22 +394,22 @@ func (cache *kernelCache) addPagesLocked(node *node, version uint64) {
 }
 
 func (cache *kernelCache) endTransfer(file *openFile) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	file.node.pages.transferCount--
 }
 
 func (cache *kernelCache) hasUnsavedWrites(inode client.Inode) bool {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	node := cache.nodes[inode]
 	return node != nil && slices.ContainsFunc(node.pages.files, func(file *openFile) bool { return file.slot.IsDirty.Load() })
 }
 
 // getExpiringFiles returns the open files that have pages with a deadline before limit.
 func (cache *kernelCache) getExpiringFiles(limit time.Time) []client.Inode {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	var inodes []client.Inode
 	for inode, node := range cache.nodes {
 		if node.pages.readerCount > 0 && node.pages.hasPages && node.pages.deadline.Before(limit) {

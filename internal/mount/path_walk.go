@@ -11,9 +11,9 @@ import (
 	"github.com/kivane/kivo/client"
 )
 
-// timelessCalls return no attributes, so their GETATTR of a directory is a permission check.
+// permissionOnlySyscalls return no attributes, so their GETATTR of a directory is a permission check.
 // None of the numbers is that of a stat call of 32-bit programs.
-var timelessCalls = []int{
+var permissionOnlySyscalls = []int{
 	unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_MKDIRAT, unix.SYS_UNLINKAT, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_LINKAT, unix.SYS_SYMLINKAT,
 }
 
@@ -37,7 +37,7 @@ func isForRead(input *fuse.GetAttrIn) bool { return input.Flags()&fuse.FUSE_GETA
 func isCheckingPermissions(threadID uint32) bool {
 	// This also waits until the thread sleeps. The stack of a running thread is unreliable.
 	call := readSystemCall(threadID)
-	return call.isKnown && (slices.Contains(timelessCalls, call.number) || isPermissionStack(readThreadFile(threadID, "stack")))
+	return call.isKnown && (slices.Contains(permissionOnlySyscalls, call.number) || isPermissionStack(readThreadFile(threadID, "stack")))
 }
 
 // isPermissionStack interprets /proc/PID/stack, which needs CAP_SYS_ADMIN. The kernel calls both functions through pointers, so neither is inlined.

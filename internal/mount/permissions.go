@@ -103,12 +103,12 @@ func (state *permissionState) noteReply(reply *reply, attributes *client.Attribu
 
 // reloadPermissions precedes the reply to a GETATTR of user uid, and follows its grantAttributes.
 func (cache *kernelCache) reloadPermissions(reply *reply, inode client.Inode, uid uint32) error {
-	cache.mutex.Lock()
+	cache.mu.Lock()
 	node := cache.useNodeLocked(inode, time.Now())
 	state := &node.permissions
 	// No permission restricts root.
 	isNeeded, changeTime := state.isOwnerPending || uid != 0 && state.mayDiscard(reply), state.changeTime
-	cache.mutex.Unlock()
+	cache.mu.Unlock()
 	if !isNeeded || cache.mayBeSupervisor(uid, reply.threadID) {
 		return nil
 	}
@@ -116,8 +116,8 @@ func (cache *kernelCache) reloadPermissions(reply *reply, inode client.Inode, ui
 	defer node.reloads.RUnlock()
 	cache.metrics.countNotification("permissions")
 	err := cache.kernel.ReloadPermissions(cache.getNodeID(inode))
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	if err == nil && state.changeTime.Equal(changeTime) {
 		state.isOwnerPending = false
 	}
@@ -160,8 +160,8 @@ func (handler *handler) checkOpen(input *fuse.OpenIn, inode client.Inode) error 
 }
 
 func (cache *kernelCache) getPermissions(inode client.Inode) (latest permissions, isPending bool) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	if node := cache.nodes[inode]; node != nil {
 		return node.permissions.latest, node.permissions.isPending
 	}

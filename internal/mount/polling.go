@@ -17,7 +17,7 @@ const (
 	minPollingRate = 2000
 )
 
-// requestPoller spares a program that makes one call after another the time that the daemon takes to wake up.
+// requestPoller removes the daemon's wake-up latency for a program that makes one call after another.
 // It polls only while requests are frequent and the host has idle processors.
 type requestPoller struct {
 	hasIdleProcessors func() bool

@@ -25,7 +25,7 @@ type threadGroups struct {
 	readTime time.Time
 }
 
-// newGroupsCache returns a cache by thread, user and primary group, which spares each write a read of /proc.
+// newGroupsCache returns a cache by thread, user and primary group, so that a write does not read /proc.
 func newGroupsCache() *lru.Cache[fuse.Caller, threadGroups] {
 	// New fails only for a size below 1.
 	cache, _ := lru.New[fuse.Caller, threadGroups](maxCachedThreadCount)

@@ -31,7 +31,7 @@ type processorScaler struct {
 	// windowStart is nil if the user has set GOMAXPROCS.
 	windowStart atomic.Pointer[time.Time]
 
-	mutex    sync.Mutex
+	mu       sync.Mutex
 	cpuTime  time.Duration
 	isScaled bool
 	// busyTime is the end of the last window above lowLoad.
@@ -66,8 +66,8 @@ func (scaler *processorScaler) adjust(now time.Time) {
 	if start == nil || now.Sub(*start) < loadWindow || !scaler.windowStart.CompareAndSwap(start, new(now)) {
 		return
 	}
-	scaler.mutex.Lock()
-	defer scaler.mutex.Unlock()
+	scaler.mu.Lock()
+	defer scaler.mu.Unlock()
 	cpuTime := scaler.getCPUTime()
 	load := float64(cpuTime-scaler.cpuTime) / float64(now.Sub(*start))
 	scaler.cpuTime = cpuTime

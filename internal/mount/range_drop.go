@@ -41,8 +41,8 @@ func (cache *kernelCache) dropRange(inode client.Inode, node *node, bytes byteRa
 
 // findWaiter returns the pages of a waiter that overlaps pages, or else a channel that is closed when a waiter is added.
 func (cache *kernelCache) findWaiter(mapping *mappingState, pages byteRange) (byteRange, <-chan struct{}) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	for _, waiter := range mapping.waiters {
 		if waiter.pages.overlaps(pages) {
 			return waiter.pages, nil
@@ -58,7 +58,7 @@ func (cache *kernelCache) notifyDrop(inode client.Inode, node *node, pages byteR
 	cache.metrics.countNotification("pages")
 	// This fails only if the inode or the connection is gone.
 	_ = cache.kernel.DropRange(cache.getNodeID(inode), pages.start, pages.end-pages.start, waitsForLocks)
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	node.noteDiscard(time.Now())
 }

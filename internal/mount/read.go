@@ -73,8 +73,8 @@ func (handler *handler) readDirect(file *openFile, handle *client.Handle, buffer
 
 // mayLagRead reports whether the kernel's pages or size may be older than the result of a direct read.
 func (cache *kernelCache) mayLagRead(node *node, read byteRange) bool {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	return node.pages.hasPages || node.pages.dropped != nil || !read.isEmpty() && read.end > node.pages.knownSize
 }
 
@@ -111,8 +111,8 @@ func (handler *handler) fillPages(file *openFile, handle *client.Handle, buffer 
 
 // noteFill precedes the read of pages. writeLease may be nil.
 func (cache *kernelCache) noteFill(node *node, writeLease *mappingLease, pages byteRange) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	node.pages.recentFills = node.pages.recentFills.extendTo(pages)
 	if writeLease != nil {
 		writeLease.validity.markCurrent(pages)
@@ -139,8 +139,8 @@ func (handler *handler) acquirePageLease(file *openFile) (pageLease, error) {
 
 // beginFill notes that a READ of file is about to fill pages.
 func (cache *kernelCache) beginFill(file *openFile) (pageLease, error) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	if cache.isRevoked {
 		return pageLease{}, errStopping
 	}
@@ -153,8 +153,8 @@ func (cache *kernelCache) beginFill(file *openFile) (pageLease, error) {
 
 // finishFill returns the deadline of bytes that were read under lease.
 func (cache *kernelCache) finishFill(file *openFile, lease pageLease, read byteRange, isShort bool) time.Time {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	pages := &file.node.pages
 	if isShort {
 		// The kernel takes a short read for the end of the file.
@@ -173,10 +173,10 @@ func (cache *kernelCache) finishFill(file *openFile, lease pageLease, read byteR
 	return lease.deadline
 }
 
-// dropFollowedPages spares the next append the wait for a drop, after a follower has read the file up to size.
+// dropFollowedPages lets the next append skip the wait for a drop, after a follower has read the file up to size.
 func (cache *kernelCache) dropFollowedPages(inode client.Inode, node *node, size uint64) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	if pages := &node.pages; pages.appendedSize == size && pages.hasPages && pages.readerCount > 0 && pages.mapping.fileCount == 0 {
 		cache.startDropLocked(inode, node)
 	}

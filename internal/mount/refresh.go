@@ -39,9 +39,9 @@ func (handler *handler) refreshPagesFor(reply *reply, inode client.Inode, attrib
 
 // refreshAfterOpen raises the size for a new reader. The other readers must first lose the page at the old end of the file.
 func (handler *handler) refreshAfterOpen(file *openFile, size uint64) {
-	handler.cache.mutex.Lock()
+	handler.cache.mu.Lock()
 	dropped, isNeeded := file.node.pages.dropped, file.node.pages.knownSize < size
-	handler.cache.mutex.Unlock()
+	handler.cache.mu.Unlock()
 	if !isNeeded {
 		return
 	}
@@ -100,22 +100,22 @@ func (handler *handler) refreshAfterAppend(file *openFile, kernelEnd uint64) {
 
 // noteKernelSize precedes a reply that raises the kernel's size, which then needs no notification.
 func (cache *kernelCache) noteKernelSize(node *node, size uint64) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	node.pages.knownSize = max(node.pages.knownSize, size)
 }
 
-// refreshBeforeFill raises a size that is known to be doubtful when a READ shows that it limits a reader.
-// It cannot wait for a drop, which the READ itself blocks. So a size becomes doubtful only while the
+// refreshBeforeFill raises a size that is marked as stale when a READ shows that it limits a reader.
+// It cannot wait for a drop, which the READ itself blocks. So a size is marked as stale only while the
 // file has no pages, and the other READ requests fill none until it has been raised.
 func (handler *handler) refreshBeforeFill(file *openFile) error {
-	if _, isSizeDoubtful := handler.cache.addCachedReader(file); !isSizeDoubtful {
+	if _, isSizeStale := handler.cache.addCachedReader(file); !isSizeStale {
 		return nil
 	}
 	file.node.sizeCheck.Lock()
 	defer file.node.sizeCheck.Unlock()
-	sequence, isSizeDoubtful := handler.cache.addCachedReader(file)
-	if !isSizeDoubtful {
+	sequence, isSizeStale := handler.cache.addCachedReader(file)
+	if !isSizeStale {
 		return nil
 	}
 	fetchTime := time.Now()
@@ -126,8 +126,8 @@ func (handler *handler) refreshBeforeFill(file *openFile) error {
 	if handler.cache.beginRefresh(&handler.reply, file.inode, &attributes) == nil {
 		handler.cache.raiseSize(file.inode, attributes.Size, fetchTime)
 	}
-	handler.cache.mutex.Lock()
-	defer handler.cache.mutex.Unlock()
+	handler.cache.mu.Lock()
+	defer handler.cache.mu.Unlock()
 	file.node.pages.checkedSizeSequence = max(file.node.pages.checkedSizeSequence, sequence)
 	return nil
 }
@@ -164,15 +164,15 @@ func (handler *handler) refreshAfterLock() {
 // getUnleasedFiles returns the files that are open for reading, and that a lock must refresh. Logs that are also open
 // for appending are included although that commits them: sendfile at the old end would send no request.
 func (cache *kernelCache) getUnleasedFiles() []client.Inode {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	return slices.Collect(maps.Keys(cache.unleasedFiles))
 }
 
 // noteRefresh follows refreshPages.
 func (cache *kernelCache) noteRefresh(reply *reply, inode client.Inode, attributes *client.Attributes) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	if cache.willBeRecalledLocked(reply, inode, attributes) {
 		delete(cache.unleasedFiles, inode)
 	}
@@ -185,8 +185,8 @@ func (cache *kernelCache) willBeRecalledLocked(reply *reply, inode client.Inode,
 
 // noteAppend reports whether the file has readers that may be using the page cache.
 func (cache *kernelCache) noteAppend(file *openFile) bool {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	pages := &file.node.pages
 	if pages.cachedReaderCount > 0 || pages.readerCount > 0 && (pages.hasPages || pages.dropped != nil) {
 		return true
@@ -196,9 +196,9 @@ func (cache *kernelCache) noteAppend(file *openFile) bool {
 }
 
 // addCachedReader notes that file fills pages, as sendfile and mappings do even with direct I/O.
-func (cache *kernelCache) addCachedReader(file *openFile) (sizeSequence uint64, isSizeDoubtful bool) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+func (cache *kernelCache) addCachedReader(file *openFile) (sizeSequence uint64, isSizeStale bool) {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	pages := &file.node.pages
 	if file.isDirect {
 		file.isDirect = false
@@ -209,8 +209,8 @@ func (cache *kernelCache) addCachedReader(file *openFile) (sizeSequence uint64, 
 
 // hasReaders reports whether inode is open for reading.
 func (cache *kernelCache) hasReaders(inode client.Inode) bool {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	node := cache.nodes[inode]
 	return node != nil && node.pages.readerCount > 0
 }
@@ -218,10 +218,10 @@ func (cache *kernelCache) hasReaders(inode client.Inode) bool {
 // raiseSize makes the kernel's size at least size, which the file had at some time after fetchTime, if the file has
 // readers. The kernel may discard the reply with that size, and neither sendfile nor a mapping asks again.
 func (cache *kernelCache) raiseSize(inode client.Inode, size uint64, fetchTime time.Time) {
-	cache.mutex.Lock()
+	cache.mu.Lock()
 	node := cache.nodes[inode]
 	isNeeded := node != nil && node.pages.readerCount > 0 && node.pages.knownSize < size
-	cache.mutex.Unlock()
+	cache.mu.Unlock()
 	if isNeeded {
 		cache.notifySize(inode, node, size, fetchTime)
 	}
@@ -236,8 +236,8 @@ func (cache *kernelCache) notifySize(inode client.Inode, node *node, size uint64
 	}
 	cache.metrics.countNotification("size")
 	err := cache.kernel.RaiseSize(cache.getNodeID(inode), size)
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	node.noteDiscard(time.Now())
 	if err == nil {
 		node.pages.knownSize = max(node.pages.knownSize, size)

@@ -74,8 +74,8 @@ func (handler *handler) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName,
 // The kernel retries once, so no call may be refused twice. Other threads can rename and create
 // the source meanwhile, so only the refused thread's return, or the deadline, ends a refusal.
 func (cache *kernelCache) prepareRename(threadID uint32, names []client.Name) (expiry time.Time, needsRetry bool) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	now := time.Now()
 	for _, name := range names {
 		if entryExpiry := cache.entries[name].expiry; entryExpiry.After(now) && entryExpiry.After(expiry) {
@@ -95,8 +95,8 @@ func (cache *kernelCache) prepareRename(threadID uint32, names []client.Name) (e
 
 // endRefusal follows a rename that prepareRename has let pass.
 func (cache *kernelCache) endRefusal(threadID uint32, names []client.Name) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	call := renameCall{threadID, names[0].Name}
 	if _, isRetry := cache.refusedRenames[call]; !isRetry || threadID == 0 {
 		return
@@ -110,8 +110,8 @@ func (cache *kernelCache) endRefusal(threadID uint32, names []client.Name) {
 // expectInheritedRetries keeps a restarted daemon from refusing a rename that its predecessor has refused.
 // The kernel retries only once, and the names are unknown, so no present name gets a timeout meanwhile.
 func (cache *kernelCache) expectInheritedRetries() {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	cache.inheritedRetryDeadline = time.Now().Add(renameRetryTimeout)
 }
 
@@ -133,8 +133,8 @@ func (cache *kernelCache) isAboutToMoveLocked(name client.Name, inode client.Ino
 }
 
 func (cache *kernelCache) isRenameSource(name client.Name) bool {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	_, isSource := cache.renameSources[name]
 	return isSource
 }

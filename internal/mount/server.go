@@ -46,7 +46,7 @@ type server struct {
 	activated chan struct{}
 	scaler    *processorScaler
 
-	mutex       sync.Mutex
+	mu          sync.Mutex
 	workers     map[*worker]struct{}
 	parked      []*worker // The most recently parked is last, and is woken first.
 	readerCount int
@@ -93,8 +93,8 @@ func newServer(device *device, timer *expiryTimer, fileSystem *fileSystem) *serv
 }
 
 func (server *server) start() error {
-	server.mutex.Lock()
-	defer server.mutex.Unlock()
+	server.mu.Lock()
+	defer server.mu.Unlock()
 	return server.addReaderLocked()
 }
 
@@ -166,8 +166,8 @@ func (server *server) runWorker(worker *worker) {
 }
 
 func (server *server) stopReading() {
-	server.mutex.Lock()
-	defer server.mutex.Unlock()
+	server.mu.Lock()
+	defer server.mu.Unlock()
 	if server.readerCount--; server.readerCount > 0 {
 		return
 	}
@@ -178,21 +178,21 @@ func (server *server) stopReading() {
 
 // resumeReading parks the worker while there are enough readers, and reports false if it must exit.
 func (server *server) resumeReading(worker *worker) bool {
-	server.mutex.Lock()
+	server.mu.Lock()
 	if server.readerCount < maxReaderCount {
 		server.readerCount++
-		server.mutex.Unlock()
+		server.mu.Unlock()
 		return true
 	}
 	server.parked = append(server.parked, worker)
-	server.mutex.Unlock()
+	server.mu.Unlock()
 	select {
 	case <-worker.wakeup:
 		return true
 	case <-time.After(workerIdleTimeout):
 	}
-	server.mutex.Lock()
-	defer server.mutex.Unlock()
+	server.mu.Lock()
+	defer server.mu.Unlock()
 	index := slices.Index(server.parked, worker)
 	if index < 0 {
 		<-worker.wakeup
@@ -241,7 +241,7 @@ func (server *server) serveRequest(worker *worker, header *fuse.InHeader, size i
 // dispatchRequest returns the size of the reply in worker.output, which is 0 if the request takes none.
 func (worker *worker) dispatchRequest(header *fuse.InHeader, size int) int {
 	if header.NodeId == fuse.FUSE_ROOT_ID {
-		header.NodeId = disguisedRootID
+		header.NodeId = remappedRootID
 	}
 	if header.Opcode == opcodeSyncFS {
 		return worker.encodeStatus(header.Unique, worker.syncFileSystem())
@@ -315,8 +315,8 @@ func (server *server) serveInterrupt(worker *worker, interrupt *fuse.InterruptIn
 
 // getCalls returns the requests in progress.
 func (server *server) getCalls() []*interruptibleCall {
-	server.mutex.Lock()
-	defer server.mutex.Unlock()
+	server.mu.Lock()
+	defer server.mu.Unlock()
 	var calls []*interruptibleCall
 	for worker := range server.workers {
 		if call := worker.call.Load(); call != nil {

@@ -81,10 +81,10 @@ func (node *node) mayHaveExcessSize(now time.Time) bool {
 
 // enterGateForAttributes precedes the fetch of attributes for a GETATTR.
 func (cache *kernelCache) enterGateForAttributes(ctx context.Context, reply *reply, inode client.Inode, isExempt func() bool) error {
-	cache.mutex.Lock()
+	cache.mu.Lock()
 	node := cache.nodes[inode]
 	isNeeded := node != nil && node.pages.cachedReaderCount > 0
-	cache.mutex.Unlock()
+	cache.mu.Unlock()
 	if !isNeeded || isExempt() {
 		return nil
 	}
@@ -92,12 +92,12 @@ func (cache *kernelCache) enterGateForAttributes(ctx context.Context, reply *rep
 	if err := cache.acquireGate(ctx, reply, gate, 1); err != nil {
 		return err
 	}
-	cache.mutex.Lock()
+	cache.mu.Lock()
 	if gate.hasExcessSize {
 		gate.hasExcessSize, gate.exclusiveDeadline = false, time.Now().Add(quietTime)
 	}
 	isExclusive := time.Now().Before(gate.exclusiveDeadline)
-	cache.mutex.Unlock()
+	cache.mu.Unlock()
 	if !isExclusive {
 		return nil
 	}
@@ -107,8 +107,8 @@ func (cache *kernelCache) enterGateForAttributes(ctx context.Context, reply *rep
 
 // enterGateForFill precedes a READ that fills pages. It may be repeated for one reply. It returns the last size seen.
 func (cache *kernelCache) enterGateForFill(reply *reply, node *node) (previousSize uint64) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	if reply.gateHold.gate == nil {
 		reply.gateHold.gate = &node.sizeGate
 		node.sizeGate.fillCount++
@@ -123,8 +123,8 @@ func (cache *kernelCache) enterGateForDrop(gate *sizeGate, waitsForReads bool) {
 		defer cancel()
 		_ = cache.waitForGateThreads(ctx, gate) // After the timeout, exposesPadding fails the fill.
 	}
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	gate.dropCount++
 }
 
@@ -132,19 +132,19 @@ func (cache *kernelCache) enterGateForDrop(gate *sizeGate, waitsForReads bool) {
 // is set and no reader has seen a truncation since, it returns when the file has no pages and no read is in progress.
 func (cache *kernelCache) enterGateForAppend(ctx context.Context, reply *reply, file *openFile, kernelEnd uint64, isWithinFile bool) error {
 	gate, pages := &file.node.sizeGate, &file.node.pages
-	cache.mutex.Lock()
+	cache.mu.Lock()
 	isNeeded := !isWithinFile || pages.knownSize < kernelEnd || file.node.mayHaveExcessSize(time.Now())
-	cache.mutex.Unlock()
+	cache.mu.Unlock()
 	if !isNeeded {
 		return nil
 	}
 	if err := cache.acquireGate(ctx, reply, gate, exclusiveWeight); err != nil {
 		return err
 	}
-	cache.mutex.Lock()
+	cache.mu.Lock()
 	isWithinFile = isWithinFile && pages.knownSize >= kernelEnd
 	gate.hasExcessSize = gate.hasExcessSize || !isWithinFile
-	cache.mutex.Unlock()
+	cache.mu.Unlock()
 	if isWithinFile {
 		return nil
 	}
@@ -158,9 +158,9 @@ func (cache *kernelCache) enterGateForAppend(ctx context.Context, reply *reply, 
 		if err := cache.waitForGateThreads(ctx, gate); err != nil {
 			return err
 		}
-		cache.mutex.Lock()
+		cache.mu.Lock()
 		hasPages := pages.hasPages || pages.dropped != nil
-		cache.mutex.Unlock()
+		cache.mu.Unlock()
 		if !hasPages {
 			break
 		}
@@ -170,11 +170,11 @@ func (cache *kernelCache) enterGateForAppend(ctx context.Context, reply *reply, 
 
 // acquireGate also waits for the system calls of earlier holders if weight is exclusiveWeight.
 func (cache *kernelCache) acquireGate(ctx context.Context, reply *reply, gate *sizeGate, weight int64) error {
-	cache.mutex.Lock()
+	cache.mu.Lock()
 	if gate.requests == nil {
 		gate.requests = semaphore.NewWeighted(exclusiveWeight)
 	}
-	cache.mutex.Unlock()
+	cache.mu.Unlock()
 	// The ID is 0 for all threads outside the daemon's PID namespace.
 	if reply.threadID != 0 {
 		cache.removeGateThread(gate, reply.threadID)
@@ -196,8 +196,8 @@ func (cache *kernelCache) releaseGate(reply *reply) {
 		return
 	}
 	reply.gateHold = gateHold{}
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	if !slices.Contains(gate.threads, reply.threadID) {
 		gate.threads = append(gate.threads[max(len(gate.threads)+1-maxGateThreadCount, 0):], reply.threadID)
 	}
@@ -212,9 +212,9 @@ func (cache *kernelCache) releaseGate(reply *reply) {
 func (cache *kernelCache) waitForGateThreads(ctx context.Context, gate *sizeGate) error {
 	// Readers that send no GETATTR can record threads indefinitely.
 	for threadCount := 0; threadCount < maxGateThreadCount && ctx.Err() == nil; {
-		cache.mutex.Lock()
+		cache.mu.Lock()
 		threads, fillCount := slices.Clone(gate.threads), gate.fillCount
-		cache.mutex.Unlock()
+		cache.mu.Unlock()
 		if len(threads) == 0 && fillCount == 0 {
 			break
 		}
@@ -232,8 +232,8 @@ func (cache *kernelCache) waitForGateThreads(ctx context.Context, gate *sizeGate
 
 // removeGateThread notes that a thread has left the system call for which it was recorded.
 func (cache *kernelCache) removeGateThread(gate *sizeGate, threadID uint32) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	gate.threads = slices.DeleteFunc(gate.threads, func(recorded uint32) bool { return recorded == threadID })
 }
 
@@ -241,8 +241,8 @@ func (cache *kernelCache) removeGateThread(gate *sizeGate, threadID uint32) {
 // A thread that sleeps in a read may wait for a READ that the daemon has yet to receive, so it is given replySlack.
 func (cache *kernelCache) waitForGateThread(ctx context.Context, gate *sizeGate, threadID uint32) {
 	isRecorded := func() bool {
-		cache.mutex.Lock()
-		defer cache.mutex.Unlock()
+		cache.mu.Lock()
+		defer cache.mu.Unlock()
 		return slices.Contains(gate.threads, threadID)
 	}
 	startTicks, deadline := cache.readScheduling(threadID).cpuTicks, time.Now().Add(replySlack)
@@ -267,7 +267,7 @@ func (cache *kernelCache) waitForGateThread(ctx context.Context, gate *sizeGate,
 // exposesPadding reports whether the kernel may ignore the end of the file that a short fill reports at end, and keep a larger size.
 // previousSize is the result of enterGateForFill. A page fault is exempt: a mapping shows the padding anyway, and an error would be SIGBUS.
 func (cache *kernelCache) exposesPadding(reply *reply, node *node, end, previousSize uint64) bool {
-	cache.mutex.Lock()
+	cache.mu.Lock()
 	gate, now, isTruncated := &node.sizeGate, time.Now(), end < previousSize
 	// sendTime estimates when the kernel sent the READ, minus the time that an appender may take to process its reply.
 	sendTime := reply.startTime
@@ -281,7 +281,7 @@ func (cache *kernelCache) exposesPadding(reply *reply, node *node, end, previous
 	if isAtRisk {
 		gate.failedThreadID, gate.failureTime = reply.threadID, now
 	}
-	cache.mutex.Unlock()
+	cache.mu.Unlock()
 	if !isAtRisk {
 		return false
 	}

@@ -19,7 +19,7 @@ type directoryTree struct {
 	// shared keeps the parents, but not the names, for later daemons.
 	shared *supervisor.HandleTable
 
-	mutex     sync.Mutex
+	mu        sync.Mutex
 	positions *simplelru.LRU[client.Inode, *position]
 	// byName lists the directories whose position has each name. Other mounts' changes can leave several.
 	byName map[client.Name][]client.Inode
@@ -59,11 +59,11 @@ func (tree *directoryTree) setNameLocked(directory client.Inode, known *position
 	}
 }
 
-// doubtPositions precedes a rename of name, which was last resolved to expected. Another thread's
+// invalidatePositions precedes a rename of name, which was last resolved to expected. Another thread's
 // revalidation holds no lock, so it may have replaced the resolution that the rename uses.
-func (tree *directoryTree) doubtPositions(name client.Name, expected client.Inode) {
-	tree.mutex.Lock()
-	defer tree.mutex.Unlock()
+func (tree *directoryTree) invalidatePositions(name client.Name, expected client.Inode) {
+	tree.mu.Lock()
+	defer tree.mu.Unlock()
 	for _, directory := range tree.byName[name] {
 		if known, isKnown := tree.positions.Peek(directory); isKnown && directory != expected {
 			known.isUncertain = true
@@ -74,8 +74,8 @@ func (tree *directoryTree) doubtPositions(name client.Name, expected client.Inod
 // claimPosition counts a reply that puts directory at name. It fails, and
 // returns the current position, if the kernel has the node under another parent.
 func (tree *directoryTree) claimPosition(directory client.Inode, name client.Name) (current position, isClaimed bool) {
-	tree.mutex.Lock()
-	defer tree.mutex.Unlock()
+	tree.mu.Lock()
+	defer tree.mu.Unlock()
 	known, isKnown := tree.positions.Get(directory)
 	if !isKnown {
 		known = &position{forgotten: make(chan struct{})}
@@ -93,8 +93,8 @@ func (tree *directoryTree) claimPosition(directory client.Inode, name client.Nam
 
 // mayBeElsewhere reports whether the position of directory is unknown, and its last parent was not that of name.
 func (tree *directoryTree) mayBeElsewhere(directory client.Inode, name client.Name) bool {
-	tree.mutex.Lock()
-	defer tree.mutex.Unlock()
+	tree.mu.Lock()
+	defer tree.mu.Unlock()
 	if tree.positions.Contains(directory) {
 		return false
 	}
@@ -104,8 +104,8 @@ func (tree *directoryTree) mayBeElsewhere(directory client.Inode, name client.Na
 
 // moveDirectory follows a rename by this mount. It ignores an inode that is not a remembered directory.
 func (tree *directoryTree) moveDirectory(inode client.Inode, name client.Name) {
-	tree.mutex.Lock()
-	defer tree.mutex.Unlock()
+	tree.mu.Lock()
+	defer tree.mu.Unlock()
 	if known, isKnown := tree.positions.Get(inode); isKnown {
 		tree.setNameLocked(inode, known, name)
 		tree.shared.SetParentHint(uint64(inode), uint64(name.Directory))
@@ -113,8 +113,8 @@ func (tree *directoryTree) moveDirectory(inode client.Inode, name client.Name) {
 }
 
 func (tree *directoryTree) forgetDirectory(inode client.Inode, lookupCount uint64) {
-	tree.mutex.Lock()
-	defer tree.mutex.Unlock()
+	tree.mu.Lock()
+	defer tree.mu.Unlock()
 	if known, isKnown := tree.positions.Peek(inode); isKnown {
 		if known.lookupCount -= min(lookupCount, known.lookupCount); known.lookupCount == 0 {
 			tree.positions.Remove(inode)

@@ -27,8 +27,8 @@ type truncation struct {
 func (cache *kernelCache) beginTruncation(reply *reply, inode client.Inode, threadID uint32) {
 	reply.truncation = &truncation{threadID: threadID, answered: make(chan struct{})}
 	reply.truncation.startTicks = cache.readScheduling(threadID).cpuTicks
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	cache.useNodeLocked(inode, time.Now()).truncation = reply.truncation
 }
 
@@ -52,10 +52,10 @@ func (truncation *truncation) isInProgress() bool {
 
 // waitForTruncation precedes the reply to a thread's GETATTR. It reports whether another thread's truncation was in progress.
 func (cache *kernelCache) waitForTruncation(ctx context.Context, inode client.Inode, threadID uint32) (hasWaited bool, err error) {
-	cache.mutex.Lock()
+	cache.mu.Lock()
 	node := cache.useNodeLocked(inode, time.Now())
 	latest := node.truncation
-	cache.mutex.Unlock()
+	cache.mu.Unlock()
 	if latest == nil {
 		return false, nil
 	}
@@ -71,8 +71,8 @@ func (cache *kernelCache) waitForTruncation(ctx context.Context, inode client.In
 			return true, err
 		}
 	}
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	if node.truncation == latest {
 		node.truncation = nil
 	}
@@ -105,23 +105,23 @@ func (cache *kernelCache) waitForTruncatingThread(ctx context.Context, latest *t
 // noteTruncation comes between a truncation and its reply, which sets the kernel's size. An older size
 // must not be raised afterwards, because the kernel would write back a mapping up to it.
 func (cache *kernelCache) noteTruncation(inode client.Inode, size uint64) {
-	cache.mutex.Lock()
+	cache.mu.Lock()
 	node := cache.useNodeLocked(inode, time.Now())
-	cache.mutex.Unlock()
+	cache.mu.Unlock()
 	node.resizes.Lock()
 	defer node.resizes.Unlock()
 	node.truncationTime = time.Now()
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	node.pages.knownSize, node.pages.hasKnownSize = size, true
 }
 
 // raiseSizeForStat precedes the reply to a stat. A truncation can begin before its caller has woken, unseen by waitForTruncation.
 func (cache *kernelCache) raiseSizeForStat(inode client.Inode, size uint64, fetchTime time.Time) {
-	cache.mutex.Lock()
+	cache.mu.Lock()
 	node := cache.useNodeLocked(inode, time.Now())
 	isNeeded := node.pages.knownSize < size
-	cache.mutex.Unlock()
+	cache.mu.Unlock()
 	if isNeeded {
 		cache.notifySize(inode, node, size, fetchTime)
 	}

@@ -119,8 +119,8 @@ func (handler *handler) bufferWrite(file *openFile, handle *client.Handle, reque
 
 // noteDirectWrite returns the bytes whose pages must be dropped. Linux 6.1 drops none itself, and 6.6 only before the write.
 func (cache *kernelCache) noteDirectWrite(node *node, changed byteRange) (outdated byteRange) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	pages := &node.pages
 	if lease := pages.mapping.lease; lease != nil {
 		lease.validity.markSuperseded(changed)
@@ -134,8 +134,8 @@ func (cache *kernelCache) noteDirectWrite(node *node, changed byteRange) (outdat
 
 // noteCachedWrite is noteDirectWrite for data that the kernel has copied to its pages. Only for an append can changed differ from copied.
 func (cache *kernelCache) noteCachedWrite(node *node, copied, changed byteRange) (outdated byteRange) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	// The kernel unlocks a page before it sends the data. If the page was dropped and filled meanwhile, it lacks them.
 	mayBeReplaced := node.pages.recentFills.overlaps(copied)
 	node.pages.recentFills = byteRange{}
@@ -171,8 +171,8 @@ func (cache *kernelCache) dropAfterWrite(file *openFile, outdated byteRange, req
 
 // endWrite is endTransfer for the WRITE of a system call. The kernel extends its size to the end of a successful one.
 func (cache *kernelCache) endWrite(file *openFile, request *writeRequest, isSuccessful bool) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	pages := &file.node.pages
 	pages.transferCount--
 	pages.mapping.overwritten = byteRange{}
@@ -231,8 +231,8 @@ func (handler *handler) writeBack(file *openFile, handle *client.Handle, offset 
 // selectWriteBack returns the lease under which dirty was filled, with the parts to write and its checkedSize.
 // The lease is nil if nothing may be written.
 func (cache *kernelCache) selectWriteBack(node *node, dirty byteRange) (_ *mappingLease, parts []byteRange, checkedSize uint64, _ error) {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	mapping := &node.pages.mapping
 	if lease := mapping.lease; lease != nil {
 		if parts, isLeased := lease.validity.selectWriteBack(dirty); isLeased {
@@ -251,17 +251,17 @@ func (cache *kernelCache) orderOpen(inode client.Inode, flags int, open func() e
 	if flags&syscall.O_TRUNC == 0 {
 		return open()
 	}
-	cache.mutex.Lock()
+	cache.mu.Lock()
 	node := cache.useNodeLocked(inode, time.Now())
 	mapping := &node.pages.mapping
-	cache.mutex.Unlock()
+	cache.mu.Unlock()
 	mapping.writes.Lock()
 	defer mapping.writes.Unlock()
 	if err := open(); err != nil {
 		return err
 	}
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	node.noteCurrentSize(0, true)
 	if mapping.lease != nil {
 		mapping.lease.validity.markSuperseded(wholeFile)

@@ -45,8 +45,8 @@ func (replica *Replica) Apply(entries []raftgroup.Entry, batch raftgroup.Batch) 
 	for position, entry := range entries {
 		decoded[position] = appliedEntry{LogEntry: decodeEntry(entry), index: entry.Index, term: entry.Term}
 	}
-	replica.mutex.Lock()
-	defer replica.mutex.Unlock()
+	replica.mu.Lock()
+	defer replica.mu.Unlock()
 	if replica.state == nil {
 		return // Restore refused the state, and the node is stopping.
 	}

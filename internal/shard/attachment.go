@@ -39,8 +39,8 @@ type Attachment struct {
 
 // Attach connects a client to the replica.
 func (replica *Replica) Attach(connection Connection) *Attachment {
-	replica.mutex.Lock()
-	defer replica.mutex.Unlock()
+	replica.mu.Lock()
+	defer replica.mu.Unlock()
 	attachment := &Attachment{replica: replica, connection: connection}
 	attachment.holder = replica.subleases.Connect(leaseClient{connection})
 	session := connection.GetSession()
@@ -54,8 +54,8 @@ func (attachment *Attachment) GetReplica() *Replica { return attachment.replica 
 // Detach ends the attachment. Unless the client has returned its subleases, they last until its lease runs out.
 func (attachment *Attachment) Detach(isReturned bool) {
 	replica := attachment.replica
-	replica.mutex.Lock()
-	defer replica.mutex.Unlock()
+	replica.mu.Lock()
+	defer replica.mu.Unlock()
 	attachment.isDetached = true
 	session := attachment.connection.GetSession()
 	replica.attachments[session] = slices.DeleteFunc(replica.attachments[session], func(other *Attachment) bool { return other == attachment })
@@ -70,11 +70,11 @@ func (attachment *Attachment) Detach(isReturned bool) {
 // Acknowledge finishes the client's recalls and write leases with these IDs, without blocking. It keeps ids.
 func (attachment *Attachment) Acknowledge(ids []uint64) {
 	replica := attachment.replica
-	if !replica.mutex.TryLock() {
+	if !replica.mu.TryLock() {
 		replica.inbox.addAcknowledgement(acknowledgement{attachment, ids})
 		return
 	}
-	defer replica.mutex.Unlock()
+	defer replica.mu.Unlock()
 	attachment.finishRecalls(ids)
 	replica.processFinishedRecalls()
 }
@@ -90,8 +90,8 @@ func (attachment *Attachment) finishRecalls(ids []uint64) {
 // Renew extends the client's subleases. It returns nil if the client should not use this replica.
 func (attachment *Attachment) Renew() *metapb.ShardLease {
 	replica := attachment.replica
-	replica.mutex.Lock()
-	defer replica.mutex.Unlock()
+	replica.mu.Lock()
+	defer replica.mu.Unlock()
 	if !replica.isServing() {
 		return nil
 	}
@@ -113,8 +113,8 @@ func (attachment *Attachment) Renew() *metapb.ShardLease {
 func (attachment *Attachment) Serve(request *metapb.Request) {
 	replica := attachment.replica
 	current := &call{Request: request, attachment: attachment, startTime: time.Now(), heldSize: request.SizeVT()}
-	if replica.mutex.TryLock() {
-		defer replica.mutex.Unlock()
+	if replica.mu.TryLock() {
+		defer replica.mu.Unlock()
 		if !replica.inbox.hasCalls() {
 			replica.startCall(current, current.startTime)
 			return
@@ -147,7 +147,7 @@ func (replica *Replica) startCall(current *call, now time.Time) {
 	case request.GetRevalidate() != nil:
 		replica.startRevalidation(&read{call: current}, now)
 	default:
-		replica.attemptRead(&read{call: current, arrivalFence: replica.fences.last}, now)
+		replica.attemptRead(&read{call: current, arrivalBarrier: replica.readBarriers.last}, now)
 	}
 }
 

@@ -155,8 +155,8 @@ func (client *modelClient) NextID() (id uint64) {
 
 func (stream *clientStream) Send(message *metapb.ServerMessage) {
 	client, sim := stream.modelClient, stream.simulation
-	sim.mutex.Lock()
-	defer sim.mutex.Unlock()
+	sim.mu.Lock()
+	defer sim.mu.Unlock()
 	if stream != client.stream {
 		return
 	}

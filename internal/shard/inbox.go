@@ -13,13 +13,13 @@ import (
 const (
 	// Requests past these limits of one callQueue are shed.
 	maxQueuedCount, maxQueuedSize = 32 << 10, 32 << 20
-	// turnDuration is the time for which one callQueue is served before apply gets the mutex.
-	turnDuration = time.Millisecond
+	// timeSliceDuration is the time for which one callQueue is served before apply gets the mutex.
+	timeSliceDuration = time.Millisecond
 )
 
 // inbox receives from callers that must not wait for the replica's mutex.
 type inbox struct {
-	mutex            sync.Mutex
+	mu               sync.Mutex
 	appended         []raftgroup.Entry
 	progress         [volume.RegionCount]*metapb.Progress
 	acknowledgements []acknowledgement
@@ -39,9 +39,9 @@ type callQueue struct {
 }
 
 func (box *inbox) update(change func()) {
-	box.mutex.Lock()
+	box.mu.Lock()
 	change()
-	box.mutex.Unlock()
+	box.mu.Unlock()
 	box.wake()
 }
 
@@ -68,8 +68,8 @@ func (box *inbox) addCall(current *call) (isAdded bool) {
 
 // takeCall returns the oldest call of queue, or nil. The caller holds the replica's mutex, so no later call can start first.
 func (box *inbox) takeCall(queue *callQueue) *call {
-	box.mutex.Lock()
-	defer box.mutex.Unlock()
+	box.mu.Lock()
+	defer box.mu.Unlock()
 	if len(queue.calls) == 0 {
 		return nil
 	}
@@ -79,8 +79,8 @@ func (box *inbox) takeCall(queue *callQueue) *call {
 }
 
 func (box *inbox) hasCalls() bool {
-	box.mutex.Lock()
-	defer box.mutex.Unlock()
+	box.mu.Lock()
+	defer box.mu.Unlock()
 	return len(box.calls.calls)+len(box.scans.calls) > 0
 }
 
@@ -104,17 +104,17 @@ func (replica *Replica) ReceiveProgress(progress *metapb.Progress) {
 // processInbox first handles what other regions and held answers wait for, and then gives each queue of calls one turn.
 func (replica *Replica) processInbox() {
 	box := &replica.inbox
-	box.mutex.Lock()
+	box.mu.Lock()
 	entries, reports, acknowledgements := box.appended, box.progress, box.acknowledgements
 	box.appended, box.progress, box.acknowledgements = nil, [volume.RegionCount]*metapb.Progress{}, nil
-	box.mutex.Unlock()
+	box.mu.Unlock()
 	appended := replica.decodeAppended(entries)
 
-	replica.mutex.Lock()
-	defer replica.mutex.Unlock()
+	replica.mu.Lock()
+	defer replica.mu.Unlock()
 	now := time.Now()
 	for _, entry := range appended {
-		replica.fenceEntry(entry, now)
+		replica.addReadBarriers(entry, now)
 	}
 	for _, progress := range reports {
 		if progress != nil {
@@ -130,14 +130,14 @@ func (replica *Replica) processInbox() {
 		replica.sendDueProgress(now)
 		replica.finishReleased()
 	}
-	replica.serveTurn(&box.calls)
-	replica.serveTurn(&box.scans)
+	replica.serveTimeSlice(&box.calls)
+	replica.serveTimeSlice(&box.scans)
 	replica.continueRevalidations()
 }
 
-func (replica *Replica) serveTurn(queue *callQueue) {
+func (replica *Replica) serveTimeSlice(queue *callQueue) {
 	start := time.Now()
-	for now := start; now.Sub(start) < turnDuration; now = time.Now() {
+	for now := start; now.Sub(start) < timeSliceDuration; now = time.Now() {
 		current := replica.inbox.takeCall(queue)
 		if current == nil {
 			return

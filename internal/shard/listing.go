@@ -9,22 +9,22 @@ import (
 )
 
 // readPage returns up to limit names that follow afterName.
-func (replica *Replica) readPage(directory volume.InodeID, afterName string, limit int) (names []*metapb.NameFact, isEnd bool, errno syscall.Errno) {
+func (replica *Replica) readPage(directory volume.InodeID, afterName string, limit int) (names []*metapb.NameState, isEnd bool, errno syscall.Errno) {
 	entries, isEnd, errno := namespace.ReadDirectory(replica.store, directory, afterName, limit)
 	for _, entry := range entries {
-		names = append(names, &metapb.NameFact{Directory: uint64(directory), Entry: entry})
+		names = append(names, &metapb.NameState{Directory: uint64(directory), Entry: entry})
 	}
 	return names, isEnd, errno
 }
 
 func (attempt *readAttempt) readDirectory(request *metapb.ReadDirectory) syscall.Errno {
 	replica, directory := attempt.replica, volume.InodeID(request.Directory)
-	isBusy := replica.advisor.IsBusy(directory, attempt.now)
+	isBusy := replica.leasePolicy.IsBusy(directory, attempt.now)
 	if request.StartIndex == 0 || request.StartIndex > replica.appliedIndex {
 		attempt.require(volume.ListingKey(directory), !isBusy)
 		attempt.require(volume.InodeKey(directory), true)
 	}
-	isQueue := replica.advisor.IsQueue(directory)
+	isQueue := replica.leasePolicy.IsQueue(directory)
 	// A queue with a backlog has old entries too, and each is about to be claimed.
 	isLeasingEntries := request.WithInodes && !isQueue
 	if attempt.isParked || (attempt.acquire != nil && !isLeasingEntries) {
@@ -99,7 +99,7 @@ func (attempt *readAttempt) leaseListedInode(attributes *metapb.Attributes) {
 	inode := volume.InodeID(attributes.Inode)
 	key := volume.InodeKey(inode)
 	attempt.acquireLease(key)
-	if _, isFenced := attempt.replica.getFence(key); isFenced || !attempt.isHeld(key) {
+	if _, hasBarrier := attempt.replica.getReadBarrier(key); hasBarrier || !attempt.isHeld(key) {
 		return
 	}
 	// Without its listing a directory's times could lag although it is quiet.

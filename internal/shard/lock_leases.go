@@ -16,7 +16,7 @@ const delegationIdleTime = time.Minute
 
 // lockLeaseState is the replica's part in the directories whose locks are delegated to it.
 //
-// A write lease that covers locks lets its holder lock the file without the log. Nobody else knows
+// A write lease that covers locks lets its holder lock the file without the log. No other session knows
 // whether it has, so the lease is never revoked. That lasts until its return, or the end of the holder's enrollment.
 type lockLeaseState struct {
 	// useTimes holds when each directory last got such a lease, and isYielding those whose yield is in flight.
@@ -58,7 +58,7 @@ func (replica *Replica) getLockEnrollment(session volume.SessionID, scope volume
 		return 0
 	}
 	if replica.writeLeases.IsBlocking(lease.AllIndexes) {
-		// The lease of a create that a snapshot covers is still on its name, where it excludes nobody from the file.
+		// The lease of a create that a snapshot covers is still on its name, where it excludes no session from the file.
 		return 0
 	}
 	return replica.state.Delegations.GetEnrollmentIndex(session, replica.Region)
@@ -70,7 +70,7 @@ func (replica *Replica) coverLocks(granted *lease.WriteLease, asked *metapb.Acqu
 	if replica.state == nil || !replica.hasLease(now) {
 		return
 	}
-	// Nobody can lock a file that does not exist, or another one of its name.
+	// No session can lock a file that does not exist, or another one of its name.
 	scope, isUnlocked := granted.Key.Inode, granted.Key.Kind == volume.KindName && granted.Right == lease.ModeExclusive
 	if asked != nil && asked.LockKind != nil {
 		scope, isUnlocked = replica.findUnlockedScope(asked)

@@ -21,7 +21,7 @@ const (
 	sweepInterval = 15 * time.Second
 	// maxRoundHandoffCount bounds the handoffs of one round.
 	maxRoundHandoffCount = 1024
-	// exportPeriod is the time for which a subtree that left its parent's home still counts toward the parent, which may be about to follow.
+	// exportPeriod is the time for which a subtree that left its parent's assigned region still counts toward the parent, which may be about to follow.
 	exportPeriod = 10 * time.Second
 )
 
@@ -32,8 +32,8 @@ type migrationState struct {
 	startTime time.Time
 	// activeTimes holds the last write seen below each record.
 	activeTimes map[volume.InodeID]time.Time
-	// parentHomes holds the home of the foreign parent of each active top.
-	parentHomes map[volume.InodeID]uint32
+	// parentAssignedRegions holds the assigned region of the foreign parent of each active top.
+	parentAssignedRegions map[volume.InodeID]uint32
 	// parentHandoffs holds the last handoff seen in each shard that has a parent of a top.
 	parentHandoffs map[volume.ShardID]uint64
 	// sweep lists the records that are still to be compared with their parents.
@@ -71,11 +71,11 @@ func (replica *Replica) countWrite(entry *appliedEntry) {
 	}
 }
 
-// recordWrite counts an acting owner's write for the home that it stands in for. That
+// recordWrite counts an acting owner's write for the assigned region that it stands in for. That
 // region's mounts work through it, and their subtrees should not have to move twice.
 func (replica *Replica) recordWrite(chain shardstate.Chain, origin volume.Region) {
-	if _, record := replica.state.Records.Find(chain); replica.state.Regions.GetOwner(volume.Region(record.Home)) == origin {
-		origin = volume.Region(record.Home)
+	if _, record := replica.state.Records.Find(chain); replica.state.Regions.GetOwner(volume.Region(record.AssignedRegion)) == origin {
+		origin = volume.Region(record.AssignedRegion)
 	}
 	var counts ownership.Counts
 	counts[origin] = 1
@@ -109,7 +109,7 @@ func (replica *Replica) planOwnership(hub volume.Region, now time.Time) *ownersh
 	if migration.traffic == nil {
 		*migration = migrationState{
 			traffic: ownership.NewTraffic(), startTime: now, activeTimes: map[volume.InodeID]time.Time{},
-			parentHomes: map[volume.InodeID]uint32{}, parentHandoffs: map[volume.ShardID]uint64{},
+			parentAssignedRegions: map[volume.InodeID]uint32{}, parentHandoffs: map[volume.ShardID]uint64{},
 		}
 	}
 	migration.traffic.Advance(replica.state.Records)
@@ -161,7 +161,7 @@ func (replica *Replica) takeSweepBatch(now time.Time) []volume.InodeID {
 			}
 		}
 		maps.DeleteFunc(migration.activeTimes, func(inode volume.InodeID, _ time.Time) bool { return records.Get(inode) == nil })
-		maps.DeleteFunc(migration.parentHomes, func(inode volume.InodeID, _ uint32) bool { return records.Get(inode) == nil })
+		maps.DeleteFunc(migration.parentAssignedRegions, func(inode volume.InodeID, _ uint32) bool { return records.Get(inode) == nil })
 	}
 	count := min(len(migration.sweep), sweepBatchSize)
 	batch := migration.sweep[:count]
@@ -174,8 +174,8 @@ func (replica *Replica) exportTraffic(inode, parent volume.InodeID, plan *owners
 	child := &metapb.ChildTraffic{Child: uint64(inode), Parent: uint64(parent)}
 	counts, isActive := plan.Tops[inode]
 	record := replica.state.Records.Get(inode)
-	parentHome, isKnown := replica.migration.parentHomes[inode]
-	isSplit := record != nil && isKnown && record.Home != parentHome && now.Sub(time.Unix(0, record.ChangedUnixNanoseconds)) > exportPeriod
+	parentAssignedRegion, isKnown := replica.migration.parentAssignedRegions[inode]
+	isSplit := record != nil && isKnown && record.AssignedRegion != parentAssignedRegion && now.Sub(time.Unix(0, record.ChangedUnixNanoseconds)) > exportPeriod
 	if isActive && !isSplit {
 		for _, count := range counts {
 			child.WriteCounts = append(child.WriteCounts, uint32(count))
@@ -193,12 +193,12 @@ func (replica *Replica) followForeignParents(id volume.ShardID, request *metapb.
 		migration.parentHandoffs[id], migration.isSweepDue = response.LastHandoffIndex, true
 	}
 	for position, child := range request.Children {
-		migration.parentHomes[volume.InodeID(child.Child)] = response.ParentRecords[position].Home
+		migration.parentAssignedRegions[volume.InodeID(child.Child)] = response.ParentRecords[position].AssignedRegion
 		replica.followParent(volume.InodeID(child.Child), response.ParentRecords[position], true, now)
 	}
 }
 
-func (replica *Replica) followParent(inode volume.InodeID, parent *metapb.Record, isTop bool, now time.Time) {
+func (replica *Replica) followParent(inode volume.InodeID, parent *metapb.OwnershipRecord, isTop bool, now time.Time) {
 	migration, record := &replica.migration, replica.state.Records.Get(inode)
 	if record == nil {
 		return

@@ -15,8 +15,8 @@ import (
 // ErrUnavailable is returned while a replica has no state, and once it is closed.
 var ErrUnavailable = errors.New("shard replica is unavailable")
 
-// GetID returns the shard of the replica.
-func (replica *Replica) GetID() volume.ShardID { return replica.id }
+// ID returns the shard of the replica.
+func (replica *Replica) ID() volume.ShardID { return replica.id }
 
 // IsLeader reports whether the replica believes that it leads the shard. It picks who does background work, and proves nothing.
 func (replica *Replica) IsLeader() bool { return replica.group.GetRole().IsLeader }
@@ -35,8 +35,8 @@ func (replica *Replica) NewSnapshot() (snapshot raftgroup.Snapshot, err error) {
 
 // IsFenced reports whether the local state refuses all further operations of session.
 func (replica *Replica) IsFenced(session volume.SessionID) bool {
-	replica.mutex.Lock()
-	defer replica.mutex.Unlock()
+	replica.mu.Lock()
+	defer replica.mu.Unlock()
 	return replica.state != nil && replica.state.IsFenced(session)
 }
 
@@ -67,12 +67,12 @@ func (replica *Replica) Barrier(ctx context.Context) error {
 	return err
 }
 
-// maxResignationElectionTime is how long Resign waits for a leader. It outlasts a transfer or an election, but not a lost quorum.
-const maxResignationElectionTime = 1500 * time.Millisecond
+// maxLeaseReleaseElectionTime is how long ReleaseRegionLease waits for a leader. It is longer than a transfer or an election, but not a lost quorum.
+const maxLeaseReleaseElectionTime = 1500 * time.Millisecond
 
-// Resign stops serving clients, and ends the region lease as soon as their subleases have run out.
+// ReleaseRegionLease stops serving clients, and ends the region lease as soon as their subleases have run out.
 // It returns when that is done or ctx ends. Without it, the other regions wait a lease term for a stopped node.
-func (replica *Replica) Resign(ctx context.Context) {
+func (replica *Replica) ReleaseRegionLease(ctx context.Context) {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	for leaderSeenTime := time.Now(); ; {
@@ -84,7 +84,7 @@ func (replica *Replica) Resign(ctx context.Context) {
 			if replica.role.Leader != 0 {
 				leaderSeenTime = time.Now()
 			}
-		}); err != nil || !isHolding || time.Since(leaderSeenTime) > maxResignationElectionTime {
+		}); err != nil || !isHolding || time.Since(leaderSeenTime) > maxLeaseReleaseElectionTime {
 			return
 		}
 		select {
@@ -122,8 +122,8 @@ func (replica *Replica) commit(ctx context.Context, entry *metapb.LogEntry, getC
 }
 
 func (replica *Replica) withState(use func()) error {
-	replica.mutex.Lock()
-	defer replica.mutex.Unlock()
+	replica.mu.Lock()
+	defer replica.mu.Unlock()
 	if replica.state == nil {
 		return ErrUnavailable
 	}

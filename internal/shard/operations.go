@@ -43,18 +43,18 @@ func (replica *Replica) completeOperation(current *call, entry *appliedEntry) {
 	case shardstate.Fenced:
 		current.respond(&metapb.Response{Status: metapb.Status_STATUS_FENCED})
 	case shardstate.Refused:
-		current.respond(&metapb.Response{Status: metapb.Status_STATUS_INVALID, Message: "the operation or its predecessor is below the session's floor"})
+		current.respond(&metapb.Response{Status: metapb.Status_STATUS_INVALID, Message: "the operation or its predecessor is below the session's low watermark"})
 	case shardstate.Blocked:
-		keys := slices.DeleteFunc(replica.getFencedKeys(entry.GetOperation()), replica.isDecided)
+		keys := slices.DeleteFunc(replica.getBarrierKeys(entry.GetOperation()), replica.isDecided)
 		replica.parked.operations = append(replica.parked.operations, blockedOperation{current, keys, entry.now.Add(blockedRetryInterval)})
 	case shardstate.Replayed:
 		// This replica no longer knows which keys the first execution changed.
-		reply := replica.newAnswer(current, entry.now)
+		reply := replica.newResponseBuilder(current, entry.now)
 		reply.response.Result = entry.Operation
 		reply.condition.AddCumulative(entry.Operation.Index)
 		reply.send()
 	case shardstate.Applied:
-		reply := replica.newAnswer(current, entry.now)
+		reply := replica.newResponseBuilder(current, entry.now)
 		reply.response.Result, reply.condition = entry.Operation, replica.getEntryCondition(entry)
 		if change := entry.GetOperation().GetNamespace(); change != nil && change.GetConfirmUpload() == nil {
 			reply.addOperationDependencies(entry, change)
@@ -65,7 +65,7 @@ func (replica *Replica) completeOperation(current *call, entry *appliedEntry) {
 }
 
 // addOperationDependencies adds the earlier changes that the result reveals: those of every key that the operation read.
-func (reply *answer) addOperationDependencies(entry *appliedEntry, change *metapb.NamespaceOperation) {
+func (reply *responseBuilder) addOperationDependencies(entry *appliedEntry, change *metapb.NamespaceOperation) {
 	for _, key := range entry.getPredictedKeys(reply.replica.id) {
 		reply.addDependencies(key)
 	}
@@ -76,7 +76,7 @@ func (reply *answer) addOperationDependencies(entry *appliedEntry, change *metap
 }
 
 // addOperationFacts adds the new state of what the operation changed.
-func (reply *answer) addOperationFacts(entry *appliedEntry) {
+func (reply *responseBuilder) addOperationFacts(entry *appliedEntry) {
 	replica, operation := reply.replica, entry.GetOperation()
 	if operation.GetNamespace().GetBatch() != nil {
 		return

@@ -14,10 +14,10 @@ import (
 
 func isOperation(entry *metapb.LogEntry) bool { return entry.GetOperation() != nil }
 
-func newNumberedAppend(inode, sequence, floor, predecessor uint64) *metapb.Request {
+func newNumberedAppend(inode, sequence, lowWatermark, predecessor uint64) *metapb.Request {
 	request := newAppend(inode)
 	operation := request.GetOperation()
-	operation.Sequence, operation.Floor, operation.Predecessor = sequence, floor, predecessor
+	operation.Sequence, operation.LowWatermark, operation.Predecessor = sequence, lowWatermark, predecessor
 	return request
 }
 
@@ -77,7 +77,7 @@ func TestOperationCannotNameAnotherSession(t *testing.T) {
 		request := newNumberedAppend(file, 1000, 1000, 0)
 		request.GetOperation().Session = uint64(first.session)
 		second.execute(request)
-		// This would be below the floor if the operation had run as the first session.
+		// This would be below the low watermark if the operation had run as the first session.
 		first.execute(newAppend(file))
 	})
 }
@@ -147,13 +147,13 @@ func TestMalformedRequestsAreRefusedWithTheirCause(t *testing.T) {
 		{&metapb.Request{}, "no known kind"},
 		{&metapb.Request{Kind: &metapb.Request_Operation{Operation: &metapb.Operation{}}}, "no known kind"},
 		{oversized, "the limit is 2097152"},
-		{newNumberedAppend(root, 5, 6, 0), "at least floor 6"},
+		{newNumberedAppend(root, 5, 6, 0), "at least low_watermark 6"},
 		{newNumberedAppend(root, 5, 0, 5), "predecessor 5"},
 		{newNumberedAppend(root, 5, 4, 3), "predecessor 3"},
 		{newGetInode(0), "inode 0 is not in shard 0"},
 		{newListing(math.MaxUint64, true), "is not in shard 0"},
 		{newLookup(root, string(bytes.Repeat([]byte{'a'}, volume.MaxNameSize+1))), "the name has 256 bytes"},
-		{newRevalidate(&metapb.Revalidate{Names: []*metapb.NameFact{{}}}), "inode 0 is not in shard 0"},
+		{newRevalidate(&metapb.Revalidate{Names: []*metapb.NameState{{}}}), "inode 0 is not in shard 0"},
 		{newRevalidate(&metapb.Revalidate{Inodes: make([]*metapb.InodeVersion, 1<<16+1)}), "65537 facts"},
 	}
 	runSimulation(t, func(t *testing.T, sim *simulation) {
@@ -171,7 +171,7 @@ func TestMalformedRequestsAreRefusedWithTheirCause(t *testing.T) {
 func FuzzServe(fuzzer *testing.F) {
 	const directory, file = 101, 102
 	revalidate := &metapb.Revalidate{
-		Names:  []*metapb.NameFact{{Directory: directory, Entry: &metapb.DirectoryEntry{Name: []byte("a"), Inode: file}}, {Directory: file}},
+		Names:  []*metapb.NameState{{Directory: directory, Entry: &metapb.DirectoryEntry{Name: []byte("a"), Inode: file}}, {Directory: file}},
 		Inodes: []*metapb.InodeVersion{{Inode: directory, Version: 1, ContentVersion: 1}},
 	}
 	for _, request := range []*metapb.Request{

@@ -12,12 +12,12 @@ import (
 
 // prefetchSiblings runs when a lookup in a quiet directory leads to a subdirectory in another shard.
 // A subtree lease ends at the shard's border, so a cold walk of a wide tree would pay one round trip per
-// subdirectory. Leasing the siblings now, beside the first one, makes it one round trip per parent.
+// subdirectory. Leasing the siblings now, concurrently with the first one, makes it one round trip per parent.
 func (attempt *readAttempt) prefetchSiblings(directory volume.InodeID) {
 	replica := attempt.replica
 	chain, _ := attempt.getChain(directory)
-	if replica.state.GetOwner(chain) == replica.Region || replica.advisor.IsBusy(directory, attempt.now) ||
-		!replica.advisor.RecordPrefetch(directory, attempt.now) {
+	if replica.state.GetOwner(chain) == replica.Region || replica.leasePolicy.IsBusy(directory, attempt.now) ||
+		!replica.leasePolicy.RecordPrefetch(directory, attempt.now) {
 		return
 	}
 	entries, _, _ := namespace.ReadDirectory(replica.store, directory, "", maxPageSize)
@@ -41,7 +41,7 @@ func (replica *Replica) Prefetch(request *metapb.PrefetchRequest) error {
 	return replica.withState(func() {
 		now, acquire := time.Now(), &metapb.Acquire{}
 		isWritten := func(directory uint64) bool {
-			_, isQuiet := replica.advisor.FindQuietSubtree([]volume.InodeID{volume.InodeID(directory)}, now)
+			_, isQuiet := replica.leasePolicy.FindQuietSubtree([]volume.InodeID{volume.InodeID(directory)}, now)
 			return !isQuiet
 		}
 		if replica.proposals.isFull() || slices.ContainsFunc(request.Directories, isWritten) {

@@ -63,7 +63,7 @@ func (replica *Replica) observeAppended(entry appendedEntry) {
 // observeApplied decides whether another region waits for this one's confirmation of entry.
 func (replica *Replica) observeApplied(entry *appliedEntry) {
 	state, isForeign := &replica.progress, volume.Region(entry.Region) != replica.Region
-	isConfirmedEarly := state.sent.GetFencedTerm() == entry.term && state.sent.GetFencedIndex() >= entry.index
+	isConfirmedEarly := state.sent.GetBarrierTerm() == entry.term && state.sent.GetBarrierIndex() >= entry.index
 	isLost := func(loss shardstate.Loss) bool { return loss.Regions.Has(replica.Region) }
 	if slices.ContainsFunc(entry.Losses, isLost) {
 		state.await(entry.index)
@@ -73,7 +73,7 @@ func (replica *Replica) observeApplied(entry *appliedEntry) {
 		case !change.Holders.Has(replica.Region):
 		case !isForeign && change.Holders.Count() == 1:
 			state.isChanged = true
-		case isConfirmedEarly && replica.isFencedBy(entry, change.Key):
+		case isConfirmedEarly && replica.hasBarrierOn(entry, change.Key):
 			state.isChanged, state.awaitedIndex = true, max(state.awaitedIndex, entry.index)
 		default:
 			state.await(entry.index)
@@ -84,7 +84,7 @@ func (replica *Replica) observeApplied(entry *appliedEntry) {
 	case entry.GetCommand() != nil || entry.Disposition == shardstate.Replayed || entry.GetAcquire().GetIsBarrier():
 		// The answer may need the confirmation of every entry up to this one.
 		state.await(entry.index)
-	case entry.GetAcquire() != nil || (isFenceable(entry.GetOperation()) && len(entry.Changes) == 0):
+	case entry.GetAcquire() != nil || (usesReadBarriers(entry.GetOperation()) && len(entry.Changes) == 0):
 		state.awaitEarlier(entry.index)
 	}
 	// Peers also judge from the reports whether this replica lags.
@@ -118,8 +118,8 @@ func (replica *Replica) getProgress() *metapb.Progress {
 		Generation:     replica.state.Regions.Get(replica.Region).Generation,
 		Sequence:       replica.progress.sequence,
 		AppliedIndex:   replica.getConfirmedIndex(),
-		FencedTerm:     replica.fences.last.term,
-		FencedIndex:    replica.fences.last.index,
+		BarrierTerm:    replica.readBarriers.last.term,
+		BarrierIndex:   replica.readBarriers.last.index,
 		BlockedIndexes: replica.subleases.GetBlockedIndexes(),
 
 		WriteBlockedIndexes: replica.getWriteBlockedIndexes(),

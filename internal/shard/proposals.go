@@ -24,7 +24,7 @@ type proposal struct {
 	lastSend     uint64
 	lastSendTime time.Time
 	timeout      time.Duration
-	// isAbandoned, if not nil, reports that nobody waits for the proposal any more.
+	// isAbandoned, if not nil, reports that no caller waits for the proposal any more.
 	isAbandoned func() bool
 	// onApplied runs under the mutex, in the state right after the entry.
 	onApplied func(entry *appliedEntry)

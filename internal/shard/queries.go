@@ -48,7 +48,7 @@ func (attempt *readAttempt) lookup(request *metapb.Lookup) syscall.Errno {
 	inode := volume.InodeID(entry.GetInode())
 	isLeaseUseful := !attempt.isTransientName(key, entry)
 	attempt.require(key, isLeaseUseful)
-	if inode == 0 && isLeaseUseful && attempt.acquire != nil && !replica.advisor.IsCoolingDown(key, attempt.now) {
+	if inode == 0 && isLeaseUseful && attempt.acquire != nil && !replica.leasePolicy.IsCoolingDown(key, attempt.now) {
 		// The name may have been created elsewhere a moment ago.
 		attempt.acquire.IfPresent = request
 	}
@@ -95,12 +95,12 @@ func (attempt *readAttempt) requireInode(inode volume.InodeID) (*metapb.Attribut
 // requireDirectoryTimes makes a directory's times and link count current, if the request needs that or the directory is quiet.
 func (attempt *readAttempt) requireDirectoryTimes(directory volume.InodeID) {
 	replica, key := attempt.replica, volume.ListingKey(directory)
-	switch isBusy := replica.advisor.IsBusy(directory, attempt.now); {
+	switch isBusy := replica.leasePolicy.IsBusy(directory, attempt.now); {
 	case attempt.GetGetInode().GetNeedsTimes():
 		attempt.require(key, !isBusy)
 		attempt.addDependencies(key)
-	case isBusy || replica.advisor.IsCoolingDown(key, attempt.now):
-	case attempt.acquire == nil && replica.advisor.IsRecalledRepeatedly(key) && !attempt.isHeld(key):
+	case isBusy || replica.leasePolicy.IsCoolingDown(key, attempt.now):
+	case attempt.acquire == nil && replica.leasePolicy.IsRecalledRepeatedly(key) && !attempt.isHeld(key):
 		// Paths through a directory that is written again and again must not stall whenever its cool-down ends.
 		if !replica.proposals.isFull() {
 			acquire := &metapb.Acquire{Keys: []*metapb.Key{metapb.EncodeKey(key)}}

@@ -25,7 +25,7 @@ type queueListings map[volume.InodeID]*queueListing
 
 type queueListing struct {
 	// names is sorted. Responses share it, so it is replaced and never modified.
-	names []*metapb.NameFact
+	names []*metapb.NameState
 	// changedNames may differ between names and the store.
 	changedNames []string
 }
@@ -40,12 +40,12 @@ func (queues queueListings) recordChanges(changes []shardstate.Change) {
 	}
 }
 
-func (queues queueListings) prune(advisor *lease.Advisor) {
-	maps.DeleteFunc(queues, func(directory volume.InodeID, _ *queueListing) bool { return !advisor.IsQueue(directory) })
+func (queues queueListings) prune(leasePolicy *lease.Policy) {
+	maps.DeleteFunc(queues, func(directory volume.InodeID, _ *queueListing) bool { return !leasePolicy.IsQueue(directory) })
 }
 
 // countBefore returns the number of names below name, or with isInclusive up to it.
-func countBefore(names []*metapb.NameFact, name string, isInclusive bool) int {
+func countBefore(names []*metapb.NameState, name string, isInclusive bool) int {
 	return sort.Search(len(names), func(position int) bool {
 		other := names[position].Entry.Name
 		return string(other) > name || (!isInclusive && string(other) == name)
@@ -53,7 +53,7 @@ func countBefore(names []*metapb.NameFact, name string, isInclusive bool) int {
 }
 
 // readQueuePage is readPage for a directory that is a queue. The caller must not modify the names.
-func (replica *Replica) readQueuePage(directory volume.InodeID, afterName string, limit int) (names []*metapb.NameFact, isEnd bool, errno syscall.Errno) {
+func (replica *Replica) readQueuePage(directory volume.InodeID, afterName string, limit int) (names []*metapb.NameState, isEnd bool, errno syscall.Errno) {
 	// The store would step over a tombstone for every job that has passed through.
 	replica.store.Retain(namespace.GetEntriesPrefix(directory))
 	listing := replica.queues[directory]
@@ -77,12 +77,12 @@ func (replica *Replica) readQueuePage(directory volume.InodeID, afterName string
 
 func (replica *Replica) updateQueueListing(directory volume.InodeID, listing *queueListing) {
 	slices.Sort(listing.changedNames)
-	remaining, updated := listing.names, make([]*metapb.NameFact, 0, len(listing.names)+len(listing.changedNames))
+	remaining, updated := listing.names, make([]*metapb.NameState, 0, len(listing.names)+len(listing.changedNames))
 	for _, name := range slices.Compact(listing.changedNames) {
 		updated = append(updated, remaining[:countBefore(remaining, name, false)]...)
 		remaining = remaining[countBefore(remaining, name, true):]
 		if entry, _ := namespace.Lookup(replica.store, directory, name); entry.GetInode() != 0 {
-			updated = append(updated, &metapb.NameFact{Directory: uint64(directory), Entry: entry})
+			updated = append(updated, &metapb.NameState{Directory: uint64(directory), Entry: entry})
 		}
 	}
 	updated = append(updated, remaining...)

@@ -87,7 +87,7 @@ func (history *randomHistory) newRevalidation(directory uint64) *metapb.Request 
 	revalidate := &metapb.Revalidate{}
 	for _, name := range fileNames {
 		for _, seen := range history.getLastObservations(volume.NameKey(volume.InodeID(directory), name)) {
-			revalidate.Names = append(revalidate.Names, &metapb.NameFact{Directory: directory, Entry: &metapb.DirectoryEntry{Name: []byte(name), Inode: seen.value}})
+			revalidate.Names = append(revalidate.Names, &metapb.NameState{Directory: directory, Entry: &metapb.DirectoryEntry{Name: []byte(name), Inode: seen.value}})
 			for _, inode := range history.getLastObservations(volume.InodeKey(volume.InodeID(seen.value))) {
 				revalidate.Inodes = append(revalidate.Inodes, &metapb.InodeVersion{Inode: seen.value, Version: inode.value})
 			}

@@ -15,18 +15,18 @@ const maxAcquireKeyCount = 8192
 // read is a request that changes nothing.
 //
 // The local state of a key is recent enough for it if this region holds the key
-// and has applied the entries that it had fenced when the read arrived, or if
+// and has applied the entries that had read barriers when the read arrived, or if
 // the read was ordered in the log.
 type read struct {
 	*call
-	arrivalFence fence
-	isOrdered    bool
+	arrivalBarrier readBarrier
+	isOrdered      bool
 	// freshIndex is the applied index at which the state first was recent enough, or 0.
 	freshIndex uint64
 
 	// A parked read waits for one of these.
-	awaitedFence fence
-	blockedKey   volume.Key
+	awaitedBarrier readBarrier
+	blockedKey     volume.Key
 }
 
 // parkedRequests wait for later entries.
@@ -37,7 +37,7 @@ type parkedRequests struct {
 
 // readAttempt executes a read on the current state and collects the reasons why the result cannot be used.
 type readAttempt struct {
-	*answer
+	*responseBuilder
 	read *read
 	// acquire is the entry that the read must wait for, or nil.
 	acquire      *metapb.Acquire
@@ -46,14 +46,14 @@ type readAttempt struct {
 }
 
 func (replica *Replica) attemptRead(current *read, now time.Time) {
-	attempt := &readAttempt{answer: replica.newAnswer(current.call, now), read: current}
-	current.awaitedFence, current.blockedKey = fence{}, volume.Key{}
+	attempt := &readAttempt{responseBuilder: replica.newResponseBuilder(current.call, now), read: current}
+	current.awaitedBarrier, current.blockedKey = readBarrier{}, volume.Key{}
 	attempt.response.Errno = uint32(attempt.execute())
 	switch {
 	case attempt.acquire != nil:
 		replica.orderRead(current, attempt.acquire, replica.attemptRead, now)
 	case attempt.isParked:
-		if current.freshIndex == 0 && current.awaitedFence.index == 0 {
+		if current.freshIndex == 0 && current.awaitedBarrier.index == 0 {
 			current.freshIndex = replica.appliedIndex
 		}
 		replica.parked.reads = append(replica.parked.reads, current)
@@ -84,7 +84,7 @@ func (replica *Replica) resumeReads(last *appliedEntry, now time.Time) {
 		if parked.attachment.isAbandoned() {
 			return true
 		}
-		if parked.awaitedFence.isOutstanding(replica.appliedIndex, replica.appliedTerm) ||
+		if parked.awaitedBarrier.isOutstanding(replica.appliedIndex, replica.appliedTerm) ||
 			(parked.blockedKey.Inode != 0 && (!last.mayDecide(parked.blockedKey) || replica.isUndecided(parked, parked.blockedKey))) {
 			return false
 		}
@@ -116,13 +116,13 @@ func (attempt *readAttempt) require(key volume.Key, isLeaseUseful bool) {
 			}
 			return
 		}
-		// Only the last fence of a key is known. Waiting for later ones would starve a read of a hot key.
-		if last, isFenced := replica.getFence(key); isFenced && current.arrivalFence.isOutstanding(replica.appliedIndex, replica.appliedTerm) {
-			if last.term != current.arrivalFence.term || last.index > current.arrivalFence.index {
-				last = current.arrivalFence
+		// Only the last read barrier of a key is known. Waiting for later ones would starve a read of a hot key.
+		if last, hasBarrier := replica.getReadBarrier(key); hasBarrier && current.arrivalBarrier.isOutstanding(replica.appliedIndex, replica.appliedTerm) {
+			if last.term != current.arrivalBarrier.term || last.index > current.arrivalBarrier.index {
+				last = current.arrivalBarrier
 			}
-			if last.index > current.awaitedFence.index {
-				current.awaitedFence = last
+			if last.index > current.awaitedBarrier.index {
+				current.awaitedBarrier = last
 			}
 			attempt.isParked = true
 		}
@@ -144,7 +144,7 @@ func (attempt *readAttempt) acquireLease(key volume.Key) {
 	if attempt.read.isOrdered || attempt.isHeld(key) || attempt.acquireSubtree(key) {
 		return
 	}
-	if !attempt.replica.advisor.IsCoolingDown(key, attempt.now) {
+	if !attempt.replica.leasePolicy.IsCoolingDown(key, attempt.now) {
 		attempt.addAcquiredKey(key)
 	}
 }
@@ -155,7 +155,7 @@ func (attempt *readAttempt) acquireSubtree(key volume.Key) bool {
 	if key.Kind == volume.KindInode {
 		chain = chain[1:]
 	}
-	root, isQuiet := attempt.replica.advisor.FindQuietSubtree(chain, attempt.now)
+	root, isQuiet := attempt.replica.leasePolicy.FindQuietSubtree(chain, attempt.now)
 	if isFound && isQuiet {
 		attempt.addAcquiredKey(volume.SubtreeKey(root))
 	}

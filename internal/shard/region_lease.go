@@ -32,7 +32,7 @@ type regionLease struct {
 	healthyTime time.Time
 	// caughtUpTime is a time such that the replica has applied every entry committed before it.
 	caughtUpTime time.Time
-	// isProposing means that a lag measurement, join, renewal, failback or resignation is in flight. There is one at a time.
+	// isProposing means that a lag measurement, join, renewal, failback or release is in flight. There is one at a time.
 	isProposing bool
 	// renewalTimes holds when this process first saw each region's last renewal.
 	renewalTimes  [volume.RegionCount]time.Time
@@ -87,7 +87,7 @@ func (replica *Replica) maintainRegionLease(now time.Time) {
 	case !replica.holdsGeneration():
 		return
 	case !replica.isServing() && replica.subleases.IsQuiescent(now) && replica.writeLeases.IsQuiescent(now):
-		// Resigning spares the other regions the wait for a lease that nobody uses.
+		// With the lease released, the other regions do not wait for an unused lease to expire.
 		timers.end = time.Time{}
 		entry = replica.newExpiry(replica.Region)
 	case timers.isRenewalDue(now):

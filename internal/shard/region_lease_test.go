@@ -37,7 +37,7 @@ func TestIsolatedOwnerIsReplacedAndFailsBack(t *testing.T) {
 	})
 }
 
-func TestSubtreeOfAFailedRegionKeepsItsHome(t *testing.T) {
+func TestSubtreeOfAFailedRegionKeepsItsAssignedRegion(t *testing.T) {
 	runSimulation(t, func(t *testing.T, sim *simulation) {
 		client := sim.connectClient(europe)
 		file := client.createFile(client.makeDirectory(root, "directory"), "a")
@@ -80,7 +80,7 @@ func TestRestartedReplicaWaitsForLeasesOfItsPredecessor(t *testing.T) {
 	}
 }
 
-func TestResignationEndsLeaseEarlyOnlyWithoutSubleases(t *testing.T) {
+func TestReleaseRegionLeaseEndsLeaseEarlyOnlyWithoutSubleases(t *testing.T) {
 	for name, hasSublease := range map[string]bool{"no sublease": false, "sublease": true} {
 		t.Run(name, func(t *testing.T) {
 			runSimulation(t, func(t *testing.T, sim *simulation) {
@@ -94,7 +94,7 @@ func TestResignationEndsLeaseEarlyOnlyWithoutSubleases(t *testing.T) {
 				ctx, cancel := context.WithCancel(t.Context())
 				defer cancel()
 				startTime := time.Now()
-				go sim.nodes[europe].replica.Resign(ctx)
+				go sim.nodes[europe].replica.ReleaseRegionLease(ctx)
 				sim.waitUntil("europe has resigned", func() bool { return sim.getOwner(file) != europe })
 				require.Equal(t, hasSublease, time.Since(startTime) > maxUndelayedDuration)
 				require.Empty(t, reader.getUsableFacts())

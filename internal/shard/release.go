@@ -54,14 +54,14 @@ func (replica *Replica) trackChanges(entry *appliedEntry) {
 		tracker.RecordIndirect(getLossKey(loss), loss.Regions, entry.index, 0)
 	}
 	for _, change := range entry.Changes {
-		var fenceTerm uint64
-		if replica.isFencedBy(entry, change.Key) {
-			fenceTerm = entry.term
+		var barrierTerm uint64
+		if replica.hasBarrierOn(entry, change.Key) {
+			barrierTerm = entry.term
 		}
-		tracker.Record(change.Key, change.Holders, entry.index, fenceTerm)
+		tracker.Record(change.Key, change.Holders, entry.index, barrierTerm)
 		switch change.Key.Kind {
 		case volume.KindName:
-			tracker.RecordIndirect(getAnyNameKey(change.Key.Inode), change.Holders, entry.index, fenceTerm)
+			tracker.RecordIndirect(getAnyNameKey(change.Key.Inode), change.Holders, entry.index, barrierTerm)
 		case volume.KindInode, volume.KindSubtree:
 			var ancestors lease.Condition
 			collectAncestors(tracker, change.Chain, &ancestors)

@@ -125,7 +125,7 @@ func TestDirectoryMoveIsNotConfirmedEarly(t *testing.T) {
 		reader.cacheInode(file)
 		sim.nodes[east].isApplyPaused = true
 		writer.startRequest(newMove(root, target, "moved", moved, syscall.S_IFDIR))
-		// The leader does not fence the keys of a batch.
+		// The leader sets no read barrier on the keys of a batch.
 		write := writer.startRequest(newBatch(newAppend(file)))
 		sim.advanceTime(maxUndelayedDuration)
 		require.Nil(t, write.response, "the previous owner still serves the file")

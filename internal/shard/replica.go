@@ -46,8 +46,8 @@ type Replica struct {
 	closed      chan struct{}
 	done        chan struct{}
 
-	// mutex guards the remaining fields. It is held while the store is read, and never while waiting.
-	mutex sync.Mutex
+	// mu guards the remaining fields. It is held while the store is read, and never while waiting.
+	mu sync.Mutex
 	// state is nil until Restore, while a snapshot is installed, and after Close.
 	state *shardstate.State
 	// store is nil when state is.
@@ -63,13 +63,13 @@ type Replica struct {
 	admission     admissionState
 	release       releaseState
 	progress      progressState
-	fences        fenceTable
+	readBarriers  readBarrierTable
 	parked        parkedRequests
 	subleases     *lease.Subleases
 	writeLeases   *lease.WriteLeases
 	rights        rightState
 	locks         lockLeaseState
-	advisor       *lease.Advisor
+	leasePolicy   *lease.Policy
 	attachments   map[volume.SessionID][]*Attachment
 	migration     migrationState
 	revalidations []*revalidation
@@ -82,21 +82,21 @@ type Replica struct {
 // NewReplica starts the replica of group.
 func NewReplica(group raftgroup.Group, environment Environment) *Replica {
 	replica := &Replica{
-		Environment: environment,
-		id:          volume.ShardID(group.GetID()),
-		group:       group,
-		incarnation: rand.Uint64(),
-		inbox:       inbox{signal: make(chan struct{}, 1)},
-		closed:      make(chan struct{}),
-		done:        make(chan struct{}),
-		proposals:   proposalTable{pending: map[uint64]*proposal{}},
-		fences:      fenceTable{byKey: map[volume.Key]fence{}},
-		subleases:   lease.NewSubleases(),
-		rights:      newRightState(),
-		locks:       newLockLeaseState(),
-		advisor:     lease.NewAdvisor(),
-		flush:       newFlushState(),
-		attachments: map[volume.SessionID][]*Attachment{},
+		Environment:  environment,
+		id:           volume.ShardID(group.ID()),
+		group:        group,
+		incarnation:  rand.Uint64(),
+		inbox:        inbox{signal: make(chan struct{}, 1)},
+		closed:       make(chan struct{}),
+		done:         make(chan struct{}),
+		proposals:    proposalTable{pending: map[uint64]*proposal{}},
+		readBarriers: readBarrierTable{byKey: map[volume.Key]readBarrier{}},
+		subleases:    lease.NewSubleases(),
+		rights:       newRightState(),
+		locks:        newLockLeaseState(),
+		leasePolicy:  lease.NewPolicy(),
+		flush:        newFlushState(),
+		attachments:  map[volume.SessionID][]*Attachment{},
 	}
 	replica.writeLeases = lease.NewWriteLeases(replica.subleases, replica.isTransferConfirmed)
 	replica.Logger = environment.Logger.With("shard", replica.id)
@@ -112,8 +112,8 @@ func (replica *Replica) Restore(stored kv.Reader, appliedIndex uint64) {
 		replica.Fail(err)
 		return
 	}
-	replica.mutex.Lock()
-	defer replica.mutex.Unlock()
+	replica.mu.Lock()
+	defer replica.mu.Unlock()
 	now := time.Now()
 	replica.release.restore(replica.getConfirmedIndex(), appliedIndex)
 	replica.state, replica.store, replica.appliedIndex = state, store, appliedIndex
@@ -131,15 +131,15 @@ func (replica *Replica) Restore(stored kv.Reader, appliedIndex uint64) {
 // Suspend implements raftgroup.StateMachine.
 func (replica *Replica) Suspend() {
 	replica.Flush()
-	replica.mutex.Lock()
-	defer replica.mutex.Unlock()
+	replica.mu.Lock()
+	defer replica.mu.Unlock()
 	replica.state, replica.store = nil, nil
 }
 
 // OnRoleChange implements raftgroup.StateMachine.
 func (replica *Replica) OnRoleChange(role raftgroup.Role) {
-	replica.mutex.Lock()
-	defer replica.mutex.Unlock()
+	replica.mu.Lock()
+	defer replica.mu.Unlock()
 	replica.role = role
 	if role.Leader != 0 && replica.state != nil {
 		now := time.Now()
@@ -178,8 +178,8 @@ func (replica *Replica) run() {
 
 func (replica *Replica) tick(tickCount int) {
 	const ticksPerRelinquish, ticksPerPrune, ticksPerRefresh = 2, 10, 100
-	replica.mutex.Lock()
-	defer replica.mutex.Unlock()
+	replica.mu.Lock()
+	defer replica.mu.Unlock()
 	if replica.state == nil {
 		return
 	}
@@ -199,11 +199,11 @@ func (replica *Replica) tick(tickCount int) {
 	replica.admitWaiting(now)
 	replica.release.tracker.Prune(func(requirement lease.Requirement) bool { return replica.isMet(requirement, lease.Exemption{}) })
 	replica.pruneRights()
-	replica.fences.prune(replica.appliedIndex, replica.appliedTerm)
+	replica.readBarriers.prune(replica.appliedIndex, replica.appliedTerm)
 	if tickCount%ticksPerPrune == 0 {
-		replica.advisor.Prune(now)
+		replica.leasePolicy.Prune(now)
 		replica.report.prune(now)
-		replica.queues.prune(replica.advisor)
+		replica.queues.prune(replica.leasePolicy)
 	}
 	if tickCount%ticksPerRelinquish == 0 {
 		replica.relinquishExcessLeases(now)

@@ -24,7 +24,7 @@ type Report struct {
 	// HasLease means that the replica holds its region lease.
 	HasLease bool
 	Version  volume.ClusterVersion
-	// ActiveRegions have an unexpired generation. AwayRegions are homes whose subtrees another region owns.
+	// ActiveRegions have an unexpired generation. AwayRegions are those whose assigned subtrees another region owns.
 	ActiveRegions, AwayRegions                   volume.RegionSet
 	RecordCount, RegionLeaseCount, SubleaseCount int
 	SlowRecalls                                  []SlowRecall
@@ -74,9 +74,9 @@ func (replica *Replica) GetReport() (report Report, err error) {
 		if replica.migration.traffic != nil {
 			report.BusyInodes = replica.migration.traffic.GetBusiest(maxReportedCount)
 		}
-		for home := range volume.AllRegions.All() {
-			if replica.state.Regions.GetOwner(home) != home {
-				report.AwayRegions = report.AwayRegions.With(home)
+		for assignedRegion := range volume.AllRegions.All() {
+			if replica.state.Regions.GetOwner(assignedRegion) != assignedRegion {
+				report.AwayRegions = report.AwayRegions.With(assignedRegion)
 			}
 		}
 		for _, recall := range replica.subleases.GetRecalls() {

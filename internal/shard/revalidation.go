@@ -12,8 +12,8 @@ import (
 const (
 	// revalidationStepSize is the number of facts that are checked in one state of the shard.
 	revalidationStepSize = 64
-	// revalidationTurnDuration is short because no call of a client waits for a revalidation.
-	revalidationTurnDuration = turnDuration / 2
+	// revalidationTimeSliceDuration is short because no call of a client waits for a revalidation.
+	revalidationTimeSliceDuration = timeSliceDuration / 2
 )
 
 // revalidation leases the facts again that have not changed. It vouches for nothing else, so it
@@ -27,7 +27,7 @@ type revalidation struct {
 }
 
 func (replica *Replica) startRevalidation(current *read, now time.Time) {
-	task := &revalidation{readAttempt: &readAttempt{answer: replica.newAnswer(current.call, now), read: current}, request: current.GetRevalidate()}
+	task := &revalidation{readAttempt: &readAttempt{responseBuilder: replica.newResponseBuilder(current.call, now), read: current}, request: current.GetRevalidate()}
 	task.response.IsRevalidated = make([]bool, len(task.request.Names)+len(task.request.Inodes))
 	replica.revalidations = append(replica.revalidations, task)
 	replica.inbox.wake()
@@ -36,7 +36,7 @@ func (replica *Replica) startRevalidation(current *read, now time.Time) {
 func (replica *Replica) continueRevalidations() {
 	start := time.Now()
 	for now := start; len(replica.revalidations) > 0 && replica.state != nil; now = time.Now() {
-		if now.Sub(start) >= revalidationTurnDuration {
+		if now.Sub(start) >= revalidationTimeSliceDuration {
 			replica.inbox.wake()
 			return
 		}
@@ -72,7 +72,7 @@ func (task *revalidation) runStep(now time.Time) (isDone bool) {
 	return true
 }
 
-func (task *revalidation) checkName(fact *metapb.NameFact, result *bool) {
+func (task *revalidation) checkName(fact *metapb.NameState, result *bool) {
 	key, inode := volume.NameKey(volume.InodeID(fact.Directory), string(fact.Entry.GetName())), fact.Entry.GetInode()
 	if task.leaseIfReleased(key, inode, result) {
 		return

@@ -17,7 +17,7 @@ func TestRevalidationRefusesWhatChangedSinceAnotherClientsRevalidation(t *testin
 			name := fmt.Sprint("file", index)
 			inode := writer.createFile(root, name)
 			version := writer.execute(newGetInode(inode)).response.Inodes[0].Attributes.Version
-			facts.Names = append(facts.Names, &metapb.NameFact{Directory: root, Entry: &metapb.DirectoryEntry{Name: []byte(name), Inode: inode}})
+			facts.Names = append(facts.Names, &metapb.NameState{Directory: root, Entry: &metapb.DirectoryEntry{Name: []byte(name), Inode: inode}})
 			facts.Inodes = append(facts.Inodes, &metapb.InodeVersion{Inode: inode, Version: version})
 		}
 		findRefused := func() (positions []int) {

@@ -41,9 +41,9 @@ type simulation struct {
 	// lastInode is the last inode number that a client has used.
 	lastInode uint64
 
-	// mutex guards what the replicas' goroutines reach: the fields below, the
+	// mu guards what the replicas' goroutines reach: the fields below, the
 	// faults of the nodes and the state of the clients. It is never held during a call of a replica.
-	mutex   sync.Mutex
+	mu      sync.Mutex
 	leader  volume.Region
 	term    uint64
 	log     []logRecord
@@ -121,12 +121,12 @@ func (member *node) startReplica() {
 	member.replica.OnRoleChange(member.GetRole())
 }
 
-func (member *node) GetID() raftgroup.GroupID { return 0 }
+func (member *node) ID() raftgroup.GroupID { return 0 }
 
 func (member *node) GetRole() raftgroup.Role {
 	sim := member.simulation
-	sim.mutex.Lock()
-	defer sim.mutex.Unlock()
+	sim.mu.Lock()
+	defer sim.mu.Unlock()
 	return raftgroup.Role{
 		Term: sim.term, Leader: volume.NodeID(sim.leader) + 1, LeaderRegion: sim.leader, IsLeader: sim.leader == member.region, IsAssigned: true,
 	}
@@ -134,8 +134,8 @@ func (member *node) GetRole() raftgroup.Role {
 
 func (member *node) Propose(data []byte) error {
 	sim := member.simulation
-	sim.mutex.Lock()
-	defer sim.mutex.Unlock()
+	sim.mu.Lock()
+	defer sim.mu.Unlock()
 	term, delay := sim.term, oneWayDelay
 	if member.region == sim.leader {
 		delay = 0
@@ -152,8 +152,8 @@ func (member *node) Propose(data []byte) error {
 
 func (member *node) sendProgress(progress *metapb.Progress) {
 	sim := member.simulation
-	sim.mutex.Lock()
-	defer sim.mutex.Unlock()
+	sim.mu.Lock()
+	defer sim.mu.Unlock()
 	for _, peer := range sim.nodes {
 		if peer != member && !member.isIsolated && !peer.isIsolated {
 			sim.scheduleLocked(oneWayDelay, func() { peer.replica.ReceiveProgress(progress) })
@@ -221,8 +221,8 @@ func (sim *simulation) runStep() {
 }
 
 func (sim *simulation) update(change func()) {
-	sim.mutex.Lock()
-	defer sim.mutex.Unlock()
+	sim.mu.Lock()
+	defer sim.mu.Unlock()
 	change()
 }
 
@@ -309,20 +309,20 @@ func (sim *simulation) startCommand(region volume.Region, command *metapb.Comman
 	return func() bool { return len(results) > 0 }
 }
 
-// startHandoff makes home the home of the subtree at inode.
-func (sim *simulation) startHandoff(inode uint64, home volume.Region) (isDone func() bool) {
+// startHandoff assigns the subtree at inode to assignedRegion.
+func (sim *simulation) startHandoff(inode uint64, assignedRegion volume.Region) (isDone func() bool) {
 	state, store := sim.loadState()
 	chain, _ := state.GetChain(store, volume.InodeID(inode))
 	_, record := state.Records.Find(chain)
-	change := &metapb.SetRecord{Inode: inode, ExpectedVersion: record.Version, Record: &metapb.Record{Home: uint32(home)}}
-	return sim.startCommand(home, &metapb.Command{Kind: &metapb.Command_SetRecord{SetRecord: change}})
+	change := &metapb.SetRecord{Inode: inode, ExpectedVersion: record.Version, Record: &metapb.OwnershipRecord{AssignedRegion: uint32(assignedRegion)}}
+	return sim.startCommand(assignedRegion, &metapb.Command{Kind: &metapb.Command_SetRecord{SetRecord: change}})
 }
 
-func (sim *simulation) handOff(inode uint64, home volume.Region) {
+func (sim *simulation) handOff(inode uint64, assignedRegion volume.Region) {
 	sim.t.Helper()
-	sim.waitUntil("the handoff is released", sim.startHandoff(inode, home))
+	sim.waitUntil("the handoff is released", sim.startHandoff(inode, assignedRegion))
 	sim.advanceTime(5 * oneWayDelay)
-	require.Equal(sim.t, home, sim.getOwner(inode))
+	require.Equal(sim.t, assignedRegion, sim.getOwner(inode))
 }
 
 // countEntries returns the number of log entries that satisfy isMatch.

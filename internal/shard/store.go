@@ -34,10 +34,10 @@ func newFlushState() flushState {
 
 // Flush implements raftgroup.Flusher.
 func (replica *Replica) Flush() {
-	replica.mutex.Lock()
+	replica.mu.Lock()
 	replica.startFlush()
 	done := replica.flush.done
-	replica.mutex.Unlock()
+	replica.mu.Unlock()
 	<-done
 }
 

@@ -42,10 +42,10 @@ func validateOperation(operation *metapb.Operation) error {
 		return errors.New("the operation has no known kind")
 	case size > volume.MaxOperationSize:
 		return fmt.Errorf("the operation has %d bytes, and the limit is %d", size, volume.MaxOperationSize)
-	case operation.Sequence == 0 || operation.Floor > operation.Sequence:
-		return fmt.Errorf("sequence %d must be at least 1 and at least floor %d", operation.Sequence, operation.Floor)
-	case operation.Predecessor != 0 && (operation.Predecessor < operation.Floor || operation.Predecessor >= operation.Sequence):
-		return fmt.Errorf("predecessor %d is not between floor %d and sequence %d", operation.Predecessor, operation.Floor, operation.Sequence)
+	case operation.Sequence == 0 || operation.LowWatermark > operation.Sequence:
+		return fmt.Errorf("sequence %d must be at least 1 and at least low_watermark %d", operation.Sequence, operation.LowWatermark)
+	case operation.Predecessor != 0 && (operation.Predecessor < operation.LowWatermark || operation.Predecessor >= operation.Sequence):
+		return fmt.Errorf("predecessor %d is not between low_watermark %d and sequence %d", operation.Predecessor, operation.LowWatermark, operation.Sequence)
 	default:
 		return nil
 	}

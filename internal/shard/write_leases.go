@@ -161,7 +161,7 @@ func (replica *Replica) attemptClaim(claim *writeClaim, now time.Time) {
 
 // mayGrant reports whether other regions wait for this replica before they use the right to inode.
 func (replica *Replica) mayGrant(inode volume.InodeID, now time.Time) bool {
-	return replica.hasLease(now) && !replica.rights.offered[inode] && !replica.rights.fences[inode].isOutstanding(replica.appliedIndex, replica.appliedTerm)
+	return replica.hasLease(now) && !replica.rights.offered[inode] && !replica.rights.readBarriers[inode].isOutstanding(replica.appliedIndex, replica.appliedTerm)
 }
 
 // entitle sets the right that request needs, and reports whether the region has it. If so, it also sets the condition.
@@ -249,8 +249,8 @@ func (replica *Replica) expireWriteLeases(now time.Time) {
 
 // ListWriteLeases returns at most limit of the replica's leases on files, and whether there are more.
 func (replica *Replica) ListWriteLeases(limit int) (holders []*metapb.WriteLeaseHolder, isTruncated bool) {
-	replica.mutex.Lock()
-	defer replica.mutex.Unlock()
+	replica.mu.Lock()
+	defer replica.mu.Unlock()
 	for listed := range replica.writeLeases.All() {
 		if listed.IsTransient || listed.Key.Kind != volume.KindInode {
 			continue

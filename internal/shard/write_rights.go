@@ -18,19 +18,19 @@ import (
 type rightState struct {
 	// tracker holds the transfers that are not confirmed yet.
 	tracker *lease.Tracker
-	// fences holds, for each inode, the last request for its right that this replica confirmed when it appended it.
-	fences map[volume.InodeID]fence
+	// readBarriers holds, for each inode, the last request for its right that this replica confirmed when it appended it.
+	readBarriers map[volume.InodeID]readBarrier
 	// offered holds the inodes of the entries in flight that say that their right is idle.
 	offered map[volume.InodeID]bool
-	// unfenced holds the appended requests that this replica confirms only after they have applied.
-	unfenced []fence
-	// parked holds the claims that wait for the region lease or a fence, and acquiring those that wait for an entry.
+	// withoutBarrier holds the appended requests that this replica confirms only after they have applied.
+	withoutBarrier []readBarrier
+	// parked holds the claims that wait for the region lease or a read barrier, and acquiring those that wait for an entry.
 	parked    []*writeClaim
 	acquiring map[rightRequest][]*writeClaim
 }
 
 func newRightState() rightState {
-	return rightState{fences: map[volume.InodeID]fence{}, offered: map[volume.InodeID]bool{}, acquiring: map[rightRequest][]*writeClaim{}}
+	return rightState{readBarriers: map[volume.InodeID]readBarrier{}, offered: map[volume.InodeID]bool{}, acquiring: map[rightRequest][]*writeClaim{}}
 }
 
 func (rights *rightState) isAcquiring(inode volume.InodeID) bool {
@@ -78,8 +78,8 @@ func getRequestedRight(entry *metapb.LogEntry) (volume.InodeID, metapb.WriteMode
 	return volume.InodeID(entry.GetOperation().GetLock().GetInode()), lease.ModeExclusive
 }
 
-// fenceRight is the early confirmation of a request for a right, and of a lock operation, whose grants move it.
-func (replica *Replica) fenceRight(entry appendedEntry, now time.Time) {
+// addRightBarrier is the early confirmation of a request for a right, and of a lock operation, whose grants move it.
+func (replica *Replica) addRightBarrier(entry appendedEntry, now time.Time) {
 	inode, mode := getRequestedRight(entry.LogEntry)
 	if inode == 0 {
 		return
@@ -89,14 +89,14 @@ func (replica *Replica) fenceRight(entry appendedEntry, now time.Time) {
 	if !isOwn || isHandover {
 		replica.progress.await(entry.index)
 	}
-	// A fence would keep this region's claims from using the right that an earlier entry gives it, again and again.
+	// A read barrier would keep this region's claims from using the right that an earlier entry gives it, again and again.
 	// The lease of a file whose create has not applied here is still on its name, where Find misses it.
 	// Any other lock operation usually leaves the holder in place, so its lease is not recalled in advance.
 	if isOwn && !isHandover || replica.rights.isAcquiring(inode) || !replica.hasInode(inode) || locking != nil && !isHandover && len(leases) > 0 {
-		replica.rights.unfenced = append(replica.rights.unfenced, entry.fence)
+		replica.rights.withoutBarrier = append(replica.rights.withoutBarrier, entry.readBarrier)
 		return
 	}
-	replica.rights.fences[inode] = entry.fence
+	replica.rights.readBarriers[inode] = entry.readBarrier
 	for _, held := range leases {
 		if held.Right != mode || held.Right == lease.ModeExclusive {
 			replica.writeLeases.Recall(held, entry.index, now)
@@ -120,11 +120,11 @@ func (replica *Replica) processTransfers(entry *appliedEntry) {
 			collectAncestors(tracker, transfer.PreviousChain, &inherited)
 			tracker.Inherit(transfer.Key, inherited)
 		}
-		var fenceTerm uint64
+		var barrierTerm uint64
 		if requested, _ := getRequestedRight(entry.LogEntry); requested != 0 {
-			fenceTerm = entry.term
+			barrierTerm = entry.term
 		}
-		tracker.RecordIndirect(transfer.Key, transfer.Regions.Without(replica.Region), entry.index, fenceTerm)
+		tracker.RecordIndirect(transfer.Key, transfer.Regions.Without(replica.Region), entry.index, barrierTerm)
 		if !transfer.Regions.Has(replica.Region) {
 			continue
 		}
@@ -137,7 +137,7 @@ func (replica *Replica) processTransfers(entry *appliedEntry) {
 				replica.writeLeases.Recall(candidate, entry.index, entry.now)
 			}
 		}
-		// Nobody is likely to wait for the eviction of an idle right.
+		// No request is likely to wait for the eviction of an idle right.
 		if replica.progress.isChanged = true; entry.GetRenew() == nil {
 			replica.progress.await(entry.index)
 		}
@@ -162,11 +162,11 @@ func (replica *Replica) isTransferConfirmed(requirement lease.Requirement) bool 
 
 // observeUnblockedTransfers makes a report due if this region has just confirmed a transfer.
 func (replica *Replica) observeUnblockedTransfers() {
-	previousCount := len(replica.rights.unfenced)
-	replica.rights.unfenced = slices.DeleteFunc(replica.rights.unfenced, func(entry fence) bool {
+	previousCount := len(replica.rights.withoutBarrier)
+	replica.rights.withoutBarrier = slices.DeleteFunc(replica.rights.withoutBarrier, func(entry readBarrier) bool {
 		return !entry.isOutstanding(replica.appliedIndex, replica.appliedTerm)
 	})
-	if replica.writeLeases.TakeUnblocked() || len(replica.rights.unfenced) < previousCount {
+	if replica.writeLeases.TakeUnblocked() || len(replica.rights.withoutBarrier) < previousCount {
 		replica.progress.await(0)
 	}
 }
@@ -174,7 +174,7 @@ func (replica *Replica) observeUnblockedTransfers() {
 // getWriteBlockedIndexes returns the entries whose transfers this region has not confirmed, in ascending order.
 func (replica *Replica) getWriteBlockedIndexes() []uint64 {
 	indexes := replica.writeLeases.GetBlockedIndexes()
-	for _, entry := range replica.rights.unfenced {
+	for _, entry := range replica.rights.withoutBarrier {
 		indexes = append(indexes, entry.index)
 	}
 	slices.Sort(indexes)
@@ -183,7 +183,7 @@ func (replica *Replica) getWriteBlockedIndexes() []uint64 {
 
 func (replica *Replica) pruneRights() {
 	replica.rights.tracker.Prune(replica.isTransferConfirmed)
-	maps.DeleteFunc(replica.rights.fences, func(_ volume.InodeID, entry fence) bool {
+	maps.DeleteFunc(replica.rights.readBarriers, func(_ volume.InodeID, entry readBarrier) bool {
 		return !entry.isOutstanding(replica.appliedIndex, replica.appliedTerm)
 	})
 }

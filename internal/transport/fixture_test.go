@@ -44,7 +44,7 @@ type fixture struct {
 func createDirectory(t *testing.T) *provision.Directory {
 	cluster := provision.NewCluster(netsim.Regions())
 	for _, region := range cluster.Regions {
-		provision.AddFounder(cluster, region, region+":7400")
+		provision.AddInitialMember(cluster, region, region+":7400")
 	}
 	directory, err := provision.Create(t.TempDir(), cluster, config.Node{})
 	require.NoError(t, err)

@@ -24,7 +24,7 @@ func openLoopbackStream(tb testing.TB, register func(*Server, *Pool), options ..
 	require.NoError(tb, err)
 	listener, err := ListenTCP(tb.Context(), "127.0.0.1:0")
 	require.NoError(tb, err)
-	provision.AddFounder(cluster, "east", listener.Addr().String())
+	provision.AddInitialMember(cluster, "east", listener.Addr().String())
 	endpoint := Endpoint{Cluster: cluster, Credentials: credentials, Dial: DialTCP}
 	server, pool := NewServer(endpoint), NewPool(endpoint, func() *clusterpb.ClusterMap { return nil })
 	register(server, pool)

@@ -77,7 +77,7 @@ func newTestCluster(t *testing.T, nodeCount int) *testCluster {
 	settings.ShardCount, settings.PlacementGroupCount = 2, 4
 	for index := range nodeCount {
 		region := settings.Regions[index%volume.RegionCount]
-		provision.AddFounder(settings, region, fmt.Sprintf("%s-node-%d:7400", region, index/volume.RegionCount))
+		provision.AddInitialMember(settings, region, fmt.Sprintf("%s-node-%d:7400", region, index/volume.RegionCount))
 	}
 	directory, err := provision.Create(t.TempDir(), settings, config.Node{DataDirectory: "/data"})
 	require.NoError(t, err)

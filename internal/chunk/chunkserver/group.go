@@ -10,9 +10,9 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// standing is what a node may say about a group. Both flags are false at every
+// groupReadiness is what a node may say about a group. Both flags are false at every
 // start, because the disk may be empty or old, and after every new assignment.
-type standing struct {
+type groupReadiness struct {
 	placement chunk.Placement
 	// canAcknowledge means that the store has every refusal that this region has made in the group.
 	canAcknowledge bool
@@ -23,7 +23,7 @@ type standing struct {
 
 // groupState is the node's progress in one placement group.
 type groupState struct {
-	standing
+	groupReadiness
 	id chunk.GroupID
 	// refilledVersion is the since-version of the assignment for which a refill
 	// last finished, or 0. It is persisted.
@@ -70,7 +70,7 @@ func (group *groupState) getSource(node volume.NodeID) *sourceProgress {
 	return group.sources[node]
 }
 
-// startTerm withdraws the node's standing. Cursors stay, because they describe this disk whatever its age.
+// startTerm withdraws the node's readiness. Cursors stay, because they describe this disk whatever its age.
 func (group *groupState) startTerm() {
 	group.term++
 	group.canAcknowledge, group.canDeny = false, false
@@ -79,7 +79,7 @@ func (group *groupState) startTerm() {
 	}
 }
 
-// evaluate raises the standing of the node that is assigned in region.
+// evaluate raises the readiness of the node that is assigned in region.
 // expectedPeers are the nodes that are up or may be: any of them may hold data
 // of the group from an earlier placement, so all must have answered.
 //

@@ -8,7 +8,7 @@ import (
 	"github.com/kivane/kivo/internal/storage/disk"
 )
 
-// A store whose disk is hung answers like one that is closed, so nobody waits for it. It still
+// A store whose disk is hung answers like one that is closed, so no caller waits for it. It still
 // does what needs no hung access, and still queues the copies that it gets. So when the disks of all
 // regions stall at once, no upload fails or is sent again, and recovery finds each chunk afterwards.
 

@@ -15,7 +15,7 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// linkGrace outlasts the retransmission of a lost ping. Dropping a busy link for that
+// linkGrace is longer than the retransmission of a lost ping. Dropping a busy link for that
 // would leave all its queued chunks to repair, and send them twice when the link can least afford it.
 const linkGrace = 750 * time.Millisecond
 

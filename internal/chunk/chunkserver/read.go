@@ -44,12 +44,12 @@ func (replica *replica) startRead(ctx context.Context, incoming *chunklink.Incom
 }
 
 func (replica *replica) readSpan(ctx context.Context, reference chunk.Reference, span chunk.Span, placementVersion uint64) (mem.Buffer, error) {
-	// The standing comes first: one gained after the lookup says nothing about its result.
-	current, err := replica.getStanding(reference.Group)
+	// The readiness comes first: one gained after the lookup says nothing about its result.
+	current, err := replica.getReadiness(reference.Group)
 	if err != nil {
 		return nil, err
 	}
-	replica.arrivals.wait(ctx, reference.ID, readArrivalTimeout)
+	replica.inFlight.wait(ctx, reference.ID, readArrivalTimeout)
 	content, err := replica.store.Read(reference, span)
 	// Denials count only under one placement: a replaced node lacks what its successor acknowledged.
 	if errors.Is(err, chunk.ErrNotFound) && (!current.canDeny || current.placement.Version() != placementVersion) {

@@ -132,12 +132,12 @@ func (group fetchGroup) wait() error { return errors.Join(group.fetches.Wait(), 
 
 // fetchChunk returns nil once the store has an intact copy, which it reads from source if need be.
 func (replica *replica) fetchChunk(ctx context.Context, reference chunk.Reference, source volume.NodeID) error {
-	endArrival, earlier := replica.arrivals.begin(reference.ID)
+	endArrival, earlier := replica.inFlight.begin(reference.ID)
 	for earlier != nil {
 		if !waitForSignal(ctx, earlier, chunk.TransferTimeout) {
 			return context.Cause(ctx)
 		}
-		endArrival, earlier = replica.arrivals.begin(reference.ID)
+		endArrival, earlier = replica.inFlight.begin(reference.ID)
 	}
 	defer endArrival()
 	switch state, err := replica.store.GetState(reference.ID); {
@@ -153,7 +153,7 @@ func (replica *replica) fetchChunk(ctx context.Context, reference chunk.Referenc
 }
 
 func (replica *replica) copyChunk(ctx context.Context, reference chunk.Reference, source volume.NodeID) error {
-	current, err := replica.getStanding(reference.Group)
+	current, err := replica.getReadiness(reference.Group)
 	if err != nil {
 		return err
 	}
@@ -192,7 +192,7 @@ func (replica *replica) runDamageRepair() {
 				if replica.store.Rewrite(reference) == nil {
 					return nil // The read error was transient.
 				}
-				current, err := replica.getStanding(reference.Group)
+				current, err := replica.getReadiness(reference.Group)
 				for _, node := range current.placement.Nodes {
 					if err == nil && node != replica.config.Node && replica.fetchChunk(ctx, reference, node) == nil {
 						break

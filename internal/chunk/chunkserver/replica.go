@@ -17,13 +17,13 @@ type replica struct {
 	*Server
 	store     *chunkstore.Store
 	startTime time.Time
-	arrivals  arrivalTable
+	inFlight  inFlightChunks
 	// Uploads that this node forwards wait for its peers' puts, so the two must not share a budget.
 	uploadBudget, putBudget, readBudget byteBudget
 	lossOnce                            sync.Once
 	hasUnsyncedMetadata                 atomic.Bool
 	isFullSweepRequested                atomic.Bool
-	// healthDigest is at most housekeepingInterval old.
+	// healthDigest is at most maintenanceInterval old.
 	healthDigest atomic.Uint64
 
 	ctx    context.Context
@@ -72,7 +72,7 @@ func startReplica(server *Server, store *chunkstore.Store) (*replica, error) {
 	replica.state.groups = loadGroups(metadata, len(server.config.ClusterMap.Get().PlacementGroups))
 	replica.adoptTopology()
 	for _, run := range []func(){
-		replica.followTopology, replica.runHousekeeping, replica.runTrimming, replica.runSweep, replica.runDamageRepair,
+		replica.followTopology, replica.runMaintenance, replica.runTrimming, replica.runSweep, replica.runDamageRepair,
 		func() { replica.runScrub(metadata[scrubPositionKey]) },
 	} {
 		replica.users.Go(run)
@@ -114,15 +114,15 @@ func (replica *replica) getGroupLocked(id chunk.GroupID) (*groupState, error) {
 	return replica.state.groups[id], nil
 }
 
-// getStanding returns the node's current standing in a group.
-func (replica *replica) getStanding(id chunk.GroupID) (standing, error) {
+// getReadiness returns the node's current readiness in a group.
+func (replica *replica) getReadiness(id chunk.GroupID) (groupReadiness, error) {
 	replica.state.Lock()
 	defer replica.state.Unlock()
 	group, err := replica.getGroupLocked(id)
 	if err != nil {
-		return standing{}, err
+		return groupReadiness{}, err
 	}
-	return group.standing, nil
+	return group.groupReadiness, nil
 }
 
 // logFailure logs the failure of background work, unless the replica is stopping.

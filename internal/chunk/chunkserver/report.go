@@ -64,7 +64,7 @@ func (replica *replica) serveReport(request *chunkpb.ReportRequest) *chunkpb.Nod
 	return replica.getReportLocked()
 }
 
-// measureLoadLocked runs once per housekeepingInterval.
+// measureLoadLocked runs once per maintenanceInterval.
 func (replica *replica) measureLoadLocked() {
 	var sample loadSample
 	for _, peer := range replica.state.peers {
@@ -79,7 +79,7 @@ func (replica *replica) measureLoadLocked() {
 			sample.regionDelays = append(sample.regionDelays, time.Duration(peer.report.DelayNanoseconds))
 		}
 	}
-	replica.state.load.update(sample, housekeepingInterval)
+	replica.state.load.update(sample, maintenanceInterval)
 }
 
 // getHealthLocked returns this node's view of all nodes, and publishes its digest.

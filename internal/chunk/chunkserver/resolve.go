@@ -22,7 +22,7 @@ const (
 	// stragglerTimeout is how long an attempt waits, over all its rounds, for the third node once two have answered.
 	// That node may have the only copy. The timeout lets its refusal wait for a chunk that is being received.
 	stragglerTimeout = refusalArrivalTimeout + 500*time.Millisecond
-	// refusalRetention outlasts every attempt of the refused upload.
+	// refusalRetention is longer than every attempt of the refused upload.
 	refusalRetention = 6 * chunk.UploadTimeout
 )
 
@@ -55,7 +55,7 @@ type resolution struct {
 }
 
 func (resolution *resolution) decide(ctx context.Context) (isDurable bool, err error) {
-	// Looking first spares a slow upload a needless refusal.
+	// Looking first avoids a needless refusal of a slow upload.
 	failures := resolution.callNodes(ctx, resolution.locate)
 	if resolution.countCopies() == 0 {
 		failures = resolution.callNodes(ctx, resolution.refuse)
@@ -167,7 +167,7 @@ func (replica *replica) serveRefuse(ctx context.Context, request *chunkpb.Refuse
 	if !current.canDeny {
 		return nil, replica.makeUnknownError(reference.ID)
 	}
-	replica.arrivals.wait(ctx, reference.ID, refusalArrivalTimeout)
+	replica.inFlight.wait(ctx, reference.ID, refusalArrivalTimeout)
 	isPresent, err := replica.store.Refuse(reference.ID)
 	if err != nil {
 		return nil, err

@@ -204,8 +204,8 @@ func TestUploadRacingWithResolveIsNeverBothAcknowledgedAndRefused(t *testing.T) 
 	})
 }
 
-// East and west refuse. East's successor must not take europe's for a founder, although both are new.
-func TestNewStoresOfAMovedGroupAreNotFounders(t *testing.T) {
+// East and west refuse. East's successor must not take europe's for an initial member, although both are new.
+func TestNewStoresOfAMovedGroupAreNotInitialMembers(t *testing.T) {
 	t.Parallel()
 	runCluster(t, 6, func(t *testing.T, cluster *testCluster) {
 		client := cluster.newClient(east)

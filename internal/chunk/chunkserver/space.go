@@ -34,7 +34,7 @@ func (replica *replica) isAnyNodeShort() bool {
 	return isShort(replica.getReportLocked())
 }
 
-// shouldAnnounceGarbage tells peers what their uploads may wait for. It spares the shards the scan while nothing can be waiting.
+// shouldAnnounceGarbage tells peers what their uploads may wait for. It avoids the scan of the shards while nothing can be waiting.
 func (replica *replica) shouldAnnounceGarbage() bool {
 	return replica.isAnyNodeShort() && replica.hasLocalGarbage(pullInterval)
 }

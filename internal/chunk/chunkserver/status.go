@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// currencyTimeout bounds how long GetStatus waits for the peers' logs.
-	currencyTimeout = 2 * time.Second
+	// catchUpTimeout bounds how long GetStatus waits for the peers' logs.
+	catchUpTimeout = 2 * time.Second
 	// With a larger backlog, in bytes, GetStatus does not wait.
 	maxCurrentBacklog = 1 << 30
 )
@@ -42,7 +42,7 @@ func (server *Server) GetStatus(ctx context.Context) (Status, error) {
 	return useDisk(server, anyAccess, func(replica *replica) (Status, error) {
 		replica.adoptTopology() // A group that has just been assigned must count as refilling.
 		start := time.Now()
-		ctx, cancel := context.WithTimeout(ctx, currencyTimeout)
+		ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 		defer cancel()
 		replica.state.Lock()
 		for _, peer := range replica.state.peers {
@@ -55,7 +55,7 @@ func (server *Server) GetStatus(ctx context.Context) (Status, error) {
 			isFinal := status.RefillingGroupCount+status.LaggingGroupCount == 0 ||
 				status.BacklogBytes > maxCurrentBacklog || !replica.arePartnersDirectLocked()
 			replica.state.Unlock()
-			if isFinal || !waitForSignal(ctx, progressSignal, currencyTimeout) {
+			if isFinal || !waitForSignal(ctx, progressSignal, catchUpTimeout) {
 				// A refill that is reported as finished must stay so after a power loss.
 				return status, replica.store.Sync()
 			}

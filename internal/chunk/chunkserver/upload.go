@@ -39,7 +39,7 @@ func admitChunk(ctx context.Context, budget byteBudget, incoming *chunklink.Inco
 // storeUpload returns an error, or later calls done, with nil if this node acknowledges the chunk.
 func (replica *replica) storeUpload(record *chunkstore.Record, placementVersion uint64, done func(error)) error {
 	reference, start := record.Reference(), time.Now()
-	endArrival, _ := replica.arrivals.begin(reference.ID)
+	endArrival, _ := replica.inFlight.begin(reference.ID)
 	purpose := chunkstore.PurposeUpload
 	if reference.Session.IsRewrite() {
 		purpose = chunkstore.PurposeRepair // A volume that dead bytes have filled can free them only by writing.

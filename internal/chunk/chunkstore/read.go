@@ -76,7 +76,7 @@ func isDamage(err error) bool {
 	return errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
 }
 
-// readRecord opens the segment for each read, which is cheap beside the request and bounds open descriptors.
+// readRecord opens the segment for each read, which is cheap compared with the request and bounds open descriptors.
 func (store *Store) readRecord(found entry, span chunk.Span, content []byte, source readSource) error {
 	file, err := store.config.FS.Open(store.getSegmentPath(found.location.segment))
 	if err != nil {

@@ -165,7 +165,7 @@ func (manager *Manager) claimLocked(table *table) {
 	})
 }
 
-// loseGrant ends a grant that has excluded nobody. The enrollment keeps others from locking until its changes are committed or lost.
+// loseGrant ends a grant that has excluded no other session. The enrollment keeps others from locking until its changes are committed or lost.
 func (manager *Manager) loseGrant(table *table, grant *localGrant) {
 	openInodes := manager.config.ListOpenInodes()
 	manager.updateGrant(table, grant, func() {

@@ -49,7 +49,7 @@ type table struct {
 type owner struct {
 	Owner
 	ranges lockrange.Set
-	// isLost is set if the ranges could not be reclaimed. They exclude nobody.
+	// isLost is set if the ranges could not be reclaimed. They exclude no other owner.
 	isLost bool
 }
 
@@ -62,9 +62,9 @@ type request struct {
 	arrivalTime time.Time
 	// queueTime is when the log first reported the request as waiting.
 	queueTime time.Time
-	// isEntitled is set if the request may be granted ahead of other sessions'
+	// hasPriority is set if the request may be granted ahead of other sessions'
 	// waiters: it preceded them, or was waiting when the log granted its range.
-	isEntitled   bool
+	hasPriority  bool
 	wasUncovered bool
 
 	// conflict and err are set before done is closed.
@@ -190,14 +190,14 @@ func (table *table) isContended(target lockrange.Range) bool {
 // nil. The session must be alive at now.
 //
 // Under contention, unused ranges go back to the log before requests that are
-// not entitled are considered, so local processes cannot starve another client.
+// without priority are considered, so local processes cannot starve another client.
 func (table *table) reconcile(now time.Time) *metapb.LockOperation {
 	for _, request := range table.requests {
 		isCovered := table.log.usable.Covers(request.target)
-		request.isEntitled = isCovered && (request.isEntitled || request.wasUncovered || !table.isContended(request.target))
+		request.hasPriority = isCovered && (request.hasPriority || request.wasUncovered || !table.isContended(request.target))
 		request.wasUncovered = !isCovered
 	}
-	table.grantRequests(now, func(request *request) bool { return request.isEntitled })
+	table.grantRequests(now, func(request *request) bool { return request.hasPriority })
 	table.returnUnusedRanges(now)
 	table.grantRequests(now, func(request *request) bool {
 		return table.mayOvertake(request, now) && table.log.usable.Covers(request.target)

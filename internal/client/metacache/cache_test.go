@@ -24,21 +24,21 @@ func (lease *fakeLease) Remaining() time.Duration { return lease.remaining }
 func (lease *fakeLease) IsVoid() bool             { return lease.isVoid }
 
 func newFileResponse(version uint64, isLeased bool) *metapb.Response {
-	return &metapb.Response{Index: version, Inodes: []*metapb.InodeFact{{
+	return &metapb.Response{Index: version, Inodes: []*metapb.InodeState{{
 		Attributes: &metapb.Attributes{Inode: testInode, Mode: syscall.S_IFREG, Size: 300, Version: version, LinkCount: 1},
 		IsLeased:   isLeased,
 	}}}
 }
 
 func newDirectoryResponse(contentVersion uint64, isListingLeased bool) *metapb.Response {
-	return &metapb.Response{Index: contentVersion, Inodes: []*metapb.InodeFact{{
+	return &metapb.Response{Index: contentVersion, Inodes: []*metapb.InodeState{{
 		Attributes: &metapb.Attributes{Inode: testInode, Mode: syscall.S_IFDIR, Version: 1, ContentVersion: contentVersion},
 		IsLeased:   true, IsListingLeased: isListingLeased,
 	}}}
 }
 
 func newNameResponse(name string, inode, index uint64) *metapb.Response {
-	return &metapb.Response{Index: index, Names: []*metapb.NameFact{{
+	return &metapb.Response{Index: index, Names: []*metapb.NameState{{
 		Directory: testInode, Entry: &metapb.DirectoryEntry{Name: []byte(name), Inode: inode}, IsLeased: true,
 	}}}
 }

@@ -31,7 +31,7 @@ type Inode struct {
 }
 
 // NewInode returns the snapshot that fact describes.
-func NewInode(fact *metapb.InodeFact) *Inode {
+func NewInode(fact *metapb.InodeState) *Inode {
 	inode := &Inode{Attributes: fact.GetAttributes()}
 	if fact.GetExtentsStart() < fact.GetExtentsEnd() {
 		window := Window{Start: fact.GetExtentsStart(), End: fact.GetExtentsEnd(), Extents: fact.GetExtents()}
@@ -139,7 +139,7 @@ func (cache *Cache) GetInode(inode volume.InodeID) (InodeView, bool) {
 	return view, true
 }
 
-func (cache *Cache) installInodeLocked(fact *metapb.InodeFact, origin Origin) {
+func (cache *Cache) installInodeLocked(fact *metapb.InodeState, origin Origin) {
 	attributes := fact.GetAttributes()
 	key := volume.InodeKey(volume.InodeID(attributes.GetInode()))
 	installed := &entry{

@@ -37,7 +37,7 @@ func (cache *Cache) GetName(key volume.Key) (NameView, bool) {
 	return view, true
 }
 
-func (cache *Cache) installNameLocked(fact *metapb.NameFact, origin Origin) {
+func (cache *Cache) installNameLocked(fact *metapb.NameState, origin Origin) {
 	key := volume.NameKey(volume.InodeID(fact.GetDirectory()), string(fact.GetEntry().GetName()))
 	if fact.GetIsDirectoryBusy() {
 		cache.useHistoryLocked(key.Inode).recordBusy(time.Now())

@@ -11,7 +11,7 @@ import (
 // BuildRevalidation lists at most limit facts of shard whose lease is void, chosen by most recent use and grouped by directory.
 func (cache *Cache) BuildRevalidation(shard volume.ShardID, limit int) *metapb.Revalidate {
 	request := cache.collectVoidFacts(shard, limit)
-	slices.SortStableFunc(request.Names, func(left, right *metapb.NameFact) int { return cmp.Compare(left.Directory, right.Directory) })
+	slices.SortStableFunc(request.Names, func(left, right *metapb.NameState) int { return cmp.Compare(left.Directory, right.Directory) })
 	return request
 }
 
@@ -30,7 +30,7 @@ func (cache *Cache) collectVoidFacts(shard volume.ShardID, limit int) *metapb.Re
 		switch {
 		case !isVoid(cached.origin.Lease):
 		case key.Kind == volume.KindName:
-			request.Names = append(request.Names, &metapb.NameFact{Directory: uint64(key.Inode), Entry: cached.name})
+			request.Names = append(request.Names, &metapb.NameState{Directory: uint64(key.Inode), Entry: cached.name})
 		default:
 			version := &metapb.InodeVersion{Inode: uint64(key.Inode), Version: cached.inode.Attributes.GetVersion()}
 			if cached.listingLease != nil {

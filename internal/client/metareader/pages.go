@@ -32,7 +32,7 @@ func newPageRequest(request *metapb.ReadDirectory) *metapb.Request {
 // installPage leaves out names without a lease. They answer no later call, and those of a large directory would evict everything else.
 func (reader *Reader) installPage(reply router.Reply, stamp metacache.Stamp) {
 	if response := reply.Response; response != nil {
-		leased := slices.DeleteFunc(slices.Clone(response.GetNames()), func(fact *metapb.NameFact) bool { return !fact.GetIsLeased() })
+		leased := slices.DeleteFunc(slices.Clone(response.GetNames()), func(fact *metapb.NameState) bool { return !fact.GetIsLeased() })
 		reader.cache.Install(&metapb.Response{Index: response.GetIndex(), Names: leased, Inodes: response.GetInodes()}, stamp, getLease(reply))
 	}
 }

@@ -91,7 +91,7 @@ func (reader *Reader) fetch(ctx context.Context, inode volume.InodeID, request *
 	return response, stamp, err
 }
 
-// Part is what a Query needs beside the attributes.
+// Part is what a Query needs in addition to the attributes.
 type Part uint8
 
 // The parts of an inode.

@@ -74,7 +74,7 @@ type controlAttempt[Response any] struct {
 }
 
 // callControl retries method, which must be idempotent, until it succeeds, is refused in every region, or
-// ctx ends. sendTime is when the successful attempt started. A slow attempt continues beside the next
+// ctx ends. sendTime is when the successful attempt started. A slow attempt continues concurrently with the next
 // one: if the delay is this host's own, cancelling it would let no attempt finish.
 func callControl[Request, Response any](
 	ctx context.Context, client *controlClient, method controlMethod[Request, Response], request Request,

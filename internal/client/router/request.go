@@ -32,7 +32,7 @@ type request struct {
 	route     *route
 	element   *list.Element
 	startTick uint64
-	// isInFlight is set while the route's current stream owes a response.
+	// isInFlight is set while the route's current stream has a response outstanding.
 	isInFlight bool
 	wasSent    bool
 }
@@ -122,12 +122,12 @@ func (session *Session) addRequest(message *metapb.Request, callback func(Reply)
 	}
 	operation := message.GetOperation()
 	if operation != nil {
-		floor, isAdded := route.floors.addOperation(session.mu.lastSequence+1, operation.GetPredecessor())
+		lowWatermark, isAdded := route.lowWatermarks.addOperation(session.mu.lastSequence+1, operation.GetPredecessor())
 		if !isAdded {
 			return fmt.Errorf("%w: predecessor %d is not an unfinished operation of shard %d", ErrInvalidRequest, operation.GetPredecessor(), route.shard)
 		}
 		session.mu.lastSequence++
-		operation.Sequence, operation.Floor = session.mu.lastSequence, floor
+		operation.Sequence, operation.LowWatermark = session.mu.lastSequence, lowWatermark
 	}
 	session.mu.lastRequestID++
 	message.Id = session.mu.lastRequestID
@@ -188,7 +188,7 @@ func (session *Session) handleResponse(stream *stream, response *metapb.Response
 	request.callback(reply)
 	if operation := request.message.GetOperation(); operation != nil {
 		session.mu.Lock()
-		request.route.floors.finishOperation(operation.GetSequence())
+		request.route.lowWatermarks.finishOperation(operation.GetSequence())
 		session.mu.Unlock()
 	}
 }
@@ -203,7 +203,7 @@ func (session *Session) matchResponseLocked(stream *stream, response *metapb.Res
 	if response.GetStatus() == metapb.Status_STATUS_UNAVAILABLE {
 		request.isInFlight = false
 		route.recordRefusal(session.mu.tick)
-		stream.doubtTick = session.mu.tick
+		stream.healthCheckTick = session.mu.tick
 		return nil, Reply{}
 	}
 	route.clearRefusals()

@@ -24,8 +24,8 @@ type route struct {
 	// moveTick is when stream was chosen.
 	moveTick uint64
 	// lease belongs to stream.
-	lease  atomic.Pointer[Lease]
-	floors floorTracker
+	lease         atomic.Pointer[Lease]
+	lowWatermarks lowWatermarkTracker
 	// requests holds the unanswered requests in submission order.
 	requests list.List
 	// hasRefusedRequests holds back new operations until the refused requests are resent, at resendTick.
@@ -84,7 +84,7 @@ func (session *Session) handleTick() {
 	session.mu.tick++
 	for _, route := range session.routes {
 		if route.stream != nil && route.isWaiting(session.mu.tick) {
-			route.stream.doubtTick = session.mu.tick
+			route.stream.healthCheckTick = session.mu.tick
 		}
 	}
 	for _, peer := range session.mu.peers {
@@ -162,7 +162,7 @@ func (session *Session) probeReplicasLocked(route *route, nodeIDs []uint32) (bes
 		if candidate == nil {
 			continue
 		}
-		candidate.doubtTick = session.mu.tick
+		candidate.healthCheckTick = session.mu.tick
 		if candidate != route.stream && candidate.isHealthy(route.shard) && (best == nil || candidate.roundTrip < best.roundTrip) {
 			best = candidate
 		}

@@ -42,7 +42,7 @@ func TestFailoverResendsInOrderAndReturns(t *testing.T) {
 				require.Len(t, f.nodes[1].operations, cap(replies))
 				for index, operation := range f.nodes[1].operations {
 					require.EqualValues(t, index+1, operation.GetSequence())
-					require.EqualValues(t, 1, operation.GetFloor())
+					require.EqualValues(t, 1, operation.GetLowWatermark())
 				}
 				require.True(t, localLease.IsVoid())
 
@@ -223,11 +223,11 @@ func TestCloseReturnsDuringPartition(t *testing.T) {
 	}
 }
 
-func TestFloorNeverPassesANeededResult(t *testing.T) {
+func TestLowWatermarkNeverPassesANeededResult(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	var tracker floorTracker
-	var unfinished []floorEntry
-	highestFloor := uint64(0)
+	var tracker lowWatermarkTracker
+	var unfinished []lowWatermarkEntry
+	highestLowWatermark := uint64(0)
 	for sequence := uint64(1); sequence < 20000; sequence++ {
 		if len(unfinished) > 0 && random.IntN(2) == 0 {
 			index := random.IntN(len(unfinished))
@@ -235,7 +235,7 @@ func TestFloorNeverPassesANeededResult(t *testing.T) {
 			unfinished = slices.Delete(unfinished, index, index+1)
 			continue
 		}
-		added := floorEntry{sequence: sequence}
+		added := lowWatermarkEntry{sequence: sequence}
 		if len(unfinished) > 0 && random.IntN(2) == 0 {
 			added.predecessor = unfinished[random.IntN(len(unfinished))].sequence
 		}
@@ -246,10 +246,10 @@ func TestFloorNeverPassesANeededResult(t *testing.T) {
 				expected = min(expected, entry.predecessor)
 			}
 		}
-		floor, isAdded := tracker.addOperation(sequence, added.predecessor)
+		lowWatermark, isAdded := tracker.addOperation(sequence, added.predecessor)
 		require.True(t, isAdded)
-		require.Equal(t, expected, floor)
-		require.GreaterOrEqual(t, floor, highestFloor, "an earlier floor passed a result that is needed now")
-		highestFloor = floor
+		require.Equal(t, expected, lowWatermark)
+		require.GreaterOrEqual(t, lowWatermark, highestLowWatermark, "an earlier floor passed a result that is needed now")
+		highestLowWatermark = lowWatermark
 	}
 }

@@ -50,8 +50,8 @@ type stream struct {
 	// silentTickCount counts the ticks with an outstanding heartbeat since the last frame.
 	silentTickCount int
 	lastUseTick     uint64
-	// doubtTick is the last tick at which the health of the node was in doubt, or needed for a choice.
-	doubtTick uint64
+	// healthCheckTick is the last tick at which the health of the node was in doubt, or needed for a choice.
+	healthCheckTick uint64
 
 	hasReplied bool
 	// reportTick is when the heartbeat that replicas reflects was sent.
@@ -109,7 +109,7 @@ func (stream *stream) handleTickLocked() {
 		for shard := range stream.replicas {
 			stream.replicas[shard].isHealthy = false
 		}
-	case tick-stream.doubtTick <= 1 || time.Until(stream.firstExpiry) < minRemainingLease:
+	case tick-stream.healthCheckTick <= 1 || time.Until(stream.firstExpiry) < minRemainingLease:
 		stream.requestDueHeartbeatLocked(minHeartbeatTickCount)
 	default:
 		stream.requestDueHeartbeatLocked(maxHeartbeatTickCount)

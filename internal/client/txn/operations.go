@@ -100,7 +100,7 @@ func (c *Coordinator) Link(ctx context.Context, inode volume.InodeID, fileType u
 
 func (c *Coordinator) addEntry(ctx context.Context, name Name, added fact, template *metapb.Attributes, siblingLimit int) (*metapb.Attributes, error) {
 	inodes, err := c.run(ctx, func(v *view) (plan, error) {
-		target := v.guess(name)
+		target := v.getCachedEntry(name)
 		if target.isPresent() {
 			return planResult(syscall.EEXIST, target), nil
 		}
@@ -122,7 +122,7 @@ func (c *Coordinator) Unlink(ctx context.Context, name Name) ([]*metapb.Attribut
 		return nil, err
 	}
 	return c.run(ctx, func(v *view) (plan, error) {
-		target := v.guess(name)
+		target := v.getCachedEntry(name)
 		switch {
 		case target.isDirectory():
 			return planResult(syscall.EISDIR, target), nil

@@ -36,7 +36,7 @@ func planRename(ctx context.Context, v *view, from, to Name, flags uint32) (plan
 	case from == to:
 		return planResult(0, source), nil
 	}
-	target := v.guess(to)
+	target := v.getCachedEntry(to)
 	moved := []fact{source}
 	if flags == RenameExchange {
 		if target, err = v.find(ctx, to); err != nil {

@@ -63,8 +63,8 @@ func (v *view) record(name Name, entry *metapb.DirectoryEntry, snapshot int) fac
 	return v.facts[name]
 }
 
-// guess returns the best knowledge that needs no I/O, which is "absent" if there is none.
-func (v *view) guess(name Name) fact {
+// getCachedEntry returns the best knowledge that needs no I/O, which is "absent" if there is none.
+func (v *view) getCachedEntry(name Name) fact {
 	if known, isKnown := v.facts[name]; isKnown {
 		return known
 	}
@@ -72,9 +72,9 @@ func (v *view) guess(name Name) fact {
 	return v.record(name, entry, 0)
 }
 
-// find is guess for a name that should exist: it does not take "absent" on trust.
+// find is getCachedEntry for a name that should exist: it does not take "absent" on trust.
 func (v *view) find(ctx context.Context, name Name) (fact, error) {
-	if known := v.guess(name); known.isPresent() || known.snapshot != 0 {
+	if known := v.getCachedEntry(name); known.isPresent() || known.snapshot != 0 {
 		return known, nil
 	}
 	entry, err := v.backend.Lookup(ctx, name)

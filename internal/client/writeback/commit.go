@@ -155,7 +155,7 @@ func (file *File) endCreateLocked(owner *commit) {
 		file.table.removePendingName(getNameKey(owner.create), file)
 		file.initial, owner.create = nil, nil
 		if owner.lease != nil && owner.lease.GetLockEnrollment() != 0 {
-			// Such a lease outlasts a silent holder, so a file that stays open takes an ordinary one.
+			// Such a lease outlives a silent holder, so a file that stays open takes an ordinary one.
 			file.table.config.Leases.Return(file.id)
 		}
 	}

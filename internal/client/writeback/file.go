@@ -16,7 +16,7 @@ import (
 
 const (
 	// createDelay and dataDelay bound how long a create and other changes stay unsealed. A save that
-	// outlasts createDelay costs a second commit, so a shorter one adds load just when the host is slow.
+	// exceeds createDelay costs a second commit, so a shorter one adds load just when the host is slow.
 	createDelay = 100 * time.Millisecond
 	dataDelay   = time.Second
 	// optimisticCreateDelay replaces createDelay if other regions may take the name meanwhile. It keeps

@@ -61,7 +61,7 @@ func (file *File) handleUploadEnd(owner *commit, ended *upload, err error) {
 	file.advanceLocked()
 }
 
-// handleStoredLocked decides whether pack stays in memory, which lets its commit go beside later chunks.
+// handleStoredLocked decides whether pack stays in memory, which lets its commit go concurrently with later chunks.
 // Partial packs stay until their commit finishes. Full packs of a stream are freed, so that it needs the buffer for one round trip only.
 func (file *File) handleStoredLocked(owner *commit, pack *writebuffer.Pack) {
 	switch {

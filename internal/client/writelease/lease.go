@@ -18,7 +18,7 @@ type Lease struct {
 	mode    metapb.WriteMode
 	grant   *metapb.WriteLease
 	session *router.Session
-	// term is the shard lease with which this one ends. Changes that outlast it fail if another session has changed the file.
+	// term is the shard lease with which this one ends. Changes that outlive it fail if another session has changed the file.
 	term       *router.Lease
 	isRecalled atomic.Bool
 

@@ -78,8 +78,8 @@ func (cluster *Cluster) NewInitialMap() (*clusterpb.ClusterMap, error) {
 		}
 		nodes = append(nodes, &clusterpb.Node{Id: uint32(member.ID), Name: member.Name, Region: uint32(region), Address: member.Address})
 	}
-	founders, added := nodes[:len(cluster.Nodes)], nodes[len(cluster.Nodes):]
-	initialMap, err := clustermap.NewInitial(cluster.Regions, founders, cluster.ShardCount, cluster.PlacementGroupCount)
+	initialMembers, added := nodes[:len(cluster.Nodes)], nodes[len(cluster.Nodes):]
+	initialMap, err := clustermap.NewInitial(cluster.Regions, initialMembers, cluster.ShardCount, cluster.PlacementGroupCount)
 	if err != nil {
 		return nil, err
 	}

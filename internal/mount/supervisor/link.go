@@ -22,7 +22,7 @@ type Link struct {
 	socket   *net.UnixConn
 	done     chan struct{}
 
-	mutex   sync.Mutex
+	mu      sync.Mutex
 	lastID  uint64
 	results map[uint64]chan syscall.Errno
 }
@@ -124,15 +124,15 @@ func (link *Link) ReloadPermissions(nodeID uint64) error {
 
 func (link *Link) callSupervisor(header messageHeader, text string) error {
 	result := make(chan syscall.Errno, 1)
-	link.mutex.Lock()
+	link.mu.Lock()
 	link.lastID++
 	id := link.lastID
 	link.results[id] = result
-	link.mutex.Unlock()
+	link.mu.Unlock()
 	defer func() {
-		link.mutex.Lock()
+		link.mu.Lock()
 		delete(link.results, id)
-		link.mutex.Unlock()
+		link.mu.Unlock()
 	}()
 
 	header.ID = id
@@ -151,8 +151,8 @@ func (link *Link) callSupervisor(header messageHeader, text string) error {
 }
 
 func (link *Link) deliverResult(result message) {
-	link.mutex.Lock()
-	defer link.mutex.Unlock()
+	link.mu.Lock()
+	defer link.mu.Unlock()
 	if waiter := link.results[result.ID]; waiter != nil {
 		waiter <- syscall.Errno(result.Errno)
 		delete(link.results, result.ID)

@@ -41,7 +41,7 @@ type watchdog struct {
 	// goroutines holds those that use the table.
 	goroutines sync.WaitGroup
 
-	mutex sync.Mutex
+	mu sync.Mutex
 	// expiries holds those with a drop of the whole file that is still in the kernel.
 	expiries map[pageExpiry]struct{}
 }
@@ -122,10 +122,10 @@ func (watchdog *watchdog) scanTable() time.Duration {
 
 // dropFile returns when the pages are dropped or the drop has blocked.
 func (watchdog *watchdog) dropFile(expiry pageExpiry) {
-	watchdog.mutex.Lock()
+	watchdog.mu.Lock()
 	_, isBlocked := watchdog.expiries[expiry]
 	watchdog.expiries[expiry] = struct{}{}
-	watchdog.mutex.Unlock()
+	watchdog.mu.Unlock()
 	if isBlocked {
 		return
 	}
@@ -134,8 +134,8 @@ func (watchdog *watchdog) dropFile(expiry pageExpiry) {
 	done := watchdog.startDrop(expiry.nodeID, wholeFile)
 	go func() {
 		<-done
-		watchdog.mutex.Lock()
-		defer watchdog.mutex.Unlock()
+		watchdog.mu.Lock()
+		defer watchdog.mu.Unlock()
 		delete(watchdog.expiries, expiry)
 	}()
 	if !wait.UntilClosed(done, blockedDropTimeout) {

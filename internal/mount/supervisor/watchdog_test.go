@@ -21,15 +21,15 @@ type fakePageCache struct {
 	dropCount    atomic.Int32
 	dropDuration atomic.Int64
 
-	mutex sync.Mutex
+	mu sync.Mutex
 	// isLocked has a key for each cached page.
 	isLocked map[int64]bool
 	unlocked chan struct{}
 }
 
 func (cache *fakePageCache) getPages() []int64 {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
 	return slices.Sorted(maps.Keys(cache.isLocked))
 }
 
@@ -40,14 +40,14 @@ func (cache *fakePageCache) dropPages(_ uint64, offset, length int64) error {
 		if position := page * pageSize; position < offset || position >= offset+length {
 			continue
 		}
-		cache.mutex.Lock()
+		cache.mu.Lock()
 		if cache.isLocked[page] {
-			cache.mutex.Unlock()
+			cache.mu.Unlock()
 			<-cache.unlocked
-			cache.mutex.Lock()
+			cache.mu.Lock()
 		}
 		delete(cache.isLocked, page)
-		cache.mutex.Unlock()
+		cache.mu.Unlock()
 	}
 	return nil
 }
@@ -162,9 +162,9 @@ func TestWatchdogDropsPagesThatWereFilledBehindBlockedDrop(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		instance, cache, slot := startTestWatchdog(t, map[int64]bool{0: true}, time.Now())
 		time.Sleep(time.Second)
-		cache.mutex.Lock()
+		cache.mu.Lock()
 		cache.isLocked[7] = false
-		cache.mutex.Unlock()
+		cache.mu.Unlock()
 		instance.table.SetPageDeadline(slot, time.Now().Add(time.Second))
 		time.Sleep(time.Second + 50*time.Millisecond)
 		assert.Equal(t, []int64{0}, cache.getPages())

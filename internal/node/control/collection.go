@@ -72,7 +72,7 @@ func (collector *collector) acceptReport(id volume.SessionID, report *controlpb.
 	return 0
 }
 
-// advanceRound ends the current round if nobody owes a report, and then starts the
+// advanceRound ends the current round if no report is outstanding, and then starts the
 // next. It returns the departed sessions whose grace period is over.
 func (collector *collector) advanceRound(state *state, now time.Time) (lapsed []uint64) {
 	deadlines := make(map[volume.SessionID]time.Time)

@@ -31,7 +31,7 @@ type leaderFixture struct {
 	term                               atomic.Uint64
 	isLogFull, isLastShardDown         atomic.Bool
 	fencedShardCount, purgedShardCount atomic.Int32
-	applyMutex                         sync.Mutex
+	applyMu                            sync.Mutex
 }
 
 type memoryBatch struct{ *kv.Memory }
@@ -65,8 +65,8 @@ func (f *leaderFixture) Execute(_ context.Context, data []byte) (any, error) {
 	if f.isLogFull.Load() {
 		return nil, raftgroup.ErrOverloaded
 	}
-	f.applyMutex.Lock()
-	defer f.applyMutex.Unlock()
+	f.applyMu.Lock()
+	defer f.applyMu.Unlock()
 	entries := []raftgroup.Entry{{Term: f.term.Load(), Data: data}}
 	f.replica.Apply(entries, f.store)
 	return entries[0].Result, nil

@@ -21,9 +21,9 @@ import (
 
 const bootstrapPollInterval = 50 * time.Millisecond
 
-// Founder is the part of raftgroup.Host that lets an operator start a node on a disk that no peer confirms.
-type Founder interface {
-	AllowFounding()
+// Bootstrapper is the part of raftgroup.Host that lets an operator start a node on a disk that no peer confirms.
+type Bootstrapper interface {
+	AllowBootstrap()
 	IsInitialized(context.Context) (bool, error)
 	GetStatus() *raftgroup.Status
 	TrustDisk(ctx context.Context, awaitedNodes []volume.NodeID) error
@@ -32,9 +32,9 @@ type Founder interface {
 // Bootstrap implements membershippb.MembershipAdminServer.
 func (service *Service) Bootstrap(ctx context.Context, request *membershippb.BootstrapRequest) (*membershippb.BootstrapState, error) {
 	if request.MayCreateVolume {
-		service.config.Founder.AllowFounding()
+		service.config.Bootstrapper.AllowBootstrap()
 	}
-	isInitialized, err := service.config.Founder.IsInitialized(ctx)
+	isInitialized, err := service.config.Bootstrapper.IsInitialized(ctx)
 	return &membershippb.BootstrapState{IsInitialized: isInitialized}, err
 }
 
@@ -44,7 +44,7 @@ var ErrAlreadyBootstrapped = errors.New("this cluster was bootstrapped before, b
 
 // Bootstrap creates the volume of a new cluster, and succeeds without a change if a founding node already has it.
 //
-// Nodes never create a volume unasked: wiped founders would start a second,
+// Nodes never create a volume unasked: wiped initial members would start a second,
 // empty one that clients could not tell from the first. The marker in directory
 // is the state that survives their disks, and is written before any node is asked.
 func Bootstrap(ctx context.Context, endpoint transport.Endpoint, directory *provision.Directory) error {
@@ -55,7 +55,7 @@ func Bootstrap(ctx context.Context, endpoint transport.Endpoint, directory *prov
 	pool := transport.NewPool(endpoint, func() *clusterpb.ClusterMap { return initialMap })
 	defer pool.Close()
 	for request := (&membershippb.BootstrapRequest{}); ; {
-		isInitialized, callError := callFounders(ctx, endpoint, pool, request)
+		isInitialized, callError := callInitialMembers(ctx, endpoint, pool, request)
 		if isInitialized {
 			return directory.MarkBootstrapped()
 		}
@@ -86,18 +86,18 @@ func claimBootstrap(directory *provision.Directory) error {
 	return directory.MarkBootstrapped()
 }
 
-// callFounders sends request to every founding node. It reports whether any is initialized, and the failed calls.
-func callFounders(ctx context.Context, endpoint transport.Endpoint, pool *transport.Pool, request *membershippb.BootstrapRequest) (bool, error) {
+// callInitialMembers sends request to every founding node. It reports whether any is initialized, and the failed calls.
+func callInitialMembers(ctx context.Context, endpoint transport.Endpoint, pool *transport.Pool, request *membershippb.BootstrapRequest) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	founders := endpoint.Cluster.Nodes
-	results, failures := make([]bool, len(founders)), make([]error, len(founders))
+	initialMembers := endpoint.Cluster.Nodes
+	results, failures := make([]bool, len(initialMembers)), make([]error, len(initialMembers))
 	var calls sync.WaitGroup
-	for index, founder := range founders {
+	for index, initialMember := range initialMembers {
 		calls.Go(func() {
-			state, err := membershippb.NewMembershipAdminClient(pool.Get(founder.ID, transport.ClassMetadata)).Bootstrap(ctx, request)
+			state, err := membershippb.NewMembershipAdminClient(pool.Get(initialMember.ID, transport.ClassMetadata)).Bootstrap(ctx, request)
 			if results[index] = state.GetIsInitialized(); err != nil {
-				failures[index] = fmt.Errorf("node %q at %s: %s", founder.Name, founder.Address, status.Convert(err).Message())
+				failures[index] = fmt.Errorf("node %q at %s: %s", initialMember.Name, initialMember.Address, status.Convert(err).Message())
 			}
 		})
 	}

@@ -28,14 +28,14 @@ func wipeAndStartAll(t *testing.T, cluster *testcluster.Cluster) {
 func requireNoVolume(t *testing.T, cluster *testcluster.Cluster) {
 	time.Sleep(10 * time.Second)
 	for _, member := range cluster.Directory.Cluster.Nodes {
-		require.False(t, cluster.Node(member.Name).GetRaftStatus().IsCheckedIn, "node %s runs replicas", member.Name)
+		require.False(t, cluster.Node(member.Name).GetRaftStatus().IsDiskValidated, "node %s runs replicas", member.Name)
 	}
 }
 
-func TestWipedFoundersCreateNoSecondVolume(t *testing.T) {
+func TestWipedInitialMembersCreateNoSecondVolume(t *testing.T) {
 	t.Parallel()
 	testcluster.Run(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
-		// The test cluster was founded without Bootstrap, so it now equals a new one.
+		// The test cluster was created without Bootstrap, so it now equals a new one.
 		wipeAndStartAll(t, cluster)
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()
@@ -61,11 +61,11 @@ func TestWipedFoundersCreateNoSecondVolume(t *testing.T) {
 	})
 }
 
-func TestFounderThatMissedBootstrapJoins(t *testing.T) {
+func TestInitialMemberThatMissedBootstrapJoins(t *testing.T) {
 	t.Parallel()
 	testcluster.Run(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
 		wipeAndStartAll(t, cluster)
-		cluster.Node("europe-node-0").AllowFounding()
+		cluster.Node("europe-node-0").AllowBootstrap()
 		cluster.WaitUntilHealthy()
 	})
 }

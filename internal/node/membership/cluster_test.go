@@ -38,7 +38,7 @@ type workload struct {
 	cluster *testcluster.Cluster
 	stop    func()
 
-	mutex       sync.Mutex
+	mu          sync.Mutex
 	files       map[string][]byte
 	slowestSave time.Duration
 }
@@ -58,9 +58,9 @@ func startWorkload(t *testing.T, cluster *testcluster.Cluster) *workload {
 					t.Errorf("save %s: %v", name, err)
 					return
 				}
-				load.mutex.Lock()
+				load.mu.Lock()
 				load.files[name], load.slowestSave = content, max(load.slowestSave, time.Since(start))
-				load.mutex.Unlock()
+				load.mu.Unlock()
 				time.Sleep(200 * time.Millisecond)
 			}
 		})
@@ -111,9 +111,9 @@ func TestReplaceNodeUnderLoad(t *testing.T) {
 	t.Parallel()
 	testcluster.Run(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
 		load, admin := startWorkload(t, cluster), connectAdmin(t, cluster)
-		founder, err := admin.FindNode("east-node-0")
+		initialMember, err := admin.FindNode("east-node-0")
 		require.NoError(t, err)
-		require.ErrorContains(t, admin.DrainNode(t.Context(), founder, ignoreProgress), `region "east" has no other active node`)
+		require.ErrorContains(t, admin.DrainNode(t.Context(), initialMember, ignoreProgress), `region "east" has no other active node`)
 		require.ErrorContains(t, admin.AddNode(t.Context(), admin.NewNode(0, "west-node-0", "added:7400")), "conflicts with")
 		require.ErrorContains(t, admin.AddNode(t.Context(), admin.NewNode(0, "", "no-port")), "address")
 
@@ -124,15 +124,15 @@ func TestReplaceNodeUnderLoad(t *testing.T) {
 
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 		defer cancel()
-		require.NoError(t, admin.RemoveNode(ctx, founder, ignoreProgress))
+		require.NoError(t, admin.RemoveNode(ctx, initialMember, ignoreProgress))
 		for _, fault := range []func(string){cluster.Start, cluster.Wipe} {
-			fault(founder.Name)
-			cluster.Start(founder.Name)
+			fault(initialMember.Name)
+			cluster.Start(initialMember.Name)
 			select {
-			case <-cluster.Node(founder.Name).Done():
+			case <-cluster.Node(initialMember.Name).Done():
 			case <-time.After(time.Minute):
 			}
-			require.ErrorContains(t, cluster.TakeFailure(founder.Name), "has been removed")
+			require.ErrorContains(t, cluster.TakeFailure(initialMember.Name), "has been removed")
 		}
 		load.verifyAfterLossOf("west")
 	})

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// DefaultOutTimeout outlasts a reboot, which is far cheaper than copying a node's data.
+	// DefaultOutTimeout is longer than a reboot, which is far cheaper than copying a node's data.
 	DefaultOutTimeout = 5 * time.Minute
 	// MinOutTimeout is also the time after which an unreachable node is no longer a target or a live source of moves.
 	MinOutTimeout = 10 * time.Second

@@ -42,7 +42,7 @@ type Config struct {
 	GetReport func() *membershippb.NodeReport
 	// CompareReplicas is raftgroup.Host.CompareReplicas.
 	CompareReplicas func(context.Context, raftgroup.GroupID) (raftgroup.Comparison, error)
-	Founder         Founder
+	Bootstrapper    Bootstrapper
 	Logger          *slog.Logger
 	Registerer      prometheus.Registerer
 }
@@ -96,7 +96,7 @@ func (service *Service) fetchReport(ctx context.Context, node volume.NodeID) *me
 func (service *Service) fetchReports(ctx context.Context, clusterMap *clusterpb.ClusterMap) map[uint32]*membershippb.NodeReport {
 	var (
 		requests sync.WaitGroup
-		mutex    sync.Mutex
+		mu       sync.Mutex
 		reports  = make(map[uint32]*membershippb.NodeReport)
 	)
 	for _, node := range clusterMap.Nodes {
@@ -105,8 +105,8 @@ func (service *Service) fetchReports(ctx context.Context, clusterMap *clusterpb.
 		}
 		requests.Go(func() {
 			if report := service.fetchReport(ctx, volume.NodeID(node.Id)); report != nil && !report.HasDiskFailed {
-				mutex.Lock()
-				defer mutex.Unlock()
+				mu.Lock()
+				defer mu.Unlock()
 				reports[node.Id] = report
 			}
 		})

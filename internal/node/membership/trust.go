@@ -19,7 +19,7 @@ import (
 // TrustDisk implements membershippb.MembershipAdminServer. An abandoned replica never runs
 // again, so the call is refused unless each of its groups has both other voters.
 func (service *Service) TrustDisk(ctx context.Context, _ *membershippb.TrustDiskRequest) (*membershippb.TrustDiskResponse, error) {
-	awaitedNodes, clusterMap := service.config.Founder.GetStatus().AwaitedNodes, service.config.ClusterMap.Get()
+	awaitedNodes, clusterMap := service.config.Bootstrapper.GetStatus().AwaitedNodes, service.config.ClusterMap.Get()
 	if len(awaitedNodes) == 0 {
 		return nil, status.Error(codes.FailedPrecondition, "the node is not waiting for another node to confirm its disk")
 	}
@@ -37,7 +37,7 @@ func (service *Service) TrustDisk(ctx context.Context, _ *membershippb.TrustDisk
 			return nil, status.Errorf(codes.FailedPrecondition, "%s would be left with %d of the 2 voters that it needs", group, voterCount)
 		}
 	}
-	if err := service.config.Founder.TrustDisk(ctx, awaitedNodes); err != nil {
+	if err := service.config.Bootstrapper.TrustDisk(ctx, awaitedNodes); err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
 	return &membershippb.TrustDiskResponse{AbandonedNodeNames: clustermap.GetNodeNames(clusterMap, awaitedNodes)}, nil

@@ -59,8 +59,8 @@ func NewCluster(regions []string) *config.Cluster {
 	}
 }
 
-// AddFounder appends a node named REGION-node-INDEX to a cluster that has not been created yet.
-func AddFounder(cluster *config.Cluster, region, address string) {
+// AddInitialMember appends a node named REGION-node-INDEX to a cluster that has not been created yet.
+func AddInitialMember(cluster *config.Cluster, region, address string) {
 	index := 0
 	for _, member := range cluster.Nodes {
 		if member.Region == region {

@@ -54,7 +54,7 @@ func (node *Node) getDiskVerdict() chunkserver.DiskVerdict {
 	switch status := node.raftHost.GetStatus(); {
 	case status.WasRolledBack:
 		return chunkserver.DiskRolledBack
-	case status.IsCheckedIn:
+	case status.IsDiskValidated:
 		return chunkserver.DiskConfirmed
 	}
 	return chunkserver.DiskUnconfirmed

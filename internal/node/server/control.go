@@ -51,8 +51,8 @@ type bootstrapGuard struct {
 }
 
 func (guard bootstrapGuard) OpenSession(ctx context.Context, request *controlpb.OpenSessionRequest) (*controlpb.OpenSessionResponse, error) {
-	if raftStatus := guard.node.raftHost.GetStatus(); !raftStatus.IsCheckedIn {
-		return nil, status.Error(codes.Unavailable, "the node is "+getCheckInProblem(raftStatus, guard.node.ClusterMap.Get()))
+	if raftStatus := guard.node.raftHost.GetStatus(); !raftStatus.IsDiskValidated {
+		return nil, status.Error(codes.Unavailable, "the node is "+getDiskValidationProblem(raftStatus, guard.node.ClusterMap.Get()))
 	}
 	return guard.ControlServer.OpenSession(ctx, request)
 }

@@ -17,7 +17,7 @@ func (node *Node) startMembership() {
 		Node: node.ID, ClusterMap: node.ClusterMap, ControlLog: node.control,
 		Connect:     func(id volume.NodeID) grpc.ClientConnInterface { return node.Pool.Get(id, transport.ClassMetadata) },
 		IsReachable: node.Mesh.IsReachable, GetReport: node.getMembershipReport, CompareReplicas: node.raftHost.CompareReplicas,
-		Founder: node.raftHost, Logger: node.Logger, Registerer: node.Metrics,
+		Bootstrapper: node.raftHost, Logger: node.Logger, Registerer: node.Metrics,
 	})
 	membershippb.RegisterMembershipPeerServer(node.Services.Allow(pki.RoleNode), service)
 	membershippb.RegisterMembershipAdminServer(node.Services.Allow(pki.RoleAdmin), service)
@@ -35,7 +35,7 @@ func (node *Node) getMembershipReport() *membershippb.NodeReport {
 	raftStatus := node.raftHost.GetStatus()
 	chunkStatus, err := node.chunks.GetRecentStatus()
 	report := &membershippb.NodeReport{
-		MapVersion: raftStatus.MapVersion, IsComplete: raftStatus.IsCheckedIn && err == nil,
+		MapVersion: raftStatus.MapVersion, IsComplete: raftStatus.IsDiskValidated && err == nil,
 		AssignedPlacementGroupCount:  uint32(chunkStatus.AssignedGroupCount),
 		RefillingPlacementGroupCount: uint32(chunkStatus.RefillingGroupCount),
 		LeftoverPlacementGroupCount:  uint32(chunkStatus.LeftoverGroupCount),

@@ -50,8 +50,8 @@ func (node *Node) startRaft() error {
 		return newRaftSection(node.ID, host.GetStatus(), node.ClusterMap.Get())
 	})
 	node.AddReadinessCheck(func() error {
-		if status := host.GetStatus(); !status.IsCheckedIn {
-			return errors.New(getCheckInProblem(status, node.ClusterMap.Get()))
+		if status := host.GetStatus(); !status.IsDiskValidated {
+			return errors.New(getDiskValidationProblem(status, node.ClusterMap.Get()))
 		}
 		return nil
 	})
@@ -84,8 +84,8 @@ func (node *Node) handleStorageFailure(err error) {
 	node.Fail(err)
 }
 
-// AllowFounding has the effect of `kivo bootstrap` on this node.
-func (node *Node) AllowFounding() { node.raftHost.AllowFounding() }
+// AllowBootstrap has the effect of `kivo bootstrap` on this node.
+func (node *Node) AllowBootstrap() { node.raftHost.AllowBootstrap() }
 
 // GetRaftStatus describes the node's replicas.
 func (node *Node) GetRaftStatus() *raftgroup.Status { return node.raftHost.GetStatus() }

@@ -13,8 +13,8 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// getCheckInProblem explains why a node has not checked in.
-func getCheckInProblem(status *raftgroup.Status, clusterMap *clusterpb.ClusterMap) string {
+// getDiskValidationProblem explains why a node has not validated its disk.
+func getDiskValidationProblem(status *raftgroup.Status, clusterMap *clusterpb.ClusterMap) string {
 	if len(status.AwaitedNodes) == 0 {
 		return "waiting to check in: a new cluster needs all founding nodes and `kivo bootstrap`, an existing one a node of another region"
 	}
@@ -43,8 +43,8 @@ func (findings groupFindings) format() (lines []string) {
 
 func newRaftSection(self volume.NodeID, status *raftgroup.Status, clusterMap *clusterpb.ClusterMap) *statuspb.Section {
 	section := &statuspb.Section{Values: map[string]int64{"disk_generation": int64(status.DiskGeneration)}}
-	if !status.IsCheckedIn {
-		section.Summary, section.Problems = "not checked in", []string{getCheckInProblem(status, clusterMap)}
+	if !status.IsDiskValidated {
+		section.Summary, section.Problems = "not checked in", []string{getDiskValidationProblem(status, clusterMap)}
 		section.CriticalRegions = getRegionsOtherThan(clusterMap, self)
 		return section
 	}

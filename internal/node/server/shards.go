@@ -18,7 +18,7 @@ func (node *Node) startShards() error {
 		Authenticate: node.control.Authenticate, IsShardFull: node.isShardFull, Fail: node.Fail,
 	})
 	node.raftHost.RegisterShardFactory(node.shards.NewStateMachine)
-	node.OnDrain(node.shards.Resign)
+	node.OnDrain(node.shards.ReleaseRegionLease)
 	node.AddReadinessCheck(node.shards.CheckReady)
 	node.AddStatus("leases", func(ctx context.Context) *statuspb.Section {
 		return node.shards.GetStatus(ctx, node.control.NewSessionNamer(ctx))

@@ -796,7 +796,7 @@ type LockHolder struct {
 	ClientId uint64                 `protobuf:"varint,2,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
 	// Sorted and disjoint.
 	Ranges []*LockRange `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
-	// The session has ended. Its ranges block nobody, and remain so that its client can reclaim them.
+	// The session has ended. Its ranges block no request, and remain so that its client can reclaim them.
 	IsAbandoned   bool `protobuf:"varint,4,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -903,8 +903,8 @@ type Operation struct {
 	// Starts at 1 and increases within the session.
 	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The shard may forget the results below this sequence, and refuses operations below it.
-	Floor uint64 `protobuf:"varint,3,opt,name=floor,proto3" json:"floor,omitempty"`
-	// If not 0, an operation of the same session and shard, at or above floor,
+	LowWatermark uint64 `protobuf:"varint,3,opt,name=low_watermark,json=lowWatermark,proto3" json:"low_watermark,omitempty"`
+	// If not 0, an operation of the same session and shard, at or above low_watermark,
 	// that applies first. If it failed, so does this one, with the same errno.
 	Predecessor uint64 `protobuf:"varint,4,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
 	// Types that are valid to be assigned to Kind:
@@ -960,9 +960,9 @@ func (x *Operation) GetSequence() uint64 {
 	return 0
 }
 
-func (x *Operation) GetFloor() uint64 {
+func (x *Operation) GetLowWatermark() uint64 {
 	if x != nil {
-		return x.Floor
+		return x.LowWatermark
 	}
 	return 0
 }
@@ -1076,7 +1076,7 @@ func (x *OperationResult) GetIndex() uint64 {
 	return 0
 }
 
-// Lookup yields a NameFact and, if the inode is in the same shard, its InodeFact.
+// Lookup yields a NameState and, if the inode is in the same shard, its InodeState.
 type Lookup struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Directory uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
@@ -1138,7 +1138,7 @@ func (x *Lookup) GetIsAbsenceUncached() bool {
 	return false
 }
 
-// GetInode yields an InodeFact, or ESTALE.
+// GetInode yields an InodeState, or ESTALE.
 type GetInode struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Inode uint64                 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
@@ -1192,7 +1192,7 @@ func (x *GetInode) GetNeedsTimes() bool {
 	return false
 }
 
-// ReadDirectory yields the directory's InodeFact, and NameFacts in byte order of their names.
+// ReadDirectory yields the directory's InodeState, and NameStates in byte order of their names.
 type ReadDirectory struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Directory uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
@@ -1202,9 +1202,9 @@ type ReadDirectory struct {
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Response.index of the first page. Later pages are at least that recent and need no trip.
 	StartIndex uint64 `protobuf:"varint,4,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
-	// Also yield InodeFacts for the entries that are in this shard and can be leased.
+	// Also yield InodeStates for the entries that are in this shard and can be leased.
 	WithInodes bool `protobuf:"varint,5,opt,name=with_inodes,json=withInodes,proto3" json:"with_inodes,omitempty"`
-	// The InodeFacts of small files include their extents, up to a limit for the page.
+	// The InodeStates of small files include their extents, up to a limit for the page.
 	WithExtents   bool `protobuf:"varint,6,opt,name=with_extents,json=withExtents,proto3" json:"with_extents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1282,7 +1282,7 @@ func (x *ReadDirectory) GetWithExtents() bool {
 	return false
 }
 
-// GetExtents yields an InodeFact whose extents start with the one at or after offset.
+// GetExtents yields an InodeState whose extents start with the one at or after offset.
 type GetExtents struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Inode         uint64                 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
@@ -1335,7 +1335,7 @@ func (x *GetExtents) GetOffset() uint64 {
 	return 0
 }
 
-// GetXattrs yields an InodeFact and all extended attributes, which the inode's grant covers.
+// GetXattrs yields an InodeState and all extended attributes, which the inode's grant covers.
 type GetXattrs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Inode         uint64                 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
@@ -1421,7 +1421,7 @@ func (*GetUsage) Descriptor() ([]byte, []int) {
 type Revalidate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// is_leased is ignored.
-	Names  []*NameFact     `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	Names  []*NameState    `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
 	Inodes []*InodeVersion `protobuf:"bytes,2,rep,name=inodes,proto3" json:"inodes,omitempty"`
 	// The replica logs no leases on single keys for this request, because the client asks again after a takeover.
 	IsEarly       bool `protobuf:"varint,3,opt,name=is_early,json=isEarly,proto3" json:"is_early,omitempty"`
@@ -1459,7 +1459,7 @@ func (*Revalidate) Descriptor() ([]byte, []int) {
 	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{18}
 }
 
-func (x *Revalidate) GetNames() []*NameFact {
+func (x *Revalidate) GetNames() []*NameState {
 	if x != nil {
 		return x.Names
 	}
@@ -1554,8 +1554,8 @@ type Response struct {
 	Index      uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
 	LeaseEpoch uint64 `protobuf:"varint,6,opt,name=lease_epoch,json=leaseEpoch,proto3" json:"lease_epoch,omitempty"`
 	// After an operation: the names and inodes that it changed, unless the result is a replay.
-	Names            []*NameFact      `protobuf:"bytes,7,rep,name=names,proto3" json:"names,omitempty"`
-	Inodes           []*InodeFact     `protobuf:"bytes,8,rep,name=inodes,proto3" json:"inodes,omitempty"`
+	Names            []*NameState     `protobuf:"bytes,7,rep,name=names,proto3" json:"names,omitempty"`
+	Inodes           []*InodeState    `protobuf:"bytes,8,rep,name=inodes,proto3" json:"inodes,omitempty"`
 	Result           *OperationResult `protobuf:"bytes,9,opt,name=result,proto3" json:"result,omitempty"`
 	IsEndOfDirectory bool             `protobuf:"varint,10,opt,name=is_end_of_directory,json=isEndOfDirectory,proto3" json:"is_end_of_directory,omitempty"`
 	Xattrs           []*Xattr         `protobuf:"bytes,11,rep,name=xattrs,proto3" json:"xattrs,omitempty"`
@@ -1641,14 +1641,14 @@ func (x *Response) GetLeaseEpoch() uint64 {
 	return 0
 }
 
-func (x *Response) GetNames() []*NameFact {
+func (x *Response) GetNames() []*NameState {
 	if x != nil {
 		return x.Names
 	}
 	return nil
 }
 
-func (x *Response) GetInodes() []*InodeFact {
+func (x *Response) GetInodes() []*InodeState {
 	if x != nil {
 		return x.Inodes
 	}
@@ -1704,32 +1704,32 @@ func (x *Response) GetWriteLease() *WriteLease {
 	return nil
 }
 
-type NameFact struct {
+type NameState struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Directory uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
 	// entry.inode is 0 if the name is absent.
 	Entry    *DirectoryEntry `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
 	IsLeased bool            `protobuf:"varint,3,opt,name=is_leased,json=isLeased,proto3" json:"is_leased,omitempty"`
-	// As InodeFact.is_busy, for the directory.
+	// As InodeState.is_busy, for the directory.
 	IsDirectoryBusy bool `protobuf:"varint,4,opt,name=is_directory_busy,json=isDirectoryBusy,proto3" json:"is_directory_busy,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
-func (x *NameFact) Reset() {
-	*x = NameFact{}
+func (x *NameState) Reset() {
+	*x = NameState{}
 	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *NameFact) String() string {
+func (x *NameState) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*NameFact) ProtoMessage() {}
+func (*NameState) ProtoMessage() {}
 
-func (x *NameFact) ProtoReflect() protoreflect.Message {
+func (x *NameState) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1741,40 +1741,40 @@ func (x *NameFact) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use NameFact.ProtoReflect.Descriptor instead.
-func (*NameFact) Descriptor() ([]byte, []int) {
+// Deprecated: Use NameState.ProtoReflect.Descriptor instead.
+func (*NameState) Descriptor() ([]byte, []int) {
 	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{21}
 }
 
-func (x *NameFact) GetDirectory() uint64 {
+func (x *NameState) GetDirectory() uint64 {
 	if x != nil {
 		return x.Directory
 	}
 	return 0
 }
 
-func (x *NameFact) GetEntry() *DirectoryEntry {
+func (x *NameState) GetEntry() *DirectoryEntry {
 	if x != nil {
 		return x.Entry
 	}
 	return nil
 }
 
-func (x *NameFact) GetIsLeased() bool {
+func (x *NameState) GetIsLeased() bool {
 	if x != nil {
 		return x.IsLeased
 	}
 	return false
 }
 
-func (x *NameFact) GetIsDirectoryBusy() bool {
+func (x *NameState) GetIsDirectoryBusy() bool {
 	if x != nil {
 		return x.IsDirectoryBusy
 	}
 	return false
 }
 
-type InodeFact struct {
+type InodeState struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Attributes *Attributes            `protobuf:"bytes,1,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	IsLeased   bool                   `protobuf:"varint,2,opt,name=is_leased,json=isLeased,proto3" json:"is_leased,omitempty"`
@@ -1792,20 +1792,20 @@ type InodeFact struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *InodeFact) Reset() {
-	*x = InodeFact{}
+func (x *InodeState) Reset() {
+	*x = InodeState{}
 	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *InodeFact) String() string {
+func (x *InodeState) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*InodeFact) ProtoMessage() {}
+func (*InodeState) ProtoMessage() {}
 
-func (x *InodeFact) ProtoReflect() protoreflect.Message {
+func (x *InodeState) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1817,54 +1817,54 @@ func (x *InodeFact) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use InodeFact.ProtoReflect.Descriptor instead.
-func (*InodeFact) Descriptor() ([]byte, []int) {
+// Deprecated: Use InodeState.ProtoReflect.Descriptor instead.
+func (*InodeState) Descriptor() ([]byte, []int) {
 	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{22}
 }
 
-func (x *InodeFact) GetAttributes() *Attributes {
+func (x *InodeState) GetAttributes() *Attributes {
 	if x != nil {
 		return x.Attributes
 	}
 	return nil
 }
 
-func (x *InodeFact) GetIsLeased() bool {
+func (x *InodeState) GetIsLeased() bool {
 	if x != nil {
 		return x.IsLeased
 	}
 	return false
 }
 
-func (x *InodeFact) GetIsListingLeased() bool {
+func (x *InodeState) GetIsListingLeased() bool {
 	if x != nil {
 		return x.IsListingLeased
 	}
 	return false
 }
 
-func (x *InodeFact) GetExtents() []*Extent {
+func (x *InodeState) GetExtents() []*Extent {
 	if x != nil {
 		return x.Extents
 	}
 	return nil
 }
 
-func (x *InodeFact) GetExtentsStart() uint64 {
+func (x *InodeState) GetExtentsStart() uint64 {
 	if x != nil {
 		return x.ExtentsStart
 	}
 	return 0
 }
 
-func (x *InodeFact) GetExtentsEnd() uint64 {
+func (x *InodeState) GetExtentsEnd() uint64 {
 	if x != nil {
 		return x.ExtentsEnd
 	}
 	return 0
 }
 
-func (x *InodeFact) GetIsBusy() bool {
+func (x *InodeState) GetIsBusy() bool {
 	if x != nil {
 		return x.IsBusy
 	}
@@ -1934,11 +1934,11 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"revalidate\x122\n" +
 	"\tget_usage\x18\v \x01(\v2\x13.kivo.meta.GetUsageH\x00R\bgetUsage\x12N\n" +
 	"\x13acquire_write_lease\x18\x0f \x01(\v2\x1c.kivo.meta.AcquireWriteLeaseH\x00R\x11acquireWriteLeaseB\x06\n" +
-	"\x04kind\"\xf0\x01\n" +
+	"\x04kind\"\xff\x01\n" +
 	"\tOperation\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05floor\x18\x03 \x01(\x04R\x05floor\x12 \n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +
+	"\rlow_watermark\x18\x03 \x01(\x04R\flowWatermark\x12 \n" +
 	"\vpredecessor\x18\x04 \x01(\x04R\vpredecessor\x12=\n" +
 	"\tnamespace\x18\x05 \x01(\v2\x1d.kivo.meta.NamespaceOperationH\x00R\tnamespace\x12.\n" +
 	"\x04lock\x18\x06 \x01(\v2\x18.kivo.meta.LockOperationH\x00R\x04lockB\x06\n" +
@@ -1972,16 +1972,16 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\tGetXattrs\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\"\n" +
 	"\n" +
-	"\bGetUsage\"\x83\x01\n" +
+	"\bGetUsage\"\x84\x01\n" +
 	"\n" +
-	"Revalidate\x12)\n" +
-	"\x05names\x18\x01 \x03(\v2\x13.kivo.meta.NameFactR\x05names\x12/\n" +
+	"Revalidate\x12*\n" +
+	"\x05names\x18\x01 \x03(\v2\x14.kivo.meta.NameStateR\x05names\x12/\n" +
 	"\x06inodes\x18\x02 \x03(\v2\x17.kivo.meta.InodeVersionR\x06inodes\x12\x19\n" +
 	"\bis_early\x18\x03 \x01(\bR\aisEarly\"g\n" +
 	"\fInodeVersion\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
-	"\x0fcontent_version\x18\x03 \x01(\x04R\x0econtentVersion\"\xc5\x04\n" +
+	"\x0fcontent_version\x18\x03 \x01(\x04R\x0econtentVersion\"\xc7\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x11.kivo.meta.StatusR\x06status\x12\x18\n" +
@@ -1989,9 +1989,9 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\x05errno\x18\x04 \x01(\rR\x05errno\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x1f\n" +
 	"\vlease_epoch\x18\x06 \x01(\x04R\n" +
-	"leaseEpoch\x12)\n" +
-	"\x05names\x18\a \x03(\v2\x13.kivo.meta.NameFactR\x05names\x12,\n" +
-	"\x06inodes\x18\b \x03(\v2\x14.kivo.meta.InodeFactR\x06inodes\x122\n" +
+	"leaseEpoch\x12*\n" +
+	"\x05names\x18\a \x03(\v2\x14.kivo.meta.NameStateR\x05names\x12-\n" +
+	"\x06inodes\x18\b \x03(\v2\x15.kivo.meta.InodeStateR\x06inodes\x122\n" +
 	"\x06result\x18\t \x01(\v2\x1a.kivo.meta.OperationResultR\x06result\x12-\n" +
 	"\x13is_end_of_directory\x18\n" +
 	" \x01(\bR\x10isEndOfDirectory\x12(\n" +
@@ -2000,13 +2000,14 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\x05usage\x18\r \x01(\v2\x10.kivo.meta.UsageR\x05usage\x12*\n" +
 	"\x11quiet_entry_count\x18\x0e \x01(\rR\x0fquietEntryCount\x126\n" +
 	"\vwrite_lease\x18\x14 \x01(\v2\x15.kivo.meta.WriteLeaseR\n" +
-	"writeLease\"\xa2\x01\n" +
-	"\bNameFact\x12\x1c\n" +
+	"writeLease\"\xa3\x01\n" +
+	"\tNameState\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12/\n" +
 	"\x05entry\x18\x02 \x01(\v2\x19.kivo.meta.DirectoryEntryR\x05entry\x12\x1b\n" +
 	"\tis_leased\x18\x03 \x01(\bR\bisLeased\x12*\n" +
-	"\x11is_directory_busy\x18\x04 \x01(\bR\x0fisDirectoryBusy\"\x97\x02\n" +
-	"\tInodeFact\x125\n" +
+	"\x11is_directory_busy\x18\x04 \x01(\bR\x0fisDirectoryBusy\"\x98\x02\n" +
+	"\n" +
+	"InodeState\x125\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x15.kivo.meta.AttributesR\n" +
 	"attributes\x12\x1b\n" +
@@ -2062,8 +2063,8 @@ var file_internal_pb_metapb_metadata_proto_goTypes = []any{
 	(*Revalidate)(nil),         // 19: kivo.meta.Revalidate
 	(*InodeVersion)(nil),       // 20: kivo.meta.InodeVersion
 	(*Response)(nil),           // 21: kivo.meta.Response
-	(*NameFact)(nil),           // 22: kivo.meta.NameFact
-	(*InodeFact)(nil),          // 23: kivo.meta.InodeFact
+	(*NameState)(nil),          // 22: kivo.meta.NameState
+	(*InodeState)(nil),         // 23: kivo.meta.InodeState
 	(*LockEvent)(nil),          // 24: kivo.meta.LockEvent
 	(*WriteRecall)(nil),        // 25: kivo.meta.WriteRecall
 	(*AcquireWriteLease)(nil),  // 26: kivo.meta.AcquireWriteLease
@@ -2103,18 +2104,18 @@ var file_internal_pb_metapb_metadata_proto_depIdxs = []int32{
 	28, // 21: kivo.meta.Operation.lock:type_name -> kivo.meta.LockOperation
 	29, // 22: kivo.meta.OperationResult.namespace:type_name -> kivo.meta.NamespaceResult
 	30, // 23: kivo.meta.OperationResult.lock:type_name -> kivo.meta.LockResult
-	22, // 24: kivo.meta.Revalidate.names:type_name -> kivo.meta.NameFact
+	22, // 24: kivo.meta.Revalidate.names:type_name -> kivo.meta.NameState
 	20, // 25: kivo.meta.Revalidate.inodes:type_name -> kivo.meta.InodeVersion
 	0,  // 26: kivo.meta.Response.status:type_name -> kivo.meta.Status
-	22, // 27: kivo.meta.Response.names:type_name -> kivo.meta.NameFact
-	23, // 28: kivo.meta.Response.inodes:type_name -> kivo.meta.InodeFact
+	22, // 27: kivo.meta.Response.names:type_name -> kivo.meta.NameState
+	23, // 28: kivo.meta.Response.inodes:type_name -> kivo.meta.InodeState
 	12, // 29: kivo.meta.Response.result:type_name -> kivo.meta.OperationResult
 	31, // 30: kivo.meta.Response.xattrs:type_name -> kivo.meta.Xattr
 	32, // 31: kivo.meta.Response.usage:type_name -> kivo.meta.Usage
 	33, // 32: kivo.meta.Response.write_lease:type_name -> kivo.meta.WriteLease
-	34, // 33: kivo.meta.NameFact.entry:type_name -> kivo.meta.DirectoryEntry
-	35, // 34: kivo.meta.InodeFact.attributes:type_name -> kivo.meta.Attributes
-	36, // 35: kivo.meta.InodeFact.extents:type_name -> kivo.meta.Extent
+	34, // 33: kivo.meta.NameState.entry:type_name -> kivo.meta.DirectoryEntry
+	35, // 34: kivo.meta.InodeState.attributes:type_name -> kivo.meta.Attributes
+	36, // 35: kivo.meta.InodeState.extents:type_name -> kivo.meta.Extent
 	1,  // 36: kivo.meta.Metadata.Attach:input_type -> kivo.meta.ClientFrame
 	2,  // 37: kivo.meta.Metadata.Attach:output_type -> kivo.meta.ServerFrame
 	37, // [37:38] is the sub-list for method output_type

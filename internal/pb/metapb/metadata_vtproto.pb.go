@@ -379,7 +379,7 @@ func (m *Operation) CloneVT() *Operation {
 	r := new(Operation)
 	r.Session = m.Session
 	r.Sequence = m.Sequence
-	r.Floor = m.Floor
+	r.LowWatermark = m.LowWatermark
 	r.Predecessor = m.Predecessor
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isOperation_Kind }).CloneVT()
@@ -557,7 +557,7 @@ func (m *Revalidate) CloneVT() *Revalidate {
 	r := new(Revalidate)
 	r.IsEarly = m.IsEarly
 	if rhs := m.Names; rhs != nil {
-		tmpContainer := make([]*NameFact, len(rhs))
+		tmpContainer := make([]*NameState, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -617,14 +617,14 @@ func (m *Response) CloneVT() *Response {
 	r.QuietEntryCount = m.QuietEntryCount
 	r.WriteLease = m.WriteLease.CloneVT()
 	if rhs := m.Names; rhs != nil {
-		tmpContainer := make([]*NameFact, len(rhs))
+		tmpContainer := make([]*NameState, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Names = tmpContainer
 	}
 	if rhs := m.Inodes; rhs != nil {
-		tmpContainer := make([]*InodeFact, len(rhs))
+		tmpContainer := make([]*InodeState, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -653,11 +653,11 @@ func (m *Response) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *NameFact) CloneVT() *NameFact {
+func (m *NameState) CloneVT() *NameState {
 	if m == nil {
-		return (*NameFact)(nil)
+		return (*NameState)(nil)
 	}
-	r := new(NameFact)
+	r := new(NameState)
 	r.Directory = m.Directory
 	r.Entry = m.Entry.CloneVT()
 	r.IsLeased = m.IsLeased
@@ -669,15 +669,15 @@ func (m *NameFact) CloneVT() *NameFact {
 	return r
 }
 
-func (m *NameFact) CloneMessageVT() proto.Message {
+func (m *NameState) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *InodeFact) CloneVT() *InodeFact {
+func (m *InodeState) CloneVT() *InodeState {
 	if m == nil {
-		return (*InodeFact)(nil)
+		return (*InodeState)(nil)
 	}
-	r := new(InodeFact)
+	r := new(InodeState)
 	r.Attributes = m.Attributes.CloneVT()
 	r.IsLeased = m.IsLeased
 	r.IsListingLeased = m.IsListingLeased
@@ -698,7 +698,7 @@ func (m *InodeFact) CloneVT() *InodeFact {
 	return r
 }
 
-func (m *InodeFact) CloneMessageVT() proto.Message {
+func (m *InodeState) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1609,8 +1609,8 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.Floor != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Floor))
+	if m.LowWatermark != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LowWatermark))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -2305,7 +2305,7 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *NameFact) MarshalVT() (dAtA []byte, err error) {
+func (m *NameState) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2318,12 +2318,12 @@ func (m *NameFact) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *NameFact) MarshalToVT(dAtA []byte) (int, error) {
+func (m *NameState) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *NameFact) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *NameState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2374,7 +2374,7 @@ func (m *NameFact) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *InodeFact) MarshalVT() (dAtA []byte, err error) {
+func (m *InodeState) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2387,12 +2387,12 @@ func (m *InodeFact) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *InodeFact) MarshalToVT(dAtA []byte) (int, error) {
+func (m *InodeState) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *InodeFact) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *InodeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2875,8 +2875,8 @@ func (m *Operation) SizeVT() (n int) {
 	if m.Sequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
 	}
-	if m.Floor != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Floor))
+	if m.LowWatermark != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LowWatermark))
 	}
 	if m.Predecessor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Predecessor))
@@ -3153,7 +3153,7 @@ func (m *Response) SizeVT() (n int) {
 	return n
 }
 
-func (m *NameFact) SizeVT() (n int) {
+func (m *NameState) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3176,7 +3176,7 @@ func (m *NameFact) SizeVT() (n int) {
 	return n
 }
 
-func (m *InodeFact) SizeVT() (n int) {
+func (m *InodeState) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -5083,9 +5083,9 @@ func (m *Operation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Floor", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LowWatermark", wireType)
 			}
-			m.Floor = 0
+			m.LowWatermark = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5095,7 +5095,7 @@ func (m *Operation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Floor |= uint64(b&0x7F) << shift
+				m.LowWatermark |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6048,7 +6048,7 @@ func (m *Revalidate) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Names = append(m.Names, &NameFact{})
+			m.Names = append(m.Names, &NameState{})
 			if err := m.Names[len(m.Names)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
@@ -6429,7 +6429,7 @@ func (m *Response) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Names = append(m.Names, &NameFact{})
+			m.Names = append(m.Names, &NameState{})
 			if err := m.Names[len(m.Names)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
@@ -6463,7 +6463,7 @@ func (m *Response) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Inodes = append(m.Inodes, &InodeFact{})
+			m.Inodes = append(m.Inodes, &InodeState{})
 			if err := m.Inodes[len(m.Inodes)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
@@ -6741,11 +6741,11 @@ func (m *Response) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	}
 	return nil
 }
-func (m *NameFact) UnmarshalVT(dAtA []byte) error {
+func (m *NameState) UnmarshalVT(dAtA []byte) error {
 	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
 }
 
-func (m *NameFact) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+func (m *NameState) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	dEpTh--
 	if dEpTh < 0 {
 		return protohelpers.ErrRecursionDepth
@@ -6772,10 +6772,10 @@ func (m *NameFact) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: NameFact: wiretype end group for non-group")
+			return fmt.Errorf("proto: NameState: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: NameFact: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: NameState: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -6886,11 +6886,11 @@ func (m *NameFact) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	}
 	return nil
 }
-func (m *InodeFact) UnmarshalVT(dAtA []byte) error {
+func (m *InodeState) UnmarshalVT(dAtA []byte) error {
 	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
 }
 
-func (m *InodeFact) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+func (m *InodeState) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	dEpTh--
 	if dEpTh < 0 {
 		return protohelpers.ErrRecursionDepth
@@ -6917,10 +6917,10 @@ func (m *InodeFact) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: InodeFact: wiretype end group for non-group")
+			return fmt.Errorf("proto: InodeState: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: InodeFact: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: InodeState: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

@@ -25,9 +25,9 @@ type Reason int32
 
 const (
 	Reason_REASON_DEFAULT Reason = 0
-	// The directory was created from its home region.
+	// The directory was created from its assigned region.
 	Reason_REASON_CREATED Reason = 1
-	// Most writes came from the home region.
+	// Most writes came from the assigned region.
 	Reason_REASON_TRAFFIC Reason = 2
 	// No region made most of the writes. New directories below get no record of their own.
 	Reason_REASON_SHARED Reason = 3
@@ -925,7 +925,7 @@ type RegionLease struct {
 	Incarnation uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Index of the last join or renewal.
 	LastRenewalIndex uint64 `protobuf:"varint,4,opt,name=last_renewal_index,json=lastRenewalIndex,proto3" json:"last_renewal_index,omitempty"`
-	// The region that owns the subtrees whose home is this region.
+	// The region that owns the subtrees that are assigned to this region.
 	ActingOwner uint32 `protobuf:"varint,5,opt,name=acting_owner,json=actingOwner,proto3" json:"acting_owner,omitempty"`
 	// Progress.sequence of the last renewal of this generation.
 	LastRenewalSequence uint64 `protobuf:"varint,6,opt,name=last_renewal_sequence,json=lastRenewalSequence,proto3" json:"last_renewal_sequence,omitempty"`
@@ -1014,9 +1014,9 @@ type Progress struct {
 	// Orders the reports of one generation.
 	Sequence     uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	AppliedIndex uint64 `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	// The replica led this term and has fenced its entries up to this index.
-	FencedTerm  uint64 `protobuf:"varint,6,opt,name=fenced_term,json=fencedTerm,proto3" json:"fenced_term,omitempty"`
-	FencedIndex uint64 `protobuf:"varint,7,opt,name=fenced_index,json=fencedIndex,proto3" json:"fenced_index,omitempty"`
+	// The replica led this term and has set read barriers for its entries up to this index.
+	BarrierTerm  uint64 `protobuf:"varint,6,opt,name=barrier_term,json=barrierTerm,proto3" json:"barrier_term,omitempty"`
+	BarrierIndex uint64 `protobuf:"varint,7,opt,name=barrier_index,json=barrierIndex,proto3" json:"barrier_index,omitempty"`
 	// Entries whose recalls are outstanding, in ascending order. They are not confirmed.
 	BlockedIndexes []uint64 `protobuf:"varint,8,rep,packed,name=blocked_indexes,json=blockedIndexes,proto3" json:"blocked_indexes,omitempty"`
 	// The same for write leases. Only grants of write leases wait for these entries. Index 0 stands for all entries.
@@ -1090,16 +1090,16 @@ func (x *Progress) GetAppliedIndex() uint64 {
 	return 0
 }
 
-func (x *Progress) GetFencedTerm() uint64 {
+func (x *Progress) GetBarrierTerm() uint64 {
 	if x != nil {
-		return x.FencedTerm
+		return x.BarrierTerm
 	}
 	return 0
 }
 
-func (x *Progress) GetFencedIndex() uint64 {
+func (x *Progress) GetBarrierIndex() uint64 {
 	if x != nil {
-		return x.FencedIndex
+		return x.BarrierIndex
 	}
 	return 0
 }
@@ -1118,11 +1118,11 @@ func (x *Progress) GetWriteBlockedIndexes() []uint64 {
 	return nil
 }
 
-// Record is the stored ownership of a subtree or a file.
-type Record struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Home  uint32                 `protobuf:"varint,1,opt,name=home,proto3" json:"home,omitempty"`
-	// Increases with each change of home.
+// OwnershipRecord is the stored ownership of a subtree or a file.
+type OwnershipRecord struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	AssignedRegion uint32                 `protobuf:"varint,1,opt,name=assigned_region,json=assignedRegion,proto3" json:"assigned_region,omitempty"`
+	// Increases with each change of assigned region.
 	Epoch                  uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	IsPinned               bool   `protobuf:"varint,3,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
 	Reason                 Reason `protobuf:"varint,4,opt,name=reason,proto3,enum=kivo.meta.Reason" json:"reason,omitempty"`
@@ -1133,20 +1133,20 @@ type Record struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Record) Reset() {
-	*x = Record{}
+func (x *OwnershipRecord) Reset() {
+	*x = OwnershipRecord{}
 	mi := &file_internal_pb_metapb_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Record) String() string {
+func (x *OwnershipRecord) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Record) ProtoMessage() {}
+func (*OwnershipRecord) ProtoMessage() {}
 
-func (x *Record) ProtoReflect() protoreflect.Message {
+func (x *OwnershipRecord) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_pb_metapb_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1158,47 +1158,47 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Record.ProtoReflect.Descriptor instead.
-func (*Record) Descriptor() ([]byte, []int) {
+// Deprecated: Use OwnershipRecord.ProtoReflect.Descriptor instead.
+func (*OwnershipRecord) Descriptor() ([]byte, []int) {
 	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *Record) GetHome() uint32 {
+func (x *OwnershipRecord) GetAssignedRegion() uint32 {
 	if x != nil {
-		return x.Home
+		return x.AssignedRegion
 	}
 	return 0
 }
 
-func (x *Record) GetEpoch() uint64 {
+func (x *OwnershipRecord) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
 	}
 	return 0
 }
 
-func (x *Record) GetIsPinned() bool {
+func (x *OwnershipRecord) GetIsPinned() bool {
 	if x != nil {
 		return x.IsPinned
 	}
 	return false
 }
 
-func (x *Record) GetReason() Reason {
+func (x *OwnershipRecord) GetReason() Reason {
 	if x != nil {
 		return x.Reason
 	}
 	return Reason_REASON_DEFAULT
 }
 
-func (x *Record) GetChangedUnixNanoseconds() int64 {
+func (x *OwnershipRecord) GetChangedUnixNanoseconds() int64 {
 	if x != nil {
 		return x.ChangedUnixNanoseconds
 	}
 	return 0
 }
 
-func (x *Record) GetVersion() uint64 {
+func (x *OwnershipRecord) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
 	}
@@ -1213,7 +1213,7 @@ type SetRecord struct {
 	Inode           uint64 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
 	ExpectedVersion uint64 `protobuf:"varint,2,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
 	// If absent, the inode's record is removed and it follows its parent.
-	Record        *Record `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
+	Record        *OwnershipRecord `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1262,7 +1262,7 @@ func (x *SetRecord) GetExpectedVersion() uint64 {
 	return 0
 }
 
-func (x *SetRecord) GetRecord() *Record {
+func (x *SetRecord) GetRecord() *OwnershipRecord {
 	if x != nil {
 		return x.Record
 	}
@@ -1386,8 +1386,8 @@ func (x *ChildTraffic) GetWriteCounts() []uint32 {
 type TrafficResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The record that governs each child's parent.
-	ParentRecords []*Record `protobuf:"bytes,1,rep,name=parent_records,json=parentRecords,proto3" json:"parent_records,omitempty"`
-	// Log index of the shard's last change of home.
+	ParentRecords []*OwnershipRecord `protobuf:"bytes,1,rep,name=parent_records,json=parentRecords,proto3" json:"parent_records,omitempty"`
+	// Log index of the shard's last change of assigned region.
 	LastHandoffIndex uint64 `protobuf:"varint,2,opt,name=last_handoff_index,json=lastHandoffIndex,proto3" json:"last_handoff_index,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -1423,7 +1423,7 @@ func (*TrafficResponse) Descriptor() ([]byte, []int) {
 	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{17}
 }
 
-func (x *TrafficResponse) GetParentRecords() []*Record {
+func (x *TrafficResponse) GetParentRecords() []*OwnershipRecord {
 	if x != nil {
 		return x.ParentRecords
 	}
@@ -1596,9 +1596,9 @@ type Location struct {
 	Parent    uint64 `protobuf:"fixed64,2,opt,name=parent,proto3" json:"parent,omitempty"`
 	ChildName []byte `protobuf:"bytes,3,opt,name=child_name,json=childName,proto3" json:"child_name,omitempty"`
 	// The inode that has the record: this one, an ancestor, or 0 for the shard's default.
-	RecordInode uint64  `protobuf:"fixed64,4,opt,name=record_inode,json=recordInode,proto3" json:"record_inode,omitempty"`
-	Record      *Record `protobuf:"bytes,5,opt,name=record,proto3" json:"record,omitempty"`
-	OwnerRegion uint32  `protobuf:"varint,6,opt,name=owner_region,json=ownerRegion,proto3" json:"owner_region,omitempty"`
+	RecordInode uint64           `protobuf:"fixed64,4,opt,name=record_inode,json=recordInode,proto3" json:"record_inode,omitempty"`
+	Record      *OwnershipRecord `protobuf:"bytes,5,opt,name=record,proto3" json:"record,omitempty"`
+	OwnerRegion uint32           `protobuf:"varint,6,opt,name=owner_region,json=ownerRegion,proto3" json:"owner_region,omitempty"`
 	// Recent writes per second below the inode, indexed by region.
 	WriteRates    []float64 `protobuf:"fixed64,7,rep,packed,name=write_rates,json=writeRates,proto3" json:"write_rates,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1663,7 +1663,7 @@ func (x *Location) GetRecordInode() uint64 {
 	return 0
 }
 
-func (x *Location) GetRecord() *Record {
+func (x *Location) GetRecord() *OwnershipRecord {
 	if x != nil {
 		return x.Record
 	}
@@ -1731,11 +1731,11 @@ func (x *GetOwnerRequest) GetInode() uint64 {
 type SetOwnerRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Inode uint64                 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
-	// If absent, the home stays.
-	Home          *uint32 `protobuf:"varint,2,opt,name=home,proto3,oneof" json:"home,omitempty"`
-	IsPinned      bool    `protobuf:"varint,3,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If absent, the assigned region stays.
+	AssignedRegion *uint32 `protobuf:"varint,2,opt,name=assigned_region,json=assignedRegion,proto3,oneof" json:"assigned_region,omitempty"`
+	IsPinned       bool    `protobuf:"varint,3,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SetOwnerRequest) Reset() {
@@ -1775,9 +1775,9 @@ func (x *SetOwnerRequest) GetInode() uint64 {
 	return 0
 }
 
-func (x *SetOwnerRequest) GetHome() uint32 {
-	if x != nil && x.Home != nil {
-		return *x.Home
+func (x *SetOwnerRequest) GetAssignedRegion() uint32 {
+	if x != nil && x.AssignedRegion != nil {
+		return *x.AssignedRegion
 	}
 	return 0
 }
@@ -2131,7 +2131,7 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12,\n" +
 	"\x12last_renewal_index\x18\x04 \x01(\x04R\x10lastRenewalIndex\x12!\n" +
 	"\facting_owner\x18\x05 \x01(\rR\vactingOwner\x122\n" +
-	"\x15last_renewal_sequence\x18\x06 \x01(\x04R\x13lastRenewalSequence\"\xba\x02\n" +
+	"\x15last_renewal_sequence\x18\x06 \x01(\x04R\x13lastRenewalSequence\"\xbe\x02\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\rR\x06region\x12\x1e\n" +
@@ -2139,32 +2139,31 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12#\n" +
-	"\rapplied_index\x18\x05 \x01(\x04R\fappliedIndex\x12\x1f\n" +
-	"\vfenced_term\x18\x06 \x01(\x04R\n" +
-	"fencedTerm\x12!\n" +
-	"\ffenced_index\x18\a \x01(\x04R\vfencedIndex\x12'\n" +
+	"\rapplied_index\x18\x05 \x01(\x04R\fappliedIndex\x12!\n" +
+	"\fbarrier_term\x18\x06 \x01(\x04R\vbarrierTerm\x12#\n" +
+	"\rbarrier_index\x18\a \x01(\x04R\fbarrierIndex\x12'\n" +
 	"\x0fblocked_indexes\x18\b \x03(\x04R\x0eblockedIndexes\x122\n" +
-	"\x15write_blocked_indexes\x18\t \x03(\x04R\x13writeBlockedIndexes\"\xce\x01\n" +
-	"\x06Record\x12\x12\n" +
-	"\x04home\x18\x01 \x01(\rR\x04home\x12\x14\n" +
+	"\x15write_blocked_indexes\x18\t \x03(\x04R\x13writeBlockedIndexes\"\xec\x01\n" +
+	"\x0fOwnershipRecord\x12'\n" +
+	"\x0fassigned_region\x18\x01 \x01(\rR\x0eassignedRegion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\tis_pinned\x18\x03 \x01(\bR\bisPinned\x12)\n" +
 	"\x06reason\x18\x04 \x01(\x0e2\x11.kivo.meta.ReasonR\x06reason\x128\n" +
 	"\x18changed_unix_nanoseconds\x18\x05 \x01(\x10R\x16changedUnixNanoseconds\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\x04R\aversion\"w\n" +
+	"\aversion\x18\x06 \x01(\x04R\aversion\"\x80\x01\n" +
 	"\tSetRecord\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12)\n" +
-	"\x10expected_version\x18\x02 \x01(\x04R\x0fexpectedVersion\x12)\n" +
-	"\x06record\x18\x03 \x01(\v2\x11.kivo.meta.RecordR\x06record\"[\n" +
+	"\x10expected_version\x18\x02 \x01(\x04R\x0fexpectedVersion\x122\n" +
+	"\x06record\x18\x03 \x01(\v2\x1a.kivo.meta.OwnershipRecordR\x06record\"[\n" +
 	"\x0eTrafficRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x123\n" +
 	"\bchildren\x18\x02 \x03(\v2\x17.kivo.meta.ChildTrafficR\bchildren\"_\n" +
 	"\fChildTraffic\x12\x14\n" +
 	"\x05child\x18\x01 \x01(\x06R\x05child\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x06R\x06parent\x12!\n" +
-	"\fwrite_counts\x18\x03 \x03(\rR\vwriteCounts\"y\n" +
-	"\x0fTrafficResponse\x128\n" +
-	"\x0eparent_records\x18\x01 \x03(\v2\x11.kivo.meta.RecordR\rparentRecords\x12,\n" +
+	"\fwrite_counts\x18\x03 \x03(\rR\vwriteCounts\"\x82\x01\n" +
+	"\x0fTrafficResponse\x12A\n" +
+	"\x0eparent_records\x18\x01 \x03(\v2\x1a.kivo.meta.OwnershipRecordR\rparentRecords\x12,\n" +
 	"\x12last_handoff_index\x18\x02 \x01(\x04R\x10lastHandoffIndex\"I\n" +
 	"\x0fPrefetchRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12 \n" +
@@ -2174,24 +2173,24 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x14\n" +
 	"\x05child\x18\x02 \x01(\x06R\x05child\x12\x1d\n" +
 	"\n" +
-	"is_current\x18\x03 \x01(\bR\tisCurrent\"\xe9\x01\n" +
+	"is_current\x18\x03 \x01(\bR\tisCurrent\"\xf2\x01\n" +
 	"\bLocation\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x06R\x06parent\x12\x1d\n" +
 	"\n" +
 	"child_name\x18\x03 \x01(\fR\tchildName\x12!\n" +
-	"\frecord_inode\x18\x04 \x01(\x06R\vrecordInode\x12)\n" +
-	"\x06record\x18\x05 \x01(\v2\x11.kivo.meta.RecordR\x06record\x12!\n" +
+	"\frecord_inode\x18\x04 \x01(\x06R\vrecordInode\x122\n" +
+	"\x06record\x18\x05 \x01(\v2\x1a.kivo.meta.OwnershipRecordR\x06record\x12!\n" +
 	"\fowner_region\x18\x06 \x01(\rR\vownerRegion\x12\x1f\n" +
 	"\vwrite_rates\x18\a \x03(\x01R\n" +
 	"writeRates\"'\n" +
 	"\x0fGetOwnerRequest\x12\x14\n" +
-	"\x05inode\x18\x01 \x01(\x06R\x05inode\"f\n" +
+	"\x05inode\x18\x01 \x01(\x06R\x05inode\"\x86\x01\n" +
 	"\x0fSetOwnerRequest\x12\x14\n" +
-	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x17\n" +
-	"\x04home\x18\x02 \x01(\rH\x00R\x04home\x88\x01\x01\x12\x1b\n" +
-	"\tis_pinned\x18\x03 \x01(\bR\bisPinnedB\a\n" +
-	"\x05_home\"Y\n" +
+	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12,\n" +
+	"\x0fassigned_region\x18\x02 \x01(\rH\x00R\x0eassignedRegion\x88\x01\x01\x12\x1b\n" +
+	"\tis_pinned\x18\x03 \x01(\bR\bisPinnedB\x12\n" +
+	"\x10_assigned_region\"Y\n" +
 	"\x05Owner\x12/\n" +
 	"\blocation\x18\x01 \x01(\v2\x13.kivo.meta.LocationR\blocation\x12\x1f\n" +
 	"\vrecord_path\x18\x02 \x01(\fR\n" +
@@ -2256,7 +2255,7 @@ var file_internal_pb_metapb_shard_proto_goTypes = []any{
 	(*Failback)(nil),               // 11: kivo.meta.Failback
 	(*RegionLease)(nil),            // 12: kivo.meta.RegionLease
 	(*Progress)(nil),               // 13: kivo.meta.Progress
-	(*Record)(nil),                 // 14: kivo.meta.Record
+	(*OwnershipRecord)(nil),        // 14: kivo.meta.OwnershipRecord
 	(*SetRecord)(nil),              // 15: kivo.meta.SetRecord
 	(*TrafficRequest)(nil),         // 16: kivo.meta.TrafficRequest
 	(*ChildTraffic)(nil),           // 17: kivo.meta.ChildTraffic
@@ -2303,11 +2302,11 @@ var file_internal_pb_metapb_shard_proto_depIdxs = []int32{
 	36, // 17: kivo.meta.Acquire.if_present:type_name -> kivo.meta.Lookup
 	35, // 18: kivo.meta.Relinquish.keys:type_name -> kivo.meta.Key
 	13, // 19: kivo.meta.Renew.progress:type_name -> kivo.meta.Progress
-	0,  // 20: kivo.meta.Record.reason:type_name -> kivo.meta.Reason
-	14, // 21: kivo.meta.SetRecord.record:type_name -> kivo.meta.Record
+	0,  // 20: kivo.meta.OwnershipRecord.reason:type_name -> kivo.meta.Reason
+	14, // 21: kivo.meta.SetRecord.record:type_name -> kivo.meta.OwnershipRecord
 	17, // 22: kivo.meta.TrafficRequest.children:type_name -> kivo.meta.ChildTraffic
-	14, // 23: kivo.meta.TrafficResponse.parent_records:type_name -> kivo.meta.Record
-	14, // 24: kivo.meta.Location.record:type_name -> kivo.meta.Record
+	14, // 23: kivo.meta.TrafficResponse.parent_records:type_name -> kivo.meta.OwnershipRecord
+	14, // 24: kivo.meta.Location.record:type_name -> kivo.meta.OwnershipRecord
 	22, // 25: kivo.meta.Owner.location:type_name -> kivo.meta.Location
 	28, // 26: kivo.meta.Activity.busy_subtrees:type_name -> kivo.meta.BusySubtree
 	29, // 27: kivo.meta.Activity.slow_requests:type_name -> kivo.meta.SlowRequest

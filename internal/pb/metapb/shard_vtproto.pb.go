@@ -398,8 +398,8 @@ func (m *Progress) CloneVT() *Progress {
 	r.Generation = m.Generation
 	r.Sequence = m.Sequence
 	r.AppliedIndex = m.AppliedIndex
-	r.FencedTerm = m.FencedTerm
-	r.FencedIndex = m.FencedIndex
+	r.BarrierTerm = m.BarrierTerm
+	r.BarrierIndex = m.BarrierIndex
 	if rhs := m.BlockedIndexes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -421,12 +421,12 @@ func (m *Progress) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Record) CloneVT() *Record {
+func (m *OwnershipRecord) CloneVT() *OwnershipRecord {
 	if m == nil {
-		return (*Record)(nil)
+		return (*OwnershipRecord)(nil)
 	}
-	r := new(Record)
-	r.Home = m.Home
+	r := new(OwnershipRecord)
+	r.AssignedRegion = m.AssignedRegion
 	r.Epoch = m.Epoch
 	r.IsPinned = m.IsPinned
 	r.Reason = m.Reason
@@ -439,7 +439,7 @@ func (m *Record) CloneVT() *Record {
 	return r
 }
 
-func (m *Record) CloneMessageVT() proto.Message {
+func (m *OwnershipRecord) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -516,7 +516,7 @@ func (m *TrafficResponse) CloneVT() *TrafficResponse {
 	r := new(TrafficResponse)
 	r.LastHandoffIndex = m.LastHandoffIndex
 	if rhs := m.ParentRecords; rhs != nil {
-		tmpContainer := make([]*Record, len(rhs))
+		tmpContainer := make([]*OwnershipRecord, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -645,9 +645,9 @@ func (m *SetOwnerRequest) CloneVT() *SetOwnerRequest {
 	r := new(SetOwnerRequest)
 	r.Inode = m.Inode
 	r.IsPinned = m.IsPinned
-	if rhs := m.Home; rhs != nil {
+	if rhs := m.AssignedRegion; rhs != nil {
 		tmpVal := *rhs
-		r.Home = &tmpVal
+		r.AssignedRegion = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1785,13 +1785,13 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x42
 	}
-	if m.FencedIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FencedIndex))
+	if m.BarrierIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BarrierIndex))
 		i--
 		dAtA[i] = 0x38
 	}
-	if m.FencedTerm != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FencedTerm))
+	if m.BarrierTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BarrierTerm))
 		i--
 		dAtA[i] = 0x30
 	}
@@ -1823,7 +1823,7 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Record) MarshalVT() (dAtA []byte, err error) {
+func (m *OwnershipRecord) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1836,12 +1836,12 @@ func (m *Record) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Record) MarshalToVT(dAtA []byte) (int, error) {
+func (m *OwnershipRecord) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *OwnershipRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1884,8 +1884,8 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.Home != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Home))
+	if m.AssignedRegion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AssignedRegion))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -2407,8 +2407,8 @@ func (m *SetOwnerRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.Home != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Home))
+	if m.AssignedRegion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AssignedRegion))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -3111,11 +3111,11 @@ func (m *Progress) SizeVT() (n int) {
 	if m.AppliedIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedIndex))
 	}
-	if m.FencedTerm != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.FencedTerm))
+	if m.BarrierTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BarrierTerm))
 	}
-	if m.FencedIndex != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.FencedIndex))
+	if m.BarrierIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BarrierIndex))
 	}
 	if len(m.BlockedIndexes) > 0 {
 		l = 0
@@ -3135,14 +3135,14 @@ func (m *Progress) SizeVT() (n int) {
 	return n
 }
 
-func (m *Record) SizeVT() (n int) {
+func (m *OwnershipRecord) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Home != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Home))
+	if m.AssignedRegion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AssignedRegion))
 	}
 	if m.Epoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
@@ -3344,8 +3344,8 @@ func (m *SetOwnerRequest) SizeVT() (n int) {
 	if m.Inode != 0 {
 		n += 9
 	}
-	if m.Home != nil {
-		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Home))
+	if m.AssignedRegion != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.AssignedRegion))
 	}
 	if m.IsPinned {
 		n += 2
@@ -5509,9 +5509,9 @@ func (m *Progress) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FencedTerm", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BarrierTerm", wireType)
 			}
-			m.FencedTerm = 0
+			m.BarrierTerm = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5521,16 +5521,16 @@ func (m *Progress) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.FencedTerm |= uint64(b&0x7F) << shift
+				m.BarrierTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FencedIndex", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BarrierIndex", wireType)
 			}
-			m.FencedIndex = 0
+			m.BarrierIndex = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5540,7 +5540,7 @@ func (m *Progress) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.FencedIndex |= uint64(b&0x7F) << shift
+				m.BarrierIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5719,11 +5719,11 @@ func (m *Progress) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	}
 	return nil
 }
-func (m *Record) UnmarshalVT(dAtA []byte) error {
+func (m *OwnershipRecord) UnmarshalVT(dAtA []byte) error {
 	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
 }
 
-func (m *Record) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+func (m *OwnershipRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	dEpTh--
 	if dEpTh < 0 {
 		return protohelpers.ErrRecursionDepth
@@ -5750,17 +5750,17 @@ func (m *Record) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Record: wiretype end group for non-group")
+			return fmt.Errorf("proto: OwnershipRecord: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Record: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: OwnershipRecord: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Home", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AssignedRegion", wireType)
 			}
-			m.Home = 0
+			m.AssignedRegion = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5770,7 +5770,7 @@ func (m *Record) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Home |= uint32(b&0x7F) << shift
+				m.AssignedRegion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5980,7 +5980,7 @@ func (m *SetRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Record == nil {
-				m.Record = &Record{}
+				m.Record = &OwnershipRecord{}
 			}
 			if err := m.Record.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
@@ -6341,7 +6341,7 @@ func (m *TrafficResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ParentRecords = append(m.ParentRecords, &Record{})
+			m.ParentRecords = append(m.ParentRecords, &OwnershipRecord{})
 			if err := m.ParentRecords[len(m.ParentRecords)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
@@ -6815,7 +6815,7 @@ func (m *Location) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Record == nil {
-				m.Record = &Record{}
+				m.Record = &OwnershipRecord{}
 			}
 			if err := m.Record.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
@@ -7034,7 +7034,7 @@ func (m *SetOwnerRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			iNdEx += 8
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Home", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AssignedRegion", wireType)
 			}
 			var v uint32
 			for shift := uint(0); ; shift += 7 {
@@ -7051,7 +7051,7 @@ func (m *SetOwnerRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-			m.Home = &v
+			m.AssignedRegion = &v
 		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsPinned", wireType)

@@ -27,8 +27,8 @@ type DiskRecord struct {
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Node    uint32                 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
 	// The hash of the placements in version 1 of the cluster map.
-	FoundingDigest uint64 `protobuf:"fixed64,3,opt,name=founding_digest,json=foundingDigest,proto3" json:"founding_digest,omitempty"`
-	// False until the first check-in has ended.
+	InitialMapDigest uint64 `protobuf:"fixed64,3,opt,name=initial_map_digest,json=initialMapDigest,proto3" json:"initial_map_digest,omitempty"`
+	// False until the first disk validation has ended.
 	IsInitialized bool `protobuf:"varint,4,opt,name=is_initialized,json=isInitialized,proto3" json:"is_initialized,omitempty"`
 	// Starts at 0, and rises whenever a peer proves that state was lost.
 	Generation uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -82,9 +82,9 @@ func (x *DiskRecord) GetNode() uint32 {
 	return 0
 }
 
-func (x *DiskRecord) GetFoundingDigest() uint64 {
+func (x *DiskRecord) GetInitialMapDigest() uint64 {
 	if x != nil {
-		return x.FoundingDigest
+		return x.InitialMapDigest
 	}
 	return 0
 }
@@ -587,12 +587,12 @@ var File_internal_pb_raftgrouppb_storage_proto protoreflect.FileDescriptor
 
 const file_internal_pb_raftgrouppb_storage_proto_rawDesc = "" +
 	"\n" +
-	"%internal/pb/raftgrouppb/storage.proto\x12\x0ekivo.raftgroup\"\xd6\x01\n" +
+	"%internal/pb/raftgrouppb/storage.proto\x12\x0ekivo.raftgroup\"\xdb\x01\n" +
 	"\n" +
 	"DiskRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
-	"\x04node\x18\x02 \x01(\rR\x04node\x12'\n" +
-	"\x0ffounding_digest\x18\x03 \x01(\x06R\x0efoundingDigest\x12%\n" +
+	"\x04node\x18\x02 \x01(\rR\x04node\x12,\n" +
+	"\x12initial_map_digest\x18\x03 \x01(\x06R\x10initialMapDigest\x12%\n" +
 	"\x0eis_initialized\x18\x04 \x01(\bR\risInitialized\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04R\n" +

@@ -27,7 +27,7 @@ func (m *DiskRecord) CloneVT() *DiskRecord {
 	r := new(DiskRecord)
 	r.Version = m.Version
 	r.Node = m.Node
-	r.FoundingDigest = m.FoundingDigest
+	r.InitialMapDigest = m.InitialMapDigest
 	r.IsInitialized = m.IsInitialized
 	r.Generation = m.Generation
 	if rhs := m.Boots; rhs != nil {
@@ -259,9 +259,9 @@ func (m *DiskRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.FoundingDigest != 0 {
+	if m.InitialMapDigest != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FoundingDigest))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.InitialMapDigest))
 		i--
 		dAtA[i] = 0x19
 	}
@@ -695,7 +695,7 @@ func (m *DiskRecord) SizeVT() (n int) {
 	if m.Node != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Node))
 	}
-	if m.FoundingDigest != 0 {
+	if m.InitialMapDigest != 0 {
 		n += 9
 	}
 	if m.IsInitialized {
@@ -943,13 +943,13 @@ func (m *DiskRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 		case 3:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FoundingDigest", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field InitialMapDigest", wireType)
 			}
-			m.FoundingDigest = 0
+			m.InitialMapDigest = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.FoundingDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.InitialMapDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 4:
 			if wireType != 0 {

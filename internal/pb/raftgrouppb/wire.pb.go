@@ -26,20 +26,20 @@ const (
 type Envelope struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	// Absent until the sender has checked in with the receiver. Without it, only
-	// the check-in fields and the cluster map are read.
-	Position           *DiskPosition         `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
-	Messages           []*RaftMessage        `protobuf:"bytes,3,rep,name=messages,proto3" json:"messages,omitempty"`
-	SyncNotices        []*SyncNotice         `protobuf:"bytes,4,rep,name=sync_notices,json=syncNotices,proto3" json:"sync_notices,omitempty"`
-	Heartbeat          *NodeHeartbeat        `protobuf:"bytes,5,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
-	CheckInRequest     *CheckInRequest       `protobuf:"bytes,6,opt,name=check_in_request,json=checkInRequest,proto3" json:"check_in_request,omitempty"`
-	CheckInResponse    *CheckInResponse      `protobuf:"bytes,7,opt,name=check_in_response,json=checkInResponse,proto3" json:"check_in_response,omitempty"`
-	ClusterMap         *clusterpb.ClusterMap `protobuf:"bytes,8,opt,name=cluster_map,json=clusterMap,proto3" json:"cluster_map,omitempty"`
-	MembershipRequests []*MembershipRequest  `protobuf:"bytes,9,rep,name=membership_requests,json=membershipRequests,proto3" json:"membership_requests,omitempty"`
-	RemovalNotices     []*RemovalNotice      `protobuf:"bytes,10,rep,name=removal_notices,json=removalNotices,proto3" json:"removal_notices,omitempty"`
-	Checksums          []*StateChecksum      `protobuf:"bytes,11,rep,name=checksums,proto3" json:"checksums,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Absent until the sender has validated its disk with the receiver. Without it, only
+	// the disk validation fields and the cluster map are read.
+	Position               *DiskPosition           `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	Messages               []*RaftMessage          `protobuf:"bytes,3,rep,name=messages,proto3" json:"messages,omitempty"`
+	SyncNotices            []*SyncNotice           `protobuf:"bytes,4,rep,name=sync_notices,json=syncNotices,proto3" json:"sync_notices,omitempty"`
+	Heartbeat              *NodeHeartbeat          `protobuf:"bytes,5,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
+	DiskValidationRequest  *DiskValidationRequest  `protobuf:"bytes,6,opt,name=disk_validation_request,json=diskValidationRequest,proto3" json:"disk_validation_request,omitempty"`
+	DiskValidationResponse *DiskValidationResponse `protobuf:"bytes,7,opt,name=disk_validation_response,json=diskValidationResponse,proto3" json:"disk_validation_response,omitempty"`
+	ClusterMap             *clusterpb.ClusterMap   `protobuf:"bytes,8,opt,name=cluster_map,json=clusterMap,proto3" json:"cluster_map,omitempty"`
+	MembershipRequests     []*MembershipRequest    `protobuf:"bytes,9,rep,name=membership_requests,json=membershipRequests,proto3" json:"membership_requests,omitempty"`
+	RemovalNotices         []*RemovalNotice        `protobuf:"bytes,10,rep,name=removal_notices,json=removalNotices,proto3" json:"removal_notices,omitempty"`
+	Checksums              []*StateChecksum        `protobuf:"bytes,11,rep,name=checksums,proto3" json:"checksums,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -107,16 +107,16 @@ func (x *Envelope) GetHeartbeat() *NodeHeartbeat {
 	return nil
 }
 
-func (x *Envelope) GetCheckInRequest() *CheckInRequest {
+func (x *Envelope) GetDiskValidationRequest() *DiskValidationRequest {
 	if x != nil {
-		return x.CheckInRequest
+		return x.DiskValidationRequest
 	}
 	return nil
 }
 
-func (x *Envelope) GetCheckInResponse() *CheckInResponse {
+func (x *Envelope) GetDiskValidationResponse() *DiskValidationResponse {
 	if x != nil {
-		return x.CheckInResponse
+		return x.DiskValidationResponse
 	}
 	return nil
 }
@@ -492,27 +492,27 @@ func (x *RelayedPosition) GetPosition() *DiskPosition {
 	return nil
 }
 
-type CheckInRequest struct {
+type DiskValidationRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	BootNonce     uint64                 `protobuf:"fixed64,1,opt,name=boot_nonce,json=bootNonce,proto3" json:"boot_nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *CheckInRequest) Reset() {
-	*x = CheckInRequest{}
+func (x *DiskValidationRequest) Reset() {
+	*x = DiskValidationRequest{}
 	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *CheckInRequest) String() string {
+func (x *DiskValidationRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*CheckInRequest) ProtoMessage() {}
+func (*DiskValidationRequest) ProtoMessage() {}
 
-func (x *CheckInRequest) ProtoReflect() protoreflect.Message {
+func (x *DiskValidationRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -524,47 +524,47 @@ func (x *CheckInRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use CheckInRequest.ProtoReflect.Descriptor instead.
-func (*CheckInRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use DiskValidationRequest.ProtoReflect.Descriptor instead.
+func (*DiskValidationRequest) Descriptor() ([]byte, []int) {
 	return file_internal_pb_raftgrouppb_wire_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *CheckInRequest) GetBootNonce() uint64 {
+func (x *DiskValidationRequest) GetBootNonce() uint64 {
 	if x != nil {
 		return x.BootNonce
 	}
 	return 0
 }
 
-type CheckInResponse struct {
+type DiskValidationResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Copied from the request.
 	BootNonce uint64 `protobuf:"fixed64,1,opt,name=boot_nonce,json=bootNonce,proto3" json:"boot_nonce,omitempty"`
 	// False while the responder's own disk is empty, so that it knows nothing.
 	IsInitialized bool `protobuf:"varint,2,opt,name=is_initialized,json=isInitialized,proto3" json:"is_initialized,omitempty"`
 	// The last position that the responder has seen from the requester, if any.
-	Position       *DiskPosition `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
-	FoundingDigest uint64        `protobuf:"fixed64,4,opt,name=founding_digest,json=foundingDigest,proto3" json:"founding_digest,omitempty"`
+	Position         *DiskPosition `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
+	InitialMapDigest uint64        `protobuf:"fixed64,4,opt,name=initial_map_digest,json=initialMapDigest,proto3" json:"initial_map_digest,omitempty"`
 	// As in WitnessRecord.
 	RelayedPosition *DiskPosition `protobuf:"bytes,5,opt,name=relayed_position,json=relayedPosition,proto3" json:"relayed_position,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
-func (x *CheckInResponse) Reset() {
-	*x = CheckInResponse{}
+func (x *DiskValidationResponse) Reset() {
+	*x = DiskValidationResponse{}
 	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *CheckInResponse) String() string {
+func (x *DiskValidationResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*CheckInResponse) ProtoMessage() {}
+func (*DiskValidationResponse) ProtoMessage() {}
 
-func (x *CheckInResponse) ProtoReflect() protoreflect.Message {
+func (x *DiskValidationResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_pb_raftgrouppb_wire_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -576,40 +576,40 @@ func (x *CheckInResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use CheckInResponse.ProtoReflect.Descriptor instead.
-func (*CheckInResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use DiskValidationResponse.ProtoReflect.Descriptor instead.
+func (*DiskValidationResponse) Descriptor() ([]byte, []int) {
 	return file_internal_pb_raftgrouppb_wire_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *CheckInResponse) GetBootNonce() uint64 {
+func (x *DiskValidationResponse) GetBootNonce() uint64 {
 	if x != nil {
 		return x.BootNonce
 	}
 	return 0
 }
 
-func (x *CheckInResponse) GetIsInitialized() bool {
+func (x *DiskValidationResponse) GetIsInitialized() bool {
 	if x != nil {
 		return x.IsInitialized
 	}
 	return false
 }
 
-func (x *CheckInResponse) GetPosition() *DiskPosition {
+func (x *DiskValidationResponse) GetPosition() *DiskPosition {
 	if x != nil {
 		return x.Position
 	}
 	return nil
 }
 
-func (x *CheckInResponse) GetFoundingDigest() uint64 {
+func (x *DiskValidationResponse) GetInitialMapDigest() uint64 {
 	if x != nil {
-		return x.FoundingDigest
+		return x.InitialMapDigest
 	}
 	return 0
 }
 
-func (x *CheckInResponse) GetRelayedPosition() *DiskPosition {
+func (x *DiskValidationResponse) GetRelayedPosition() *DiskPosition {
 	if x != nil {
 		return x.RelayedPosition
 	}
@@ -1031,15 +1031,15 @@ var File_internal_pb_raftgrouppb_wire_proto protoreflect.FileDescriptor
 
 const file_internal_pb_raftgrouppb_wire_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/pb/raftgrouppb/wire.proto\x12\x0ekivo.raftgroup\x1a'internal/pb/clusterpb/cluster_map.proto\x1a%internal/pb/raftgrouppb/storage.proto\"\xbe\x05\n" +
+	"\"internal/pb/raftgrouppb/wire.proto\x12\x0ekivo.raftgroup\x1a'internal/pb/clusterpb/cluster_map.proto\x1a%internal/pb/raftgrouppb/storage.proto\"\xe8\x05\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x128\n" +
 	"\bposition\x18\x02 \x01(\v2\x1c.kivo.raftgroup.DiskPositionR\bposition\x127\n" +
 	"\bmessages\x18\x03 \x03(\v2\x1b.kivo.raftgroup.RaftMessageR\bmessages\x12=\n" +
 	"\fsync_notices\x18\x04 \x03(\v2\x1a.kivo.raftgroup.SyncNoticeR\vsyncNotices\x12;\n" +
-	"\theartbeat\x18\x05 \x01(\v2\x1d.kivo.raftgroup.NodeHeartbeatR\theartbeat\x12H\n" +
-	"\x10check_in_request\x18\x06 \x01(\v2\x1e.kivo.raftgroup.CheckInRequestR\x0echeckInRequest\x12K\n" +
-	"\x11check_in_response\x18\a \x01(\v2\x1f.kivo.raftgroup.CheckInResponseR\x0fcheckInResponse\x129\n" +
+	"\theartbeat\x18\x05 \x01(\v2\x1d.kivo.raftgroup.NodeHeartbeatR\theartbeat\x12]\n" +
+	"\x17disk_validation_request\x18\x06 \x01(\v2%.kivo.raftgroup.DiskValidationRequestR\x15diskValidationRequest\x12`\n" +
+	"\x18disk_validation_response\x18\a \x01(\v2&.kivo.raftgroup.DiskValidationResponseR\x16diskValidationResponse\x129\n" +
 	"\vcluster_map\x18\b \x01(\v2\x18.kivo.cluster.ClusterMapR\n" +
 	"clusterMap\x12R\n" +
 	"\x13membership_requests\x18\t \x03(\v2!.kivo.raftgroup.MembershipRequestR\x12membershipRequests\x12F\n" +
@@ -1078,16 +1078,16 @@ const file_internal_pb_raftgrouppb_wire_proto_rawDesc = "" +
 	"\x11relayed_positions\x18\x04 \x03(\v2\x1f.kivo.raftgroup.RelayedPositionR\x10relayedPositions\"_\n" +
 	"\x0fRelayedPosition\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x128\n" +
-	"\bposition\x18\x02 \x01(\v2\x1c.kivo.raftgroup.DiskPositionR\bposition\"/\n" +
-	"\x0eCheckInRequest\x12\x1d\n" +
+	"\bposition\x18\x02 \x01(\v2\x1c.kivo.raftgroup.DiskPositionR\bposition\"6\n" +
+	"\x15DiskValidationRequest\x12\x1d\n" +
 	"\n" +
-	"boot_nonce\x18\x01 \x01(\x06R\tbootNonce\"\x83\x02\n" +
-	"\x0fCheckInResponse\x12\x1d\n" +
+	"boot_nonce\x18\x01 \x01(\x06R\tbootNonce\"\x8f\x02\n" +
+	"\x16DiskValidationResponse\x12\x1d\n" +
 	"\n" +
 	"boot_nonce\x18\x01 \x01(\x06R\tbootNonce\x12%\n" +
 	"\x0eis_initialized\x18\x02 \x01(\bR\risInitialized\x128\n" +
-	"\bposition\x18\x03 \x01(\v2\x1c.kivo.raftgroup.DiskPositionR\bposition\x12'\n" +
-	"\x0ffounding_digest\x18\x04 \x01(\x06R\x0efoundingDigest\x12G\n" +
+	"\bposition\x18\x03 \x01(\v2\x1c.kivo.raftgroup.DiskPositionR\bposition\x12,\n" +
+	"\x12initial_map_digest\x18\x04 \x01(\x06R\x10initialMapDigest\x12G\n" +
 	"\x10relayed_position\x18\x05 \x01(\v2\x1c.kivo.raftgroup.DiskPositionR\x0frelayedPosition\"h\n" +
 	"\x11MembershipRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
@@ -1132,32 +1132,32 @@ func file_internal_pb_raftgrouppb_wire_proto_rawDescGZIP() []byte {
 
 var file_internal_pb_raftgrouppb_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_pb_raftgrouppb_wire_proto_goTypes = []any{
-	(*Envelope)(nil),             // 0: kivo.raftgroup.Envelope
-	(*RaftMessage)(nil),          // 1: kivo.raftgroup.RaftMessage
-	(*SyncNotice)(nil),           // 2: kivo.raftgroup.SyncNotice
-	(*NodeHeartbeat)(nil),        // 3: kivo.raftgroup.NodeHeartbeat
-	(*RelayedPosition)(nil),      // 4: kivo.raftgroup.RelayedPosition
-	(*CheckInRequest)(nil),       // 5: kivo.raftgroup.CheckInRequest
-	(*CheckInResponse)(nil),      // 6: kivo.raftgroup.CheckInResponse
-	(*MembershipRequest)(nil),    // 7: kivo.raftgroup.MembershipRequest
-	(*RemovalNotice)(nil),        // 8: kivo.raftgroup.RemovalNotice
-	(*StateChecksum)(nil),        // 9: kivo.raftgroup.StateChecksum
-	(*SnapshotPart)(nil),         // 10: kivo.raftgroup.SnapshotPart
-	(*SnapshotHeader)(nil),       // 11: kivo.raftgroup.SnapshotHeader
-	(*SnapshotTrailer)(nil),      // 12: kivo.raftgroup.SnapshotTrailer
-	(*SnapshotResult)(nil),       // 13: kivo.raftgroup.SnapshotResult
-	(*DiskPosition)(nil),         // 14: kivo.raftgroup.DiskPosition
-	(*clusterpb.ClusterMap)(nil), // 15: kivo.cluster.ClusterMap
-	(*RaftEntry)(nil),            // 16: kivo.raftgroup.RaftEntry
-	(*AppliedState)(nil),         // 17: kivo.raftgroup.AppliedState
+	(*Envelope)(nil),               // 0: kivo.raftgroup.Envelope
+	(*RaftMessage)(nil),            // 1: kivo.raftgroup.RaftMessage
+	(*SyncNotice)(nil),             // 2: kivo.raftgroup.SyncNotice
+	(*NodeHeartbeat)(nil),          // 3: kivo.raftgroup.NodeHeartbeat
+	(*RelayedPosition)(nil),        // 4: kivo.raftgroup.RelayedPosition
+	(*DiskValidationRequest)(nil),  // 5: kivo.raftgroup.DiskValidationRequest
+	(*DiskValidationResponse)(nil), // 6: kivo.raftgroup.DiskValidationResponse
+	(*MembershipRequest)(nil),      // 7: kivo.raftgroup.MembershipRequest
+	(*RemovalNotice)(nil),          // 8: kivo.raftgroup.RemovalNotice
+	(*StateChecksum)(nil),          // 9: kivo.raftgroup.StateChecksum
+	(*SnapshotPart)(nil),           // 10: kivo.raftgroup.SnapshotPart
+	(*SnapshotHeader)(nil),         // 11: kivo.raftgroup.SnapshotHeader
+	(*SnapshotTrailer)(nil),        // 12: kivo.raftgroup.SnapshotTrailer
+	(*SnapshotResult)(nil),         // 13: kivo.raftgroup.SnapshotResult
+	(*DiskPosition)(nil),           // 14: kivo.raftgroup.DiskPosition
+	(*clusterpb.ClusterMap)(nil),   // 15: kivo.cluster.ClusterMap
+	(*RaftEntry)(nil),              // 16: kivo.raftgroup.RaftEntry
+	(*AppliedState)(nil),           // 17: kivo.raftgroup.AppliedState
 }
 var file_internal_pb_raftgrouppb_wire_proto_depIdxs = []int32{
 	14, // 0: kivo.raftgroup.Envelope.position:type_name -> kivo.raftgroup.DiskPosition
 	1,  // 1: kivo.raftgroup.Envelope.messages:type_name -> kivo.raftgroup.RaftMessage
 	2,  // 2: kivo.raftgroup.Envelope.sync_notices:type_name -> kivo.raftgroup.SyncNotice
 	3,  // 3: kivo.raftgroup.Envelope.heartbeat:type_name -> kivo.raftgroup.NodeHeartbeat
-	5,  // 4: kivo.raftgroup.Envelope.check_in_request:type_name -> kivo.raftgroup.CheckInRequest
-	6,  // 5: kivo.raftgroup.Envelope.check_in_response:type_name -> kivo.raftgroup.CheckInResponse
+	5,  // 4: kivo.raftgroup.Envelope.disk_validation_request:type_name -> kivo.raftgroup.DiskValidationRequest
+	6,  // 5: kivo.raftgroup.Envelope.disk_validation_response:type_name -> kivo.raftgroup.DiskValidationResponse
 	15, // 6: kivo.raftgroup.Envelope.cluster_map:type_name -> kivo.cluster.ClusterMap
 	7,  // 7: kivo.raftgroup.Envelope.membership_requests:type_name -> kivo.raftgroup.MembershipRequest
 	8,  // 8: kivo.raftgroup.Envelope.removal_notices:type_name -> kivo.raftgroup.RemovalNotice
@@ -1165,8 +1165,8 @@ var file_internal_pb_raftgrouppb_wire_proto_depIdxs = []int32{
 	16, // 10: kivo.raftgroup.RaftMessage.entries:type_name -> kivo.raftgroup.RaftEntry
 	4,  // 11: kivo.raftgroup.NodeHeartbeat.relayed_positions:type_name -> kivo.raftgroup.RelayedPosition
 	14, // 12: kivo.raftgroup.RelayedPosition.position:type_name -> kivo.raftgroup.DiskPosition
-	14, // 13: kivo.raftgroup.CheckInResponse.position:type_name -> kivo.raftgroup.DiskPosition
-	14, // 14: kivo.raftgroup.CheckInResponse.relayed_position:type_name -> kivo.raftgroup.DiskPosition
+	14, // 13: kivo.raftgroup.DiskValidationResponse.position:type_name -> kivo.raftgroup.DiskPosition
+	14, // 14: kivo.raftgroup.DiskValidationResponse.relayed_position:type_name -> kivo.raftgroup.DiskPosition
 	11, // 15: kivo.raftgroup.SnapshotPart.header:type_name -> kivo.raftgroup.SnapshotHeader
 	12, // 16: kivo.raftgroup.SnapshotPart.trailer:type_name -> kivo.raftgroup.SnapshotTrailer
 	17, // 17: kivo.raftgroup.SnapshotHeader.applied:type_name -> kivo.raftgroup.AppliedState

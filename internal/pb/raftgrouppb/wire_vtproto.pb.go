@@ -29,8 +29,8 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.Version = m.Version
 	r.Position = m.Position.CloneVT()
 	r.Heartbeat = m.Heartbeat.CloneVT()
-	r.CheckInRequest = m.CheckInRequest.CloneVT()
-	r.CheckInResponse = m.CheckInResponse.CloneVT()
+	r.DiskValidationRequest = m.DiskValidationRequest.CloneVT()
+	r.DiskValidationResponse = m.DiskValidationResponse.CloneVT()
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*RaftMessage, len(rhs))
 		for k, v := range rhs {
@@ -192,11 +192,11 @@ func (m *RelayedPosition) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *CheckInRequest) CloneVT() *CheckInRequest {
+func (m *DiskValidationRequest) CloneVT() *DiskValidationRequest {
 	if m == nil {
-		return (*CheckInRequest)(nil)
+		return (*DiskValidationRequest)(nil)
 	}
-	r := new(CheckInRequest)
+	r := new(DiskValidationRequest)
 	r.BootNonce = m.BootNonce
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -205,19 +205,19 @@ func (m *CheckInRequest) CloneVT() *CheckInRequest {
 	return r
 }
 
-func (m *CheckInRequest) CloneMessageVT() proto.Message {
+func (m *DiskValidationRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *CheckInResponse) CloneVT() *CheckInResponse {
+func (m *DiskValidationResponse) CloneVT() *DiskValidationResponse {
 	if m == nil {
-		return (*CheckInResponse)(nil)
+		return (*DiskValidationResponse)(nil)
 	}
-	r := new(CheckInResponse)
+	r := new(DiskValidationResponse)
 	r.BootNonce = m.BootNonce
 	r.IsInitialized = m.IsInitialized
 	r.Position = m.Position.CloneVT()
-	r.FoundingDigest = m.FoundingDigest
+	r.InitialMapDigest = m.InitialMapDigest
 	r.RelayedPosition = m.RelayedPosition.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -226,7 +226,7 @@ func (m *CheckInResponse) CloneVT() *CheckInResponse {
 	return r
 }
 
-func (m *CheckInResponse) CloneMessageVT() proto.Message {
+func (m *DiskValidationResponse) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -453,8 +453,8 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x42
 	}
-	if m.CheckInResponse != nil {
-		size, err := m.CheckInResponse.MarshalToSizedBufferVT(dAtA[:i])
+	if m.DiskValidationResponse != nil {
+		size, err := m.DiskValidationResponse.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -463,8 +463,8 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x3a
 	}
-	if m.CheckInRequest != nil {
-		size, err := m.CheckInRequest.MarshalToSizedBufferVT(dAtA[:i])
+	if m.DiskValidationRequest != nil {
+		size, err := m.DiskValidationRequest.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -825,7 +825,7 @@ func (m *RelayedPosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *CheckInRequest) MarshalVT() (dAtA []byte, err error) {
+func (m *DiskValidationRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -838,12 +838,12 @@ func (m *CheckInRequest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *CheckInRequest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *DiskValidationRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *CheckInRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *DiskValidationRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -864,7 +864,7 @@ func (m *CheckInRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *CheckInResponse) MarshalVT() (dAtA []byte, err error) {
+func (m *DiskValidationResponse) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -877,12 +877,12 @@ func (m *CheckInResponse) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *CheckInResponse) MarshalToVT(dAtA []byte) (int, error) {
+func (m *DiskValidationResponse) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *CheckInResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *DiskValidationResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -904,9 +904,9 @@ func (m *CheckInResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x2a
 	}
-	if m.FoundingDigest != 0 {
+	if m.InitialMapDigest != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FoundingDigest))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.InitialMapDigest))
 		i--
 		dAtA[i] = 0x21
 	}
@@ -1318,12 +1318,12 @@ func (m *Envelope) SizeVT() (n int) {
 		l = m.Heartbeat.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.CheckInRequest != nil {
-		l = m.CheckInRequest.SizeVT()
+	if m.DiskValidationRequest != nil {
+		l = m.DiskValidationRequest.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.CheckInResponse != nil {
-		l = m.CheckInResponse.SizeVT()
+	if m.DiskValidationResponse != nil {
+		l = m.DiskValidationResponse.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ClusterMap != nil {
@@ -1482,7 +1482,7 @@ func (m *RelayedPosition) SizeVT() (n int) {
 	return n
 }
 
-func (m *CheckInRequest) SizeVT() (n int) {
+func (m *DiskValidationRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1495,7 +1495,7 @@ func (m *CheckInRequest) SizeVT() (n int) {
 	return n
 }
 
-func (m *CheckInResponse) SizeVT() (n int) {
+func (m *DiskValidationResponse) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1511,7 +1511,7 @@ func (m *CheckInResponse) SizeVT() (n int) {
 		l = m.Position.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.FoundingDigest != 0 {
+	if m.InitialMapDigest != 0 {
 		n += 9
 	}
 	if m.RelayedPosition != nil {
@@ -1851,7 +1851,7 @@ func (m *Envelope) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			iNdEx = postIndex
 		case 6:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CheckInRequest", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskValidationRequest", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -1878,16 +1878,16 @@ func (m *Envelope) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.CheckInRequest == nil {
-				m.CheckInRequest = &CheckInRequest{}
+			if m.DiskValidationRequest == nil {
+				m.DiskValidationRequest = &DiskValidationRequest{}
 			}
-			if err := m.CheckInRequest.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+			if err := m.DiskValidationRequest.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
 			iNdEx = postIndex
 		case 7:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CheckInResponse", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskValidationResponse", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -1914,10 +1914,10 @@ func (m *Envelope) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.CheckInResponse == nil {
-				m.CheckInResponse = &CheckInResponse{}
+			if m.DiskValidationResponse == nil {
+				m.DiskValidationResponse = &DiskValidationResponse{}
 			}
-			if err := m.CheckInResponse.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+			if err := m.DiskValidationResponse.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2884,11 +2884,11 @@ func (m *RelayedPosition) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	}
 	return nil
 }
-func (m *CheckInRequest) UnmarshalVT(dAtA []byte) error {
+func (m *DiskValidationRequest) UnmarshalVT(dAtA []byte) error {
 	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
 }
 
-func (m *CheckInRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+func (m *DiskValidationRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	dEpTh--
 	if dEpTh < 0 {
 		return protohelpers.ErrRecursionDepth
@@ -2915,10 +2915,10 @@ func (m *CheckInRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: CheckInRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: DiskValidationRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: CheckInRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: DiskValidationRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2953,11 +2953,11 @@ func (m *CheckInRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	}
 	return nil
 }
-func (m *CheckInResponse) UnmarshalVT(dAtA []byte) error {
+func (m *DiskValidationResponse) UnmarshalVT(dAtA []byte) error {
 	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
 }
 
-func (m *CheckInResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+func (m *DiskValidationResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	dEpTh--
 	if dEpTh < 0 {
 		return protohelpers.ErrRecursionDepth
@@ -2984,10 +2984,10 @@ func (m *CheckInResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: CheckInResponse: wiretype end group for non-group")
+			return fmt.Errorf("proto: DiskValidationResponse: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: CheckInResponse: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: DiskValidationResponse: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3058,13 +3058,13 @@ func (m *CheckInResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			iNdEx = postIndex
 		case 4:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FoundingDigest", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field InitialMapDigest", wireType)
 			}
-			m.FoundingDigest = 0
+			m.InitialMapDigest = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.FoundingDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.InitialMapDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 5:
 			if wireType != 2 {

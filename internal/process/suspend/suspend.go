@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// resolution bounds the suspended time that is not counted yet. It is small beside volume.LeaseMargin.
+	// resolution bounds the suspended time that is not counted yet. It is small compared with volume.LeaseMargin.
 	resolution = 10 * time.Millisecond
 	// maxRecordCount bounds the records. An older suspend is merged into its successor, which only overstates ages.
 	maxRecordCount = 64
@@ -90,7 +90,7 @@ type tracker struct {
 	getWallClockOffset  func(time.Time) time.Duration
 	readBootClockOffset func() time.Duration
 
-	mutex   sync.Mutex // Held by writers of history.
+	mu      sync.Mutex // Held by writers of history.
 	history atomic.Pointer[history]
 }
 
@@ -106,8 +106,8 @@ func (tracker *tracker) update(now time.Time) *history {
 	if current := tracker.history.Load(); (wallClockOffset - current.wallClockOffset).Abs() < resolution/2 {
 		return current
 	}
-	tracker.mutex.Lock()
-	defer tracker.mutex.Unlock()
+	tracker.mu.Lock()
+	defer tracker.mu.Unlock()
 	next := new(*tracker.history.Load())
 	next.wallClockOffset = wallClockOffset
 	if duration := tracker.readBootClockOffset() - next.bootClockOffset; duration >= resolution/2 {

@@ -68,7 +68,7 @@ func (s *service) deleteChunks(ctx context.Context, shard volume.ShardID, items 
 }
 
 // RejectUnreferenced reports which of chunks are garbage, after logging that these can never be
-// referenced. isReferenced, which may be stale, spares the log the chunks that are in use.
+// referenced. isReferenced, which may be stale, keeps the chunks that are in use out of the log.
 func RejectUnreferenced(ctx context.Context, shards Shards, shard volume.ShardID, chunks []*metapb.ChunkReference, isReferenced []bool) (isGarbage []bool, err error) {
 	isGarbage = make([]bool, len(chunks))
 	command := &metapb.NamespaceCommand{}

@@ -1,4 +1,4 @@
-// Package maintenance works off the queues of the shards that a node leads: it
+// Package maintenance processes the queues of the shards that a node leads: it
 // recovers abandoned transactions and uploads, and collects what is no longer used.
 //
 // Every change is an idempotent command whose conditions apply checks again, so

@@ -31,15 +31,15 @@ func (s *service) executeAll(ctx context.Context, commands commandSet) (map[volu
 	defer cancel()
 	var (
 		requests sync.WaitGroup
-		mutex    sync.Mutex
+		mu       sync.Mutex
 		results  = map[volume.ShardID]*metapb.NamespaceCommandResult{}
 		failures error
 	)
 	for shard, command := range commands {
 		requests.Go(func() {
 			result, err := s.executeOnParticipant(ctx, shard, command)
-			mutex.Lock()
-			defer mutex.Unlock()
+			mu.Lock()
+			defer mu.Unlock()
 			if err != nil {
 				failures = errors.Join(failures, fmt.Errorf("shard %d: %w", shard, err))
 				return

@@ -74,21 +74,21 @@ type worker struct {
 	isRunning atomic.Bool
 	// The pass continues with [cursor, end).
 	cursor, end uint64
-	// The next pass starts at floor, below which the queue is empty.
-	floor        uint64
-	isFloorFixed bool
-	passStart    time.Time
-	isFailing    bool
+	// The next pass starts at lowWatermark, below which the queue is empty.
+	lowWatermark        uint64
+	isLowWatermarkFixed bool
+	passStart           time.Time
+	isFailing           bool
 }
 
 // prepare sets the range of the next run, and reports whether it can hold items.
 func (w *worker) prepare(now time.Time, usage *metapb.Usage, history *indexHistory) bool {
 	if usage.QueueLengths[w.task.queue] == 0 {
-		w.floor, w.cursor, w.isFloorFixed = usage.Index+1, usage.Index+1, false
+		w.lowWatermark, w.cursor, w.isLowWatermarkFixed = usage.Index+1, usage.Index+1, false
 		return false
 	}
 	if now.Sub(w.passStart) >= rescanInterval {
-		w.cursor, w.isFloorFixed, w.passStart = w.floor, false, now
+		w.cursor, w.isLowWatermarkFixed, w.passStart = w.lowWatermark, false, now
 	}
 	w.end = history.getEndIndex(now.Add(-w.task.minAge))
 	if w.task.narrow != nil {
@@ -127,8 +127,8 @@ func (w *worker) runBatch(ctx context.Context) error {
 	if len(items) > 0 {
 		first, next = items[0].Index, items[len(items)-1].Index+1
 	}
-	if !w.isFloorFixed {
-		w.floor, w.isFloorFixed = first, len(items) > 0
+	if !w.isLowWatermarkFixed {
+		w.lowWatermark, w.isLowWatermarkFixed = first, len(items) > 0
 	}
 	if len(items) > 0 {
 		if !w.task.hasOwnTimeouts {

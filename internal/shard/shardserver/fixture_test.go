@@ -55,7 +55,7 @@ func (cluster *fixture) dialHub(host *testcluster.Client) grpc.ClientConnInterfa
 
 func (cluster *fixture) pinOwner(inode client.Inode, region string) {
 	cluster.t.Helper()
-	request := &metapb.SetOwnerRequest{Inode: uint64(inode), Home: new(uint32(slices.Index(netsim.Regions(), region))), IsPinned: true}
+	request := &metapb.SetOwnerRequest{Inode: uint64(inode), AssignedRegion: new(uint32(slices.Index(netsim.Regions(), region))), IsPinned: true}
 	_, err := metapb.NewOwnershipClient(cluster.dialHub(cluster.Admin())).SetOwner(cluster.t.Context(), request)
 	require.NoError(cluster.t, err)
 	cluster.waitForOwner(inode, region)

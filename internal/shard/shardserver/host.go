@@ -64,7 +64,7 @@ type hostedReplica struct {
 }
 
 func (hosted hostedReplica) Close() {
-	hosted.host.replicas[hosted.GetID()].CompareAndSwap(hosted.Replica, nil)
+	hosted.host.replicas[hosted.ID()].CompareAndSwap(hosted.Replica, nil)
 	hosted.Replica.Close()
 }
 
@@ -74,7 +74,7 @@ func (host *Host) NewStateMachine(group raftgroup.Group) raftgroup.StateMachine 
 		Region: host.Region, Logger: host.Logger, Metrics: host.replicaMetrics,
 		SendProgress: host.sendProgress, SendPrefetch: host.queuePrefetch, GetNearestRegion: host.Mesh.GetNearestRegion, Fail: host.Fail,
 	})
-	host.replicas[replica.GetID()].Store(replica)
+	host.replicas[replica.ID()].Store(replica)
 	return hostedReplica{replica, host}
 }
 
@@ -97,11 +97,11 @@ func (host *Host) GetReplicas() []*shard.Replica {
 	return replicas
 }
 
-// Resign ends the region leases of all local replicas, before a graceful stop.
-func (host *Host) Resign(ctx context.Context) {
+// ReleaseRegionLease ends the region leases of all local replicas, before a graceful stop.
+func (host *Host) ReleaseRegionLease(ctx context.Context) {
 	var group sync.WaitGroup
 	for _, replica := range host.GetReplicas() {
-		group.Go(func() { replica.Resign(ctx) })
+		group.Go(func() { replica.ReleaseRegionLease(ctx) })
 	}
 	group.Wait()
 }

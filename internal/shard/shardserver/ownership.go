@@ -44,9 +44,9 @@ func (service *ownershipService) SetOwner(ctx context.Context, request *metapb.S
 		if err != nil {
 			return nil, err
 		}
-		record := &metapb.Record{Home: location.Record.Home, IsPinned: request.IsPinned, Reason: metapb.Reason_REASON_OPERATOR}
-		if request.Home != nil {
-			record.Home = *request.Home
+		record := &metapb.OwnershipRecord{AssignedRegion: location.Record.AssignedRegion, IsPinned: request.IsPinned, Reason: metapb.Reason_REASON_OPERATOR}
+		if request.AssignedRegion != nil {
+			record.AssignedRegion = *request.AssignedRegion
 		}
 		change := &metapb.SetRecord{Inode: request.Inode, ExpectedVersion: location.Record.Version, Record: record}
 		result, err := service.host.Execute(ctx, volume.InodeID(request.Inode).Shard(), &metapb.Command{Kind: &metapb.Command_SetRecord{SetRecord: change}})

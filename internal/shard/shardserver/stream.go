@@ -35,8 +35,8 @@ type clientStream struct {
 	cancel  context.CancelCauseFunc
 	lastID  atomic.Uint64
 
-	// sendMutex makes a dropped message the end of the stream: no later one may be delivered without it.
-	sendMutex    sync.Mutex
+	// sendMu makes a dropped message the end of the stream: no later one may be delivered without it.
+	sendMu       sync.Mutex
 	isOverflowed bool
 
 	// Only the receiving goroutine uses attachments.
@@ -147,8 +147,8 @@ func (stream *clientStream) renew(heartbeat *metapb.Heartbeat) {
 }
 
 func (stream *clientStream) send(message *metapb.ServerMessage) {
-	stream.sendMutex.Lock()
-	defer stream.sendMutex.Unlock()
+	stream.sendMu.Lock()
+	defer stream.sendMu.Unlock()
 	if !stream.isOverflowed && stream.sender.TrySend(message) != nil {
 		stream.isOverflowed = true
 		stream.cancel(status.Errorf(codes.ResourceExhausted, "the client left more than %d bytes unread", senderLimits.QueueSize))

@@ -19,7 +19,7 @@ const (
 	Blocked
 	// Fenced means that the operation's session has ended.
 	Fenced
-	// Refused means that the entry is malformed or outdated: its condition no longer holds, or it is below its session's floor.
+	// Refused means that the entry is malformed or outdated: its condition no longer holds, or it is below its session's low watermark.
 	Refused
 )
 
@@ -103,18 +103,18 @@ func (apply *application) applyOperation(operation *metapb.Operation) Dispositio
 		return Fenced
 	}
 	stored := apply.getSessionResults(apply.store, session)
-	if operation.Sequence < stored.floor {
+	if operation.Sequence < stored.lowWatermark {
 		return Refused
 	}
 	if apply.Operation = stored.results[operation.Sequence]; apply.Operation != nil {
 		return Replayed
 	}
-	stored.raiseFloor(apply.store, operation.Floor)
+	stored.raiseLowWatermark(apply.store, operation.LowWatermark)
 	predecessor := stored.results[operation.Predecessor]
-	if operation.Predecessor != 0 && operation.Predecessor < stored.floor {
+	if operation.Predecessor != 0 && operation.Predecessor < stored.lowWatermark {
 		return Refused
 	}
-	// The oldest unanswered operation is exempt from the limit, so that the floor can always rise.
+	// The oldest unanswered operation is exempt from the limit, so that the low watermark can always rise.
 	isOverLimit := len(stored.sequences) >= maxResultCount && operation.Sequence > stored.sequences[0]
 	if isOverLimit || (operation.Predecessor != 0 && predecessor == nil) {
 		return Blocked

@@ -40,7 +40,7 @@ func (apply *application) BeforeChange(key volume.Key) {
 
 	chain, isFound := apply.GetChain(apply.store, key.Inode)
 	change := Change{Key: key, Chain: chain}
-	// Nobody holds the keys of an inode that does not exist yet: every read of them goes through the log.
+	// No region holds the keys of an inode that does not exist yet: every read of them goes through the log.
 	if isFound {
 		change.Holders = apply.GetHolders(key, chain)
 	}

@@ -123,7 +123,7 @@ func TestMalformedEntriesAreRefused(t *testing.T) {
 		"write mode":      {Kind: &metapb.LogEntry_AcquireWriteRight{AcquireWriteRight: &metapb.AcquireWriteRight{Inode: root, Mode: 7}}},
 		"key kind":        acquire(&metapb.Key{Inode: root, Kind: 256}),
 		"named subtree":   acquire(&metapb.Key{Inode: root, Kind: uint32(volume.KindSubtree), Name: []byte("name")}),
-		"floor":           wrapOperation(&metapb.Operation{Session: 1, Sequence: 1, Floor: 2}),
+		"floor":           wrapOperation(&metapb.Operation{Session: 1, Sequence: 1, LowWatermark: 2}),
 		"merge session":   wrapOperation(&metapb.Operation{Session: uint64(volume.GetMergeSession(0)), Sequence: 1}),
 		"last session":    newFence(math.MaxUint64),
 	} {

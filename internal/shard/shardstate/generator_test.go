@@ -159,7 +159,7 @@ func (g *generator) newKey() *metapb.Key {
 func (g *generator) newOperation() *metapb.Operation {
 	g.sequences[g.session]++
 	sequence := g.sequences[g.session]
-	operation := &metapb.Operation{Session: g.session, Sequence: pickRarely(g, 80, 1, sequence), Floor: sequence - min(sequence, 12)}
+	operation := &metapb.Operation{Session: g.session, Sequence: pickRarely(g, 80, 1, sequence), LowWatermark: sequence - min(sequence, 12)}
 	if g.IntN(6) == 0 {
 		operation.Kind = &metapb.Operation_Lock{Lock: g.newLockOperation()}
 		return operation
@@ -340,7 +340,7 @@ func (g *generator) newCommand() *metapb.Command {
 		_, record := g.state.Records.Find(chain)
 		return &metapb.Command{Kind: &metapb.Command_SetRecord{SetRecord: &metapb.SetRecord{
 			Inode: inode, ExpectedVersion: pickRarely(g, 8, g.index, record.Version),
-			Record: pickRarely(g, 4, nil, &metapb.Record{Home: g.Uint32N(4), IsPinned: g.IntN(4) == 0, Reason: metapb.Reason(g.IntN(6))}),
+			Record: pickRarely(g, 4, nil, &metapb.OwnershipRecord{AssignedRegion: g.Uint32N(4), IsPinned: g.IntN(4) == 0, Reason: metapb.Reason(g.IntN(6))}),
 		}}}
 	}
 	return &metapb.Command{Kind: &metapb.Command_Namespace{Namespace: g.newNamespaceCommand()}}

@@ -25,7 +25,7 @@ func (apply *application) applySetRecord(request *metapb.SetRecord) syscall.Errn
 	_, previous := apply.Records.Find(chain)
 	previousOwner := apply.GetOwner(chain)
 	switch {
-	case request.Record.GetHome() >= volume.RegionCount:
+	case request.Record.GetAssignedRegion() >= volume.RegionCount:
 		return syscall.EINVAL
 	case previous.Version != request.ExpectedVersion:
 		return syscall.EAGAIN
@@ -36,7 +36,7 @@ func (apply *application) applySetRecord(request *metapb.SetRecord) syscall.Errn
 	default:
 		record := request.Record.CloneVT()
 		record.Epoch, record.Version, record.ChangedUnixNanoseconds = previous.Epoch, apply.index, apply.entry.UnixNanoseconds
-		if record.Home != previous.Home {
+		if record.AssignedRegion != previous.AssignedRegion {
 			record.Epoch++
 		}
 		apply.Records.Set(apply.store, inode, record)
@@ -56,17 +56,17 @@ func (apply *application) applyFailback(failback *metapb.Failback) bool {
 }
 
 // assignNewDirectory starts a directory in its creator's region, unless its parent is
-// shared or pinned. Nobody holds a new inode, so this needs no confirmation.
-// The policy revises the home of a directory whose parent is in another shard.
+// shared or pinned. No region holds a new inode, so this needs no confirmation.
+// The policy revises the assigned region of a directory whose parent is in another shard.
 func (apply *application) assignNewDirectory(directory, parent volume.InodeID) {
-	record := &metapb.Record{
-		Home: uint32(apply.origin), Epoch: 1, Reason: metapb.Reason_REASON_CREATED,
+	record := &metapb.OwnershipRecord{
+		AssignedRegion: uint32(apply.origin), Epoch: 1, Reason: metapb.Reason_REASON_CREATED,
 		Version: apply.index, ChangedUnixNanoseconds: apply.entry.UnixNanoseconds,
 	}
 	if parent.Shard() == apply.shard {
 		chain, _ := apply.GetChain(apply.store, parent)
 		_, inherited := apply.Records.Find(chain)
-		if inherited.Home == record.Home || inherited.IsPinned || inherited.Reason == metapb.Reason_REASON_SHARED {
+		if inherited.AssignedRegion == record.AssignedRegion || inherited.IsPinned || inherited.Reason == metapb.Reason_REASON_SHARED {
 			return
 		}
 	}

@@ -10,13 +10,13 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// maxResultCount bounds the stored results of one session. Further operations are blocked until its floor rises.
+// maxResultCount bounds the stored results of one session. Further operations are blocked until its low watermark rises.
 const maxResultCount = 64 << 10
 
 // sessionResults is what makes one session's operations run exactly once. It is loaded on first use.
 type sessionResults struct {
-	session volume.SessionID
-	floor   uint64
+	session      volume.SessionID
+	lowWatermark uint64
 	// sequences lists the stored results in ascending order.
 	sequences []uint64
 	results   map[uint64]*metapb.OperationResult
@@ -27,10 +27,10 @@ func (state *State) getSessionResults(store kv.Reader, session volume.SessionID)
 		return loaded
 	}
 	loaded := &sessionResults{session: session, results: map[uint64]*metapb.OperationResult{}}
-	if value, isFound := store.Get(encodeSessionKey(floorPrefix, session)); isFound {
-		loaded.floor = binary.BigEndian.Uint64(value)
+	if value, isFound := store.Get(encodeSessionKey(lowWatermarkPrefix, session)); isFound {
+		loaded.lowWatermark = binary.BigEndian.Uint64(value)
 	}
-	store.Scan(loaded.encodeResultKey(loaded.floor), encodeSessionKey(resultPrefix, session+1), func(key, value []byte) bool {
+	store.Scan(loaded.encodeResultKey(loaded.lowWatermark), encodeSessionKey(resultPrefix, session+1), func(key, value []byte) bool {
 		sequence, result := binary.BigEndian.Uint64(key[len(key)-8:]), &metapb.OperationResult{}
 		kv.Decode(key, value, result)
 		loaded.sequences, loaded.results[sequence] = append(loaded.sequences, sequence), result
@@ -40,14 +40,14 @@ func (state *State) getSessionResults(store kv.Reader, session volume.SessionID)
 	return loaded
 }
 
-// raiseFloor forgets the results below floor.
-func (stored *sessionResults) raiseFloor(store kv.Writer, floor uint64) {
-	if floor <= stored.floor {
+// raiseLowWatermark forgets the results below lowWatermark.
+func (stored *sessionResults) raiseLowWatermark(store kv.Writer, lowWatermark uint64) {
+	if lowWatermark <= stored.lowWatermark {
 		return
 	}
-	stored.floor = floor
-	store.Set(encodeSessionKey(floorPrefix, stored.session), binary.BigEndian.AppendUint64(nil, floor))
-	count, _ := slices.BinarySearch(stored.sequences, floor)
+	stored.lowWatermark = lowWatermark
+	store.Set(encodeSessionKey(lowWatermarkPrefix, stored.session), binary.BigEndian.AppendUint64(nil, lowWatermark))
+	count, _ := slices.BinarySearch(stored.sequences, lowWatermark)
 	stored.deleteOldest(store, count)
 }
 
@@ -72,8 +72,8 @@ func (stored *sessionResults) encodeResultKey(sequence uint64) []byte {
 func (state *State) deleteSessionResults(store kv.Writer, session volume.SessionID) {
 	stored := state.getSessionResults(store, session)
 	stored.deleteOldest(store, len(stored.sequences))
-	if stored.floor != 0 {
-		store.Delete(encodeSessionKey(floorPrefix, session))
+	if stored.lowWatermark != 0 {
+		store.Delete(encodeSessionKey(lowWatermarkPrefix, session))
 	}
 	delete(state.sessions, session)
 }

@@ -39,13 +39,13 @@ func TestOperationsApplyExactlyOnceAndAfterTheirPredecessors(t *testing.T) {
 		f.apply(f.newAppend(file, &metapb.Create{Directory: root, Name: []byte("a")}))
 		sizeWithoutSession := len(dumpStore(f.store))
 		var sent []*metapb.LogEntry
-		offsets, floor, storedFloor := map[uint64]uint64{}, uint64(1), uint64(0)
+		offsets, lowWatermark, storedLowWatermark := map[uint64]uint64{}, uint64(1), uint64(0)
 		for len(offsets) < operationCount {
 			if sequence := uint64(len(sent) + 1); sequence <= operationCount && random.IntN(4) == 0 {
 				entry := f.newAppend(file, nil)
 				operation := entry.GetOperation()
-				operation.Session, operation.Sequence, operation.Floor = session, sequence, floor
-				if sequence > floor && random.IntN(2) == 0 {
+				operation.Session, operation.Sequence, operation.LowWatermark = session, sequence, lowWatermark
+				if sequence > lowWatermark && random.IntN(2) == 0 {
 					operation.Predecessor = sequence - 1
 				}
 				sent = append(sent, entry)
@@ -56,22 +56,22 @@ func TestOperationsApplyExactlyOnceAndAfterTheirPredecessors(t *testing.T) {
 			entry := pickRandom(random, sent)
 			operation, outcome := entry.GetOperation(), f.apply(entry)
 			switch offset := offsets[operation.Sequence]; {
-			case operation.Sequence < storedFloor:
+			case operation.Sequence < storedLowWatermark:
 				require.Equal(t, shardstate.Refused, outcome.Disposition)
 			case offset != 0:
 				require.Equal(t, shardstate.Replayed, outcome.Disposition)
 				require.Equal(t, offset, outcome.Operation.Namespace.AppendOffset)
 			case operation.Predecessor != 0 && offsets[operation.Predecessor] == 0:
 				require.Equal(t, shardstate.Blocked, outcome.Disposition)
-				storedFloor = max(storedFloor, operation.Floor)
+				storedLowWatermark = max(storedLowWatermark, operation.LowWatermark)
 			default:
 				require.Equal(t, shardstate.Applied, outcome.Disposition)
-				offsets[operation.Sequence], storedFloor = outcome.Operation.Namespace.AppendOffset, max(storedFloor, operation.Floor)
+				offsets[operation.Sequence], storedLowWatermark = outcome.Operation.Namespace.AppendOffset, max(storedLowWatermark, operation.LowWatermark)
 			}
 			require.EqualValues(t, 1+len(offsets), f.getSize(file))
-			// A client keeps the floor at or below every unanswered operation and its predecessor.
-			for offsets[floor] != 0 && offsets[floor+1] != 0 {
-				floor++
+			// A client keeps the low watermark at or below every unanswered operation and its predecessor.
+			for offsets[lowWatermark] != 0 && offsets[lowWatermark+1] != 0 {
+				lowWatermark++
 			}
 			if random.IntN(20) == 0 {
 				f.reloadState()
@@ -85,9 +85,9 @@ func TestOperationsApplyExactlyOnceAndAfterTheirPredecessors(t *testing.T) {
 
 func TestStoredResultsOfSessionAreBounded(t *testing.T) {
 	f := newFixture(t)
-	applyOperation := func(sequence, floor uint64) shardstate.Disposition {
+	applyOperation := func(sequence, lowWatermark uint64) shardstate.Disposition {
 		operation := metapb.NewOperation(&metapb.NamespaceOperation{})
-		operation.Session, operation.Sequence, operation.Floor = 7, sequence, floor
+		operation.Session, operation.Sequence, operation.LowWatermark = 7, sequence, lowWatermark
 		return f.apply(wrapOperation(operation)).Disposition
 	}
 	sequence := uint64(2)

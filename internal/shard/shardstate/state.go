@@ -18,7 +18,7 @@ import (
 
 const (
 	formatPrefix = kv.ShardBase + iota
-	floorPrefix
+	lowWatermarkPrefix
 	resultPrefix
 	fencedPrefix
 	versionPrefix
@@ -126,7 +126,7 @@ func (state *State) GetParent(store kv.Reader, inode volume.InodeID) (parent vol
 // GetOwner returns the region that owns the first inode of chain.
 func (state *State) GetOwner(chain Chain) volume.Region {
 	_, record := state.Records.Find(chain)
-	return state.Regions.GetOwner(volume.Region(record.Home))
+	return state.Regions.GetOwner(volume.Region(record.AssignedRegion))
 }
 
 // GetHolders returns the active regions that may read and sublease key. chain is that of key.Inode.

@@ -18,7 +18,7 @@ import (
 
 const root = uint64(volume.RootInode)
 
-// fixture is shard 0 with all regions active, each the owner of its own home.
+// fixture is shard 0 with all regions active, each the owner of the subtrees assigned to it.
 type fixture struct {
 	t     *testing.T
 	store *kv.Memory
@@ -63,7 +63,7 @@ func newFence(sessions ...uint64) *metapb.LogEntry {
 
 func (f *fixture) newChange(change *metapb.NamespaceOperation) *metapb.LogEntry {
 	operation := metapb.NewOperation(change)
-	operation.Session, operation.Sequence, operation.Floor = 1000, f.index, f.index-min(f.index, 5)
+	operation.Session, operation.Sequence, operation.LowWatermark = 1000, f.index, f.index-min(f.index, 5)
 	return wrapOperation(operation)
 }
 
@@ -155,7 +155,7 @@ func (generator *entryGenerator) drawEntry() *metapb.LogEntry {
 		change := &metapb.SetRecord{Inode: pickRandom(random, generator.directories)}
 		chain, _ := generator.state.GetChain(generator.store, volume.InodeID(change.Inode))
 		_, record := generator.state.Records.Find(chain)
-		change.ExpectedVersion, change.Record = record.Version, pickRandom(random, []*metapb.Record{nil, {Home: uint32(region)}})
+		change.ExpectedVersion, change.Record = record.Version, pickRandom(random, []*metapb.OwnershipRecord{nil, {AssignedRegion: uint32(region)}})
 		entry = wrapCommand(&metapb.Command{Kind: &metapb.Command_SetRecord{SetRecord: change}})
 	case choice == 24:
 		entry.Kind = &metapb.LogEntry_Expire{Expire: &metapb.Expire{Region: uint32(region), LastRenewalIndex: regionLease.LastRenewalIndex}}

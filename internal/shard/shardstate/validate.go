@@ -16,7 +16,7 @@ func isWellFormed(entry *metapb.LogEntry) bool {
 	}
 	switch kind := entry.Kind.(type) {
 	case *metapb.LogEntry_Operation:
-		return !isInvalidSession(kind.Operation.Session) && kind.Operation.Floor <= kind.Operation.Sequence
+		return !isInvalidSession(kind.Operation.Session) && kind.Operation.LowWatermark <= kind.Operation.Sequence
 	case *metapb.LogEntry_Command:
 		return !slices.ContainsFunc(slices.Concat(kind.Command.GetFence().GetSessions(), kind.Command.GetPurge().GetSessions()), isInvalidSession)
 	case *metapb.LogEntry_Acquire:

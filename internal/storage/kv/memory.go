@@ -10,7 +10,7 @@ import (
 // Memory is a Writer in memory, for tests of state machines. Writes take
 // effect at once. It is safe for concurrent use, and visit may write to it.
 type Memory struct {
-	mutex sync.Mutex
+	mu    sync.Mutex
 	pairs *btree.Map[string, []byte]
 }
 
@@ -19,15 +19,15 @@ func NewMemory() *Memory { return &Memory{pairs: new(btree.Map[string, []byte])}
 
 // Clone returns an independent copy in constant time.
 func (memory *Memory) Clone() *Memory {
-	memory.mutex.Lock()
-	defer memory.mutex.Unlock()
+	memory.mu.Lock()
+	defer memory.mu.Unlock()
 	return &Memory{pairs: memory.pairs.Copy()}
 }
 
 // Get implements Reader.
 func (memory *Memory) Get(key []byte) ([]byte, bool) {
-	memory.mutex.Lock()
-	defer memory.mutex.Unlock()
+	memory.mu.Lock()
+	defer memory.mu.Unlock()
 	value, isFound := memory.pairs.Get(string(key))
 	return bytes.Clone(value), isFound
 }
@@ -41,14 +41,14 @@ func (memory *Memory) Scan(start, end []byte, visit func(key, value []byte) bool
 
 // Set implements Writer.
 func (memory *Memory) Set(key, value []byte) {
-	memory.mutex.Lock()
-	defer memory.mutex.Unlock()
+	memory.mu.Lock()
+	defer memory.mu.Unlock()
 	memory.pairs.Set(string(key), append([]byte{}, value...))
 }
 
 // Delete implements Writer.
 func (memory *Memory) Delete(key []byte) {
-	memory.mutex.Lock()
-	defer memory.mutex.Unlock()
+	memory.mu.Lock()
+	defer memory.mu.Unlock()
 	memory.pairs.Delete(string(key))
 }

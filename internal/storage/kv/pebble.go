@@ -109,7 +109,7 @@ func (writer *pebbleWriter) Delete(key []byte) {
 // keys from open snapshots, while an iterator pins the files that it reads.
 type View struct {
 	keyspace Keyspace
-	mutex    sync.Mutex
+	mu       sync.Mutex
 	root     *pebble.Iterator
 }
 
@@ -121,8 +121,8 @@ func (keyspace Keyspace) NewView(database *pebble.DB) *View {
 }
 
 func (view *View) cloneIterator(bounds *pebble.IterOptions) (*pebble.Iterator, error) {
-	view.mutex.Lock()
-	defer view.mutex.Unlock()
+	view.mu.Lock()
+	defer view.mu.Unlock()
 	return view.root.Clone(pebble.CloneOptions{IterOptions: bounds})
 }
 

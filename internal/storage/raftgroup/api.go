@@ -129,7 +129,7 @@ type Snapshot interface {
 // Group is the local replica of a Raft group. It is safe for concurrent use,
 // including from the methods of its StateMachine.
 type Group interface {
-	GetID() GroupID
+	ID() GroupID
 	// Propose copies data and queues it for the leader, without blocking.
 	// Proposals may be lost; those that commit under one leader do so in the
 	// order of the calls.

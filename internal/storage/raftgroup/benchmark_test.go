@@ -32,7 +32,7 @@ type benchmarkRun struct {
 	// appliedCount counts the entries that have been applied at their proposer.
 	appliedCount atomic.Int64
 
-	mutex     sync.Mutex
+	mu        sync.Mutex
 	latencies [europe + 1]*hdrhistogram.Histogram
 }
 
@@ -57,9 +57,9 @@ func (machine benchmarkMachine) Apply(entries []Entry, batch Batch) {
 	for _, entry := range entries {
 		if run := machine.run; len(entry.Data) > 0 && volume.NodeID(entry.Data[0]) == machine.node {
 			latency := time.Since(run.start) - time.Duration(binary.BigEndian.Uint64(entry.Data[1:]))
-			run.mutex.Lock()
+			run.mu.Lock()
 			_ = run.latencies[machine.node].RecordValue(min(latency, time.Minute).Microseconds())
-			run.mutex.Unlock()
+			run.mu.Unlock()
 			run.appliedCount.Add(1)
 		}
 	}
@@ -97,8 +97,8 @@ func runReplicationBenchmark(b *testing.B, rate int, isEarlyCommit, hasOutage bo
 			run.latencies[config.Node] = hdrhistogram.New(1, time.Minute.Microseconds(), 3)
 		},
 		newMachine: func(boot *testBoot, group Group) StateMachine {
-			if group.GetID() != ControlGroup {
-				run.groups[boot.node][group.GetID()].Store(&group)
+			if group.ID() != ControlGroup {
+				run.groups[boot.node][group.ID()].Store(&group)
 			}
 			return benchmarkMachine{run, boot.node}
 		},

@@ -51,14 +51,14 @@ type clusterOptions struct {
 
 // testCluster runs hosts on an in-memory network with the reference round trips.
 type testCluster struct {
-	t           testing.TB
-	options     clusterOptions
-	foundingMap *clusterpb.ClusterMap
-	history     *history
-	hub         atomic.Uint32
-	links       map[[2]volume.NodeID]*testLink
-	disks       map[volume.NodeID]*vfs.MemFS
-	boots       [secondEurope + 1]atomic.Pointer[testBoot]
+	t          testing.TB
+	options    clusterOptions
+	initialMap *clusterpb.ClusterMap
+	history    *history
+	hub        atomic.Uint32
+	links      map[[2]volume.NodeID]*testLink
+	disks      map[volume.NodeID]*vfs.MemFS
+	boots      [secondEurope + 1]atomic.Pointer[testBoot]
 	// syncDelays holds the time.Duration of each node's log writes.
 	syncDelays [secondEurope + 1]atomic.Int64
 }
@@ -108,7 +108,7 @@ func newTestCluster(t testing.TB, options clusterOptions) *testCluster {
 		}
 	}
 	var err error
-	cluster.foundingMap, err = clustermap.NewInitial([]string{"east", "west", "europe"}, nodes, options.shardCount, 1)
+	cluster.initialMap, err = clustermap.NewInitial([]string{"east", "west", "europe"}, nodes, options.shardCount, 1)
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		for _, node := range cluster.getNodes() {
@@ -152,7 +152,7 @@ func (cluster *testCluster) start(node volume.NodeID) {
 	if cluster.boots[node].Load() != nil {
 		return
 	}
-	boot := &testBoot{cluster: cluster, node: node, holder: clustermap.NewHolder(cluster.foundingMap)}
+	boot := &testBoot{cluster: cluster, node: node, holder: clustermap.NewHolder(cluster.initialMap)}
 	var err error
 	boot.host, err = Open(cluster.newConfig(boot))
 	require.NoError(cluster.t, err)
@@ -178,7 +178,7 @@ func (cluster *testCluster) start(node volume.NodeID) {
 	require.NoError(cluster.t, err)
 	cluster.boots[node].Store(boot)
 	boot.host.Start()
-	boot.host.AllowFounding() // At every start, so that check-in alone must protect a wiped disk.
+	boot.host.AllowBootstrap() // At every start, so that disk validation alone must protect a wiped disk.
 }
 
 func (cluster *testCluster) startAll() {
@@ -242,7 +242,7 @@ func (cluster *testCluster) getMachine(node volume.NodeID, group GroupID) *testM
 
 // getMap returns the newest map of any running node.
 func (cluster *testCluster) getMap() *clusterpb.ClusterMap {
-	newest := cluster.foundingMap
+	newest := cluster.initialMap
 	for _, node := range cluster.getNodes() {
 		if boot := cluster.boots[node].Load(); boot != nil && boot.holder.Get().Version > newest.Version {
 			newest = boot.holder.Get()
@@ -332,7 +332,7 @@ func (cluster *testCluster) startLoad() (stop func()) {
 	ctx, cancel := context.WithCancel(cluster.t.Context())
 	var clients sync.WaitGroup
 	for _, node := range cluster.getNodes() {
-		for _, group := range GetGroupIDs(cluster.foundingMap) {
+		for _, group := range GetGroupIDs(cluster.initialMap) {
 			clients.Go(func() {
 				for ctx.Err() == nil {
 					if cluster.execute(ctx, node, group, cluster.history.newValue(1000)) != nil {
@@ -362,7 +362,7 @@ func (cluster *testCluster) checkReadIndex(ctx context.Context, node volume.Node
 func (cluster *testCluster) verifyReplicas() {
 	cluster.t.Helper()
 	cluster.waitUntilHealthy()
-	for _, group := range GetGroupIDs(cluster.foundingMap) {
+	for _, group := range GetGroupIDs(cluster.initialMap) {
 		for _, node := range GetPlacement(cluster.getMap(), group).Nodes {
 			handle := cluster.getMachine(volume.NodeID(node), group).group
 			ctx, cancel := context.WithTimeout(cluster.t.Context(), time.Minute)

@@ -19,10 +19,10 @@ const (
 )
 
 // A replica ID holds the node ID in its high 32 bits. The low bits are 1 in a
-// founding replica and random in every later one, so that a replica that has
+// initial replica and random in every later one, so that a replica that has
 // lost its votes and its log is never mistaken for its predecessor.
 
-func getFoundingReplicaID(node volume.NodeID) uint64 { return uint64(node)<<32 | 1 }
+func getInitialReplicaID(node volume.NodeID) uint64 { return uint64(node)<<32 | 1 }
 
 func newReplicaID(node volume.NodeID) uint64 { return uint64(node)<<32 | 1<<31 | newNonce()>>33 }
 

@@ -13,7 +13,7 @@ import (
 func newAppendEnvelope() *raftgrouppb.Envelope {
 	frame := entryFrame{kind: entryKindCall, call: callID{1, 2}, data: []byte("data")}
 	return &raftgrouppb.Envelope{Version: wireVersion, Messages: []*raftgrouppb.RaftMessage{{
-		Type: int32(raftpb.MsgApp), From: getFoundingReplicaID(east), To: getFoundingReplicaID(west), Term: 2, Index: 4,
+		Type: int32(raftpb.MsgApp), From: getInitialReplicaID(east), To: getInitialReplicaID(west), Term: 2, Index: 4,
 		Entries: []*raftgrouppb.RaftEntry{{Index: 5, Term: 2, Data: frame.encode()}},
 	}}}
 }
@@ -22,7 +22,7 @@ func TestDecodeEnvelopeNamesTheCause(t *testing.T) {
 	for expectedMessage, damage := range map[string]func(*raftgrouppb.Envelope){
 		"version 1":           func(envelope *raftgrouppb.Envelope) { envelope.Version = 1 },
 		"version 3":           func(envelope *raftgrouppb.Envelope) { envelope.Version = 3 },
-		"invalid for node 1":  func(envelope *raftgrouppb.Envelope) { envelope.Messages[0].From = getFoundingReplicaID(europe) },
+		"invalid for node 1":  func(envelope *raftgrouppb.Envelope) { envelope.Messages[0].From = getInitialReplicaID(europe) },
 		"group 200":           func(envelope *raftgrouppb.Envelope) { envelope.Messages[0].Group = 200 },
 		"type 7 is not":       func(envelope *raftgrouppb.Envelope) { envelope.Messages[0].Type = int32(raftpb.MsgSnap) },
 		"has term 0":          func(envelope *raftgrouppb.Envelope) { envelope.Messages[0].Term = 0 },

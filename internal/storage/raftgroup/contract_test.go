@@ -31,7 +31,7 @@ func TestCandidateDoesNotLeadBeforeItsTermIsDurable(t *testing.T) {
 		const syncDelay = 500 * time.Millisecond
 		cluster.syncDelays[west].Store(int64(syncDelay))
 		cluster.runOnLeader(func(leader *replica) {
-			leader.node.TransferLeader(getFoundingReplicaID(west))
+			leader.node.TransferLeader(getInitialReplicaID(west))
 			leader.isDirty = true
 		})
 		cluster.waitUntil("west leads", func() bool { return cluster.getMachine(west, 0).group.GetRole().IsLeader })
@@ -72,10 +72,10 @@ func TestFormerLeaderDoesNotForwardProposals(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
 		cluster.runOnLeader(func(leader *replica) {
 			leader.receiveMessage(&raftgrouppb.RaftMessage{
-				Type: int32(raftpb.MsgHeartbeat), From: getFoundingReplicaID(west), To: leader.id, Term: leader.record.Term + 1,
+				Type: int32(raftpb.MsgHeartbeat), From: getInitialReplicaID(west), To: leader.id, Term: leader.record.Term + 1,
 			})
 			leader.receiveMessage(&raftgrouppb.RaftMessage{
-				Type: int32(raftpb.MsgProp), From: getFoundingReplicaID(europe), To: leader.id, Entries: []*raftgrouppb.RaftEntry{{}},
+				Type: int32(raftpb.MsgProp), From: getInitialReplicaID(europe), To: leader.id, Entries: []*raftgrouppb.RaftEntry{{}},
 			})
 		})
 		time.Sleep(time.Second)
@@ -94,7 +94,7 @@ func TestSupersededSnapshotTransferIsNotReportedAsFailed(t *testing.T) {
 		cluster.heal()
 		time.Sleep(time.Second)
 		var first, second, last *snapshotTransfer
-		follower := getFoundingReplicaID(europe)
+		follower := getInitialReplicaID(europe)
 		cluster.runOnLeader(func(leader *replica) {
 			first = leader.leadership.snapshotTransfers[follower]
 			host.startSnapshotSender(leader, &raftpb.Message{To: &follower, Term: new(leader.record.Term)})
@@ -148,7 +148,7 @@ func TestAcknowledgementOfIndexZeroStartsNoSnapshot(t *testing.T) {
 		cluster.waitUntil("east leads again", func() bool { return cluster.getStatus(east, 0).Leader == east })
 		cluster.runOnLeader(func(leader *replica) {
 			leader.receiveMessage(&raftgrouppb.RaftMessage{
-				Type: int32(raftpb.MsgAppResp), From: getFoundingReplicaID(europe), To: leader.id, Term: leader.record.Term,
+				Type: int32(raftpb.MsgAppResp), From: getInitialReplicaID(europe), To: leader.id, Term: leader.record.Term,
 			})
 		})
 		time.Sleep(time.Second)

@@ -32,7 +32,7 @@ type groupHandle struct {
 	// isScanning is set while a checksum of the state is being computed.
 	isScanning atomic.Bool
 
-	mutex        sync.Mutex
+	mu           sync.Mutex
 	proposals    [][]byte
 	proposalSize int
 	lastSequence uint64
@@ -53,7 +53,7 @@ func newGroupHandle(host *Host, id GroupID) *groupHandle {
 	return handle
 }
 
-func (handle *groupHandle) GetID() GroupID        { return handle.id }
+func (handle *groupHandle) ID() GroupID           { return handle.id }
 func (handle *groupHandle) GetRole() Role         { return handle.role.Load().Role }
 func (handle *groupHandle) GetReader() kv.Reader  { return handle.reader }
 func (handle *groupHandle) NewSnapshot() Snapshot { return handle.host.store.newStateView(handle.id) }
@@ -85,14 +85,14 @@ func (handle *groupHandle) proposeFrame(frame entryFrame) error {
 		return ErrNoLeader
 	}
 	encoded := frame.encode()
-	handle.mutex.Lock()
+	handle.mu.Lock()
 	if handle.proposalSize+len(encoded) > maxQueuedProposalSize {
-		handle.mutex.Unlock()
+		handle.mu.Unlock()
 		return ErrOverloaded
 	}
 	handle.proposals = append(handle.proposals, encoded)
 	handle.proposalSize += len(encoded) + entryOverhead
-	handle.mutex.Unlock()
+	handle.mu.Unlock()
 	if !handle.hasProposals.Swap(true) {
 		handle.host.events.wake()
 	}
@@ -104,8 +104,8 @@ func (handle *groupHandle) takeProposals() [][]byte {
 		return nil
 	}
 	handle.hasProposals.Store(false)
-	handle.mutex.Lock()
-	defer handle.mutex.Unlock()
+	handle.mu.Lock()
+	defer handle.mu.Unlock()
 	proposals := handle.proposals
 	handle.proposals, handle.proposalSize = nil, 0
 	return proposals
@@ -126,11 +126,11 @@ func (handle *groupHandle) ReadIndex(ctx context.Context) (uint64, error) {
 
 func (handle *groupHandle) executeCall(ctx context.Context, data []byte) (Entry, error) {
 	applied := make(chan Entry, 1)
-	handle.mutex.Lock()
+	handle.mu.Lock()
 	handle.lastSequence++
 	sequence := handle.lastSequence
 	handle.calls[sequence] = applied
-	handle.mutex.Unlock()
+	handle.mu.Unlock()
 	defer handle.takeCall(sequence)
 
 	resendTimer := time.NewTimer(resendInterval)
@@ -157,8 +157,8 @@ func (handle *groupHandle) executeCall(ctx context.Context, data []byte) (Entry,
 
 // takeCall unregisters a call and returns its channel, or nil if it has ended.
 func (handle *groupHandle) takeCall(sequence uint64) chan<- Entry {
-	handle.mutex.Lock()
-	defer handle.mutex.Unlock()
+	handle.mu.Lock()
+	defer handle.mu.Unlock()
 	applied := handle.calls[sequence]
 	delete(handle.calls, sequence)
 	return applied

@@ -141,7 +141,7 @@ func (host *Host) RegisterService(registrar grpc.ServiceRegistrar) {
 	raftgrouppb.RegisterSnapshotTransferServer(registrar, snapshotService{host: host})
 }
 
-// Start checks in with the peers and then runs the replicas. Groups of a kind
+// Start validates the disk with the peers and then runs the replicas. Groups of a kind
 // without a registered factory are not run.
 func (host *Host) Start() {
 	syncCount := host.syncCount.Load()

@@ -75,7 +75,7 @@ func (replica *replica) observeResponse(message *raftgrouppb.RaftMessage) {
 	follower.appliedIndex = message.AppliedIndex
 	if !follower.isCaughtUp && message.AppliedIndex >= replica.truncatedIndex && replica.needsSnapshot(message.From) {
 		// What a follower has applied is durable there and matches this log. Saying
-		// so spares it a second snapshot when the acknowledgement of the first was lost.
+		// so avoids a second snapshot when the acknowledgement of the first was lost.
 		// Any other follower may have far more in its log, which Raft would send again.
 		replica.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &message.From, Term: &message.Term, Index: &message.AppliedIndex})
 	}

@@ -17,11 +17,11 @@ const maintenanceInterval = 5 * tickInterval
 
 // loopState is the part of a Host that belongs to the event loop.
 type loopState struct {
-	foundingMap *clusterpb.ClusterMap
-	clusterMap  *clusterpb.ClusterMap
+	initialMap *clusterpb.ClusterMap
+	clusterMap *clusterpb.ClusterMap
 	// regionRanking lists the hub first.
 	regionRanking []volume.Region
-	checkIn
+	diskValidation
 
 	peers map[volume.NodeID]*peer
 	// slots holds every group of the volume, and slotsByID indexes it.
@@ -38,12 +38,12 @@ type loopState struct {
 	onHandedOver   func()
 }
 
-func newLoopState(foundingMap *clusterpb.ClusterMap) loopState {
+func newLoopState(initialMap *clusterpb.ClusterMap) loopState {
 	state := loopState{
-		foundingMap: foundingMap, clusterMap: foundingMap, catchUpLimiter: rate.NewLimiter(catchUpRate, catchUpBurstSize),
+		initialMap: initialMap, clusterMap: initialMap, catchUpLimiter: rate.NewLimiter(catchUpRate, catchUpBurstSize),
 		peers: make(map[volume.NodeID]*peer), slotsByID: make(map[GroupID]*groupSlot),
 	}
-	for _, group := range GetGroupIDs(foundingMap) {
+	for _, group := range GetGroupIDs(initialMap) {
 		slot := &groupSlot{group: group}
 		state.slots, state.slotsByID[group] = append(state.slots, slot), slot
 	}
@@ -60,7 +60,7 @@ func (host *Host) runLoop(ctx context.Context) {
 	}()
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
-	host.checkInDeadline = time.Now().Add(checkInTimeout)
+	host.diskValidationDeadline = time.Now().Add(diskValidationTimeout)
 	mapChanged := host.loadClusterMap()
 	host.runMaintenance()
 	var events []func()
@@ -121,10 +121,10 @@ func (host *Host) runMaintenance() {
 	slices.Sort(host.regionRanking[1:])
 	host.maintainPeers()
 	host.recordContacts()
-	host.advanceCheckIn()
+	host.advanceDiskValidation()
 	isLeader := false
 	for _, slot := range host.slots {
-		if host.isCheckedIn {
+		if host.isDiskValidated {
 			host.maintainSlot(slot)
 		}
 		isLeader = isLeader || slot.replica != nil && slot.replica.canHandOver()

@@ -22,7 +22,7 @@ type history struct {
 	t          testing.TB
 	valueCount atomic.Uint64
 
-	mutex sync.Mutex
+	mu sync.Mutex
 	// chains holds the hash of the log up to each index.
 	chains       map[logPosition]uint64
 	lastIndexes  map[GroupID]uint64
@@ -45,8 +45,8 @@ func (history *history) newValue(size int) []byte {
 }
 
 func (history *history) recordChain(group GroupID, index, chain uint64) {
-	history.mutex.Lock()
-	defer history.mutex.Unlock()
+	history.mu.Lock()
+	defer history.mu.Unlock()
 	if expected, isKnown := history.chains[logPosition{group, index}]; isKnown && expected != chain {
 		history.t.Errorf("replicas of %s applied different logs up to index %d", group, index)
 	}
@@ -55,26 +55,26 @@ func (history *history) recordChain(group GroupID, index, chain uint64) {
 }
 
 func (history *history) getLastIndex(group GroupID) uint64 {
-	history.mutex.Lock()
-	defer history.mutex.Unlock()
+	history.mu.Lock()
+	defer history.mu.Unlock()
 	return history.lastIndexes[group]
 }
 
 func (history *history) recordAcknowledgement(group GroupID, index uint64, data []byte) {
-	history.mutex.Lock()
-	defer history.mutex.Unlock()
+	history.mu.Lock()
+	defer history.mu.Unlock()
 	history.acknowledged[logPosition{group, index}] = data
 }
 
 func (history *history) getAcknowledgedCount() int {
-	history.mutex.Lock()
-	defer history.mutex.Unlock()
+	history.mu.Lock()
+	defer history.mu.Unlock()
 	return len(history.acknowledged)
 }
 
 func (history *history) verifyAcknowledgements(group GroupID, state kv.Reader) {
-	history.mutex.Lock()
-	defer history.mutex.Unlock()
+	history.mu.Lock()
+	defer history.mu.Unlock()
 	stored := make(map[string]string)
 	state.Scan(nil, nil, func(key, value []byte) bool {
 		stored[string(key)] = string(value)
@@ -108,13 +108,13 @@ type testMachine struct {
 
 func newTestMachine(boot *testBoot, group Group) *testMachine {
 	machine := &testMachine{boot: boot, group: group}
-	boot.machines.Store(group.GetID(), machine)
+	boot.machines.Store(group.ID(), machine)
 	return machine
 }
 
 func (machine *testMachine) recordChain() {
 	if !machine.boot.isDead.Load() {
-		machine.boot.cluster.history.recordChain(machine.group.GetID(), machine.appliedIndex, machine.chain)
+		machine.boot.cluster.history.recordChain(machine.group.ID(), machine.appliedIndex, machine.chain)
 	}
 }
 
@@ -164,4 +164,4 @@ func (machine *testMachine) OnAppend(entries []Entry) {
 
 func (machine *testMachine) OnRoleChange(role Role) { machine.role.Store(&role) }
 
-func (machine *testMachine) Close() { machine.boot.machines.Delete(machine.group.GetID()) }
+func (machine *testMachine) Close() { machine.boot.machines.Delete(machine.group.ID()) }

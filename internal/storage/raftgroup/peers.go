@@ -27,7 +27,7 @@ const (
 // peer is what the event loop knows about another node.
 type peer struct {
 	id volume.NodeID
-	peerCheckIn
+	peerDiskValidation
 	heartbeat     *raftgrouppb.NodeHeartbeat
 	heartbeatTime time.Time
 	// messageTick is the tick of the last Raft message to or from the peer.
@@ -129,7 +129,7 @@ func (host *Host) handleEnvelope(sender *peer, envelope *raftgrouppb.Envelope) {
 	if envelope.ClusterMap != nil {
 		host.receiveClusterMap(sender, envelope.ClusterMap)
 	}
-	host.receiveCheckIn(sender, envelope)
+	host.receiveDiskValidation(sender, envelope)
 	// These do not wait for recordPosition, so that an abandoned disk is known before any vote of the sender counts.
 	host.receiveRelayedPositions(envelope.Heartbeat.GetRelayedPositions())
 	if envelope.Position == nil || !host.recordPosition(sender, envelope.Position) || !host.canExchange(sender) {
@@ -162,7 +162,7 @@ func (host *Host) handleEnvelope(sender *peer, envelope *raftgrouppb.Envelope) {
 }
 
 func (host *Host) receiveClusterMap(sender *peer, clusterMap *clusterpb.ClusterMap) {
-	if err := clustermap.Validate(clusterMap); err != nil || len(clusterMap.Shards) != len(host.foundingMap.Shards) {
+	if err := clustermap.Validate(clusterMap); err != nil || len(clusterMap.Shards) != len(host.initialMap.Shards) {
 		host.config.Logger.Error("invalid cluster map", "peer_id", sender.id, "shard_count", len(clusterMap.Shards), "error", err)
 		return
 	}
@@ -188,7 +188,7 @@ func (host *Host) maintainPeers() {
 		if isDue && host.canExchange(peer) {
 			host.getEnvelope(&peer.urgent).Heartbeat = heartbeat
 		} else if !peer.isVerified {
-			host.requestCheckIn(peer)
+			host.requestDiskValidation(peer)
 		}
 		if peer.position != peer.durablePosition {
 			host.storePosition(peer)

@@ -12,16 +12,16 @@ type queue[Item any] struct {
 	// ready receives a value after a push.
 	ready chan struct{}
 
-	mutex sync.Mutex
+	mu    sync.Mutex
 	items []Item
 }
 
 func newQueue[Item any]() *queue[Item] { return &queue[Item]{ready: make(chan struct{}, 1)} }
 
 func (queue *queue[Item]) push(items ...Item) {
-	queue.mutex.Lock()
+	queue.mu.Lock()
 	queue.items = append(queue.items, items...)
-	queue.mutex.Unlock()
+	queue.mu.Unlock()
 	queue.wake()
 }
 
@@ -33,8 +33,8 @@ func (queue *queue[Item]) wake() {
 // takeAll returns the queued items, and reuses previous, the result of the last call.
 func (queue *queue[Item]) takeAll(previous []Item) []Item {
 	clear(previous)
-	queue.mutex.Lock()
-	defer queue.mutex.Unlock()
+	queue.mu.Lock()
+	defer queue.mu.Unlock()
 	items := queue.items
 	queue.items = previous[:0]
 	return items

@@ -10,7 +10,7 @@ import (
 const (
 	garbageDivisor       = 4
 	urgentGarbageDivisor = 16
-	// minGarbageSize, in bytes, spares a small state the rewrite while space is not short.
+	// minGarbageSize, in bytes, prevents the rewrite of a small state while space is not short.
 	minGarbageSize = 32 << 20
 )
 

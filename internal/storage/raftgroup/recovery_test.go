@@ -83,7 +83,7 @@ func TestRollbackIsDetectedByAPeerThatAnswersLate(t *testing.T) {
 		cluster.heal()
 		cluster.cutLink(east, west)
 		cluster.start(west)
-		cluster.waitUntil("west has checked in with europe", func() bool { return cluster.getHost(west).GetStatus().IsCheckedIn })
+		cluster.waitUntil("west has checked in with europe", func() bool { return cluster.getHost(west).GetStatus().IsDiskValidated })
 		require.Zero(t, cluster.getHost(west).GetStatus().DiskGeneration)
 		cluster.heal()
 		cluster.waitUntil("east has proved the rollback", func() bool { return cluster.getHost(west).GetStatus().DiskGeneration == 1 })
@@ -113,8 +113,8 @@ func TestEmptyNodesDoNotFoundAClusterWithoutTheThird(t *testing.T) {
 		cluster.start(west)
 		cluster.start(europe)
 		time.Sleep(time.Minute)
-		require.False(t, cluster.getHost(west).GetStatus().IsCheckedIn)
-		require.False(t, cluster.getHost(europe).GetStatus().IsCheckedIn)
+		require.False(t, cluster.getHost(west).GetStatus().IsDiskValidated)
+		require.False(t, cluster.getHost(europe).GetStatus().IsDiskValidated)
 	})
 }
 
@@ -128,7 +128,7 @@ func TestEmptyNodesDoNotFoundAGroupWithoutTheOtherListedNodes(t *testing.T) {
 			cluster.start(node)
 		}
 		time.Sleep(time.Minute)
-		require.False(t, cluster.getHost(east).GetStatus().IsCheckedIn)
+		require.False(t, cluster.getHost(east).GetStatus().IsDiskValidated)
 	})
 }
 
@@ -307,15 +307,15 @@ func TestOpenRefusesAForeignStore(t *testing.T) {
 		host := cluster.getHost(east)
 		cluster.stop(east)
 		cluster.stop(west)
-		newConfig := func(node volume.NodeID, foundingMap *clusterpb.ClusterMap) Config {
-			config := cluster.newConfig(&testBoot{cluster: cluster, node: node, holder: clustermap.NewHolder(foundingMap)})
+		newConfig := func(node volume.NodeID, initialMap *clusterpb.ClusterMap) Config {
+			config := cluster.newConfig(&testBoot{cluster: cluster, node: node, holder: clustermap.NewHolder(initialMap)})
 			config.FileSystem = cluster.disks[east]
 			return config
 		}
-		_, err := Open(newConfig(west, cluster.foundingMap))
+		_, err := Open(newConfig(west, cluster.initialMap))
 		require.ErrorContains(t, err, "belongs to node 1, not to node 2")
 
-		otherMap := cluster.foundingMap.CloneVT()
+		otherMap := cluster.initialMap.CloneVT()
 		otherMap.Shards = otherMap.Shards[:1]
 		_, err = Open(newConfig(east, otherMap))
 		require.ErrorContains(t, err, "another shard count")
@@ -324,7 +324,7 @@ func TestOpenRefusesAForeignStore(t *testing.T) {
 		require.NoError(t, err)
 		store.writeLog(func(batch logBatch) { batch.setRecord([]byte{diskRecordTag}, &raftgrouppb.DiskRecord{Version: 2}) })
 		require.NoError(t, store.close())
-		_, err = Open(newConfig(east, cluster.foundingMap))
+		_, err = Open(newConfig(east, cluster.initialMap))
 		require.ErrorContains(t, err, "format version 2")
 	})
 }
@@ -355,7 +355,7 @@ func (cluster *testCluster) injectFault(random *rand.Rand) {
 		}
 		cluster.replaceDisk(node, disk)
 		cluster.start(node)
-		cluster.waitUntil("the loss is detected", func() bool { return cluster.getHost(node).GetStatus().IsCheckedIn })
+		cluster.waitUntil("the loss is detected", func() bool { return cluster.getHost(node).GetStatus().IsDiskValidated })
 	case 7:
 		cluster.startAll()
 		cluster.changePlacement(node, GroupID(random.IntN(2)), func(placement *clusterpb.Placement) {

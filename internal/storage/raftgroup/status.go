@@ -9,13 +9,13 @@ import (
 
 // Status describes a Host as of its last maintenance round. It is immutable.
 type Status struct {
-	// IsCheckedIn is false while the node waits for its peers to confirm its disk.
-	IsCheckedIn bool `json:"is_checked_in"`
+	// IsDiskValidated is false while the node waits for its peers to confirm its disk.
+	IsDiskValidated bool `json:"is_checked_in"`
 	// AwaitedNodes are the unreachable nodes that alone can tell whether the disk is an old copy.
 	AwaitedNodes []volume.NodeID `json:"awaited_nodes,omitempty"`
 	// WasRolledBack is set once a peer has proved to this run that the disk is an old copy.
 	WasRolledBack bool `json:"was_rolled_back"`
-	// DiskGeneration rises whenever the disk is found empty or rolled back, or an operator overrides its check-in.
+	// DiskGeneration rises whenever the disk is found empty or rolled back, or an operator overrides its disk validation.
 	DiskGeneration uint64 `json:"disk_generation"`
 	MapVersion     uint64 `json:"map_version"`
 	// Groups lists the groups that the node runs or should run.
@@ -69,7 +69,7 @@ func (host *Host) GetStatus() *Status { return host.status.Load() }
 func (host *Host) publishStatus() {
 	previous := host.GetStatus()
 	status := &Status{
-		IsCheckedIn: host.isCheckedIn, AwaitedNodes: host.awaitedNodes, WasRolledBack: host.wasRolledBack,
+		IsDiskValidated: host.isDiskValidated, AwaitedNodes: host.awaitedNodes, WasRolledBack: host.wasRolledBack,
 		DiskGeneration: host.disk.Generation, MapVersion: host.clusterMap.Version,
 	}
 	for _, slot := range host.slots {
@@ -113,7 +113,7 @@ func (replica *replica) fillStatus(status *GroupStatus, previous GroupStatus) {
 // removeQuarantineIfRebuilt deletes the corrupt stores of an earlier boot once nothing depends on them.
 func (host *Host) removeQuarantineIfRebuilt() {
 	status := host.GetStatus()
-	if !status.IsCheckedIn || slices.ContainsFunc(status.Groups, func(group GroupStatus) bool { return !group.IsCaughtUp }) {
+	if !status.IsDiskValidated || slices.ContainsFunc(status.Groups, func(group GroupStatus) bool { return !group.IsCaughtUp }) {
 		return
 	}
 	if err := host.config.FileSystem.RemoveAll(host.store.getPath(quarantineDirectoryName)); err != nil {

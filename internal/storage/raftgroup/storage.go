@@ -43,7 +43,7 @@ type storage struct {
 }
 
 // openStorage opens both databases. Corrupt ones are replaced by empty ones,
-// and check-in then treats the node like one with a wiped disk.
+// and disk validation then treats the node like one with a wiped disk.
 func openStorage(config *Config) (*storage, error) {
 	if err := makeSyncedDirectory(config.FileSystem, config.Directory); err != nil {
 		return nil, err
@@ -95,7 +95,7 @@ func (store *storage) newOptions() *pebble.Options {
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       1000,
 		EventListener: &pebble.EventListener{
-			// Pebble retries a failed flush or compaction at once, which outlasts a full disk.
+			// Pebble retries a failed flush or compaction at once, so it recovers from a full disk.
 			BackgroundError: func(err error) {
 				store.backgroundErrorLog.Do(func() { store.config.Logger.Error("metadata flush or compaction failed", "error", err) })
 			},
@@ -186,7 +186,7 @@ func (store *storage) reportFailure(err error) {
 }
 
 // isReportedFailure reports whether a panic's value follows from a failure of the store, which stops the node.
-// State machines also panic with kv.ErrStorage, at inconsistent records, and nobody has reported those.
+// State machines also panic with kv.ErrStorage, at inconsistent records, and those have not been reported.
 func (store *storage) isReportedFailure(value any) bool {
 	select {
 	case <-store.failed:

@@ -14,7 +14,7 @@ const (
 	// by time alone would make an idle volume compact its base level over and over.
 	maxUnflushedEntryCount = 100000
 	// catchUpLogFactor times Limits.MaxLogSize is kept for a follower that is catching up.
-	// It must outlast a snapshot transfer, or the follower needs another snapshot.
+	// It must be longer than a snapshot transfer, or the follower needs another snapshot.
 	catchUpLogFactor = 16
 )
 

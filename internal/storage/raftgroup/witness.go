@@ -12,7 +12,7 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// A peer that answers a check-in is a witness only for the time in which it heard this node, directly or
+// A peer that answers a disk validation is a witness only for the time in which it heard this node, directly or
 // through a third. So a node stores how far its disk was when it last heard from each peer. If a peer does
 // not answer, a witness in another region must know the disk at least that far. Otherwise the two were a
 // quorum without the witness, and may have gone on after the disk was copied. The node then waits for that
@@ -55,7 +55,7 @@ func (host *Host) storeWitnessRecord(peer *peer) {
 
 // recordContacts runs at every maintenance round. Its writes raise the sync count, so an idle node's position advances too.
 func (host *Host) recordContacts() {
-	if !host.isCheckedIn || host.tickCount%uint64(contactInterval/tickInterval) != 0 {
+	if !host.isDiskValidated || host.tickCount%uint64(contactInterval/tickInterval) != 0 {
 		return
 	}
 	host.recentPositions = append(host.recentPositions, host.getDiskPosition())
@@ -83,8 +83,8 @@ func (host *Host) receiveRelayedPositions(positions []*raftgrouppb.RelayedPositi
 	}
 }
 
-// finishCheckInIfWitnessed takes the highest position of this disk that a node of another region knows.
-func (host *Host) finishCheckInIfWitnessed(witnessedPosition *raftgrouppb.DiskPosition) {
+// finishDiskValidationIfWitnessed takes the highest position of this disk that a node of another region knows.
+func (host *Host) finishDiskValidationIfWitnessed(witnessedPosition *raftgrouppb.DiskPosition) {
 	var awaitedNodes []volume.NodeID
 	isOverridden := false
 	for _, peer := range host.getOtherNodes() {
@@ -105,9 +105,9 @@ func (host *Host) finishCheckInIfWitnessed(witnessedPosition *raftgrouppb.DiskPo
 	case isOverridden:
 		// In a new generation, what the abandoned nodes remember of this disk no longer counts as a loss.
 		host.disk.Generation++
-		host.finishCheckInAfterWrite(nil)
+		host.finishDiskValidationAfterWrite(nil)
 	default:
-		host.finishCheckIn()
+		host.finishDiskValidation()
 	}
 }
 
@@ -127,7 +127,7 @@ func (host *Host) TrustDisk(ctx context.Context, awaitedNodes []volume.NodeID) e
 			peer.witness.RelayedPosition = &raftgrouppb.DiskPosition{Generation: peer.getHighestPosition().GetGeneration() + 1}
 			host.storeWitnessRecord(peer)
 		}
-		host.advanceCheckIn()
+		host.advanceDiskValidation()
 		host.submitWrite(logWrite{onDurable: func() { result <- nil }})
 	})
 	select {

@@ -16,7 +16,7 @@ func restartWithoutWitness(t *testing.T, cluster *testCluster, isRolledBack bool
 	cluster.losePower(0, europe)
 	time.Sleep(2 * witnessTolerance)
 	disk := cluster.copyDisk(east, 100)
-	for _, group := range GetGroupIDs(cluster.foundingMap) {
+	for _, group := range GetGroupIDs(cluster.initialMap) {
 		cluster.write(west, group, 50, 100)
 	}
 	time.Sleep(time.Second)
@@ -26,8 +26,8 @@ func restartWithoutWitness(t *testing.T, cluster *testCluster, isRolledBack bool
 	}
 	time.Sleep(time.Second) // No envelope of east is still on its way to europe.
 	cluster.startAll()
-	time.Sleep(2 * checkInTimeout)
-	for _, group := range GetGroupIDs(cluster.foundingMap) {
+	time.Sleep(2 * diskValidationTimeout)
+	for _, group := range GetGroupIDs(cluster.initialMap) {
 		require.ErrorIs(t, cluster.executeWithin(10*time.Second, europe, group, []byte("x")), context.DeadlineExceeded)
 	}
 	require.Equal(t, []volume.NodeID{west}, cluster.getHost(east).GetStatus().AwaitedNodes)
@@ -95,7 +95,7 @@ func TestRelayedPositionConfirmsOrExposesADisk(t *testing.T) {
 		cluster.losePower(0, west, europe)
 		cluster.start(east)
 		cluster.start(europe)
-		cluster.waitUntil("east has checked in", func() bool { return cluster.getHost(east).GetStatus().IsCheckedIn })
+		cluster.waitUntil("east has checked in", func() bool { return cluster.getHost(east).GetStatus().IsDiskValidated })
 		require.Equal(t, isRolledBack, cluster.getHost(east).GetStatus().WasRolledBack)
 		cluster.start(west)
 		cluster.verifyReplicas()
@@ -120,8 +120,8 @@ func TestAnyTwoNodesResumeAfterAllLostPower(t *testing.T) {
 }
 
 func (history *history) forgetEntries() {
-	history.mutex.Lock()
-	defer history.mutex.Unlock()
+	history.mu.Lock()
+	defer history.mu.Unlock()
 	clear(history.chains)
 	clear(history.lastIndexes)
 	clear(history.acknowledged)

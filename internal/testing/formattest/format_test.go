@@ -66,7 +66,7 @@ func TestWriteArchive(t *testing.T) {
 		admin, ownership := connectAdmin(t, cluster)
 		require.NoError(t, admin.SetOutTimeout(t.Context(), outTimeout))
 		_, err := ownership.SetOwner(t.Context(), &metapb.SetOwnerRequest{
-			Inode: uint64(resolve(t, writer, flushedRoot).Inode), Home: new(uint32(pinnedRegion)), IsPinned: true,
+			Inode: uint64(resolve(t, writer, flushedRoot).Inode), AssignedRegion: new(uint32(pinnedRegion)), IsPinned: true,
 		})
 		require.NoError(t, err)
 		for _, region := range cluster.Directory.Cluster.Regions {
@@ -120,7 +120,7 @@ func requireReadableArchive(t *testing.T, archivePath string) {
 		owner, err := ownership.GetOwner(t.Context(), &metapb.GetOwnerRequest{Inode: uint64(resolve(t, writer, flushedRoot).Inode)})
 		require.NoError(t, err)
 		require.True(t, owner.Location.Record.IsPinned)
-		require.EqualValues(t, pinnedRegion, owner.Location.Record.Home)
+		require.EqualValues(t, pinnedRegion, owner.Location.Record.AssignedRegion)
 
 		// The archived session must expire to free its lock, and the archived counters must not repeat an inode or a chunk.
 		require.NoError(t, lockFile(t, writer, flushedRoot+"/inline").Close())

@@ -86,7 +86,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	settings.PlacementGroupCount = cmp.Or(options.PlacementGroupCount, defaultPlacementGroupCount)
 	for index := range cmp.Or(options.NodesPerRegion, 1) {
 		for _, region := range settings.Regions {
-			provision.AddFounder(settings, region, fmt.Sprintf("%s-node-%d:7400", region, index))
+			provision.AddInitialMember(settings, region, fmt.Sprintf("%s-node-%d:7400", region, index))
 		}
 	}
 	options.Node.DataDirectory = DataDirectory
@@ -114,12 +114,12 @@ func Start(t testing.TB, options Options) *Cluster {
 	}
 	cluster.Start(netsim.AllTargets)
 	for _, member := range settings.Nodes {
-		cluster.Node(member.Name).AllowFounding()
+		cluster.Node(member.Name).AllowBootstrap()
 	}
 	return cluster
 }
 
-// AddNode writes the configuration of a node that is not a founder, and starts
+// AddNode writes the configuration of a node that is not an initial member, and starts
 // it on an empty disk. The caller adds it to the cluster map.
 func (cluster *Cluster) AddNode(member config.Member) {
 	cluster.t.Helper()

@@ -48,7 +48,7 @@ type auditor struct {
 	// checkCount selects the next volume.
 	checkCount int
 
-	mutex  sync.Mutex
+	mu     sync.Mutex
 	result *Result
 }
 
@@ -88,8 +88,8 @@ func (a *auditor) startCheck(check func(fileSystem) error) {
 	a.checkCount++
 	a.group.Go(func() error {
 		if err := check(volume); err != nil && a.ctx.Err() == nil {
-			a.mutex.Lock()
-			defer a.mutex.Unlock()
+			a.mu.Lock()
+			defer a.mu.Unlock()
 			a.result.addFailure(auditLabel, newFailure(fmt.Errorf("audit: %w", err)))
 		}
 		return nil

@@ -36,7 +36,7 @@ type coordinator struct {
 	started   chan struct{}
 	window    window // valid once started is closed
 
-	mutex    sync.Mutex
+	mu       sync.Mutex
 	result   *Result
 	receipts []receipt
 }
@@ -48,7 +48,7 @@ type processSlot struct {
 	peers []*processSlot
 	// observer belongs to none of the clients.
 	observer fileSystem
-	// unannouncedImages is guarded by coordinator.mutex.
+	// unannouncedImages is guarded by coordinator.mu.
 	unannouncedImages []string
 }
 
@@ -226,8 +226,8 @@ func (c *coordinator) removeMount(ctx context.Context, mount *mountProcess) erro
 }
 
 func (c *coordinator) updateResult(change func(*Result)) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	change(c.result)
 }
 
@@ -240,8 +240,8 @@ func (c *coordinator) addFailure(region string, err error) {
 
 // addBatch returns the images that other processes have saved for this one to read.
 func (c *coordinator) addBatch(slot *processSlot, received batch) (reply announcement) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	c.receipts = append(c.receipts, received.Receipts...)
 	c.result.addBatch(c.config, slot.getRegion(), received)
 	for _, image := range received.Images {

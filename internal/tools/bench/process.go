@@ -60,13 +60,13 @@ type batch struct {
 
 // reporter collects the next batch.
 type reporter struct {
-	mutex   sync.Mutex
+	mu      sync.Mutex
 	pending batch
 }
 
 func (r *reporter) update(change func(*batch)) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	change(&r.pending)
 }
 
@@ -136,7 +136,7 @@ func RunClientProcess(ctx context.Context, input io.Reader, output io.Writer) er
 				images.addImage(name)
 			}
 		}
-		// After the end of the window, a client that is behind still owes the requests that were due.
+		// After the end of the window, a client that is behind must still issue the requests that were due.
 		if time.Now().Before(period.End.Add(-reportInterval)) {
 			stopIssuing()
 		}

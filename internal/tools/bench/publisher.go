@@ -127,22 +127,22 @@ func statMissing(r *request) {
 
 // imageList holds the images that the clients of one process most recently saved or heard of.
 type imageList struct {
-	mutex sync.Mutex
+	mu    sync.Mutex
 	names [recentImageCount]string
 	count int
 }
 
 func (l *imageList) addImage(name string) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	l.names[l.count%recentImageCount] = name
 	l.count++
 }
 
 // drawImage favours recent images. It returns "" if there is none.
 func (l *imageList) drawImage(random *rand.Rand) string {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	if l.count == 0 {
 		return ""
 	}

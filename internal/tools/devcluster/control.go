@@ -33,8 +33,8 @@ func GetLayout(ctx context.Context, directory string) (*Layout, error) {
 	return callForLayout(ctx, directory, http.MethodGet, "/layout")
 }
 
-// Revive ends all faults of the running cluster in directory, and waits until the mounts are writable.
-func Revive(ctx context.Context, directory string) (*Layout, error) {
+// ClearFaults ends all faults of the running cluster in directory, and waits until the mounts are writable.
+func ClearFaults(ctx context.Context, directory string) (*Layout, error) {
 	return callForLayout(ctx, directory, http.MethodPost, "/up")
 }
 

@@ -153,7 +153,7 @@ func createCluster(directory, host string, options Options) error {
 			if err != nil {
 				return err
 			}
-			provision.AddFounder(cluster, region, address)
+			provision.AddInitialMember(cluster, region, address)
 		}
 	}
 	_, err := provision.Create(directory, cluster, config.Node{CacheSize: nodeCacheSize})

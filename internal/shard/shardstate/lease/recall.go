@@ -52,7 +52,7 @@ type Recall struct {
 	renamedKeys []volume.Key
 }
 
-// GetSession returns the session that owes the acknowledgement.
+// GetSession returns the session whose acknowledgement is outstanding.
 func (recall *Recall) GetSession() volume.SessionID { return recall.holder.client.GetSession() }
 
 // Recall invalidates keys at all their holders. The entry of cause is blocked
@@ -96,7 +96,7 @@ func (table *Subleases) Acknowledge(holder *Holder, id uint64) {
 }
 
 // Expire drops the subleases of the holders whose lease has run out while they
-// owe an acknowledgement or are disconnected. It returns the recalls that timed out.
+// have an outstanding acknowledgement or are disconnected. It returns the recalls that timed out.
 func (table *Subleases) Expire(now time.Time) []*Recall {
 	var timedOut []*Recall
 	for _, holder := range table.holders {

@@ -124,7 +124,7 @@ func (table *Subleases) Disconnect(holder *Holder, isReturned bool) {
 }
 
 // Renew extends the lease of holder to at most limit, and returns when it ends.
-// The term of a client that owes an acknowledgement counts from that recall.
+// The term of a client with an outstanding acknowledgement counts from that recall.
 func (table *Subleases) Renew(holder *Holder, limit, now time.Time) time.Time {
 	start := now
 	for _, recall := range holder.recalls {

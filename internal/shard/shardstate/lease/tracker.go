@@ -11,8 +11,8 @@ import (
 type Requirement struct {
 	Region volume.Region
 	Index  uint64
-	// FenceTerm is the entry's term if its leader could predict the changed key, and otherwise 0.
-	FenceTerm uint64
+	// BarrierTerm is the entry's term if its leader could predict the changed key, and otherwise 0.
+	BarrierTerm uint64
 	// IsCumulative also requires the confirmation of every earlier entry.
 	IsCumulative bool
 }
@@ -29,9 +29,9 @@ func (requirement Requirement) IsWriteMetBy(progress *metapb.Progress) bool {
 }
 
 func (requirement Requirement) isMetDespite(progress *metapb.Progress, blockedIndexes []uint64) bool {
-	isFenced := requirement.FenceTerm != 0 && progress.GetFencedTerm() == requirement.FenceTerm &&
-		progress.GetFencedIndex() >= requirement.Index
-	if progress.GetAppliedIndex() < requirement.Index && !isFenced {
+	hasBarrier := requirement.BarrierTerm != 0 && progress.GetBarrierTerm() == requirement.BarrierTerm &&
+		progress.GetBarrierIndex() >= requirement.Index
+	if progress.GetAppliedIndex() < requirement.Index && !hasBarrier {
 		return false
 	}
 	position, isBlocked := slices.BinarySearch(blockedIndexes, requirement.Index)
@@ -74,21 +74,21 @@ func NewTracker(restoredIndex uint64) *Tracker {
 }
 
 // Record notes that the entry at index changed key while holders held it.
-func (tracker *Tracker) Record(key volume.Key, holders volume.RegionSet, index, fenceTerm uint64) {
+func (tracker *Tracker) Record(key volume.Key, holders volume.RegionSet, index, barrierTerm uint64) {
 	if holders == 0 {
 		return
 	}
 	requirements := tracker.changes[key]
 	for region := range holders.All() {
-		requirements[region] = Requirement{Region: region, Index: index, FenceTerm: fenceTerm}
+		requirements[region] = Requirement{Region: region, Index: index, BarrierTerm: barrierTerm}
 	}
 	tracker.changes[key] = requirements
 }
 
 // RecordIndirect is Record for a key that stands for others, and is not recalled itself.
-func (tracker *Tracker) RecordIndirect(key volume.Key, holders volume.RegionSet, index, fenceTerm uint64) {
+func (tracker *Tracker) RecordIndirect(key volume.Key, holders volume.RegionSet, index, barrierTerm uint64) {
 	for region := range holders.All() {
-		tracker.borrowed[key] = append(tracker.borrowed[key], Requirement{Region: region, Index: index, FenceTerm: fenceTerm})
+		tracker.borrowed[key] = append(tracker.borrowed[key], Requirement{Region: region, Index: index, BarrierTerm: barrierTerm})
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 )
 
 func TestRequirementIsMetBy(t *testing.T) {
-	plain, fenced := lease.Requirement{Index: 10}, lease.Requirement{Index: 10, FenceTerm: 3}
+	plain, withBarrier := lease.Requirement{Index: 10}, lease.Requirement{Index: 10, BarrierTerm: 3}
 	cumulative := lease.Requirement{Index: 10, IsCumulative: true}
 	cases := map[string]struct {
 		requirement lease.Requirement
@@ -26,11 +26,11 @@ func TestRequirementIsMetBy(t *testing.T) {
 		"not applied":                      {plain, &metapb.Progress{AppliedIndex: 9}, false},
 		"blocked":                          {plain, &metapb.Progress{AppliedIndex: 12, BlockedIndexes: []uint64{9, 10}}, false},
 		"other entries blocked":            {plain, &metapb.Progress{AppliedIndex: 12, BlockedIndexes: []uint64{9, 11}}, true},
-		"fenced without the key":           {plain, &metapb.Progress{FencedTerm: 3, FencedIndex: 10}, false},
-		"fenced":                           {fenced, &metapb.Progress{FencedTerm: 3, FencedIndex: 10}, true},
-		"fenced below the index":           {fenced, &metapb.Progress{FencedTerm: 3, FencedIndex: 9}, false},
-		"fenced in a later term":           {fenced, &metapb.Progress{FencedTerm: 4, FencedIndex: 11}, false},
-		"fenced and blocked":               {fenced, &metapb.Progress{FencedTerm: 3, FencedIndex: 10, BlockedIndexes: []uint64{10}}, false},
+		"fenced without the key":           {plain, &metapb.Progress{BarrierTerm: 3, BarrierIndex: 10}, false},
+		"fenced":                           {withBarrier, &metapb.Progress{BarrierTerm: 3, BarrierIndex: 10}, true},
+		"fenced below the index":           {withBarrier, &metapb.Progress{BarrierTerm: 3, BarrierIndex: 9}, false},
+		"fenced in a later term":           {withBarrier, &metapb.Progress{BarrierTerm: 4, BarrierIndex: 11}, false},
+		"fenced and blocked":               {withBarrier, &metapb.Progress{BarrierTerm: 3, BarrierIndex: 10, BlockedIndexes: []uint64{10}}, false},
 		"cumulative, earlier entry blocks": {cumulative, &metapb.Progress{AppliedIndex: 12, BlockedIndexes: []uint64{9}}, false},
 		"cumulative, later entry blocks":   {cumulative, &metapb.Progress{AppliedIndex: 12, BlockedIndexes: []uint64{11}}, true},
 	}

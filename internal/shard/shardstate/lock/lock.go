@@ -62,7 +62,7 @@ func Apply(ctx Context, store kv.Writer, session volume.SessionID, operation *me
 		table.refuseNonblocking(actor, refusal)
 	}
 	requests := operation.GetRequests()
-	// A lock on a missing inode would exclude nobody: other clients reach another inode, or none, through the file's name.
+	// A lock on a missing inode would have no effect: other clients reach another inode, or none, through the file's name.
 	isMissing := ctx.Version >= volume.ClusterVersion2 && len(requests) > 0 && !ctx.HasInode(table.id.inode)
 	if isDelegated := ctx.IsDelegated && isEmpty; isMissing || isDelegated {
 		for _, request := range requests {

@@ -10,7 +10,7 @@ import (
 
 // A chunk's record counts the extents that refer to it, including those that a
 // rollback could restore. At zero the chunk is permanently garbage. The record
-// remains as a tombstone until the session's sweep floor has passed the chunk.
+// remains as a tombstone until the session's sweep low watermark has passed the chunk.
 
 type chunkID struct{ session, counter uint64 }
 
@@ -51,8 +51,8 @@ func (m *mutation) canReferenceChunk(chunk *metapb.ChunkReference) bool {
 	if count, isFound := m.loadAddedChunk(makeChunkKey(chunk)); isFound {
 		return count > 0 && m.Version < volume.ClusterVersion2
 	}
-	floor, _ := loadNumber(m.store, makeKey(tableSweepFloors, chunk.Session))
-	return chunk.Counter >= floor && chunk.Counter != math.MaxUint64 && !m.isChunkSessionFenced(chunk)
+	lowWatermark, _ := loadNumber(m.store, makeKey(tableSweepLowWatermarks, chunk.Session))
+	return chunk.Counter >= lowWatermark && chunk.Counter != math.MaxUint64 && !m.isChunkSessionFenced(chunk)
 }
 
 // retainChunk adds a reference. chunk is nil for an inline extent.
@@ -82,13 +82,13 @@ func (m *mutation) releaseChunk(chunk *metapb.ChunkReference) {
 	}
 }
 
-// raiseSweepFloor bars first references to chunk and to its session's earlier chunks.
-func (m *mutation) raiseSweepFloor(chunk *metapb.ChunkReference) {
+// raiseSweepLowWatermark bars first references to chunk and to its session's earlier chunks.
+func (m *mutation) raiseSweepLowWatermark(chunk *metapb.ChunkReference) {
 	if m.isChunkSessionFenced(chunk) {
 		return
 	}
-	key := makeKey(tableSweepFloors, chunk.GetSession())
-	if floor, _ := loadNumber(m.store, key); floor < chunk.GetCounter()+1 {
+	key := makeKey(tableSweepLowWatermarks, chunk.GetSession())
+	if lowWatermark, _ := loadNumber(m.store, key); lowWatermark < chunk.GetCounter()+1 {
 		saveNumber(m.store, key, chunk.GetCounter()+1)
 	}
 }
@@ -97,7 +97,7 @@ func (m *mutation) raiseSweepFloor(chunk *metapb.ChunkReference) {
 func (m *mutation) sweepChunk(chunk *metapb.ChunkReference) (isReferenced bool) {
 	count, isFound := loadNumber(m.store, makeChunkKey(chunk))
 	if !isFound {
-		m.raiseSweepFloor(chunk)
+		m.raiseSweepLowWatermark(chunk)
 	}
 	return count > 0
 }

@@ -77,7 +77,7 @@ func (m *mutation) complete(item *metapb.QueueItem, reclaimBudget int) (deletedC
 	case metapb.Queue_QUEUE_OUTCOMES:
 		m.store.Delete(makeTransactionKey(tableIntents, item.Transaction))
 	case metapb.Queue_QUEUE_GARBAGE:
-		m.raiseSweepFloor(item.Chunks[0])
+		m.raiseSweepLowWatermark(item.Chunks[0])
 		m.store.Delete(makeChunkKey(item.Chunks[0]))
 	case metapb.Queue_QUEUE_MERGES, metapb.Queue_QUEUE_REWRITES:
 	}

@@ -11,20 +11,20 @@ import (
 
 // The first byte of a key names its table. Numbers in keys are big-endian uint64.
 const (
-	tableUsage       = kv.NamespaceBase + iota // → Usage
-	tableInodes                                // inode → InodeRecord
-	tableEntries                               // directory, name → DirectoryEntry without its name
-	tableExtents                               // inode, layer, end offset → Extent
-	tableXattrs                                // inode, name → value
-	tableKeyLocks                              // inode, kind, name → KeyLock
-	tableIntents                               // session, number → TransactionRecord of an intent or a commit
-	tableRefusals                              // session, number → empty
-	tableUndo                                  // inode, sequence → UndoRecord
-	tableChunks                                // session, counter → number of references
-	tableSweepFloors                           // session → lowest counter of a chunk that may get its first reference
-	tableRollbacks                             // session, sequence of a Write → empty
-	tableQueues                                // queue, log index, identity of the item → QueueItem
-	tableErasures                              // inode → number of its items in QUEUE_ERASED_RANGES; from version 2 on
+	tableUsage              = kv.NamespaceBase + iota // → Usage
+	tableInodes                                       // inode → InodeRecord
+	tableEntries                                      // directory, name → DirectoryEntry without its name
+	tableExtents                                      // inode, layer, end offset → Extent
+	tableXattrs                                       // inode, name → value
+	tableKeyLocks                                     // inode, kind, name → KeyLock
+	tableIntents                                      // session, number → TransactionRecord of an intent or a commit
+	tableRefusals                                     // session, number → empty
+	tableUndo                                         // inode, sequence → UndoRecord
+	tableChunks                                       // session, counter → number of references
+	tableSweepLowWatermarks                           // session → lowest counter of a chunk that may get its first reference
+	tableRollbacks                                    // session, sequence of a Write → empty
+	tableQueues                                       // queue, log index, identity of the item → QueueItem
+	tableErasures                                     // inode → number of its items in QUEUE_ERASED_RANGES; from version 2 on
 )
 
 func makeKey(table byte, numbers ...uint64) []byte {

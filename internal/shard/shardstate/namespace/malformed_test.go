@@ -56,7 +56,7 @@ func (f *fixture) newPlausibleOperation(random *rand.Rand) *metapb.NamespaceOper
 	return wrapTransaction(transaction)
 }
 
-// newPlausibleCommand works off one random queue.
+// newPlausibleCommand processes one random queue.
 func (f *fixture) newPlausibleCommand(random *rand.Rand) *metapb.NamespaceCommand {
 	command := &metapb.NamespaceCommand{Completions: f.listQueue(metapb.Queue(random.IntN(len(metapb.Queue_name))))}
 	for _, item := range command.Completions {

@@ -15,7 +15,7 @@ const (
 	maxPresenceBlockCount = 4096
 )
 
-// PresenceFilter spares apply the reads that prove a new inode or chunk to be new. Sessions number
+// PresenceFilter caches which inode and chunk IDs exist, so Apply skips point lookups. Sessions number
 // both consecutively, so one scan of the store answers for thousands. It changes no result.
 //
 // It belongs to one store, and must be discarded if anything but this package writes there.

@@ -164,5 +164,5 @@ func (m *mutation) query(id *metapb.TransactionID) metapb.TransactionState {
 func PurgeSession(store kv.Writer, session volume.SessionID) {
 	deletePrefix(store, makeKey(tableRefusals, uint64(session)))
 	deletePrefix(store, makeKey(tableRollbacks, uint64(session)))
-	store.Delete(makeKey(tableSweepFloors, uint64(session)))
+	store.Delete(makeKey(tableSweepLowWatermarks, uint64(session)))
 }

@@ -17,7 +17,7 @@ const (
 // Child is a record together with the one that governs the parent of its inode.
 type Child struct {
 	Inode          volume.InodeID
-	Record, Parent *metapb.Record
+	Record, Parent *metapb.OwnershipRecord
 	// IsTop means that the parent is in another shard, so the inode keeps a record and copies the parent's.
 	IsTop bool
 	// IdleTime is how long the subtree is known to have had no writes.
@@ -33,10 +33,10 @@ func (traffic *Traffic) PlanFollow(child Child) *metapb.SetRecord {
 	if !child.IsTop {
 		return change
 	}
-	if child.Record.Home == child.Parent.Home && child.Record.IsPinned == child.Parent.IsPinned {
+	if child.Record.AssignedRegion == child.Parent.AssignedRegion && child.Record.IsPinned == child.Parent.IsPinned {
 		return nil
 	}
-	change.Record = &metapb.Record{Home: child.Parent.Home, IsPinned: child.Parent.IsPinned, Reason: metapb.Reason_REASON_PARENT}
+	change.Record = &metapb.OwnershipRecord{AssignedRegion: child.Parent.AssignedRegion, IsPinned: child.Parent.IsPinned, Reason: metapb.Reason_REASON_PARENT}
 	if child.Parent.Reason == metapb.Reason_REASON_SHARED && !child.Parent.IsPinned {
 		change.Record.Reason = metapb.Reason_REASON_SHARED
 	}
@@ -46,22 +46,22 @@ func (traffic *Traffic) PlanFollow(child Child) *metapb.SetRecord {
 func (traffic *Traffic) shouldFollow(child Child) bool {
 	record, parent := child.Record, child.Parent
 	recent := traffic.getRecent(traffic.nodes[child.Inode], baseWindow)
-	isUsedAtHome := recent.hasShare(volume.Region(record.Home), majorityPercent)
+	isUsedInAssignedRegion := recent.hasShare(volume.Region(record.AssignedRegion), majorityPercent)
 	switch {
 	case record.IsPinned:
 		// Only an operator's own pin is independent of the parent.
 		return record.Reason == metapb.Reason_REASON_PARENT
 	case parent.IsPinned || child.IdleTime >= followDelay:
 		return true
-	case record.Home == parent.Home:
+	case record.AssignedRegion == parent.AssignedRegion:
 		return child.IdleTime >= mergeDelay
-	case isUsedAtHome:
+	case isUsedInAssignedRegion:
 		return false
 	case parent.Reason == metapb.Reason_REASON_SHARED:
 		return record.Reason == metapb.Reason_REASON_CREATED && recent.GetTotal() > 0
 	default:
 		// The parent has moved since this record was set. Wall clocks only order two guesses here.
 		isMoved := parent.Reason != metapb.Reason_REASON_DEFAULT && parent.ChangedUnixNanoseconds > record.ChangedUnixNanoseconds
-		return isMoved && (recent.GetTotal() < minWriteCount || recent.hasShare(volume.Region(parent.Home), majorityPercent))
+		return isMoved && (recent.GetTotal() < minWriteCount || recent.hasShare(volume.Region(parent.AssignedRegion), majorityPercent))
 	}
 }

@@ -246,7 +246,7 @@ func TestSharedSpoolSettlesAtTheHub(t *testing.T) {
 func TestPinHoldsAcrossShardsUntilUnpinned(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		directories := f.createWideTree("tree", 12)
-		_, err := f.ownership.SetOwner(f.t.Context(), &metapb.SetOwnerRequest{Inode: f.getInode("tree"), Home: new(uint32(europe)), IsPinned: true})
+		_, err := f.ownership.SetOwner(f.t.Context(), &metapb.SetOwnerRequest{Inode: f.getInode("tree"), AssignedRegion: new(uint32(europe)), IsPinned: true})
 		require.NoError(f.t, err)
 		f.startWriters(west, 20, directories...)
 		time.Sleep(2 * followTimeout)
@@ -265,7 +265,7 @@ func TestIdleRecordMergesIntoItsParent(t *testing.T) {
 		require.NoError(f.t, f.clients[west].WriteFile(f.t.Context(), "site/index", nil, 0o644))
 		require.NoError(f.t, f.clients[west].MkdirAll(f.t.Context(), "site/cache", 0o755))
 		inode := f.getInode("site/cache")
-		_, err := f.ownership.SetOwner(f.t.Context(), &metapb.SetOwnerRequest{Inode: inode, Home: new(uint32(west))})
+		_, err := f.ownership.SetOwner(f.t.Context(), &metapb.SetOwnerRequest{Inode: inode, AssignedRegion: new(uint32(west))})
 		require.NoError(f.t, err)
 		require.Equal(f.t, inode, f.locate("site/cache").RecordInode)
 		time.Sleep(time.Minute)

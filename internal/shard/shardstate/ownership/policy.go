@@ -8,13 +8,13 @@ import (
 )
 
 const (
-	// concentrationPercent is the part of a subtree's writes at which one child is judged in its stead.
+	// concentrationPercent is the part of a subtree's writes at which one child is classified instead.
 	concentrationPercent = 90
 	// mixedBucketCount is the time for which a mix must last before it is acted on. The work
 	// passing from one region to another looks mixed for a moment, at a few writes a second.
 	mixedBucketCount = 4
-	// calmBucketCount is the time without a contest that takes one move off a subtree's count.
-	calmBucketCount = 30
+	// moveDecayBucketCount is the time without a contest that takes one move off a subtree's count.
+	moveDecayBucketCount = 30
 	// maxMoveCount is the number of recent moves after which a contested subtree waits at the hub.
 	maxMoveCount = 3
 )
@@ -31,7 +31,7 @@ type Plan struct {
 	traffic *Traffic
 	records *Records
 	hub     volume.Region
-	// children lists the nodes without a record that have enough writes to be judged.
+	// children lists the nodes without a record that have enough writes to be classified.
 	children map[volume.InodeID][]*node
 	// split lists, for each node, its nearest descendants with a record. Their writes do not count toward it.
 	split map[volume.InodeID][]*node
@@ -71,8 +71,8 @@ func (traffic *Traffic) PlanMoves(records *Records, hub volume.Region) *Plan {
 			plan.evaluate(root, record, root.moveBucket, 0)
 		}
 	}
-	if record := records.Get(DefaultInode); volume.Region(record.Home) != hub {
-		plan.Moves = append(plan.Moves, &metapb.SetRecord{ExpectedVersion: record.Version, Record: &metapb.Record{Home: uint32(hub)}})
+	if record := records.Get(DefaultInode); volume.Region(record.AssignedRegion) != hub {
+		plan.Moves = append(plan.Moves, &metapb.SetRecord{ExpectedVersion: record.Version, Record: &metapb.OwnershipRecord{AssignedRegion: uint32(hub)}})
 	}
 	return plan
 }
@@ -106,40 +106,40 @@ func (plan *Plan) getHistory(current *node) *history {
 	return series
 }
 
-// judge returns the verdict on current, from as much evidence as its recent moves call for.
+// classifySubtree returns the traffic class of current, from as much evidence as its recent moves call for.
 // isOscillating means that it has moved too often to follow yet another region.
-func (plan *Plan) judge(current *node, series *history, record *metapb.Record) (result verdict, isOscillating bool) {
+func (plan *Plan) classifySubtree(current *node, series *history, record *metapb.OwnershipRecord) (result trafficClass, isOscillating bool) {
 	minCount := int32(minWriteCount)
 	if record.Reason == metapb.Reason_REASON_SHARED {
 		minCount = minSharedWriteCount
 	}
-	recent := judgeTraffic(series, baseWindow, minCount)
-	isContested := recent.isDominated && uint32(recent.region) != record.Home
+	recent := classifyTraffic(series, baseWindow, minCount)
+	isContested := recent.isDominated && uint32(recent.region) != record.AssignedRegion
 	if isContested {
 		current.lastContestBucket = plan.traffic.bucket
-	} else if current.moveCount > 0 && plan.traffic.bucket-current.lastContestBucket >= calmBucketCount {
+	} else if current.moveCount > 0 && plan.traffic.bucket-current.lastContestBucket >= moveDecayBucketCount {
 		current.moveCount, current.lastContestBucket = current.moveCount-1, plan.traffic.bucket
 	}
-	if isContested && current.moveCount >= maxMoveCount && volume.Region(record.Home) != plan.hub {
+	if isContested && current.moveCount >= maxMoveCount && volume.Region(record.AssignedRegion) != plan.hub {
 		return recent, true
 	}
 	if window := getWindow(current.moveCount); window > baseWindow {
-		return judgeTraffic(series, window, minCount), false
+		return classifyTraffic(series, window, minCount), false
 	}
 	return recent, false
 }
 
 // evaluate plans the moves in the subtree of current, which record governs, and reports whether there are any.
 // moveBucket is when the policy last set record.
-func (plan *Plan) evaluate(current *node, record *metapb.Record, moveBucket int64, depth int) (isMoved bool) {
+func (plan *Plan) evaluate(current *node, record *metapb.OwnershipRecord, moveBucket int64, depth int) (isMoved bool) {
 	if current.isForeign || depth == maxDepth {
 		return false
 	}
 	series := plan.getHistory(current)
-	result, isOscillating := plan.judge(current, series, record)
+	result, isOscillating := plan.classifySubtree(current, series, record)
 	if depth > 0 && int64(result.window) > plan.traffic.bucket-moveBucket {
 		// A slow child's window still shows the writers that its parent has just moved away from.
-		result = verdict{}
+		result = trafficClass{}
 	}
 	isMovable := current.inode != volume.RootInode
 	if isMovable && isOscillating && result.isDominated && plan.isWholeSubtree(current, series, result, record) {
@@ -165,7 +165,7 @@ func (plan *Plan) evaluate(current *node, record *metapb.Record, moveBucket int6
 		return isMoved
 	}
 	current.mixedCount++
-	isShared := volume.Region(record.Home) == plan.hub && record.Reason == metapb.Reason_REASON_SHARED
+	isShared := volume.Region(record.AssignedRegion) == plan.hub && record.Reason == metapb.Reason_REASON_SHARED
 	if isMovable && !isShared && current.mixedCount >= mixedBucketCount {
 		plan.move(current, record, plan.hub, metapb.Reason_REASON_SHARED)
 		return true
@@ -173,8 +173,8 @@ func (plan *Plan) evaluate(current *node, record *metapb.Record, moveBucket int6
 	return false
 }
 
-func (plan *Plan) moveToDominant(current *node, series *history, result verdict, record *metapb.Record) bool {
-	if !result.isDominated || uint32(result.region) == record.Home || !plan.isWholeSubtree(current, series, result, record) {
+func (plan *Plan) moveToDominant(current *node, series *history, result trafficClass, record *metapb.OwnershipRecord) bool {
+	if !result.isDominated || uint32(result.region) == record.AssignedRegion || !plan.isWholeSubtree(current, series, result, record) {
 		return false
 	}
 	plan.move(current, record, result.region, metapb.Reason_REASON_TRAFFIC)
@@ -183,20 +183,20 @@ func (plan *Plan) moveToDominant(current *node, series *history, result verdict,
 
 // isAboutToMove reports whether the newer half of the window already shows that all of current has
 // another region. Children that crossed the threshold a bucket sooner would each get a needless record.
-func (plan *Plan) isAboutToMove(current *node, series *history, record *metapb.Record) bool {
+func (plan *Plan) isAboutToMove(current *node, series *history, record *metapb.OwnershipRecord) bool {
 	newer := series.sum(0, baseWindow/2)
-	trend := verdict{isDominated: true, region: newer.getTop(), window: baseWindow / 2}
+	trend := trafficClass{isDominated: true, region: newer.getTop(), window: baseWindow / 2}
 	return newer.GetTotal() >= minWriteCount && newer.hasShare(trend.region, dominantPercent) &&
-		uint32(trend.region) != record.Home && plan.isWholeSubtree(current, series, trend, record)
+		uint32(trend.region) != record.AssignedRegion && plan.isWholeSubtree(current, series, trend, record)
 }
 
 // followChildren moves a directory whose own writes say nothing, because several children
 // moved first. At a few writes a second it is chance whether they or the directory have enough evidence sooner.
-func (plan *Plan) followChildren(current *node, series *history, result verdict, record *metapb.Record) bool {
+func (plan *Plan) followChildren(current *node, series *history, result trafficClass, record *metapb.OwnershipRecord) bool {
 	moved := slices.DeleteFunc(slices.Clone(plan.split[current.inode]), func(descendant *node) bool {
-		return descendant.parent != current.inode || descendant.moveBucket == 0 || plan.traffic.bucket-descendant.moveBucket > calmBucketCount
+		return descendant.parent != current.inode || descendant.moveBucket == 0 || plan.traffic.bucket-descendant.moveBucket > moveDecayBucketCount
 	})
-	if len(moved) == 0 || result.isMixed || (result.isDominated && uint32(result.region) == record.Home) {
+	if len(moved) == 0 || result.isMixed || (result.isDominated && uint32(result.region) == record.AssignedRegion) {
 		return false
 	}
 	combined, moveCount := *series, current.moveCount
@@ -204,7 +204,7 @@ func (plan *Plan) followChildren(current *node, series *history, result verdict,
 		plan.traffic.addHistory(&combined, child, 1)
 		moveCount = max(moveCount, child.moveCount-1)
 	}
-	result = judgeTraffic(&combined, getWindow(moveCount), minWriteCount)
+	result = classifyTraffic(&combined, getWindow(moveCount), minWriteCount)
 	isConcentrated := func(child *node) bool {
 		var childSeries history
 		plan.traffic.addHistory(&childSeries, child, 1)
@@ -214,7 +214,7 @@ func (plan *Plan) followChildren(current *node, series *history, result verdict,
 }
 
 // getWeight returns the writes of series that support result.
-func getWeight(series *history, result verdict) int64 {
+func getWeight(series *history, result trafficClass) int64 {
 	counts := series.sum(0, result.window)
 	if result.isDominated {
 		return int64(counts[result.region])
@@ -224,7 +224,7 @@ func getWeight(series *history, result verdict) int64 {
 
 // isWholeSubtree reports whether result is about current itself: no single child accounts for
 // it, no child that would move along contradicts it, and a mix is not just children with one region each.
-func (plan *Plan) isWholeSubtree(current *node, series *history, result verdict, record *metapb.Record) bool {
+func (plan *Plan) isWholeSubtree(current *node, series *history, result trafficClass, record *metapb.OwnershipRecord) bool {
 	weight, remainder := getWeight(series, result), series.sum(0, result.window)
 	var localCount int32
 	for _, child := range plan.children[current.inode] {
@@ -236,7 +236,7 @@ func (plan *Plan) isWholeSubtree(current *node, series *history, result verdict,
 		if counts.GetTotal() < minWriteCount {
 			continue
 		}
-		if result.isDominated && counts.hasShare(volume.Region(record.Home), mixedPercent) {
+		if result.isDominated && counts.hasShare(volume.Region(record.AssignedRegion), mixedPercent) {
 			return false
 		}
 		remainder.add(counts, -1)
@@ -245,13 +245,13 @@ func (plan *Plan) isWholeSubtree(current *node, series *history, result verdict,
 	return result.isDominated || int64(localCount+remainder[remainder.getTop()])*100 < weight*mixedPercent
 }
 
-func (plan *Plan) move(current *node, record *metapb.Record, home volume.Region, reason metapb.Reason) {
-	if uint32(home) != record.Home {
+func (plan *Plan) move(current *node, record *metapb.OwnershipRecord, assignedRegion volume.Region, reason metapb.Reason) {
+	if uint32(assignedRegion) != record.AssignedRegion {
 		current.moveCount++
 		current.lastContestBucket = plan.traffic.bucket
 	}
 	current.moveBucket = plan.traffic.bucket
 	plan.Moves = append(plan.Moves, &metapb.SetRecord{
-		Inode: uint64(current.inode), ExpectedVersion: record.Version, Record: &metapb.Record{Home: uint32(home), Reason: reason},
+		Inode: uint64(current.inode), ExpectedVersion: record.Version, Record: &metapb.OwnershipRecord{AssignedRegion: uint32(assignedRegion), Reason: reason},
 	})
 }

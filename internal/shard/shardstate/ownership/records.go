@@ -16,14 +16,14 @@ const DefaultInode volume.InodeID = 0
 // Records is the replicated set of a shard's ownership records. The records are immutable.
 type Records struct {
 	// byInode always contains DefaultInode.
-	byInode map[volume.InodeID]*metapb.Record
+	byInode map[volume.InodeID]*metapb.OwnershipRecord
 }
 
 // LoadRecords reads all records from store.
 func LoadRecords(store kv.Reader) *Records {
-	records := &Records{byInode: map[volume.InodeID]*metapb.Record{DefaultInode: {Epoch: 1}}}
+	records := &Records{byInode: map[volume.InodeID]*metapb.OwnershipRecord{DefaultInode: {Epoch: 1}}}
 	store.Scan([]byte{recordPrefix}, []byte{recordPrefix + 1}, func(key, value []byte) bool {
-		record := &metapb.Record{}
+		record := &metapb.OwnershipRecord{}
 		kv.Decode(key, value, record)
 		records.byInode[volume.InodeID(binary.BigEndian.Uint64(key[1:]))] = record
 		return true
@@ -32,11 +32,13 @@ func LoadRecords(store kv.Reader) *Records {
 }
 
 // Get returns the record on inode itself, or nil.
-func (records *Records) Get(inode volume.InodeID) *metapb.Record { return records.byInode[inode] }
+func (records *Records) Get(inode volume.InodeID) *metapb.OwnershipRecord {
+	return records.byInode[inode]
+}
 
 // Find returns the first record on chain, which lists an inode and then its
 // ancestors in the shard, or else the default record.
-func (records *Records) Find(chain []volume.InodeID) (volume.InodeID, *metapb.Record) {
+func (records *Records) Find(chain []volume.InodeID) (volume.InodeID, *metapb.OwnershipRecord) {
 	for _, inode := range chain {
 		if record := records.byInode[inode]; record != nil {
 			return inode, record
@@ -49,12 +51,12 @@ func (records *Records) Find(chain []volume.InodeID) (volume.InodeID, *metapb.Re
 func (records *Records) Len() int { return len(records.byInode) }
 
 // All iterates over the records in no particular order.
-func (records *Records) All() iter.Seq2[volume.InodeID, *metapb.Record] {
+func (records *Records) All() iter.Seq2[volume.InodeID, *metapb.OwnershipRecord] {
 	return maps.All(records.byInode)
 }
 
 // Set stores record on inode.
-func (records *Records) Set(store kv.Writer, inode volume.InodeID, record *metapb.Record) {
+func (records *Records) Set(store kv.Writer, inode volume.InodeID, record *metapb.OwnershipRecord) {
 	records.byInode[inode] = record
 	kv.SetMessage(store, encodeRecordKey(inode), record)
 }

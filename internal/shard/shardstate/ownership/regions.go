@@ -15,7 +15,7 @@ const (
 
 // Regions is the replicated state of a shard's three region leases.
 //
-// Invariant: while any region is active, every home has an active acting owner.
+// Invariant: while any region is active, the subtrees of every region have an active acting owner.
 type Regions struct {
 	leases [volume.RegionCount]*metapb.RegionLease
 }
@@ -44,9 +44,9 @@ func (regions *Regions) GetActive() volume.RegionSet {
 	return active
 }
 
-// GetOwner returns the region that owns the subtrees whose home is home.
-func (regions *Regions) GetOwner(home volume.Region) volume.Region {
-	return volume.Region(regions.leases[home].ActingOwner)
+// GetOwner returns the region that owns the subtrees that are assigned to assignedRegion.
+func (regions *Regions) GetOwner(assignedRegion volume.Region) volume.Region {
+	return volume.Region(regions.leases[assignedRegion].ActingOwner)
 }
 
 // IsHeldBy reports whether the process incarnation holds the current generation of region.
@@ -55,7 +55,7 @@ func (regions *Regions) IsHeldBy(region volume.Region, incarnation uint64) bool 
 }
 
 // Join starts the generation after the expired one, and reports whether it did.
-// The region takes over the homes that have no active owner, which nobody caches.
+// The region takes over the subtrees that have no active owner, which no region caches.
 func (regions *Regions) Join(store kv.Writer, region volume.Region, expiredGeneration, incarnation, index uint64) bool {
 	lease := regions.leases[region]
 	if lease.IsActive || lease.Generation != expiredGeneration {
@@ -63,7 +63,7 @@ func (regions *Regions) Join(store kv.Writer, region volume.Region, expiredGener
 	}
 	lease.Generation++
 	lease.IsActive, lease.Incarnation, lease.LastRenewalIndex, lease.LastRenewalSequence = true, incarnation, index, 0
-	regions.assignUnownedHomes(region)
+	regions.assignMissingActingOwners(region)
 	regions.save(store, volume.AllRegions)
 	return true
 }
@@ -81,7 +81,7 @@ func (regions *Regions) Renew(store kv.Writer, region volume.Region, progress *m
 }
 
 // Expire ends the generation of region if its last renewal is at lastRenewalIndex,
-// and reports whether it did. Its homes go to successor, or to any active region.
+// and reports whether it did. Its subtrees go to successor, or to any active region.
 func (regions *Regions) Expire(store kv.Writer, region volume.Region, lastRenewalIndex uint64, successor volume.Region) bool {
 	lease := regions.leases[region]
 	if !lease.IsActive || lease.LastRenewalIndex != lastRenewalIndex {
@@ -90,7 +90,7 @@ func (regions *Regions) Expire(store kv.Writer, region volume.Region, lastRenewa
 	lease.IsActive = false
 	for offset := range volume.Region(volume.RegionCount) {
 		if candidate := (successor + offset) % volume.RegionCount; regions.leases[candidate].IsActive {
-			regions.assignUnownedHomes(candidate)
+			regions.assignMissingActingOwners(candidate)
 			break
 		}
 	}
@@ -98,7 +98,7 @@ func (regions *Regions) Expire(store kv.Writer, region volume.Region, lastRenewa
 	return true
 }
 
-// Failback makes region the owner of its own home again, and returns the previous acting owner.
+// Failback makes region the owner of the subtrees assigned to it again, and returns the previous acting owner.
 func (regions *Regions) Failback(store kv.Writer, region volume.Region, generation uint64) (previousOwner volume.Region, isChanged bool) {
 	lease, previousOwner := regions.leases[region], regions.GetOwner(region)
 	if !lease.IsActive || lease.Generation != generation || previousOwner == region {
@@ -109,7 +109,7 @@ func (regions *Regions) Failback(store kv.Writer, region volume.Region, generati
 	return previousOwner, true
 }
 
-func (regions *Regions) assignUnownedHomes(owner volume.Region) {
+func (regions *Regions) assignMissingActingOwners(owner volume.Region) {
 	for _, lease := range regions.leases {
 		if !regions.leases[lease.ActingOwner].IsActive {
 			lease.ActingOwner = uint32(owner)

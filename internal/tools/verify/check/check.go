@@ -97,8 +97,8 @@ type Finding struct {
 	ViolationCount int `json:"violation_count"`
 	// Violations holds a sample.
 	Violations []Violation `json:"violations,omitempty"`
-	// Doubt says why the check is inconclusive.
-	Doubt string `json:"doubt,omitempty"`
+	// InconclusiveReason says why the check is inconclusive.
+	InconclusiveReason string `json:"doubt,omitempty"`
 
 	// unauditedCount is the number of results that become evidence once the audit has run.
 	unauditedCount int
@@ -153,7 +153,7 @@ func (d definition) evaluate(run *history.History) Finding {
 			return finding
 		}
 		if !slices.ContainsFunc(operations, isKind(history.AuditEnd)) {
-			finding.Doubt = "no audit of the final state completed"
+			finding.InconclusiveReason = "no audit of the final state completed"
 		}
 	}
 	if d.runAll != nil {
@@ -175,12 +175,12 @@ func (f *Finding) decideVerdict() {
 		return
 	}
 	if f.EvidenceCount < minEvidenceCount {
-		f.Doubt = fmt.Sprintf("%d results to check, expected at least %d", f.EvidenceCount, minEvidenceCount)
+		f.InconclusiveReason = fmt.Sprintf("%d results to check, expected at least %d", f.EvidenceCount, minEvidenceCount)
 	}
 	switch {
 	case f.ViolationCount > 0:
-		f.Verdict, f.Doubt = Violated, ""
-	case f.Doubt != "":
+		f.Verdict, f.InconclusiveReason = Violated, ""
+	case f.InconclusiveReason != "":
 		f.Verdict = Inconclusive
 	default:
 		f.Verdict = Passed

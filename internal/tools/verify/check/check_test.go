@@ -357,8 +357,8 @@ func TestClockUncertaintyExcusesOnlyCloseOperations(t *testing.T) {
 }
 
 func TestEarlyAuditIsReported(t *testing.T) {
-	require.Empty(t, Run(&history.History{Operations: operations{newWrite(1, 2, 7), newAudit(history.Read, 7)}}).Doubts)
-	require.Len(t, Run(&history.History{Operations: operations{newAudit(history.Read, 7), newWrite(102, 103, 7)}}).Doubts, 1)
+	require.Empty(t, Run(&history.History{Operations: operations{newWrite(1, 2, 7), newAudit(history.Read, 7)}}).InconclusiveReasons)
+	require.Len(t, Run(&history.History{Operations: operations{newAudit(history.Read, 7), newWrite(102, 103, 7)}}).InconclusiveReasons, 1)
 }
 
 func TestAppendsAreEvidenceOnlyOnceAudited(t *testing.T) {

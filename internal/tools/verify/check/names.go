@@ -31,7 +31,7 @@ func checkName(finding *Finding, operations []*operation) {
 		}
 		finding.addViolation(operations, "no order of these operations explains their results")
 	case porcupine.Unknown:
-		finding.Doubt = "the search for an order of the operations on " + operations[0].Key + " timed out"
+		finding.InconclusiveReason = "the search for an order of the operations on " + operations[0].Key + " timed out"
 	case porcupine.Ok:
 	}
 }

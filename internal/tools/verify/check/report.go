@@ -28,8 +28,8 @@ type Report struct {
 	FaultCount      int                     `json:"fault_count"`
 	Faults          map[string]FaultSummary `json:"faults"`
 	Findings        []Finding               `json:"checks"`
-	// Doubts say why the run as a whole is inconclusive.
-	Doubts []string `json:"doubts,omitempty"`
+	// InconclusiveReasons say why the run as a whole is inconclusive.
+	InconclusiveReasons []string `json:"doubts,omitempty"`
 }
 
 func newReport(run *history.History) *Report {
@@ -51,11 +51,11 @@ func newReport(run *history.History) *Report {
 		report.Faults[fault.Kind] = summary
 	}
 	if completedCount := report.OperationCount - report.UnknownCount; float64(completedCount) <= minCompletedShare*float64(report.OperationCount) {
-		report.Doubts = append(report.Doubts, fmt.Sprintf("only %d of %d operations completed", completedCount, report.OperationCount))
+		report.InconclusiveReasons = append(report.InconclusiveReasons, fmt.Sprintf("only %d of %d operations completed", completedCount, report.OperationCount))
 	}
 	if first := slices.IndexFunc(run.Operations, func(o *operation) bool { return o.IsAudit }); first >= 0 &&
 		slices.ContainsFunc(run.Operations[first:], func(o *operation) bool { return !o.IsAudit }) {
-		report.Doubts = append(report.Doubts, "an audit started while workers were still running, so violations of the final state may be false")
+		report.InconclusiveReasons = append(report.InconclusiveReasons, "an audit started while workers were still running, so violations of the final state may be false")
 	}
 	return report
 }
@@ -67,9 +67,9 @@ func (r *Report) NeedsEvidence() bool {
 	})
 }
 
-// AddDoubt makes a run that has no violation inconclusive.
-func (r *Report) AddDoubt(reason string) {
-	r.Doubts = append(r.Doubts, reason)
+// AddInconclusiveReason makes a run that has no violation inconclusive.
+func (r *Report) AddInconclusiveReason(reason string) {
+	r.InconclusiveReasons = append(r.InconclusiveReasons, reason)
 	r.decideVerdict()
 }
 
@@ -80,7 +80,7 @@ func (r *Report) decideVerdict() {
 	switch {
 	case hasVerdict(Violated):
 		r.Verdict = Violated
-	case hasVerdict(Inconclusive) || len(r.Doubts) > 0:
+	case hasVerdict(Inconclusive) || len(r.InconclusiveReasons) > 0:
 		r.Verdict = Inconclusive
 	default:
 		r.Verdict = Passed
@@ -105,7 +105,7 @@ func (r *Report) String() string {
 	rows := []string{"CHECK\tPROMISES\tEVIDENCE\tVIOLATIONS\tVERDICT"}
 	for _, finding := range r.Findings {
 		rows = append(rows, fmt.Sprintf("%s\t%v\t%d\t%d\t%s", finding.Check, finding.Promises, finding.EvidenceCount,
-			finding.ViolationCount, strings.TrimSuffix(string(finding.Verdict)+": "+finding.Doubt, ": ")))
+			finding.ViolationCount, strings.TrimSuffix(string(finding.Verdict)+": "+finding.InconclusiveReason, ": ")))
 	}
 	if r.FaultCount > 0 {
 		rows = append(rows, "", "FAULT\tCOUNT\tLONGEST STALL")
@@ -118,8 +118,8 @@ func (r *Report) String() string {
 	_ = table.Flush()
 	fmt.Fprintf(&text, "\n%s: %d operations (%d with unknown outcome), %d faults, %v\n", r.Verdict, r.OperationCount,
 		r.UnknownCount, r.FaultCount, time.Duration(r.DurationSeconds)*time.Second)
-	for _, doubt := range r.Doubts {
-		fmt.Fprintf(&text, "  %s\n", doubt)
+	for _, reason := range r.InconclusiveReasons {
+		fmt.Fprintf(&text, "  %s\n", reason)
 	}
 	return text.String()
 }

@@ -45,7 +45,7 @@ func (s *Schedule) planDelay() Plan {
 }
 
 // planLateReply cuts a region or mount off while the replies to its last lease renewals are on their way.
-// A lease that was counted from the arrival of such a reply would outlast its grantor's wait.
+// A lease that was counted from the arrival of such a reply would outlive its grantor's wait.
 func (s *Schedule) planLateReply(targets []string) Plan {
 	target, delay := chooseOne(s, targets...), s.drawBetween(2300*time.Millisecond, 2800*time.Millisecond)
 	return Plan{

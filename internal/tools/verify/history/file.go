@@ -31,7 +31,7 @@ type record struct {
 
 // Writer appends to one history file. It is safe for concurrent use.
 type Writer struct {
-	mutex   sync.Mutex
+	mu      sync.Mutex
 	file    *os.File
 	encoder *json.Encoder
 }
@@ -58,8 +58,8 @@ func (w *Writer) WriteOperation(operation *Operation) error {
 func (w *Writer) WriteFault(fault *Fault) error { return w.writeRecord(record{Fault: fault}) }
 
 func (w *Writer) writeRecord(line record) error {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	return w.encoder.Encode(line)
 }
 

@@ -93,7 +93,7 @@ func holdFile(c *client) {
 	if file == nil {
 		return
 	}
-	// Some descriptors outlast a session, and any grace period of the collector.
+	// Some descriptors outlive a session, and any grace period of the collector.
 	c.sleepUpTo(chooseOne(c, time.Second, time.Second, time.Second, 3*time.Second, 3*time.Second, 20*time.Second))
 	c.call(history.Operation{Kind: history.Hold, Key: key, StoresData: flags == os.O_RDWR}, func(result *history.Result) error {
 		err := inspectOpenFile(result, file)

@@ -5,15 +5,15 @@ import (
 	"slices"
 )
 
-// floorTracker computes the floor of one shard: the lowest sequence whose
+// lowWatermarkTracker computes the low watermark of one shard: the lowest sequence whose
 // stored result an unfinished or future operation may still need. A future
-// operation may name only an unfinished one, so a floor stays valid for resends.
-type floorTracker struct {
+// operation may name only an unfinished one, so a low watermark stays valid for resends.
+type lowWatermarkTracker struct {
 	// entries is in sequence order, and its first element is referenced.
-	entries []floorEntry
+	entries []lowWatermarkEntry
 }
 
-type floorEntry struct {
+type lowWatermarkEntry struct {
 	sequence    uint64
 	predecessor uint64
 	isFinished  bool
@@ -21,8 +21,8 @@ type floorEntry struct {
 	successorCount int
 }
 
-func (tracker *floorTracker) findEntry(sequence uint64) *floorEntry {
-	index, isFound := slices.BinarySearchFunc(tracker.entries, sequence, func(entry floorEntry, sequence uint64) int {
+func (tracker *lowWatermarkTracker) findEntry(sequence uint64) *lowWatermarkEntry {
+	index, isFound := slices.BinarySearchFunc(tracker.entries, sequence, func(entry lowWatermarkEntry, sequence uint64) int {
 		return cmp.Compare(entry.sequence, sequence)
 	})
 	if !isFound {
@@ -32,7 +32,7 @@ func (tracker *floorTracker) findEntry(sequence uint64) *floorEntry {
 }
 
 // addOperation registers the highest sequence so far. It fails unless predecessor is 0 or unfinished.
-func (tracker *floorTracker) addOperation(sequence, predecessor uint64) (floor uint64, isAdded bool) {
+func (tracker *lowWatermarkTracker) addOperation(sequence, predecessor uint64) (lowWatermark uint64, isAdded bool) {
 	if predecessor != 0 {
 		entry := tracker.findEntry(predecessor)
 		if entry == nil || entry.isFinished {
@@ -40,11 +40,11 @@ func (tracker *floorTracker) addOperation(sequence, predecessor uint64) (floor u
 		}
 		entry.successorCount++
 	}
-	tracker.entries = append(tracker.entries, floorEntry{sequence: sequence, predecessor: predecessor})
+	tracker.entries = append(tracker.entries, lowWatermarkEntry{sequence: sequence, predecessor: predecessor})
 	return tracker.entries[0].sequence, true
 }
 
-func (tracker *floorTracker) finishOperation(sequence uint64) {
+func (tracker *lowWatermarkTracker) finishOperation(sequence uint64) {
 	entry := tracker.findEntry(sequence)
 	entry.isFinished = true
 	if entry.predecessor != 0 {

@@ -58,9 +58,9 @@ type removals struct {
 	lastTime time.Time
 }
 
-// Advisor decides which leases are worth taking, from the writes that one
+// Policy decides which leases are worth taking, from the writes that one
 // replica has seen. Its answers affect speed only.
-type Advisor struct {
+type Policy struct {
 	subtreeWriteTimes map[volume.InodeID]time.Time
 	entryChanges      map[volume.InodeID]entryChanges
 	removals          map[volume.InodeID]removals
@@ -68,11 +68,11 @@ type Advisor struct {
 	cooldowns         *simplelru.LRU[volume.Key, cooldown]
 }
 
-// NewAdvisor returns an advisor that has seen no writes.
-func NewAdvisor() *Advisor {
+// NewPolicy returns a policy that has seen no writes.
+func NewPolicy() *Policy {
 	// NewLRU fails only for a size below 1.
 	cooldowns, _ := simplelru.NewLRU[volume.Key, cooldown](historySize, nil)
-	return &Advisor{
+	return &Policy{
 		subtreeWriteTimes: map[volume.InodeID]time.Time{},
 		entryChanges:      map[volume.InodeID]entryChanges{},
 		removals:          map[volume.InodeID]removals{},
@@ -82,66 +82,66 @@ func NewAdvisor() *Advisor {
 }
 
 // RecordWrite notes a write in the subtree of each inode of chain.
-func (advisor *Advisor) RecordWrite(chain []volume.InodeID, now time.Time) {
+func (policy *Policy) RecordWrite(chain []volume.InodeID, now time.Time) {
 	for _, inode := range chain {
-		advisor.subtreeWriteTimes[inode] = now
+		policy.subtreeWriteTimes[inode] = now
 	}
 }
 
 // RecordEntryChange notes that session changed the entries of directory.
-func (advisor *Advisor) RecordEntryChange(directory volume.InodeID, session volume.SessionID, now time.Time) {
-	changes := advisor.entryChanges[directory]
+func (policy *Policy) RecordEntryChange(directory volume.InodeID, session volume.SessionID, now time.Time) {
+	changes := policy.entryChanges[directory]
 	if changes.lastSession != session {
 		changes.lastSession, changes.otherSessionTime = session, changes.lastTime
 	}
 	changes.lastTime, changes.previousTime = now, changes.lastTime
-	advisor.entryChanges[directory] = changes
+	policy.entryChanges[directory] = changes
 }
 
 // RecordRemoval notes that a name of directory was unlinked or renamed away.
-func (advisor *Advisor) RecordRemoval(directory volume.InodeID, now time.Time) {
-	advisor.removals[directory] = removals{advisor.removals[directory].count + 1, now}
+func (policy *Policy) RecordRemoval(directory volume.InodeID, now time.Time) {
+	policy.removals[directory] = removals{policy.removals[directory].count + 1, now}
 }
 
 // IsQueue reports whether the entries of directory are being consumed, as in a spool.
-func (advisor *Advisor) IsQueue(directory volume.InodeID) bool {
-	return advisor.removals[directory].count >= queueRemovalCount
+func (policy *Policy) IsQueue(directory volume.InodeID) bool {
+	return policy.removals[directory].count >= queueRemovalCount
 }
 
 // RecordRecall notes that another region's write ended this region's lease of key.
-func (advisor *Advisor) RecordRecall(key volume.Key, now time.Time) {
+func (policy *Policy) RecordRecall(key volume.Key, now time.Time) {
 	rule := cooldownRules[key.Kind]
 	duration := rule.first
-	if previous, isFound := advisor.cooldowns.Get(key); isFound && now.Sub(previous.end) < rule.resetPeriod {
+	if previous, isFound := policy.cooldowns.Get(key); isFound && now.Sub(previous.end) < rule.resetPeriod {
 		duration = min(max(2*previous.duration, rule.step), rule.limit)
 	}
-	advisor.cooldowns.Add(key, cooldown{duration, now.Add(duration)})
+	policy.cooldowns.Add(key, cooldown{duration, now.Add(duration)})
 }
 
 // IsCoolingDown reports whether key should not be leased now.
-func (advisor *Advisor) IsCoolingDown(key volume.Key, now time.Time) bool {
-	previous, isFound := advisor.cooldowns.Peek(key)
+func (policy *Policy) IsCoolingDown(key volume.Key, now time.Time) bool {
+	previous, isFound := policy.cooldowns.Peek(key)
 	return isFound && now.Before(previous.end)
 }
 
 // IsRecalledRepeatedly reports whether writes have ended several leases of key in a row.
-func (advisor *Advisor) IsRecalledRepeatedly(key volume.Key) bool {
-	previous, _ := advisor.cooldowns.Peek(key)
+func (policy *Policy) IsRecalledRepeatedly(key volume.Key) bool {
+	previous, _ := policy.cooldowns.Peek(key)
 	return previous.duration > cooldownRules[key.Kind].first
 }
 
 // RecordPrefetch reports whether the subdirectories of directory are due for a prefetch, and if so notes one.
-func (advisor *Advisor) RecordPrefetch(directory volume.InodeID, now time.Time) (isDue bool) {
-	if isDue = now.Sub(advisor.prefetchTimes[directory]) >= prefetchPeriod; isDue {
-		advisor.prefetchTimes[directory] = now
+func (policy *Policy) RecordPrefetch(directory volume.InodeID, now time.Time) (isDue bool) {
+	if isDue = now.Sub(policy.prefetchTimes[directory]) >= prefetchPeriod; isDue {
+		policy.prefetchTimes[directory] = now
 	}
 	return isDue
 }
 
 // FindQuietSubtree returns the widest subtree on chain that is worth leasing whole.
-func (advisor *Advisor) FindQuietSubtree(chain []volume.InodeID, now time.Time) (root volume.InodeID, isFound bool) {
+func (policy *Policy) FindQuietSubtree(chain []volume.InodeID, now time.Time) (root volume.InodeID, isFound bool) {
 	for _, inode := range chain {
-		if now.Sub(advisor.subtreeWriteTimes[inode]) < quietPeriod || advisor.IsCoolingDown(volume.SubtreeKey(inode), now) {
+		if now.Sub(policy.subtreeWriteTimes[inode]) < quietPeriod || policy.IsCoolingDown(volume.SubtreeKey(inode), now) {
 			break
 		}
 		root, isFound = inode, true
@@ -150,13 +150,13 @@ func (advisor *Advisor) FindQuietSubtree(chain []volume.InodeID, now time.Time) 
 }
 
 // IsBusy reports whether the entries of directory change too often for its listing to be leased.
-func (advisor *Advisor) IsBusy(directory volume.InodeID, now time.Time) bool {
-	return now.Sub(advisor.entryChanges[directory].previousTime) < busyPeriod
+func (policy *Policy) IsBusy(directory volume.InodeID, now time.Time) bool {
+	return now.Sub(policy.entryChanges[directory].previousTime) < busyPeriod
 }
 
 // IsChangedByOthers reports whether a session other than session recently changed the entries of directory.
-func (advisor *Advisor) IsChangedByOthers(directory volume.InodeID, session volume.SessionID, now time.Time) bool {
-	changes := advisor.entryChanges[directory]
+func (policy *Policy) IsChangedByOthers(directory volume.InodeID, session volume.SessionID, now time.Time) bool {
+	changes := policy.entryChanges[directory]
 	if changes.lastSession == session {
 		return now.Sub(changes.otherSessionTime) < busyPeriod
 	}
@@ -164,11 +164,11 @@ func (advisor *Advisor) IsChangedByOthers(directory volume.InodeID, session volu
 }
 
 // Prune forgets the writes that no longer affect any answer.
-func (advisor *Advisor) Prune(now time.Time) {
-	maps.DeleteFunc(advisor.subtreeWriteTimes, func(_ volume.InodeID, last time.Time) bool { return now.Sub(last) >= quietPeriod })
-	maps.DeleteFunc(advisor.removals, func(_ volume.InodeID, run removals) bool { return now.Sub(run.lastTime) >= queuePeriod })
-	maps.DeleteFunc(advisor.prefetchTimes, func(_ volume.InodeID, last time.Time) bool { return now.Sub(last) >= prefetchPeriod })
-	maps.DeleteFunc(advisor.entryChanges, func(_ volume.InodeID, changes entryChanges) bool {
+func (policy *Policy) Prune(now time.Time) {
+	maps.DeleteFunc(policy.subtreeWriteTimes, func(_ volume.InodeID, last time.Time) bool { return now.Sub(last) >= quietPeriod })
+	maps.DeleteFunc(policy.removals, func(_ volume.InodeID, run removals) bool { return now.Sub(run.lastTime) >= queuePeriod })
+	maps.DeleteFunc(policy.prefetchTimes, func(_ volume.InodeID, last time.Time) bool { return now.Sub(last) >= prefetchPeriod })
+	maps.DeleteFunc(policy.entryChanges, func(_ volume.InodeID, changes entryChanges) bool {
 		return now.Sub(changes.lastTime) >= busyPeriod
 	})
 }

@@ -11,7 +11,7 @@ import (
 // peerGrace is how long a peer still counts as possibly up: after this node's start, and after a failed exchange.
 const peerGrace = 2 * time.Second
 
-// DiskVerdict is the outcome of the check-in of the node's Raft groups, which share the data directory.
+// DiskVerdict is the outcome of the disk validation of the node's Raft groups, which share the data directory.
 // A partner's cursors cannot replace it, because they expose only a rollback past what that partner saw.
 type DiskVerdict uint8
 
@@ -47,14 +47,14 @@ func (replica *replica) adoptPlacementLocked(group *groupState, placement chunk.
 	}
 }
 
-// saveMetadata stores a value, which is durable within housekeepingInterval. It
+// saveMetadata stores a value, which is durable within maintenanceInterval. It
 // ignores errors, which mean that the store has failed and is about to be reopened.
 func (replica *replica) saveMetadata(key uint64, value []byte) {
 	_ = replica.store.SetMetadata(key, value)
 	replica.hasUnsyncedMetadata.Store(true)
 }
 
-// evaluateGroupsLocked raises the standing of each assigned group as far as the peers' answers allow.
+// evaluateGroupsLocked raises the readiness of each assigned group as far as the peers' answers allow.
 func (replica *replica) evaluateGroupsLocked() {
 	var expectedPeers []volume.NodeID
 	for node, peer := range replica.state.peers {
@@ -100,8 +100,8 @@ func (replica *replica) recordLostState(witness volume.NodeID) {
 }
 
 // checkAssignment returns ErrUnavailable unless this node is assigned under placementVersion.
-func (replica *replica) checkAssignment(id chunk.GroupID, placementVersion uint64) (standing, error) {
-	current, err := replica.getStanding(id)
+func (replica *replica) checkAssignment(id chunk.GroupID, placementVersion uint64) (groupReadiness, error) {
+	current, err := replica.getReadiness(id)
 	if err == nil && (current.placement.Version() != placementVersion || !current.placement.IsAssigned(replica.config.Node)) {
 		err = fmt.Errorf("%w: node %d has version %d of the placement of group %d, and the request has %d",
 			chunk.ErrUnavailable, replica.config.Node, current.placement.Version(), id, placementVersion)

@@ -19,8 +19,8 @@ const (
 	mixedPercent, mixedHalfPercent = 70, 75
 )
 
-// verdict is what a subtree's traffic says about its home. It may say nothing.
-type verdict struct {
+// trafficClass is what a subtree's traffic says about its assigned region. It may say nothing.
+type trafficClass struct {
 	isDominated, isMixed bool
 	// region is the dominant one, and window the number of buckets that showed it.
 	region volume.Region
@@ -32,22 +32,22 @@ func getWindow(moveCount int) int {
 	return min(baseWindow<<min(max(moveCount-1, 0), 3), historyLength)
 }
 
-func judgeTraffic(series *history, minWindow int, minCount int32) verdict {
+func classifyTraffic(series *history, minWindow int, minCount int32) trafficClass {
 	if newer, older, window, isSustained := splitWindow(series, minWindow, minCount); isSustained {
 		whole := series.sum(0, window)
 		region := whole.getTop()
 		if whole.hasShare(region, dominantPercent) && newer.hasShare(region, majorityPercent) && older.hasShare(region, majorityPercent) {
-			return verdict{isDominated: true, region: region, window: window}
+			return trafficClass{isDominated: true, region: region, window: window}
 		}
 	}
 	if newer, older, window, isSustained := splitWindow(series, minWindow, minMixedWriteCount); isSustained {
 		whole, latest := series.sum(0, window), series.sum(0, minWindow)
 		if !whole.hasShare(whole.getTop(), mixedPercent) && !latest.hasShare(latest.getTop(), dominantPercent) &&
 			!newer.hasShare(newer.getTop(), mixedHalfPercent) && !older.hasShare(older.getTop(), mixedHalfPercent) {
-			return verdict{isMixed: true, window: window}
+			return trafficClass{isMixed: true, window: window}
 		}
 	}
-	return verdict{}
+	return trafficClass{}
 }
 
 // splitWindow returns the halves of the shortest window with minCount writes.

@@ -14,7 +14,7 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// Check-in detects a wiped or rolled-back disk, on which Raft is unsafe.
+// Disk validation detects a wiped or rolled-back disk, on which Raft is unsafe.
 //
 // Every envelope carries the sender's position: its boot and its count of
 // synced log writes. The receiver stores it. A node that starts asks each peer
@@ -24,21 +24,21 @@ import (
 // witness.go decides whether it may start without the answers of some peers.
 
 const (
-	// checkInTimeout is how long a starting node waits for the other peers once one has answered.
-	checkInTimeout = time.Second
+	// diskValidationTimeout is how long a starting node waits for the other peers once one has answered.
+	diskValidationTimeout = time.Second
 	// maxBootCount bounds the boot history.
 	maxBootCount = 256
 )
 
-type checkIn struct {
+type diskValidation struct {
 	disk *raftgrouppb.DiskRecord
-	// isCheckedIn is set while replicas may run.
-	isCheckedIn bool
+	// isDiskValidated is set while replicas may run.
+	isDiskValidated bool
 	// isWritingDisk is set while a new generation is not yet durable.
-	isWritingDisk   bool
-	checkInDeadline time.Time
-	// mayFound is set by AllowFounding. It is never stored.
-	mayFound bool
+	isWritingDisk          bool
+	diskValidationDeadline time.Time
+	// mayBootstrap is set by AllowBootstrap. It is never stored.
+	mayBootstrap bool
 	// awaitedNodes and wasRolledBack are as in Status.
 	awaitedNodes  []volume.NodeID
 	wasRolledBack bool
@@ -46,9 +46,9 @@ type checkIn struct {
 	recentPositions []*raftgrouppb.DiskPosition
 }
 
-type peerCheckIn struct {
+type peerDiskValidation struct {
 	// answer is the peer's last answer to this boot.
-	answer *raftgrouppb.CheckInResponse
+	answer *raftgrouppb.DiskValidationResponse
 	// isVerified is set once answer came from an initialized disk.
 	isVerified bool
 	// position is the peer's own latest position, and durablePosition the stored one. Both are immutable.
@@ -59,23 +59,23 @@ type peerCheckIn struct {
 	wasHeard bool
 }
 
-func getFoundingDigest(foundingMap *clusterpb.ClusterMap) uint64 {
-	return xxh3.Hash(mustMarshal(&clusterpb.ClusterMap{Shards: foundingMap.Shards, Control: foundingMap.Control}))
+func getInitialMapDigest(initialMap *clusterpb.ClusterMap) uint64 {
+	return xxh3.Hash(mustMarshal(&clusterpb.ClusterMap{Shards: initialMap.Shards, Control: initialMap.Control}))
 }
 
 // loadDisk validates the disk record and adds this boot to it.
 func (host *Host) loadDisk() error {
-	config, digest := host.config, getFoundingDigest(host.foundingMap)
+	config, digest := host.config, getInitialMapDigest(host.initialMap)
 	disk := &raftgrouppb.DiskRecord{}
 	if !host.store.readLogRecord([]byte{diskRecordTag}, disk) {
-		disk = &raftgrouppb.DiskRecord{Version: formatVersion, Node: uint32(config.Node), FoundingDigest: digest}
+		disk = &raftgrouppb.DiskRecord{Version: formatVersion, Node: uint32(config.Node), InitialMapDigest: digest}
 	}
 	switch {
 	case disk.Version != formatVersion:
 		return fmt.Errorf("%s has format version %d, expected %d", config.Directory, disk.Version, formatVersion)
 	case disk.Node != uint32(config.Node):
 		return fmt.Errorf("%s belongs to node %d, not to node %d", config.Directory, disk.Node, config.Node)
-	case disk.FoundingDigest != digest:
+	case disk.InitialMapDigest != digest:
 		return fmt.Errorf("%s was created with another shard count or list of founding nodes than the cluster configuration has", config.Directory)
 	}
 	host.syncCount.Store(host.store.readSyncCount())
@@ -112,31 +112,31 @@ func hasLostState(disk *raftgrouppb.DiskRecord, position *raftgrouppb.DiskPositi
 	return index < len(boots)-1 && position.SyncCount > boots[index+1].StartSyncCount
 }
 
-func (host *Host) canExchange(peer *peer) bool { return host.isCheckedIn && peer.isVerified }
+func (host *Host) canExchange(peer *peer) bool { return host.isDiskValidated && peer.isVerified }
 
-func (host *Host) requestCheckIn(peer *peer) {
-	host.getEnvelope(&peer.urgent).CheckInRequest = &raftgrouppb.CheckInRequest{BootNonce: host.getBootNonce()}
+func (host *Host) requestDiskValidation(peer *peer) {
+	host.getEnvelope(&peer.urgent).DiskValidationRequest = &raftgrouppb.DiskValidationRequest{BootNonce: host.getBootNonce()}
 }
 
-func (host *Host) answerCheckIn(peer *peer, bootNonce uint64) {
+func (host *Host) answerDiskValidation(peer *peer, bootNonce uint64) {
 	reply := host.getEnvelope(&peer.urgent)
-	reply.CheckInResponse = &raftgrouppb.CheckInResponse{
+	reply.DiskValidationResponse = &raftgrouppb.DiskValidationResponse{
 		BootNonce: bootNonce, IsInitialized: host.disk.IsInitialized && !host.isWritingDisk,
-		Position: peer.position, RelayedPosition: peer.witness.RelayedPosition, FoundingDigest: host.disk.FoundingDigest,
+		Position: peer.position, RelayedPosition: peer.witness.RelayedPosition, InitialMapDigest: host.disk.InitialMapDigest,
 	}
 	if host.clusterMap.Version > 1 {
 		reply.ClusterMap = host.clusterMap
 	}
 }
 
-func (host *Host) receiveCheckIn(sender *peer, envelope *raftgrouppb.Envelope) {
-	if request := envelope.CheckInRequest; request != nil {
-		host.answerCheckIn(sender, request.BootNonce)
-		if !sender.isVerified && envelope.CheckInResponse == nil {
-			host.requestCheckIn(sender)
+func (host *Host) receiveDiskValidation(sender *peer, envelope *raftgrouppb.Envelope) {
+	if request := envelope.DiskValidationRequest; request != nil {
+		host.answerDiskValidation(sender, request.BootNonce)
+		if !sender.isVerified && envelope.DiskValidationResponse == nil {
+			host.requestDiskValidation(sender)
 		}
 	}
-	answer := envelope.CheckInResponse
+	answer := envelope.DiskValidationResponse
 	if answer == nil || answer.BootNonce != host.getBootNonce() || host.isWritingDisk || sender.isAbandoned() {
 		return
 	}
@@ -144,33 +144,33 @@ func (host *Host) receiveCheckIn(sender *peer, envelope *raftgrouppb.Envelope) {
 	if sender.isVerified && (!answer.IsInitialized || answer.RelayedPosition.GetGeneration() <= host.disk.Generation) {
 		return
 	}
-	if answer.FoundingDigest != host.disk.FoundingDigest {
+	if answer.InitialMapDigest != host.disk.InitialMapDigest {
 		host.metrics.invalidEnvelopeLog.Do(func() {
 			host.config.Logger.Error("peer's cluster configuration has another shard count or list of founding nodes", "peer_id", sender.id)
 		})
 		return
 	}
 	sender.answer, sender.isVerified = answer, answer.IsInitialized
-	host.advanceCheckIn()
+	host.advanceDiskValidation()
 	if host.canExchange(sender) {
 		host.getEnvelope(&sender.urgent).Heartbeat = host.newHeartbeat()
 	}
 }
 
-// advanceCheckIn acts on the answers so far. A peer that answers after the
+// advanceDiskValidation acts on the answers so far. A peer that answers after the
 // replicas have started can still prove that they are stale.
-func (host *Host) advanceCheckIn() {
+func (host *Host) advanceDiskValidation() {
 	if host.isWritingDisk {
 		return
 	}
-	isLost, hasRemoteWitness, hasAllAnswers, mayFound := false, false, true, host.mayFound
+	isLost, hasRemoteWitness, hasAllAnswers, mayBootstrap := false, false, true, host.mayBootstrap
 	generation := host.disk.Generation
 	var witnessedPosition *raftgrouppb.DiskPosition
 	self := clustermap.GetNode(host.clusterMap, host.config.Node)
 	for _, peer := range host.getOtherNodes() {
 		hasAllAnswers = hasAllAnswers && peer.answer != nil
 		if peer.isVerified {
-			mayFound = true // The peer's disk descends from the one founding that was allowed.
+			mayBootstrap = true // The peer's disk descends from the one bootstrap that was allowed.
 			position := getHigherPosition(peer.answer.Position, peer.answer.RelayedPosition)
 			isLost = isLost || hasLostState(host.disk, peer.answer.Position) || hasLostState(host.disk, peer.answer.RelayedPosition)
 			generation = max(generation, position.GetGeneration())
@@ -179,12 +179,12 @@ func (host *Host) advanceCheckIn() {
 			}
 		}
 	}
-	isComplete := hasRemoteWitness && (hasAllAnswers || time.Now().After(host.checkInDeadline))
-	isFounder := clustermap.CountMemberships(clustermap.GetRaftPlacements(host.foundingMap), host.config.Node) > 0
+	isComplete := hasRemoteWitness && (hasAllAnswers || time.Now().After(host.diskValidationDeadline))
+	isInitialMember := clustermap.CountMemberships(clustermap.GetRaftPlacements(host.initialMap), host.config.Node) > 0
 	switch {
-	case isLost && (isComplete || host.isCheckedIn):
+	case isLost && (isComplete || host.isDiskValidated):
 		host.config.Logger.Warn("the data directory was wiped or rolled back; rebuilding every replica from its peers")
-		if host.isCheckedIn {
+		if host.isDiskValidated {
 			// The old replicas may have elected a leader that lacked entries, so the other two may differ.
 			for _, slot := range host.slots {
 				slot.comparisonTime = time.Now()
@@ -192,30 +192,30 @@ func (host *Host) advanceCheckIn() {
 		}
 		host.wasRolledBack, host.awaitedNodes = host.disk.IsInitialized, nil
 		host.startGeneration(generation + 1)
-	case isLost || host.isCheckedIn:
+	case isLost || host.isDiskValidated:
 	case host.disk.IsInitialized && isComplete:
-		host.finishCheckInIfWitnessed(witnessedPosition)
-	case !host.disk.IsInitialized && !isFounder && isComplete:
+		host.finishDiskValidationIfWitnessed(witnessedPosition)
+	case !host.disk.IsInitialized && !isInitialMember && isComplete:
 		host.startGeneration(0)
-	case !host.disk.IsInitialized && isFounder && mayFound && hasAllAnswers && !clustermap.IsRemoved(self):
+	case !host.disk.IsInitialized && isInitialMember && mayBootstrap && hasAllAnswers && !clustermap.IsRemoved(self):
 		// An empty disk is new only if no listed node has seen this one before.
 		// Otherwise two empty disks could found a second history.
-		host.createFoundingReplicas()
-		host.finishCheckIn()
+		host.createInitialReplicas()
+		host.finishDiskValidation()
 	}
 }
 
-// AllowFounding lets this run create the groups on an empty disk, once every
+// AllowBootstrap lets this run create the groups on an empty disk, once every
 // other node has answered. Empty disks cannot tell a new cluster from one that
 // has lost or replaced them all, so the caller must allow this once per cluster.
-func (host *Host) AllowFounding() {
+func (host *Host) AllowBootstrap() {
 	host.events.push(func() {
-		host.mayFound = true
-		host.advanceCheckIn()
+		host.mayBootstrap = true
+		host.advanceDiskValidation()
 	})
 }
 
-// IsInitialized reports whether the disk belongs to a cluster that has been founded.
+// IsInitialized reports whether the disk belongs to a cluster that has been bootstrapped.
 func (host *Host) IsInitialized(ctx context.Context) (bool, error) {
 	result := make(chan bool, 1)
 	host.events.push(func() { result <- host.disk.IsInitialized })
@@ -227,19 +227,19 @@ func (host *Host) IsInitialized(ctx context.Context) (bool, error) {
 	}
 }
 
-// createFoundingReplicas starts each group at index 1, so that no log reaches
+// createInitialReplicas starts each group at index 1, so that no log reaches
 // back to an empty replica and every later replica begins with a snapshot.
-func (host *Host) createFoundingReplicas() {
-	replicaID := getFoundingReplicaID(host.config.Node)
+func (host *Host) createInitialReplicas() {
+	replicaID := getInitialReplicaID(host.config.Node)
 	var groups []GroupID
 	for _, slot := range host.slots {
-		placement := GetPlacement(host.foundingMap, slot.group)
+		placement := GetPlacement(host.initialMap, slot.group)
 		if !clustermap.IsAssigned(placement, host.config.Node) {
 			continue
 		}
 		applied := &raftgrouppb.AppliedState{Replica: replicaID, Index: 1, Term: 1, Configuration: &raftgrouppb.Configuration{}}
 		for _, node := range placement.Nodes {
-			applied.Configuration.Voters = append(applied.Configuration.Voters, getFoundingReplicaID(volume.NodeID(node)))
+			applied.Configuration.Voters = append(applied.Configuration.Voters, getInitialReplicaID(volume.NodeID(node)))
 		}
 		host.store.resetState(slot.group, applied)
 		groups = append(groups, slot.group)
@@ -258,18 +258,18 @@ func (host *Host) createFoundingReplicas() {
 // startGeneration marks every replica on the disk as stale. Their state stays
 // until a snapshot replaces it, which proves that the group has a quorum without them.
 func (host *Host) startGeneration(generation uint64) {
-	host.isCheckedIn = false
+	host.isDiskValidated = false
 	host.disk.Generation, host.disk.IsInitialized = generation, true
 	for _, slot := range host.slots {
 		if slot.replica != nil {
 			host.stopReplica(slot)
 		}
 	}
-	host.finishCheckInAfterWrite(GetGroupIDs(host.foundingMap))
+	host.finishDiskValidationAfterWrite(GetGroupIDs(host.initialMap))
 }
 
-// finishCheckInAfterWrite stores a new generation of the disk, in which the replicas of staleGroups never run.
-func (host *Host) finishCheckInAfterWrite(staleGroups []GroupID) {
+// finishDiskValidationAfterWrite stores a new generation of the disk, in which the replicas of staleGroups never run.
+func (host *Host) finishDiskValidationAfterWrite(staleGroups []GroupID) {
 	host.isWritingDisk = true
 	disk := host.disk.CloneVT()
 	host.submitWrite(logWrite{
@@ -281,13 +281,13 @@ func (host *Host) finishCheckInAfterWrite(staleGroups []GroupID) {
 		},
 		onDurable: func() {
 			host.isWritingDisk = false
-			host.finishCheckIn()
+			host.finishDiskValidation()
 		},
 	})
 }
 
-func (host *Host) finishCheckIn() {
-	host.isCheckedIn = true
+func (host *Host) finishDiskValidation() {
+	host.isDiskValidated = true
 	for _, slot := range host.slots {
 		host.loadSlot(slot)
 	}
@@ -303,7 +303,7 @@ func (host *Host) recordPosition(sender *peer, position *raftgrouppb.DiskPositio
 		return false
 	}
 	if position.Generation < sender.witness.RelayedPosition.GetGeneration() {
-		host.answerCheckIn(sender, position.BootNonce) // A node that has not restarted does not ask.
+		host.answerDiskValidation(sender, position.BootNonce) // A node that has not restarted does not ask.
 		return false
 	}
 	if !isSameBoot(position, previous) {

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	housekeepingInterval = 250 * time.Millisecond
+	maintenanceInterval = 250 * time.Millisecond
 	// sampleInterval is the resolution of sequenceHistory, and the interval of trimming.
 	sampleInterval = 10 * time.Second
 	// A tombstone goes when the group's other nodes have applied it, but not
@@ -51,8 +51,8 @@ func (replica *replica) getPastSequence(age time.Duration) uint64 {
 	return 0
 }
 
-func (replica *replica) runHousekeeping() {
-	for wasFull, wasHung := false, false; wait.Sleep(replica.ctx, housekeepingInterval) == nil; {
+func (replica *replica) runMaintenance() {
+	for wasFull, wasHung := false, false; wait.Sleep(replica.ctx, maintenanceInterval) == nil; {
 		wasHung = replica.logHang(wasHung)
 		wasFull = replica.logFullness(wasFull)
 		if replica.config.GetDiskVerdict() == DiskRolledBack {
@@ -67,7 +67,7 @@ func (replica *replica) runHousekeeping() {
 		replica.measureLoadLocked()
 		replica.getHealthLocked() // Updates the digest.
 		state := &replica.state
-		state.repairRate += repairRateWeight * (float64(state.repairedBytes)/housekeepingInterval.Seconds() - state.repairRate)
+		state.repairRate += repairRateWeight * (float64(state.repairedBytes)/maintenanceInterval.Seconds() - state.repairRate)
 		state.repairedBytes = 0
 		replica.state.Unlock()
 		if replica.hasUnsyncedMetadata.Swap(false) {

@@ -22,19 +22,19 @@ func (replica *Replica) observeWrites(entry *appliedEntry) {
 		}
 		switch change.Key.Kind {
 		case volume.KindListing:
-			replica.advisor.RecordEntryChange(change.Key.Inode, volume.SessionID(entry.GetOperation().GetSession()), entry.now)
-			replica.advisor.RecordWrite(change.Chain, entry.now)
+			replica.leasePolicy.RecordEntryChange(change.Key.Inode, volume.SessionID(entry.GetOperation().GetSession()), entry.now)
+			replica.leasePolicy.RecordWrite(change.Chain, entry.now)
 		case volume.KindInode:
-			replica.advisor.RecordWrite(change.Chain[1:], entry.now)
+			replica.leasePolicy.RecordWrite(change.Chain[1:], entry.now)
 		default:
 		}
 		if change.Revoked.Has(replica.Region) {
-			replica.advisor.RecordRecall(change.Key, entry.now)
+			replica.leasePolicy.RecordRecall(change.Key, entry.now)
 		}
 	}
 	for _, loss := range entry.Losses {
 		if loss.Key.Kind == volume.KindSubtree && loss.Regions.Has(replica.Region) && !isOwnEntry && len(entry.Changes) > 0 {
-			replica.advisor.RecordRecall(loss.Key, entry.now)
+			replica.leasePolicy.RecordRecall(loss.Key, entry.now)
 		}
 	}
 	steps := entry.GetOperation().GetNamespace().GetTransaction().GetEntries()
@@ -44,36 +44,36 @@ func (replica *Replica) observeWrites(entry *appliedEntry) {
 			return other.GetInode() != 0 && other.GetDirectory() == step.GetDirectory()
 		}
 		if step.GetInode() == 0 && !slices.ContainsFunc(steps, isAddition) {
-			replica.advisor.RecordRemoval(volume.InodeID(step.GetDirectory()), entry.now)
+			replica.leasePolicy.RecordRemoval(volume.InodeID(step.GetDirectory()), entry.now)
 		}
 	}
 	for _, attributes := range entry.Created {
 		if isDirectory(attributes) {
-			replica.advisor.RecordWrite([]volume.InodeID{volume.InodeID(attributes.Inode)}, entry.now)
+			replica.leasePolicy.RecordWrite([]volume.InodeID{volume.InodeID(attributes.Inode)}, entry.now)
 		}
 	}
 }
 
-func (reply *answer) isSettled(attributes *metapb.Attributes) bool {
+func (reply *responseBuilder) isSettled(attributes *metapb.Attributes) bool {
 	return reply.now.Sub(time.Unix(attributes.ChangeTime.GetSeconds(), 0)) >= settledAge
 }
 
 // isSharedQueue reports whether other clients are consuming the entries of directory. A lease on one of them
 // would be recalled at once, and every listing waits for every such recall: for a killed holder, a whole term.
 // The client's own Write is still leased, because it renames that file next.
-func (reply *answer) isSharedQueue(directory volume.InodeID) bool {
-	advisor := reply.replica.advisor
-	return advisor.IsQueue(directory) && reply.GetOperation().GetNamespace().GetWrite() == nil &&
-		advisor.IsChangedByOthers(directory, reply.attachment.connection.GetSession(), reply.now)
+func (reply *responseBuilder) isSharedQueue(directory volume.InodeID) bool {
+	leasePolicy := reply.replica.leasePolicy
+	return leasePolicy.IsQueue(directory) && reply.GetOperation().GetNamespace().GetWrite() == nil &&
+		leasePolicy.IsChangedByOthers(directory, reply.attachment.connection.GetSession(), reply.now)
 }
 
 // isTransientFile reports whether attributes, which may be nil, are those of a job in a shared queue.
-func (reply *answer) isTransientFile(attributes *metapb.Attributes) bool {
+func (reply *responseBuilder) isTransientFile(attributes *metapb.Attributes) bool {
 	return attributes != nil && reply.isSharedQueue(volume.InodeID(attributes.Parent)) && !isDirectory(attributes) && !reply.isSettled(attributes)
 }
 
 // isTransientName reports whether key is absent from a shared queue, or names a job in one.
-func (reply *answer) isTransientName(key volume.Key, entry *metapb.DirectoryEntry) bool {
+func (reply *responseBuilder) isTransientName(key volume.Key, entry *metapb.DirectoryEntry) bool {
 	if !reply.isSharedQueue(key.Inode) || entry.GetType() == syscall.S_IFDIR {
 		return false
 	}

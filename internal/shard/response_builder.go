@@ -10,8 +10,8 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// answer is a response under construction. All its facts come from one state of the shard.
-type answer struct {
+// responseBuilder is a response under construction. All its facts come from one state of the shard.
+type responseBuilder struct {
 	*call
 	replica   *Replica
 	now       time.Time
@@ -37,11 +37,11 @@ type offer struct {
 	isLeased *bool
 }
 
-func (replica *Replica) newAnswer(current *call, now time.Time) *answer {
-	return &answer{call: current, replica: replica, now: now, response: &metapb.Response{Index: replica.appliedIndex}}
+func (replica *Replica) newResponseBuilder(current *call, now time.Time) *responseBuilder {
+	return &responseBuilder{call: current, replica: replica, now: now, response: &metapb.Response{Index: replica.appliedIndex}}
 }
 
-func (reply *answer) getChain(inode volume.InodeID) (chain shardstate.Chain, isFound bool) {
+func (reply *responseBuilder) getChain(inode volume.InodeID) (chain shardstate.Chain, isFound bool) {
 	if reply.chainInode != inode {
 		reply.chainInode = inode
 		reply.chain, reply.isChainFound = reply.replica.state.GetChain(reply.replica.store, inode)
@@ -49,20 +49,20 @@ func (reply *answer) getChain(inode volume.InodeID) (chain shardstate.Chain, isF
 	return reply.chain, reply.isChainFound
 }
 
-// isHeld reports whether every change of key waits for this replica. Nobody holds the keys of an inode that does not exist.
-func (reply *answer) isHeld(key volume.Key) bool {
+// isHeld reports whether every change of key waits for this replica. No region holds the keys of an inode that does not exist.
+func (reply *responseBuilder) isHeld(key volume.Key) bool {
 	chain, isFound := reply.getChain(key.Inode)
 	return isFound && reply.replica.hasLease(reply.now) && reply.replica.state.GetHolders(key, chain).Has(reply.replica.Region)
 }
 
-func (reply *answer) addDependencies(key volume.Key) {
+func (reply *responseBuilder) addDependencies(key volume.Key) {
 	chain, _ := reply.getChain(key.Inode)
 	reply.replica.collectDependencies(key, chain, &reply.condition)
 }
 
 // offerLease subleases key with the response, if that is possible now, and reports whether it is.
-func (reply *answer) offerLease(key volume.Key, isLeased *bool) bool {
-	if _, isFenced := reply.replica.getFence(key); isFenced || reply.IsUncached || !reply.replica.isServing() || !reply.isHeld(key) {
+func (reply *responseBuilder) offerLease(key volume.Key, isLeased *bool) bool {
+	if _, hasBarrier := reply.replica.getReadBarrier(key); hasBarrier || reply.IsUncached || !reply.replica.isServing() || !reply.isHeld(key) {
 		return false
 	}
 	scope := key.Inode
@@ -75,9 +75,9 @@ func (reply *answer) offerLease(key volume.Key, isLeased *bool) bool {
 	return true
 }
 
-func (reply *answer) addName(key volume.Key, entry *metapb.DirectoryEntry, isLeaseUseful bool) {
-	fact := &metapb.NameFact{Directory: uint64(key.Inode), Entry: entry}
-	fact.IsDirectoryBusy = reply.replica.advisor.IsChangedByOthers(key.Inode, reply.attachment.connection.GetSession(), reply.now)
+func (reply *responseBuilder) addName(key volume.Key, entry *metapb.DirectoryEntry, isLeaseUseful bool) {
+	fact := &metapb.NameState{Directory: uint64(key.Inode), Entry: entry}
+	fact.IsDirectoryBusy = reply.replica.leasePolicy.IsChangedByOthers(key.Inode, reply.attachment.connection.GetSession(), reply.now)
 	reply.response.Names = append(reply.response.Names, fact)
 	reply.addDependencies(key)
 	if isLeaseUseful {
@@ -85,37 +85,37 @@ func (reply *answer) addName(key volume.Key, entry *metapb.DirectoryEntry, isLea
 	}
 }
 
-func (reply *answer) addInode(attributes *metapb.Attributes) *metapb.InodeFact {
-	inode, fact := volume.InodeID(attributes.Inode), &metapb.InodeFact{Attributes: attributes}
+func (reply *responseBuilder) addInode(attributes *metapb.Attributes) *metapb.InodeState {
+	inode, fact := volume.InodeID(attributes.Inode), &metapb.InodeState{Attributes: attributes}
 	reply.response.Inodes = append(reply.response.Inodes, fact)
 	reply.addDependencies(volume.InodeKey(inode))
 	if !reply.isTransientFile(attributes) {
 		reply.offerLease(volume.InodeKey(inode), &fact.IsLeased)
 	}
 	if isDirectory(attributes) {
-		fact.IsBusy = reply.replica.advisor.IsChangedByOthers(inode, reply.attachment.connection.GetSession(), reply.now)
+		fact.IsBusy = reply.replica.leasePolicy.IsChangedByOthers(inode, reply.attachment.connection.GetSession(), reply.now)
 		reply.offerListing(inode, &fact.IsListingLeased)
 	}
 	return fact
 }
 
 // offerListing subleases the listing of directory, unless the next write would recall it at once.
-func (reply *answer) offerListing(directory volume.InodeID, isLeased *bool) bool {
+func (reply *responseBuilder) offerListing(directory volume.InodeID, isLeased *bool) bool {
 	key := volume.ListingKey(directory)
-	if reply.replica.advisor.IsBusy(directory, reply.now) || namespace.IsBlocked(reply.replica.store, key) || !reply.offerLease(key, isLeased) {
+	if reply.replica.leasePolicy.IsBusy(directory, reply.now) || namespace.IsBlocked(reply.replica.store, key) || !reply.offerLease(key, isLeased) {
 		return false
 	}
 	reply.addListingDependencies(directory)
 	return true
 }
 
-func (reply *answer) addListingDependencies(directory volume.InodeID) {
+func (reply *responseBuilder) addListingDependencies(directory volume.InodeID) {
 	reply.addDependencies(volume.ListingKey(directory))
 	reply.addDependencies(getAnyNameKey(directory))
 }
 
 // grantOffers registers the offered subleases. It must run in the state in which they were offered.
-func (reply *answer) grantOffers() {
+func (reply *responseBuilder) grantOffers() {
 	subleases, holder := reply.replica.subleases, reply.attachment.holder
 	for ; reply.grantedCount < len(reply.offers); reply.grantedCount++ {
 		offered := &reply.offers[reply.grantedCount]
@@ -127,7 +127,7 @@ func (reply *answer) grantOffers() {
 }
 
 // send registers the offered subleases, and responds once the facts are released.
-func (reply *answer) send() {
+func (reply *responseBuilder) send() {
 	replica, holder := reply.replica, reply.attachment.holder
 	reply.grantOffers()
 	if len(reply.condition) > 0 {
