@@ -20,3 +20,9 @@ lowering the size by a `stat` from the supervisor needs `CAP_DAC_READ_SEARCH`.
 
 A thread's state alone does not show that its read has ended. The `READ` for a page that a size notification created is synchronous,
 so its caller sleeps interruptibly; the daemon checks the system call instead.
+
+## What remains
+
+An independent load on a virtual machine (`6a6308c`) still read zeros in 5 of 36,990 reads, against 783 of about 43,700 before. It used plain `pread`
+as root, without signals, and the truncating mount was in another region each time. The cause was not found. The daemon infers overlaps from
+times and thread states, so this approach cannot be exact. Direct I/O for the reader would be, but it is chosen at `open`.
