@@ -148,7 +148,7 @@ func (cache *kernelCache) beginRefresh(reply *reply, inode client.Inode, attribu
 	node := cache.useNodeLocked(inode, time.Now())
 	cache.observeVersionLocked(reply, inode, node, attributes)
 	if attributes.ContentVersion == node.pages.latestVersion {
-		node.noteCurrentSize(attributes.Size, reply.truncation != nil)
+		node.noteCurrentSize(attributes.Size, reply.truncation != nil, reply.startTime)
 	}
 	if !node.pages.hasKnownSize || attributes.Size < node.pages.knownSize {
 		node.pages.knownSize, node.pages.hasKnownSize = attributes.Size, true

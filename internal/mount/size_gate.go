@@ -44,8 +44,9 @@ type sizeGate struct {
 	failureTime    time.Time
 	// discardTime is the last notification or WRITE that may have overlapped a fill.
 	discardTime time.Time
-	// lastSize is the last size seen of the latest content version.
-	lastSize uint64
+	// lastSize is the last size seen of the latest content version, and lastSizeTime is when it changed.
+	lastSize     uint64
+	lastSizeTime time.Time
 	// hasExcessSize is set from such an append or truncation until the next GETATTR, which sets exclusiveDeadline.
 	hasExcessSize bool
 	// exclusiveDeadline is when GETATTR requests may overlap again.
@@ -65,13 +66,19 @@ func (node *node) noteDiscard(now time.Time) {
 	node.sizeGate.discardTime = now
 }
 
-// noteCurrentSize detects another mount's truncation.
-func (node *node) noteCurrentSize(size uint64, isOwnTruncation bool) {
+// noteCurrentSize detects another mount's truncation. The request that fetched size began at startTime.
+func (node *node) noteCurrentSize(size uint64, isOwnTruncation bool, startTime time.Time) {
 	gate := &node.sizeGate
-	if size < gate.lastSize && !isOwnTruncation && node.pages.cachedReaderCount > 0 {
-		gate.hasExcessSize = true
+	if size < gate.lastSize && !isOwnTruncation {
+		if !startTime.After(gate.lastSizeTime) {
+			// Unsaved appends change no content version, so this may only be an older size.
+			return
+		}
+		gate.hasExcessSize = gate.hasExcessSize || node.pages.cachedReaderCount > 0
 	}
-	gate.lastSize = size
+	if size != gate.lastSize {
+		gate.lastSize, gate.lastSizeTime = size, time.Now()
+	}
 }
 
 // mayHaveExcessSize reports whether attributes must get no timeout. Each read then sends a GETATTR, and no recall expires them during a READ.
@@ -142,8 +149,9 @@ func (cache *kernelCache) enterGateForAppend(ctx context.Context, reply *reply, 
 		return err
 	}
 	cache.mu.Lock()
-	isWithinFile = isWithinFile && pages.knownSize >= kernelEnd
+	// A short fill from before the append lowers knownSize too. That is no truncation, and must fail no read.
 	gate.hasExcessSize = gate.hasExcessSize || !isWithinFile
+	isWithinFile = isWithinFile && pages.knownSize >= kernelEnd
 	cache.mu.Unlock()
 	if isWithinFile {
 		return nil
@@ -276,6 +284,7 @@ func (cache *kernelCache) exposesPadding(reply *reply, node *node, end, previous
 	} else if isTruncated && node.pages.appenderCount > 0 && !node.mayHaveExcessSize(now) {
 		sendTime = sendTime.Add(-replySlack)
 	}
+	gate.hasExcessSize = gate.hasExcessSize || isTruncated
 	isOverlapped := gate.dropCount > 0 || gate.discardTime.After(sendTime)
 	isAtRisk := isOverlapped && (isTruncated || node.mayHaveExcessSize(now))
 	if isAtRisk {

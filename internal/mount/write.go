@@ -262,7 +262,7 @@ func (cache *kernelCache) orderOpen(inode client.Inode, flags int, open func() e
 	}
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	node.noteCurrentSize(0, true)
+	node.noteCurrentSize(0, true, time.Time{})
 	if mapping.lease != nil {
 		mapping.lease.validity.markSuperseded(wholeFile)
 	}
