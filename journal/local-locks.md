@@ -50,6 +50,7 @@ A lock recalls other mounts' write leases, so its new holder needs the write rig
 | The grant moves the right, and the last holder's region confirms after it has applied that (busy host) | 148 | 100 | 198 |
 | The entry that returns the lock is that confirmation | 105 | 96 | 177 |
 
+On a virtual machine with two mounts taking turns on a file of europe, the mean was still 143 against 122 ms; the cause was not found.
 A request for the right after the grant would add a whole commit, and was not measured.
 
 ## Failures

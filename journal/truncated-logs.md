@@ -26,3 +26,7 @@ so its caller sleeps interruptibly; the daemon checks the system call instead.
 An independent load on a virtual machine (`6a6308c`) still read zeros in 5 of 36,990 reads, against 783 of about 43,700 before. It used plain `pread`
 as root, without signals, and the truncating mount was in another region each time. The cause was not found. The daemon infers overlaps from
 times and thread states, so this approach cannot be exact. Direct I/O for the reader would be, but it is chosen at `open`.
+
+The first version also took two harmless events for a truncation: a `GETATTR` with an older size, since unsaved appends change no content version,
+and a short fill from before an append. It then failed fills of a log that nobody truncated, and a follower's read ended inside a record in 4 of 6
+runs on Linux 6.1, and in none of 24 on 7.3. With both excluded, 10 of 10 runs pass on 6.1. The 5 in 36,990 predate that change.
