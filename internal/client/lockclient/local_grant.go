@@ -1,7 +1,6 @@
 package lockclient
 
 import (
-	"slices"
 	"time"
 
 	"github.com/kivane/kivo/internal/client/writelease"
@@ -152,12 +151,11 @@ func (manager *Manager) claimLocked(table *table) {
 	grant := table.grant
 	grant.isPending = true
 	manager.submitLocked(table, &metapb.LockOperation{Claim: table.usedMode}, func() {
-		isMissing := func(held lockrange.Range) bool { return !table.log.usable.Covers(held) }
 		switch {
 		case table.grant != grant:
 		case !table.log.isConfirmed:
 			grant.isPending = false
-		case slices.ContainsFunc(table.mergeOwnedRanges(), isMissing):
+		case !table.log.coversAll(table.mergeOwnedRanges()):
 			go manager.loseGrant(table, grant)
 		default:
 			manager.endGrantLocked(table)

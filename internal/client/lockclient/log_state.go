@@ -67,6 +67,11 @@ func (log *logState) isHeld(target lockrange.Range) bool {
 	return lockrange.Set(lockrange.DecodeAll(log.getView().GetHeld())).Covers(target)
 }
 
+// coversAll reports whether every range of owned is usable.
+func (log *logState) coversAll(owned lockrange.Set) bool {
+	return !slices.ContainsFunc(owned, func(held lockrange.Range) bool { return !log.usable.Covers(held) })
+}
+
 // isBlank reports whether the session has nothing in the log's table, and nothing to send.
 func (log *logState) isBlank() bool {
 	view := log.getView()

@@ -1,7 +1,6 @@
 package lockclient
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/kivane/kivo/internal/client/router"
@@ -42,8 +41,7 @@ func (manager *Manager) AdoptSession(session Session) {
 			manager.submitLocked(table, &metapb.LockOperation{Reclaims: lockrange.EncodeAll(owned)}, func() {
 				defer reclaims.Done()
 				// If this session has ended too, the next one tries again.
-				isMissing := func(held lockrange.Range) bool { return !table.log.usable.Covers(held) }
-				if session.Err() == nil && slices.ContainsFunc(owned, isMissing) {
+				if session.Err() == nil && !table.log.coversAll(owned) {
 					hasLostLock = manager.loseOwnersLocked(table) || hasLostLock
 				}
 			})
