@@ -27,14 +27,24 @@ func (cluster *testCluster) runOnLeader(function func(*replica)) {
 
 // A leader that restarts without its term could win that term again, and log other entries under the same index and term.
 func TestCandidateDoesNotLeadBeforeItsTermIsDurable(t *testing.T) {
-	runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
-		const syncDelay = 500 * time.Millisecond
-		cluster.syncDelays[west].Store(int64(syncDelay))
+	// West's log stalls once. A delay of each write would add up with an earlier write's, past the election timeout.
+	const stallDuration = 500 * time.Millisecond
+	var stallEnd atomic.Pointer[time.Time]
+	stallWest := func(config *Config) {
+		config.beforeLogWrite = func() {
+			if end := stallEnd.Load(); end != nil && config.Node == west {
+				time.Sleep(time.Until(*end))
+			}
+		}
+	}
+	runCluster(t, clusterOptions{configure: stallWest}, func(t *testing.T, cluster *testCluster) {
+		stallEnd.Store(new(time.Now().Add(stallDuration)))
 		cluster.runOnLeader(func(leader *replica) {
 			leader.node.TransferLeader(getInitialReplicaID(west))
 			leader.isDirty = true
 		})
 		cluster.waitUntil("west leads", func() bool { return cluster.getMachine(west, 0).group.GetRole().IsLeader })
+		assert.False(t, time.Now().Before(*stallEnd.Load()), "west leads while its log is stalled")
 		ledTerm := cluster.getMachine(west, 0).group.GetRole().Term
 		cluster.losePower(0, east, west, europe)
 		cluster.heal()
