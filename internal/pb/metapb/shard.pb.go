@@ -21,6 +21,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type RetentionReason int32
+
+const (
+	// The region's reads cost more round trips than its confirmations add to other regions' writes.
+	RetentionReason_RETENTION_REASON_READS RetentionReason = 0
+	// The same, and the region also writes the subtree.
+	RetentionReason_RETENTION_REASON_READS_AND_WRITES RetentionReason = 1
+	// The region reached the subtree from a retained directory in another shard.
+	RetentionReason_RETENTION_REASON_PARENT RetentionReason = 2
+	// The node is configured to retain and return leases constantly.
+	RetentionReason_RETENTION_REASON_CHURN RetentionReason = 3
+)
+
+// Enum value maps for RetentionReason.
+var (
+	RetentionReason_name = map[int32]string{
+		0: "RETENTION_REASON_READS",
+		1: "RETENTION_REASON_READS_AND_WRITES",
+		2: "RETENTION_REASON_PARENT",
+		3: "RETENTION_REASON_CHURN",
+	}
+	RetentionReason_value = map[string]int32{
+		"RETENTION_REASON_READS":            0,
+		"RETENTION_REASON_READS_AND_WRITES": 1,
+		"RETENTION_REASON_PARENT":           2,
+		"RETENTION_REASON_CHURN":            3,
+	}
+)
+
+func (x RetentionReason) Enum() *RetentionReason {
+	p := new(RetentionReason)
+	*p = x
+	return p
+}
+
+func (x RetentionReason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RetentionReason) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_pb_metapb_shard_proto_enumTypes[0].Descriptor()
+}
+
+func (RetentionReason) Type() protoreflect.EnumType {
+	return &file_internal_pb_metapb_shard_proto_enumTypes[0]
+}
+
+func (x RetentionReason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RetentionReason.Descriptor instead.
+func (RetentionReason) EnumDescriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{0}
+}
+
 type Reason int32
 
 const (
@@ -67,11 +123,11 @@ func (x Reason) String() string {
 }
 
 func (Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_pb_metapb_shard_proto_enumTypes[0].Descriptor()
+	return file_internal_pb_metapb_shard_proto_enumTypes[1].Descriptor()
 }
 
 func (Reason) Type() protoreflect.EnumType {
-	return &file_internal_pb_metapb_shard_proto_enumTypes[0]
+	return &file_internal_pb_metapb_shard_proto_enumTypes[1]
 }
 
 func (x Reason) Number() protoreflect.EnumNumber {
@@ -80,7 +136,7 @@ func (x Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reason.Descriptor instead.
 func (Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{0}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{1}
 }
 
 // LogEntry is one entry of a shard's log.
@@ -618,7 +674,9 @@ type Acquire struct {
 	// If this name is present, it and its inode are leased.
 	IfPresent *Lookup `protobuf:"bytes,2,opt,name=if_present,json=ifPresent,proto3" json:"if_present,omitempty"`
 	// The proposer waits for every region's confirmation of this entry.
-	IsBarrier     bool `protobuf:"varint,3,opt,name=is_barrier,json=isBarrier,proto3" json:"is_barrier,omitempty"`
+	IsBarrier bool `protobuf:"varint,3,opt,name=is_barrier,json=isBarrier,proto3" json:"is_barrier,omitempty"`
+	// Subtrees to lease and retain. Apply sets region and unix_nanoseconds.
+	Retentions    []*Retention `protobuf:"bytes,4,rep,name=retentions,proto3" json:"retentions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -674,17 +732,140 @@ func (x *Acquire) GetIsBarrier() bool {
 	return false
 }
 
+func (x *Acquire) GetRetentions() []*Retention {
+	if x != nil {
+		return x.Retentions
+	}
+	return nil
+}
+
+// Retention is a subtree lease that other regions' writes do not revoke. Its region confirms each of them.
+type Retention struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Root            uint64                 `protobuf:"fixed64,1,opt,name=root,proto3" json:"root,omitempty"`
+	Reason          RetentionReason        `protobuf:"varint,2,opt,name=reason,proto3,enum=kivo.meta.RetentionReason" json:"reason,omitempty"`
+	Region          uint32                 `protobuf:"varint,3,opt,name=region,proto3" json:"region,omitempty"`
+	UnixNanoseconds int64                  `protobuf:"fixed64,4,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Retention) Reset() {
+	*x = Retention{}
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Retention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Retention) ProtoMessage() {}
+
+func (x *Retention) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Retention.ProtoReflect.Descriptor instead.
+func (*Retention) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Retention) GetRoot() uint64 {
+	if x != nil {
+		return x.Root
+	}
+	return 0
+}
+
+func (x *Retention) GetReason() RetentionReason {
+	if x != nil {
+		return x.Reason
+	}
+	return RetentionReason_RETENTION_REASON_READS
+}
+
+func (x *Retention) GetRegion() uint32 {
+	if x != nil {
+		return x.Region
+	}
+	return 0
+}
+
+func (x *Retention) GetUnixNanoseconds() int64 {
+	if x != nil {
+		return x.UnixNanoseconds
+	}
+	return 0
+}
+
+// RetentionList is stored in the lease row of a retained subtree, in order of region.
+type RetentionList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Retentions    []*Retention           `protobuf:"bytes,1,rep,name=retentions,proto3" json:"retentions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetentionList) Reset() {
+	*x = RetentionList{}
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetentionList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetentionList) ProtoMessage() {}
+
+func (x *RetentionList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetentionList.ProtoReflect.Descriptor instead.
+func (*RetentionList) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RetentionList) GetRetentions() []*Retention {
+	if x != nil {
+		return x.Retentions
+	}
+	return nil
+}
+
 // Relinquish ends leases of the proposer's region.
 type Relinquish struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          []*Key                 `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Keys  []*Key                 `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Keys that clients cache under the relinquished subtrees. Each gets a lease of its own, so it needs no recall.
+	KeptKeys      []*Key `protobuf:"bytes,2,rep,name=kept_keys,json=keptKeys,proto3" json:"kept_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Relinquish) Reset() {
 	*x = Relinquish{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[6]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +877,7 @@ func (x *Relinquish) String() string {
 func (*Relinquish) ProtoMessage() {}
 
 func (x *Relinquish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[6]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,12 +890,19 @@ func (x *Relinquish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relinquish.ProtoReflect.Descriptor instead.
 func (*Relinquish) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Relinquish) GetKeys() []*Key {
 	if x != nil {
 		return x.Keys
+	}
+	return nil
+}
+
+func (x *Relinquish) GetKeptKeys() []*Key {
+	if x != nil {
+		return x.KeptKeys
 	}
 	return nil
 }
@@ -729,7 +917,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[7]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +929,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[7]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +942,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Join) GetGeneration() uint64 {
@@ -775,7 +963,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[8]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +975,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[8]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +988,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Renew) GetProgress() *Progress {
@@ -823,7 +1011,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[9]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +1023,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[9]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +1036,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Expire) GetRegion() uint32 {
@@ -882,7 +1070,7 @@ type Failback struct {
 
 func (x *Failback) Reset() {
 	*x = Failback{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[10]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +1082,7 @@ func (x *Failback) String() string {
 func (*Failback) ProtoMessage() {}
 
 func (x *Failback) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[10]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +1095,7 @@ func (x *Failback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failback.ProtoReflect.Descriptor instead.
 func (*Failback) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Failback) GetGeneration() uint64 {
@@ -935,7 +1123,7 @@ type RegionLease struct {
 
 func (x *RegionLease) Reset() {
 	*x = RegionLease{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[11]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1135,7 @@ func (x *RegionLease) String() string {
 func (*RegionLease) ProtoMessage() {}
 
 func (x *RegionLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[11]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1148,7 @@ func (x *RegionLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionLease.ProtoReflect.Descriptor instead.
 func (*RegionLease) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RegionLease) GetGeneration() uint64 {
@@ -1027,7 +1215,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[12]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1227,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[12]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1240,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Progress) GetShard() uint32 {
@@ -1135,7 +1323,7 @@ type OwnershipRecord struct {
 
 func (x *OwnershipRecord) Reset() {
 	*x = OwnershipRecord{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[13]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1335,7 @@ func (x *OwnershipRecord) String() string {
 func (*OwnershipRecord) ProtoMessage() {}
 
 func (x *OwnershipRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[13]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1348,7 @@ func (x *OwnershipRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnershipRecord.ProtoReflect.Descriptor instead.
 func (*OwnershipRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OwnershipRecord) GetAssignedRegion() uint32 {
@@ -1220,7 +1408,7 @@ type SetRecord struct {
 
 func (x *SetRecord) Reset() {
 	*x = SetRecord{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[14]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1420,7 @@ func (x *SetRecord) String() string {
 func (*SetRecord) ProtoMessage() {}
 
 func (x *SetRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[14]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1433,7 @@ func (x *SetRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRecord.ProtoReflect.Descriptor instead.
 func (*SetRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetRecord) GetInode() uint64 {
@@ -1280,7 +1468,7 @@ type TrafficRequest struct {
 
 func (x *TrafficRequest) Reset() {
 	*x = TrafficRequest{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[15]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1480,7 @@ func (x *TrafficRequest) String() string {
 func (*TrafficRequest) ProtoMessage() {}
 
 func (x *TrafficRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[15]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1493,7 @@ func (x *TrafficRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficRequest.ProtoReflect.Descriptor instead.
 func (*TrafficRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TrafficRequest) GetShard() uint32 {
@@ -1334,7 +1522,7 @@ type ChildTraffic struct {
 
 func (x *ChildTraffic) Reset() {
 	*x = ChildTraffic{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[16]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1534,7 @@ func (x *ChildTraffic) String() string {
 func (*ChildTraffic) ProtoMessage() {}
 
 func (x *ChildTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[16]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1547,7 @@ func (x *ChildTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildTraffic.ProtoReflect.Descriptor instead.
 func (*ChildTraffic) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChildTraffic) GetChild() uint64 {
@@ -1395,7 +1583,7 @@ type TrafficResponse struct {
 
 func (x *TrafficResponse) Reset() {
 	*x = TrafficResponse{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[17]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1595,7 @@ func (x *TrafficResponse) String() string {
 func (*TrafficResponse) ProtoMessage() {}
 
 func (x *TrafficResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[17]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1608,7 @@ func (x *TrafficResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficResponse.ProtoReflect.Descriptor instead.
 func (*TrafficResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TrafficResponse) GetParentRecords() []*OwnershipRecord {
@@ -1439,16 +1627,18 @@ func (x *TrafficResponse) GetLastHandoffIndex() uint64 {
 
 // PrefetchRequest asks a replica to lease the subtrees of sibling directories for its region.
 type PrefetchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Directories   []uint64               `protobuf:"fixed64,2,rep,packed,name=directories,proto3" json:"directories,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Shard       uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Directories []uint64               `protobuf:"fixed64,2,rep,packed,name=directories,proto3" json:"directories,omitempty"`
+	// The region retains the directories' parent, so it may retain those that are not quiet.
+	IsParentRetained bool `protobuf:"varint,3,opt,name=is_parent_retained,json=isParentRetained,proto3" json:"is_parent_retained,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PrefetchRequest) Reset() {
 	*x = PrefetchRequest{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[18]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1650,7 @@ func (x *PrefetchRequest) String() string {
 func (*PrefetchRequest) ProtoMessage() {}
 
 func (x *PrefetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[18]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1663,7 @@ func (x *PrefetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefetchRequest.ProtoReflect.Descriptor instead.
 func (*PrefetchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PrefetchRequest) GetShard() uint32 {
@@ -1490,6 +1680,13 @@ func (x *PrefetchRequest) GetDirectories() []uint64 {
 	return nil
 }
 
+func (x *PrefetchRequest) GetIsParentRetained() bool {
+	if x != nil {
+		return x.IsParentRetained
+	}
+	return false
+}
+
 type PrefetchResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1498,7 +1695,7 @@ type PrefetchResponse struct {
 
 func (x *PrefetchResponse) Reset() {
 	*x = PrefetchResponse{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[19]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1707,7 @@ func (x *PrefetchResponse) String() string {
 func (*PrefetchResponse) ProtoMessage() {}
 
 func (x *PrefetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[19]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1720,7 @@ func (x *PrefetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefetchResponse.ProtoReflect.Descriptor instead.
 func (*PrefetchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 type LocateRequest struct {
@@ -1539,7 +1736,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1748,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1761,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LocateRequest) GetInode() uint64 {
@@ -1600,14 +1797,16 @@ type Location struct {
 	Record      *OwnershipRecord `protobuf:"bytes,5,opt,name=record,proto3" json:"record,omitempty"`
 	OwnerRegion uint32           `protobuf:"varint,6,opt,name=owner_region,json=ownerRegion,proto3" json:"owner_region,omitempty"`
 	// Recent writes per second below the inode, indexed by region.
-	WriteRates    []float64 `protobuf:"fixed64,7,rep,packed,name=write_rates,json=writeRates,proto3" json:"write_rates,omitempty"`
+	WriteRates []float64 `protobuf:"fixed64,7,rep,packed,name=write_rates,json=writeRates,proto3" json:"write_rates,omitempty"`
+	// The narrowest retained subtree that contains the inode, for each region that has one.
+	Retentions    []*Retention `protobuf:"bytes,8,rep,name=retentions,proto3" json:"retentions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1818,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1831,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Location) GetErrno() uint32 {
@@ -1684,6 +1883,13 @@ func (x *Location) GetWriteRates() []float64 {
 	return nil
 }
 
+func (x *Location) GetRetentions() []*Retention {
+	if x != nil {
+		return x.Retentions
+	}
+	return nil
+}
+
 type GetOwnerRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Inode         uint64                 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
@@ -1693,7 +1899,7 @@ type GetOwnerRequest struct {
 
 func (x *GetOwnerRequest) Reset() {
 	*x = GetOwnerRequest{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1911,7 @@ func (x *GetOwnerRequest) String() string {
 func (*GetOwnerRequest) ProtoMessage() {}
 
 func (x *GetOwnerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1924,7 @@ func (x *GetOwnerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOwnerRequest.ProtoReflect.Descriptor instead.
 func (*GetOwnerRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetOwnerRequest) GetInode() uint64 {
@@ -1740,7 +1946,7 @@ type SetOwnerRequest struct {
 
 func (x *SetOwnerRequest) Reset() {
 	*x = SetOwnerRequest{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1958,7 @@ func (x *SetOwnerRequest) String() string {
 func (*SetOwnerRequest) ProtoMessage() {}
 
 func (x *SetOwnerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1971,7 @@ func (x *SetOwnerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOwnerRequest.ProtoReflect.Descriptor instead.
 func (*SetOwnerRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetOwnerRequest) GetInode() uint64 {
@@ -1793,14 +1999,16 @@ type Owner struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Location *Location              `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
 	// The path of the inode that has the record. Empty for a shard's default record.
-	RecordPath    []byte `protobuf:"bytes,2,opt,name=record_path,json=recordPath,proto3" json:"record_path,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RecordPath []byte `protobuf:"bytes,2,opt,name=record_path,json=recordPath,proto3" json:"record_path,omitempty"`
+	// The path of each root in location.retentions.
+	RetentionPaths [][]byte `protobuf:"bytes,3,rep,name=retention_paths,json=retentionPaths,proto3" json:"retention_paths,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +2020,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +2033,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Owner) GetLocation() *Location {
@@ -1842,6 +2050,13 @@ func (x *Owner) GetRecordPath() []byte {
 	return nil
 }
 
+func (x *Owner) GetRetentionPaths() [][]byte {
+	if x != nil {
+		return x.RetentionPaths
+	}
+	return nil
+}
+
 type GetActivityRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1850,7 +2065,7 @@ type GetActivityRequest struct {
 
 func (x *GetActivityRequest) Reset() {
 	*x = GetActivityRequest{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[25]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +2077,7 @@ func (x *GetActivityRequest) String() string {
 func (*GetActivityRequest) ProtoMessage() {}
 
 func (x *GetActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[25]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +2090,7 @@ func (x *GetActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetActivityRequest.ProtoReflect.Descriptor instead.
 func (*GetActivityRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 type Activity struct {
@@ -1888,7 +2103,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[26]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +2115,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[26]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +2128,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Activity) GetBusySubtrees() []*BusySubtree {
@@ -1940,7 +2155,7 @@ type BusySubtree struct {
 
 func (x *BusySubtree) Reset() {
 	*x = BusySubtree{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[27]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2167,7 @@ func (x *BusySubtree) String() string {
 func (*BusySubtree) ProtoMessage() {}
 
 func (x *BusySubtree) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[27]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2180,7 @@ func (x *BusySubtree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BusySubtree.ProtoReflect.Descriptor instead.
 func (*BusySubtree) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BusySubtree) GetPath() []byte {
@@ -1995,7 +2210,7 @@ type SlowRequest struct {
 
 func (x *SlowRequest) Reset() {
 	*x = SlowRequest{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[28]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2222,7 @@ func (x *SlowRequest) String() string {
 func (*SlowRequest) ProtoMessage() {}
 
 func (x *SlowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[28]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2235,7 @@ func (x *SlowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowRequest.ProtoReflect.Descriptor instead.
 func (*SlowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SlowRequest) GetSession() uint64 {
@@ -2099,16 +2314,29 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\"T\n" +
 	"\x0eExecuteRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12,\n" +
-	"\acommand\x18\x02 \x01(\v2\x12.kivo.meta.CommandR\acommand\"~\n" +
+	"\acommand\x18\x02 \x01(\v2\x12.kivo.meta.CommandR\acommand\"\xb4\x01\n" +
 	"\aAcquire\x12\"\n" +
 	"\x04keys\x18\x01 \x03(\v2\x0e.kivo.meta.KeyR\x04keys\x120\n" +
 	"\n" +
 	"if_present\x18\x02 \x01(\v2\x11.kivo.meta.LookupR\tifPresent\x12\x1d\n" +
 	"\n" +
-	"is_barrier\x18\x03 \x01(\bR\tisBarrier\"0\n" +
+	"is_barrier\x18\x03 \x01(\bR\tisBarrier\x124\n" +
+	"\n" +
+	"retentions\x18\x04 \x03(\v2\x14.kivo.meta.RetentionR\n" +
+	"retentions\"\x96\x01\n" +
+	"\tRetention\x12\x12\n" +
+	"\x04root\x18\x01 \x01(\x06R\x04root\x122\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x1a.kivo.meta.RetentionReasonR\x06reason\x12\x16\n" +
+	"\x06region\x18\x03 \x01(\rR\x06region\x12)\n" +
+	"\x10unix_nanoseconds\x18\x04 \x01(\x10R\x0funixNanoseconds\"E\n" +
+	"\rRetentionList\x124\n" +
+	"\n" +
+	"retentions\x18\x01 \x03(\v2\x14.kivo.meta.RetentionR\n" +
+	"retentions\"]\n" +
 	"\n" +
 	"Relinquish\x12\"\n" +
-	"\x04keys\x18\x01 \x03(\v2\x0e.kivo.meta.KeyR\x04keys\"&\n" +
+	"\x04keys\x18\x01 \x03(\v2\x0e.kivo.meta.KeyR\x04keys\x12+\n" +
+	"\tkept_keys\x18\x02 \x03(\v2\x0e.kivo.meta.KeyR\bkeptKeys\"&\n" +
 	"\x04Join\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2164,16 +2392,17 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\fwrite_counts\x18\x03 \x03(\rR\vwriteCounts\"\x82\x01\n" +
 	"\x0fTrafficResponse\x12A\n" +
 	"\x0eparent_records\x18\x01 \x03(\v2\x1a.kivo.meta.OwnershipRecordR\rparentRecords\x12,\n" +
-	"\x12last_handoff_index\x18\x02 \x01(\x04R\x10lastHandoffIndex\"I\n" +
+	"\x12last_handoff_index\x18\x02 \x01(\x04R\x10lastHandoffIndex\"w\n" +
 	"\x0fPrefetchRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12 \n" +
-	"\vdirectories\x18\x02 \x03(\x06R\vdirectories\"\x12\n" +
+	"\vdirectories\x18\x02 \x03(\x06R\vdirectories\x12,\n" +
+	"\x12is_parent_retained\x18\x03 \x01(\bR\x10isParentRetained\"\x12\n" +
 	"\x10PrefetchResponse\"Z\n" +
 	"\rLocateRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x14\n" +
 	"\x05child\x18\x02 \x01(\x06R\x05child\x12\x1d\n" +
 	"\n" +
-	"is_current\x18\x03 \x01(\bR\tisCurrent\"\xf2\x01\n" +
+	"is_current\x18\x03 \x01(\bR\tisCurrent\"\xa8\x02\n" +
 	"\bLocation\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x06R\x06parent\x12\x1d\n" +
@@ -2183,18 +2412,22 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\x06record\x18\x05 \x01(\v2\x1a.kivo.meta.OwnershipRecordR\x06record\x12!\n" +
 	"\fowner_region\x18\x06 \x01(\rR\vownerRegion\x12\x1f\n" +
 	"\vwrite_rates\x18\a \x03(\x01R\n" +
-	"writeRates\"'\n" +
+	"writeRates\x124\n" +
+	"\n" +
+	"retentions\x18\b \x03(\v2\x14.kivo.meta.RetentionR\n" +
+	"retentions\"'\n" +
 	"\x0fGetOwnerRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\"\x86\x01\n" +
 	"\x0fSetOwnerRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12,\n" +
 	"\x0fassigned_region\x18\x02 \x01(\rH\x00R\x0eassignedRegion\x88\x01\x01\x12\x1b\n" +
 	"\tis_pinned\x18\x03 \x01(\bR\bisPinnedB\x12\n" +
-	"\x10_assigned_region\"Y\n" +
+	"\x10_assigned_region\"\x82\x01\n" +
 	"\x05Owner\x12/\n" +
 	"\blocation\x18\x01 \x01(\v2\x13.kivo.meta.LocationR\blocation\x12\x1f\n" +
 	"\vrecord_path\x18\x02 \x01(\fR\n" +
-	"recordPath\"\x14\n" +
+	"recordPath\x12'\n" +
+	"\x0fretention_paths\x18\x03 \x03(\fR\x0eretentionPaths\"\x14\n" +
 	"\x12GetActivityRequest\"\x84\x01\n" +
 	"\bActivity\x12;\n" +
 	"\rbusy_subtrees\x18\x01 \x03(\v2\x16.kivo.meta.BusySubtreeR\fbusySubtrees\x12;\n" +
@@ -2207,7 +2440,12 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\fR\x04path\x121\n" +
 	"\x14duration_nanoseconds\x18\x04 \x01(\x03R\x13durationNanoseconds\x12'\n" +
-	"\x0fage_nanoseconds\x18\x05 \x01(\x03R\x0eageNanoseconds*\x7f\n" +
+	"\x0fage_nanoseconds\x18\x05 \x01(\x03R\x0eageNanoseconds*\x8d\x01\n" +
+	"\x0fRetentionReason\x12\x1a\n" +
+	"\x16RETENTION_REASON_READS\x10\x00\x12%\n" +
+	"!RETENTION_REASON_READS_AND_WRITES\x10\x01\x12\x1b\n" +
+	"\x17RETENTION_REASON_PARENT\x10\x02\x12\x1a\n" +
+	"\x16RETENTION_REASON_CHURN\x10\x03*\x7f\n" +
 	"\x06Reason\x12\x12\n" +
 	"\x0eREASON_DEFAULT\x10\x00\x12\x12\n" +
 	"\x0eREASON_CREATED\x10\x01\x12\x12\n" +
@@ -2238,100 +2476,108 @@ func file_internal_pb_metapb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_pb_metapb_shard_proto_rawDescData
 }
 
-var file_internal_pb_metapb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_pb_metapb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_pb_metapb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_pb_metapb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_pb_metapb_shard_proto_goTypes = []any{
-	(Reason)(0),                    // 0: kivo.meta.Reason
-	(*LogEntry)(nil),               // 1: kivo.meta.LogEntry
-	(*Command)(nil),                // 2: kivo.meta.Command
-	(*SessionList)(nil),            // 3: kivo.meta.SessionList
-	(*CommandResult)(nil),          // 4: kivo.meta.CommandResult
-	(*ExecuteRequest)(nil),         // 5: kivo.meta.ExecuteRequest
-	(*Acquire)(nil),                // 6: kivo.meta.Acquire
-	(*Relinquish)(nil),             // 7: kivo.meta.Relinquish
-	(*Join)(nil),                   // 8: kivo.meta.Join
-	(*Renew)(nil),                  // 9: kivo.meta.Renew
-	(*Expire)(nil),                 // 10: kivo.meta.Expire
-	(*Failback)(nil),               // 11: kivo.meta.Failback
-	(*RegionLease)(nil),            // 12: kivo.meta.RegionLease
-	(*Progress)(nil),               // 13: kivo.meta.Progress
-	(*OwnershipRecord)(nil),        // 14: kivo.meta.OwnershipRecord
-	(*SetRecord)(nil),              // 15: kivo.meta.SetRecord
-	(*TrafficRequest)(nil),         // 16: kivo.meta.TrafficRequest
-	(*ChildTraffic)(nil),           // 17: kivo.meta.ChildTraffic
-	(*TrafficResponse)(nil),        // 18: kivo.meta.TrafficResponse
-	(*PrefetchRequest)(nil),        // 19: kivo.meta.PrefetchRequest
-	(*PrefetchResponse)(nil),       // 20: kivo.meta.PrefetchResponse
-	(*LocateRequest)(nil),          // 21: kivo.meta.LocateRequest
-	(*Location)(nil),               // 22: kivo.meta.Location
-	(*GetOwnerRequest)(nil),        // 23: kivo.meta.GetOwnerRequest
-	(*SetOwnerRequest)(nil),        // 24: kivo.meta.SetOwnerRequest
-	(*Owner)(nil),                  // 25: kivo.meta.Owner
-	(*GetActivityRequest)(nil),     // 26: kivo.meta.GetActivityRequest
-	(*Activity)(nil),               // 27: kivo.meta.Activity
-	(*BusySubtree)(nil),            // 28: kivo.meta.BusySubtree
-	(*SlowRequest)(nil),            // 29: kivo.meta.SlowRequest
-	(*Operation)(nil),              // 30: kivo.meta.Operation
-	(*AcquireWriteRight)(nil),      // 31: kivo.meta.AcquireWriteRight
-	(*YieldLocks)(nil),             // 32: kivo.meta.YieldLocks
-	(*NamespaceCommand)(nil),       // 33: kivo.meta.NamespaceCommand
-	(*NamespaceCommandResult)(nil), // 34: kivo.meta.NamespaceCommandResult
-	(*Key)(nil),                    // 35: kivo.meta.Key
-	(*Lookup)(nil),                 // 36: kivo.meta.Lookup
-	(*ListWriteLeasesRequest)(nil), // 37: kivo.meta.ListWriteLeasesRequest
-	(*WriteLeaseListing)(nil),      // 38: kivo.meta.WriteLeaseListing
+	(RetentionReason)(0),           // 0: kivo.meta.RetentionReason
+	(Reason)(0),                    // 1: kivo.meta.Reason
+	(*LogEntry)(nil),               // 2: kivo.meta.LogEntry
+	(*Command)(nil),                // 3: kivo.meta.Command
+	(*SessionList)(nil),            // 4: kivo.meta.SessionList
+	(*CommandResult)(nil),          // 5: kivo.meta.CommandResult
+	(*ExecuteRequest)(nil),         // 6: kivo.meta.ExecuteRequest
+	(*Acquire)(nil),                // 7: kivo.meta.Acquire
+	(*Retention)(nil),              // 8: kivo.meta.Retention
+	(*RetentionList)(nil),          // 9: kivo.meta.RetentionList
+	(*Relinquish)(nil),             // 10: kivo.meta.Relinquish
+	(*Join)(nil),                   // 11: kivo.meta.Join
+	(*Renew)(nil),                  // 12: kivo.meta.Renew
+	(*Expire)(nil),                 // 13: kivo.meta.Expire
+	(*Failback)(nil),               // 14: kivo.meta.Failback
+	(*RegionLease)(nil),            // 15: kivo.meta.RegionLease
+	(*Progress)(nil),               // 16: kivo.meta.Progress
+	(*OwnershipRecord)(nil),        // 17: kivo.meta.OwnershipRecord
+	(*SetRecord)(nil),              // 18: kivo.meta.SetRecord
+	(*TrafficRequest)(nil),         // 19: kivo.meta.TrafficRequest
+	(*ChildTraffic)(nil),           // 20: kivo.meta.ChildTraffic
+	(*TrafficResponse)(nil),        // 21: kivo.meta.TrafficResponse
+	(*PrefetchRequest)(nil),        // 22: kivo.meta.PrefetchRequest
+	(*PrefetchResponse)(nil),       // 23: kivo.meta.PrefetchResponse
+	(*LocateRequest)(nil),          // 24: kivo.meta.LocateRequest
+	(*Location)(nil),               // 25: kivo.meta.Location
+	(*GetOwnerRequest)(nil),        // 26: kivo.meta.GetOwnerRequest
+	(*SetOwnerRequest)(nil),        // 27: kivo.meta.SetOwnerRequest
+	(*Owner)(nil),                  // 28: kivo.meta.Owner
+	(*GetActivityRequest)(nil),     // 29: kivo.meta.GetActivityRequest
+	(*Activity)(nil),               // 30: kivo.meta.Activity
+	(*BusySubtree)(nil),            // 31: kivo.meta.BusySubtree
+	(*SlowRequest)(nil),            // 32: kivo.meta.SlowRequest
+	(*Operation)(nil),              // 33: kivo.meta.Operation
+	(*AcquireWriteRight)(nil),      // 34: kivo.meta.AcquireWriteRight
+	(*YieldLocks)(nil),             // 35: kivo.meta.YieldLocks
+	(*NamespaceCommand)(nil),       // 36: kivo.meta.NamespaceCommand
+	(*NamespaceCommandResult)(nil), // 37: kivo.meta.NamespaceCommandResult
+	(*Key)(nil),                    // 38: kivo.meta.Key
+	(*Lookup)(nil),                 // 39: kivo.meta.Lookup
+	(*ListWriteLeasesRequest)(nil), // 40: kivo.meta.ListWriteLeasesRequest
+	(*WriteLeaseListing)(nil),      // 41: kivo.meta.WriteLeaseListing
 }
 var file_internal_pb_metapb_shard_proto_depIdxs = []int32{
-	30, // 0: kivo.meta.LogEntry.operation:type_name -> kivo.meta.Operation
-	2,  // 1: kivo.meta.LogEntry.command:type_name -> kivo.meta.Command
-	6,  // 2: kivo.meta.LogEntry.acquire:type_name -> kivo.meta.Acquire
-	7,  // 3: kivo.meta.LogEntry.relinquish:type_name -> kivo.meta.Relinquish
-	8,  // 4: kivo.meta.LogEntry.join:type_name -> kivo.meta.Join
-	9,  // 5: kivo.meta.LogEntry.renew:type_name -> kivo.meta.Renew
-	10, // 6: kivo.meta.LogEntry.expire:type_name -> kivo.meta.Expire
-	11, // 7: kivo.meta.LogEntry.failback:type_name -> kivo.meta.Failback
-	31, // 8: kivo.meta.LogEntry.acquire_write_right:type_name -> kivo.meta.AcquireWriteRight
-	32, // 9: kivo.meta.LogEntry.yield_locks:type_name -> kivo.meta.YieldLocks
-	33, // 10: kivo.meta.Command.namespace:type_name -> kivo.meta.NamespaceCommand
-	3,  // 11: kivo.meta.Command.fence:type_name -> kivo.meta.SessionList
-	3,  // 12: kivo.meta.Command.purge:type_name -> kivo.meta.SessionList
-	15, // 13: kivo.meta.Command.set_record:type_name -> kivo.meta.SetRecord
-	34, // 14: kivo.meta.CommandResult.namespace:type_name -> kivo.meta.NamespaceCommandResult
-	2,  // 15: kivo.meta.ExecuteRequest.command:type_name -> kivo.meta.Command
-	35, // 16: kivo.meta.Acquire.keys:type_name -> kivo.meta.Key
-	36, // 17: kivo.meta.Acquire.if_present:type_name -> kivo.meta.Lookup
-	35, // 18: kivo.meta.Relinquish.keys:type_name -> kivo.meta.Key
-	13, // 19: kivo.meta.Renew.progress:type_name -> kivo.meta.Progress
-	0,  // 20: kivo.meta.OwnershipRecord.reason:type_name -> kivo.meta.Reason
-	14, // 21: kivo.meta.SetRecord.record:type_name -> kivo.meta.OwnershipRecord
-	17, // 22: kivo.meta.TrafficRequest.children:type_name -> kivo.meta.ChildTraffic
-	14, // 23: kivo.meta.TrafficResponse.parent_records:type_name -> kivo.meta.OwnershipRecord
-	14, // 24: kivo.meta.Location.record:type_name -> kivo.meta.OwnershipRecord
-	22, // 25: kivo.meta.Owner.location:type_name -> kivo.meta.Location
-	28, // 26: kivo.meta.Activity.busy_subtrees:type_name -> kivo.meta.BusySubtree
-	29, // 27: kivo.meta.Activity.slow_requests:type_name -> kivo.meta.SlowRequest
-	22, // 28: kivo.meta.BusySubtree.location:type_name -> kivo.meta.Location
-	5,  // 29: kivo.meta.Shards.Execute:input_type -> kivo.meta.ExecuteRequest
-	16, // 30: kivo.meta.Shards.ExchangeTraffic:input_type -> kivo.meta.TrafficRequest
-	21, // 31: kivo.meta.Shards.Locate:input_type -> kivo.meta.LocateRequest
-	19, // 32: kivo.meta.Shards.Prefetch:input_type -> kivo.meta.PrefetchRequest
-	23, // 33: kivo.meta.Ownership.GetOwner:input_type -> kivo.meta.GetOwnerRequest
-	24, // 34: kivo.meta.Ownership.SetOwner:input_type -> kivo.meta.SetOwnerRequest
-	26, // 35: kivo.meta.Ownership.GetActivity:input_type -> kivo.meta.GetActivityRequest
-	37, // 36: kivo.meta.Ownership.ListWriteLeases:input_type -> kivo.meta.ListWriteLeasesRequest
-	4,  // 37: kivo.meta.Shards.Execute:output_type -> kivo.meta.CommandResult
-	18, // 38: kivo.meta.Shards.ExchangeTraffic:output_type -> kivo.meta.TrafficResponse
-	22, // 39: kivo.meta.Shards.Locate:output_type -> kivo.meta.Location
-	20, // 40: kivo.meta.Shards.Prefetch:output_type -> kivo.meta.PrefetchResponse
-	25, // 41: kivo.meta.Ownership.GetOwner:output_type -> kivo.meta.Owner
-	25, // 42: kivo.meta.Ownership.SetOwner:output_type -> kivo.meta.Owner
-	27, // 43: kivo.meta.Ownership.GetActivity:output_type -> kivo.meta.Activity
-	38, // 44: kivo.meta.Ownership.ListWriteLeases:output_type -> kivo.meta.WriteLeaseListing
-	37, // [37:45] is the sub-list for method output_type
-	29, // [29:37] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	33, // 0: kivo.meta.LogEntry.operation:type_name -> kivo.meta.Operation
+	3,  // 1: kivo.meta.LogEntry.command:type_name -> kivo.meta.Command
+	7,  // 2: kivo.meta.LogEntry.acquire:type_name -> kivo.meta.Acquire
+	10, // 3: kivo.meta.LogEntry.relinquish:type_name -> kivo.meta.Relinquish
+	11, // 4: kivo.meta.LogEntry.join:type_name -> kivo.meta.Join
+	12, // 5: kivo.meta.LogEntry.renew:type_name -> kivo.meta.Renew
+	13, // 6: kivo.meta.LogEntry.expire:type_name -> kivo.meta.Expire
+	14, // 7: kivo.meta.LogEntry.failback:type_name -> kivo.meta.Failback
+	34, // 8: kivo.meta.LogEntry.acquire_write_right:type_name -> kivo.meta.AcquireWriteRight
+	35, // 9: kivo.meta.LogEntry.yield_locks:type_name -> kivo.meta.YieldLocks
+	36, // 10: kivo.meta.Command.namespace:type_name -> kivo.meta.NamespaceCommand
+	4,  // 11: kivo.meta.Command.fence:type_name -> kivo.meta.SessionList
+	4,  // 12: kivo.meta.Command.purge:type_name -> kivo.meta.SessionList
+	18, // 13: kivo.meta.Command.set_record:type_name -> kivo.meta.SetRecord
+	37, // 14: kivo.meta.CommandResult.namespace:type_name -> kivo.meta.NamespaceCommandResult
+	3,  // 15: kivo.meta.ExecuteRequest.command:type_name -> kivo.meta.Command
+	38, // 16: kivo.meta.Acquire.keys:type_name -> kivo.meta.Key
+	39, // 17: kivo.meta.Acquire.if_present:type_name -> kivo.meta.Lookup
+	8,  // 18: kivo.meta.Acquire.retentions:type_name -> kivo.meta.Retention
+	0,  // 19: kivo.meta.Retention.reason:type_name -> kivo.meta.RetentionReason
+	8,  // 20: kivo.meta.RetentionList.retentions:type_name -> kivo.meta.Retention
+	38, // 21: kivo.meta.Relinquish.keys:type_name -> kivo.meta.Key
+	38, // 22: kivo.meta.Relinquish.kept_keys:type_name -> kivo.meta.Key
+	16, // 23: kivo.meta.Renew.progress:type_name -> kivo.meta.Progress
+	1,  // 24: kivo.meta.OwnershipRecord.reason:type_name -> kivo.meta.Reason
+	17, // 25: kivo.meta.SetRecord.record:type_name -> kivo.meta.OwnershipRecord
+	20, // 26: kivo.meta.TrafficRequest.children:type_name -> kivo.meta.ChildTraffic
+	17, // 27: kivo.meta.TrafficResponse.parent_records:type_name -> kivo.meta.OwnershipRecord
+	17, // 28: kivo.meta.Location.record:type_name -> kivo.meta.OwnershipRecord
+	8,  // 29: kivo.meta.Location.retentions:type_name -> kivo.meta.Retention
+	25, // 30: kivo.meta.Owner.location:type_name -> kivo.meta.Location
+	31, // 31: kivo.meta.Activity.busy_subtrees:type_name -> kivo.meta.BusySubtree
+	32, // 32: kivo.meta.Activity.slow_requests:type_name -> kivo.meta.SlowRequest
+	25, // 33: kivo.meta.BusySubtree.location:type_name -> kivo.meta.Location
+	6,  // 34: kivo.meta.Shards.Execute:input_type -> kivo.meta.ExecuteRequest
+	19, // 35: kivo.meta.Shards.ExchangeTraffic:input_type -> kivo.meta.TrafficRequest
+	24, // 36: kivo.meta.Shards.Locate:input_type -> kivo.meta.LocateRequest
+	22, // 37: kivo.meta.Shards.Prefetch:input_type -> kivo.meta.PrefetchRequest
+	26, // 38: kivo.meta.Ownership.GetOwner:input_type -> kivo.meta.GetOwnerRequest
+	27, // 39: kivo.meta.Ownership.SetOwner:input_type -> kivo.meta.SetOwnerRequest
+	29, // 40: kivo.meta.Ownership.GetActivity:input_type -> kivo.meta.GetActivityRequest
+	40, // 41: kivo.meta.Ownership.ListWriteLeases:input_type -> kivo.meta.ListWriteLeasesRequest
+	5,  // 42: kivo.meta.Shards.Execute:output_type -> kivo.meta.CommandResult
+	21, // 43: kivo.meta.Shards.ExchangeTraffic:output_type -> kivo.meta.TrafficResponse
+	25, // 44: kivo.meta.Shards.Locate:output_type -> kivo.meta.Location
+	23, // 45: kivo.meta.Shards.Prefetch:output_type -> kivo.meta.PrefetchResponse
+	28, // 46: kivo.meta.Ownership.GetOwner:output_type -> kivo.meta.Owner
+	28, // 47: kivo.meta.Ownership.SetOwner:output_type -> kivo.meta.Owner
+	30, // 48: kivo.meta.Ownership.GetActivity:output_type -> kivo.meta.Activity
+	41, // 49: kivo.meta.Ownership.ListWriteLeases:output_type -> kivo.meta.WriteLeaseListing
+	42, // [42:50] is the sub-list for method output_type
+	34, // [34:42] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_shard_proto_init() }
@@ -2361,14 +2607,14 @@ func file_internal_pb_metapb_shard_proto_init() {
 		(*Command_Purge)(nil),
 		(*Command_SetRecord)(nil),
 	}
-	file_internal_pb_metapb_shard_proto_msgTypes[23].OneofWrappers = []any{}
+	file_internal_pb_metapb_shard_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_metapb_shard_proto_rawDesc), len(file_internal_pb_metapb_shard_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   29,
+			NumEnums:      2,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
