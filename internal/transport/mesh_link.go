@@ -60,15 +60,16 @@ func (link *meshLink) needsWarmup() bool {
 }
 
 func (link *meshLink) run(ctx context.Context) {
-	for delay := reconnectBackoff.BaseDelay; ; delay = min(2*delay, reconnectBackoff.MaxDelay) {
+	backoff := wait.Backoff{Min: reconnectBackoff.BaseDelay, Max: reconnectBackoff.MaxDelay}
+	for {
 		lastPongTime := link.lastPongTime.Load()
 		err := link.runStream(ctx)
 		link.lastError.Store(&err)
 		link.sender.Load().Close()
 		if link.lastPongTime.Load() != lastPongTime {
-			delay = reconnectBackoff.BaseDelay
+			backoff.Reset()
 		}
-		if wait.Sleep(ctx, delay) != nil {
+		if wait.Sleep(ctx, backoff.Next()) != nil {
 			return
 		}
 		link.resetQueue()

@@ -129,8 +129,9 @@ const (
 func (client *Client) retry(ctx context.Context, timeout time.Duration, attempt func(context.Context) error) error {
 	timeoutCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		err := attempt(timeoutCtx)
+	backoff := wait.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
+	for {
+		err, delay := attempt(timeoutCtx), backoff.Next()
 		switch {
 		case !errors.Is(err, ErrUnavailable):
 			return err

@@ -104,7 +104,7 @@ type plan struct {
 // run plans and executes an operation until its preconditions hold. It returns the inodes that changed.
 func (c *Coordinator) run(ctx context.Context, makePlan func(*view) (plan, error)) ([]*metapb.Attributes, error) {
 	view := newView(c.backend)
-	backoff := minBackoff
+	backoff := wait.Backoff{Min: minBackoff, Max: maxBackoff}
 	var unlock func()
 	for {
 		attempt, err := makePlan(view)
@@ -133,10 +133,9 @@ func (c *Coordinator) run(ctx context.Context, makePlan func(*view) (plan, error
 			}
 			defer unlock()
 		}
-		if wait.Sleep(ctx, rand.N(backoff)) != nil {
+		if wait.Sleep(ctx, rand.N(backoff.Next())) != nil {
 			return nil, ctx.Err()
 		}
-		backoff = min(2*backoff, maxBackoff)
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/process/suspend"
+	"github.com/kivane/kivo/internal/process/wait"
 )
 
 const (
@@ -94,7 +95,7 @@ func Run(ctx context.Context, options Options) (err error) {
 
 func (supervisor *supervisor) restartDaemons(ctx context.Context) error {
 	unmounted := supervisor.mount.watchUnmount()
-	delay := minRestartDelay
+	backoff := wait.Backoff{Min: minRestartDelay, Max: maxRestartDelay}
 	for {
 		startTime := time.Now()
 		err := supervisor.runDaemon(ctx, unmounted)
@@ -103,15 +104,13 @@ func (supervisor *supervisor) restartDaemons(ctx context.Context) error {
 			return err
 		}
 		if time.Since(startTime) > stableRunTime {
-			delay = minRestartDelay
+			backoff.Reset()
 		}
+		delay := backoff.Next()
 		supervisor.options.Logger.Error("mount daemon exited; restarting", "error", err, "delay", delay)
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
+		if wait.Sleep(ctx, delay) != nil {
 			return nil
 		}
-		delay = min(2*delay, maxRestartDelay)
 	}
 }
 
