@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/kivane/kivo/internal/cluster/config"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
@@ -24,40 +23,23 @@ func newConfiguredNodes(endpoint transport.Endpoint) configuredNodes {
 	return configuredNodes{transport.NewPool(endpoint, func() *clusterpb.ClusterMap { return nil }), endpoint.Cluster.ListMembers()}
 }
 
-// callAnyNode returns the first definite answer to call, which must be idempotent.
-// It starts the call on a further node after each failure and after each hedgeDelay without an answer.
-func callAnyNode[Result any](nodes configuredNodes, hedgeDelay time.Duration, call func(grpc.ClientConnInterface) (Result, error)) (result Result, _ error) {
-	type answer struct {
-		nodeName string
-		result   Result
-		err      error
+// callAnyNode runs call, which must be idempotent, with transport.CallAnyNode.
+func callAnyNode[Result any](nodes configuredNodes, hedgeDelay time.Duration, call func(grpc.ClientConnInterface) (Result, error)) (Result, error) {
+	isFinal := func(code codes.Code) bool {
+		return code == codes.NotFound || code == codes.PermissionDenied || code == codes.FailedPrecondition
 	}
-	answers := make(chan answer, len(nodes.members))
-	var failures []error
-	for startedCount := 0; len(failures) < len(nodes.members); {
-		var hedge <-chan time.Time
-		if startedCount < len(nodes.members) {
-			member := nodes.members[startedCount]
-			startedCount++
-			hedge = time.After(hedgeDelay)
-			connection := nodes.Get(member.ID, transport.ClassMetadata)
-			go func() {
-				result, err := call(connection)
-				answers <- answer{member.Name, result, err}
-			}()
-		}
-		select {
-		case <-hedge:
-		case first := <-answers:
-			switch failure := status.Convert(first.err); failure.Code() {
-			case codes.OK:
-				return first.result, nil
-			case codes.NotFound, codes.PermissionDenied, codes.FailedPrecondition:
-				return result, errors.New(failure.Message())
-			default:
-				failures = append(failures, fmt.Errorf("%s: %s", first.nodeName, failure.Message()))
-			}
-		}
+	result, failures := transport.CallAnyNode(nodes.members, hedgeDelay, isFinal, func(member config.Member) (Result, error) {
+		return call(nodes.Get(member.ID, transport.ClassMetadata))
+	})
+	if failures == nil {
+		return result, nil
 	}
-	return result, fmt.Errorf("the request failed on every node:\n%w", errors.Join(failures...))
+	var causes []error
+	for _, failure := range failures {
+		if isFinal(failure.Code()) {
+			return result, errors.New(failure.Message())
+		}
+		causes = append(causes, fmt.Errorf("%s: %s", failure.Node.Name, failure.Message()))
+	}
+	return result, fmt.Errorf("the request failed on every node:\n%w", errors.Join(causes...))
 }

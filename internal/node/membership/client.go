@@ -57,32 +57,32 @@ func (client *Client) IsReachable(node volume.NodeID) bool {
 	return slices.Contains(client.reachable, node)
 }
 
-// errUnavailable is wrapped by the error of a call that no node could carry out.
+// errUnavailable is wrapped by the error of a call that no node could execute.
 var errUnavailable = errors.New("no node could change the cluster map")
 
 // callAnyNode tries the nodes in turn. A node whose map is behind may not know the node that request names.
 func callAnyNode[Request, Response any](
 	ctx context.Context, client *Client,
 	method func(membershippb.MembershipAdminClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
-) (response Response, err error) {
-	for _, node := range client.reachable {
+) (Response, error) {
+	isUnavailable := func(code codes.Code) bool { return code == codes.Unavailable || code == codes.DeadlineExceeded }
+	isFinal := func(code codes.Code) bool { return !isUnavailable(code) && code != codes.NotFound }
+	response, failures := transport.CallAnyNode(client.reachable, transport.NoHedging, isFinal, func(node volume.NodeID) (Response, error) {
 		attemptCtx, cancel := context.WithTimeout(ctx, updateTimeout+2*reportTimeout)
-		response, err = method(membershippb.NewMembershipAdminClient(client.collector.Pool.Get(node, transport.ClassMetadata)), attemptCtx, request)
-		cancel()
-		if err == nil {
-			if clusterMap, isMap := any(response).(*clusterpb.ClusterMap); isMap && clustermap.Validate(clusterMap) == nil {
-				client.collector.ClusterMap.Update(clusterMap)
-			}
-			return response, nil
+		defer cancel()
+		return method(membershippb.NewMembershipAdminClient(client.collector.Pool.Get(node, transport.ClassMetadata)), attemptCtx, request)
+	})
+	if failures == nil {
+		if clusterMap, isMap := any(response).(*clusterpb.ClusterMap); isMap && clustermap.Validate(clusterMap) == nil {
+			client.collector.ClusterMap.Update(clusterMap)
 		}
-		if code := status.Code(err); code != codes.Unavailable && code != codes.DeadlineExceeded && code != codes.NotFound {
-			break
-		}
+		return response, nil
 	}
-	if code := status.Code(err); code == codes.Unavailable || code == codes.DeadlineExceeded {
-		return response, fmt.Errorf("%w: %s", errUnavailable, status.Convert(err).Message())
+	last := failures[len(failures)-1]
+	if isUnavailable(last.Code()) {
+		return response, fmt.Errorf("%w: %s", errUnavailable, last.Message())
 	}
-	return response, errors.New(status.Convert(err).Message())
+	return response, errors.New(last.Message())
 }
 
 // FindNode returns the node called name.
