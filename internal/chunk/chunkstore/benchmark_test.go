@@ -57,7 +57,7 @@ func openPebbleLayout(b *testing.B, isSeparated bool) (func(chunk.Reference, []b
 		MemTableSize:                64 << 20,
 		MemTableStopWritesThreshold: 4,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 4 },
-		Logger:                      pebbleLogger{makeConfig(nil).Logger},
+		Logger:                      newIndexLogger(makeConfig(nil).Logger),
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/storage/disk"
+	"github.com/kivane/kivo/internal/storage/kv"
 )
 
 // The first byte of an index key. docs/storage.md lists the keys and values.
@@ -109,7 +110,7 @@ func (store *Store) openIndex() error {
 		CacheSize:          indexCacheSize,
 		MemTableSize:       indexMemTableSize,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
-		Logger:             pebbleLogger{store.config.Logger},
+		Logger:             newIndexLogger(store.config.Logger),
 		// A stall would delay acknowledgements, and the keys of one memtable span all of level 0.
 		MemTableStopWritesThreshold: 8,
 		L0StopWritesThreshold:       64,
@@ -196,18 +197,8 @@ func (store *Store) ListMetadata() (map[uint64][]byte, error) {
 	return values, err
 }
 
-type pebbleLogger struct{ logger *slog.Logger }
-
-func (adapter pebbleLogger) Infof(format string, arguments ...any) {
-	adapter.logger.Debug(fmt.Sprintf(format, arguments...))
-}
-
-func (adapter pebbleLogger) Errorf(format string, arguments ...any) {
-	adapter.logger.Error(fmt.Sprintf(format, arguments...))
-}
-
-func (adapter pebbleLogger) Fatalf(format string, arguments ...any) {
-	panic(fmt.Sprintf("chunk index: "+format, arguments...))
+func newIndexLogger(logger *slog.Logger) pebble.Logger {
+	return kv.PebbleLogger{Logger: logger, OnFatal: func(err error) { panic("chunk index: " + err.Error()) }}
 }
 
 // GetIndexMetrics returns Pebble's metrics of the index.

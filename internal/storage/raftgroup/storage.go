@@ -3,7 +3,6 @@ package raftgroup
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"runtime"
 	"sync"
@@ -89,7 +88,7 @@ func (store *storage) newOptions() *pebble.Options {
 	return &pebble.Options{
 		FS:                 disk.BufferTables(store.config.FileSystem),
 		FormatMajorVersion: pebble.FormatTableFormatV6,
-		Logger:             pebbleLogger{store},
+		Logger:             kv.PebbleLogger{Logger: store.config.Logger, OnFatal: store.check},
 		MemTableSize:       store.config.Limits.MemTableSize,
 		// A write stall stops every group, so a burst may queue memtables and L0 files.
 		MemTableStopWritesThreshold: 4,
@@ -253,19 +252,4 @@ func makeSyncedDirectory(fileSystem vfs.FS, path string) error {
 		return err
 	}
 	return disk.SyncDirectory(fileSystem, parent)
-}
-
-// pebbleLogger sends Pebble's messages to slog.
-type pebbleLogger struct{ store *storage }
-
-func (logger pebbleLogger) Infof(format string, arguments ...any) {
-	logFormatted(logger.store.config.Logger, slog.LevelDebug, format, arguments)
-}
-
-func (logger pebbleLogger) Errorf(format string, arguments ...any) {
-	logFormatted(logger.store.config.Logger, slog.LevelError, format, arguments)
-}
-
-func (logger pebbleLogger) Fatalf(format string, arguments ...any) {
-	logger.store.check(fmt.Errorf(format, arguments...))
 }
