@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+
+	"github.com/prometheus/procfs"
 )
 
 // threadStatus is the content of /proc/PID/status, for what FUSE requests do not say about their caller.
@@ -43,17 +45,26 @@ type schedulingState struct {
 }
 
 func readSchedulingState(threadID uint32) schedulingState {
-	// Fields 3, 14 and 15 of proc_pid_stat(5), counted from the one after the thread's name.
-	const stateIndex, userTimeIndex, systemTimeIndex = 0, 11, 12
-	content := readThreadFile(threadID, fmt.Sprintf("task/%d/stat", threadID))
-	fields := strings.Fields(content[strings.LastIndexByte(content, ')')+1:])
-	if len(fields) <= systemTimeIndex {
+	stat, err := readThreadStat(threadID)
+	if err != nil {
 		return schedulingState{isHidden: !errors.Is(syscall.Kill(int(threadID), 0), syscall.ESRCH)}
 	}
-	// The kernel prints both as decimal numbers.
-	userTicks, _ := strconv.ParseUint(fields[userTimeIndex], 10, 64)
-	systemTicks, _ := strconv.ParseUint(fields[systemTimeIndex], 10, 64)
-	return schedulingState{isRunnable: fields[stateIndex] == "R", cpuTicks: userTicks + systemTicks}
+	return schedulingState{isRunnable: stat.State == "R", cpuTicks: uint64(stat.UTime + stat.STime)}
+}
+
+var openProc = sync.OnceValues(procfs.NewDefaultFS)
+
+// readThreadStat reads the thread's own entry: /proc/TID/stat has the times of the whole process.
+func readThreadStat(threadID uint32) (procfs.ProcStat, error) {
+	proc, err := openProc()
+	if err != nil || !isProcOwn() {
+		return procfs.ProcStat{}, os.ErrNotExist
+	}
+	thread, err := proc.Thread(int(threadID), int(threadID))
+	if err != nil {
+		return procfs.ProcStat{}, err
+	}
+	return thread.Stat()
 }
 
 // getField is not misled by the name of the thread, in which the kernel escapes newlines.
