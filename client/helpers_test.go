@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/testing/poll"
 	"github.com/kivane/kivo/internal/testing/testcluster"
 	"github.com/kivane/kivo/internal/testing/testcluster/testclient"
 )
@@ -125,9 +126,4 @@ func writeAll(t *testing.T, file *client.File, data []byte) {
 }
 
 // waitUntil polls condition for one minute of virtual time.
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(50 * time.Millisecond) {
-		require.True(t, time.Now().Before(deadline), "timed out waiting until %s", description)
-	}
-}
+var waitUntil = poll.Poller{Interval: 50 * time.Millisecond, Timeout: time.Minute}.WaitUntil

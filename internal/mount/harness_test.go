@@ -24,6 +24,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/internal/mount/supervisor"
+	"github.com/kivane/kivo/internal/testing/poll"
 	"github.com/kivane/kivo/internal/tools/devcluster"
 	"github.com/kivane/kivo/internal/tools/devcluster/devtest"
 )
@@ -106,12 +107,7 @@ func (cluster *testCluster) countRequests(t *testing.T, operation string) int {
 	return cluster.sumMetric(t, fmt.Sprintf(`kivo_mount_request_duration_seconds_count\{operation="%s"\}`, operation))
 }
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(pollInterval) {
-		require.True(t, time.Now().Before(deadline), "timed out waiting until %s", description)
-	}
-}
+var waitUntil = poll.Poller{Interval: pollInterval, Timeout: waitTimeout}.WaitUntil
 
 // repeatInBackground calls step with increasing numbers until stop is called.
 func repeatInBackground(t *testing.T, step func(number int) error) (stop func()) {

@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/kivane/kivo/internal/testing/poll"
 )
 
 // GenerateData returns size incompressible bytes that depend only on seed.
@@ -56,7 +58,5 @@ func CloneDisk(disk *vfs.MemFS, survivingPercent int, seed uint64) *vfs.MemFS {
 // WaitUntil polls isMet, and fails the test if it is still false after timeout. It is meant for virtual time.
 func WaitUntil(t testing.TB, timeout time.Duration, description string, isMet func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(timeout); !isMet(); time.Sleep(100 * time.Millisecond) {
-		require.True(t, time.Now().Before(deadline), "after %v: expected %s", timeout, description)
-	}
+	poll.Poller{Interval: 100 * time.Millisecond, Timeout: timeout}.WaitUntil(t, description, isMet)
 }

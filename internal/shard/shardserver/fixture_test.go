@@ -15,6 +15,7 @@ import (
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/shard"
+	"github.com/kivane/kivo/internal/testing/poll"
 	"github.com/kivane/kivo/internal/testing/testcluster"
 	"github.com/kivane/kivo/internal/testing/testcluster/testclient"
 	"github.com/kivane/kivo/internal/tools/netsim"
@@ -72,9 +73,7 @@ func (cluster *fixture) waitForOwner(inode client.Inode, region string) {
 
 func (cluster *fixture) waitUntil(description string, condition func() bool) {
 	cluster.t.Helper()
-	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(50 * time.Millisecond) {
-		require.True(cluster.t, time.Now().Before(deadline), "timed out waiting until %s", description)
-	}
+	poll.Poller{Interval: 50 * time.Millisecond, Timeout: time.Minute}.WaitUntil(cluster.t, description, condition)
 }
 
 func measureDuration(run func()) time.Duration {

@@ -23,6 +23,7 @@ import (
 
 	"github.com/kivane/kivo/internal/cluster/clustermap"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
+	"github.com/kivane/kivo/internal/testing/poll"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -263,18 +264,15 @@ func (cluster *testCluster) changePlacement(publisher volume.NodeID, group Group
 // waitUntil polls condition for two minutes.
 func (cluster *testCluster) waitUntil(description string, condition func() bool) {
 	cluster.t.Helper()
-	start := time.Now()
-	for !condition() {
-		if time.Since(start) > 2*time.Minute {
-			for _, node := range cluster.getNodes() {
-				if boot := cluster.boots[node].Load(); boot != nil {
-					cluster.t.Logf("node %d: %+v", node, boot.host.GetStatus())
-				}
-			}
-			require.FailNow(cluster.t, "timeout waiting until "+description)
-		}
-		time.Sleep(10 * time.Millisecond)
+	if (poll.Poller{Interval: 10 * time.Millisecond, Timeout: 2 * time.Minute}).Until(condition) {
+		return
 	}
+	for _, node := range cluster.getNodes() {
+		if boot := cluster.boots[node].Load(); boot != nil {
+			cluster.t.Logf("node %d: %+v", node, boot.host.GetStatus())
+		}
+	}
+	require.FailNow(cluster.t, "timed out waiting until "+description)
 }
 
 // waitUntilHealthy waits until the assigned nodes are the only, current voters of every group, led from the hub.
