@@ -3,34 +3,39 @@ package shard
 import (
 	"time"
 
-	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 const (
-	// Calls past these limits of one replica's admission queue are shed.
-	maxWaitingCount, maxWaitingSize = 64 << 10, 128 << 20
 	// A peer lags if it has not applied what this replica had applied lagTickCount ticks ago.
 	lagTickCount = 15
 	// peerSilenceTimeout is the time without advance after which a peer is not waited for. Its lease will expire.
 	peerSilenceTimeout = 500 * time.Millisecond
 )
 
-// window bounds the client proposals that one replica has in the log.
-type window struct{ count, size int }
+// load is a number of requests or entries, and their bytes.
+type load struct{ count, size int }
+
+func (current load) isBelow(limit load) bool {
+	return current.count < limit.count && current.size < limit.size
+}
 
 var (
-	// fullWindow covers more than a shard can apply in a round trip, and delays a lease renewal by a small part of its term.
-	fullWindow = window{2048, 16 << 20}
+	// fullWindow bounds the proposals that one replica has in the log. It covers more than
+	// a shard can apply in a round trip, and delays a lease renewal by a small part of its term.
+	fullWindow = load{2048, 16 << 20}
 	// throttledWindow lets a lagging peer catch up before its lease runs out, and is still enough for a light load.
-	throttledWindow = window{32, 256 << 10}
+	throttledWindow = load{32, 256 << 10}
+	// maxWaitingLoad is the content of the admission queue at which further calls are shed.
+	maxWaitingLoad = load{64 << 10, 128 << 20}
 )
 
-// admissionState makes overload cost latency only. Calls wait here, where they delay
+// admissionQueue makes overload cost latency only. Calls wait here, where they delay
 // no renewal and cause no retry, and clients take turns, so none can crowd out the others.
-type admissionState struct {
+type admissionQueue struct {
 	// turns lists the attachments with waiting calls, each once.
-	turns       []*Attachment
-	count, size int
+	turns   []*Attachment
+	waiting load
 	// appliedIndexes holds the applied index at each recent tick, oldest first.
 	appliedIndexes [lagTickCount]uint64
 	isThrottled    bool
@@ -42,60 +47,75 @@ type waitingCall struct {
 	propose func(now time.Time)
 }
 
-func (replica *Replica) isWindowOpen() bool {
-	limit := fullWindow
-	if replica.admission.isThrottled {
-		limit = throttledWindow
+type admissionDecision int
+
+const (
+	admitted admissionDecision = iota
+	queued
+	shed
+)
+
+// hasRoom reports whether a replica with these proposals in the log may add one.
+func (queue *admissionQueue) hasRoom(proposed load) bool {
+	if queue.isThrottled {
+		return proposed.isBelow(throttledWindow)
 	}
-	return len(replica.proposals.pending) < limit.count && replica.proposals.size < limit.size
+	return proposed.isBelow(fullWindow)
 }
 
-// admit calls propose when the log has room, after the earlier calls of the same client.
-func (replica *Replica) admit(current *call, propose func(now time.Time), now time.Time) {
-	admission, attachment := &replica.admission, current.attachment
-	switch {
-	case admission.count == 0 && replica.isWindowOpen():
-		propose(now)
-	case admission.count >= maxWaitingCount || admission.size >= maxWaitingSize:
-		current.respond(&metapb.Response{Status: metapb.Status_STATUS_UNAVAILABLE})
-	default:
-		if len(attachment.waiting) == 0 {
-			admission.turns = append(admission.turns, attachment)
-		}
-		attachment.waiting = append(attachment.waiting, waitingCall{current, propose})
-		admission.count, admission.size = admission.count+1, admission.size+current.heldSize
-		replica.Metrics.delayedRequests.Inc()
+// add decides whether current is proposed now, is returned by a later takeNext, or is refused.
+func (queue *admissionQueue) add(current waitingCall, proposed load) admissionDecision {
+	if queue.waiting.count == 0 && queue.hasRoom(proposed) {
+		return admitted
 	}
+	if !queue.waiting.isBelow(maxWaitingLoad) {
+		return shed
+	}
+	attachment := current.attachment
+	if len(attachment.waiting) == 0 {
+		queue.turns = append(queue.turns, attachment)
+	}
+	attachment.waiting = append(attachment.waiting, current)
+	queue.waiting = load{queue.waiting.count + 1, queue.waiting.size + current.heldSize}
+	return queued
 }
 
-func (replica *Replica) admitWaiting(now time.Time) {
-	admission := &replica.admission
-	for admission.count > 0 && replica.isWindowOpen() {
-		attachment := admission.turns[0]
-		next := attachment.waiting[0]
-		admission.turns[0], admission.turns = nil, admission.turns[1:]
+// takeNext returns the oldest call of the client whose turn it is, if the log has room for it.
+func (queue *admissionQueue) takeNext(proposed load) (next waitingCall, isFound bool) {
+	for queue.waiting.count > 0 && queue.hasRoom(proposed) {
+		attachment := queue.turns[0]
+		next = attachment.waiting[0]
+		queue.turns[0], queue.turns = nil, queue.turns[1:]
 		attachment.waiting[0], attachment.waiting = waitingCall{}, attachment.waiting[1:]
 		if len(attachment.waiting) > 0 {
-			admission.turns = append(admission.turns, attachment)
+			queue.turns = append(queue.turns, attachment)
 		}
-		admission.count, admission.size = admission.count-1, admission.size-next.heldSize
+		queue.waiting = load{queue.waiting.count - 1, queue.waiting.size - next.heldSize}
 		if !attachment.isAbandoned() {
-			next.propose(now)
+			return next, true
 		}
 	}
+	return waitingCall{}, false
+}
+
+// lagSample is the state of a shard's replicas at one tick.
+type lagSample struct {
+	appliedIndex uint64
+	// renewalDelay is the time for which the replica's own renewal has been in flight. It shows the replica's own lag.
+	renewalDelay time.Duration
+	activePeers  volume.RegionSet
+	peers        *peerProgress
 }
 
 // observeLag runs once per tick. Two replicas commit without the third, so only this keeps a slower one within its lease.
-func (replica *Replica) observeLag(now time.Time) {
-	admission := &replica.admission
-	// The replica's own renewal shows its own lag.
-	admission.isThrottled = replica.regionLease.isProposing && now.Sub(replica.regionLease.lastSendTime) > lagTickCount*tickInterval
-	for region := range replica.state.Regions.GetActive().Without(replica.Region).All() {
-		isAdvancing := now.Sub(replica.progress.advanceTimes[region]) < peerSilenceTimeout
-		if isAdvancing && replica.progress.peers[region].GetAppliedIndex() < admission.appliedIndexes[0] {
-			admission.isThrottled = true
+func (queue *admissionQueue) observeLag(sample lagSample, now time.Time) {
+	queue.isThrottled = sample.renewalDelay > lagTickCount*TickInterval
+	for region := range sample.activePeers.All() {
+		isAdvancing := now.Sub(sample.peers.advanceTimes[region]) < peerSilenceTimeout
+		if isAdvancing && sample.peers.reports[region].GetAppliedIndex() < queue.appliedIndexes[0] {
+			queue.isThrottled = true
 		}
 	}
-	copy(admission.appliedIndexes[:], admission.appliedIndexes[1:])
-	admission.appliedIndexes[lagTickCount-1] = replica.appliedIndex
+	copy(queue.appliedIndexes[:], queue.appliedIndexes[1:])
+	queue.appliedIndexes[lagTickCount-1] = sample.appliedIndex
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"syscall"
 	"time"
@@ -19,6 +20,7 @@ import (
 type appliedEntry struct {
 	*metapb.LogEntry
 	shardstate.Outcome
+	shard       volume.ShardID
 	index, term uint64
 	now         time.Time
 	// predictedKeys caches getPredictedKeys.
@@ -26,9 +28,9 @@ type appliedEntry struct {
 }
 
 // getPredictedKeys returns the keys that the entry's namespace operation names. The caller must not modify them.
-func (entry *appliedEntry) getPredictedKeys(shard volume.ShardID) []volume.Key {
+func (entry *appliedEntry) getPredictedKeys() []volume.Key {
 	if entry.predictedKeys == nil {
-		entry.predictedKeys = namespace.PredictKeys(shard, entry.GetOperation().GetNamespace())
+		entry.predictedKeys = namespace.PredictKeys(entry.shard, entry.GetOperation().GetNamespace())
 	}
 	return entry.predictedKeys
 }
@@ -39,47 +41,39 @@ func (entry *appliedEntry) mayDecide(key volume.Key) bool {
 		volume.InodeID(entry.Operation.GetNamespace().GetInode()) == key.Inode
 }
 
-// Apply implements raftgroup.StateMachine.
-func (replica *Replica) Apply(entries []raftgroup.Entry, batch raftgroup.Batch) {
+// Committed is a batch of committed entries with contiguous indexes.
+type Committed struct {
+	entries []raftgroup.Entry
+	decoded []appliedEntry
+}
+
+// DecodeCommitted prepares entries for Apply, which sets their IsStarted. It needs no replica, so it can run concurrently with one.
+func DecodeCommitted(entries []raftgroup.Entry) Committed {
 	decoded := make([]appliedEntry, len(entries))
 	for position, entry := range entries {
 		decoded[position] = appliedEntry{LogEntry: decodeEntry(entry), index: entry.Index, term: entry.Term}
 	}
-	replica.mu.Lock()
-	defer replica.mu.Unlock()
-	if replica.state == nil {
-		return // Restore refused the state, and the node is stopping.
-	}
-	now, isComplete := time.Now(), false
-	replica.flush.checkpoint = nil
-	defer func() {
-		if !isComplete {
-			// A panic has left part of an entry in the cache.
-			replica.state, replica.store = nil, nil
-		}
-	}()
-	for position, entry := range entries {
+	return Committed{entries, decoded}
+}
+
+// Apply executes the entries that follow the applied index. The replica must have state.
+func (replica *Replica) Apply(batch Committed, now time.Time) {
+	replica.now = now
+	for position, entry := range batch.entries {
 		if entry.Term != replica.appliedTerm {
-			replica.regionLease.termStartTime = now
+			replica.regionLease.observeTerm(now)
 		}
 		replica.appliedIndex, replica.appliedTerm = entry.Index, entry.Term
 		if len(entry.Data) > 0 {
-			entries[position].IsStarted = true
-			applied := &decoded[position]
-			applied.now, applied.Outcome = now, replica.state.Apply(replica.store, entry.Index, applied.LogEntry)
+			batch.entries[position].IsStarted = true
+			applied := &batch.decoded[position]
+			applied.shard, applied.now, applied.Outcome = replica.id, now, replica.state.Apply(replica.store, entry.Index, applied.LogEntry)
 			replica.processOutcome(applied)
 			// A key that is written continuously is readable only between two entries.
 			replica.resumeReads(applied, now)
 		}
 	}
-	replica.flush.checkpoint, isComplete = batch.Defer(), true
-	replica.advanceWriteLeases(now)
-	replica.sendDueProgress(now)
-	replica.resumeReads(nil, now)
-	replica.finishReleased()
-	replica.retryBlockedOperations(now)
-	replica.admitWaiting(now)
-	replica.flushIfDue(now)
+	replica.schedule.add(triggerApply | triggerConfirmation)
 }
 
 func decodeEntry(entry raftgroup.Entry) *metapb.LogEntry {
@@ -93,15 +87,15 @@ func decodeEntry(entry raftgroup.Entry) *metapb.LogEntry {
 func (replica *Replica) processOutcome(entry *appliedEntry) {
 	if len(entry.Changes)+len(entry.Losses) > 0 {
 		replica.recallChanges(entry)
-		replica.trackChanges(entry)
+		replica.release.trackChanges(entry)
 		replica.observeWrites(entry)
 		replica.queues.recordChanges(entry.Changes)
 	}
-	if len(entry.Changes) > 0 {
-		replica.countWrite(entry)
+	if len(entry.Changes) > 0 && replica.migration != nil {
+		replica.migration.countWrite(replica.state, entry)
 	}
 	replica.updateWriteLeases(entry)
-	replica.observeApplied(entry)
+	replica.progress.observeApplied(entry)
 	replica.observeHandoff(entry)
 	replica.observeRegionLease(entry)
 	for _, notification := range entry.LockEvents {
@@ -109,8 +103,8 @@ func (replica *Replica) processOutcome(entry *appliedEntry) {
 			attachment.connection.Send(&metapb.ServerMessage{Kind: &metapb.ServerMessage_LockEvent{LockEvent: notification.Event}})
 		}
 	}
-	if entry.Incarnation == replica.incarnation {
-		replica.completeProposal(entry)
+	if completed := replica.proposals.complete(entry.LogEntry); completed != nil && completed.onApplied != nil {
+		completed.onApplied(entry)
 	}
 }
 
@@ -148,7 +142,7 @@ func (replica *Replica) findUncoveredKeys(lost map[volume.Key]bool) (keys []volu
 		return !isFound || !replica.state.GetHolders(key, chain).Has(replica.Region)
 	}
 	hasSubtree := false
-	for key := range lost {
+	for _, key := range slices.SortedFunc(maps.Keys(lost), volume.CompareKeys) {
 		if key.Kind == volume.KindListing {
 			keys = append(keys, replica.subleases.FindKeysInScope(key.Inode, isUnheld)...)
 			continue

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/shard"
+	"github.com/kivane/kivo/internal/shard/driver"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -27,7 +27,7 @@ type modelClient struct {
 	simulation *simulation
 	session    volume.SessionID
 	region     volume.Region
-	attachment *shard.Attachment
+	attachment *driver.Attachment
 	stream     *clientStream
 	// acknowledgementDelay is the time for which the client keeps using recalled facts.
 	acknowledgementDelay time.Duration

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
@@ -40,7 +41,7 @@ func (replica *Replica) startLockLease(current *call, now time.Time) {
 	case isUnlocked && replica.getLockEnrollment(current.attachment.connection.GetSession(), scope) != 0:
 		replica.claimWriteLease(current, now)
 	default:
-		current.respond(&metapb.Response{WriteLease: &metapb.WriteLease{}, LeaseEpoch: current.attachment.holder.GetEpoch()})
+		replica.respond(current, &metapb.Response{WriteLease: &metapb.WriteLease{}, LeaseEpoch: current.attachment.holder.GetEpoch()})
 	}
 }
 
@@ -135,9 +136,9 @@ func (replica *Replica) yieldDelegations(now time.Time) {
 			}
 		}
 	}
-	for scope, index := range unused {
+	for _, scope := range slices.Sorted(maps.Keys(unused)) {
 		state.isYielding[scope] = true
-		entry := &metapb.LogEntry{Kind: &metapb.LogEntry_YieldLocks{YieldLocks: &metapb.YieldLocks{Scope: uint64(scope), Index: index}}}
+		entry := &metapb.LogEntry{Kind: &metapb.LogEntry_YieldLocks{YieldLocks: &metapb.YieldLocks{Scope: uint64(scope), Index: unused[scope]}}}
 		replica.propose(entry, &proposal{onApplied: func(*appliedEntry) {
 			delete(state.isYielding, scope)
 			delete(state.useTimes, scope)

@@ -49,6 +49,9 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 	return metrics
 }
 
+// CountShedRequest counts a request that was refused before it reached a replica.
+func (metrics *Metrics) CountShedRequest() { metrics.shedRequests.Inc() }
+
 // describeRequest returns the metric label of request, and an inode that it concerns.
 func describeRequest(request *metapb.Request) (kind string, inode uint64) {
 	change := request.GetOperation().GetNamespace()

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"context"
 	"maps"
 	"slices"
 	"time"
@@ -9,14 +8,13 @@ import (
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/shard/shardstate"
 	"github.com/kivane/kivo/internal/shard/shardstate/ownership"
+	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/volume"
 )
 
 const (
 	// sweepBatchSize bounds the records that one round compares with their parents.
 	sweepBatchSize = 1024
-	// comparisonBatchSize bounds the records that are compared at one hold of the mutex.
-	comparisonBatchSize = 64
 	// sweepInterval is the time between sweeps when no parent has moved.
 	sweepInterval = 15 * time.Second
 	// maxRoundHandoffCount bounds the handoffs of one round.
@@ -25,9 +23,9 @@ const (
 	exportPeriod = 10 * time.Second
 )
 
-// migrationState is the leader's input to the ownership policy. A new leader starts afresh.
-type migrationState struct {
-	// traffic is nil unless the replica leads.
+// migrationPlanner is the leader's input to the ownership policy, and returns the handoffs that it calls for. A new leader starts afresh.
+type migrationPlanner struct {
+	shard     volume.ShardID
 	traffic   *ownership.Traffic
 	startTime time.Time
 	// activeTimes holds the last write seen below each record.
@@ -42,139 +40,109 @@ type migrationState struct {
 	isSweepDue bool
 }
 
-// ownershipRound is one run of the policy.
-type ownershipRound struct {
-	plan *ownership.Plan
-	// inodes are to be compared with their parents, and requests ask other shards about those parents.
-	inodes   []volume.InodeID
-	requests map[volume.ShardID]*metapb.TrafficRequest
+func newMigrationPlanner(shard volume.ShardID, now time.Time) *migrationPlanner {
+	return &migrationPlanner{
+		shard: shard, traffic: ownership.NewTraffic(), startTime: now, activeTimes: map[volume.InodeID]time.Time{},
+		parentAssignedRegions: map[volume.InodeID]uint32{}, parentHandoffs: map[volume.ShardID]uint64{},
+	}
 }
 
-// TrafficExchanger sends request to a replica of request.Shard.
-type TrafficExchanger func(ctx context.Context, request *metapb.TrafficRequest) (*metapb.TrafficResponse, error)
+// OwnershipRound is one run of the ownership policy.
+type OwnershipRound struct {
+	plan *ownership.Plan
+	// Inodes are to be passed to CompareWithParents, which adds to Requests the questions about parents in other shards.
+	Inodes   []volume.InodeID
+	Requests map[volume.ShardID]*metapb.TrafficRequest
+}
 
 // countWrite adds a client's operation to the traffic of each directory that it changed, or else of its inode.
 // A rename waits for the owners of both its directories, so it counts toward both.
-func (replica *Replica) countWrite(entry *appliedEntry) {
-	if replica.migration.traffic == nil || entry.GetOperation() == nil || entry.GetOperation().GetNamespace().GetResolution() != nil {
+func (planner *migrationPlanner) countWrite(state *shardstate.State, entry *appliedEntry) {
+	if entry.GetOperation() == nil || entry.GetOperation().GetNamespace().GetResolution() != nil {
 		return
 	}
 	isCounted := false
 	for _, change := range entry.Changes {
 		if change.Key.Kind == volume.KindListing {
-			replica.recordWrite(change.Chain, volume.Region(entry.Region))
+			planner.recordWrite(state, change.Chain, volume.Region(entry.Region))
 			isCounted = true
 		}
 	}
 	if !isCounted {
-		replica.recordWrite(entry.Changes[0].Chain, volume.Region(entry.Region))
+		planner.recordWrite(state, entry.Changes[0].Chain, volume.Region(entry.Region))
 	}
 }
 
 // recordWrite counts an acting owner's write for the assigned region that it stands in for. That
 // region's mounts work through it, and their subtrees should not have to move twice.
-func (replica *Replica) recordWrite(chain shardstate.Chain, origin volume.Region) {
-	if _, record := replica.state.Records.Find(chain); replica.state.Regions.GetOwner(volume.Region(record.AssignedRegion)) == origin {
+func (planner *migrationPlanner) recordWrite(state *shardstate.State, chain shardstate.Chain, origin volume.Region) {
+	if _, record := state.Records.Find(chain); state.Regions.GetOwner(volume.Region(record.AssignedRegion)) == origin {
 		origin = volume.Region(record.AssignedRegion)
 	}
 	var counts ownership.Counts
 	counts[origin] = 1
-	replica.migration.traffic.Record(chain, counts)
+	planner.traffic.Record(chain, counts)
 }
 
-// MigrateOwnership runs one round of the ownership policy, if the replica leads. The caller runs one round per ownership.BucketDuration.
-func (replica *Replica) MigrateOwnership(ctx context.Context, hub volume.Region, exchange TrafficExchanger) {
-	// A replica that has lost its state meanwhile skips the rest of the round.
-	var round *ownershipRound
-	if replica.withState(func() { round = replica.planOwnership(hub, time.Now()) }) != nil || round == nil {
-		return
-	}
-	for inodes := range slices.Chunk(round.inodes, comparisonBatchSize) {
-		_ = replica.withState(func() { replica.compareWithParents(round, inodes, time.Now()) })
-	}
-	for id, request := range round.requests {
-		if response, err := exchange(ctx, request); err == nil && len(response.ParentRecords) == len(request.Children) {
-			_ = replica.withState(func() { replica.followForeignParents(id, request, response, time.Now()) })
-		}
-	}
-}
-
-// planOwnership proposes the handoffs that the traffic calls for. It returns nil unless the replica leads.
-func (replica *Replica) planOwnership(hub volume.Region, now time.Time) *ownershipRound {
-	migration := &replica.migration
-	if !replica.role.IsLeader {
-		*migration = migrationState{}
-		return nil
-	}
-	if migration.traffic == nil {
-		*migration = migrationState{
-			traffic: ownership.NewTraffic(), startTime: now, activeTimes: map[volume.InodeID]time.Time{},
-			parentAssignedRegions: map[volume.InodeID]uint32{}, parentHandoffs: map[volume.ShardID]uint64{},
-		}
-	}
-	migration.traffic.Advance(replica.state.Records)
-	plan := migration.traffic.PlanMoves(replica.state.Records, hub)
-	for _, move := range plan.Moves[:min(len(plan.Moves), maxRoundHandoffCount)] {
-		replica.proposeHandoff(move, now)
-	}
+// startRound returns the handoffs that the traffic calls for, and the rest of the round.
+func (planner *migrationPlanner) startRound(records *ownership.Records, hub volume.Region, now time.Time) ([]*metapb.SetRecord, *OwnershipRound) {
+	planner.traffic.Advance(records)
+	plan := planner.traffic.PlanMoves(records, hub)
 	for _, inode := range plan.Active {
-		migration.activeTimes[inode] = now
+		planner.activeTimes[inode] = now
 	}
-
 	requests := map[volume.ShardID]*metapb.TrafficRequest{}
-	for id := range migration.parentHandoffs {
+	for id := range planner.parentHandoffs {
 		requests[id] = &metapb.TrafficRequest{Shard: uint32(id)}
 	}
-	inodes := slices.Concat(replica.takeSweepBatch(now), plan.Active, slices.Collect(maps.Keys(plan.Tops)))
+	inodes := slices.Concat(planner.takeSweepBatch(records, now), plan.Active, slices.Collect(maps.Keys(plan.Tops)))
 	slices.Sort(inodes)
-	return &ownershipRound{plan: plan, inodes: slices.Compact(inodes), requests: requests}
+	return plan.Moves[:min(len(plan.Moves), maxRoundHandoffCount)], &OwnershipRound{plan: plan, Inodes: slices.Compact(inodes), Requests: requests}
 }
 
-// compareWithParents makes inodes follow their parents in this shard, and adds those with a parent in another to the round's requests.
-func (replica *Replica) compareWithParents(round *ownershipRound, inodes []volume.InodeID, now time.Time) {
-	requests := round.requests
-	for _, inode := range inodes {
-		parent, isFound := replica.state.GetParent(replica.store, inode)
-		switch {
-		case !isFound || parent == 0 || parent == inode:
-		case parent.Shard() == replica.id:
-			chain, _ := replica.state.GetChain(replica.store, parent)
-			_, parentRecord := replica.state.Records.Find(chain)
-			replica.followParent(inode, parentRecord, false, now)
-		default:
-			if requests[parent.Shard()] == nil {
-				requests[parent.Shard()] = &metapb.TrafficRequest{Shard: uint32(parent.Shard())}
-			}
-			request := requests[parent.Shard()]
-			request.Children = append(request.Children, replica.exportTraffic(inode, parent, round.plan, now))
+// compareWithParent returns the handoff, or nil, by which inode follows its parent. A parent in another shard is added to the round's requests.
+func (planner *migrationPlanner) compareWithParent(state *shardstate.State, store kv.Reader, round *OwnershipRound, inode volume.InodeID, now time.Time) *metapb.SetRecord {
+	parent, isFound := state.GetParent(store, inode)
+	switch {
+	case !isFound || parent == 0 || parent == inode:
+	case parent.Shard() == planner.shard:
+		chain, _ := state.GetChain(store, parent)
+		_, parentRecord := state.Records.Find(chain)
+		return planner.followParent(state.Records, inode, parentRecord, false, now)
+	default:
+		if round.Requests[parent.Shard()] == nil {
+			round.Requests[parent.Shard()] = &metapb.TrafficRequest{Shard: uint32(parent.Shard())}
 		}
+		request := round.Requests[parent.Shard()]
+		request.Children = append(request.Children, planner.exportTraffic(state.Records, inode, parent, round.plan, now))
 	}
+	return nil
 }
 
-func (replica *Replica) takeSweepBatch(now time.Time) []volume.InodeID {
-	migration, records := &replica.migration, replica.state.Records
-	if len(migration.sweep) == 0 && (migration.isSweepDue || now.Sub(migration.sweepTime) >= sweepInterval) {
-		migration.sweepTime, migration.isSweepDue = now, false
+func (planner *migrationPlanner) takeSweepBatch(records *ownership.Records, now time.Time) []volume.InodeID {
+	if len(planner.sweep) == 0 && (planner.isSweepDue || now.Sub(planner.sweepTime) >= sweepInterval) {
+		planner.sweepTime, planner.isSweepDue = now, false
 		for inode := range records.All() {
 			if inode != ownership.DefaultInode {
-				migration.sweep = append(migration.sweep, inode)
+				planner.sweep = append(planner.sweep, inode)
 			}
 		}
-		maps.DeleteFunc(migration.activeTimes, func(inode volume.InodeID, _ time.Time) bool { return records.Get(inode) == nil })
-		maps.DeleteFunc(migration.parentAssignedRegions, func(inode volume.InodeID, _ uint32) bool { return records.Get(inode) == nil })
+		slices.Sort(planner.sweep)
+		maps.DeleteFunc(planner.activeTimes, func(inode volume.InodeID, _ time.Time) bool { return records.Get(inode) == nil })
+		maps.DeleteFunc(planner.parentAssignedRegions, func(inode volume.InodeID, _ uint32) bool { return records.Get(inode) == nil })
 	}
-	count := min(len(migration.sweep), sweepBatchSize)
-	batch := migration.sweep[:count]
-	migration.sweep = migration.sweep[count:]
+	count := min(len(planner.sweep), sweepBatchSize)
+	batch := planner.sweep[:count]
+	planner.sweep = planner.sweep[count:]
 	return batch
 }
 
 // exportTraffic describes a top of this shard to the shard of its parent. Its writes count there unless it has gone its own way.
-func (replica *Replica) exportTraffic(inode, parent volume.InodeID, plan *ownership.Plan, now time.Time) *metapb.ChildTraffic {
+func (planner *migrationPlanner) exportTraffic(records *ownership.Records, inode, parent volume.InodeID, plan *ownership.Plan, now time.Time) *metapb.ChildTraffic {
 	child := &metapb.ChildTraffic{Child: uint64(inode), Parent: uint64(parent)}
 	counts, isActive := plan.Tops[inode]
-	record := replica.state.Records.Get(inode)
-	parentAssignedRegion, isKnown := replica.migration.parentAssignedRegions[inode]
+	record := records.Get(inode)
+	parentAssignedRegion, isKnown := planner.parentAssignedRegions[inode]
 	isSplit := record != nil && isKnown && record.AssignedRegion != parentAssignedRegion && now.Sub(time.Unix(0, record.ChangedUnixNanoseconds)) > exportPeriod
 	if isActive && !isSplit {
 		for _, count := range counts {
@@ -184,68 +152,39 @@ func (replica *Replica) exportTraffic(inode, parent volume.InodeID, plan *owners
 	return child
 }
 
-func (replica *Replica) followForeignParents(id volume.ShardID, request *metapb.TrafficRequest, response *metapb.TrafficResponse, now time.Time) {
-	migration := &replica.migration
-	if migration.traffic == nil {
-		return
-	}
-	if last, isKnown := migration.parentHandoffs[id]; !isKnown || last != response.LastHandoffIndex {
-		migration.parentHandoffs[id], migration.isSweepDue = response.LastHandoffIndex, true
+// followForeignParents returns the handoffs by which the children of request follow the records of response.
+func (planner *migrationPlanner) followForeignParents(records *ownership.Records, request *metapb.TrafficRequest, response *metapb.TrafficResponse, now time.Time) (handoffs []*metapb.SetRecord) {
+	id := volume.ShardID(request.Shard)
+	if last, isKnown := planner.parentHandoffs[id]; !isKnown || last != response.LastHandoffIndex {
+		planner.parentHandoffs[id], planner.isSweepDue = response.LastHandoffIndex, true
 	}
 	for position, child := range request.Children {
-		migration.parentAssignedRegions[volume.InodeID(child.Child)] = response.ParentRecords[position].AssignedRegion
-		replica.followParent(volume.InodeID(child.Child), response.ParentRecords[position], true, now)
+		inode, parent := volume.InodeID(child.Child), response.ParentRecords[position]
+		planner.parentAssignedRegions[inode] = parent.AssignedRegion
+		if handoff := planner.followParent(records, inode, parent, true, now); handoff != nil {
+			handoffs = append(handoffs, handoff)
+		}
 	}
+	return handoffs
 }
 
-func (replica *Replica) followParent(inode volume.InodeID, parent *metapb.OwnershipRecord, isTop bool, now time.Time) {
-	migration, record := &replica.migration, replica.state.Records.Get(inode)
+func (planner *migrationPlanner) followParent(records *ownership.Records, inode volume.InodeID, parent *metapb.OwnershipRecord, isTop bool, now time.Time) *metapb.SetRecord {
+	record := records.Get(inode)
 	if record == nil {
+		return nil
+	}
+	idleTime := min(now.Sub(planner.startTime), now.Sub(planner.activeTimes[inode]), now.Sub(time.Unix(0, record.ChangedUnixNanoseconds)))
+	return planner.traffic.PlanFollow(ownership.Child{Inode: inode, Record: record, Parent: parent, IsTop: isTop, IdleTime: idleTime})
+}
+
+// importTraffic counts the writes below a child that another shard stores. chain is that of its parent.
+func (planner *migrationPlanner) importTraffic(child *metapb.ChildTraffic, chain shardstate.Chain) {
+	if len(child.WriteCounts) != volume.RegionCount {
 		return
 	}
-	idleTime := min(now.Sub(migration.startTime), now.Sub(migration.activeTimes[inode]), now.Sub(time.Unix(0, record.ChangedUnixNanoseconds)))
-	child := ownership.Child{Inode: inode, Record: record, Parent: parent, IsTop: isTop, IdleTime: idleTime}
-	if change := migration.traffic.PlanFollow(child); change != nil {
-		replica.proposeHandoff(change, now)
+	var counts ownership.Counts
+	for region, count := range child.WriteCounts {
+		counts[region] = int32(count)
 	}
-}
-
-func (replica *Replica) proposeHandoff(change *metapb.SetRecord, now time.Time) {
-	if replica.proposals.isFull() {
-		return
-	}
-	command := &metapb.Command{Kind: &metapb.Command_SetRecord{SetRecord: change}}
-	replica.propose(&metapb.LogEntry{Kind: &metapb.LogEntry_Command{Command: command}}, &proposal{
-		isAbandoned: func() bool { return !replica.role.IsLeader },
-	}, now)
-}
-
-// observeHandoff notes an applied change of a record, which subtrees below it may follow.
-func (replica *Replica) observeHandoff(entry *appliedEntry) {
-	if change := entry.GetCommand().GetSetRecord(); change != nil && entry.Command.Errno == 0 {
-		replica.lastHandoffIndex, replica.migration.isSweepDue = entry.index, true
-		if entry.Incarnation == replica.incarnation && len(entry.Losses) > 0 {
-			replica.Metrics.handoffs.Inc()
-		}
-	}
-}
-
-// ExchangeTraffic counts the writes below children that other shards store, and returns the records of their parents.
-func (replica *Replica) ExchangeTraffic(request *metapb.TrafficRequest) (response *metapb.TrafficResponse, err error) {
-	err = replica.withState(func() {
-		response = &metapb.TrafficResponse{LastHandoffIndex: replica.lastHandoffIndex}
-		for _, child := range request.Children {
-			chain, isFound := replica.state.GetChain(replica.store, volume.InodeID(child.Parent))
-			_, record := replica.state.Records.Find(chain)
-			response.ParentRecords = append(response.ParentRecords, record)
-			if isFound && replica.migration.traffic != nil && len(child.WriteCounts) == volume.RegionCount {
-				var counts ownership.Counts
-				for region, count := range child.WriteCounts {
-					counts[region] = int32(count)
-				}
-				replica.migration.traffic.Record(slices.Insert(chain, 0, volume.InodeID(child.Child)), counts)
-			}
-		}
-	})
-	return response, err
+	planner.traffic.Record(slices.Insert(chain, 0, volume.InodeID(child.Child)), counts)
 }

@@ -41,11 +41,11 @@ func (replica *Replica) proposeOperation(current *call, now time.Time) {
 func (replica *Replica) completeOperation(current *call, entry *appliedEntry) {
 	switch entry.Disposition {
 	case shardstate.Fenced:
-		current.respond(&metapb.Response{Status: metapb.Status_STATUS_FENCED})
+		replica.respond(current, &metapb.Response{Status: metapb.Status_STATUS_FENCED})
 	case shardstate.Refused:
-		current.respond(&metapb.Response{Status: metapb.Status_STATUS_INVALID, Message: "the operation or its predecessor is below the session's low watermark"})
+		replica.respond(current, &metapb.Response{Status: metapb.Status_STATUS_INVALID, Message: "the operation or its predecessor is below the session's low watermark"})
 	case shardstate.Blocked:
-		keys := slices.DeleteFunc(replica.getBarrierKeys(entry.GetOperation()), replica.isDecided)
+		keys := slices.DeleteFunc(getBarrierKeys(replica.id, entry.GetOperation()), replica.isDecided)
 		replica.parked.operations = append(replica.parked.operations, blockedOperation{current, keys, entry.now.Add(blockedRetryInterval)})
 	case shardstate.Replayed:
 		// This replica no longer knows which keys the first execution changed.
@@ -55,7 +55,7 @@ func (replica *Replica) completeOperation(current *call, entry *appliedEntry) {
 		reply.send()
 	case shardstate.Applied:
 		reply := replica.newResponseBuilder(current, entry.now)
-		reply.response.Result, reply.condition = entry.Operation, replica.getEntryCondition(entry)
+		reply.response.Result, reply.condition = entry.Operation, replica.release.getEntryCondition(entry)
 		if change := entry.GetOperation().GetNamespace(); change != nil && change.GetConfirmUpload() == nil {
 			reply.addOperationDependencies(entry, change)
 			reply.addOperationFacts(entry)
@@ -66,7 +66,7 @@ func (replica *Replica) completeOperation(current *call, entry *appliedEntry) {
 
 // addOperationDependencies adds the earlier changes that the result reveals: those of every key that the operation read.
 func (reply *responseBuilder) addOperationDependencies(entry *appliedEntry, change *metapb.NamespaceOperation) {
-	for _, key := range entry.getPredictedKeys(reply.replica.id) {
+	for _, key := range entry.getPredictedKeys() {
 		reply.addDependencies(key)
 	}
 	// Removing a directory, or failing to, tells whether it is empty.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"maps"
 	"slices"
 	"syscall"
 	"time"
@@ -30,31 +31,29 @@ func (attempt *readAttempt) prefetchSiblings(directory volume.InodeID) {
 			requests[id].Directories = append(requests[id].Directories, entry.Inode)
 		}
 	}
-	for _, request := range requests {
-		replica.SendPrefetch(request)
+	for _, id := range slices.Sorted(maps.Keys(requests)) {
+		replica.SendPrefetch(requests[id])
 	}
 }
 
 // Prefetch leases the subtrees of sibling directories, if all of them are quiet.
 // One that is being written suggests that the others will be, and each lease would delay a write.
-func (replica *Replica) Prefetch(request *metapb.PrefetchRequest) error {
-	return replica.withState(func() {
-		now, acquire := time.Now(), &metapb.Acquire{}
-		isWritten := func(directory uint64) bool {
-			_, isQuiet := replica.leasePolicy.FindQuietSubtree([]volume.InodeID{volume.InodeID(directory)}, now)
-			return !isQuiet
+func (replica *Replica) Prefetch(request *metapb.PrefetchRequest, now time.Time) {
+	acquire := &metapb.Acquire{}
+	isWritten := func(directory uint64) bool {
+		_, isQuiet := replica.leasePolicy.FindQuietSubtree([]volume.InodeID{volume.InodeID(directory)}, now)
+		return !isQuiet
+	}
+	if replica.state == nil || replica.proposals.isFull() || slices.ContainsFunc(request.Directories, isWritten) {
+		return
+	}
+	for _, directory := range request.Directories {
+		key := volume.SubtreeKey(volume.InodeID(directory))
+		if chain, isFound := replica.state.GetChain(replica.store, key.Inode); isFound && !replica.state.GetHolders(key, chain).Has(replica.Region) {
+			acquire.Keys = append(acquire.Keys, metapb.EncodeKey(key))
 		}
-		if replica.proposals.isFull() || slices.ContainsFunc(request.Directories, isWritten) {
-			return
-		}
-		for _, directory := range request.Directories {
-			key := volume.SubtreeKey(volume.InodeID(directory))
-			if chain, isFound := replica.state.GetChain(replica.store, key.Inode); isFound && !replica.state.GetHolders(key, chain).Has(replica.Region) {
-				acquire.Keys = append(acquire.Keys, metapb.EncodeKey(key))
-			}
-		}
-		if len(acquire.Keys) > 0 {
-			replica.propose(&metapb.LogEntry{Kind: &metapb.LogEntry_Acquire{Acquire: acquire}}, &proposal{}, now)
-		}
-	})
+	}
+	if len(acquire.Keys) > 0 {
+		replica.propose(&metapb.LogEntry{Kind: &metapb.LogEntry_Acquire{Acquire: acquire}}, &proposal{}, now)
+	}
 }

@@ -13,13 +13,37 @@ import (
 // idleProgressInterval is the least time between reports that no other region is known to wait for.
 const idleProgressInterval = 25 * time.Millisecond
 
-// progressState is the exchange of confirmations with the other regions. When a
-// report is sent affects only speed: each one states what is true when it is made.
-type progressState struct {
-	// peers holds the newest progress of each other region, and advanceTimes when its applied index last rose.
-	peers        [volume.RegionCount]*metapb.Progress
+// peerProgress holds the newest report of each other region, and when its applied index last rose.
+type peerProgress struct {
+	reports      [volume.RegionCount]*metapb.Progress
 	advanceTimes [volume.RegionCount]time.Time
-	sequence     uint64
+}
+
+func (peers *peerProgress) merge(progress *metapb.Progress, now time.Time) {
+	if known := peers.reports[progress.Region]; IsNewerProgress(progress, known) {
+		if progress.AppliedIndex > known.GetAppliedIndex() {
+			peers.advanceTimes[progress.Region] = now
+		}
+		peers.reports[progress.Region] = progress
+	}
+}
+
+// IsNewerProgress reports whether progress supersedes known, which is of the same region or nil.
+func IsNewerProgress(progress, known *metapb.Progress) bool {
+	if progress.Generation != known.GetGeneration() {
+		return progress.Generation > known.GetGeneration()
+	}
+	return progress.Sequence > known.GetSequence()
+}
+
+// progressExchange decides when this region reports its confirmations to the others.
+// That affects only speed: each report states what is true when it is made.
+type progressExchange struct {
+	region volume.Region
+	// subleases is only read.
+	subleases *lease.Subleases
+	peers     peerProgress
+	sequence  uint64
 
 	sent     *metapb.Progress
 	sentTime time.Time
@@ -29,51 +53,45 @@ type progressState struct {
 	awaitedIndex uint64
 }
 
+func (state *progressExchange) markChanged() { state.isChanged = true }
+
 // await makes the next report due at once, and likewise the end of each recall up to index.
-func (state *progressState) await(index uint64) {
+func (state *progressExchange) await(index uint64) {
 	state.isChanged, state.isAwaited, state.awaitedIndex = true, true, max(state.awaitedIndex, index)
 }
 
 // awaitEarlier is await for an entry that changes nothing here, but whose answer may depend on earlier changes.
-func (state *progressState) awaitEarlier(index uint64) {
+func (state *progressExchange) awaitEarlier(index uint64) {
 	state.isAwaited, state.awaitedIndex = state.isAwaited || state.isChanged, max(state.awaitedIndex, index)
 }
 
-// observeAppended decides whether the early confirmation of entry is awaited. If it
-// guesses wrong about the holders, observeApplied sends the confirmation later.
-func (replica *Replica) observeAppended(entry appendedEntry) {
-	isHeld := func(key volume.Key) bool {
-		if key.Kind == volume.KindInode && entry.GetOperation().GetNamespace().GetWrite().GetCreate() != nil {
-			return false // Finding out that a new inode is absent would read the store.
-		}
-		chain, isFound := replica.state.GetChain(replica.store, key.Inode)
-		return isFound && replica.state.GetHolders(key, chain).Has(replica.Region)
-	}
+// observeAppended decides whether the early confirmation of entry is awaited. If isHeld
+// guesses wrong about the keys that this region holds, observeApplied sends the confirmation later.
+func (state *progressExchange) observeAppended(entry appendedEntry, isHeld func(volume.Key) bool) {
 	switch {
-	case replica.state == nil:
-	case volume.Region(entry.Region) == replica.Region:
-		replica.progress.isChanged = replica.progress.isChanged || len(entry.keys) > 0
+	case volume.Region(entry.Region) == state.region:
+		state.isChanged = state.isChanged || len(entry.keys) > 0
 	case entry.GetAcquire() != nil:
-		replica.progress.awaitEarlier(entry.index)
+		state.awaitEarlier(entry.index)
 	case slices.ContainsFunc(entry.keys, isHeld):
-		replica.progress.await(entry.index)
+		state.await(entry.index)
 	}
 }
 
 // observeApplied decides whether another region waits for this one's confirmation of entry.
-func (replica *Replica) observeApplied(entry *appliedEntry) {
-	state, isForeign := &replica.progress, volume.Region(entry.Region) != replica.Region
+func (state *progressExchange) observeApplied(entry *appliedEntry) {
+	isForeign := volume.Region(entry.Region) != state.region
 	isConfirmedEarly := state.sent.GetBarrierTerm() == entry.term && state.sent.GetBarrierIndex() >= entry.index
-	isLost := func(loss shardstate.Loss) bool { return loss.Regions.Has(replica.Region) }
+	isLost := func(loss shardstate.Loss) bool { return loss.Regions.Has(state.region) }
 	if slices.ContainsFunc(entry.Losses, isLost) {
 		state.await(entry.index)
 	}
 	for _, change := range entry.Changes {
 		switch {
-		case !change.Holders.Has(replica.Region):
+		case !change.Holders.Has(state.region):
 		case !isForeign && change.Holders.Count() == 1:
 			state.isChanged = true
-		case isConfirmedEarly && replica.hasBarrierOn(entry, change.Key):
+		case isConfirmedEarly && entry.hasBarrierOn(change.Key):
 			state.isChanged, state.awaitedIndex = true, max(state.awaitedIndex, entry.index)
 		default:
 			state.await(entry.index)
@@ -91,54 +109,27 @@ func (replica *Replica) observeApplied(entry *appliedEntry) {
 	state.isChanged = state.isChanged || entry.GetOperation() != nil
 }
 
-func (replica *Replica) isProgressAwaited() bool {
-	state := &replica.progress
+// isUrgent reports whether another region waits for what the next report will say.
+func (state *progressExchange) isUrgent() bool {
 	return state.isAwaited || slices.ContainsFunc(state.sent.GetBlockedIndexes(), func(index uint64) bool {
-		return index <= state.awaitedIndex && !replica.subleases.IsBlocking(lease.Requirement{Index: index}, lease.Exemption{})
+		return index <= state.awaitedIndex && !state.subleases.IsBlocking(lease.Requirement{Index: index}, lease.Exemption{})
 	})
 }
 
-func (replica *Replica) sendDueProgress(now time.Time) {
-	state := &replica.progress
-	if !state.isChanged || (now.Sub(state.sentTime) < idleProgressInterval && !replica.isProgressAwaited()) {
-		return
+// takeDue reports whether a report is due. If so, no other is due until the next change.
+func (state *progressExchange) takeDue(now time.Time) bool {
+	if !state.isChanged || (now.Sub(state.sentTime) < idleProgressInterval && !state.isUrgent()) {
+		return false
 	}
 	state.isChanged, state.isAwaited = false, false
-	if replica.holdsGeneration() {
-		state.sent, state.sentTime = replica.getProgress(), now
-		replica.SendProgress(state.sent)
-	}
+	return true
 }
 
-func (replica *Replica) getProgress() *metapb.Progress {
-	replica.progress.sequence++
-	return &metapb.Progress{
-		Shard:          uint32(replica.id),
-		Region:         uint32(replica.Region),
-		Generation:     replica.state.Regions.Get(replica.Region).Generation,
-		Sequence:       replica.progress.sequence,
-		AppliedIndex:   replica.getConfirmedIndex(),
-		BarrierTerm:    replica.readBarriers.last.term,
-		BarrierIndex:   replica.readBarriers.last.index,
-		BlockedIndexes: replica.subleases.GetBlockedIndexes(),
-
-		WriteBlockedIndexes: replica.getWriteBlockedIndexes(),
-	}
+func (state *progressExchange) markSent(report *metapb.Progress, now time.Time) {
+	state.sent, state.sentTime = report, now
 }
 
-func (replica *Replica) mergeProgress(progress *metapb.Progress, now time.Time) {
-	state := &replica.progress
-	if known := state.peers[progress.Region]; isNewer(progress, known) {
-		if progress.AppliedIndex > known.GetAppliedIndex() {
-			state.advanceTimes[progress.Region] = now
-		}
-		state.peers[progress.Region] = progress
-	}
-}
-
-func isNewer(progress, known *metapb.Progress) bool {
-	if progress.Generation != known.GetGeneration() {
-		return progress.Generation > known.GetGeneration()
-	}
-	return progress.Sequence > known.GetSequence()
+func (state *progressExchange) nextSequence() uint64 {
+	state.sequence++
+	return state.sequence
 }

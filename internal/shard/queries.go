@@ -8,7 +8,7 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// The page sizes bound the time for which one request holds the replica's mutex.
+// The page sizes bound the time for which one request occupies the replica.
 const (
 	maxPageSize           = 2048
 	maxPageSizeWithInodes = 512

@@ -41,13 +41,26 @@ type appendedEntry struct {
 	keys []volume.Key
 }
 
-func (replica *Replica) decodeAppended(entries []raftgroup.Entry) []appendedEntry {
-	appended := make([]appendedEntry, len(entries))
+// Appended is a batch of entries that the replica has appended as leader.
+type Appended []appendedEntry
+
+// DecodeAppended prepares entries for Append. It needs no replica, so it can run concurrently with one.
+func DecodeAppended(id volume.ShardID, entries []raftgroup.Entry) Appended {
+	appended := make(Appended, len(entries))
 	for position, entry := range entries {
 		decoded := decodeEntry(entry)
-		appended[position] = appendedEntry{readBarrier{entry.Index, entry.Term}, decoded, replica.getBarrierKeys(decoded.GetOperation())}
+		appended[position] = appendedEntry{readBarrier{entry.Index, entry.Term}, decoded, getBarrierKeys(id, decoded.GetOperation())}
 	}
 	return appended
+}
+
+// Append confirms entries early. It must get every entry that the replica appends as leader, in log order.
+func (replica *Replica) Append(entries Appended, now time.Time) {
+	replica.now = now
+	for _, entry := range entries {
+		replica.addReadBarriers(entry, now)
+		replica.schedule.add(triggerConfirmation)
+	}
 }
 
 func (replica *Replica) addReadBarriers(entry appendedEntry, now time.Time) {
@@ -62,7 +75,16 @@ func (replica *Replica) addReadBarriers(entry appendedEntry, now time.Time) {
 		replica.subleases.Recall(entry.keys, newCause(entry.index, entry.GetOperation()), now)
 	}
 	replica.addRightBarrier(entry, now)
-	replica.observeAppended(entry)
+	if replica.state == nil {
+		return
+	}
+	replica.progress.observeAppended(entry, func(key volume.Key) bool {
+		if key.Kind == volume.KindInode && entry.GetOperation().GetNamespace().GetWrite().GetCreate() != nil {
+			return false // Finding out that a new inode is absent would read the store.
+		}
+		chain, isFound := replica.state.GetChain(replica.store, key.Inode)
+		return isFound && replica.state.GetHolders(key, chain).Has(replica.Region)
+	})
 }
 
 // usesReadBarriers reports whether the leader sets read barriers on the keys that operation names. That
@@ -77,16 +99,16 @@ func usesReadBarriers(operation *metapb.Operation) bool {
 func isSubtreeKey(key volume.Key) bool { return key.Kind == volume.KindSubtree }
 
 // getBarrierKeys returns the keys on which the leader sets read barriers for operation, which may be nil.
-func (replica *Replica) getBarrierKeys(operation *metapb.Operation) []volume.Key {
+func getBarrierKeys(id volume.ShardID, operation *metapb.Operation) []volume.Key {
 	if !usesReadBarriers(operation) {
 		return nil
 	}
-	return slices.DeleteFunc(namespace.PredictKeys(replica.id, operation.GetNamespace()), isSubtreeKey)
+	return slices.DeleteFunc(namespace.PredictKeys(id, operation.GetNamespace()), isSubtreeKey)
 }
 
 // hasBarrierOn reports whether getBarrierKeys contains key for the entry's operation.
-func (replica *Replica) hasBarrierOn(entry *appliedEntry, key volume.Key) bool {
-	return usesReadBarriers(entry.GetOperation()) && !isSubtreeKey(key) && slices.Contains(entry.getPredictedKeys(replica.id), key)
+func (entry *appliedEntry) hasBarrierOn(key volume.Key) bool {
+	return usesReadBarriers(entry.GetOperation()) && !isSubtreeKey(key) && slices.Contains(entry.getPredictedKeys(), key)
 }
 
 // getReadBarrier returns the last entry that has set a read barrier on key and may still apply.

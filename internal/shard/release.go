@@ -9,12 +9,23 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// releaseState holds answers back until the regions that held their keys have confirmed.
-type releaseState struct {
+// releaseTable holds answers back until the regions that held their keys have confirmed.
+type releaseTable struct {
+	self identity
+	// subleases has the confirmations of this region's clients, and peers those of the other regions. The table only reads them.
+	subleases *lease.Subleases
+	peers     *peerProgress
+
 	tracker *lease.Tracker
 	waiters []*waiter
 	// While the recalls of a snapshot at restoredIndex are outstanding, only the entries up to heldIndex are confirmed.
 	restoredIndex, heldIndex uint64
+}
+
+// logView is the part of the applied state that decides whether an entry is confirmed.
+type logView struct {
+	regions      *ownership.Regions
+	appliedIndex uint64
 }
 
 // waiter is an answer that is computed and not yet released.
@@ -26,9 +37,14 @@ type waiter struct {
 	finish func()
 }
 
-func (release *releaseState) restore(confirmedIndex, restoredIndex uint64) {
+func (pending *waiter) isAbandoned() bool {
+	return pending.call != nil && pending.call.attachment.isAbandoned()
+}
+
+// restore replaces the state at appliedIndex by a snapshot at restoredIndex.
+func (release *releaseTable) restore(appliedIndex, restoredIndex uint64) {
 	release.tracker = lease.NewTracker(restoredIndex)
-	release.heldIndex, release.restoredIndex = confirmedIndex, restoredIndex
+	release.heldIndex, release.restoredIndex = release.getConfirmedIndex(appliedIndex), restoredIndex
 }
 
 // No name is empty or contains a slash, so these two keys stand for aspects of a directory that only the tracker needs.
@@ -48,14 +64,14 @@ func getLossKey(loss shardstate.Loss) volume.Key {
 }
 
 // trackChanges records the confirmations that the entry needs.
-func (replica *Replica) trackChanges(entry *appliedEntry) {
-	tracker := replica.release.tracker
+func (release *releaseTable) trackChanges(entry *appliedEntry) {
+	tracker := release.tracker
 	for _, loss := range entry.Losses {
 		tracker.RecordIndirect(getLossKey(loss), loss.Regions, entry.index, 0)
 	}
 	for _, change := range entry.Changes {
 		var barrierTerm uint64
-		if replica.hasBarrierOn(entry, change.Key) {
+		if entry.hasBarrierOn(change.Key) {
 			barrierTerm = entry.term
 		}
 		tracker.Record(change.Key, change.Holders, entry.index, barrierTerm)
@@ -72,12 +88,12 @@ func (replica *Replica) trackChanges(entry *appliedEntry) {
 }
 
 // collectDependencies adds to condition the unreleased changes that key depends on. chain is that of key.Inode.
-func (replica *Replica) collectDependencies(key volume.Key, chain shardstate.Chain, condition *lease.Condition) {
-	replica.release.tracker.Collect(key, condition)
+func (release *releaseTable) collectDependencies(key volume.Key, chain shardstate.Chain, condition *lease.Condition) {
+	release.tracker.Collect(key, condition)
 	if key.Kind == volume.KindName {
-		replica.release.tracker.Collect(getAllNamesKey(key.Inode), condition)
+		release.tracker.Collect(getAllNamesKey(key.Inode), condition)
 	}
-	collectAncestors(replica.release.tracker, chain, condition)
+	collectAncestors(release.tracker, chain, condition)
 }
 
 func collectAncestors(tracker *lease.Tracker, chain shardstate.Chain, condition *lease.Condition) {
@@ -88,61 +104,81 @@ func collectAncestors(tracker *lease.Tracker, chain shardstate.Chain, condition 
 }
 
 // getEntryCondition returns the confirmations that release what the entry changed.
-func (replica *Replica) getEntryCondition(entry *appliedEntry) lease.Condition {
+func (release *releaseTable) getEntryCondition(entry *appliedEntry) lease.Condition {
 	var condition lease.Condition
 	for _, change := range entry.Changes {
-		replica.collectDependencies(change.Key, change.Chain, &condition)
+		release.collectDependencies(change.Key, change.Chain, &condition)
 	}
 	for _, loss := range entry.Losses {
-		replica.release.tracker.Collect(getLossKey(loss), &condition)
+		release.tracker.Collect(getLossKey(loss), &condition)
 	}
 	return condition
 }
 
-// isMet reports whether requirement is confirmed, for a request with exemption.
-func (replica *Replica) isMet(requirement lease.Requirement, exemption lease.Exemption) bool {
-	regionLease := replica.state.Regions.Get(requirement.Region)
-	switch {
-	case !regionLease.IsActive:
+// add reports whether pending is released. If not, a later takeReleased returns it, unless its client has left.
+func (release *releaseTable) add(pending *waiter, view logView) (isReleased bool) {
+	if pending.isAbandoned() {
+		return false
+	}
+	if isReleased = release.isReleased(pending, view); !isReleased {
+		release.waiters = append(release.waiters, pending)
+	}
+	return isReleased
+}
+
+// takeReleased returns the waiters whose conditions are met, in the order in which they were added.
+func (release *releaseTable) takeReleased(view logView) (released []*waiter) {
+	release.waiters = slices.DeleteFunc(release.waiters, func(pending *waiter) bool {
+		if pending.isAbandoned() {
+			return true
+		}
+		if !release.isReleased(pending, view) {
+			return false
+		}
+		released = append(released, pending)
 		return true
-	case requirement.Region == replica.Region:
-		return replica.holdsGeneration() && replica.getConfirmedIndex() >= requirement.Index && !replica.subleases.IsBlocking(requirement, exemption)
-	default:
-		progress := replica.progress.peers[requirement.Region]
-		return progress.GetGeneration() == regionLease.Generation && requirement.IsMetBy(progress)
-	}
+	})
+	return released
 }
 
-// awaitRelease calls finish, under the mutex, once condition is met.
-func (replica *Replica) awaitRelease(condition lease.Condition, current *call, finish func()) {
-	if pending := (&waiter{condition, current.getExemption(), current, finish}); !replica.tryFinish(pending) {
-		replica.release.waiters = append(replica.release.waiters, pending)
-	}
+func (release *releaseTable) hasWaiters() bool { return len(release.waiters) > 0 }
+
+// prune forgets the changes that are released.
+func (release *releaseTable) prune(view logView) {
+	release.tracker.Prune(func(requirement lease.Requirement) bool { return release.isMet(requirement, lease.Exemption{}, view) })
 }
 
-func (replica *Replica) finishReleased() {
-	replica.release.waiters = slices.DeleteFunc(replica.release.waiters, replica.tryFinish)
-}
-
-func (replica *Replica) tryFinish(pending *waiter) bool {
-	if pending.call != nil && pending.call.attachment.isAbandoned() {
-		return true
-	}
+// isReleased also drops the requirements of pending that it finds to be met.
+func (release *releaseTable) isReleased(pending *waiter, view logView) bool {
 	// The newest requirements come last and are met last, so a waiter usually costs one check per pass.
 	for count := len(pending.condition); count > 0; count-- {
-		if !replica.isMet(pending.condition[count-1], pending.exemption) {
+		if !release.isMet(pending.condition[count-1], pending.exemption, view) {
 			pending.condition = pending.condition[:count]
 			return false
 		}
 	}
-	pending.finish()
 	return true
 }
 
-// getConfirmedIndex returns the index up to which every entry has started its recalls.
-func (replica *Replica) getConfirmedIndex() uint64 {
-	if replica.subleases.IsBlocking(lease.Requirement{Index: replica.release.restoredIndex}, lease.Exemption{}) {
-		return replica.release.heldIndex
+// isMet reports whether requirement is confirmed, for a request with exemption.
+func (release *releaseTable) isMet(requirement lease.Requirement, exemption lease.Exemption, view logView) bool {
+	regionLease := view.regions.Get(requirement.Region)
+	switch {
+	case !regionLease.IsActive:
+		return true
+	case requirement.Region == release.self.region:
+		return release.self.holdsGeneration(view.regions) && release.getConfirmedIndex(view.appliedIndex) >= requirement.Index &&
+			!release.subleases.IsBlocking(requirement, exemption)
+	default:
+		progress := release.peers.reports[requirement.Region]
+		return progress.GetGeneration() == regionLease.Generation && requirement.IsMetBy(progress)
 	}
-	return replica.appliedIndex
+}
+
+// getConfirmedIndex returns the index up to which every entry has started its recalls.
+func (release *releaseTable) getConfirmedIndex(appliedIndex uint64) uint64 {
+	if release.subleases.IsBlocking(lease.Requirement{Index: release.restoredIndex}, lease.Exemption{}) {
+		return release.heldIndex
+	}
+	return appliedIndex
 }

@@ -1,68 +1,79 @@
-// Package shard runs the local replicas of shards. A Replica proposes its clients'
-// operations, answers their reads, subleases to them, and holds each answer
-// until the changes that it depends on are released. docs/architecture.md describes the protocol.
+// Package shard is the protocol of one replica of a shard. A Replica proposes its clients'
+// operations, answers their reads, subleases to them, and holds each answer until the changes
+// that it depends on are released. docs/architecture.md describes the protocol.
+//
+// The package has no mutex, goroutine, clock or randomness, so equal events give equal output.
+// Package driver runs a Replica in a node.
 package shard
 
 import (
+	"errors"
 	"log/slog"
-	"math/rand/v2"
-	"sync"
 	"time"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/shard/shardstate"
 	"github.com/kivane/kivo/internal/shard/shardstate/lease"
+	"github.com/kivane/kivo/internal/shard/shardstate/ownership"
 	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/storage/raftgroup"
 	"github.com/kivane/kivo/internal/volume"
 )
 
-const tickInterval = 50 * time.Millisecond
+// ErrUnavailable is returned while a replica has no state.
+var ErrUnavailable = errors.New("shard replica is unavailable")
 
-// Environment is what a node provides to its replicas.
+// Environment is what a node provides to a replica. Its functions must neither block nor call the replica.
 type Environment struct {
 	Region  volume.Region
 	Logger  *slog.Logger
 	Metrics *Metrics
-	// SendProgress delivers progress to the shard's replicas in the other regions. It must not block, and may lose it.
+	// Propose queues an entry for the shard's log, as raftgroup.Group.Propose does.
+	Propose func(data []byte) error
+	// SendProgress delivers progress to the shard's replicas in the other regions. It may lose it.
 	SendProgress func(progress *metapb.Progress)
-	// SendPrefetch delivers request to this region's replica of another shard. It must not block, and may lose it.
+	// SendPrefetch delivers request to this region's replica of another shard. It may lose it.
 	SendPrefetch func(request *metapb.PrefetchRequest)
 	// GetNearestRegion returns the region to which the clients of a failed region move.
 	GetNearestRegion func(failed volume.Region) volume.Region
-	// Fail stops the node because of a state that this release cannot run on.
-	Fail func(err error)
 }
 
-// Replica is the local replica of one shard. It implements raftgroup.StateMachine.
+// identity names a replica in the log. A restarted replica has forgotten its subleases,
+// so it has a new incarnation, and does not continue its predecessor's generation.
+type identity struct {
+	region      volume.Region
+	incarnation uint64
+}
+
+// holdsGeneration reports whether other regions wait for this replica's confirmations.
+func (replica identity) holdsGeneration(regions *ownership.Regions) bool {
+	return regions.IsHeldBy(replica.region, replica.incarnation)
+}
+
+// Replica is the local replica of one shard. It is not safe for concurrent use.
+//
+// Its exported methods are events, whose times must not decrease. Advance must follow each event, or each batch of them.
 type Replica struct {
 	Environment
-	id    volume.ShardID
-	group raftgroup.Group
-	// incarnation identifies this replica in the log. A restarted one has forgotten
-	// its subleases, so it must not continue its predecessor's generation.
-	incarnation uint64
-	inbox       inbox
-	closed      chan struct{}
-	done        chan struct{}
+	id   volume.ShardID
+	self identity
+	// now is the time of the current event, for the callbacks that it runs.
+	now      time.Time
+	schedule schedule
 
-	// mu guards the remaining fields. It is held while the store is read, and never while waiting.
-	mu sync.Mutex
-	// state is nil until Restore, while a snapshot is installed, and after Close.
-	state *shardstate.State
-	// store is nil when state is.
+	// state and store are nil until Restore, and after Suspend.
+	state        *shardstate.State
 	store        *kv.Cache
-	flush        flushState
 	appliedIndex uint64
 	appliedTerm  uint64
 	role         raftgroup.Role
 	isStopping   bool
 
 	proposals     proposalTable
+	admission     admissionQueue
 	regionLease   regionLease
-	admission     admissionState
-	release       releaseState
-	progress      progressState
+	progress      progressExchange
+	release       releaseTable
 	readBarriers  readBarrierTable
 	parked        parkedRequests
 	subleases     *lease.Subleases
@@ -71,51 +82,42 @@ type Replica struct {
 	locks         lockLeaseState
 	leasePolicy   *lease.Policy
 	attachments   map[volume.SessionID][]*Attachment
-	migration     migrationState
 	revalidations []*revalidation
 	queues        queueListings
+	// migration is nil unless the replica led at the last round of the ownership policy.
+	migration *migrationPlanner
 	// lastHandoffIndex is the last applied change of a record.
 	lastHandoffIndex uint64
 	report           reportState
 }
 
-// NewReplica starts the replica of group.
-func NewReplica(group raftgroup.Group, environment Environment) *Replica {
+// NewReplica returns a replica without state. incarnation must differ from that of every earlier replica of the shard.
+func NewReplica(id volume.ShardID, incarnation uint64, environment Environment) *Replica {
+	self, subleases := identity{environment.Region, incarnation}, lease.NewSubleases()
 	replica := &Replica{
 		Environment:  environment,
-		id:           volume.ShardID(group.ID()),
-		group:        group,
-		incarnation:  rand.Uint64(),
-		inbox:        inbox{signal: make(chan struct{}, 1)},
-		closed:       make(chan struct{}),
-		done:         make(chan struct{}),
-		proposals:    proposalTable{pending: map[uint64]*proposal{}},
+		id:           id,
+		self:         self,
+		proposals:    newProposalTable(self),
+		regionLease:  regionLease{self: self},
+		progress:     progressExchange{region: self.region, subleases: subleases},
 		readBarriers: readBarrierTable{byKey: map[volume.Key]readBarrier{}},
-		subleases:    lease.NewSubleases(),
+		subleases:    subleases,
 		rights:       newRightState(),
 		locks:        newLockLeaseState(),
 		leasePolicy:  lease.NewPolicy(),
-		flush:        newFlushState(),
 		attachments:  map[volume.SessionID][]*Attachment{},
 	}
-	replica.writeLeases = lease.NewWriteLeases(replica.subleases, replica.isTransferConfirmed)
-	replica.Logger = environment.Logger.With("shard", replica.id)
-	go replica.run()
+	replica.release = releaseTable{self: self, subleases: subleases, peers: &replica.progress.peers}
+	replica.writeLeases = lease.NewWriteLeases(subleases, replica.isTransferConfirmed)
+	replica.Logger = environment.Logger.With("shard", id)
 	return replica
 }
 
-// Restore implements raftgroup.StateMachine.
-func (replica *Replica) Restore(stored kv.Reader, appliedIndex uint64) {
-	store := kv.NewCache(stored, cacheSize)
-	state, err := shardstate.Load(replica.id, store)
-	if err != nil {
-		replica.Fail(err)
-		return
-	}
-	replica.mu.Lock()
-	defer replica.mu.Unlock()
-	now := time.Now()
-	replica.release.restore(replica.getConfirmedIndex(), appliedIndex)
+// Restore gives the replica state, which shardstate.Load has read from store at appliedIndex. The caller flushes store.
+func (replica *Replica) Restore(state *shardstate.State, store *kv.Cache, appliedIndex uint64, now time.Time) {
+	replica.now = now
+	replica.release.restore(replica.appliedIndex, appliedIndex)
 	replica.state, replica.store, replica.appliedIndex = state, store, appliedIndex
 	replica.queues = queueListings{}
 	replica.refreshResidentRanges()
@@ -123,98 +125,44 @@ func (replica *Replica) Restore(stored kv.Reader, appliedIndex uint64) {
 	// The snapshot does not say which keys changed.
 	replica.subleases.RecallAll(lease.Cause{Index: appliedIndex}, now)
 	replica.restoreRights(now)
-	replica.resendProposals(now)
-	replica.maintainRegionLease(now)
-	replica.inbox.wake()
+	replica.sendProposals(replica.proposals.resendAll(now)...)
+	replica.schedule.add(triggerRegionLease | triggerConfirmation)
 }
 
-// Suspend implements raftgroup.StateMachine.
-func (replica *Replica) Suspend() {
-	replica.Flush()
-	replica.mu.Lock()
-	defer replica.mu.Unlock()
-	replica.state, replica.store = nil, nil
-}
+// Suspend takes the state away, until the next Restore.
+func (replica *Replica) Suspend() { replica.state, replica.store = nil, nil }
 
-// OnRoleChange implements raftgroup.StateMachine.
-func (replica *Replica) OnRoleChange(role raftgroup.Role) {
-	replica.mu.Lock()
-	defer replica.mu.Unlock()
-	replica.role = role
+// SetRole reports a change of the log's leader or of the replica's assignment.
+func (replica *Replica) SetRole(role raftgroup.Role, now time.Time) {
+	replica.now, replica.role = now, role
 	if role.Leader != 0 && replica.state != nil {
-		now := time.Now()
-		replica.resendProposals(now)
-		replica.maintainRegionLease(now)
+		replica.sendProposals(replica.proposals.resendAll(now)...)
+		replica.schedule.add(triggerRegionLease)
 	}
 }
 
-// Close implements raftgroup.StateMachine.
-func (replica *Replica) Close() {
-	replica.Suspend()
-	close(replica.closed)
-	<-replica.done
-}
-
-// run handles what arrives from callers that must not wait for the mutex, and the timers.
-func (replica *Replica) run() {
-	defer close(replica.done)
-	// The replicas of a node tick together, so their renewals share packets and syncs.
-	getTickDelay := func() time.Duration { return tickInterval - time.Duration(time.Now().UnixNano())%tickInterval }
-	timer := time.NewTimer(getTickDelay())
-	defer timer.Stop()
-	for tickCount := 0; ; {
-		select {
-		case <-replica.closed:
-			return
-		case <-replica.inbox.signal:
-			replica.processInbox()
-		case <-timer.C:
-			timer.Reset(getTickDelay())
-			tickCount++
-			replica.tick(tickCount)
-		}
-	}
-}
-
-func (replica *Replica) tick(tickCount int) {
-	const ticksPerRelinquish, ticksPerPrune, ticksPerRefresh = 2, 10, 100
-	replica.mu.Lock()
-	defer replica.mu.Unlock()
-	if replica.state == nil {
-		return
-	}
-	now := time.Now()
-	replica.expireSubleases(now)
-	replica.expireWriteLeases(now)
-	replica.yieldDelegations(now)
-	replica.maintainRegionLease(now)
-	replica.expirePeers(now)
-	replica.resendLostProposals(now)
-	replica.retryBlockedOperations(now)
-	replica.resumeReads(nil, now)
-	replica.finishReleased()
-	replica.advanceWriteLeases(now)
-	replica.sendDueProgress(now)
-	replica.observeLag(now)
-	replica.admitWaiting(now)
-	replica.release.tracker.Prune(func(requirement lease.Requirement) bool { return replica.isMet(requirement, lease.Exemption{}) })
-	replica.pruneRights()
-	replica.readBarriers.prune(replica.appliedIndex, replica.appliedTerm)
-	if tickCount%ticksPerPrune == 0 {
-		replica.leasePolicy.Prune(now)
-		replica.report.prune(now)
-		replica.queues.prune(replica.leasePolicy)
-	}
-	if tickCount%ticksPerRelinquish == 0 {
-		replica.relinquishExcessLeases(now)
-	}
-	if tickCount%ticksPerRefresh == 0 {
-		replica.refreshResidentRanges()
-	}
-	replica.flushIfDue(now)
+// Stop ends the service of clients. The replica releases its region lease as soon as their subleases have run out.
+func (replica *Replica) Stop(now time.Time) {
+	replica.now, replica.isStopping = now, true
+	replica.schedule.add(triggerRegionLease)
 }
 
 // isServing reports whether clients should use this replica.
 func (replica *Replica) isServing() bool {
 	return replica.state != nil && replica.role.IsAssigned && !replica.isStopping
+}
+
+func (replica *Replica) holdsGeneration() bool {
+	return replica.self.holdsGeneration(replica.state.Regions)
+}
+
+func (replica *Replica) hasLease(now time.Time) bool {
+	return replica.regionLease.isHeld(replica.state.Regions, now)
+}
+
+func (replica *Replica) refreshResidentRanges() {
+	replica.store.ReleaseUnusedRanges()
+	for _, prefix := range shardstate.GetResidentPrefixes() {
+		replica.store.Retain(prefix)
+	}
 }

@@ -56,36 +56,33 @@ type reportState struct {
 	slowRequests []SlowRequest
 }
 
-// GetReport returns the replica's current state.
-func (replica *Replica) GetReport() (report Report, err error) {
-	err = replica.withState(func() {
-		now := time.Now()
-		replica.report.prune(now)
-		report = Report{
-			HasLease:         replica.hasLease(now),
-			Version:          replica.state.Version,
-			ActiveRegions:    replica.state.Regions.GetActive(),
-			RecordCount:      replica.state.Records.Len(),
-			RegionLeaseCount: replica.state.Leases.Count(replica.Region),
-			SubleaseCount:    replica.subleases.Count(),
-			SlowRecalls:      slices.Clone(replica.report.timedOutRecalls),
-			SlowRequests:     slices.Clone(replica.report.slowRequests),
+// GetReport describes the replica, which must have state.
+func (replica *Replica) GetReport(now time.Time) Report {
+	replica.report.prune(now)
+	report := Report{
+		HasLease:         replica.hasLease(now),
+		Version:          replica.state.Version,
+		ActiveRegions:    replica.state.Regions.GetActive(),
+		RecordCount:      replica.state.Records.Len(),
+		RegionLeaseCount: replica.state.Leases.Count(replica.Region),
+		SubleaseCount:    replica.subleases.Count(),
+		SlowRecalls:      slices.Clone(replica.report.timedOutRecalls),
+		SlowRequests:     slices.Clone(replica.report.slowRequests),
+	}
+	if replica.migration != nil {
+		report.BusyInodes = replica.migration.traffic.GetBusiest(maxReportedCount)
+	}
+	for assignedRegion := range volume.AllRegions.All() {
+		if replica.state.Regions.GetOwner(assignedRegion) != assignedRegion {
+			report.AwayRegions = report.AwayRegions.With(assignedRegion)
 		}
-		if replica.migration.traffic != nil {
-			report.BusyInodes = replica.migration.traffic.GetBusiest(maxReportedCount)
+	}
+	for _, recall := range replica.subleases.GetRecalls() {
+		if now.Sub(recall.StartTime) >= slowRecallThreshold {
+			report.SlowRecalls = addSlowRecall(report.SlowRecalls, recall, false)
 		}
-		for assignedRegion := range volume.AllRegions.All() {
-			if replica.state.Regions.GetOwner(assignedRegion) != assignedRegion {
-				report.AwayRegions = report.AwayRegions.With(assignedRegion)
-			}
-		}
-		for _, recall := range replica.subleases.GetRecalls() {
-			if now.Sub(recall.StartTime) >= slowRecallThreshold {
-				report.SlowRecalls = addSlowRecall(report.SlowRecalls, recall, false)
-			}
-		}
-	})
-	return report, err
+	}
+	return report
 }
 
 func (state *reportState) prune(now time.Time) {
@@ -118,7 +115,7 @@ func (replica *Replica) observeResponse(current *call, response *metapb.Response
 		replica.Metrics.shedRequests.Inc()
 		return
 	}
-	now := time.Now()
+	now := replica.now
 	duration := now.Sub(current.startTime)
 	kind, inode := describeRequest(current.Request)
 	replica.Metrics.requestDurations[kind].Observe(duration.Seconds())

@@ -57,7 +57,7 @@ func (reply *responseBuilder) isHeld(key volume.Key) bool {
 
 func (reply *responseBuilder) addDependencies(key volume.Key) {
 	chain, _ := reply.getChain(key.Inode)
-	reply.replica.collectDependencies(key, chain, &reply.condition)
+	reply.replica.release.collectDependencies(key, chain, &reply.condition)
 }
 
 // offerLease subleases key with the response, if that is possible now, and reports whether it is.
@@ -142,6 +142,6 @@ func (reply *responseBuilder) send() {
 		}
 		replica.offerNameLease(reply.call, reply.response)
 		reply.response.LeaseEpoch = holder.GetEpoch()
-		reply.respond(reply.response)
+		replica.respond(reply.call, reply.response)
 	})
 }

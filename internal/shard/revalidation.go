@@ -9,12 +9,8 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-const (
-	// revalidationStepSize is the number of facts that are checked in one state of the shard.
-	revalidationStepSize = 64
-	// revalidationTimeSliceDuration is short because no call of a client waits for a revalidation.
-	revalidationTimeSliceDuration = timeSliceDuration / 2
-)
+// revalidationStepSize is the number of facts that are checked in one state of the shard.
+const revalidationStepSize = 64
 
 // revalidation leases the facts again that have not changed. It vouches for nothing else, so it
 // needs no recent state, and it can run in steps: a fact that changes after its step is recalled.
@@ -30,20 +26,24 @@ func (replica *Replica) startRevalidation(current *read, now time.Time) {
 	task := &revalidation{readAttempt: &readAttempt{responseBuilder: replica.newResponseBuilder(current.call, now), read: current}, request: current.GetRevalidate()}
 	task.response.IsRevalidated = make([]bool, len(task.request.Names)+len(task.request.Inodes))
 	replica.revalidations = append(replica.revalidations, task)
-	replica.inbox.wake()
 }
 
-func (replica *Replica) continueRevalidations() {
-	start := time.Now()
-	for now := start; len(replica.revalidations) > 0 && replica.state != nil; now = time.Now() {
-		if now.Sub(start) >= revalidationTimeSliceDuration {
-			replica.inbox.wake()
-			return
-		}
-		if isDone := replica.revalidations[0].runStep(now); isDone {
-			replica.revalidations[0], replica.revalidations = nil, replica.revalidations[1:]
-		}
+// HasRevalidations reports whether ContinueRevalidation has work.
+func (replica *Replica) HasRevalidations() bool {
+	return len(replica.revalidations) > 0 && replica.state != nil
+}
+
+// ContinueRevalidation runs one step of the oldest revalidation, and reports whether there was one.
+// No call of a client waits for a revalidation, so the caller chooses how much time they get.
+func (replica *Replica) ContinueRevalidation(now time.Time) bool {
+	if !replica.HasRevalidations() {
+		return false
 	}
+	replica.now = now
+	if isDone := replica.revalidations[0].runStep(now); isDone {
+		replica.revalidations[0], replica.revalidations = nil, replica.revalidations[1:]
+	}
+	return true
 }
 
 func (task *revalidation) runStep(now time.Time) (isDone bool) {
@@ -118,7 +118,7 @@ func (task *revalidation) lease(key volume.Key, value uint64, result *bool) bool
 	}
 	var dependencies lease.Condition
 	chain, _ := task.getChain(key.Inode)
-	if replica.collectDependencies(key, chain, &dependencies); len(dependencies) == 0 {
+	if replica.release.collectDependencies(key, chain, &dependencies); len(dependencies) == 0 {
 		task.offers[len(task.offers)-1].releasedValue = value
 	}
 	for _, requirement := range dependencies {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/shard"
+	"github.com/kivane/kivo/internal/shard/driver"
 	"github.com/kivane/kivo/internal/shard/shardstate"
 	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/storage/raftgroup"
@@ -66,7 +67,7 @@ type node struct {
 	raftgroup.Group
 	simulation   *simulation
 	region       volume.Region
-	replica      *shard.Replica
+	replica      *driver.Driver
 	store        *kv.Memory
 	appliedIndex uint64
 	// isApplyPaused keeps the replica from learning of commits. isIsolated also drops all its messages.
@@ -112,11 +113,11 @@ func runSimulationAlone(t *testing.T, test func(t *testing.T, sim *simulation)) 
 
 func (member *node) startReplica() {
 	sim := member.simulation
-	member.replica = shard.NewReplica(member, shard.Environment{
+	member.replica = driver.New(member, shard.Environment{
 		Region: member.region, Logger: slog.New(slog.DiscardHandler), Metrics: shard.NewMetrics(prometheus.NewRegistry()),
 		GetNearestRegion: func(volume.Region) volume.Region { return east },
-		SendProgress:     member.sendProgress, Fail: func(err error) { sim.t.Error(err) },
-	})
+		SendProgress:     member.sendProgress,
+	}, func(err error) { sim.t.Error(err) })
 	member.replica.Restore(member.store, member.appliedIndex)
 	member.replica.OnRoleChange(member.GetRole())
 }

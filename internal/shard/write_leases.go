@@ -49,7 +49,7 @@ func (replica *Replica) claimWriteLease(current *call, now time.Time) {
 		key, mode = volume.NameKey(key.Inode, string(asked.Name)), lease.ModeExclusive
 	}
 	respond := func(message *metapb.WriteLease) {
-		current.respond(&metapb.Response{WriteLease: message, LeaseEpoch: current.attachment.holder.GetEpoch()})
+		replica.respond(current, &metapb.Response{WriteLease: message, LeaseEpoch: current.attachment.holder.GetEpoch()})
 	}
 	replica.attemptClaim(&writeClaim{
 		call: current, request: replica.newWriteRequest(current, key, mode, respond),
@@ -64,7 +64,7 @@ func (replica *Replica) offerNameLease(current *call, response *metapb.Response)
 	if !lookup.GetIsAbsenceUncached() || len(response.Names) == 0 || response.Names[0].Entry.GetInode() != 0 || !replica.isServing() {
 		return
 	}
-	now, key := time.Now(), volume.NameKey(volume.InodeID(lookup.Directory), string(lookup.Name))
+	now, key := replica.now, volume.NameKey(volume.InodeID(lookup.Directory), string(lookup.Name))
 	request := replica.newWriteRequest(current, key, lease.ModeExclusive, func(message *metapb.WriteLease) { response.WriteLease = message })
 	chain, isFound := replica.state.GetChain(replica.store, key.Inode)
 	if isFound && replica.mayGrant(key.Inode, now) && replica.entitle(&request, chain) && replica.writeLeases.IsGrantable(request) {
@@ -79,7 +79,7 @@ func (replica *Replica) newWriteRequest(current *call, key volume.Key, mode meta
 		Holder: attachment.holder, Key: key, Mode: mode,
 		OnGrant: func(granted *lease.WriteLease) {
 			// The client uses the lease once even if its last renewal is late, so it gets a term in which to commit.
-			now := time.Now()
+			now := replica.now
 			replica.subleases.Renew(granted.Holder, replica.regionLease.getEnd(now), now)
 			message := &metapb.WriteLease{Id: granted.ID, Token: granted.Token}
 			if key.Kind == volume.KindName {
@@ -122,7 +122,7 @@ func (replica *Replica) recallConflicts(current *call, propose func(now time.Tim
 	}
 	finish := func() {
 		if remainingCount--; remainingCount == 0 {
-			propose(time.Now())
+			propose(replica.now)
 		}
 	}
 	for _, target := range targets {
@@ -249,8 +249,6 @@ func (replica *Replica) expireWriteLeases(now time.Time) {
 
 // ListWriteLeases returns at most limit of the replica's leases on files, and whether there are more.
 func (replica *Replica) ListWriteLeases(limit int) (holders []*metapb.WriteLeaseHolder, isTruncated bool) {
-	replica.mu.Lock()
-	defer replica.mu.Unlock()
 	for listed := range replica.writeLeases.All() {
 		if listed.IsTransient || listed.Key.Kind != volume.KindInode {
 			continue

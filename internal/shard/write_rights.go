@@ -138,7 +138,7 @@ func (replica *Replica) processTransfers(entry *appliedEntry) {
 			}
 		}
 		// No request is likely to wait for the eviction of an idle right.
-		if replica.progress.isChanged = true; entry.GetRenew() == nil {
+		if replica.progress.markChanged(); entry.GetRenew() == nil {
 			replica.progress.await(entry.index)
 		}
 	}
@@ -155,7 +155,7 @@ func (replica *Replica) isTransferConfirmed(requirement lease.Requirement) bool 
 	if replica.state == nil {
 		return false
 	}
-	regionLease, progress := replica.state.Regions.Get(requirement.Region), replica.progress.peers[requirement.Region]
+	regionLease, progress := replica.state.Regions.Get(requirement.Region), replica.progress.peers.reports[requirement.Region]
 	return requirement.Region == replica.Region || !regionLease.IsActive ||
 		progress.GetGeneration() == regionLease.Generation && requirement.IsWriteMetBy(progress)
 }

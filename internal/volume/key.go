@@ -1,5 +1,7 @@
 package volume
 
+import "cmp"
+
 import "fmt"
 
 // KeyKind is the part of the namespace that a Key covers.
@@ -24,6 +26,11 @@ type Key struct {
 	Inode InodeID
 	Kind  KeyKind
 	Name  string // Empty unless Kind is KindName.
+}
+
+// CompareKeys orders keys by inode, kind and name.
+func CompareKeys(left, right Key) int {
+	return cmp.Or(cmp.Compare(left.Inode, right.Inode), cmp.Compare(left.Kind, right.Kind), cmp.Compare(left.Name, right.Name))
 }
 
 // InodeKey returns the KindInode key of inode.

@@ -13,7 +13,7 @@ import (
 	"github.com/kivane/kivo/internal/node/control"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/pb/statuspb"
-	"github.com/kivane/kivo/internal/shard"
+	"github.com/kivane/kivo/internal/shard/driver"
 	"github.com/kivane/kivo/internal/shard/maintenance"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -71,7 +71,7 @@ func (node *Node) authorizeUpload(ctx context.Context, token *metapb.SessionToke
 // hasPendingGarbage reports whether the local shards are about to free at least minSize bytes of chunks.
 func (node *Node) hasPendingGarbage(minSize int64) bool {
 	size := uint64(0)
-	return slices.ContainsFunc(node.shards.GetReplicas(), func(replica *shard.Replica) bool {
+	return slices.ContainsFunc(node.shards.GetReplicas(), func(replica *driver.Driver) bool {
 		snapshot, err := replica.NewSnapshot()
 		if err != nil {
 			return false

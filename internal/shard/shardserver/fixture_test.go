@@ -14,7 +14,7 @@ import (
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/shard"
+	"github.com/kivane/kivo/internal/shard/driver"
 	"github.com/kivane/kivo/internal/testing/poll"
 	"github.com/kivane/kivo/internal/testing/testcluster"
 	"github.com/kivane/kivo/internal/testing/testcluster/testclient"
@@ -41,7 +41,7 @@ func runWithCluster(t *testing.T, test func(t *testing.T, cluster *fixture)) {
 	testcluster.Run(t, testcluster.Options{}, func(t *testing.T, started *testcluster.Cluster) {
 		cluster := &fixture{started, t}
 		cluster.waitUntil("east leads every shard", func() bool {
-			return !slices.ContainsFunc(cluster.Node("east").GetShards().GetReplicas(), func(replica *shard.Replica) bool { return !replica.IsLeader() })
+			return !slices.ContainsFunc(cluster.Node("east").GetShards().GetReplicas(), func(replica *driver.Driver) bool { return !replica.IsLeader() })
 		})
 		test(t, cluster)
 	})

@@ -14,6 +14,7 @@ import (
 	"github.com/kivane/kivo/internal/cluster/pki"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/shard"
+	"github.com/kivane/kivo/internal/shard/driver"
 	"github.com/kivane/kivo/internal/storage/raftgroup"
 	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
@@ -44,7 +45,7 @@ type Host struct {
 	Options
 	replicaMetrics *shard.Metrics
 	prefetches     chan *metapb.PrefetchRequest
-	replicas       [volume.MaxShardCount]atomic.Pointer[shard.Replica]
+	replicas       [volume.MaxShardCount]atomic.Pointer[driver.Driver]
 }
 
 // NewHost registers the metadata services. Replicas are added through NewStateMachine.
@@ -59,27 +60,27 @@ func NewHost(options Options) *Host {
 
 // hostedReplica leaves the host when its group closes it.
 type hostedReplica struct {
-	*shard.Replica
+	*driver.Driver
 	host *Host
 }
 
 func (hosted hostedReplica) Close() {
-	hosted.host.replicas[hosted.ID()].CompareAndSwap(hosted.Replica, nil)
-	hosted.Replica.Close()
+	hosted.host.replicas[hosted.ID()].CompareAndSwap(hosted.Driver, nil)
+	hosted.Driver.Close()
 }
 
 // NewStateMachine is the raftgroup.Factory of shards.
 func (host *Host) NewStateMachine(group raftgroup.Group) raftgroup.StateMachine {
-	replica := shard.NewReplica(group, shard.Environment{
+	replica := driver.New(group, shard.Environment{
 		Region: host.Region, Logger: host.Logger, Metrics: host.replicaMetrics,
-		SendProgress: host.sendProgress, SendPrefetch: host.queuePrefetch, GetNearestRegion: host.Mesh.GetNearestRegion, Fail: host.Fail,
-	})
+		SendProgress: host.sendProgress, SendPrefetch: host.queuePrefetch, GetNearestRegion: host.Mesh.GetNearestRegion,
+	}, host.Fail)
 	host.replicas[replica.ID()].Store(replica)
 	return hostedReplica{replica, host}
 }
 
 // GetReplica returns the local replica of id, or nil.
-func (host *Host) GetReplica(id volume.ShardID) *shard.Replica {
+func (host *Host) GetReplica(id volume.ShardID) *driver.Driver {
 	if id >= volume.MaxShardCount {
 		return nil
 	}
@@ -87,8 +88,8 @@ func (host *Host) GetReplica(id volume.ShardID) *shard.Replica {
 }
 
 // GetReplicas returns the local replicas in order of shard.
-func (host *Host) GetReplicas() []*shard.Replica {
-	var replicas []*shard.Replica
+func (host *Host) GetReplicas() []*driver.Driver {
+	var replicas []*driver.Driver
 	for id := range host.replicas {
 		if replica := host.replicas[id].Load(); replica != nil {
 			replicas = append(replicas, replica)

@@ -7,7 +7,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/shard"
+	"github.com/kivane/kivo/internal/shard/driver"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -43,7 +43,7 @@ func (service *shardsService) Locate(ctx context.Context, request *metapb.Locate
 	return replica.Locate(ctx, request)
 }
 
-func (host *Host) requireReplica(id volume.ShardID) (*shard.Replica, error) {
+func (host *Host) requireReplica(id volume.ShardID) (*driver.Driver, error) {
 	if replica := host.GetReplica(id); replica != nil {
 		return replica, nil
 	}

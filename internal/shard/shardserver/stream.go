@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/shard"
+	"github.com/kivane/kivo/internal/shard/driver"
 	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -40,7 +40,7 @@ type clientStream struct {
 	isOverflowed bool
 
 	// Only the receiving goroutine uses attachments.
-	attachments map[volume.ShardID]*shard.Attachment
+	attachments map[volume.ShardID]*driver.Attachment
 }
 
 func (service *metadataService) Attach(server metapb.Metadata_AttachServer) error {
@@ -57,7 +57,7 @@ func (service *metadataService) Attach(server metapb.Metadata_AttachServer) erro
 	stream := &clientStream{
 		host: service.host, session: session, cancel: cancel,
 		sender:      transport.NewSender(senderLimits, (*metapb.ServerMessage).SizeVT),
-		attachments: map[volume.ShardID]*shard.Attachment{},
+		attachments: map[volume.ShardID]*driver.Attachment{},
 	}
 	// Recv and Send both return once this handler has.
 	go func() { cancel(stream.receive(frame, server)) }()
@@ -104,10 +104,10 @@ func (stream *clientStream) receive(frame *metapb.ClientFrame, server metapb.Met
 }
 
 // getAttachment returns the attachment to the node's current replica of id, or nil.
-func (stream *clientStream) getAttachment(id volume.ShardID) *shard.Attachment {
+func (stream *clientStream) getAttachment(id volume.ShardID) *driver.Attachment {
 	replica, attachment := stream.host.GetReplica(id), stream.attachments[id]
 	switch {
-	case attachment != nil && attachment.GetReplica() != replica:
+	case attachment != nil && attachment.GetDriver() != replica:
 		// The requests that the closed replica held are never answered. The client resends them on a new stream.
 		stream.cancel(status.Errorf(codes.Unavailable, "the replica of shard %d has closed", id))
 		return nil

@@ -1,9 +1,8 @@
-package shard
+package driver
 
 import (
 	"time"
 
-	"github.com/kivane/kivo/internal/shard/shardstate"
 	"github.com/kivane/kivo/internal/storage/raftgroup"
 )
 
@@ -33,47 +32,48 @@ func newFlushState() flushState {
 }
 
 // Flush implements raftgroup.Flusher.
-func (replica *Replica) Flush() {
-	replica.mu.Lock()
-	replica.startFlush()
-	done := replica.flush.done
-	replica.mu.Unlock()
-	<-done
+func (driver *Driver) Flush() {
+	driver.mu.Lock()
+	previous := driver.flush.done
+	driver.mu.Unlock()
+	<-driver.flushAfter(previous)
 }
 
-func (replica *Replica) flushIfDue(now time.Time) {
-	dirtySize := replica.store.GetDirtySize()
+// flushAfter waits for the flush that closes previous, and makes sure that the next has started if there are writes for it.
+func (driver *Driver) flushAfter(previous chan struct{}) (done chan struct{}) {
+	<-previous
+	driver.mu.Lock()
+	defer driver.mu.Unlock()
+	if driver.flush.done == previous {
+		driver.startFlushLocked(time.Now())
+	}
+	return driver.flush.done
+}
+
+func (driver *Driver) flushIfDueLocked(now time.Time) {
+	if driver.store == nil {
+		return
+	}
 	select {
-	case <-replica.flush.done:
-		replica.store.FinishFlush()
-		if dirtySize >= flushSize || now.Sub(replica.flush.startTime) >= flushInterval {
-			replica.startFlush()
+	case <-driver.flush.done:
+		driver.store.FinishFlush()
+		if driver.store.GetDirtySize() >= flushSize || now.Sub(driver.flush.startTime) >= flushInterval {
+			driver.startFlushLocked(now)
 		}
 	default:
-		if dirtySize >= maxDirtySize {
-			replica.startFlush()
-		}
 	}
 }
 
-// startFlush waits for the previous flush, which needs no lock of the replica, and starts the next.
-func (replica *Replica) startFlush() {
-	checkpoint := replica.flush.checkpoint
+// startFlushLocked requires that the previous flush is done.
+func (driver *Driver) startFlushLocked(now time.Time) {
+	checkpoint := driver.flush.checkpoint
 	if checkpoint == nil {
 		return
 	}
-	<-replica.flush.done
-	writes, done := replica.store.StartFlush(), make(chan struct{})
-	replica.flush = flushState{startTime: time.Now(), done: done}
+	writes, done := driver.store.StartFlush(), make(chan struct{})
+	driver.flush = flushState{startTime: now, done: done}
 	go func() {
 		checkpoint(writes.WriteTo)
 		close(done)
 	}()
-}
-
-func (replica *Replica) refreshResidentRanges() {
-	replica.store.ReleaseUnusedRanges()
-	for _, prefix := range shardstate.GetResidentPrefixes() {
-		replica.store.Retain(prefix)
-	}
 }

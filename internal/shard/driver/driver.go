@@ -1,0 +1,171 @@
+// Package driver runs a shard.Replica in a node. It supplies what that type lacks:
+// mutual exclusion, the clock, a goroutine for timers and queued events, and the flushes of its store.
+package driver
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/kivane/kivo/internal/shard"
+	"github.com/kivane/kivo/internal/shard/shardstate"
+	"github.com/kivane/kivo/internal/storage/kv"
+	"github.com/kivane/kivo/internal/storage/raftgroup"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// Driver is safe for concurrent use. It implements raftgroup.StateMachine.
+type Driver struct {
+	id      volume.ShardID
+	group   raftgroup.Group
+	metrics *shard.Metrics
+	fail    func(err error)
+	inbox   inbox
+	closed  chan struct{}
+	done    chan struct{}
+
+	// mu guards the remaining fields. It is held while the store is read, and never while waiting for another goroutine.
+	mu      sync.Mutex
+	replica *shard.Replica
+	// store is that of the replica. It is nil until Restore, while a snapshot is installed, and after Close.
+	store *kv.Cache
+	flush flushState
+}
+
+// New starts the replica of group, and sets environment.Propose. fail stops the node because of a state that this release cannot run on.
+func New(group raftgroup.Group, environment shard.Environment, fail func(err error)) *Driver {
+	id := volume.ShardID(group.ID())
+	environment.Propose = group.Propose
+	driver := &Driver{
+		id: id, group: group, metrics: environment.Metrics, fail: fail,
+		inbox:   inbox{signal: make(chan struct{}, 1)},
+		closed:  make(chan struct{}),
+		done:    make(chan struct{}),
+		replica: shard.NewReplica(id, rand.Uint64(), environment),
+		flush:   newFlushState(),
+	}
+	go driver.run()
+	return driver
+}
+
+// Restore implements raftgroup.StateMachine.
+func (driver *Driver) Restore(stored kv.Reader, appliedIndex uint64) {
+	store := kv.NewCache(stored, cacheSize)
+	state, err := shardstate.Load(driver.id, store)
+	if err != nil {
+		driver.fail(err)
+		return
+	}
+	driver.handle(func(now time.Time) {
+		driver.store = store
+		driver.replica.Restore(state, store, appliedIndex, now)
+	})
+}
+
+// Suspend implements raftgroup.StateMachine.
+func (driver *Driver) Suspend() {
+	driver.Flush()
+	driver.handle(func(time.Time) { driver.dropStateLocked() })
+}
+
+func (driver *Driver) dropStateLocked() {
+	driver.store = nil
+	driver.replica.Suspend()
+}
+
+// Apply implements raftgroup.StateMachine. It blocks while the store is too slow for the log.
+func (driver *Driver) Apply(entries []raftgroup.Entry, batch raftgroup.Batch) {
+	if awaitedFlush := driver.applyCommitted(shard.DecodeCommitted(entries), batch); awaitedFlush != nil {
+		driver.flushAfter(awaitedFlush)
+	}
+}
+
+// applyCommitted returns the flush in progress if the cache has reached maxDirtySize.
+func (driver *Driver) applyCommitted(committed shard.Committed, batch raftgroup.Batch) (awaitedFlush chan struct{}) {
+	driver.mu.Lock()
+	defer driver.mu.Unlock()
+	if driver.store == nil {
+		return nil // Restore refused the state, and the node is stopping.
+	}
+	now, isComplete := time.Now(), false
+	driver.flush.checkpoint = nil
+	defer func() {
+		if !isComplete {
+			// A panic has left part of an entry in the cache.
+			driver.dropStateLocked()
+		}
+	}()
+	driver.replica.Apply(committed, now)
+	driver.flush.checkpoint, isComplete = batch.Defer(), true
+	driver.advanceLocked(now)
+	if driver.flushIfDueLocked(now); driver.store.GetDirtySize() >= maxDirtySize {
+		return driver.flush.done
+	}
+	return nil
+}
+
+// OnRoleChange implements raftgroup.StateMachine.
+func (driver *Driver) OnRoleChange(role raftgroup.Role) {
+	driver.handle(func(now time.Time) { driver.replica.SetRole(role, now) })
+}
+
+// Close implements raftgroup.StateMachine.
+func (driver *Driver) Close() {
+	driver.Suspend()
+	close(driver.closed)
+	<-driver.done
+}
+
+// handle runs event on the caller's goroutine, and advances the replica.
+func (driver *Driver) handle(event func(now time.Time)) {
+	driver.mu.Lock()
+	defer driver.mu.Unlock()
+	now := time.Now()
+	event(now)
+	driver.advanceLocked(now)
+}
+
+// handleWithState is handle, except that it returns shard.ErrUnavailable instead if the replica has no state.
+func (driver *Driver) handleWithState(event func(now time.Time)) (err error) {
+	driver.handle(func(now time.Time) {
+		if driver.store == nil {
+			err = shard.ErrUnavailable
+		} else {
+			event(now)
+		}
+	})
+	return err
+}
+
+func (driver *Driver) advanceLocked(now time.Time) {
+	driver.replica.Advance(now)
+	if driver.replica.HasRevalidations() {
+		driver.inbox.wake()
+	}
+}
+
+// run handles the timers, and the events of callers that must not wait for the mutex.
+func (driver *Driver) run() {
+	defer close(driver.done)
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-driver.closed:
+			return
+		case <-driver.inbox.signal:
+			driver.processInbox()
+		case <-timer.C:
+			timer.Reset(time.Until(driver.tick()))
+		}
+	}
+}
+
+func (driver *Driver) tick() (nextTickTime time.Time) {
+	driver.mu.Lock()
+	defer driver.mu.Unlock()
+	now := time.Now()
+	driver.advanceLocked(now)
+	driver.flushIfDueLocked(now)
+	return driver.replica.GetNextTickTime()
+}

@@ -1,0 +1,81 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// The events of this file need a replica with state.
+
+// PlanOwnership starts a round of the ownership policy, and returns nil unless the replica leads.
+// The caller starts one round per ownership.BucketDuration.
+func (replica *Replica) PlanOwnership(hub volume.Region, now time.Time) *OwnershipRound {
+	if !replica.role.IsLeader {
+		replica.migration = nil
+		return nil
+	}
+	if replica.migration == nil {
+		replica.migration = newMigrationPlanner(replica.id, now)
+	}
+	handoffs, round := replica.migration.startRound(replica.state.Records, hub, now)
+	replica.proposeHandoffs(now, handoffs...)
+	return round
+}
+
+// CompareWithParents makes inodes, which are some of the current round's, follow their parents in this shard.
+func (replica *Replica) CompareWithParents(round *OwnershipRound, inodes []volume.InodeID, now time.Time) {
+	for _, inode := range inodes {
+		if handoff := replica.migration.compareWithParent(replica.state, replica.store, round, inode, now); handoff != nil {
+			replica.proposeHandoffs(now, handoff)
+		}
+	}
+}
+
+// FollowForeignParents acts on another shard's response to a request of the current round.
+func (replica *Replica) FollowForeignParents(request *metapb.TrafficRequest, response *metapb.TrafficResponse, now time.Time) {
+	if len(response.ParentRecords) == len(request.Children) {
+		replica.proposeHandoffs(now, replica.migration.followForeignParents(replica.state.Records, request, response, now)...)
+	}
+}
+
+// ExchangeTraffic counts the writes below children that other shards store, and returns the records of their parents.
+func (replica *Replica) ExchangeTraffic(request *metapb.TrafficRequest) *metapb.TrafficResponse {
+	response := &metapb.TrafficResponse{LastHandoffIndex: replica.lastHandoffIndex}
+	for _, child := range request.Children {
+		chain, isFound := replica.state.GetChain(replica.store, volume.InodeID(child.Parent))
+		_, record := replica.state.Records.Find(chain)
+		response.ParentRecords = append(response.ParentRecords, record)
+		if isFound && replica.migration != nil {
+			replica.migration.importTraffic(child, chain)
+		}
+	}
+	return response
+}
+
+func (replica *Replica) proposeHandoffs(now time.Time, handoffs ...*metapb.SetRecord) {
+	for _, handoff := range handoffs {
+		if replica.proposals.isFull() {
+			return
+		}
+		command := &metapb.Command{Kind: &metapb.Command_SetRecord{SetRecord: handoff}}
+		replica.propose(&metapb.LogEntry{Kind: &metapb.LogEntry_Command{Command: command}}, &proposal{
+			isAbandoned: func() bool { return !replica.role.IsLeader },
+		}, now)
+	}
+}
+
+// observeHandoff notes an applied change of a record, which subtrees below it may follow.
+func (replica *Replica) observeHandoff(entry *appliedEntry) {
+	if entry.GetCommand().GetSetRecord() == nil || entry.Command.Errno != 0 {
+		return
+	}
+	replica.lastHandoffIndex = entry.index
+	if replica.migration != nil {
+		replica.migration.isSweepDue = true
+	}
+	if entry.Incarnation == replica.self.incarnation && len(entry.Losses) > 0 {
+		replica.Metrics.handoffs.Inc()
+	}
+}
