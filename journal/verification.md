@@ -209,3 +209,24 @@ read of a changing file may be 500 ms old, and promise 2 starts at an `open`, a 
 
 The new `ordering` check had 785 violations in 70 s before write leases, and `lock-handover` 2. `publish` found empty files in place of good ones after
 `ENOSPC`, after a lost session and after a killed daemon. The last needed a fix of its own, since the new daemon knew of no loss.
+
+## Full runs of cluster version 2
+
+| Cluster | Commit | Faults | Operations | Verdict |
+|---|---|---|---|---|
+| 15 VMs at 30/70/80 ms. Per region, 3 nodes on 4 cores each and 2 client hosts on 8. Clock uncertainty 5 ms | `6a6308c` | 13, listed below | 2.30 million | no wrong answer, but one `rename` took 32.0 s, against a limit of 30 |
+| The same VMs | `e744e89` | 13, listed below | 2.17 million | passed |
+| Dev cluster on a busy 32-core host, 2 nodes and 2 mounts per region | `9e96aa9` | 30, of 28 kinds, held for up to 8 s | 1.84 million | passed |
+| Dev cluster of limited capacity on 8 cores, before local lock grants | `ad246f4` | 4: `full-volume`, killed and paused mounts | 0.61 million | passed |
+
+The slow `rename` overlapped slow disks and the rebuild of europe; its cause is unknown. Those faults ran up to 4.7 s later than planned, and
+the history passes with their actual times.
+
+The VMs recorded 12 mounts, while 6 more made 900 `publisher` requests/s. Their faults were:
+
+- Power loss of a region, of a survivor while that region was down, and twice of all nodes.
+- A region's disks wiped, an old disk, all disks at 150 operations/s, and a disk that hung for 36 s.
+- Partitions of a region and of a client host, a one-way cut, flapping, a paused node, and paused or killed mounts.
+- Delays of 1.5 and 3.2 s, and 10% packet loss.
+
+Several bugs of earlier runs showed only once in millions of operations, so rarer ones may remain.
