@@ -100,7 +100,7 @@ func (inodes *InodeClient) applyAttributeChange(ctx context.Context, inode volum
 	return inodes.writes.SetAttributes(ctx, inode, change.Size, encoded, change.IsBufferable)
 }
 
-// needsOwnership reports whether only the owner may make the change. A truncation has side effects that anyone may cause.
+// needsOwnership reports whether only the owner may make the change. A truncation has side effects that any writer may cause.
 func (change *AttributeChange) needsOwnership() bool {
 	setsTimes := (change.AccessTime != nil || change.ModifyTime != nil) && !change.IsTouch
 	return (setsTimes || change.ClearsPrivileges) && change.Size == nil || change.Mode != nil || change.UID != nil || change.GID != nil

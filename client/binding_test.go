@@ -66,7 +66,7 @@ func TestCreateThatLosesToSymlinkWritesItsTarget(t *testing.T) {
 
 func TestCreateThatCannotBeBoundFailsAndChangesNothing(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
-		const owner, stranger = 1000, 1001
+		const owner, otherUser = 1000, 1001
 		west, east, ctx := connectClient(t, cluster, "west"), connectClient(t, cluster, "east"), t.Context()
 		east.save("target", []byte("unchanged"))
 		east.save("private", nil)
@@ -90,7 +90,7 @@ func TestCreateThatCannotBeBoundFailsAndChangesNothing(t *testing.T) {
 			require.NoError(t, east.Chmod(ctx, "/", test.directoryMode))
 			creator := connectClient(t, cluster, "west")
 			create := func() (*client.Handle, error) {
-				handle, _, err := creator.Inodes().CreateOrBind(ctx, client.RootInode, test.name, os.O_RDWR|test.flags, client.NewInode{UID: stranger, GID: stranger})
+				handle, _, err := creator.Inodes().CreateOrBind(ctx, client.RootInode, test.name, os.O_RDWR|test.flags, client.NewInode{UID: otherUser, GID: otherUser})
 				return handle, err
 			}
 			handle, err := create()

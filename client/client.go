@@ -52,7 +52,7 @@ type Options struct {
 	CacheSize int64
 	// WriteBufferSize bounds buffered writes, in bytes. 0 selects DefaultWriteBufferSize.
 	WriteBufferSize int64
-	// Observer, if not nil, is told when leases end. It may also be a [MappingObserver].
+	// Observer, if not nil, is notified when leases end. It may also be a [MappingObserver].
 	Observer CacheObserver
 	// Dial, if not nil, opens the connections to nodes.
 	Dial func(ctx context.Context, address string) (net.Conn, error)

@@ -20,7 +20,7 @@ func GetErrno(err error) syscall.Errno {
 	return syscall.EIO
 }
 
-// causeError is an errno with the failure that it stands for.
+// causeError is an errno with the failure that it represents.
 type causeError struct {
 	errno syscall.Errno
 	cause error

@@ -269,15 +269,15 @@ func (round *lockRound) runWorker(locker *lockingClient, random *rand.Rand, isIn
 	}
 }
 
-// setHome hands directory to the region with the index home.
-func setHome(t *testing.T, cluster *testcluster.Cluster, directory client.Inode, home uint32) error {
+// assignRegion hands directory to the region with the index assignedRegion.
+func assignRegion(t *testing.T, cluster *testcluster.Cluster, directory client.Inode, assignedRegion uint32) error {
 	pool := transport.NewPool(cluster.Admin().Endpoint, func() *clusterpb.ClusterMap { return nil })
 	defer pool.Close()
 	node := cluster.Node("east")
 	if node == nil {
 		node = cluster.Node("west")
 	}
-	request := &metapb.SetOwnerRequest{Inode: uint64(directory), AssignedRegion: &home}
+	request := &metapb.SetOwnerRequest{Inode: uint64(directory), AssignedRegion: &assignedRegion}
 	ctx, cancel := context.WithTimeout(t.Context(), volume.SessionTerm)
 	defer cancel()
 	_, err := metapb.NewOwnershipClient(pool.Get(node.ID, transport.ClassMetadata)).SetOwner(ctx, request, grpc.WaitForReady(true))
@@ -339,12 +339,12 @@ func runLockRounds(t *testing.T, cluster *testcluster.Cluster, seed uint64) {
 				round.runWorker(remote, remoteRandom, false)
 			})
 		}
-		if delay, home := time.Duration(random.IntN(8000))*time.Millisecond, uint32(random.IntN(volume.RegionCount)); random.IntN(3) == 0 {
+		if delay, assignedRegion := time.Duration(random.IntN(8000))*time.Millisecond, uint32(random.IntN(volume.RegionCount)); random.IntN(3) == 0 {
 			directory := prober.stat(round.directory).Inode
 			workers.Go(func() {
 				time.Sleep(2*time.Second + delay)
 				round.isUndisturbed.Store(false)
-				_ = setHome(t, cluster, directory, home) // It fails if the region home is down.
+				_ = assignRegion(t, cluster, directory, assignedRegion) // It fails if that region is down.
 			})
 		}
 		time.Sleep(faultDelay)
@@ -362,7 +362,7 @@ func runLockRounds(t *testing.T, cluster *testcluster.Cluster, seed uint64) {
 		injectLockFault(cluster, random, lockers, func() {
 			startTime := time.Now()
 			assert.NoError(t, prober.WriteFile(t.Context(), round.directory+"/unlocked", []byte("probe"), 0o644))
-			assert.Less(t, time.Since(startTime), 5*time.Second, "the write of a file that nobody has locked")
+			assert.Less(t, time.Since(startTime), 5*time.Second, "the write of a file that no process has locked")
 		})
 		time.Sleep(4 * time.Second)
 		round.isStopped.Store(true)

@@ -193,7 +193,7 @@ func TestSilentHolderOfALocalLockDelaysNoOtherFileOfAHandoff(t *testing.T) {
 		startTime, lockResult := time.Now(), make(chan error, 1)
 		go func() { lockResult <- awaited.Handle().SetLock(t.Context(), exclusiveLock, true) }()
 		time.Sleep(100 * time.Millisecond)
-		go func() { assert.NoError(t, setHome(t, cluster, directory, 0)) }()
+		go func() { assert.NoError(t, assignRegion(t, cluster, directory, 0)) }()
 		time.Sleep(500 * time.Millisecond)
 		other.save("west/b", []byte("another file"))
 		require.Less(t, time.Since(startTime), 5*time.Second)

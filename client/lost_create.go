@@ -15,7 +15,7 @@ import (
 // lostCreate repeats the open of a buffered create whose name another client took first.
 //
 // It follows a symbolic link only to a name in the same directory. Any other target depends on the caller's root
-// and mounts and on the flags of openat2, which the kernel does not pass on, so following it could evade a restriction.
+// and mounts and on the flags of openat2, which the kernel does not pass on, so following it could bypass a restriction.
 type lostCreate struct {
 	inodes          *InodeClient
 	create          *metapb.Create
@@ -75,7 +75,7 @@ func (lost lostCreate) followSymlink(ctx context.Context, name txn.Name, inode v
 	if err != nil {
 		return name, err
 	}
-	// Anybody may replace the names of a directory that is writable and not sticky, so a link there gives no new access.
+	// Any user may replace the names of a directory that is writable and not sticky, so a link there gives no new access.
 	if directory.GetMode()&syscall.S_ISVTX != 0 && link.GetUid() != lost.create.GetUid() && link.GetUid() != directory.GetUid() {
 		return name, fmt.Errorf("%q is another user's symbolic link in a sticky directory: %w", name.Name, syscall.EACCES)
 	}

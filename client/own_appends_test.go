@@ -115,7 +115,7 @@ func TestFollowingAppendersRecallNothing(t *testing.T) {
 	}
 }
 
-func TestAppendsThatWereReadSurviveALapsedLease(t *testing.T) {
+func TestAppendsThatWereReadSurviveAnExpiredLease(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		silent, other := connectClient(t, cluster, "west"), connectClient(t, cluster, "east")
 		logs := map[string]*followedLog{}

@@ -139,9 +139,9 @@ func TestClientsOfDeadRegionKeepCachesAndLocks(t *testing.T) {
 				load.requireCachesKept(2)
 				load.stop()
 
-				rival := connectClient(t, cluster, "europe")
+				competitor := connectClient(t, cluster, "europe")
 				for index := range load.clients {
-					handle := rival.open(fmt.Sprint("own/", index, "/lock"), os.O_RDWR).Handle()
+					handle := competitor.open(fmt.Sprint("own/", index, "/lock"), os.O_RDWR).Handle()
 					require.ErrorIs(t, handle.SetLock(t.Context(), stormLock, false), syscall.EAGAIN)
 				}
 			})

@@ -83,7 +83,7 @@ func TestRolledBackCommitIsRepeatedWithRetainedChunks(t *testing.T) {
 	})
 }
 
-func TestRetainedChunksLeaveRoomForOtherWriters(t *testing.T) {
+func TestRetainedChunksLeaveCapacityForOtherWriters(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		west := connectClient(t, cluster, "west", func(options *client.Options) { options.WriteBufferSize = 32 << 20 })
 		data := generateData("file", volume.MaxChunkSize)

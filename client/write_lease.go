@@ -13,7 +13,7 @@ type LeasePin struct{ pin *writelease.Pin }
 
 // PinWriteLease takes the exclusive write lease of inode and keeps it until [LeasePin.Release]. Reads then see all
 // earlier changes of other clients, whose later changes wait. onRecall runs at most once, on its own goroutine, when
-// another client needs the lease or it has lapsed. It must write the changes with [Handle.WritePinned] and release the pin.
+// another client needs the lease or it has expired. It must write the changes with [Handle.WritePinned] and release the pin.
 // No call on the file waits for the recall meanwhile. A pin that is taken during a recall is recalled at once.
 func (inodes *InodeClient) PinWriteLease(ctx context.Context, inode Inode, onRecall func()) (*LeasePin, error) {
 	// A buffered create could still be bound to an existing file, whose content the caller has not read.
@@ -32,14 +32,14 @@ func (inodes *InodeClient) PinWriteLease(ctx context.Context, inode Inode, onRec
 // Inode returns the pinned file, whose number differs from the requested one if its create was bound.
 func (pin *LeasePin) Inode() Inode { return Inode(pin.pin.Lease().Inode()) }
 
-// IsValid reports whether the lease has not lapsed, so that no other client has changed the file under the pin.
+// IsValid reports whether the lease has not expired, so that no other client has changed the file under the pin.
 func (pin *LeasePin) IsValid() bool { return pin.pin.Lease().IsValid() }
 
 // Release ends the pin. Later calls do nothing.
 func (pin *LeasePin) Release() { pin.pin.Release() }
 
 // WritePinned is WriteAt for data that was produced while pin was held, which it must still be. The write is lost
-// if the pin's session has ended, or if its lease has lapsed and another client has changed the file since.
+// if the pin's session has ended, or if its lease has expired and another client has changed the file since.
 func (handle *Handle) WritePinned(ctx context.Context, pin *LeasePin, data []byte, offset int64) error {
 	return handle.writeAt(ctx, data, offset, pin.pin.Lease())
 }

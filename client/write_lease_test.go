@@ -195,7 +195,7 @@ func TestAppendersRecallNothing(t *testing.T) {
 	})
 }
 
-func TestLapsedLeaseFailsOnlyIfTheFileHasChanged(t *testing.T) {
+func TestExpiredLeaseFailsOnlyIfTheFileHasChanged(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		for _, region := range regionNames {
 			silent, other := connectClient(t, cluster, "west"), connectClient(t, cluster, region)
@@ -316,8 +316,8 @@ func TestDelayedCreateUndoesNoLaterSave(t *testing.T) {
 }
 
 func TestChangeToTheCommittedValueFollowsABufferedOne(t *testing.T) {
-	for _, isLapsed := range []bool{false, true} {
-		t.Run(fmt.Sprint("lapsed=", isLapsed), func(t *testing.T) {
+	for _, isExpired := range []bool{false, true} {
+		t.Run(fmt.Sprint("expired=", isExpired), func(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 				for _, region := range regionNames {
 					first, second, ctx := connectClient(t, cluster, "west"), connectClient(t, cluster, region), t.Context()
@@ -328,12 +328,12 @@ func TestChangeToTheCommittedValueFollowsABufferedOne(t *testing.T) {
 					writeAll(t, file, []byte("data"))
 					_, err := first.Inodes().SetAttributes(ctx, inode, client.AttributeChange{Mode: new(uint32(0o777)), IsBufferable: true})
 					require.NoError(t, err)
-					if isLapsed {
+					if isExpired {
 						cluster.Partition(first.host.Name)
 					}
 					require.NoError(t, second.Chmod(ctx, region, 0o644))
 					cluster.Heal("all")
-					if err := file.Close(); !isLapsed {
+					if err := file.Close(); !isExpired {
 						require.NoError(t, err)
 					}
 					time.Sleep(5 * time.Second)

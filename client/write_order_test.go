@@ -45,20 +45,20 @@ func TestOptimisticCreateUndoesNoExclusiveCreateOfAnyRegion(t *testing.T) {
 	})
 }
 
-func TestWriteBesideALapsedPinIsNotUndone(t *testing.T) {
+func TestWriteDuringAnExpiredPinIsNotUndone(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
-		lapsed, other, ctx := connectClient(t, cluster, "west"), connectClient(t, cluster, "east"), t.Context()
+		expired, other, ctx := connectClient(t, cluster, "west"), connectClient(t, cluster, "east"), t.Context()
 		other.save("file", nil)
-		mapped, written := lapsed.open("file", os.O_RDWR), other.open("file", os.O_RDWR)
-		pin, err := lapsed.Inodes().PinWriteLease(ctx, mapped.Handle().Inode(), func() {})
+		mapped, written := expired.open("file", os.O_RDWR), other.open("file", os.O_RDWR)
+		pin, err := expired.Inodes().PinWriteLease(ctx, mapped.Handle().Inode(), func() {})
 		require.NoError(t, err)
 		defer pin.Release()
-		cluster.Partition(lapsed.host.Name)
+		cluster.Partition(expired.host.Name)
 		otherPin, err := other.Inodes().PinWriteLease(ctx, written.Handle().Inode(), func() {})
 		require.NoError(t, err)
 		otherPin.Release()
 		cluster.Heal("all")
-		lapsed.save("reconnected", nil)
+		expired.save("reconnected", nil)
 
 		writeAll(t, written, []byte("early"))
 		writeAll(t, mapped, []byte("later"))
@@ -179,8 +179,8 @@ func runRandomChanges(t *testing.T, cluster *testcluster.Cluster, seed uint64) {
 			cluster.WaitUntilHealthy()
 			stoppedRegion = ""
 		case choice == 0 && stoppedRegion == "":
-			home := uint32(random.IntN(volume.RegionCount))
-			_, err := ownership.SetOwner(ctx, &metapb.SetOwnerRequest{Inode: uint64(clients[index].stat(pickRegion()).Inode), AssignedRegion: &home}, grpc.WaitForReady(true))
+			assignedRegion := uint32(random.IntN(volume.RegionCount))
+			_, err := ownership.SetOwner(ctx, &metapb.SetOwnerRequest{Inode: uint64(clients[index].stat(pickRegion()).Inode), AssignedRegion: &assignedRegion}, grpc.WaitForReady(true))
 			require.NoError(t, err)
 		case choice <= 2:
 			path := fmt.Sprint(pickRegion(), "/file-", step)

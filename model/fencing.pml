@@ -7,9 +7,9 @@
  * A change takes effect in two steps, as an unconfirmed upload or an intent does.
  */
 #define SESSION_COUNT 2
-#define NOBODY 255
+#define NO_CLIENT 255
 
-byte lock_holder = NOBODY;
+byte lock_holder = NO_CLIENT;
 byte state_version, intent_count;
 
 active [SESSION_COUNT] proctype session() {
@@ -18,7 +18,7 @@ active [SESSION_COUNT] proctype session() {
   bool is_expired, is_fenced_in_lock_shard, is_fenced_in_data_shard;
 end:
   do
-  :: d_step { !has_locked && lock_holder == NOBODY && !is_fenced_in_lock_shard -> lock_holder = _pid; has_locked = true }
+  :: d_step { !has_locked && lock_holder == NO_CLIENT && !is_fenced_in_lock_shard -> lock_holder = _pid; has_locked = true }
 #ifdef BREAK_CHECK_WAITS_FOR_INTENTS
   :: d_step { has_locked && !has_checked -> has_checked = true; checked_version = state_version }
 #else
@@ -36,18 +36,18 @@ end:
 #endif
   :: d_step { has_intent -> assert(state_version == checked_version); has_intent = false; intent_count--; state_version++ }
 #ifdef BREAK_UNLOCK_WAITS_FOR_WRITES
-  :: d_step { lock_holder == _pid && is_change_sent -> lock_holder = NOBODY }
+  :: d_step { lock_holder == _pid && is_change_sent -> lock_holder = NO_CLIENT }
 #else
-  :: d_step { lock_holder == _pid && has_change_applied -> lock_holder = NOBODY }
+  :: d_step { lock_holder == _pid && has_change_applied -> lock_holder = NO_CLIENT }
 #endif
 
   :: d_step { is_expired = true }
   :: d_step { is_expired -> is_fenced_in_lock_shard = true }
   :: d_step { is_expired -> is_fenced_in_data_shard = true }
 #ifdef BREAK_ALL_SHARDS_FENCE_BEFORE_PURGE
-  :: d_step { lock_holder == _pid && is_fenced_in_lock_shard -> lock_holder = NOBODY }
+  :: d_step { lock_holder == _pid && is_fenced_in_lock_shard -> lock_holder = NO_CLIENT }
 #else
-  :: d_step { lock_holder == _pid && is_fenced_in_lock_shard && is_fenced_in_data_shard -> lock_holder = NOBODY }
+  :: d_step { lock_holder == _pid && is_fenced_in_lock_shard && is_fenced_in_data_shard -> lock_holder = NO_CLIENT }
 #endif
   od
 }

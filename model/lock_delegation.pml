@@ -9,7 +9,7 @@
  * Each client locks once. The directory is delegated at the start, and is not delegated again.
  */
 #define REMOTE 2
-#define NOBODY 3
+#define NO_CLIENT 3
 #define BIT(n) (1 << (n))
 
 mtype = { DELEGATED, CONTESTED, YIELDED,
@@ -21,7 +21,7 @@ LockState committed, applied;
 bool is_expired, has_fault_ended;
 
 /* The replica's memory. */
-byte lease_holder = NOBODY;
+byte lease_holder = NO_CLIENT;
 bool has_region_lease = true, is_yielding, is_yield_in_flight;
 
 typedef Client {
@@ -29,10 +29,10 @@ typedef Client {
   bit has_grant,    /* it locks under the lease */
       is_void,      /* it has moved to another replica, and must withdraw */
       is_dirty,     /* it has a buffered change */
-      owes_lease    /* it has ended its grant, and the replica still has the lease */
+      must_return_lease    /* it has ended its grant, and the replica still has the lease */
 };
 Client clients[3];
-byte silent = NOBODY;
+byte silent = NO_CLIENT;
 hidden byte i;
 
 #define IS_BEHIND (applied.status != committed.status || applied.holder != committed.holder || applied.enrolled != committed.enrolled || applied.claimed != committed.claimed)
@@ -51,7 +51,7 @@ hidden byte i;
 #ifdef BREAK_GRANT_NEEDS_AN_EMPTY_TABLE
 #define IS_TABLE_EMPTY true
 #else
-#define IS_TABLE_EMPTY (applied.holder == NOBODY)
+#define IS_TABLE_EMPTY (applied.holder == NO_CLIENT)
 #endif
 #ifdef BREAK_GRANT_NEEDS_THE_REGION_LEASE
 #define HAS_REGION_LEASE true
@@ -68,7 +68,7 @@ hidden byte i;
 #ifdef BREAK_YIELD_WAITS_FOR_LEASES
 #define IS_UNLEASED true
 #else
-#define IS_UNLEASED (lease_holder == NOBODY)
+#define IS_UNLEASED (lease_holder == NO_CLIENT)
 #endif
 #ifdef BREAK_GRANT_OUTLASTS_ITS_COMMITS
 #define IS_CLEAN(c) true
@@ -95,7 +95,7 @@ hidden byte i;
 inline apply_entries() {
   applied.status = committed.status; applied.holder = committed.holder; applied.enrolled = committed.enrolled; applied.claimed = committed.claimed;
 #ifndef BREAK_LEASE_ENDS_WITH_THE_ENROLLMENT
-  if :: lease_holder != NOBODY && !(applied.enrolled & BIT(lease_holder)) -> lease_holder = NOBODY :: else fi
+  if :: lease_holder != NO_CLIENT && !(applied.enrolled & BIT(lease_holder)) -> lease_holder = NO_CLIENT :: else fi
 #endif
 }
 
@@ -104,7 +104,7 @@ inline take_lock(c) {
   clients[c].phase = HOLDING; clients[c].is_dirty = true
 }
 
-inline end_grant(c) { clients[c].has_grant = false; clients[c].owes_lease = true }
+inline end_grant(c) { clients[c].has_grant = false; clients[c].must_return_lease = true }
 
 #ifdef BREAK_OTHER_REGION_CONTESTS
 #define CONTESTS(c) false
@@ -119,17 +119,17 @@ inline end_grant(c) { clients[c].has_grant = false; clients[c].owes_lease = true
 
 /* The steps of any client c. A request on a table that has a holder waits in the log, which then grants it. */
 #define STEPS(c) \
-  :: d_step { IS_LIVE(c) && clients[c].phase == REQUESTING && committed.holder == NOBODY && !IS_DELEGATED -> committed.holder = c; take_lock(c) } \
-  :: d_step { IS_LIVE(c) && clients[c].phase == REQUESTING && committed.holder != NOBODY && clients[committed.holder].phase == UNLOCKED && \
+  :: d_step { IS_LIVE(c) && clients[c].phase == REQUESTING && committed.holder == NO_CLIENT && !IS_DELEGATED -> committed.holder = c; take_lock(c) } \
+  :: d_step { IS_LIVE(c) && clients[c].phase == REQUESTING && committed.holder != NO_CLIENT && clients[committed.holder].phase == UNLOCKED && \
               IS_LIVE(committed.holder) && !clients[committed.holder].is_dirty -> committed.holder = c; take_lock(c) } \
-  :: d_step { IS_LIVE(c) && clients[c].phase == REQUESTING && committed.holder == NOBODY && CONTESTS(c) -> committed.status = CONTESTED } \
+  :: d_step { IS_LIVE(c) && clients[c].phase == REQUESTING && committed.holder == NO_CLIENT && CONTESTS(c) -> committed.status = CONTESTED } \
   :: d_step { IS_LIVE(c) && clients[c].phase == HOLDING -> clients[c].phase = UNLOCKED } \
   :: d_step { IS_LIVE(c) && clients[c].phase == UNLOCKED && clients[c].is_dirty -> clients[c].is_dirty = false } \
-  :: d_step { IS_LIVE(c) && clients[c].phase == UNLOCKED && !clients[c].is_dirty && committed.holder == c -> committed.holder = NOBODY }
+  :: d_step { IS_LIVE(c) && clients[c].phase == UNLOCKED && !clients[c].is_dirty && committed.holder == c -> committed.holder = NO_CLIENT }
 
 /* The further steps of an enrolled client c. */
 #define ENROLLED_STEPS(c) \
-  :: d_step { clients[c].phase == QUEUED && lease_holder == NOBODY -> \
+  :: d_step { clients[c].phase == QUEUED && lease_holder == NO_CLIENT -> \
        if \
        :: MAY_COVER_LOCKS(c) -> lease_holder = c; clients[c].has_grant = true; take_lock(c) \
        :: else -> clients[c].phase = REQUESTING \
@@ -137,9 +137,9 @@ inline end_grant(c) { clients[c].has_grant = false; clients[c].owes_lease = true
   :: d_step { IS_LIVE(c) && clients[c].phase == REQUESTING && !clients[c].is_void && MAY_COVER_LOCKS(c) -> clients[c].phase = QUEUED } \
   :: d_step { IS_LIVE(c) && clients[c].has_grant && clients[c].phase == UNLOCKED && IS_CLEAN(c) -> end_grant(c) } \
   :: d_step { IS_LIVE(c) && clients[c].has_grant -> \
-       assert(committed.holder == NOBODY && (committed.enrolled & BIT(c))); committed.holder = c; committed.claimed = committed.claimed | BIT(c); end_grant(c) } \
-  :: d_step { IS_LIVE(c) && clients[c].owes_lease && MAY_RETURN(c) -> \
-       clients[c].owes_lease = false; if :: lease_holder == c -> lease_holder = NOBODY :: else fi } \
+       assert(committed.holder == NO_CLIENT && (committed.enrolled & BIT(c))); committed.holder = c; committed.claimed = committed.claimed | BIT(c); end_grant(c) } \
+  :: d_step { IS_LIVE(c) && clients[c].must_return_lease && MAY_RETURN(c) -> \
+       clients[c].must_return_lease = false; if :: lease_holder == c -> lease_holder = NO_CLIENT :: else fi } \
   :: d_step { IS_LIVE(c) && !clients[c].is_void && (LEARNS_EXPIRY || c == 0 && !is_expired) -> \
        clients[c].is_void = true; if :: clients[c].phase == QUEUED -> clients[c].phase = REQUESTING :: else fi } \
   :: d_step { IS_LIVE(c) && clients[c].is_void && (committed.enrolled & BIT(c)) && HAS_CLAIMED_ALL(c) -> committed.enrolled = committed.enrolled & ~BIT(c) }
@@ -149,7 +149,7 @@ inline end_grant(c) { clients[c].has_grant = false; clients[c].owes_lease = true
 active proctype cluster() {
   bool is_idle_yield_allowed;
   atomic {
-    committed.status = DELEGATED; committed.holder = NOBODY; committed.enrolled = BIT(0) | BIT(1); apply_entries();
+    committed.status = DELEGATED; committed.holder = NO_CLIENT; committed.enrolled = BIT(0) | BIT(1); apply_entries();
     clients[0].phase = REQUESTING; clients[1].phase = REQUESTING; clients[REMOTE].phase = REQUESTING;
     if :: is_idle_yield_allowed = true :: skip fi
   }
@@ -164,17 +164,17 @@ active proctype cluster() {
   :: d_step { has_region_lease && !is_yielding && IS_UNLEASED && (applied.status == CONTESTED || is_idle_yield_allowed) ->
        is_yielding = true; is_yield_in_flight = true }
   :: d_step { is_yield_in_flight -> is_yield_in_flight = false; committed.status = YIELDED }
-  :: d_step { lease_holder != NOBODY && IS_REVOCABLE -> lease_holder = NOBODY }
+  :: d_step { lease_holder != NO_CLIENT && IS_REVOCABLE -> lease_holder = NO_CLIENT }
 
   /* Faults are optional: without has_fault_ended, a run could not end before they have all occurred. */
   :: d_step { !has_fault_ended && has_region_lease -> has_region_lease = false }
   :: d_step { !has_region_lease && !is_expired -> is_expired = true }
-  :: d_step { !has_fault_ended && silent == NOBODY -> silent = 0 }
+  :: d_step { !has_fault_ended && silent == NO_CLIENT -> silent = 0 }
   :: d_step { !has_fault_ended -> has_fault_ended = true }
   :: d_step { silent == 0 && clients[0].phase != PURGED ->
        clients[0].phase = PURGED; clients[0].is_dirty = false; clients[0].has_grant = false;
        committed.enrolled = committed.enrolled & ~BIT(0);
-       if :: committed.holder == 0 -> committed.holder = NOBODY :: else fi }
+       if :: committed.holder == 0 -> committed.holder = NO_CLIENT :: else fi }
   :: timeout -> assert(IS_DONE(0) && IS_DONE(1) && IS_DONE(REMOTE)); break
   od
 }

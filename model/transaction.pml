@@ -3,7 +3,7 @@
  *
  * Properties: both shards reach the same outcome, the steps apply once, the
  * client's answer matches the outcome, and no reader sees the old state of one
- * shard after anyone has seen the new state of the other.
+ * shard after any client has seen the new state of the other.
  *
  * Every message may be delayed, repeated or lost, so the client may stop at any
  * point. A recovering participant remembers answers that may be outdated.
@@ -20,7 +20,7 @@ bool was_aborted[SHARD_COUNT];
 /* The session has been fenced, or its low watermark has passed the prepares. */
 bool are_prepares_refused;
 
-/* The shards, as bit masks, that the client and the recovery have heard to be prepared or resolved. */
+/* The shards, as bit masks, that the client and the recovery know to be prepared or resolved. */
 byte client_prepared, recovery_prepared, known_resolved;
 bool is_commit_proposed, is_abort_proposed, is_new_state_seen;
 

@@ -6,7 +6,7 @@
  * confirmed chunk survives the loss of any one disk.
  *
  * One store may lose its disk. It then imports the refusals of both others
- * before it acknowledges, and their chunks before it refuses. First it checks in
+ * before it acknowledges, and their chunks before it refuses. First it has a handshake
  * with the node that forwards the upload, which voids its earlier acknowledgement.
  *
  * Instead, the group may move to another node of that region. The new node may

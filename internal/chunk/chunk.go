@@ -63,7 +63,7 @@ func GetSizeClass(size int) SizeClass {
 	}
 }
 
-// GetMemoryWeight returns the bytes that a transfer of size bytes counts as. The minimum stands for its bookkeeping.
+// GetMemoryWeight returns the bytes that a transfer of size bytes counts as. The minimum covers its fixed overhead.
 func GetMemoryWeight(size int) int { return max(size, 8<<10) }
 
 // MaxWeight is the weight that a node reports while it is neither overloaded nor short of space.

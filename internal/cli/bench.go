@@ -34,7 +34,7 @@ func newBenchCommand(global *globalOptions) *cobra.Command {
 	options := &benchOptions{global: global}
 	command := &cobra.Command{
 		Use:   "bench [WORKLOAD]",
-		Short: "Offer load at a fixed rate, and report latency beside its floor",
+		Short: "Offer load at a fixed rate, and report latency and its network floor",
 		Long: `Offer load at a fixed rate, time each request from when it was due, and verify every answer.
 It runs on the dev cluster in --dir, unless --mount or --region is given. Files stay in bench/RUN-ID.
 

@@ -37,7 +37,7 @@ detached mount, which keeps running when the plugin stops.`,
 	flags.StringVar(&endpoint, "endpoint", os.Getenv("CSI_ENDPOINT"), "socket to listen on, as `unix://PATH` (default: $CSI_ENDPOINT)")
 	flags.StringVar(&options.NodeID, "node-id", "", "`name` of this Kubernetes node")
 	flags.StringVar(&options.Region, "region", "", "`region` of this node (default: from the configuration)")
-	flags.StringVar(&options.StateDirectory, "state-dir", "", "`directory` for the records and the log of mounts (default: mounts, beside the socket)")
+	flags.StringVar(&options.StateDirectory, "state-dir", "", "`directory` for the records and the log of mounts (default: mounts, in the socket's directory)")
 	flags.StringVar(&options.MountCgroup, "mount-cgroup", "", "cgroup v2 `directory` for mount processes, so that they outlive the plugin's container")
 	return command
 }

@@ -20,7 +20,7 @@ func newEvictCommand(global *globalOptions) *cobra.Command {
 	var isJSON bool
 	command := &cobra.Command{
 		Use:   "evict SESSION",
-		Short: "End a client's session and give its locks away",
+		Short: "End a client's session and release its locks",
 		Long: `End a session, and return when its locks are free: within about 2 s if the client
 is running, and 11 s if it is not. The client loses its unsaved writes. It opens
 a new session automatically, and refuses writes until its processes release the locks

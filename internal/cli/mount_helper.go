@@ -14,7 +14,7 @@ import (
 const mountHelperCommand = "mount.kivo"
 
 var (
-	// valueMountOptions are the options that stand for the flag of the same name.
+	// valueMountOptions are the options that map to the flag of the same name.
 	valueMountOptions = []string{"region", "name", "subdir", "cache-size", "metrics-address", "log-file", "log-level", "log-format", "state-file"}
 	// ignoredMountOptions concern mount(8) itself, or name what every mount does.
 	ignoredMountOptions = []string{

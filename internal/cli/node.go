@@ -119,7 +119,7 @@ func newNodeAddCommand(global *globalOptions) *cobra.Command {
 		Use:   "add REGION HOST[:PORT]",
 		Short: "Add a node and write its configuration",
 		Long: `Add a node to a region, and write its configuration and certificate to nodes/NAME
-beside admin.yaml, which needs ca.key there. Once the node runs, it receives its
+in the directory of admin.yaml, which needs ca.key there. Once the node runs, it receives its
 share of the region's data.`,
 		Example: "  kivo node add east 10.1.0.2 --config kivo-cluster/admin.yaml",
 		Args:    cobra.ExactArgs(2),

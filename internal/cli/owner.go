@@ -84,14 +84,14 @@ func newOwnerCommand(global *globalOptions) *cobra.Command {
 		Short: "Show which region owns a path, and why",
 		Long: `Show which region owns a path, the recent writes of each region, and the reason for the last move.
 PATH is a path inside a mount, or else a path from the root of the volume that --config names.
-The owner differs from the home while the home region is down.`,
+The owner differs from the assigned region (Home) while that region is down.`,
 		Example: "  kivo owner /mnt/kivo/uploads\n  kivo owner /uploads/2027 --config admin.yaml --json",
 		Args:    cobra.ExactArgs(1),
 		RunE:    newRun(nil),
 	}
 	command.PersistentFlags().BoolVar(&isJSON, "json", false, "print JSON")
 	command.AddCommand(&cobra.Command{
-		Use: "pin PATH [REGION]", Short: "Keep a subtree in a region, or in its current home",
+		Use: "pin PATH [REGION]", Short: "Keep a subtree in a region, or in its currently assigned one",
 		Example: "  kivo owner pin /uploads europe", Args: cobra.RangeArgs(1, 2), RunE: newRun(&metapb.SetOwnerRequest{IsPinned: true}),
 	}, &cobra.Command{
 		Use: "unpin PATH", Short: "Let a subtree follow its writers again",

@@ -15,7 +15,7 @@ func newNodeTrustDiskCommand(global *globalOptions) *cobra.Command {
 		Short: "Start a node that waits for a lost node to confirm its disk",
 		Long: `Start a node that waits for a lost node to confirm its disk, as "kivo status" reports.
 Prefer to start the lost node. If NAME's disk is the one that it last ran on, nothing is lost.
-If it was restored from a snapshot or backup, everything saved since then is lost for good:
+If it was restored from a snapshot or backup, everything saved since then is lost permanently:
 the awaited nodes discard their metadata when they return, and rebuild it from the others.`,
 		Example: "  kivo node trust-disk east-node-0",
 		Args:    cobra.ExactArgs(1),

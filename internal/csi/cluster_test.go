@@ -37,7 +37,7 @@ type plugin struct {
 	csi.ControllerClient
 	csi.NodeClient
 	process *exec.Cmd
-	// cgroup stands for the plugin's container. It is empty if the test cannot create cgroups.
+	// cgroup simulates the plugin's container. It is empty if the test cannot create cgroups.
 	cgroup string
 }
 

@@ -69,7 +69,7 @@ func newFrameConnection(ctx context.Context, socket, secured net.Conn, goroutine
 	return connection
 }
 
-// watchPeer counts periods and not time, so that a paused process does not blame its peer.
+// watchPeer counts periods and not time, so that a paused process does not declare its peer dead.
 func (connection *frameConnection) watchPeer(keepalives *sync.WaitGroup) {
 	ticker := time.NewTicker(frameKeepalivePeriod)
 	defer ticker.Stop()

@@ -65,7 +65,7 @@ type hubChoice struct {
 
 // hubSelector chooses the hub. Hysteresis alone would let nodes with different
 // histories disagree forever, so each change takes a new epoch, and nodes adopt
-// the choice with the highest epoch that they hear of. The zero value chooses the first region.
+// the choice with the highest epoch that they receive. The zero value chooses the first region.
 type hubSelector struct {
 	choice hubChoice
 	// lastSuitableTime is when the current choice was last not known to be worse than another.

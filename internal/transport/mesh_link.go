@@ -21,7 +21,7 @@ var linkLimits = SenderLimits{QueueSize: 32 << 20, BatchSize: 256 << 10}
 type meshLink struct {
 	peer *meshPeer
 	// sender belongs to the current attempt to open the stream. Its queue is
-	// discarded with the stream. A nil item stands for a ping.
+	// discarded with the stream. A nil item represents a ping.
 	sender atomic.Pointer[Sender[*meshpb.Message]]
 	// relay is the link that carries this link's messages instead, or nil.
 	relay atomic.Pointer[meshLink]

@@ -17,7 +17,7 @@ const (
 	// count that change with them.
 	KindListing
 	// KindSubtree covers an inode and its descendants within one shard. Only
-	// regions hold subtree leases. Inode 0 stands for the whole shard.
+	// regions hold subtree leases. Inode 0 means the whole shard.
 	KindSubtree
 )
 

@@ -22,7 +22,7 @@ const (
 const (
 	// LeaseTerm is the duration of a region lease, counted from when its renewal was first sent.
 	LeaseTerm = 3 * time.Second
-	// LeaseMargin is added to LeaseTerm by everyone who waits for another process's lease to end.
+	// LeaseMargin is added to LeaseTerm by every process that waits for another process's lease to end.
 	LeaseMargin = 150 * time.Millisecond
 	// LeaseRenewalInterval is the time between renewals of a region lease.
 	LeaseRenewalInterval = 250 * time.Millisecond

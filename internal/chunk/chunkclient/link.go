@@ -142,15 +142,15 @@ func (client *Client) monitorLink(node volume.NodeID, link *link) {
 		member := clustermap.GetNode(client.config.ClusterMap(), node)
 		isRemoved := member == nil || clustermap.IsRemoved(member)
 		client.mu.Lock()
-		isInDoubt := link.isSuspect || link.ctx.Err() != nil && !isRemoved
+		needsProbe := link.isSuspect || link.ctx.Err() != nil && !isRemoved
 		isSilent := time.Since(link.lastReply) >= probeInterval/2
-		link.isMonitored = isInDoubt || link.callCount > 0
+		link.isMonitored = needsProbe || link.callCount > 0
 		isMonitored := link.isMonitored
 		client.mu.Unlock()
 		if !isMonitored {
 			return
 		}
-		if isInDoubt || isSilent {
+		if needsProbe || isSilent {
 			client.probeLink(node, link)
 			// Bounds the probe rate when calls keep failing on a node that is up.
 			_ = wait.Sleep(client.ctx, minRetryDelay)

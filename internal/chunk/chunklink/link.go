@@ -219,7 +219,7 @@ func (link *Link) GetDelay(class chunk.SizeClass) (delay time.Duration) {
 	return delay
 }
 
-// dispatchLocked passes requests to streams while the window has room. It returns those that are no longer worth sending.
+// dispatchLocked passes requests to streams while the window has capacity. It returns those that are no longer worth sending.
 func (channel *channel) dispatchLocked(now time.Time) (dropped []*Request) {
 	link := channel.link
 	for len(channel.queue) > 0 && (channel.inFlightSize < channel.window.size || link.ctx.Err() != nil) {

@@ -228,7 +228,7 @@ func (stream *stream) detachLocked() {
 	}
 }
 
-// close fails the stream's requests once its goroutines have ended. The waiting ones would fare no better.
+// close fails the stream's requests once its goroutines have ended. The waiting ones would fail too.
 func (stream *stream) close(cause error) {
 	channel := stream.channel
 	channel.mu.Lock()

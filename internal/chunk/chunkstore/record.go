@@ -115,7 +115,7 @@ func ReadRecord(reference chunk.Reference, source io.Reader) (*Record, error) {
 	return record, nil
 }
 
-// allocateRecord leaves room for padRecord.
+// allocateRecord leaves space for padRecord.
 func allocateRecord(reference chunk.Reference) *Record {
 	recordSize := int(getRecordSize(reference))
 	bytes, buffer := chunk.AllocateBuffer(alignSize(recordSize))

@@ -124,7 +124,7 @@ func TestPutRejectsWrongContent(t *testing.T) {
 	requireConsistentCounters(t, store)
 }
 
-// A put that skipped its lookup wrongly would revive a deleted chunk or count one twice.
+// A put that skipped its lookup wrongly would restore a deleted chunk or count one twice.
 func TestPutFindsEveryEarlierEntryAcrossRestarts(t *testing.T) {
 	disk, random, isDeleted := vfs.NewMem(), rand.New(rand.NewPCG(1, 0)), map[uint64]bool{}
 	for round := range uint64(10) {

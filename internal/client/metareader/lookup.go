@@ -57,7 +57,7 @@ func newLookupRequest(key volume.Key) *metapb.Request {
 
 func (reader *Reader) fetchName(ctx context.Context, key volume.Key, start metacache.Tick, isCached bool) (metacache.NameView, error) {
 	request, isBeingChanged := newLookupRequest(key), reader.cache.IsBeingChanged(key.Inode)
-	// This client will probably create a name that it has never seen, and would then have to give up the lease.
+	// This client will probably create a name that it has never seen, and would then have to release the lease.
 	request.GetLookup().IsAbsenceUncached = isBeingChanged && !isCached
 	response, stamp, err := reader.fetch(ctx, key.Inode, request)
 	if err != nil {

@@ -68,7 +68,7 @@ func (descriptor *Descriptor) Allocate(ctx context.Context, allocation *metapb.A
 }
 
 // SetRedundantAttributes sets the ctime of inode, and other attributes to the values that it has, in the background. Its failure
-// is no loss. The values replace those that a client with a lapsed lease commits first. They need lease, which is otherwise nil.
+// is no loss. The values replace those that a client with an expired lease commits first. They need lease, which is otherwise nil.
 func (table *Table) SetRedundantAttributes(ctx context.Context, inode volume.InodeID, attributes *metapb.AttributeChange, lease *writelease.Lease) error {
 	_, err := table.applyChange(ctx, inode, change{isLeaseUnneeded: true, pinned: lease, apply: func(changed *commit) (int, *writebuffer.Pack) {
 		changed.hasRedundantValues = changed.hasRedundantValues || lease != nil

@@ -20,7 +20,7 @@ func (file *File) confirmLocked(confirmed *commit) {
 	operation := metapb.NewOperation(&metapb.NamespaceOperation{Kind: &metapb.NamespaceOperation_ConfirmUpload{
 		ConfirmUpload: &metapb.ConfirmUpload{Inode: uint64(file.getInode()), Sequence: confirmed.Sequence()},
 	}})
-	// The request may outlive the commit. It borrows the commit's share of the budget, which bounds the number of requests.
+	// The request may outlive the commit. It retains the commit's share of the budget, which bounds the number of requests.
 	borrowedSize := min(confirmed.reservedSize, file.table.commitOverhead)
 	err := file.submitRequest(confirmed, operation, func(err error) {
 		file.table.budget.Release(borrowedSize)

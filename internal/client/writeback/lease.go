@@ -27,7 +27,7 @@ func (file *File) acquireLease(ctx context.Context, mode metapb.WriteMode) (*wri
 	return file.table.config.Leases.Acquire(ctx, file.id, mode)
 }
 
-// retainCreateLease reports whether the file's create is unfinished, and returns one use of its lease unless that is recalled or has lapsed.
+// retainCreateLease reports whether the file's create is unfinished, and returns one use of its lease unless that is recalled or has expired.
 func (file *File) retainCreateLease() (lease *writelease.Lease, isCreating bool) {
 	file.mu.Lock()
 	defer file.mu.Unlock()
@@ -35,9 +35,9 @@ func (file *File) retainCreateLease() (lease *writelease.Lease, isCreating bool)
 	if first == nil || first.create == nil {
 		return nil, false
 	}
-	// Once the create is sent, another client may be granted the file in place of a lapsed lease.
-	isLapsed := first.State() != commitqueue.Unsealed && !first.lease.IsValid()
-	if isLapsed || first.lease.IsRecalled() || file.binding.Load() != nil {
+	// Once the create is sent, another client may be granted the file in place of an expired lease.
+	isExpired := first.State() != commitqueue.Unsealed && !first.lease.IsValid()
+	if isExpired || first.lease.IsRecalled() || file.binding.Load() != nil {
 		return nil, true
 	}
 	first.lease.Retain()

@@ -24,7 +24,7 @@ func (file *File) recordLossLocked(lost *commit, err error) {
 	table.config.Logger.Error("buffered changes of a file were lost; its fsync, close, rename and link fail", "inode", file.id, "error", err)
 	table.config.OnDiverged(file.id)
 	// Such a create was superseded: the name belongs to another file, which has lost nothing.
-	if lost.create != nil && errors.Is(err, errLeaseLapsed) {
+	if lost.create != nil && errors.Is(err, errLeaseExpired) {
 		return
 	}
 	table.config.Marks.Add(inode)

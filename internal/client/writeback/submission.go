@@ -11,7 +11,7 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-var errLeaseLapsed = errors.New("the write lease lapsed before the changes were committed, and another client has changed the file since")
+var errLeaseExpired = errors.New("the write lease expired before the changes were committed, and another client has changed the file since")
 
 // getInode returns the number under which the cluster knows the file.
 func (file *File) getInode() volume.InodeID {
@@ -31,7 +31,7 @@ func (file *File) submitLocked(submitted *commit, predecessor uint64) (sequence 
 	if submitted.lease != nil {
 		write.Fence = submitted.lease.NewFence(submitted.IsBuffered || submitted.hasRedundantValues)
 		write.Fence.Token = cmp.Or(file.relocationToken, write.Fence.Token)
-		// Appends survive another client's appends even if their exclusive lease lapses.
+		// Appends survive another client's appends even if their exclusive lease expires.
 		write.Fence.IsAppend = write.Fence.IsAppend || submitted.isAppendOnly()
 	}
 	for _, upload := range submitted.uploads {
@@ -104,7 +104,7 @@ func (file *File) handleReply(answered *commit, operation *metapb.Operation, sta
 		file.conflictingEntry = conflict
 		file.queue.AnswerConflict()
 	case errors.Is(err, syscall.ECANCELED):
-		file.queue.Answer(answered, errLeaseLapsed)
+		file.queue.Answer(answered, errLeaseExpired)
 	case err != nil:
 		file.queue.Answer(answered, answered.wrapCreateError(err))
 	default:

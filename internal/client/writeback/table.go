@@ -38,7 +38,7 @@ const (
 	MinBufferSize = 4 * volume.MaxChunkSize
 	// minCommitOverhead is charged for each commit, in bytes.
 	minCommitOverhead = 2 << 10
-	// maxCommitCount leaves room for reads and confirmations below the router's limit.
+	// maxCommitCount reserves capacity for reads and confirmations below the router's limit.
 	maxCommitCount = router.MaxPendingRequestCount / 4
 	// segmentOverhead is charged for each write, in bytes.
 	segmentOverhead = 32

@@ -66,7 +66,7 @@ type Batch struct {
 	// appends have offsets that count from the first appended byte.
 	appends    []segment
 	attributes metapb.AttributeChange
-	// openPack receives new data. It is nil or has room.
+	// openPack receives new data. It is nil or has space.
 	openPack      *Pack
 	hasFilledPack bool
 }

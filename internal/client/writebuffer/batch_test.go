@@ -24,7 +24,7 @@ func (content *contentModel) write(data []byte, offset uint64) {
 	copy((*content)[offset:], data)
 }
 
-// chunkModel stands for the chunk stores. A chunk's counter is its index.
+// chunkModel simulates the chunk stores. A chunk's counter is its index.
 type chunkModel [][]byte
 
 func (chunks *chunkModel) upload(pack *Pack) {

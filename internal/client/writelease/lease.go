@@ -90,7 +90,7 @@ type Pin struct {
 }
 
 // Pin turns one use of an exclusive lease into a pin. onRecall runs at most once, on its
-// own goroutine, when the lease is recalled or has lapsed. It must lead to Pin.Release.
+// own goroutine, when the lease is recalled or has expired. It must lead to Pin.Release.
 func (lease *Lease) Pin(onRecall func()) *Pin {
 	manager := lease.manager
 	manager.mu.Lock()

@@ -14,9 +14,9 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// lapsePollInterval is how often a call checks whether an expired pinned lease has been renewed or has become void.
+// expiryPollInterval is how often a call checks whether an expired pinned lease has been renewed or has become void.
 // It cannot request another meanwhile: that could wait for the pin, and the pin for the call.
-const lapsePollInterval = 5 * time.Millisecond
+const expiryPollInterval = 5 * time.Millisecond
 
 // Modes of a lease. An exclusive lease covers the other two.
 const (
@@ -101,7 +101,7 @@ func (manager *Manager) acquire(ctx context.Context, inode volume.InodeID, messa
 		if err != nil {
 			return nil, err
 		}
-		// A lease that was requested during this call is used even if it has lapsed, so that a failover cannot starve the caller.
+		// A lease that was requested during this call is used even if it has expired, so that a failover cannot starve the caller.
 		// The call is concurrent with the changes of the next holder. A later call is not, and they could undo its change.
 		isRequested := pending != nil && pending.number > earlierRequestCount
 		if held.covers(message.Mode) && (isRequested || held.IsValid()) {
@@ -109,7 +109,7 @@ func (manager *Manager) acquire(ctx context.Context, inode volume.InodeID, messa
 		}
 		held.Release()
 		if pending == nil {
-			if err := wait.Sleep(ctx, lapsePollInterval); err != nil {
+			if err := wait.Sleep(ctx, expiryPollInterval); err != nil {
 				return nil, err
 			}
 		}

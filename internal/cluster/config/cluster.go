@@ -25,9 +25,9 @@ type Cluster struct {
 	Regions             []string `yaml:"regions,flow"`
 	ShardCount          int      `yaml:"shards"`
 	PlacementGroupCount int      `yaml:"placement_groups"`
-	// Nodes are the founding nodes, including any that have been removed since.
+	// Nodes are the initial nodes, including any that have been removed since.
 	Nodes []Member `yaml:"nodes"`
-	// AddedNodes let a process find the cluster when no founding node is left. The control log decides who is a member.
+	// AddedNodes let a process find the cluster when no initial node is left. The control log decides who is a member.
 	AddedNodes []Member `yaml:"added_nodes,omitempty"`
 }
 
@@ -62,7 +62,7 @@ func (cluster *Cluster) FindRegion(name string) (volume.Region, error) {
 	return volume.Region(index), nil
 }
 
-// ListMembers returns the founding nodes and then the added ones.
+// ListMembers returns the initial nodes and then the added ones.
 func (cluster *Cluster) ListMembers() []Member {
 	return slices.Concat(cluster.Nodes, cluster.AddedNodes)
 }
@@ -150,7 +150,7 @@ func (cluster *Cluster) validateNodes() error {
 	return nil
 }
 
-// ValidateMember checks the fields of a founding or added node.
+// ValidateMember checks the fields of an initial or added node.
 func (cluster *Cluster) ValidateMember(member Member) error {
 	if member.ID == 0 {
 		return errors.New("id is missing or 0: expected a positive node ID")

@@ -137,7 +137,7 @@ func TestWatchdogDropsPagesAroundReadsInProgress(t *testing.T) {
 		}
 		select {
 		case <-instance.stuck:
-			t.Fatal("the watchdog gave up on a daemon that has read its requests")
+			t.Fatal("the watchdog killed a daemon that has read its requests")
 		case <-time.After(time.Minute):
 		}
 		assert.Equal(t, locked, cache.getPages())

@@ -19,6 +19,7 @@ import (
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/controlpb"
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/testing/poll"
 	"github.com/kivane/kivo/internal/testing/testcluster"
 	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
@@ -61,11 +62,6 @@ func openClient(t *testing.T, cluster *testcluster.Cluster, regionName string, o
 	require.NoError(t, err)
 	t.Cleanup(opened.Close)
 	return testClient{opened, host, pool}
-}
-
-func waitUntil(t *testing.T, isDone func() bool) {
-	t.Helper()
-	require.Eventually(t, isDone, 2*time.Minute, 50*time.Millisecond)
 }
 
 func isListed(t *testing.T, service *control.Service, id volume.SessionID) bool {
@@ -170,7 +166,7 @@ func TestCollectionWaitsForAnExpiredClientAcrossAFailover(t *testing.T) {
 		late := openClient(t, cluster, "europe", 6)
 		service := cluster.Node("west-node-0").GetControl()
 		cluster.Partition(late.host.Name)
-		waitUntil(t, func() bool { return !isListed(t, service, late.Session().ID()) })
+		poll.Cluster.WaitUntil(t, "the session has expired", func() bool { return !isListed(t, service, late.Session().ID()) })
 		cluster.Kill("east")
 		time.AfterFunc(2*volume.SessionTerm, func() { cluster.Heal(late.host.Name) })
 
@@ -193,7 +189,7 @@ func TestEvictionAndClose(t *testing.T) {
 			require.NoError(t, err)
 			require.ErrorIs(t, evicted.Err(), router.ErrSessionEnded, "the client must know before its locks are given away")
 			cluster.Heal("all")
-			waitUntil(t, func() bool { return client.Session().Err() == nil })
+			poll.Cluster.WaitUntil(t, "the client has a live session", func() bool { return client.Session().Err() == nil })
 			require.True(t, client.Session().FollowsEviction())
 		}
 		_, err := admin.EvictSession(t.Context(), &controlpb.EvictSessionRequest{Session: 999})
@@ -205,7 +201,7 @@ func TestEvictionAndClose(t *testing.T) {
 		for _, session := range response.GetSessions() {
 			require.Equal(t, controlpb.SessionState_SESSION_STATE_CLOSED, session.GetRecord().GetState())
 		}
-		waitUntil(t, func() bool { return !isListed(t, service, client.Session().ID()) })
+		poll.Cluster.WaitUntil(t, "the closed session is no longer listed", func() bool { return !isListed(t, service, client.Session().ID()) })
 	})
 }
 
@@ -249,6 +245,6 @@ func TestClusterMapUpdateHasOneWinnerAndReachesClients(t *testing.T) {
 		}
 		updaters.Wait()
 		require.EqualValues(t, 1, winnerCount.Load())
-		waitUntil(t, func() bool { return client.ClusterMap().GetVersion() >= version })
+		poll.Cluster.WaitUntil(t, "the client has the new cluster map", func() bool { return client.ClusterMap().GetVersion() >= version })
 	})
 }

@@ -21,7 +21,7 @@ const (
 // collector runs one collection round at a time. Callers that arrive during a round share the next.
 type collector struct {
 	current, next *round
-	// graceDeadlines holds the departed sessions. A new leader starts their periods afresh.
+	// graceDeadlines holds the departed sessions. A new leader restarts their periods.
 	graceDeadlines map[volume.SessionID]time.Time
 }
 
@@ -74,14 +74,14 @@ func (collector *collector) acceptReport(id volume.SessionID, report *controlpb.
 
 // advanceRound ends the current round if no report is outstanding, and then starts the
 // next. It returns the departed sessions whose grace period is over.
-func (collector *collector) advanceRound(state *state, now time.Time) (lapsed []uint64) {
+func (collector *collector) advanceRound(state *state, now time.Time) (expired []uint64) {
 	deadlines := make(map[volume.SessionID]time.Time)
 	for _, id := range state.shared.GetDepartedSessions() {
 		deadline, isKnown := collector.graceDeadlines[volume.SessionID(id)]
 		if !isKnown {
 			deadline = now.Add(successorGracePeriod)
 		} else if now.After(deadline) {
-			lapsed = append(lapsed, id)
+			expired = append(expired, id)
 		}
 		deadlines[volume.SessionID(id)] = deadline
 	}
@@ -99,14 +99,14 @@ func (collector *collector) advanceRound(state *state, now time.Time) (lapsed []
 			current.addWave(state, nextWave)
 		}
 		if len(current.pending) > 0 {
-			return lapsed
+			return expired
 		}
 		close(current.done)
 	}
 	if collector.current, collector.next = collector.next, nil; collector.current != nil {
 		collector.current.addWave(state, 1)
 	}
-	return lapsed
+	return expired
 }
 
 // addWave awaits the sessions, departed or not, that are in no wave yet.
@@ -128,10 +128,10 @@ func (round *round) addWave(state *state, wave int) {
 func (leader *leader) runRounds() {
 	for wait.Sleep(leader.ctx, maintenanceInterval) == nil {
 		leader.replica.mu.Lock()
-		lapsed := leader.collector.advanceRound(leader.replica.mu.state, time.Now())
+		expired := leader.collector.advanceRound(leader.replica.mu.state, time.Now())
 		leader.replica.mu.Unlock()
-		if len(lapsed) > 0 {
-			command := &controlpb.Command{Kind: &controlpb.Command_Forget{Forget: &controlpb.ForgetCommand{Sessions: lapsed}}}
+		if len(expired) > 0 {
+			command := &controlpb.Command{Kind: &controlpb.Command_Forget{Forget: &controlpb.ForgetCommand{Sessions: expired}}}
 			// The sessions stay departed after a failure, so the next iteration repeats the command.
 			_, _ = leader.replica.commitCommand(leader.ctx, command)
 		}

@@ -29,8 +29,8 @@ func newRoundFixture(t *testing.T, sessionCount int) *roundFixture {
 func (f *roundFixture) advance(duration time.Duration) {
 	f.advanceRound(f.state, f.now)
 	f.now = f.now.Add(duration)
-	if lapsed := f.advanceRound(f.state, f.now); len(lapsed) > 0 {
-		f.apply(&controlpb.Command{Kind: &controlpb.Command_Forget{Forget: &controlpb.ForgetCommand{Sessions: lapsed}}})
+	if expired := f.advanceRound(f.state, f.now); len(expired) > 0 {
+		f.apply(&controlpb.Command{Kind: &controlpb.Command_Forget{Forget: &controlpb.ForgetCommand{Sessions: expired}}})
 		f.advanceRound(f.state, f.now)
 	}
 }

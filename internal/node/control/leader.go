@@ -29,7 +29,7 @@ var errNotLeader = errors.New("this node does not lead the control log")
 // A client may assume that its session lives for SessionTerm after it sent an
 // acknowledged renewal. Three rules keep that true. A renewal is acknowledged
 // only after a ReadIndex that began after it arrived, so every later leader
-// takes office after the client sent it. A leader starts each session's timer
+// is elected after the client sent it. A leader starts each session's timer
 // when it first sees the session. And an expiry applies only in the term of the
 // leader that decided it, which acknowledges no renewal from then on.
 //

@@ -31,7 +31,7 @@ const (
 	peerAttemptTimeout = time.Second
 	// maxPendingWait bounds how long a replica holds a command that cannot complete yet.
 	maxPendingWait = 500 * time.Millisecond
-	// shardAttemptTimeout lets a fence wait out a region lease.
+	// shardAttemptTimeout lets a fence wait until a region lease expires.
 	shardAttemptTimeout = 2 * volume.LeaseTerm
 	shardWarningAttempt = 3
 	// roundAttemptTimeout exceeds two collection rounds that both wait for a client that keeps failing.

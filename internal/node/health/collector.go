@@ -1,4 +1,4 @@
-// Package health gathers the reports of all nodes and judges the state of the cluster.
+// Package health gathers the reports of all nodes and evaluates the state of the cluster.
 package health
 
 import (

@@ -39,10 +39,10 @@ func (service *Service) Bootstrap(ctx context.Context, request *membershippb.Boo
 }
 
 // ErrAlreadyBootstrapped is returned by Bootstrap in place of creating a second volume.
-var ErrAlreadyBootstrapped = errors.New("this cluster was bootstrapped before, but all of its founding nodes have empty disks; " +
+var ErrAlreadyBootstrapped = errors.New("this cluster was bootstrapped before, but all of its initial nodes have empty disks; " +
 	"start the nodes that hold the volume, or create a new cluster with `kivo init`")
 
-// Bootstrap creates the volume of a new cluster, and succeeds without a change if a founding node already has it.
+// Bootstrap creates the volume of a new cluster, and succeeds without a change if an initial node already has it.
 //
 // Nodes never create a volume unasked: wiped initial members would start a second,
 // empty one that clients could not tell from the first. The marker in directory
@@ -68,9 +68,9 @@ func Bootstrap(ctx context.Context, endpoint transport.Endpoint, directory *prov
 		}
 		if err := wait.Sleep(ctx, bootstrapPollInterval); err != nil {
 			if request.MayCreateVolume {
-				return errors.Join(errors.New("the founding nodes cannot all reach each other; they create the volume once they can"), callError)
+				return errors.Join(errors.New("the initial nodes cannot all reach each other; they create the volume once they can"), callError)
 			}
-			return fmt.Errorf("every founding node must be running: %w", callError)
+			return fmt.Errorf("every initial node must be running: %w", callError)
 		}
 	}
 }
@@ -86,7 +86,7 @@ func claimBootstrap(directory *provision.Directory) error {
 	return directory.MarkBootstrapped()
 }
 
-// callInitialMembers sends request to every founding node. It reports whether any is initialized, and the failed calls.
+// callInitialMembers sends request to every initial node. It reports whether any is initialized, and the failed calls.
 func callInitialMembers(ctx context.Context, endpoint transport.Endpoint, pool *transport.Pool, request *membershippb.BootstrapRequest) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()

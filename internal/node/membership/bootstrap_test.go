@@ -42,7 +42,7 @@ func TestWipedInitialMembersCreateNoSecondVolume(t *testing.T) {
 		_, err := client.Connect(ctx, testclient.GetOptions(cluster, cluster.NewClient("east")))
 		require.ErrorContains(t, err, "`kivo bootstrap`")
 		cluster.Kill("west")
-		require.ErrorContains(t, runBootstrap(t, cluster), `every founding node must be running: node "west-node-0"`)
+		require.ErrorContains(t, runBootstrap(t, cluster), `every initial node must be running: node "west-node-0"`)
 		cluster.Start("west")
 		requireNoVolume(t, cluster)
 

@@ -73,7 +73,7 @@ func AddInitialMember(cluster *config.Cluster, region, address string) {
 }
 
 // Create writes a new cluster directory at path, which must be absent or empty. It contains an
-// authority, an administrator, one client per region, and each founding node with the settings of template.
+// authority, an administrator, one client per region, and each initial node with the settings of template.
 func Create(path string, cluster *config.Cluster, template config.Node) (*Directory, error) {
 	if err := cluster.Validate(); err != nil {
 		return nil, err
@@ -153,7 +153,7 @@ func (directory *Directory) findFiles(pattern string) ([]string, error) {
 }
 
 // WriteNode writes settings and a new certificate at GetNodePath. It sets the
-// paths of the cluster file and the credentials; the data directory defaults to data/ beside them.
+// paths of the cluster file and the credentials; the data directory defaults to data/ in their directory.
 func (directory *Directory) WriteNode(settings config.Node) error {
 	settings = completeNode(directory.Cluster, settings)
 	if err := settings.Validate(); err != nil {
@@ -201,7 +201,7 @@ func newConnection(proxy string) config.Connection {
 	}
 }
 
-// writeBundle writes settings at path, and beside it every file that they refer to.
+// writeBundle writes settings at path, and in its directory every file that they refer to.
 func (directory *Directory) writeBundle(path string, identity pki.Identity, settings any) error {
 	bundle := filepath.Dir(path)
 	if err := os.MkdirAll(bundle, 0o755); err != nil {

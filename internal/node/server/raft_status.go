@@ -16,9 +16,9 @@ import (
 // getDiskValidationProblem explains why a node has not validated its disk.
 func getDiskValidationProblem(status *raftgroup.Status, clusterMap *clusterpb.ClusterMap) string {
 	if len(status.AwaitedNodes) == 0 {
-		return "waiting to check in: a new cluster needs all founding nodes and `kivo bootstrap`, an existing one a node of another region"
+		return "waiting for peers to validate the disk: a new cluster needs all initial nodes and `kivo bootstrap`, an existing one a node of another region"
 	}
-	return fmt.Sprintf("waiting for %s: no reachable node heard this one until it stopped, so its disk may be an old copy; "+
+	return fmt.Sprintf("waiting for %s: no reachable node was in contact with this one until it stopped, so its disk may be an old copy; "+
 		"start what it waits for, or see `kivo node trust-disk --help`", strings.Join(clustermap.GetNodeNames(clusterMap, status.AwaitedNodes), ", "))
 }
 
@@ -44,7 +44,7 @@ func (findings groupFindings) format() (lines []string) {
 func newRaftSection(self volume.NodeID, status *raftgroup.Status, clusterMap *clusterpb.ClusterMap) *statuspb.Section {
 	section := &statuspb.Section{Values: map[string]int64{"disk_generation": int64(status.DiskGeneration)}}
 	if !status.IsDiskValidated {
-		section.Summary, section.Problems = "not checked in", []string{getDiskValidationProblem(status, clusterMap)}
+		section.Summary, section.Problems = "disk not validated", []string{getDiskValidationProblem(status, clusterMap)}
 		section.CriticalRegions = getRegionsOtherThan(clusterMap, self)
 		return section
 	}

@@ -124,7 +124,7 @@ func (x *ListSessionsResponse) GetMoveLockHolder() uint64 {
 type SessionStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Record *SessionRecord         `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
-	// Since the last renewal, or since the leader took office.
+	// Since the last renewal, or since the leader was elected.
 	IdleNanoseconds int64 `protobuf:"varint,2,opt,name=idle_nanoseconds,json=idleNanoseconds,proto3" json:"idle_nanoseconds,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

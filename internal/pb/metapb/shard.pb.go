@@ -1207,7 +1207,7 @@ type Progress struct {
 	BarrierIndex uint64 `protobuf:"varint,7,opt,name=barrier_index,json=barrierIndex,proto3" json:"barrier_index,omitempty"`
 	// Entries whose recalls are outstanding, in ascending order. They are not confirmed.
 	BlockedIndexes []uint64 `protobuf:"varint,8,rep,packed,name=blocked_indexes,json=blockedIndexes,proto3" json:"blocked_indexes,omitempty"`
-	// The same for write leases. Only grants of write leases wait for these entries. Index 0 stands for all entries.
+	// The same for write leases. Only grants of write leases wait for these entries. Index 0 means all entries.
 	WriteBlockedIndexes []uint64 `protobuf:"varint,9,rep,packed,name=write_blocked_indexes,json=writeBlockedIndexes,proto3" json:"write_blocked_indexes,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache

@@ -231,7 +231,7 @@ type WitnessRecord struct {
 	// The peer's highest position that another node has relayed. Without a boot nonce it is
 	// a generation that the peer never had, which makes it rebuild its replicas.
 	RelayedPosition *DiskPosition `protobuf:"bytes,1,opt,name=relayed_position,json=relayedPosition,proto3" json:"relayed_position,omitempty"`
-	// This node's own position shortly before it last heard from the peer.
+	// This node's own position shortly before it last received a message from the peer.
 	ContactPosition *DiskPosition `protobuf:"bytes,2,opt,name=contact_position,json=contactPosition,proto3" json:"contact_position,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

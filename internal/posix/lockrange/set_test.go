@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// modelSize is the number of cells in the model. The last one stands for all remaining bytes.
+// modelSize is the number of cells in the model. The last one represents all remaining bytes.
 const modelSize = 12
 
 type model [modelSize]Mode

@@ -55,7 +55,7 @@ func (apply *application) extendWriteRight(inode volume.InodeID, region volume.R
 	apply.addTransfer(volume.InodeKey(inode), previous.GetLosers(next))
 }
 
-// takeIdleRight counts the entry as its region's confirmation. A region that neither owns nor locks the file also gives up its right.
+// takeIdleRight counts the entry as its region's confirmation. A region that neither owns nor locks the file also releases its right.
 func (apply *application) takeIdleRight(inode volume.InodeID, isLocked bool) {
 	if _, isFile := namespace.GetLockScope(apply.store, inode); !isFile {
 		return

@@ -7,7 +7,7 @@ const (
 	maxReserveStep     = 4 << 30
 	// minReserveStep holds what a node may have in memtables, and flush after it has refused all writes.
 	minReserveStep = 256 << 20
-	// unknownSize stands for a file system that does not report its size.
+	// unknownSize represents a file system that does not report its size.
 	unknownSize = 1 << 50
 )
 

@@ -16,7 +16,7 @@ import (
 
 const (
 	auditConcurrency = 256
-	// auditLabel stands for the region in the failures of the audit.
+	// auditLabel replaces the region in the failures of the audit.
 	auditLabel = "audit"
 )
 

@@ -2,7 +2,7 @@
 // from when it was due, and verifies every answer.
 //
 // A coordinator process creates the directories, starts the client processes,
-// merges their samples, and finally reads back what they were told is saved.
+// merges their samples, and finally reads back what was acknowledged as saved.
 package bench
 
 import (

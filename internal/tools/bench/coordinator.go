@@ -20,9 +20,9 @@ const (
 	killShare = 0.1
 	// joinRetryDelay follows a failed start of a process that replaces another.
 	joinRetryDelay = time.Second
-	// metricsLabel stands for the region in failures to read the metrics of a node.
+	// metricsLabel replaces the region in failures to read the metrics of a node.
 	metricsLabel = "metrics"
-	// imageReaderCount other processes of the region are told of each new image.
+	// imageReaderCount other processes of the region are notified of each new image.
 	imageReaderCount = 3
 )
 

@@ -125,7 +125,7 @@ func statMissing(r *request) {
 	r.measure(statMissingOperation, 0, func() error { return verifyAbsence(r.volume, r.getPath(name)) })
 }
 
-// imageList holds the images that the clients of one process most recently saved or heard of.
+// imageList holds the images that the clients of one process most recently saved or were notified of.
 type imageList struct {
 	mu    sync.Mutex
 	names [recentImageCount]string
@@ -139,7 +139,7 @@ func (l *imageList) addImage(name string) {
 	l.count++
 }
 
-// drawImage favours recent images. It returns "" if there is none.
+// drawImage prefers recent images. It returns "" if there is none.
 func (l *imageList) drawImage(random *rand.Rand) string {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -106,7 +106,7 @@ func (cluster *controller) startAll(ctx context.Context) error {
 	return applyToAll(ctx, mounts, (*member).waitUntilWritable)
 }
 
-// bootstrapOnce does not wait for the founding nodes of an existing volume, which may have been removed.
+// bootstrapOnce does not wait for the initial nodes of an existing volume, which may have been removed.
 func (cluster *controller) bootstrapOnce(ctx context.Context) error {
 	if isBootstrapped, err := cluster.directory.IsBootstrapped(); isBootstrapped || err != nil {
 		return err

@@ -205,7 +205,7 @@ func (member *member) stop(context.Context) error {
 func (member *member) wipe(context.Context) error {
 	// The path comes from a file that users may edit.
 	if !strings.HasPrefix(member.Path, filepath.Dir(member.Config)+string(filepath.Separator)) {
-		return fmt.Errorf("data directory %s of %s is not beside its configuration; refusing to delete it", member.Path, member.Name)
+		return fmt.Errorf("data directory %s of %s is not in the directory of its configuration; refusing to delete it", member.Path, member.Name)
 	}
 	member.process.Load().kill()
 	return os.RemoveAll(member.Path)

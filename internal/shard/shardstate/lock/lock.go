@@ -16,7 +16,7 @@ import (
 
 // Limits of one lock table. A request past posix.MaxLockRangeCount or posix.MaxLockWaiterCount is refused.
 const (
-	// maxSplitRangeCount leaves room for downgrades, which can split a range of a full table.
+	// maxSplitRangeCount reserves capacity for downgrades, which can split a range of a full table.
 	maxSplitRangeCount = 2 * posix.MaxLockRangeCount
 	// maxAbandonedHolderCount bounds the ended sessions that can reclaim from one table. The oldest is dropped.
 	maxAbandonedHolderCount = 1024

@@ -19,7 +19,7 @@ const (
 
 // ApplyCommand executes a node's command. Parts that no longer apply are ignored.
 //
-// The proposer of a completion vouches for the condition of its queue:
+// The proposer of a completion guarantees the condition of its queue:
 //
 //	QUEUE_OUTCOMES       every participant has resolved the transaction
 //	QUEUE_ORPHANS        no session has the inode open, or can open it

@@ -106,7 +106,7 @@ func loadEntry(store kv.Reader, directory volume.InodeID, name string) *metapb.D
 }
 
 // accountEntry updates directory for the replacement of an entry of type
-// oldType by one of type newType. Type 0 stands for an absent name.
+// oldType by one of type newType. Type 0 means an absent name.
 func (m *mutation) accountEntry(directory *inodeRecord, oldType, newType uint32) {
 	if oldType != 0 {
 		directory.EntryCount--

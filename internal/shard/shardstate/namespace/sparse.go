@@ -39,7 +39,7 @@ type SparseScan struct {
 	Chunks []*SparseChunk
 	// RowCount is the number of extents that the scan read.
 	RowCount int
-	// IsOverLimit means that the scan gave up, and must be repeated on smaller partitions.
+	// IsOverLimit means that the scan was aborted, and must be repeated on smaller partitions.
 	IsOverLimit bool
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 // A transaction with several participants is committed exactly when each has
-// prepared it. There is no coordinator record: anyone can learn the outcome by
+// prepared it. There is no coordinator record: any process can learn the outcome by
 // querying all participants, because each answer is final.
 //
 //   - A participant that has not prepared logs a refusal, and then never prepares.

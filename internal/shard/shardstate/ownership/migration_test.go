@@ -261,7 +261,7 @@ func TestPinHoldsAcrossShardsUntilUnpinned(t *testing.T) {
 func TestIdleRecordMergesIntoItsParent(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		require.NoError(f.t, f.clients[west].MkdirAll(f.t.Context(), "site", 0o755))
-		// A directory beside a file stays in its parent's shard, and only there can its record be removed.
+		// A directory with a sibling file stays in its parent's shard, and only there can its record be removed.
 		require.NoError(f.t, f.clients[west].WriteFile(f.t.Context(), "site/index", nil, 0o644))
 		require.NoError(f.t, f.clients[west].MkdirAll(f.t.Context(), "site/cache", 0o755))
 		inode := f.getInode("site/cache")

@@ -132,7 +132,7 @@ func listPromiseCases() []promiseCase {
 		{"ordering", "late close undoes a later change", nil,
 			operations{newWrite(1, 6, 7, withStepEnd(2)), newWrite(3, 4, 8, markWest), newRead(7, 8, 7)},
 			operations{newWrite(1, 6, 7, withStepEnd(3.5)), newWrite(3, 4, 8, markWest), newRead(7, 8, 7)}},
-		{"ordering", "change lands after its lease lapsed", eastCut,
+		{"ordering", "change lands after its lease expired", eastCut,
 			operations{newWrite(9, 62, 7, withStepEnd(9.5), markFailed), newWrite(12, 15, 8, markWest), newAudit(read, 7)},
 			operations{newWrite(9, 62, 7, withStepEnd(9.5), markFailed), newWrite(12, 15, 8, markWest), newAudit(read, 8)}},
 		{"ordering", "close succeeds although the change was dropped", eastCut,
@@ -348,7 +348,7 @@ func TestCounterExampleIsSmall(t *testing.T) {
 	})
 }
 
-func TestClockUncertaintyExcusesOnlyCloseOperations(t *testing.T) {
+func TestClockUncertaintyExemptsOnlyCloseOperations(t *testing.T) {
 	for uncertainty, violationCount := range map[time.Duration]int{400 * time.Millisecond: 1, 600 * time.Millisecond: 0} {
 		run := &history.History{Operations: operations{newWrite(1, 2, 7), newRead(3, 4, history.InitialValue)}}
 		run.Widen(uncertainty)

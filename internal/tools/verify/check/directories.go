@@ -44,7 +44,7 @@ func checkSpool(finding *Finding, run *history.History) {
 	}
 	for _, claim := range claims {
 		if claimed := jobs[claim.Value]; claim.Result.Errno != "" && claimed.isQueuedDuring(claim) {
-			finding.addViolation([]*operation{claimed.delivery, claim}, "a delivered job was missing although nobody had claimed it")
+			finding.addViolation([]*operation{claimed.delivery, claim}, "a delivered job was missing although no worker had claimed it")
 		}
 	}
 	for _, o := range filterOperations(run.Operations, isCompletedKind(history.List, history.Locate)) {
@@ -78,7 +78,7 @@ func checkQueueListing(finding *Finding, jobs map[history.Value]*job, listing *o
 	}
 	for value, queued := range jobs {
 		if queued.isQueuedDuring(listing) && !isListed[value] {
-			finding.addViolation([]*operation{queued.delivery, listing}, "a listing lacks job %v, which nobody had claimed", value)
+			finding.addViolation([]*operation{queued.delivery, listing}, "a listing lacks job %v, which no worker had claimed", value)
 		}
 	}
 }

@@ -66,8 +66,8 @@ func checkLockedUpdates(finding *Finding, operations []*operation) {
 		}
 		for ; landed != nil && !isVisited[landed.Value]; landed = writes[landed.Previous] {
 			isVisited[landed.Value] = true
-			if rival := successors[landed.Previous]; rival != nil {
-				finding.addViolation([]*operation{writes[landed.Previous], rival, landed, o},
+			if sibling := successors[landed.Previous]; sibling != nil {
+				finding.addViolation([]*operation{writes[landed.Previous], sibling, landed, o},
 					"two updates of value %v both landed, so one was lost", landed.Previous)
 			}
 			successors[landed.Previous] = landed

@@ -105,7 +105,7 @@ func checkPermissions(finding *Finding, operations []*operation) {
 }
 
 // getBoundedDeadline is GetEffectDeadline, except that a failed write takes effect
-// within RecoveryLimit or never. Otherwise one failure would excuse results for the rest of the run.
+// within RecoveryLimit or never. Otherwise one failure would exempt results for the rest of the run.
 func getBoundedDeadline(write *operation) history.Time {
 	if write.Outcome == history.Failed {
 		return write.End.Add(RecoveryLimit)

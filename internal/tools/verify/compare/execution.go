@@ -83,7 +83,7 @@ func (e *execution) runSteps(steps []step) *mismatch {
 	return nil
 }
 
-// findInodes returns the inodes of the descriptor or path of s, and of its newPath. 0 stands for none.
+// findInodes returns the inodes of the descriptor or path of s, and of its newPath. 0 means none.
 func (e *execution) findInodes(s step) (target, newTarget inode) {
 	var status, newStatus unix.Stat_t // Both stay zero after an error.
 	if s.path == "" {

@@ -117,17 +117,17 @@ func (s *Schedule) planDiskFailure() Plan {
 // off, and the other two regions continue without those entries, which therefore must not have counted as committed.
 func (s *Schedule) planUnsyncedLeader() Plan {
 	hub, followers := s.topology.Hub, s.listOtherRegions(s.topology.Hub)
-	informed, uninformed := followers[0], followers[1]
+	upToDate, outdated := followers[0], followers[1]
 	return Plan{
-		Target: hub + " and " + informed, Impaired: []string{history.AllMounts}, Witnesses: s.listNodes(informed),
+		Target: hub + " and " + upToDate, Impaired: []string{history.AllMounts}, Witnesses: s.listNodes(upToDate),
 		Inject: []Action{
-			{Verb: Partition, Target: getInbound(uninformed)}, {Verb: FailDisk, Target: hub}, s.sleepBetween(100*time.Millisecond, 300*time.Millisecond),
-			{Verb: Kill, Target: hub}, {Verb: Partition, Target: informed},
+			{Verb: Partition, Target: getInbound(outdated)}, {Verb: FailDisk, Target: hub}, s.sleepBetween(100*time.Millisecond, 300*time.Millisecond),
+			{Verb: Kill, Target: hub}, {Verb: Partition, Target: upToDate},
 			// A restart discards the entries that the partition holds.
-			{Verb: Kill, Target: uninformed}, {Verb: Heal, Target: getInbound(uninformed)}, {Verb: Start, Target: uninformed}, {Verb: Start, Target: hub},
+			{Verb: Kill, Target: outdated}, {Verb: Heal, Target: getInbound(outdated)}, {Verb: Start, Target: outdated}, {Verb: Start, Target: hub},
 		},
 		// After a longer time the follower gets a snapshot, which hides what it had applied.
 		Hold: []Action{s.sleepBetween(1500*time.Millisecond, 3*time.Second)},
-		Undo: []Action{{Verb: Heal, Target: informed}, {Verb: WaitHealthy}},
+		Undo: []Action{{Verb: Heal, Target: upToDate}, {Verb: WaitHealthy}},
 	}
 }

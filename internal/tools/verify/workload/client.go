@@ -184,7 +184,7 @@ func (c *client) writeFile(operation history.Operation, name string, flags int, 
 	})
 	if file != nil {
 		c.sleepUpTo(400 * time.Millisecond)
-		// Nothing is left to save, so only the availability check judges this call.
+		// Nothing is left to save, so only the availability check evaluates this call.
 		c.callOnce(history.Operation{Kind: history.Browse, Key: operation.Key, Method: history.MethodCloseSaved}, func(*history.Result) error { return file.Close() })
 	}
 }

@@ -12,7 +12,7 @@ import (
 
 type chunkID struct{ session, counter uint64 }
 
-// ChunkStore stands for the chunk stores of all regions. It implements maintenance.Chunks.
+// ChunkStore simulates the chunk stores of all regions. It implements maintenance.Chunks.
 type ChunkStore struct {
 	mu     sync.Mutex
 	chunks map[chunkID][]byte

@@ -26,7 +26,7 @@ import (
 // operation that did not succeed writes anything.
 type Volume struct {
 	*ChunkStore
-	// ChecksObserver makes every entry compare the whole shard with what it told its observer. Set it first.
+	// ChecksObserver makes every entry compare the whole shard with what it reported to its observer. Set it first.
 	ChecksObserver bool
 	// LastRowCount is the number of rows that the latest entry read or wrote.
 	LastRowCount int
