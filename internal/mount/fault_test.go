@@ -75,12 +75,15 @@ func TestKilledDaemonIsRestarted(t *testing.T) {
 		writeFile(t, cluster.west+"/dirty", []byte("saved"))
 		dirty := openFile(t, cluster.west+"/dirty", os.O_RDWR)
 
+		hasFailed := false
 		stopProbing := repeatInBackground(t, func(int) error {
-			// A request that the dying daemon had read is aborted, but the bare directory never shows.
-			if _, err := os.Stat(cluster.west + "/clean"); !errors.Is(err, unix.ECONNABORTED) && !errors.Is(err, supervisor.ErrRevalidation) {
-				return err
+			// Only the one request that the dying daemon had read fails. The bare directory never shows.
+			_, err := os.Stat(cluster.west + "/clean")
+			if !hasFailed && (errors.Is(err, unix.ECONNABORTED) || errors.Is(err, supervisor.ErrRevalidation)) {
+				hasFailed = true
+				return nil
 			}
-			return nil
+			return err
 		})
 		_, err := dirty.WriteString("never")
 		require.NoError(t, err)

@@ -9,16 +9,36 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"golang.org/x/sys/unix"
+
+	"github.com/kivane/kivo/client"
 )
 
 const testCallerID = 60001
 
+// permissionChange is a chmod or chown of a directory.
+type permissionChange func(*client.Attributes)
+
+func keepPermissions(*client.Attributes) {}
+
+// runForEachPermissionChange runs test for each attribute that the kernel's permission check reads.
+func runForEachPermissionChange(t *testing.T, test func(t *testing.T, fixture *cacheFixture, change permissionChange, isChown bool)) {
+	for name, change := range map[string]permissionChange{
+		"mode": func(attributes *client.Attributes) { attributes.Mode |= 1 },
+		"uid":  func(attributes *client.Attributes) { attributes.UID = 1 },
+		"gid":  func(attributes *client.Attributes) { attributes.GID = 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCacheTest(t, func(t *testing.T, fixture *cacheFixture) { test(t, fixture, change, name != "mode") })
+		})
+	}
+}
+
 // answerGetAttr returns the timeout, and whether the kernel was made to reload the permissions.
-func (fixture *cacheFixture) answerGetAttr(started *reply, mode uint32, isLeased bool) (time.Duration, bool) {
+func (fixture *cacheFixture) answerGetAttr(started *reply, change permissionChange, isLeased bool) (time.Duration, bool) {
 	defer fixture.finishReply(started)
 	started.opcode = opcodeGetAttr
 	attributes := &newLeasedEntry(syscall.S_IFDIR, 1).Attributes
-	if attributes.Mode |= mode; !isLeased {
+	if change(attributes); !isLeased {
 		attributes.ValidUntil = time.Time{}
 	}
 	timeout, _ := fixture.grantAttributes(started, testInode, attributes, 0)
@@ -29,62 +49,65 @@ func (fixture *cacheFixture) answerGetAttr(started *reply, mode uint32, isLeased
 
 func TestChangedPermissionsAreNotCachedUntilTheKernelHasThem(t *testing.T) {
 	for _, idleTime := range []time.Duration{2 * replySlack, time.Minute} {
-		runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+		runForEachPermissionChange(t, func(t *testing.T, fixture *cacheFixture, change permissionChange, isChown bool) {
 			fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFDIR, 1))
 			fixture.recall()
 			time.Sleep(idleTime)
 			fixture.removeLapsedRecords(time.Now())
-			timeout, isReloaded := fixture.answerGetAttr(fixture.newReply(), 1, true)
+			timeout, isReloaded := fixture.answerGetAttr(fixture.newReply(), change, true)
 			assert.Zero(t, timeout, "a notification would make the kernel discard this reply")
-			assert.False(t, isReloaded)
+			assert.Equal(t, isChown, isReloaded)
 			time.Sleep(2 * replySlack)
-			timeout, _ = fixture.answerGetAttr(fixture.newReply(), 1, true)
+			timeout, _ = fixture.answerGetAttr(fixture.newReply(), change, true)
 			assert.Equal(t, maxKernelTimeout, timeout)
 		})
 	}
 }
 
 func TestReplyThatOverlapsOlderPermissionsWaitsForReload(t *testing.T) {
-	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+	runForEachPermissionChange(t, func(t *testing.T, fixture *cacheFixture, change permissionChange, _ bool) {
 		fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFDIR, 1))
 		older, newer := fixture.newReply(), fixture.newReply()
-		_, isReloaded := fixture.answerGetAttr(older, 0, false)
+		_, isReloaded := fixture.answerGetAttr(older, keepPermissions, false)
 		assert.False(t, isReloaded)
-		_, isReloaded = fixture.answerGetAttr(newer, 1, false)
+		_, isReloaded = fixture.answerGetAttr(newer, change, false)
 		assert.True(t, isReloaded)
 
 		time.Sleep(replySlack)
-		_, isReloaded = fixture.answerGetAttr(fixture.newReply(), 1, false)
+		_, isReloaded = fixture.answerGetAttr(fixture.newReply(), change, false)
 		assert.False(t, isReloaded)
 	})
 }
 
-func TestReplyThatOvertakesAChmodWaitsForReload(t *testing.T) {
-	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+func TestReplyThatOvertakesASetAttrWaitsForReload(t *testing.T) {
+	runForEachPermissionChange(t, func(t *testing.T, fixture *cacheFixture, change permissionChange, _ bool) {
 		entry := newLeasedEntry(syscall.S_IFDIR, 1)
 		fixture.answerLookup(fixture.newReply(), entry)
-		overlapping, chmod := fixture.newReply(), fixture.newReply()
+		overlapping, setAttr := fixture.newReply(), fixture.newReply()
 		fixture.recall()
-		chmod.opcode, entry.Mode = opcodeSetAttr, syscall.S_IFDIR|1
-		fixture.grantAttributes(chmod, testInode, &entry.Attributes, 0)
-		_, isReloaded := fixture.answerGetAttr(overlapping, 1, false)
+		setAttr.opcode = opcodeSetAttr
+		change(&entry.Attributes)
+		fixture.grantAttributes(setAttr, testInode, &entry.Attributes, 0)
+		_, isReloaded := fixture.answerGetAttr(overlapping, change, false)
 		assert.True(t, isReloaded)
 
 		time.Sleep(2 * replySlack)
-		timeout, _ := fixture.answerGetAttr(fixture.newReply(), 1, true)
+		timeout, _ := fixture.answerGetAttr(fixture.newReply(), change, true)
 		assert.Equal(t, maxKernelTimeout, timeout)
 	})
 }
 
 func TestOlderPermissionsDoNotFollowNewerOnes(t *testing.T) {
-	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+	runForEachPermissionChange(t, func(t *testing.T, fixture *cacheFixture, change permissionChange, _ bool) {
 		older, entry := fixture.newReply(), newLeasedEntry(syscall.S_IFDIR, 1)
+		expected := entry.Attributes
+		change(&expected)
 		time.Sleep(time.Millisecond)
-		fixture.answerGetAttr(fixture.newReply(), 1, true)
+		fixture.answerGetAttr(fixture.newReply(), change, true)
 		timeout, isUnchanged := fixture.grantAttributes(older, testInode, &entry.Attributes, 1)
 		assert.Zero(t, timeout)
 		assert.False(t, isUnchanged)
-		assert.EqualValues(t, syscall.S_IFDIR|1, entry.Mode)
+		assert.Equal(t, permissions{expected.Mode, expected.UID, expected.GID}, permissions{entry.Mode, entry.UID, entry.GID})
 	})
 }
 
@@ -123,13 +146,13 @@ func TestSystemCallClasses(t *testing.T) {
 }
 
 func TestStalledRequestRemembersTheNotificationThatOverlappedIt(t *testing.T) {
-	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+	runForEachPermissionChange(t, func(t *testing.T, fixture *cacheFixture, change permissionChange, _ bool) {
 		fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFDIR, 1))
 		stalled := fixture.newReply()
 		fixture.recall()
 		time.Sleep(time.Minute)
 		fixture.removeLapsedRecords(stalled.startTime)
-		_, isReloaded := fixture.answerGetAttr(stalled, 1, true)
+		_, isReloaded := fixture.answerGetAttr(stalled, change, true)
 		assert.True(t, isReloaded)
 	})
 }
