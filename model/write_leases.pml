@@ -3,7 +3,8 @@
  *
  * Properties: a change that was buffered before another client's call began never commits after
  * that call's change, unless both append. A commit fails only if its lease has lapsed. A request
- * needs at most one log entry. Every call returns and every change is committed or fails.
+ * needs at most one log entry, and another if its region returns a lock meanwhile.
+ * Every call returns and every change is committed or fails.
  *
  * Region 0 leads, and every appended entry commits; early_confirmation covers a change of leader.
  * A client finds its lease valid only until it lapses, which lease_timing shows.
@@ -15,7 +16,7 @@
 #define BIT(n) (1 << (n))
 #define FOR_CALLS(n) for (n : 0 .. CALL_COUNT - 1)
 
-mtype = { HANDOFF, SILENT_HOLDER, TAKEOVER, CREATE,
+mtype = { HANDOFF, SILENT_HOLDER, TAKEOVER, CREATE, LOCK_RETURN,
           CLAIMED, PROPOSED, APPENDED, WAITING, GRANTED, LAPSED, RETURNED,
           STARTED, BUFFERED, FINISHED }
 mtype scenario;
@@ -29,6 +30,10 @@ bool is_stored, has_owner_changed;
 byte expired_regions, expiry_index;
 /* Sets of indexes: what each region has confirmed, and what the leader has fenced. */
 byte confirmed[2], fenced;
+/* The entry that returns a lock and says that its region's right is idle. offer_state is 0 before its proposal. */
+mtype offer_state;
+bit offer_region;
+byte offer_index;
 
 typedef Call {
   mtype phase, lease_state;
@@ -81,10 +86,20 @@ hidden byte i, j, entry, next_regions, next_is_append;
 #define IS_CONFIRMED(n) (HAS_SEEN_EXPIRY(n) || !(IS_UNCONFIRMED(n, 1) || IS_UNCONFIRMED(n, 2) || IS_UNCONFIRMED(n, 3) || \
   IS_UNCONFIRMED(n, 4) || IS_UNCONFIRMED(n, 5) || IS_UNCONFIRMED(n, 6)))
 #endif
-#ifdef BREAK_FENCE_STOPS_GRANTS
-#define MAY_GRANT(region) (!IS_EXPIRED(region))
+#ifdef BREAK_OFFER_STOPS_GRANTS
+#define IS_OFFERING(region) false
 #else
-#define MAY_GRANT(region) (!IS_EXPIRED(region) && (region != LEADER || (fenced >> applied[LEADER] + 1) == 0))
+#define IS_OFFERING(region) (offer_region == region && (offer_state == PROPOSED || offer_state == APPENDED && applied[region] < offer_index))
+#endif
+#ifdef BREAK_FENCE_STOPS_GRANTS
+#define MAY_GRANT(region) (!IS_EXPIRED(region) && !IS_OFFERING(region))
+#else
+#define MAY_GRANT(region) (!IS_EXPIRED(region) && !IS_OFFERING(region) && (region != LEADER || (fenced >> applied[LEADER] + 1) == 0))
+#endif
+#ifdef BREAK_OFFER_NEEDS_AN_EMPTY_QUEUE
+#define DELAYS_OFFER(r, m) (calls[m].region == r && calls[m].lease_state == GRANTED)
+#else
+#define DELAYS_OFFER(r, m) (calls[m].region == r && IS_QUEUED(m))
 #endif
 
 /* Entry 1 of CREATE creates the file. Until the leader applies it, lease 0 is on the name. */
@@ -125,6 +140,19 @@ inline change_owner(new_owner) {
   has_owner_changed = true
 }
 
+/* The lock passes to a waiter of the other region, or to none. The entry is the confirmation of offer_region. */
+inline append_lock_return(has_waiter) {
+  next_regions = log[last_index].regions; next_is_append = log[last_index].is_append;
+  if
+  :: has_waiter -> next_regions = BIT(1 - offer_region); next_is_append = false; is_stored = next_regions != BIT(owner)
+  :: !has_waiter && is_stored && !next_is_append && next_regions == BIT(offer_region) -> next_regions = 0
+  :: else
+  fi;
+  append_entry(next_regions, next_is_append);
+  log[last_index].losers = log[last_index].losers & ~BIT(offer_region);
+  offer_state = APPENDED; offer_index = last_index
+}
+
 inline queue_request(n) {
   calls[n].lease_state = WAITING; calls[n].index = applied[calls[n].region];
   last_token[calls[n].region]++;
@@ -150,8 +178,10 @@ inline apply_entry(r) {
 #endif
        calls[j].blocked = calls[j].blocked | BIT(applied[r])
     :: calls[j].region == r && calls[j].lease_state == APPENDED && calls[j].index == applied[r] && !IS_EXPIRED(r) ->
-       assert(MAY_GRANT(r) && IS_COVERED(j));
-       queue_request(j)
+       if
+       :: IS_OFFERING(r) -> calls[j].lease_state = CLAIMED; calls[j].index = 0
+       :: else -> assert(MAY_GRANT(r) && IS_COVERED(j)); queue_request(j)
+       fi
     :: else
     fi
   }
@@ -258,7 +288,7 @@ inline start_call(next_phase, used_lease) {
 active proctype cluster() {
   bit client, is_append;
   atomic {
-    if :: scenario = HANDOFF :: scenario = SILENT_HOLDER :: scenario = TAKEOVER :: scenario = CREATE fi;
+    if :: scenario = HANDOFF :: scenario = SILENT_HOLDER :: scenario = TAKEOVER :: scenario = CREATE :: scenario = LOCK_RETURN fi;
     if :: owner = LEADER :: scenario != CREATE -> owner = 1 fi;
     log[0].regions = BIT(owner);
     if
@@ -288,6 +318,11 @@ active proctype cluster() {
           start_call(STARTED, call_count)
        fi;
        client = 0; is_append = false }
+
+  :: d_step { scenario == LOCK_RETURN && offer_state == 0 && !ANY(DELAYS_OFFER, 0) -> offer_state = PROPOSED; offer_region = 0 }
+  :: d_step { scenario == LOCK_RETURN && offer_state == 0 && !ANY(DELAYS_OFFER, 1) -> offer_state = PROPOSED; offer_region = 1 }
+  :: d_step { offer_state == PROPOSED -> append_lock_return(true) }
+  :: d_step { offer_state == PROPOSED -> append_lock_return(false) }
 
   :: d_step { scenario == HANDOFF && !has_owner_changed -> change_owner(1 - owner) }
   :: atomic { scenario == TAKEOVER && !has_owner_changed ->
