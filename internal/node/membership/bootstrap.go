@@ -21,7 +21,7 @@ import (
 
 const bootstrapPollInterval = 50 * time.Millisecond
 
-// Bootstrapper is the part of raftgroup.Host that lets an operator start a node on a disk that no peer confirms.
+// Bootstrapper is the part of rafthost.Host that lets an operator start a node on a disk that no peer confirms.
 type Bootstrapper interface {
 	AllowBootstrap()
 	IsInitialized(context.Context) (bool, error)

@@ -40,7 +40,7 @@ type Config struct {
 	IsReachable func(volume.NodeID) bool
 	// GetReport describes this node.
 	GetReport func() *membershippb.NodeReport
-	// CompareReplicas is raftgroup.Host.CompareReplicas.
+	// CompareReplicas is rafthost.Host.CompareReplicas.
 	CompareReplicas func(context.Context, raftgroup.GroupID) (raftgroup.Comparison, error)
 	Bootstrapper    Bootstrapper
 	Logger          *slog.Logger

@@ -10,6 +10,7 @@ import (
 	"github.com/kivane/kivo/internal/pb/statuspb"
 	"github.com/kivane/kivo/internal/storage/disk"
 	"github.com/kivane/kivo/internal/storage/raftgroup"
+	"github.com/kivane/kivo/internal/storage/rafthost"
 	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -20,7 +21,7 @@ const (
 )
 
 type raftArea struct {
-	raftHost         *raftgroup.Host
+	raftHost         *rafthost.Host
 	metadataWatchdog *disk.Watchdog
 }
 
@@ -31,10 +32,10 @@ func (node *Node) startRaft() error {
 		node.metadataWatchdog.Run(ctx)
 		return nil
 	})
-	host, err := raftgroup.Open(raftgroup.Config{
+	host, err := rafthost.Open(rafthost.Config{
 		Node: node.ID, FileSystem: node.metadataWatchdog.Watch(node.FS), Directory: node.DataPath(metadataDirectoryName),
 		Network: raftNetwork{node.Mesh, node.Pool}, ClusterMap: node.ClusterMap,
-		Limits: raftgroup.Limits{CacheSize: int64(node.Config.CacheSize)},
+		Limits: rafthost.Limits{CacheSize: int64(node.Config.CacheSize)},
 		Logger: node.Logger, Metrics: node.Metrics, OnStorageFailure: node.handleStorageFailure, IsDiskHung: node.isMetadataHung,
 	})
 	if err != nil {
@@ -78,7 +79,7 @@ func (node *Node) isMetadataHung() bool {
 // handleStorageFailure restarts the process after corruption, before the
 // goroutine that met it can panic or answer with what it read.
 func (node *Node) handleStorageFailure(err error) {
-	if errors.Is(err, raftgroup.ErrRebuildPending) && node.Restart != nil {
+	if errors.Is(err, rafthost.ErrRebuildPending) && node.Restart != nil {
 		node.Restart()
 	}
 	node.Fail(err)
@@ -90,7 +91,7 @@ func (node *Node) AllowBootstrap() { node.raftHost.AllowBootstrap() }
 // GetRaftStatus describes the node's replicas.
 func (node *Node) GetRaftStatus() *raftgroup.Status { return node.raftHost.GetStatus() }
 
-// raftNetwork implements raftgroup.Network.
+// raftNetwork implements rafthost.Network.
 type raftNetwork struct {
 	*transport.Mesh
 	pool *transport.Pool

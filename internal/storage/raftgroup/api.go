@@ -1,6 +1,6 @@
-// Package raftgroup runs the Raft groups of one node: the shards and the
-// control log. All groups share one synced log store, one state store and one
-// event loop. docs/replication.md describes the protocols.
+// Package raftgroup is the replication protocol of one node's Raft groups: the shards and the control log.
+// Node and Applier take events and the time, and return work. They start no goroutine or timer, and reach
+// the disk only through interfaces. Package rafthost runs them. docs/replication.md describes the protocols.
 package raftgroup
 
 import (
@@ -8,6 +8,7 @@ import (
 	"errors"
 	"strconv"
 
+	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -155,3 +156,20 @@ type Group interface {
 // Factory creates the state machine of a replica. A node calls it again if
 // the replica is removed and later rebuilt, after closing the earlier machine.
 type Factory func(group Group) StateMachine
+
+// GetPlacement returns the placement of group, which clusterMap must contain.
+func GetPlacement(clusterMap *clusterpb.ClusterMap, group GroupID) *clusterpb.Placement {
+	if group == ControlGroup {
+		return clusterMap.Control
+	}
+	return clusterMap.Shards[group]
+}
+
+// GetGroupIDs returns the shards of clusterMap in order, followed by the control log.
+func GetGroupIDs(clusterMap *clusterpb.ClusterMap) []GroupID {
+	groups := make([]GroupID, 0, len(clusterMap.Shards)+1)
+	for shard := range clusterMap.Shards {
+		groups = append(groups, GroupID(shard))
+	}
+	return append(groups, ControlGroup)
+}

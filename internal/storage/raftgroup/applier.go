@@ -1,10 +1,7 @@
 package raftgroup
 
 import (
-	"context"
 	"slices"
-	"sync/atomic"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -12,173 +9,191 @@ import (
 	"github.com/kivane/kivo/internal/storage/kv"
 )
 
-// maxApplyBatchCount bounds the entries of one Apply call, and so how long a machine holds its lock.
-const maxApplyBatchCount = 256
+// MaxApplyBatchCount bounds the entries of one Apply call, and so how long a machine holds its lock.
+const MaxApplyBatchCount = 256
 
-// applyTask is one unit of work for an applier. Exactly one of entry, role and snapshot is set.
-type applyTask struct {
-	entry *raftpb.Entry
-	// configuration is the result of entry, if that is a configuration change.
+// ApplyTask is one unit of work for the Applier of Handle. Raft's limit on
+// unacknowledged committed entries bounds the tasks that are outstanding.
+type ApplyTask struct {
+	Handle *Handle
+	// A task has a role, a snapshot, or any number of entries.
+	entries []*raftpb.Entry
+	// configuration is the result of the last of entries, if that is a configuration change.
 	configuration *raftgrouppb.Configuration
 	role          *Role
-	snapshot      *stagedSnapshot
+	snapshot      *StagedSnapshot
+	// isAwaited makes the result of the run non-empty, so that the Node dispatches further entries.
+	isAwaited bool
 }
 
-// applier drives one state machine on its own goroutine. Raft's limit on
-// unacknowledged committed entries bounds its queue.
-type applier struct {
-	host     *Host
-	handle   *groupHandle
-	keyspace kv.Keyspace
-	tasks    *queue[applyTask]
-	// appliedIndex is 0 until the machine has been restored.
-	appliedIndex atomic.Uint64
-	// observer is set while the machine is restored and implements AppendObserver.
-	observer atomic.Pointer[AppendObserver]
-	// onDrained, if set, is run on the event loop when the queue next drains.
-	onDrained atomic.Pointer[func()]
-	// stopped is closed once the machine is closed.
-	stopped chan struct{}
+// MachineStore is an Applier's access to the state of its group.
+type MachineStore interface {
+	// GetReader returns the live state.
+	GetReader() kv.Reader
+	// ApplyBatch calls machine.Apply with a Batch that stores applied. It must not retain applied.
+	ApplyBatch(machine StateMachine, entries []Entry, applied *raftgrouppb.AppliedState)
+	// InstallSnapshot replaces the state, its applied state included, in one durable step.
+	InstallSnapshot(snapshot *StagedSnapshot)
+	// StartChecksum may hash the state as it is stored now, for Node.PublishChecksum.
+	StartChecksum()
+	// FinishCall reports an applied entry of Handle.ProposeCall. A call that was resent is reported for each of its entries.
+	FinishCall(sequence uint64, entry Entry)
+	// IsStoreFailure reports whether a panic's value follows from a failure of the disk, which stops the node.
+	IsStoreFailure(value any) bool
+}
 
-	// The remaining fields belong to the goroutine.
+// ApplyResult is what the Node must learn from one run of an Applier.
+type ApplyResult struct {
+	// Failure is set after a panic of the state machine. IsAborted is set then, and after a
+	// failure of the disk. The Applier must not run again, and the machine must be closed.
+	Failure   *Failure
+	IsAborted bool
+
+	isAwaited         bool
+	installedSnapshot *StagedSnapshot
+}
+
+// IsEmpty reports whether Node.FinishApply may be omitted.
+func (result ApplyResult) IsEmpty() bool { return result == ApplyResult{} }
+
+// Applier drives the state machine of one replica. It may run on another goroutine than the Node.
+type Applier struct {
+	handle  *Handle
 	machine StateMachine
+	store   MachineStore
 	applied *raftgrouppb.AppliedState
 	role    Role
-	// entries is the next batch, and callOffsets maps this node's Execute calls to its elements.
-	entries     []Entry
-	callOffsets map[uint64]int
+	// entries is the next batch, and calls lists this replica's calls in it.
+	entries []Entry
+	calls   []batchedCall
 	// isFlushDue means that the stored state must contain the next batch: a checksum
 	// is taken at its last entry, or a snapshot must carry its configuration.
 	isFlushDue bool
 }
 
-func newApplier(handle *groupHandle, applied *raftgrouppb.AppliedState) *applier {
-	return &applier{
-		host: handle.host, handle: handle, keyspace: handle.host.store.getMachineKeyspace(handle.id),
-		tasks: newQueue[applyTask](), stopped: make(chan struct{}), applied: applied.CloneVT(), callOffsets: make(map[uint64]int),
-	}
+type batchedCall struct {
+	sequence uint64
+	offset   int
 }
 
-func (applier *applier) run(factory Factory) {
-	defer close(applier.stopped)
-	applier.machine = factory(applier.handle)
-	applier.runTasks()
-	applier.machine.Close()
+// NewApplier takes a handle of Output.StartedReplicas.
+func NewApplier(handle *Handle, machine StateMachine, store MachineStore) *Applier {
+	return &Applier{handle: handle, machine: machine, store: store, applied: handle.initialState.CloneVT(), role: handle.initialRole}
 }
 
-func (applier *applier) runTasks() {
-	defer func() { applier.reportPanic(recover()) }()
+// Restore loads the stored state, if the replica has one. It must precede Run.
+func (applier *Applier) Restore() (result ApplyResult) {
+	defer func() { applier.reportPanic(recover(), &result) }()
 	if applier.applied.Index > 0 {
 		applier.restoreMachine()
 	}
-	var tasks []applyTask
-	for {
-		select {
-		case <-applier.handle.closed:
-			return
-		case <-applier.tasks.ready:
-		}
-		tasks = applier.tasks.takeAll(tasks)
-		for _, task := range tasks {
-			if applier.handle.isClosed() {
-				return
-			}
-			applier.runTask(task)
-		}
-		applier.applyEntries()
-		if callback := applier.onDrained.Swap(nil); callback != nil {
-			applier.host.events.push(*callback)
-		}
-	}
+	return result
 }
 
-func (applier *applier) runTask(task applyTask) {
-	if task.entry != nil {
-		applier.addEntry(task.entry, task.configuration)
-		return
+// Run executes the next tasks of its handle. It skips those that remain when the replica stops.
+func (applier *Applier) Run(tasks []ApplyTask) (result ApplyResult) {
+	defer func() { applier.reportPanic(recover(), &result) }()
+	for _, task := range tasks {
+		switch {
+		case applier.handle.isClosed():
+			return result
+		case task.snapshot != nil:
+			applier.installSnapshot(task.snapshot)
+			result.installedSnapshot = task.snapshot
+		case task.role != nil:
+			applier.changeRole(*task.role)
+		default:
+			applier.addEntries(task.entries, task.configuration)
+			result.isAwaited = result.isAwaited || task.isAwaited
+		}
 	}
 	applier.applyEntries()
-	if task.snapshot != nil {
-		applier.installSnapshot(task.snapshot)
-		return
-	}
-	applier.role = *task.role
-	if applier.applied.Index > 0 {
-		applier.machine.OnRoleChange(applier.role)
+	return result
+}
+
+func (applier *Applier) changeRole(role Role) {
+	applier.applyEntries()
+	if applier.role = role; applier.applied.Index > 0 {
+		applier.machine.OnRoleChange(role)
 	}
 }
 
-func (applier *applier) addEntry(entry *raftpb.Entry, configuration *raftgrouppb.Configuration) {
+func (applier *Applier) addEntries(entries []*raftpb.Entry, configuration *raftgrouppb.Configuration) {
+	for offset, entry := range entries {
+		if applier.handle.isClosed() {
+			return
+		}
+		if configuration != nil && offset == len(entries)-1 {
+			applier.applied.Configuration, applier.isFlushDue = configuration, true
+		}
+		applier.addEntry(entry)
+	}
+}
+
+func (applier *Applier) addEntry(entry *raftpb.Entry) {
 	frame := getEntryFrame(entry)
 	if frame.kind == entryKindCall && frame.call.nonce == applier.handle.nonce {
-		if _, isDuplicate := applier.callOffsets[frame.call.sequence]; !isDuplicate {
-			applier.callOffsets[frame.call.sequence] = len(applier.entries)
-		}
+		applier.calls = append(applier.calls, batchedCall{frame.call.sequence, len(applier.entries)})
 	}
 	applier.entries = append(applier.entries, Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: frame.data})
 	applier.applied.Index, applier.applied.Term = entry.GetIndex(), entry.GetTerm()
-	if configuration != nil {
-		applier.applied.Configuration, applier.isFlushDue = configuration, true
-	}
 	if frame.kind == entryKindChecksum {
 		applier.isFlushDue = true
 		applier.applyEntries()
-		applier.host.startChecksum(applier.handle)
-	} else if len(applier.entries) == maxApplyBatchCount {
+		applier.store.StartChecksum()
+	} else if len(applier.entries) == MaxApplyBatchCount {
 		applier.applyEntries()
 	}
 }
 
-func (applier *applier) applyEntries() {
+func (applier *Applier) applyEntries() {
 	if len(applier.entries) == 0 {
 		return
 	}
-	start := time.Now()
-	batch := applier.host.store.newStateBatch(applier.handle.id, applier.keyspace, applier.applied)
-	defer batch.close()
-	applier.machine.Apply(slices.Clip(applier.entries), batch)
-	if !batch.isFinished {
-		panic("raftgroup: StateMachine.Apply returned without calling Batch.Commit or Batch.Defer")
-	}
+	applier.store.ApplyBatch(applier.machine, slices.Clip(applier.entries), applier.applied)
 	if flusher, isFlusher := applier.machine.(Flusher); isFlusher && applier.isFlushDue {
 		flusher.Flush()
 	}
 	applier.isFlushDue = false
-	applier.appliedIndex.Store(applier.applied.Index)
-	applier.host.metrics.applyDuration.Observe(time.Since(start).Seconds())
-	applier.host.metrics.appliedEntries.Add(float64(len(applier.entries)))
-
-	for sequence, offset := range applier.callOffsets {
-		if call := applier.handle.takeCall(sequence); call != nil {
-			call <- applier.entries[offset]
-		}
+	applier.handle.appliedIndex.Store(applier.applied.Index)
+	for _, call := range applier.calls {
+		applier.store.FinishCall(call.sequence, applier.entries[call.offset])
 	}
-	clear(applier.callOffsets)
-	clear(applier.entries)
-	applier.entries = applier.entries[:0]
+	applier.calls, applier.entries = applier.calls[:0], clearSlice(applier.entries)
 }
 
-func (applier *applier) restoreMachine() {
-	applier.machine.Restore(applier.handle.reader, applier.applied.Index)
+func (applier *Applier) restoreMachine() {
+	applier.machine.Restore(applier.store.GetReader(), applier.applied.Index)
 	applier.machine.OnRoleChange(applier.role)
 	if observer, isObserver := applier.machine.(AppendObserver); isObserver {
-		applier.observer.Store(&observer)
+		applier.handle.observer.Store(&observer)
 	}
-	applier.appliedIndex.Store(applier.applied.Index)
+	applier.handle.appliedIndex.Store(applier.applied.Index)
 }
 
-// installSnapshot replaces the state, its applied index included, in one durable step.
-func (applier *applier) installSnapshot(snapshot *stagedSnapshot) {
-	applier.observer.Store(nil)
+func (applier *Applier) installSnapshot(snapshot *StagedSnapshot) {
+	applier.applyEntries()
+	applier.handle.observer.Store(nil)
 	if applier.applied.Index > 0 {
 		applier.machine.Suspend()
 	}
-	store := applier.host.store
-	// An ingestion that overlaps a memtable blocks the commits of all groups until that memtable is flushed.
-	store.flushState(applier.host.ctx)
-	_, err := store.state.IngestAndExcise(context.Background(), snapshot.paths, nil, nil, getStateSpan(applier.handle.id))
-	store.check(err)
-	applier.applied = snapshot.applied.CloneVT()
+	applier.store.InstallSnapshot(snapshot)
+	applier.applied = snapshot.Applied.CloneVT()
 	applier.restoreMachine()
-	applier.host.events.push(snapshot.onIngested)
+}
+
+// FinishApply takes a result of the Applier of handle.
+func (node *Node) FinishApply(handle *Handle, result ApplyResult) {
+	replica := handle.replica
+	if replica.isStopped {
+		return
+	}
+	replica.isDirty = replica.isDirty || result.isAwaited
+	if result.installedSnapshot != nil {
+		replica.resetLogToSnapshot()
+	}
+	if result.Failure != nil {
+		replica.slot.stopReplica()
+		replica.slot.failure = result.Failure
+	}
 }

@@ -1,9 +1,9 @@
 package raftgroup
 
 import (
-	"crypto/rand"
 	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -24,15 +24,11 @@ const (
 
 func getInitialReplicaID(node volume.NodeID) uint64 { return uint64(node)<<32 | 1 }
 
-func newReplicaID(node volume.NodeID) uint64 { return uint64(node)<<32 | 1<<31 | newNonce()>>33 }
+func newReplicaID(node volume.NodeID, random *rand.Rand) uint64 {
+	return uint64(node)<<32 | 1<<31 | random.Uint64()>>33
+}
 
 func getReplicaNode(replicaID uint64) volume.NodeID { return volume.NodeID(replicaID >> 32) }
-
-func newNonce() uint64 {
-	var nonce [8]byte
-	_, _ = rand.Read(nonce[:]) // crypto/rand.Read never fails.
-	return binary.LittleEndian.Uint64(nonce[:])
-}
 
 // The first byte of a normal entry's data is its kind.
 const (
@@ -78,7 +74,7 @@ func decodeEntryFrame(encoded []byte) (entryFrame, error) {
 	return entryFrame{}, fmt.Errorf("log entry of %d bytes has unknown kind %d or is truncated", len(encoded), encoded[0])
 }
 
-// getEntryFrame decodes an entry of the log. decodeEnvelope has rejected
+// getEntryFrame decodes an entry of the log. DecodeEnvelope has rejected
 // malformed entries, and a replica cannot skip one, so an error panics.
 func getEntryFrame(entry *raftpb.Entry) entryFrame {
 	if entry.GetType() != raftpb.EntryNormal {
@@ -91,8 +87,8 @@ func getEntryFrame(entry *raftpb.Entry) entryFrame {
 	return frame
 }
 
-// decodeEnvelope decodes an envelope from sender and checks the fields that the event loop relies on.
-func decodeEnvelope(sender volume.NodeID, encoded []byte) (*raftgrouppb.Envelope, error) {
+// DecodeEnvelope decodes an envelope from sender and checks the fields that the Node relies on.
+func DecodeEnvelope(sender volume.NodeID, encoded []byte) (*raftgrouppb.Envelope, error) {
 	envelope := &raftgrouppb.Envelope{}
 	if err := envelope.UnmarshalVT(encoded); err != nil {
 		return nil, err
@@ -150,13 +146,14 @@ func toWireMessage(group GroupID, message *raftpb.Message) *raftgrouppb.RaftMess
 		entries := make([]raftgrouppb.RaftEntry, len(message.Entries))
 		wire.Entries = make([]*raftgrouppb.RaftEntry, len(entries))
 		for offset, entry := range message.Entries {
-			wire.Entries[offset] = toWireEntry(&entries[offset], entry)
+			wire.Entries[offset] = ToWireEntry(&entries[offset], entry)
 		}
 	}
 	return wire
 }
 
-func toWireEntry(wire *raftgrouppb.RaftEntry, entry *raftpb.Entry) *raftgrouppb.RaftEntry {
+// ToWireEntry fills and returns wire, the form in which entry is sent and stored.
+func ToWireEntry(wire *raftgrouppb.RaftEntry, entry *raftpb.Entry) *raftgrouppb.RaftEntry {
 	wire.Index, wire.Term, wire.Type, wire.Data = entry.GetIndex(), entry.GetTerm(), int32(entry.GetType()), entry.Data
 	return wire
 }
@@ -171,13 +168,14 @@ func fromWireMessage(wire *raftgrouppb.RaftMessage) *raftpb.Message {
 	if len(wire.Entries) > 0 {
 		message.Entries = make([]*raftpb.Entry, len(wire.Entries))
 		for offset, entry := range wire.Entries {
-			message.Entries[offset] = fromWireEntry(entry)
+			message.Entries[offset] = FromWireEntry(entry)
 		}
 	}
 	return message
 }
 
-func fromWireEntry(wire *raftgrouppb.RaftEntry) *raftpb.Entry {
+// FromWireEntry returns an entry that points into wire.
+func FromWireEntry(wire *raftgrouppb.RaftEntry) *raftpb.Entry {
 	return &raftpb.Entry{Index: &wire.Index, Term: &wire.Term, Type: (*raftpb.EntryType)(&wire.Type), Data: wire.Data}
 }
 

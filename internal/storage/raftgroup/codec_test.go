@@ -31,7 +31,7 @@ func TestDecodeEnvelopeNamesTheCause(t *testing.T) {
 	} {
 		envelope := newAppendEnvelope()
 		damage(envelope)
-		_, err := decodeEnvelope(east, mustMarshal(envelope))
+		_, err := DecodeEnvelope(east, mustMarshal(envelope))
 		require.ErrorContains(t, err, expectedMessage)
 	}
 }
@@ -39,7 +39,7 @@ func TestDecodeEnvelopeNamesTheCause(t *testing.T) {
 func FuzzDecodeEnvelope(f *testing.F) {
 	f.Add(mustMarshal(newAppendEnvelope()))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		envelope, err := decodeEnvelope(east, encoded)
+		envelope, err := DecodeEnvelope(east, encoded)
 		if err != nil {
 			return
 		}
@@ -69,24 +69,4 @@ func TestHasLostState(t *testing.T) {
 	} {
 		require.Equal(t, testCase.isLost, hasLostState(disk, testCase.position), name)
 	}
-}
-
-func FuzzVisitPairs(f *testing.F) {
-	f.Add(appendPair(appendPair(nil, []byte("key"), []byte("value")), nil, nil))
-	f.Add([]byte{1, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 1, 'k'})
-	f.Fuzz(func(t *testing.T, encoded []byte) {
-		reencode := func(encoded []byte) (result []byte, err error) {
-			err = visitPairs(encoded, func(key, value []byte) error {
-				result = appendPair(result, key, value)
-				return nil
-			})
-			return result, err
-		}
-		// encoded is arbitrary input, and also the key and the value of a valid pair.
-		canonical, _ := reencode(encoded)
-		canonical = appendPair(canonical, encoded, encoded)
-		again, err := reencode(canonical)
-		require.NoError(t, err)
-		require.Equal(t, canonical, again)
-	})
 }

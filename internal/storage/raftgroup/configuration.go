@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -27,31 +28,32 @@ const removalQueryDelay = 2 * time.Second
 func (replica *replica) maintainConfiguration() {
 	configuration, leadership := replica.configuration, replica.leadership
 	// Raft refuses a change until the leader has applied its first entry and every earlier change.
-	appliedIndex := replica.applier.appliedIndex.Load()
+	appliedIndex := replica.handle.appliedIndex.Load()
 	if replica.lastChangeIndex > appliedIndex || replica.getTerm(appliedIndex) != leadership.term || len(configuration.OutgoingVoters) > 0 {
 		return
 	}
 	// A map that lacks a voter's node is behind the configuration, and cannot tell the voter's region.
 	if slices.ContainsFunc(configuration.Voters, func(voter uint64) bool {
-		return clustermap.GetNode(replica.host.clusterMap, getReplicaNode(voter)) == nil
+		return clustermap.GetNode(replica.shared.clusterMap, getReplicaNode(voter)) == nil
 	}) {
 		return
 	}
-	placement := GetPlacement(replica.host.clusterMap, replica.group)
+	placement := replica.shared.getPlacement(replica.group)
 	for _, learner := range configuration.Learners {
 		node := getReplicaNode(learner)
 		if requested, hasRequest := leadership.joinRequests[node]; !clustermap.IsMember(placement, node) || hasRequest && requested != learner {
 			replica.proposeChange(newChange(raftpb.ConfChangeRemoveNode, learner))
 			return
 		}
-		voter := replica.getRegionVoter(replica.host.getReplicaRegion(learner))
+		voter := replica.getRegionVoter(replica.shared.getReplicaRegion(learner))
 		// A leader that is being replaced first transfers its leadership.
 		if clustermap.IsAssigned(placement, node) && leadership.followers[learner].isCaughtUp && voter != replica.id {
 			replica.proposeChange(newChange(raftpb.ConfChangeAddNode, learner), newChange(raftpb.ConfChangeRemoveNode, voter))
 			return
 		}
 	}
-	for node, id := range leadership.joinRequests {
+	for _, node := range slices.Sorted(maps.Keys(leadership.joinRequests)) {
+		id := leadership.joinRequests[node]
 		delete(leadership.joinRequests, node)
 		if clustermap.IsMember(placement, node) && !replica.isMember(id) {
 			replica.proposeChange(newChange(raftpb.ConfChangeAddLearnerNode, id))
@@ -62,7 +64,7 @@ func (replica *replica) maintainConfiguration() {
 
 func (replica *replica) getRegionVoter(region volume.Region) uint64 {
 	voters := replica.configuration.Voters
-	return voters[slices.IndexFunc(voters, func(voter uint64) bool { return replica.host.getReplicaRegion(voter) == region })]
+	return voters[slices.IndexFunc(voters, func(voter uint64) bool { return replica.shared.getReplicaRegion(voter) == region })]
 }
 
 func newChange(changeType raftpb.ConfChangeType, id uint64) *raftpb.ConfChangeSingle {
@@ -73,14 +75,14 @@ func newChange(changeType raftpb.ConfChangeType, id uint64) *raftpb.ConfChangeSi
 func (replica *replica) proposeChange(changes ...*raftpb.ConfChangeSingle) {
 	replica.acknowledgeApplied()
 	replica.isDirty = true
-	_ = replica.node.ProposeConfChange(&raftpb.ConfChangeV2{Changes: changes})
+	_ = replica.rawNode.ProposeConfChange(&raftpb.ConfChangeV2{Changes: changes})
 }
 
 func (replica *replica) applyConfigurationChange(entry *raftpb.Entry) *raftgrouppb.Configuration {
 	change := &raftpb.ConfChangeV2{}
-	replica.store.checkDecoding(proto.Unmarshal(entry.Data, change))
-	replica.configuration, replica.configurationIndex = toConfiguration(replica.node.ApplyConfChange(change)), entry.GetIndex()
-	replica.host.slotsByID[replica.group].endComparison(Comparison{})
+	replica.store.CheckDecoding(proto.Unmarshal(entry.Data, change))
+	replica.configuration, replica.configurationIndex = toConfiguration(replica.rawNode.ApplyConfChange(change)), entry.GetIndex()
+	replica.slot.endComparison(Comparison{})
 	if replica.leadership != nil {
 		replica.leadership.isProbeDue = true
 		replica.logger.Info("configuration changed", "change", raftpb.ConfChangesToString(change.Changes))

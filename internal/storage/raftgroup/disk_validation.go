@@ -1,15 +1,13 @@
 package raftgroup
 
 import (
-	"context"
-	"fmt"
+	"maps"
 	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
+	"golang.org/x/time/rate"
 
 	"github.com/kivane/kivo/internal/cluster/clustermap"
-	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/raftgrouppb"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -23,20 +21,18 @@ import (
 // are stale: they never run again, and the node rejoins under new replica IDs.
 // witness.go decides whether it may start without the answers of some peers.
 
-const (
-	// diskValidationTimeout is how long a starting node waits for the other peers once one has answered.
-	diskValidationTimeout = time.Second
-	// maxBootCount bounds the boot history.
-	maxBootCount = 256
-)
+// DiskValidationTimeout is how long a starting node waits for the other peers once one has answered.
+const DiskValidationTimeout = time.Second
 
-type diskValidation struct {
-	disk *raftgrouppb.DiskRecord
-	// isDiskValidated is set while replicas may run.
-	isDiskValidated bool
+// diskValidator decides when the replicas of slots may run, and which envelopes they may receive.
+type diskValidator struct {
+	shared *sharedState
+	peers  *peerTable
+	slots  []*groupSlot
+
 	// isWritingDisk is set while a new generation is not yet durable.
-	isWritingDisk          bool
-	diskValidationDeadline time.Time
+	isWritingDisk bool
+	deadline      time.Time
 	// mayBootstrap is set by AllowBootstrap. It is never stored.
 	mayBootstrap bool
 	// awaitedNodes and wasRolledBack are as in Status.
@@ -44,6 +40,11 @@ type diskValidation struct {
 	wasRolledBack bool
 	// recentPositions holds this node's position in the last rounds of recordContacts, oldest first.
 	recentPositions []*raftgrouppb.DiskPosition
+	foreignPeerLog  rate.Sometimes
+}
+
+func newDiskValidator(shared *sharedState, peers *peerTable, slots []*groupSlot) *diskValidator {
+	return &diskValidator{shared: shared, peers: peers, slots: slots, foreignPeerLog: rate.Sometimes{Interval: 10 * time.Second}}
 }
 
 type peerDiskValidation struct {
@@ -59,256 +60,198 @@ type peerDiskValidation struct {
 	wasHeard bool
 }
 
-func getInitialMapDigest(initialMap *clusterpb.ClusterMap) uint64 {
-	return xxh3.Hash(mustMarshal(&clusterpb.ClusterMap{Shards: initialMap.Shards, Control: initialMap.Control}))
+// admitEnvelope handles the fields of envelope that concern disks, and reports whether the others may be used.
+func (validator *diskValidator) admitEnvelope(sender *peer, envelope *raftgrouppb.Envelope) bool {
+	validator.receiveExchange(sender, envelope)
+	// These do not wait for recordPosition, so that an abandoned disk is known before any vote of the sender counts.
+	validator.receiveRelayedPositions(envelope.Heartbeat.GetRelayedPositions())
+	if envelope.Position == nil || !validator.recordPosition(sender, envelope.Position) || !validator.peers.canExchange(sender) {
+		return false
+	}
+	sender.wasHeard = true
+	return true
 }
 
-// loadDisk validates the disk record and adds this boot to it.
-func (host *Host) loadDisk() error {
-	config, digest := host.config, getInitialMapDigest(host.initialMap)
-	disk := &raftgrouppb.DiskRecord{}
-	if !host.store.readLogRecord([]byte{diskRecordTag}, disk) {
-		disk = &raftgrouppb.DiskRecord{Version: formatVersion, Node: uint32(config.Node), InitialMapDigest: digest}
-	}
-	switch {
-	case disk.Version != formatVersion:
-		return fmt.Errorf("%s has format version %d, expected %d", config.Directory, disk.Version, formatVersion)
-	case disk.Node != uint32(config.Node):
-		return fmt.Errorf("%s belongs to node %d, not to node %d", config.Directory, disk.Node, config.Node)
-	case disk.InitialMapDigest != digest:
-		return fmt.Errorf("%s was created with another shard count or list of founding nodes than the cluster configuration has", config.Directory)
-	}
-	host.syncCount.Store(host.store.readSyncCount())
-	disk.Boots = append(disk.Boots, &raftgrouppb.Boot{Nonce: newNonce(), StartSyncCount: host.syncCount.Load()})
-	disk.Boots = disk.Boots[max(len(disk.Boots)-maxBootCount, 0):]
-	host.store.writeLog(func(batch logBatch) { batch.setRecord([]byte{diskRecordTag}, disk) })
-	host.disk = disk
-
-	if stored := (&clusterpb.ClusterMap{}); host.store.readLogRecord([]byte{clusterMapTag}, stored) {
-		config.ClusterMap.Update(stored)
-		host.clusterMap = stored
-	}
-	return nil
-}
-
-func (host *Host) getBootNonce() uint64 { return host.disk.Boots[len(host.disk.Boots)-1].Nonce }
-
-func (host *Host) getDiskPosition() *raftgrouppb.DiskPosition {
-	return &raftgrouppb.DiskPosition{Generation: host.disk.Generation, BootNonce: host.getBootNonce(), SyncCount: host.syncCount.Load()}
-}
-
-// hasLostState reports whether a peer has seen position, and disk has never been there.
-func hasLostState(disk *raftgrouppb.DiskRecord, position *raftgrouppb.DiskPosition) bool {
-	if position == nil || position.Generation != disk.Generation {
-		// An earlier generation's loss has been handled.
-		return position.GetGeneration() > disk.Generation
-	}
-	boots := disk.Boots
-	index := slices.IndexFunc(boots, func(boot *raftgrouppb.Boot) bool { return boot.Nonce == position.BootNonce })
-	if index < 0 {
-		isOlderThanHistory := len(boots) == maxBootCount && position.SyncCount <= boots[0].StartSyncCount
-		return !isOlderThanHistory
-	}
-	return index < len(boots)-1 && position.SyncCount > boots[index+1].StartSyncCount
-}
-
-func (host *Host) canExchange(peer *peer) bool { return host.isDiskValidated && peer.isVerified }
-
-func (host *Host) requestDiskValidation(peer *peer) {
-	host.getEnvelope(&peer.urgent).DiskValidationRequest = &raftgrouppb.DiskValidationRequest{BootNonce: host.getBootNonce()}
-}
-
-func (host *Host) answerDiskValidation(peer *peer, bootNonce uint64) {
-	reply := host.getEnvelope(&peer.urgent)
+func (validator *diskValidator) sendAnswer(peer *peer, bootNonce uint64) {
+	reply := validator.peers.getEnvelope(&peer.urgent)
 	reply.DiskValidationResponse = &raftgrouppb.DiskValidationResponse{
-		BootNonce: bootNonce, IsInitialized: host.disk.IsInitialized && !host.isWritingDisk,
-		Position: peer.position, RelayedPosition: peer.witness.RelayedPosition, InitialMapDigest: host.disk.InitialMapDigest,
+		BootNonce: bootNonce, IsInitialized: validator.shared.disk.record.IsInitialized && !validator.isWritingDisk,
+		Position: peer.position, RelayedPosition: peer.witness.RelayedPosition, InitialMapDigest: validator.shared.disk.record.InitialMapDigest,
 	}
-	if host.clusterMap.Version > 1 {
-		reply.ClusterMap = host.clusterMap
+	if validator.shared.clusterMap.Version > 1 {
+		reply.ClusterMap = validator.shared.clusterMap
 	}
 }
 
-func (host *Host) receiveDiskValidation(sender *peer, envelope *raftgrouppb.Envelope) {
+func (validator *diskValidator) receiveExchange(sender *peer, envelope *raftgrouppb.Envelope) {
 	if request := envelope.DiskValidationRequest; request != nil {
-		host.answerDiskValidation(sender, request.BootNonce)
+		validator.sendAnswer(sender, request.BootNonce)
 		if !sender.isVerified && envelope.DiskValidationResponse == nil {
-			host.requestDiskValidation(sender)
+			validator.peers.requestDiskValidation(sender)
 		}
 	}
 	answer := envelope.DiskValidationResponse
-	if answer == nil || answer.BootNonce != host.getBootNonce() || host.isWritingDisk || sender.isAbandoned() {
+	if answer == nil || answer.BootNonce != validator.shared.disk.getBootNonce() || validator.isWritingDisk || sender.isAbandoned() {
 		return
 	}
 	// A further answer matters only if it says that this disk has been abandoned.
-	if sender.isVerified && (!answer.IsInitialized || answer.RelayedPosition.GetGeneration() <= host.disk.Generation) {
+	if sender.isVerified && (!answer.IsInitialized || answer.RelayedPosition.GetGeneration() <= validator.shared.disk.record.Generation) {
 		return
 	}
-	if answer.InitialMapDigest != host.disk.InitialMapDigest {
-		host.metrics.invalidEnvelopeLog.Do(func() {
-			host.config.Logger.Error("peer's cluster configuration has another shard count or list of founding nodes", "peer_id", sender.id)
+	if answer.InitialMapDigest != validator.shared.disk.record.InitialMapDigest {
+		validator.foreignPeerLog.Do(func() {
+			validator.shared.Logger.Error("peer's cluster configuration has another shard count or list of founding nodes", "peer_id", sender.id)
 		})
 		return
 	}
 	sender.answer, sender.isVerified = answer, answer.IsInitialized
-	host.advanceDiskValidation()
-	if host.canExchange(sender) {
-		host.getEnvelope(&sender.urgent).Heartbeat = host.newHeartbeat()
+	validator.advance()
+	if validator.peers.canExchange(sender) {
+		validator.peers.getEnvelope(&sender.urgent).Heartbeat = validator.peers.newHeartbeat()
 	}
 }
 
-// advanceDiskValidation acts on the answers so far. A peer that answers after the
+// advance acts on the answers so far. A peer that answers after the
 // replicas have started can still prove that they are stale.
-func (host *Host) advanceDiskValidation() {
-	if host.isWritingDisk {
+func (validator *diskValidator) advance() {
+	if validator.isWritingDisk {
 		return
 	}
-	isLost, hasRemoteWitness, hasAllAnswers, mayBootstrap := false, false, true, host.mayBootstrap
-	generation := host.disk.Generation
+	shared, disk := validator.shared, &validator.shared.disk
+	isLost, hasRemoteWitness, hasAllAnswers, mayBootstrap := false, false, true, validator.mayBootstrap
+	generation := disk.record.Generation
 	var witnessedPosition *raftgrouppb.DiskPosition
-	self := clustermap.GetNode(host.clusterMap, host.config.Node)
-	for _, peer := range host.getOtherNodes() {
+	self := clustermap.GetNode(shared.clusterMap, shared.ID)
+	for _, peer := range validator.peers.getOtherNodes() {
 		hasAllAnswers = hasAllAnswers && peer.answer != nil
 		if peer.isVerified {
 			mayBootstrap = true // The peer's disk descends from the one bootstrap that was allowed.
 			position := getHigherPosition(peer.answer.Position, peer.answer.RelayedPosition)
-			isLost = isLost || hasLostState(host.disk, peer.answer.Position) || hasLostState(host.disk, peer.answer.RelayedPosition)
+			isLost = isLost || hasLostState(disk.record, peer.answer.Position) || hasLostState(disk.record, peer.answer.RelayedPosition)
 			generation = max(generation, position.GetGeneration())
-			if clustermap.GetNode(host.clusterMap, peer.id).Region != self.GetRegion() {
+			if clustermap.GetNode(shared.clusterMap, peer.id).Region != self.GetRegion() {
 				hasRemoteWitness, witnessedPosition = true, getHigherPosition(witnessedPosition, position)
 			}
 		}
 	}
-	isComplete := hasRemoteWitness && (hasAllAnswers || time.Now().After(host.diskValidationDeadline))
-	isInitialMember := clustermap.CountMemberships(clustermap.GetRaftPlacements(host.initialMap), host.config.Node) > 0
+	isComplete := hasRemoteWitness && (hasAllAnswers || shared.now.After(validator.deadline))
+	isInitialMember := clustermap.CountMemberships(clustermap.GetRaftPlacements(shared.InitialMap), shared.ID) > 0
 	switch {
-	case isLost && (isComplete || host.isDiskValidated):
-		host.config.Logger.Warn("the data directory was wiped or rolled back; rebuilding every replica from its peers")
-		if host.isDiskValidated {
+	case isLost && (isComplete || disk.isValidated):
+		shared.Logger.Warn("the data directory was wiped or rolled back; rebuilding every replica from its peers")
+		if disk.isValidated {
 			// The old replicas may have elected a leader that lacked entries, so the other two may differ.
-			for _, slot := range host.slots {
-				slot.comparisonTime = time.Now()
+			for _, slot := range validator.slots {
+				slot.comparisonTime = shared.now
 			}
 		}
-		host.wasRolledBack, host.awaitedNodes = host.disk.IsInitialized, nil
-		host.startGeneration(generation + 1)
-	case isLost || host.isDiskValidated:
-	case host.disk.IsInitialized && isComplete:
-		host.finishDiskValidationIfWitnessed(witnessedPosition)
-	case !host.disk.IsInitialized && !isInitialMember && isComplete:
-		host.startGeneration(0)
-	case !host.disk.IsInitialized && isInitialMember && mayBootstrap && hasAllAnswers && !clustermap.IsRemoved(self):
+		validator.wasRolledBack, validator.awaitedNodes = disk.record.IsInitialized, nil
+		validator.startGeneration(generation + 1)
+	case isLost || disk.isValidated:
+	case disk.record.IsInitialized && isComplete:
+		validator.finishIfWitnessed(witnessedPosition)
+	case !disk.record.IsInitialized && !isInitialMember && isComplete:
+		validator.startGeneration(0)
+	case !disk.record.IsInitialized && isInitialMember && mayBootstrap && hasAllAnswers && !clustermap.IsRemoved(self):
 		// An empty disk is new only if no listed node has seen this one before.
 		// Otherwise two empty disks could found a second history.
-		host.createInitialReplicas()
-		host.finishDiskValidation()
+		validator.createInitialReplicas()
+		validator.finish()
 	}
 }
 
 // AllowBootstrap lets this run create the groups on an empty disk, once every
 // other node has answered. Empty disks cannot tell a new cluster from one that
 // has lost or replaced them all, so the caller must allow this once per cluster.
-func (host *Host) AllowBootstrap() {
-	host.events.push(func() {
-		host.mayBootstrap = true
-		host.advanceDiskValidation()
-	})
+func (node *Node) AllowBootstrap(now time.Time) {
+	node.shared.now, node.validator.mayBootstrap = now, true
+	node.validator.advance()
 }
 
 // IsInitialized reports whether the disk belongs to a cluster that has been bootstrapped.
-func (host *Host) IsInitialized(ctx context.Context) (bool, error) {
-	result := make(chan bool, 1)
-	host.events.push(func() { result <- host.disk.IsInitialized })
-	select {
-	case isInitialized := <-result:
-		return isInitialized, nil
-	case <-ctx.Done():
-		return false, ctx.Err()
-	}
-}
+func (node *Node) IsInitialized() bool { return node.shared.disk.record.IsInitialized }
 
 // createInitialReplicas starts each group at index 1, so that no log reaches
 // back to an empty replica and every later replica begins with a snapshot.
-func (host *Host) createInitialReplicas() {
-	replicaID := getInitialReplicaID(host.config.Node)
-	var groups []GroupID
-	for _, slot := range host.slots {
-		placement := GetPlacement(host.initialMap, slot.group)
-		if !clustermap.IsAssigned(placement, host.config.Node) {
+func (validator *diskValidator) createInitialReplicas() {
+	replicaID := getInitialReplicaID(validator.shared.ID)
+	states := make(map[GroupID]*raftgrouppb.AppliedState)
+	for _, slot := range validator.slots {
+		placement := GetPlacement(validator.shared.InitialMap, slot.group)
+		if !clustermap.IsAssigned(placement, validator.shared.ID) {
 			continue
 		}
 		applied := &raftgrouppb.AppliedState{Replica: replicaID, Index: 1, Term: 1, Configuration: &raftgrouppb.Configuration{}}
 		for _, node := range placement.Nodes {
 			applied.Configuration.Voters = append(applied.Configuration.Voters, getInitialReplicaID(volume.NodeID(node)))
 		}
-		host.store.resetState(slot.group, applied)
-		groups = append(groups, slot.group)
+		states[slot.group] = applied
 	}
-	host.store.check(host.store.state.Flush())
-	host.disk.IsInitialized = true
-	host.store.writeLog(func(batch logBatch) {
-		for _, group := range groups {
-			batch.setRecord(getReplicaRecordKey(group),
+	validator.shared.Store.CreateStates(states)
+	validator.shared.disk.record.IsInitialized = true
+	validator.shared.Store.WriteLog(func(batch LogBatch) {
+		for _, group := range slices.Sorted(maps.Keys(states)) {
+			setRecord(batch, getReplicaRecordKey(group),
 				&raftgrouppb.ReplicaRecord{Replica: replicaID, Term: 1, CommitIndex: 1, TruncatedIndex: 1, TruncatedTerm: 1})
 		}
-		batch.setRecord([]byte{diskRecordTag}, host.disk)
+		setRecord(batch, []byte{diskRecordTag}, validator.shared.disk.record)
 	})
 }
 
 // startGeneration marks every replica on the disk as stale. Their state stays
 // until a snapshot replaces it, which proves that the group has a quorum without them.
-func (host *Host) startGeneration(generation uint64) {
-	host.isDiskValidated = false
-	host.disk.Generation, host.disk.IsInitialized = generation, true
-	for _, slot := range host.slots {
+func (validator *diskValidator) startGeneration(generation uint64) {
+	validator.shared.disk.isValidated = false
+	validator.shared.disk.record.Generation, validator.shared.disk.record.IsInitialized = generation, true
+	for _, slot := range validator.slots {
 		if slot.replica != nil {
-			host.stopReplica(slot)
+			slot.stopReplica()
 		}
 	}
-	host.finishDiskValidationAfterWrite(GetGroupIDs(host.initialMap))
+	validator.finishAfterWrite(GetGroupIDs(validator.shared.InitialMap))
 }
 
-// finishDiskValidationAfterWrite stores a new generation of the disk, in which the replicas of staleGroups never run.
-func (host *Host) finishDiskValidationAfterWrite(staleGroups []GroupID) {
-	host.isWritingDisk = true
-	disk := host.disk.CloneVT()
-	host.submitWrite(logWrite{
-		encode: func(batch logBatch) {
+// finishAfterWrite stores a new generation of the disk, in which the replicas of staleGroups never run.
+func (validator *diskValidator) finishAfterWrite(staleGroups []GroupID) {
+	validator.isWritingDisk = true
+	disk := validator.shared.disk.record.CloneVT()
+	validator.shared.submitWrite(LogWrite{
+		encode: func(batch LogBatch) {
 			for _, group := range staleGroups {
-				batch.setRecord(getReplicaRecordKey(group), &raftgrouppb.ReplicaRecord{IsStale: true})
+				setRecord(batch, getReplicaRecordKey(group), &raftgrouppb.ReplicaRecord{IsStale: true})
 			}
-			batch.setRecord([]byte{diskRecordTag}, disk)
+			setRecord(batch, []byte{diskRecordTag}, disk)
 		},
 		onDurable: func() {
-			host.isWritingDisk = false
-			host.finishDiskValidation()
+			validator.isWritingDisk = false
+			validator.finish()
 		},
 	})
 }
 
-func (host *Host) finishDiskValidation() {
-	host.isDiskValidated = true
-	for _, slot := range host.slots {
-		host.loadSlot(slot)
+func (validator *diskValidator) finish() {
+	validator.shared.disk.isValidated = true
+	for _, slot := range validator.slots {
+		slot.load()
 	}
-	host.maintainPeers()
+	validator.peers.maintain()
 }
 
 // recordPosition notes a peer's position, and reports whether its messages may
 // be used. They may not until its boot is on this disk, so that a node that
 // has had any effect on this one is recognized if it returns with an empty disk.
-func (host *Host) recordPosition(sender *peer, position *raftgrouppb.DiskPosition) bool {
+func (validator *diskValidator) recordPosition(sender *peer, position *raftgrouppb.DiskPosition) bool {
 	previous := sender.position
 	if position.Generation < previous.GetGeneration() {
 		return false
 	}
 	if position.Generation < sender.witness.RelayedPosition.GetGeneration() {
-		host.answerDiskValidation(sender, position.BootNonce) // A node that has not restarted does not ask.
+		validator.sendAnswer(sender, position.BootNonce) // A node that has not restarted does not ask.
 		return false
 	}
 	if !isSameBoot(position, previous) {
 		sender.position = position
-		host.storePosition(sender)
+		validator.peers.storePosition(sender)
 	} else if position.SyncCount > previous.SyncCount {
 		sender.position = position
 	}
@@ -317,13 +260,4 @@ func (host *Host) recordPosition(sender *peer, position *raftgrouppb.DiskPositio
 
 func isSameBoot(position, other *raftgrouppb.DiskPosition) bool {
 	return other != nil && position.BootNonce == other.BootNonce && position.Generation == other.Generation
-}
-
-func (host *Host) storePosition(peer *peer) {
-	key, position := getPeerKey(peerPositionTag, peer.id), peer.position
-	host.submitWrite(logWrite{
-		isBookkeeping: true,
-		encode:        func(batch logBatch) { batch.setRecord(key, position) },
-		onDurable:     func() { peer.durablePosition = position },
-	})
 }

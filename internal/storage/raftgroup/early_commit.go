@@ -22,7 +22,7 @@ const earlyCommitContext = "early-commit"
 // every entry in this replica's log that is not yet dispatched.
 func (replica *replica) isEarlyCommitQuorum(other uint64) bool {
 	configuration := replica.configuration
-	return !replica.host.config.isEarlyCommitDisabled && replica.lastChangeIndex <= replica.dispatchedIndex &&
+	return !replica.shared.IsEarlyCommitDisabled && replica.lastChangeIndex <= replica.dispatchedIndex &&
 		len(configuration.GetVoters()) == volume.RegionCount && len(configuration.OutgoingVoters) == 0 &&
 		other != replica.id && slices.Contains(configuration.Voters, other) && slices.Contains(configuration.Voters, replica.id)
 }
@@ -36,7 +36,7 @@ func (replica *replica) sendSyncNotices() {
 	notice := &raftgrouppb.SyncNotice{Group: uint32(replica.group), Term: replica.leadership.term, Index: replica.lastIndex}
 	for _, voter := range replica.configuration.Voters {
 		if voter != replica.id {
-			replica.host.sendSyncNotice(getReplicaNode(voter), notice)
+			replica.peers.sendSyncNotice(getReplicaNode(voter), notice)
 		}
 	}
 }

@@ -24,7 +24,7 @@ func TestEarlyCommitNeedsTwoOfThreeStableVoters(t *testing.T) {
 		"no configuration": {nil, 0, false},
 	} {
 		follower := &replica{
-			host: &Host{config: &Config{}}, id: self, dispatchedIndex: 10,
+			shared: &sharedState{}, id: self, dispatchedIndex: 10,
 			configuration: testCase.configuration, lastChangeIndex: testCase.lastChangeIndex,
 		}
 		require.Equal(t, testCase.isQuorum, follower.isEarlyCommitQuorum(leader), name)

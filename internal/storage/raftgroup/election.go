@@ -1,21 +1,22 @@
 package raftgroup
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
 
+// TickInterval is the period of Node.Tick.
+const TickInterval = 50 * time.Millisecond
+
 const (
-	tickInterval          = 50 * time.Millisecond
 	raftHeartbeatInterval = 100 * time.Millisecond
 	// checkQuorumInterval is the period in which a leader must hear from a
 	// quorum, and the time limit of a leadership transfer.
 	checkQuorumInterval = 700 * time.Millisecond
-	// leaderTimeout is the silence after which a follower is willing to vote.
-	leaderTimeout = 600 * time.Millisecond
+	// LeaderTimeout is the silence after which a follower is willing to vote.
+	LeaderTimeout = 600 * time.Millisecond
 	// electionTimeout is the silence after which the first follower campaigns.
 	// Each further one waits electionStagger longer, which covers one election.
 	electionTimeout = 700 * time.Millisecond
@@ -27,6 +28,7 @@ const (
 // groups, random timeouts over a WAN split the vote in some of them at every
 // failover. Followers instead campaign in the order of their regions' rank.
 // It counts ticks, so that a paused process does not campaign when it resumes.
+// Only leaders tick Raft, so its own timer, whose randomness has no seed, never fires.
 type electionTimer struct {
 	// silence is the time since the last message from a leader.
 	silence time.Duration
@@ -60,32 +62,31 @@ func (replica *replica) tick() {
 	timer := &replica.election
 	if replica.leadership != nil {
 		timer.observeMessage(raftpb.MsgHeartbeat, replica.id)
-		replica.node.Tick()
+		replica.rawNode.Tick()
 		return
 	}
-	timer.silence += tickInterval
-	timer.elapsed += tickInterval
-	if replica.leader != 0 && timer.silence >= leaderTimeout {
-		_ = replica.node.ForgetLeader() // Raft returns errors only for proposals.
+	timer.silence += TickInterval
+	timer.elapsed += TickInterval
+	if replica.leader != 0 && timer.silence >= LeaderTimeout {
+		_ = replica.rawNode.ForgetLeader() // Raft returns errors only for proposals.
 	}
 	if timer.elapsed >= electionTimeout && timer.elapsed >= replica.getElectionTimeout() && replica.canCampaign() {
-		timer.elapsed, timer.jitter = 0, rand.N(electionJitter)
-		_ = replica.node.Campaign() // Raft returns errors only for proposals.
+		timer.elapsed, timer.jitter = 0, time.Duration(replica.shared.Random.Int64N(int64(electionJitter)))
+		_ = replica.rawNode.Campaign() // Raft returns errors only for proposals.
 	}
 }
 
 func (replica *replica) canCampaign() bool {
-	return replica.isVoter(replica.id) && replica.applier.appliedIndex.Load() > 0 && !replica.host.isStopping
+	return replica.isVoter(replica.id) && replica.handle.appliedIndex.Load() > 0 && !replica.shared.isStopping
 }
 
 // getElectionTimeout orders the regions by rank, with that of the lost leader last.
 func (replica *replica) getElectionTimeout() time.Duration {
-	host := replica.host
-	regions := slices.Clone(host.regionRanking)
+	regions := slices.Clone(replica.shared.regionRanking)
 	if lastLeader := replica.election.lastLeader; lastLeader != 0 {
-		position := slices.Index(regions, host.getReplicaRegion(lastLeader))
-		regions = append(slices.Delete(regions, position, position+1), host.getReplicaRegion(lastLeader))
+		position := slices.Index(regions, replica.shared.getReplicaRegion(lastLeader))
+		regions = append(slices.Delete(regions, position, position+1), replica.shared.getReplicaRegion(lastLeader))
 	}
-	position := slices.Index(regions, host.getReplicaRegion(replica.id))
+	position := slices.Index(regions, replica.shared.getReplicaRegion(replica.id))
 	return electionTimeout + time.Duration(position)*electionStagger + replica.election.jitter
 }

@@ -19,10 +19,9 @@ type Failure struct {
 	Reason string `json:"reason"`
 }
 
-// reportPanic takes the result of recover on the applier's goroutine, whose stack still leads to the panic.
-func (applier *applier) reportPanic(value any) {
-	host, group := applier.host, applier.handle.id
-	if value == nil || host.store.isReportedFailure(value) {
+// reportPanic takes the result of recover, while the stack still leads to the panic.
+func (applier *Applier) reportPanic(value any, result *ApplyResult) {
+	if result.IsAborted = value != nil; value == nil || applier.store.IsStoreFailure(value) {
 		return
 	}
 	failure := &Failure{Index: applier.applied.Index, Reason: fmt.Sprintf("%.*s", maxPanicTextLength, fmt.Sprint(value))}
@@ -31,12 +30,7 @@ func (applier *applier) reportPanic(value any) {
 			failure.Index = entry.Index
 		}
 	}
-	host.config.Logger.Error("apply panicked; the replica is stopped until the node restarts",
-		"group", group.String(), "index", failure.Index, "panic", value, "stack", string(debug.Stack()))
-	host.events.push(func() {
-		if slot := host.slotsByID[group]; slot.replica != nil && slot.replica.applier == applier {
-			host.stopReplica(slot)
-			slot.failure = failure
-		}
-	})
+	applier.handle.logger.Error("apply panicked; the replica is stopped until the node restarts",
+		"index", failure.Index, "panic", value, "stack", string(debug.Stack()))
+	result.Failure = failure
 }

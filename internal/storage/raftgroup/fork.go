@@ -19,11 +19,11 @@ func (replica *replica) contradictsAppliedLog(wire *raftgrouppb.RaftMessage) boo
 	return appliedTerm > 0 && term > appliedTerm
 }
 
-// resetReplica stops replica. maintainSlot then starts it with its term and vote, and without a log or a state.
-func (host *Host) resetReplica(replica *replica) {
+// resetReplica stops the replica. maintain then starts it with its term and vote, and without a log or a state.
+func (slot *groupSlot) resetReplica() {
+	replica := slot.replica
 	replica.logger.Error("the leader lacks committed entries, because a disk was rolled back; discarding them", "applied_index", replica.dispatchedIndex)
-	host.metrics.checksumMismatches.Inc()
-	slot := host.slotsByID[replica.group]
-	host.stopReplica(slot)
+	slot.shared.output.Counts.ChecksumMismatches++
+	slot.stopReplica()
 	slot.resetRecord = &raftgrouppb.ReplicaRecord{Replica: replica.id, Term: replica.record.Term, Vote: replica.record.Vote}
 }

@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -15,8 +16,8 @@ import (
 )
 
 const (
-	// hubTransferDelay is how long the hub's replica must have been healthy to get the leadership.
-	hubTransferDelay = 3 * time.Second
+	// HubTransferDelay is how long the hub's replica must have been healthy to get the leadership.
+	HubTransferDelay = 3 * time.Second
 	// linkTransferDelay is the same for a replica that reaches a voter that the leader does not.
 	linkTransferDelay = 500 * time.Millisecond
 	// transferRetryDelay follows a transfer attempt, during which the group drops proposals.
@@ -36,7 +37,7 @@ type leadership struct {
 	// joinRequests holds each node's latest replica that asked to be added.
 	joinRequests map[volume.NodeID]uint64
 	// snapshotTransfers holds the latest transfer to each follower.
-	snapshotTransfers map[uint64]*snapshotTransfer
+	snapshotTransfers map[uint64]*SnapshotTransfer
 	// isProbeDue is set when Raft may answer a follower with an empty append that detects lost entries.
 	isProbeDue bool
 
@@ -60,7 +61,7 @@ func newLeadership(replica *replica) *leadership {
 	return &leadership{
 		term: replica.record.Term, followers: make(map[uint64]*followerState), joinRequests: make(map[volume.NodeID]uint64),
 		recentCommitIndexes: [2]uint64{replica.record.CommitIndex, replica.record.CommitIndex},
-		snapshotTransfers:   make(map[uint64]*snapshotTransfer), isProbeDue: true, nextChecksumTime: replica.host.getNextChecksumTime(),
+		snapshotTransfers:   make(map[uint64]*SnapshotTransfer), isProbeDue: true, nextChecksumTime: replica.shared.getNextChecksumTime(),
 	}
 }
 
@@ -83,23 +84,16 @@ func (replica *replica) observeResponse(message *raftgrouppb.RaftMessage) {
 
 // needsSnapshot reports whether Raft is sending follower a snapshot, or would.
 func (replica *replica) needsSnapshot(follower uint64) (isNeeded bool) {
-	replica.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+	replica.rawNode.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		isNeeded = isNeeded || id == follower && (progress.State == tracker.StateSnapshot || progress.Next <= replica.truncatedIndex)
 	})
 	return isNeeded
 }
 
-func (leadership *leadership) cancelSnapshot(follower uint64) {
-	if transfer := leadership.snapshotTransfers[follower]; transfer != nil {
-		transfer.cancel()
-		delete(leadership.snapshotTransfers, follower)
-	}
-}
-
 func (replica *replica) endLeadership() {
 	if replica.leadership != nil {
-		for _, transfer := range replica.leadership.snapshotTransfers {
-			transfer.cancel()
+		for _, follower := range slices.Sorted(maps.Keys(replica.leadership.snapshotTransfers)) {
+			replica.cancelTransfer(follower)
 		}
 		replica.leadership = nil
 	}
@@ -111,14 +105,14 @@ func (replica *replica) maintainLeadership() {
 	replica.updateOwnLag()
 	replica.maintainConfiguration()
 	replica.maintainLeaderPlacement()
-	if now := time.Now(); now.After(replica.leadership.nextChecksumTime) && replica.handle.proposeFrame(entryFrame{kind: entryKindChecksum}) == nil {
-		replica.leadership.nextChecksumTime = replica.host.getNextChecksumTime()
+	if replica.shared.now.After(replica.leadership.nextChecksumTime) && replica.handle.proposeFrame(entryFrame{kind: entryKindChecksum}) == nil {
+		replica.leadership.nextChecksumTime = replica.shared.getNextChecksumTime()
 	}
 }
 
 func (replica *replica) updateOwnLag() {
 	leadership := replica.leadership
-	if leadership.lag += maintenanceInterval; replica.applier.appliedIndex.Load() >= leadership.lagIndex {
+	if leadership.lag += MaintenanceInterval; replica.handle.appliedIndex.Load() >= leadership.lagIndex {
 		leadership.lagIndex, leadership.lag = replica.record.CommitIndex, 0
 	}
 }
@@ -127,7 +121,7 @@ func (replica *replica) updateFollowers() {
 	leadership := replica.leadership
 	followers := make(map[uint64]*followerState)
 	replica.replicatedIndex = math.MaxUint64
-	replica.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+	replica.rawNode.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		replica.replicatedIndex = min(replica.replicatedIndex, progress.Match)
 		if id == replica.id {
 			return
@@ -137,14 +131,14 @@ func (replica *replica) updateFollowers() {
 			follower = &followerState{}
 		}
 		follower.matchIndex = progress.Match
-		follower.isCaughtUp = progress.State == tracker.StateReplicate && replica.host.isConnected(getReplicaNode(id)) &&
+		follower.isCaughtUp = progress.State == tracker.StateReplicate && replica.peers.isConnected(getReplicaNode(id)) &&
 			follower.appliedIndex >= leadership.recentCommitIndexes[0]
 		followers[id] = follower
 	})
 	leadership.followers = followers
-	for id := range leadership.snapshotTransfers {
+	for _, id := range slices.Sorted(maps.Keys(leadership.snapshotTransfers)) {
 		if followers[id] == nil || followers[id].isCaughtUp {
-			leadership.cancelSnapshot(id)
+			replica.cancelTransfer(id)
 		}
 	}
 	leadership.recentCommitIndexes = [2]uint64{leadership.recentCommitIndexes[1], replica.record.CommitIndex}
@@ -164,17 +158,17 @@ const (
 )
 
 func (replica *replica) getLeaderScore(id uint64) (score leaderScore) {
-	host, node := replica.host, getReplicaNode(id)
+	node := getReplicaNode(id)
 	isLagging := id == replica.id && replica.leadership.lag >= maxLeaderLag
-	if !isLagging && !host.isNodeStopping(node) && clustermap.IsAssigned(GetPlacement(host.clusterMap, replica.group), node) {
+	if !isLagging && !replica.peers.isNodeStopping(node) && clustermap.IsAssigned(replica.shared.getPlacement(replica.group), node) {
 		score[scoreEligible] = 1
 	}
 	for _, voter := range replica.configuration.Voters {
-		if host.hasDirectLink(node, getReplicaNode(voter)) {
+		if replica.peers.hasDirectLink(node, getReplicaNode(voter)) {
 			score[scoreConnectivity]++
 		}
 	}
-	if host.getReplicaRegion(id) == host.regionRanking[0] {
+	if replica.shared.getReplicaRegion(id) == replica.shared.regionRanking[0] {
 		score[scoreHub] = 1
 	}
 	return score
@@ -197,8 +191,8 @@ func (replica *replica) maintainLeaderPlacement() {
 	if target != leadership.transferTarget {
 		leadership.transferTarget, leadership.transferDuration = target, min(leadership.transferDuration, 0)
 	}
-	leadership.transferDuration += maintenanceInterval
-	delay := hubTransferDelay
+	leadership.transferDuration += MaintenanceInterval
+	delay := HubTransferDelay
 	if bestScore[scoreEligible] > ownScore[scoreEligible] {
 		delay = 0
 	} else if bestScore[scoreConnectivity] > ownScore[scoreConnectivity] {
@@ -207,7 +201,7 @@ func (replica *replica) maintainLeaderPlacement() {
 	if target != 0 && leadership.transferDuration >= delay {
 		replica.logger.Info("transferring leadership", "peer_id", getReplicaNode(target))
 		leadership.transferDuration = -transferRetryDelay
-		replica.node.TransferLeader(target)
+		replica.rawNode.TransferLeader(target)
 		replica.isDirty = true
 	}
 }
@@ -216,6 +210,6 @@ func (replica *replica) maintainLeaderPlacement() {
 func (replica *replica) canHandOver() bool {
 	return replica.leadership != nil && slices.ContainsFunc(replica.configuration.Voters, func(voter uint64) bool {
 		node := getReplicaNode(voter)
-		return voter != replica.id && replica.host.isConnected(node) && !replica.host.isNodeStopping(node)
+		return voter != replica.id && replica.peers.isConnected(node) && !replica.peers.isNodeStopping(node)
 	})
 }

@@ -7,24 +7,21 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kivane/kivo/internal/cluster/clustermap"
-	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/raftgrouppb"
 	"github.com/kivane/kivo/internal/volume"
 )
 
 const (
-	// maxReceivedSize bounds the envelopes that wait for the event loop, in bytes.
-	maxReceivedSize = 256 << 20
-	// envelopeFlushSize is the entry data at which an envelope is sent without waiting for the iteration to end.
+	// envelopeFlushSize is the entry data at which an envelope is closed, and the next one begins.
 	envelopeFlushSize = 512 << 10
 	// peerTimeout is the time without a node heartbeat after which a peer counts as disconnected.
-	peerTimeout = 3 * maintenanceInterval
+	peerTimeout = 3 * MaintenanceInterval
 	// idleHeartbeatCount is the number of heartbeats per maintenance round that are shared by the
 	// peers with which no Raft message is exchanged, so that their cost does not grow with the cluster.
 	idleHeartbeatCount = 6
 )
 
-// peer is what the event loop knows about another node.
+// peer is what the Node knows about another node.
 type peer struct {
 	id volume.NodeID
 	peerDiskValidation
@@ -35,7 +32,7 @@ type peer struct {
 	urgent, normal outbox
 }
 
-// outbox collects one envelope during an iteration of the event loop.
+// outbox collects one envelope between two calls of Node.Advance.
 type outbox struct {
 	peer     *peer
 	isUrgent bool
@@ -43,163 +40,131 @@ type outbox struct {
 	size     int
 }
 
-func (host *Host) getPeer(id volume.NodeID) *peer {
-	if existing := host.peers[id]; existing != nil {
+// peerTable tracks the other nodes, and batches the messages of all groups into one envelope per peer and urgency.
+type peerTable struct {
+	shared          *sharedState
+	byID            map[volume.NodeID]*peer
+	pendingOutboxes []*outbox
+}
+
+func newPeerTable(shared *sharedState) *peerTable {
+	return &peerTable{shared: shared, byID: make(map[volume.NodeID]*peer)}
+}
+
+func (peers *peerTable) getPeer(id volume.NodeID) *peer {
+	if existing := peers.byID[id]; existing != nil {
 		return existing
 	}
 	added := &peer{id: id}
 	added.urgent, added.normal = outbox{peer: added, isUrgent: true}, outbox{peer: added}
-	if position := (&raftgrouppb.DiskPosition{}); host.store.readLogRecord(getPeerKey(peerPositionTag, id), position) {
+	if position := (&raftgrouppb.DiskPosition{}); readRecord(peers.shared.Store, getPeerKey(peerPositionTag, id), position) {
 		added.position, added.durablePosition = position, position
 	}
 	added.witness = &raftgrouppb.WitnessRecord{}
-	host.store.readLogRecord(getPeerKey(witnessRecordTag, id), added.witness)
-	host.peers[id] = added
+	readRecord(peers.shared.Store, getPeerKey(witnessRecordTag, id), added.witness)
+	peers.byID[id] = added
 	return added
 }
 
-func (host *Host) getEnvelope(outbox *outbox) *raftgrouppb.Envelope {
+func (peers *peerTable) getEnvelope(outbox *outbox) *raftgrouppb.Envelope {
 	if outbox.envelope == nil {
 		outbox.envelope = &raftgrouppb.Envelope{Version: wireVersion}
-		host.pendingOutboxes = append(host.pendingOutboxes, outbox)
+		peers.pendingOutboxes = append(peers.pendingOutboxes, outbox)
 	}
 	return outbox.envelope
 }
 
-func (host *Host) flushOutbox(outbox *outbox) {
+func (peers *peerTable) flushOutboxes() {
+	for _, outbox := range peers.pendingOutboxes {
+		peers.flushOutbox(outbox)
+	}
+	peers.pendingOutboxes = peers.pendingOutboxes[:0]
+}
+
+func (peers *peerTable) flushOutbox(outbox *outbox) {
 	if outbox.envelope == nil {
 		return
 	}
-	if host.canExchange(outbox.peer) {
-		outbox.envelope.Position = host.getDiskPosition()
+	if peers.canExchange(outbox.peer) {
+		outbox.envelope.Position = peers.shared.disk.getPosition()
 	}
-	host.config.Network.Send(outbox.peer.id, mustMarshal(outbox.envelope), outbox.isUrgent)
-	host.metrics.sentEnvelopes.Inc()
+	packet := Packet{To: outbox.peer.id, Payload: mustMarshal(outbox.envelope), IsUrgent: outbox.isUrgent}
+	peers.shared.output.Packets = append(peers.shared.output.Packets, packet)
 	outbox.envelope, outbox.size = nil, 0
 }
 
-func (host *Host) sendRaftMessage(message *raftgrouppb.RaftMessage) {
-	peer := host.getPeer(getReplicaNode(message.To))
-	if !host.canExchange(peer) {
+func (peers *peerTable) sendRaftMessage(message *raftgrouppb.RaftMessage) {
+	peer := peers.getPeer(getReplicaNode(message.To))
+	if !peers.canExchange(peer) {
 		return
 	}
-	peer.messageTick = host.tickCount
+	peer.messageTick = peers.shared.tickCount
 	outbox := &peer.urgent
 	switch raftpb.MessageType(message.Type) {
 	case raftpb.MsgProp, raftpb.MsgApp, raftpb.MsgAppResp:
 		outbox = &peer.normal
 	default:
 	}
-	envelope := host.getEnvelope(outbox)
+	envelope := peers.getEnvelope(outbox)
 	envelope.Messages = append(envelope.Messages, message)
 	for _, entry := range message.Entries {
 		outbox.size += len(entry.Data) + entryOverhead
 	}
 	if outbox.size >= envelopeFlushSize {
-		host.flushOutbox(outbox)
+		peers.flushOutbox(outbox)
 	}
 }
 
-func (host *Host) sendSyncNotice(node volume.NodeID, notice *raftgrouppb.SyncNotice) {
-	envelope := host.getEnvelope(&host.getPeer(node).normal)
+func (peers *peerTable) sendSyncNotice(node volume.NodeID, notice *raftgrouppb.SyncNotice) {
+	envelope := peers.getEnvelope(&peers.getPeer(node).normal)
 	envelope.SyncNotices = append(envelope.SyncNotices, notice)
 }
 
-// Receive takes a payload of Network.Send from the authenticated node sender. It does not block.
-func (host *Host) Receive(sender volume.NodeID, payload []byte) {
-	size := int64(len(payload))
-	if host.receivedSize.Load() > maxReceivedSize || sender == host.config.Node {
-		host.metrics.droppedEnvelopes.Inc()
+// observeEnvelope takes an envelope that disk validation has admitted.
+func (peers *peerTable) observeEnvelope(sender *peer, envelope *raftgrouppb.Envelope) {
+	if len(envelope.Messages) > 0 {
+		sender.messageTick = peers.shared.tickCount
+	}
+	if envelope.Heartbeat == nil {
 		return
 	}
-	envelope, err := decodeEnvelope(sender, payload)
-	if err != nil {
-		host.metrics.droppedEnvelopes.Inc()
-		host.metrics.invalidEnvelopeLog.Do(func() { host.config.Logger.Error("invalid Raft envelope", "peer_id", sender, "error", err) })
-		return
+	sender.heartbeat, sender.heartbeatTime = envelope.Heartbeat, peers.shared.now
+	if envelope.Heartbeat.MapVersion < peers.shared.clusterMap.Version {
+		peers.getEnvelope(&sender.urgent).ClusterMap = peers.shared.clusterMap
 	}
-	host.receivedSize.Add(size)
-	host.events.push(func() {
-		host.receivedSize.Add(-size)
-		host.handleEnvelope(host.getPeer(sender), envelope)
-	})
-}
-
-func (host *Host) handleEnvelope(sender *peer, envelope *raftgrouppb.Envelope) {
-	if envelope.ClusterMap != nil {
-		host.receiveClusterMap(sender, envelope.ClusterMap)
-	}
-	host.receiveDiskValidation(sender, envelope)
-	// These do not wait for recordPosition, so that an abandoned disk is known before any vote of the sender counts.
-	host.receiveRelayedPositions(envelope.Heartbeat.GetRelayedPositions())
-	if envelope.Position == nil || !host.recordPosition(sender, envelope.Position) || !host.canExchange(sender) {
-		return
-	}
-	sender.wasHeard = true
-	if envelope.Heartbeat != nil {
-		sender.heartbeat, sender.heartbeatTime = envelope.Heartbeat, time.Now()
-		if envelope.Heartbeat.MapVersion < host.clusterMap.Version {
-			host.getEnvelope(&sender.urgent).ClusterMap = host.clusterMap
-		}
-	}
-	for _, message := range envelope.Messages {
-		sender.messageTick = host.tickCount
-		if replica := host.getOrCreateReplica(message.Group, message.To); replica != nil {
-			replica.receiveMessage(message)
-		}
-	}
-	for _, notice := range envelope.SyncNotices {
-		if replica := host.getRunningReplica(notice.Group); replica != nil {
-			replica.receiveSyncNotice(notice)
-		}
-	}
-	host.receiveMembership(sender, envelope)
-	for _, checksum := range envelope.Checksums {
-		if replica := host.getRunningReplica(checksum.Group); replica != nil && getReplicaNode(checksum.Replica) == sender.id {
-			replica.compareChecksum(checksum)
-		}
-	}
-}
-
-func (host *Host) receiveClusterMap(sender *peer, clusterMap *clusterpb.ClusterMap) {
-	if err := clustermap.Validate(clusterMap); err != nil || len(clusterMap.Shards) != len(host.initialMap.Shards) {
-		host.config.Logger.Error("invalid cluster map", "peer_id", sender.id, "shard_count", len(clusterMap.Shards), "error", err)
-		return
-	}
-	host.config.ClusterMap.Update(clusterMap)
 }
 
 // getOtherNodes returns the peers that the cluster map lists and has not removed.
-func (host *Host) getOtherNodes() []*peer {
-	var peers []*peer
-	for _, node := range host.clusterMap.Nodes {
-		if id := volume.NodeID(node.Id); id != host.config.Node && !clustermap.IsRemoved(node) {
-			peers = append(peers, host.getPeer(id))
+func (peers *peerTable) getOtherNodes() []*peer {
+	var others []*peer
+	for _, node := range peers.shared.clusterMap.Nodes {
+		if id := volume.NodeID(node.Id); id != peers.shared.ID && !clustermap.IsRemoved(node) {
+			others = append(others, peers.getPeer(id))
 		}
 	}
-	return peers
+	return others
 }
 
-func (host *Host) maintainPeers() {
-	heartbeat, peers := host.newHeartbeat(), host.getOtherNodes()
-	round, idlePeriod := host.tickCount/uint64(maintenanceInterval/tickInterval), uint64(len(peers)+idleHeartbeatCount-1)/idleHeartbeatCount
-	for position, peer := range peers {
-		isDue := host.tickCount-peer.messageTick < uint64(peerTimeout/tickInterval) || (round+uint64(position))%idlePeriod == 0
-		if isDue && host.canExchange(peer) {
-			host.getEnvelope(&peer.urgent).Heartbeat = heartbeat
+func (peers *peerTable) maintain() {
+	heartbeat, others := peers.newHeartbeat(), peers.getOtherNodes()
+	round, idlePeriod := peers.shared.tickCount/uint64(MaintenanceInterval/TickInterval), uint64(len(others)+idleHeartbeatCount-1)/idleHeartbeatCount
+	for position, peer := range others {
+		isDue := peers.shared.tickCount-peer.messageTick < uint64(peerTimeout/TickInterval) || (round+uint64(position))%idlePeriod == 0
+		if isDue && peers.canExchange(peer) {
+			peers.getEnvelope(&peer.urgent).Heartbeat = heartbeat
 		} else if !peer.isVerified {
-			host.requestDiskValidation(peer)
+			peers.requestDiskValidation(peer)
 		}
 		if peer.position != peer.durablePosition {
-			host.storePosition(peer)
+			peers.storePosition(peer)
 		}
 	}
 }
 
-func (host *Host) newHeartbeat() *raftgrouppb.NodeHeartbeat {
-	heartbeat := &raftgrouppb.NodeHeartbeat{MapVersion: host.clusterMap.Version, IsStopping: host.isNodeStopping(host.config.Node)}
-	for _, peer := range host.getOtherNodes() {
-		isDirect := host.hasDirectLink(host.config.Node, peer.id)
+func (peers *peerTable) newHeartbeat() *raftgrouppb.NodeHeartbeat {
+	heartbeat := &raftgrouppb.NodeHeartbeat{MapVersion: peers.shared.clusterMap.Version, IsStopping: peers.isNodeStopping(peers.shared.ID)}
+	for _, peer := range peers.getOtherNodes() {
+		isDirect := peers.hasDirectLink(peers.shared.ID, peer.id)
 		if isDirect {
 			heartbeat.DirectNodes = append(heartbeat.DirectNodes, uint32(peer.id))
 		}
@@ -211,26 +176,43 @@ func (host *Host) newHeartbeat() *raftgrouppb.NodeHeartbeat {
 }
 
 // isConnected applies to nodes with which Raft messages are exchanged. The others send heartbeats less often.
-func (host *Host) isConnected(node volume.NodeID) bool {
-	return node == host.config.Node || time.Since(host.getPeer(node).heartbeatTime) < peerTimeout
+func (peers *peerTable) isConnected(node volume.NodeID) bool {
+	return node == peers.shared.ID || peers.shared.now.Sub(peers.getPeer(node).heartbeatTime) < peerTimeout
 }
 
 // hasDirectLink reports whether source, as far as this node knows, reaches target without a relay.
-func (host *Host) hasDirectLink(source, target volume.NodeID) bool {
+func (peers *peerTable) hasDirectLink(source, target volume.NodeID) bool {
 	switch source {
 	case target:
 		return true
-	case host.config.Node:
-		return host.config.Network.IsDirect(target)
+	case peers.shared.ID:
+		return peers.shared.Environment.IsDirect(target)
 	default:
-		return slices.Contains(host.getPeer(source).heartbeat.GetDirectNodes(), uint32(target))
+		return slices.Contains(peers.getPeer(source).heartbeat.GetDirectNodes(), uint32(target))
 	}
 }
 
 // isNodeStopping also holds for a node whose disk is hung.
-func (host *Host) isNodeStopping(node volume.NodeID) bool {
-	if node == host.config.Node {
-		return host.isStopping || host.config.IsDiskHung()
+func (peers *peerTable) isNodeStopping(node volume.NodeID) bool {
+	if node == peers.shared.ID {
+		return peers.shared.isStopping || peers.shared.Environment.IsDiskHung()
 	}
-	return host.getPeer(node).heartbeat.GetIsStopping()
+	return peers.getPeer(node).heartbeat.GetIsStopping()
+}
+
+func (peers *peerTable) canExchange(peer *peer) bool {
+	return peers.shared.disk.isValidated && peer.isVerified
+}
+
+func (peers *peerTable) requestDiskValidation(peer *peer) {
+	peers.getEnvelope(&peer.urgent).DiskValidationRequest = &raftgrouppb.DiskValidationRequest{BootNonce: peers.shared.disk.getBootNonce()}
+}
+
+func (peers *peerTable) storePosition(peer *peer) {
+	key, position := getPeerKey(peerPositionTag, peer.id), peer.position
+	peers.shared.submitWrite(LogWrite{
+		isBookkeeping: true,
+		encode:        encodeRecord(key, position),
+		onDurable:     func() { peer.durablePosition = position },
+	})
 }

@@ -1,12 +1,9 @@
 package raftgroup
 
 import (
-	"fmt"
-	"math"
 	"slices"
 	"sort"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -25,10 +22,10 @@ func getEntrySize(entry *raftpb.Entry) uint64 { return uint64(len(entry.Data)) +
 // termRun says that the entries from firstIndex up to the next run have one term.
 type termRun struct{ firstIndex, term uint64 }
 
-// raftLog is the durable part of one replica's log. It belongs to the event
-// loop, and reads the disk only for entries that have left its cache.
+// raftLog is the durable part of one replica's log. It
+// reads the disk only for entries that have left its cache.
 type raftLog struct {
-	store *storage
+	store Store
 	group GroupID
 
 	// The log holds the entries in (truncatedIndex, lastIndex].
@@ -42,21 +39,10 @@ type raftLog struct {
 	cacheSize uint64
 }
 
-func loadRaftLog(store *storage, group GroupID, record *raftgrouppb.ReplicaRecord) *raftLog {
+func loadRaftLog(store Store, group GroupID, record *raftgrouppb.ReplicaRecord) *raftLog {
 	log := &raftLog{store: store, group: group}
 	log.reset(record.TruncatedIndex, record.TruncatedTerm)
-	bounds := &pebble.IterOptions{
-		LowerBound: getEntryKey(group, record.TruncatedIndex+1), UpperBound: getEntryKey(group, math.MaxUint64),
-	}
-	iterator, err := store.log.NewIter(bounds)
-	store.check(err)
-	defer func() { store.check(iterator.Close()) }()
-	if !iterator.Last() {
-		return log
-	}
-	log.lastIndex = log.decodeEntry(iterator).GetIndex()
-	log.size, err = store.log.EstimateDiskUsage(bounds.LowerBound, bounds.UpperBound)
-	store.check(err)
+	log.lastIndex, log.size = store.GetLogExtent(group, record.TruncatedIndex)
 	// Terms never decrease along the log, so binary searches find the runs.
 	readTerm := func(index uint64) uint64 { return log.readEntries(index, index+1, 0)[0].GetTerm() }
 	for first := log.truncatedIndex + 1; first <= log.lastIndex; {
@@ -65,12 +51,6 @@ func loadRaftLog(store *storage, group GroupID, record *raftgrouppb.ReplicaRecor
 		first += uint64(sort.Search(int(log.lastIndex+1-first), func(offset int) bool { return readTerm(first+uint64(offset)) > term }))
 	}
 	return log
-}
-
-func (log *raftLog) decodeEntry(iterator *pebble.Iterator) *raftpb.Entry {
-	wire := &raftgrouppb.RaftEntry{}
-	log.store.checkDecoding(wire.UnmarshalVT(iterator.Value()))
-	return fromWireEntry(wire)
 }
 
 // reset empties the log, as of a snapshot at index and term.
@@ -159,7 +139,7 @@ func (log *raftLog) Entries(start, end, maxSize uint64) ([]*raftpb.Entry, error)
 	}
 	firstCached := log.lastIndex + 1 - uint64(len(log.cache))
 	if start < firstCached {
-		// A disk read blocks the event loop, so it is kept short. Raft asks again for the rest.
+		// A disk read delays every group, so it is kept short. Raft asks again for the rest.
 		return log.readEntries(start, end, min(maxSize, maxMessageSize)), nil
 	}
 	entries := log.cache[start-firstCached : end-firstCached]
@@ -173,26 +153,14 @@ func (log *raftLog) Entries(start, end, maxSize uint64) ([]*raftpb.Entry, error)
 }
 
 // readEntries reads at least one entry of [start, end) from the disk.
-func (log *raftLog) readEntries(start, end, maxSize uint64) []*raftpb.Entry {
-	iterator, err := log.store.log.NewIter(&pebble.IterOptions{
-		LowerBound: getEntryKey(log.group, start), UpperBound: getEntryKey(log.group, end),
-	})
-	log.store.check(err)
-	defer func() { log.store.check(iterator.Close()) }()
-	var entries []*raftpb.Entry
+func (log *raftLog) readEntries(start, end, maxSize uint64) (entries []*raftpb.Entry) {
 	size := uint64(0)
-	iterator.First()
-	for index := start; index < end; index++ {
-		log.store.check(iterator.Error())
-		if !iterator.Valid() || !slices.Equal(iterator.Key(), getEntryKey(log.group, index)) {
-			log.store.checkDecoding(fmt.Errorf("log of %s lacks index %d", log.group, index))
-		}
-		entry := log.decodeEntry(iterator)
+	log.store.ScanEntries(log.group, start, end, func(entry *raftpb.Entry) bool {
 		if size += getEntrySize(entry); size > maxSize && len(entries) > 0 {
-			break
+			return false
 		}
 		entries = append(entries, entry)
-		iterator.Next()
-	}
+		return true
+	})
 	return entries
 }

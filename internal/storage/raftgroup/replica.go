@@ -3,7 +3,6 @@ package raftgroup
 import (
 	"log/slog"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -27,17 +26,18 @@ const (
 	catchUpEntryCost = 1 << 10
 )
 
-// replica is the Raft node of one group. It belongs to the event loop.
+// replica is the Raft node of one group.
 type replica struct {
 	// The log implements most of raft.Storage.
 	*raftLog
-	host    *Host
+	shared  *sharedState
+	peers   *peerTable
+	slot    *groupSlot
 	id      uint64
 	logger  *slog.Logger
-	node    *raft.RawNode
-	handle  *groupHandle
-	applier *applier
-	// isDirty is set when node may have work to hand out.
+	rawNode *raft.RawNode
+	handle  *Handle
+	// isDirty is set when rawNode may have work to hand out.
 	isDirty   bool
 	isStopped bool
 
@@ -56,7 +56,7 @@ type replica struct {
 	// lastChangeIndex is at least the index of every configuration change in the log.
 	lastChangeIndex uint64
 	// applyResponses tell Raft that dispatched entries are applied. They are
-	// stepped when the loop next runs, so that applying never has to wake it.
+	// stepped at the next event of the group, so that applying never has to wake the Node.
 	applyResponses []*raftpb.Message
 
 	// replicatedIndex is the highest index that every replica has stored.
@@ -68,28 +68,26 @@ type replica struct {
 	// leadership is nil unless the replica is leader.
 	leadership *leadership
 	// snapshot is set while a snapshot is being installed. Raft gets no input meanwhile.
-	snapshot *stagedSnapshot
+	snapshot *StagedSnapshot
 	// offeredSnapshot is set while Raft decides whether it needs that snapshot.
-	offeredSnapshot *stagedSnapshot
+	offeredSnapshot *StagedSnapshot
 
 	checksums  map[uint64]*raftgrouppb.StateChecksum
 	comparison Comparison
 }
 
 // newReplica takes a log that contains or ends at the applied index.
-func newReplica(host *Host, log *raftLog, record *raftgrouppb.ReplicaRecord, applied *raftgrouppb.AppliedState) *replica {
+func newReplica(slot *groupSlot, log *raftLog, record *raftgrouppb.ReplicaRecord, applied *raftgrouppb.AppliedState) *replica {
 	record.CommitIndex = max(record.CommitIndex, applied.Index)
-	handle := newGroupHandle(host, log.group)
 	replica := &replica{
-		raftLog: log, host: host, id: record.Replica, logger: host.config.Logger.With("group", log.group.String()),
-		handle: handle, applier: newApplier(handle, applied), isDirty: true, record: record,
-		submittedIndex: log.lastIndex, dispatchedIndex: applied.Index,
+		raftLog: log, shared: slot.shared, peers: slot.peers, slot: slot, id: record.Replica, logger: slot.shared.Logger.With("group", log.group.String()),
+		isDirty: true, record: record, submittedIndex: log.lastIndex, dispatchedIndex: applied.Index,
 		configuration: applied.Configuration, configurationIndex: applied.Index, lastChangeIndex: log.lastIndex,
 		election: newElectionTimer(), checksums: make(map[uint64]*raftgrouppb.StateChecksum),
 	}
-	node, err := raft.NewRawNode(&raft.Config{
+	rawNode, err := raft.NewRawNode(&raft.Config{
 		ID: replica.id, Storage: replica, Applied: applied.Index, Logger: raftLogger{replica.logger},
-		ElectionTick: int(checkQuorumInterval / tickInterval), HeartbeatTick: int(raftHeartbeatInterval / tickInterval),
+		ElectionTick: int(checkQuorumInterval / TickInterval), HeartbeatTick: int(raftHeartbeatInterval / TickInterval),
 		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true, StepDownOnRemoval: true,
 		MaxSizePerMsg: maxMessageSize, MaxInflightMsgs: maxInflightMessageCount, MaxInflightBytes: maxInflightSize,
 		MaxUncommittedEntriesSize: maxUncommittedSize, MaxCommittedSizePerReady: maxApplyingSize,
@@ -97,7 +95,7 @@ func newReplica(host *Host, log *raftLog, record *raftgrouppb.ReplicaRecord, app
 	if err != nil {
 		panic(err)
 	}
-	replica.node = node
+	replica.rawNode, replica.handle = rawNode, newHandle(replica, applied)
 	return replica
 }
 
@@ -108,11 +106,11 @@ func (replica *replica) InitialState() (*raftpb.HardState, *raftpb.ConfState, er
 		toConfState(replica.configuration), nil
 }
 
-// Snapshot implements raft.Storage. It returns only metadata: sendSnapshot
-// streams the state, at this index or a later one. The log is kept from this
+// Snapshot implements raft.Storage. It returns only metadata: a SnapshotTransfer
+// sends the state, at this index or a later one. The log is kept from this
 // index, so it must be that of the stored state, which may lag the machine's.
 func (replica *replica) Snapshot() (*raftpb.Snapshot, error) {
-	stored := replica.store.readAppliedState(replica.group, false)
+	stored := replica.store.ReadAppliedState(replica.group)
 	if stored.Index < replica.configurationIndex {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
@@ -124,11 +122,11 @@ func (replica *replica) Snapshot() (*raftpb.Snapshot, error) {
 // every group. Raft asks again at the follower's next response.
 func (replica *replica) Entries(start, end, maxSize uint64) ([]*raftpb.Entry, error) {
 	// Only reads for an append message have this size limit, and only they may come back empty.
-	if maxSize != maxMessageSize || start > replica.applier.appliedIndex.Load() {
+	if maxSize != maxMessageSize || start > replica.handle.appliedIndex.Load() {
 		return replica.raftLog.Entries(start, end, maxSize)
 	}
-	limiter := replica.host.catchUpLimiter
-	if start > replica.truncatedIndex && limiter.Tokens() <= 0 {
+	limiter := replica.shared.catchUpLimiter
+	if start > replica.truncatedIndex && limiter.TokensAt(replica.shared.now) <= 0 {
 		return nil, nil
 	}
 	entries, err := replica.raftLog.Entries(start, end, maxSize)
@@ -136,7 +134,7 @@ func (replica *replica) Entries(start, end, maxSize uint64) ([]*raftpb.Entry, er
 	for _, entry := range entries {
 		size += getEntrySize(entry) + catchUpEntryCost
 	}
-	limiter.ReserveN(time.Now(), min(int(size), catchUpBurstSize))
+	limiter.ReserveN(replica.shared.now, min(int(size), catchUpBurstSize))
 	return entries, err
 }
 
@@ -151,8 +149,8 @@ func (replica *replica) isMember(id uint64) bool {
 // step ignores Raft's errors: they report a dropped proposal or a message from a removed replica.
 func (replica *replica) step(message *raftpb.Message) {
 	replica.isDirty = true
-	if err := replica.node.Step(message); err != nil && message.GetType() == raftpb.MsgProp {
-		replica.host.metrics.droppedProposals.Add(float64(len(message.Entries)))
+	if err := replica.rawNode.Step(message); err != nil && message.GetType() == raftpb.MsgProp {
+		replica.shared.output.Counts.DroppedProposals += len(message.Entries)
 	}
 }
 
@@ -161,23 +159,23 @@ func (replica *replica) receiveMessage(wire *raftgrouppb.RaftMessage) {
 		return
 	}
 	messageType := raftpb.MessageType(wire.Type)
-	if messageType == raftpb.MsgProp && replica.node.BasicStatus().RaftState != raft.StateLeader {
+	if messageType == raftpb.MsgProp && replica.rawNode.BasicStatus().RaftState != raft.StateLeader {
 		// Forwarding it again could reorder it behind its proposer's later proposals.
 		return
 	}
-	if messageType == raftpb.MsgAppResp && wire.Index == 0 && wire.Term <= replica.node.BasicStatus().GetTerm() {
+	if messageType == raftpb.MsgAppResp && wire.Index == 0 && wire.Term <= replica.rawNode.BasicStatus().GetTerm() {
 		// This answers a message of an earlier term, to depose its sender. A leader would take it for an empty log.
 		return
 	}
 	if wire.Term >= replica.record.Term {
 		replica.election.observeMessage(messageType, wire.From)
 		if messageType == raftpb.MsgApp && replica.contradictsAppliedLog(wire) {
-			replica.host.resetReplica(replica)
+			replica.slot.resetReplica()
 			return
 		}
 		if messageType == raftpb.MsgHeartbeat {
 			if wire.Commit > replica.submittedIndex {
-				replica.host.retireReplica(replica, "its log lacks entries that it acknowledged")
+				replica.slot.retireReplica("its log lacks entries that it acknowledged")
 				return
 			}
 			replica.leaderCommitIndex, replica.replicatedIndex = wire.LeaderCommitIndex, wire.ReplicatedIndex
@@ -198,8 +196,8 @@ func (replica *replica) process() {
 		return
 	}
 	replica.acknowledgeApplied()
-	for replica.snapshot == nil && (replica.node.HasReady() || replica.commitEarly()) {
-		replica.handleReady(replica.node.Ready())
+	for replica.snapshot == nil && (replica.rawNode.HasReady() || replica.commitEarly()) {
+		replica.handleReady(replica.rawNode.Ready())
 	}
 	if replica.leadership != nil {
 		replica.leadership.isProbeDue = false
@@ -220,7 +218,7 @@ func (replica *replica) stepProposals() {
 }
 
 func (replica *replica) acknowledgeApplied() {
-	appliedIndex := replica.applier.appliedIndex.Load()
+	appliedIndex := replica.handle.appliedIndex.Load()
 	for len(replica.applyResponses) > 0 {
 		response := replica.applyResponses[0]
 		if response.Entries[len(response.Entries)-1].GetIndex() > appliedIndex {
@@ -270,27 +268,26 @@ func (replica *replica) handleLeaderChange() {
 	replica.endLeadership()
 	if replica.leader == replica.id {
 		replica.leadership = newLeadership(replica)
-		replica.host.metrics.electionWins.Inc()
+		replica.shared.output.Counts.ElectionWins++
 		replica.logger.Info("became leader", "term", replica.record.Term)
 	}
 	replica.publishRole()
 }
 
 func (replica *replica) publishRole() {
-	host := replica.host
 	role := Role{
 		Term: replica.record.Term, Leader: getReplicaNode(replica.leader), IsLeader: replica.leader == replica.id,
-		IsAssigned: clustermap.IsAssigned(GetPlacement(host.clusterMap, replica.group), host.config.Node),
+		IsAssigned: clustermap.IsAssigned(replica.shared.getPlacement(replica.group), replica.shared.ID),
 	}
-	role.LeaderRegion = host.getReplicaRegion(replica.leader)
+	role.LeaderRegion = replica.shared.getReplicaRegion(replica.leader)
 	if role != replica.handle.GetRole() {
 		replica.handle.publishRole(role)
-		replica.applier.tasks.push(applyTask{role: &role})
+		replica.submitTask(ApplyTask{role: &role})
 	}
 }
 
 func (replica *replica) reportAppend(entries []*raftpb.Entry) {
-	observer := replica.applier.observer.Load()
+	observer := replica.handle.observer.Load()
 	if observer == nil || len(entries) == 0 {
 		return
 	}
@@ -305,7 +302,7 @@ func (replica *replica) reportAppend(entries []*raftpb.Entry) {
 
 func (replica *replica) sendMessage(message *raftpb.Message) {
 	if message.GetType() == raftpb.MsgSnap {
-		replica.host.startSnapshotSender(replica, message)
+		replica.startTransfer(message)
 		return
 	}
 	if replica.isRedundantAfterEarlyCommit(message) {
@@ -315,26 +312,29 @@ func (replica *replica) sendMessage(message *raftpb.Message) {
 	if message.GetType() == raftpb.MsgHeartbeat {
 		wire.LeaderCommitIndex, wire.ReplicatedIndex = replica.record.CommitIndex, replica.replicatedIndex
 	} else if message.GetType() == raftpb.MsgHeartbeatResp {
-		wire.AppliedIndex = replica.applier.appliedIndex.Load()
+		wire.AppliedIndex = replica.handle.appliedIndex.Load()
 	}
-	replica.host.sendRaftMessage(wire)
+	replica.peers.sendRaftMessage(wire)
 }
 
-// dispatchEntries gives committed, durable entries to the applier.
-// Configuration changes take effect here, because Raft belongs to the event loop.
+// dispatchEntries gives committed, durable entries to the Applier.
+// Configuration changes take effect here, because Raft belongs to the Node.
 func (replica *replica) dispatchEntries(message *raftpb.Message) {
-	tasks := make([]applyTask, len(message.Entries))
-	for offset, entry := range message.Entries {
-		tasks[offset].entry = entry
+	entries, start := message.Entries, 0
+	for offset, entry := range entries {
 		if entry.GetType() == raftpb.EntryConfChangeV2 {
-			tasks[offset].configuration = replica.applyConfigurationChange(entry)
+			replica.submitTask(ApplyTask{entries: entries[start : offset+1], configuration: replica.applyConfigurationChange(entry)})
+			start = offset + 1
 		}
 		replica.dispatchedIndex = entry.GetIndex()
 	}
-	if replica.dispatchedIndex < min(replica.record.CommitIndex, replica.lastIndex) {
-		// Raft holds back the remaining committed entries until these are applied.
-		replica.applier.onDrained.Store(new(func() { replica.isDirty = true }))
-	}
-	replica.applier.tasks.push(tasks...)
+	// Raft holds back the remaining committed entries until these are applied.
+	isAwaited := replica.dispatchedIndex < min(replica.record.CommitIndex, replica.lastIndex)
+	replica.submitTask(ApplyTask{entries: entries[start:], isAwaited: isAwaited})
 	replica.applyResponses = append(replica.applyResponses, message.Responses...)
+}
+
+func (replica *replica) submitTask(task ApplyTask) {
+	task.Handle = replica.handle
+	replica.shared.output.Tasks = append(replica.shared.output.Tasks, task)
 }

@@ -40,13 +40,13 @@ func (replica *replica) submitAppend(message *raftpb.Message, isRecordChanged bo
 		record = replica.record.CloneVT()
 	}
 	group, lastIndex := replica.group, replica.submittedIndex
-	replica.submitWrite(func(batch logBatch) {
+	replica.submitWrite(func(batch LogBatch) {
 		if record != nil {
-			batch.setRecord(getReplicaRecordKey(group), record)
+			setRecord(batch, getReplicaRecordKey(group), record)
 		}
-		batch.setEntries(group, entries)
+		batch.SetEntries(group, entries)
 		if lastIndex < previousLastIndex {
-			batch.deleteEntries(group, lastIndex+1, previousLastIndex+1)
+			batch.DeleteEntries(group, lastIndex+1, previousLastIndex+1)
 		}
 	}, func() {
 		replica.append(entries)
@@ -55,9 +55,9 @@ func (replica *replica) submitAppend(message *raftpb.Message, isRecordChanged bo
 	})
 }
 
-func (replica *replica) submitWrite(encode func(logBatch), onDurable func()) {
+func (replica *replica) submitWrite(encode func(LogBatch), onDurable func()) {
 	replica.pendingWriteCount++
-	replica.host.submitWrite(logWrite{encode: encode, onDurable: func() {
+	replica.shared.submitWrite(LogWrite{encode: encode, onDurable: func() {
 		replica.pendingWriteCount--
 		if !replica.isStopped {
 			replica.isDirty = true
@@ -77,10 +77,10 @@ func (replica *replica) deliverResponses(responses []*raftpb.Message) {
 }
 
 // encodeLogReset returns the write that empties a group's log and stores record.
-func encodeLogReset(group GroupID, record *raftgrouppb.ReplicaRecord) func(logBatch) {
+func encodeLogReset(group GroupID, record *raftgrouppb.ReplicaRecord) func(LogBatch) {
 	record = record.CloneVT()
-	return func(batch logBatch) {
-		batch.deleteEntries(group, 0, math.MaxUint64)
-		batch.setRecord(getReplicaRecordKey(group), record)
+	return func(batch LogBatch) {
+		batch.DeleteEntries(group, 0, math.MaxUint64)
+		setRecord(batch, getReplicaRecordKey(group), record)
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// Status describes a Host as of its last maintenance round. It is immutable.
+// Status describes a Node as of its last maintenance round. It is immutable.
 type Status struct {
 	// IsDiskValidated is false while the node waits for its peers to confirm its disk.
 	IsDiskValidated bool `json:"is_checked_in"`
@@ -63,33 +63,30 @@ func (status *Status) GetGroup(group GroupID) GroupStatus {
 	return GroupStatus{ID: group}
 }
 
-// GetStatus returns the latest status without blocking.
-func (host *Host) GetStatus() *Status { return host.status.Load() }
-
-func (host *Host) publishStatus() {
-	previous := host.GetStatus()
+func (node *Node) publishStatus() {
+	shared, previous := node.shared, node.status
 	status := &Status{
-		IsDiskValidated: host.isDiskValidated, AwaitedNodes: host.awaitedNodes, WasRolledBack: host.wasRolledBack,
-		DiskGeneration: host.disk.Generation, MapVersion: host.clusterMap.Version,
+		IsDiskValidated: shared.disk.isValidated, AwaitedNodes: node.validator.awaitedNodes, WasRolledBack: node.validator.wasRolledBack,
+		DiskGeneration: shared.disk.record.Generation, MapVersion: shared.clusterMap.Version,
 	}
-	for _, slot := range host.slots {
-		group := GroupStatus{ID: slot.group, IsMember: clustermap.IsMember(GetPlacement(host.clusterMap, slot.group), host.config.Node)}
+	for _, slot := range node.slots {
+		group := GroupStatus{ID: slot.group, IsMember: clustermap.IsMember(shared.getPlacement(slot.group), shared.ID)}
 		group.Failure = slot.failure
 		if slot.replica != nil {
 			slot.replica.fillStatus(&group, previous.GetGroup(slot.group))
 		}
-		if host.getFactory(slot.group) != nil && (group.IsMember || slot.replica != nil) {
+		if shared.Environment.HasMachine(slot.group) && (group.IsMember || slot.replica != nil) {
 			status.Groups = append(status.Groups, group)
 		}
 	}
-	host.status.Store(status)
+	node.status, shared.output.Status = status, status
 }
 
 func (replica *replica) fillStatus(status *GroupStatus, previous GroupStatus) {
 	status.IsVoter = slices.Contains(replica.configuration.GetVoters(), replica.id)
 	status.Term, status.Leader = replica.record.Term, getReplicaNode(replica.leader)
 	status.CommitIndex = max(replica.record.CommitIndex, replica.leaderCommitIndex)
-	status.AppliedIndex = replica.applier.appliedIndex.Load()
+	status.AppliedIndex = replica.handle.appliedIndex.Load()
 	status.IsCaughtUp = status.Leader != 0 && previous.Leader != 0 && status.AppliedIndex >= max(previous.CommitIndex, 1)
 	status.LogSize, status.Comparison = replica.size, replica.comparison
 	for _, voter := range slices.Concat(replica.configuration.GetVoters(), replica.configuration.GetOutgoingVoters()) {
@@ -108,15 +105,4 @@ func (replica *replica) fillStatus(status *GroupStatus, previous GroupStatus) {
 		status.Followers = append(status.Followers, FollowerStatus{Node: getReplicaNode(id), Lag: lag, IsCaughtUp: follower.isCaughtUp})
 	}
 	slices.SortFunc(status.Followers, func(left, right FollowerStatus) int { return int(left.Node) - int(right.Node) })
-}
-
-// removeQuarantineIfRebuilt deletes the corrupt stores of an earlier boot once nothing depends on them.
-func (host *Host) removeQuarantineIfRebuilt() {
-	status := host.GetStatus()
-	if !status.IsDiskValidated || slices.ContainsFunc(status.Groups, func(group GroupStatus) bool { return !group.IsCaughtUp }) {
-		return
-	}
-	if err := host.config.FileSystem.RemoveAll(host.store.getPath(quarantineDirectoryName)); err != nil {
-		host.config.Logger.Warn("cannot remove the quarantined metadata store", "error", err)
-	}
 }

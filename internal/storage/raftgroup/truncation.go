@@ -1,50 +1,23 @@
 package raftgroup
 
 import (
-	"context"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/kivane/kivo/internal/pb/raftgrouppb"
 )
 
-const (
-	truncationInterval = time.Second
-	// maxUnflushedEntryCount bounds the entries that a restart applies again. Flushing
-	// by time alone would make an idle volume compact its base level over and over.
-	maxUnflushedEntryCount = 100000
-	// catchUpLogFactor times Limits.MaxLogSize is kept for a follower that is catching up.
-	// It must be longer than a snapshot transfer, or the follower needs another snapshot.
-	catchUpLogFactor = 16
-)
+// catchUpLogFactor times NodeConfig.MaxLogSize is kept for a follower that is catching up.
+// It must be longer than a snapshot transfer, or the follower needs another snapshot.
+const catchUpLogFactor = 16
 
-// runTruncation flushes the state, and tells the event loop how far each
-// group's state is durable. It waits for the disk, so it has its own goroutine.
-func (host *Host) runTruncation(ctx context.Context) {
-	ticker := time.NewTicker(truncationInterval)
-	defer ticker.Stop()
-	flushTime := time.Now()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		unflushedCount := uint64(0)
-		for _, status := range host.GetStatus().Groups {
-			durable := host.store.readAppliedState(status.ID, true)
-			unflushedCount += status.AppliedIndex - min(durable.Index, status.AppliedIndex)
-			host.events.push(func() {
-				if replica := host.getReplica(uint32(status.ID), durable.Replica); replica != nil {
-					replica.truncateLog(durable.Index)
-				}
-			})
-		}
-		if unflushedCount > maxUnflushedEntryCount || time.Since(flushTime) >= host.config.Limits.FlushInterval {
-			host.store.flushState(ctx)
-			flushTime = time.Now()
-			host.removeQuarantineIfRebuilt()
-		}
+// TruncateLog takes the applied state of group that a crash would leave.
+func (node *Node) TruncateLog(now time.Time, group GroupID, durable *raftgrouppb.AppliedState) {
+	node.shared.now = now
+	if replica := node.getReplica(uint32(group), durable.Replica); replica != nil {
+		replica.truncateLog(durable.Index)
 	}
 }
 
@@ -57,13 +30,13 @@ func (replica *replica) truncateLog(durableIndex uint64) {
 	}
 	// Before it campaigns, Raft reads the log from the applied index that it knows, which lags the state's.
 	replica.acknowledgeApplied()
-	index := min(durableIndex, replica.node.BasicStatus().Applied)
-	switch limit := replica.host.config.Limits.MaxLogSize; {
+	index := min(durableIndex, replica.rawNode.BasicStatus().Applied)
+	switch limit := replica.shared.MaxLogSize; {
 	case replica.size <= limit:
 		index = min(index, replica.replicatedIndex)
 	case replica.size <= catchUpLogFactor*limit && replica.leadership != nil:
-		replica.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			if replica.host.isConnected(getReplicaNode(id)) {
+		replica.rawNode.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			if replica.peers.isConnected(getReplicaNode(id)) {
 				index = min(index, progress.Next-1)
 			}
 		})
@@ -76,8 +49,8 @@ func (replica *replica) truncateLog(durableIndex uint64) {
 	replica.record.TruncatedIndex, replica.record.TruncatedTerm = index, replica.getTerm(index)
 	replica.truncateThrough(index)
 	record := replica.record.CloneVT()
-	replica.submitWrite(func(batch logBatch) {
-		batch.deleteEntries(group, start, index+1)
-		batch.setRecord(getReplicaRecordKey(group), record)
+	replica.submitWrite(func(batch LogBatch) {
+		batch.DeleteEntries(group, start, index+1)
+		setRecord(batch, getReplicaRecordKey(group), record)
 	}, func() {})
 }

@@ -2,7 +2,6 @@ package raftgroup
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -20,10 +19,10 @@ import (
 
 const (
 	// contactInterval is the period of recordContacts.
-	contactInterval = 2 * maintenanceInterval
-	// witnessTolerance is how far a witness may be behind. It covers the heartbeats and writes
+	contactInterval = 2 * MaintenanceInterval
+	// WitnessTolerance is how far a witness may be behind. It covers the heartbeats and writes
 	// that are in flight when all nodes lose power together.
-	witnessTolerance = 2 * time.Second
+	WitnessTolerance = 2 * time.Second
 )
 
 // comparePositions orders the positions of one history. nil is before all others.
@@ -48,104 +47,97 @@ func (peer *peer) isAbandoned() bool {
 	return relayed.GetBootNonce() == 0 && relayed.GetGeneration() > peer.position.GetGeneration()
 }
 
-func (host *Host) storeWitnessRecord(peer *peer) {
-	key, record := getPeerKey(witnessRecordTag, peer.id), peer.witness.CloneVT()
-	host.submitWrite(logWrite{encode: func(batch logBatch) { batch.setRecord(key, record) }})
+func (validator *diskValidator) storeWitnessRecord(peer *peer) {
+	validator.shared.submitWrite(LogWrite{encode: encodeRecord(getPeerKey(witnessRecordTag, peer.id), peer.witness.CloneVT())})
 }
 
 // recordContacts runs at every maintenance round. Its writes raise the sync count, so an idle node's position advances too.
-func (host *Host) recordContacts() {
-	if !host.isDiskValidated || host.tickCount%uint64(contactInterval/tickInterval) != 0 {
+func (validator *diskValidator) recordContacts() {
+	if !validator.shared.disk.isValidated || validator.shared.tickCount%uint64(contactInterval/TickInterval) != 0 {
 		return
 	}
-	host.recentPositions = append(host.recentPositions, host.getDiskPosition())
-	if len(host.recentPositions) > 1+int(witnessTolerance/contactInterval) {
-		host.recentPositions = host.recentPositions[1:]
+	validator.recentPositions = append(validator.recentPositions, validator.shared.disk.getPosition())
+	if len(validator.recentPositions) > 1+int(WitnessTolerance/contactInterval) {
+		validator.recentPositions = validator.recentPositions[1:]
 	}
-	for _, peer := range host.getOtherNodes() {
+	for _, peer := range validator.peers.getOtherNodes() {
 		if peer.wasHeard {
-			peer.wasHeard, peer.witness.ContactPosition = false, host.recentPositions[0]
-			host.storeWitnessRecord(peer)
+			peer.wasHeard, peer.witness.ContactPosition = false, validator.recentPositions[0]
+			validator.storeWitnessRecord(peer)
 		}
 	}
 }
 
-func (host *Host) receiveRelayedPositions(positions []*raftgrouppb.RelayedPosition) {
+func (validator *diskValidator) receiveRelayedPositions(positions []*raftgrouppb.RelayedPosition) {
 	for _, relayed := range positions {
 		node := volume.NodeID(relayed.Node)
-		if node == host.config.Node || clustermap.GetNode(host.clusterMap, node) == nil {
+		if node == validator.shared.ID || clustermap.GetNode(validator.shared.clusterMap, node) == nil {
 			continue
 		}
-		if peer := host.getPeer(node); comparePositions(relayed.Position, peer.getHighestPosition()) > 0 {
+		if peer := validator.peers.getPeer(node); comparePositions(relayed.Position, peer.getHighestPosition()) > 0 {
 			peer.witness.RelayedPosition = relayed.Position
-			host.storeWitnessRecord(peer)
+			validator.storeWitnessRecord(peer)
 		}
 	}
 }
 
-// finishDiskValidationIfWitnessed takes the highest position of this disk that a node of another region knows.
-func (host *Host) finishDiskValidationIfWitnessed(witnessedPosition *raftgrouppb.DiskPosition) {
+// finishIfWitnessed takes the highest position of this disk that a node of another region knows.
+func (validator *diskValidator) finishIfWitnessed(witnessedPosition *raftgrouppb.DiskPosition) {
 	var awaitedNodes []volume.NodeID
 	isOverridden := false
-	for _, peer := range host.getOtherNodes() {
+	for _, peer := range validator.peers.getOtherNodes() {
 		contact := peer.witness.ContactPosition
 		switch {
-		case peer.isVerified || contact.GetGeneration() < host.disk.Generation || comparePositions(contact, witnessedPosition) <= 0:
+		case peer.isVerified || contact.GetGeneration() < validator.shared.disk.record.Generation || comparePositions(contact, witnessedPosition) <= 0:
 		case peer.isAbandoned():
 			isOverridden = true
 		default:
 			awaitedNodes = append(awaitedNodes, peer.id)
 		}
 	}
-	if len(awaitedNodes) > 0 && !slices.Equal(awaitedNodes, host.awaitedNodes) {
-		host.config.Logger.Warn("no reachable node can confirm that the data directory is current; waiting", "peer_ids", awaitedNodes)
+	if len(awaitedNodes) > 0 && !slices.Equal(awaitedNodes, validator.awaitedNodes) {
+		validator.shared.Logger.Warn("no reachable node can confirm that the data directory is current; waiting", "peer_ids", awaitedNodes)
 	}
-	switch host.awaitedNodes = awaitedNodes; {
+	switch validator.awaitedNodes = awaitedNodes; {
 	case len(awaitedNodes) > 0:
 	case isOverridden:
 		// In a new generation, what the abandoned nodes remember of this disk no longer counts as a loss.
-		host.disk.Generation++
-		host.finishDiskValidationAfterWrite(nil)
+		validator.shared.disk.record.Generation++
+		validator.finishAfterWrite(nil)
 	default:
-		host.finishDiskValidation()
+		validator.finish()
 	}
 }
 
 // TrustDisk ends the wait for awaitedNodes, which must be those of the current Status, and gives up whatever
 // only they have stored. Their logs may contradict those that continue without them. So this node and, through
 // its heartbeats, the others refuse their messages until they have started to rebuild their replicas.
-func (host *Host) TrustDisk(ctx context.Context, awaitedNodes []volume.NodeID) error {
-	result := make(chan error, 1)
-	host.events.push(func() {
-		if err := host.checkOverride(awaitedNodes); err != nil {
-			result <- err
-			return
-		}
-		host.config.Logger.Warn("an operator trusts this disk; abandoning the replicas of the awaited nodes", "peer_ids", awaitedNodes)
-		for _, node := range awaitedNodes {
-			peer := host.getPeer(node)
-			peer.witness.RelayedPosition = &raftgrouppb.DiskPosition{Generation: peer.getHighestPosition().GetGeneration() + 1}
-			host.storeWitnessRecord(peer)
-		}
-		host.advanceDiskValidation()
-		host.submitWrite(logWrite{onDurable: func() { result <- nil }})
-	})
-	select {
-	case err := <-result:
+// Unless it fails, the Node calls onDurable once that decision is stored.
+func (node *Node) TrustDisk(now time.Time, awaitedNodes []volume.NodeID, onDurable func()) error {
+	node.shared.now = now
+	validator := node.validator
+	if err := validator.checkOverride(awaitedNodes); err != nil {
 		return err
-	case <-ctx.Done():
-		return ctx.Err()
 	}
+	validator.shared.Logger.Warn("an operator trusts this disk; abandoning the replicas of the awaited nodes", "peer_ids", awaitedNodes)
+	for _, id := range awaitedNodes {
+		peer := validator.peers.getPeer(id)
+		peer.witness.RelayedPosition = &raftgrouppb.DiskPosition{Generation: peer.getHighestPosition().GetGeneration() + 1}
+		validator.storeWitnessRecord(peer)
+	}
+	validator.advance()
+	validator.shared.submitWrite(LogWrite{onDurable: onDurable})
+	return nil
 }
 
-func (host *Host) checkOverride(awaitedNodes []volume.NodeID) error {
-	if len(awaitedNodes) == 0 || !slices.Equal(awaitedNodes, host.awaitedNodes) {
-		return fmt.Errorf("the node waits for nodes %v, not for %v", host.awaitedNodes, awaitedNodes)
+func (validator *diskValidator) checkOverride(awaitedNodes []volume.NodeID) error {
+	if len(awaitedNodes) == 0 || !slices.Equal(awaitedNodes, validator.awaitedNodes) {
+		return fmt.Errorf("the node waits for nodes %v, not for %v", validator.awaitedNodes, awaitedNodes)
 	}
-	for _, slot := range host.slots {
+	for _, slot := range validator.slots {
 		record := &raftgrouppb.ReplicaRecord{}
-		hasReplica := host.store.readLogRecord(getReplicaRecordKey(slot.group), record) && !record.IsStale
-		if !hasReplica && clustermap.IsAssigned(GetPlacement(host.clusterMap, slot.group), host.config.Node) {
+		hasReplica := readRecord(validator.shared.Store, getReplicaRecordKey(slot.group), record) && !record.IsStale
+		if !hasReplica && clustermap.IsAssigned(validator.shared.getPlacement(slot.group), validator.shared.ID) {
 			return fmt.Errorf("the node has no replica of %s, which would never have a quorum again", slot.group)
 		}
 	}

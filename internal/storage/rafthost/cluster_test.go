@@ -1,4 +1,4 @@
-package raftgroup
+package rafthost
 
 import (
 	"context"
@@ -23,6 +23,7 @@ import (
 
 	"github.com/kivane/kivo/internal/cluster/clustermap"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
+	"github.com/kivane/kivo/internal/storage/raftgroup"
 	"github.com/kivane/kivo/internal/testing/poll"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -47,7 +48,7 @@ type clusterOptions struct {
 	// configure, if set, changes each node's configuration.
 	configure func(*Config)
 	// newMachine, if set, replaces testMachine.
-	newMachine func(*testBoot, Group) StateMachine
+	newMachine func(*testBoot, raftgroup.Group) raftgroup.StateMachine
 }
 
 // testCluster runs hosts on an in-memory network with the reference round trips.
@@ -157,7 +158,7 @@ func (cluster *testCluster) start(node volume.NodeID) {
 	var err error
 	boot.host, err = Open(cluster.newConfig(boot))
 	require.NoError(cluster.t, err)
-	factory := func(group Group) StateMachine {
+	factory := func(group raftgroup.Group) raftgroup.StateMachine {
 		if cluster.options.newMachine != nil {
 			return cluster.options.newMachine(boot, group)
 		}
@@ -227,12 +228,12 @@ func (cluster *testCluster) replaceDisk(node volume.NodeID, disk *vfs.MemFS) {
 
 func (cluster *testCluster) getHost(node volume.NodeID) *Host { return cluster.boots[node].Load().host }
 
-func (cluster *testCluster) getStatus(node volume.NodeID, group GroupID) GroupStatus {
+func (cluster *testCluster) getStatus(node volume.NodeID, group raftgroup.GroupID) raftgroup.GroupStatus {
 	return cluster.getHost(node).GetStatus().GetGroup(group)
 }
 
 // getMachine returns nil unless node runs a replica of group.
-func (cluster *testCluster) getMachine(node volume.NodeID, group GroupID) *testMachine {
+func (cluster *testCluster) getMachine(node volume.NodeID, group raftgroup.GroupID) *testMachine {
 	if boot := cluster.boots[node].Load(); boot != nil {
 		if machine, isFound := boot.machines.Load(group); isFound {
 			return machine.(*testMachine)
@@ -253,10 +254,10 @@ func (cluster *testCluster) getMap() *clusterpb.ClusterMap {
 }
 
 // changePlacement publishes the next map on one node. The others learn it from their peers.
-func (cluster *testCluster) changePlacement(publisher volume.NodeID, group GroupID, change func(*clusterpb.Placement)) {
+func (cluster *testCluster) changePlacement(publisher volume.NodeID, group raftgroup.GroupID, change func(*clusterpb.Placement)) {
 	next := cluster.getMap().CloneVT()
 	next.Version++
-	change(GetPlacement(next, group))
+	change(raftgroup.GetPlacement(next, group))
 	require.NoError(cluster.t, clustermap.Validate(next))
 	cluster.boots[publisher].Load().holder.Update(next)
 }
@@ -280,8 +281,8 @@ func (cluster *testCluster) waitUntilHealthy() {
 	cluster.t.Helper()
 	cluster.waitUntil("every group is healthy", func() bool {
 		clusterMap := cluster.getMap()
-		for _, group := range GetGroupIDs(clusterMap) {
-			nodes := GetPlacement(clusterMap, group).Nodes
+		for _, group := range raftgroup.GetGroupIDs(clusterMap) {
+			nodes := raftgroup.GetPlacement(clusterMap, group).Nodes
 			for _, node := range nodes {
 				status := cluster.getStatus(volume.NodeID(node), group)
 				if !status.IsVoter || !status.IsCaughtUp || len(status.Voters) != 3 || uint32(status.Leader) != nodes[cluster.hub.Load()] {
@@ -294,10 +295,10 @@ func (cluster *testCluster) waitUntilHealthy() {
 }
 
 // execute commits data through node and records it as acknowledged.
-func (cluster *testCluster) execute(ctx context.Context, node volume.NodeID, group GroupID, data []byte) error {
+func (cluster *testCluster) execute(ctx context.Context, node volume.NodeID, group raftgroup.GroupID, data []byte) error {
 	machine := cluster.getMachine(node, group)
 	if machine == nil {
-		return ErrClosed
+		return raftgroup.ErrClosed
 	}
 	index, err := machine.group.Execute(ctx, data)
 	if err == nil && !machine.boot.isDead.Load() {
@@ -306,14 +307,14 @@ func (cluster *testCluster) execute(ctx context.Context, node volume.NodeID, gro
 	return err
 }
 
-func (cluster *testCluster) executeWithin(timeout time.Duration, node volume.NodeID, group GroupID, data []byte) error {
+func (cluster *testCluster) executeWithin(timeout time.Duration, node volume.NodeID, group raftgroup.GroupID, data []byte) error {
 	ctx, cancel := context.WithTimeout(cluster.t.Context(), timeout)
 	defer cancel()
 	return cluster.execute(ctx, node, group, data)
 }
 
 // write commits count values of size bytes through node, concurrently.
-func (cluster *testCluster) write(node volume.NodeID, group GroupID, count, size int) {
+func (cluster *testCluster) write(node volume.NodeID, group raftgroup.GroupID, count, size int) {
 	cluster.t.Helper()
 	cluster.waitUntil("the replica runs", func() bool { return cluster.getMachine(node, group) != nil })
 	errs := make([]error, count)
@@ -330,7 +331,7 @@ func (cluster *testCluster) startLoad() (stop func()) {
 	ctx, cancel := context.WithCancel(cluster.t.Context())
 	var clients sync.WaitGroup
 	for _, node := range cluster.getNodes() {
-		for _, group := range GetGroupIDs(cluster.initialMap) {
+		for _, group := range raftgroup.GetGroupIDs(cluster.initialMap) {
 			clients.Go(func() {
 				for ctx.Err() == nil {
 					if cluster.execute(ctx, node, group, cluster.history.newValue(1000)) != nil {
@@ -346,7 +347,7 @@ func (cluster *testCluster) startLoad() (stop func()) {
 	return stop
 }
 
-func (cluster *testCluster) checkReadIndex(ctx context.Context, node volume.NodeID, group GroupID) {
+func (cluster *testCluster) checkReadIndex(ctx context.Context, node volume.NodeID, group raftgroup.GroupID) {
 	machine, expectedIndex := cluster.getMachine(node, group), cluster.history.getLastIndex(group)
 	if machine == nil {
 		return
@@ -360,8 +361,8 @@ func (cluster *testCluster) checkReadIndex(ctx context.Context, node volume.Node
 func (cluster *testCluster) verifyReplicas() {
 	cluster.t.Helper()
 	cluster.waitUntilHealthy()
-	for _, group := range GetGroupIDs(cluster.initialMap) {
-		for _, node := range GetPlacement(cluster.getMap(), group).Nodes {
+	for _, group := range raftgroup.GetGroupIDs(cluster.initialMap) {
+		for _, node := range raftgroup.GetPlacement(cluster.getMap(), group).Nodes {
 			handle := cluster.getMachine(volume.NodeID(node), group).group
 			ctx, cancel := context.WithTimeout(cluster.t.Context(), time.Minute)
 			_, err := handle.ReadIndex(ctx)

@@ -1,4 +1,4 @@
-package raftgroup
+package rafthost
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 
 	"github.com/kivane/kivo/internal/pb/raftgrouppb"
 	"github.com/kivane/kivo/internal/storage/kv"
+	"github.com/kivane/kivo/internal/storage/raftgroup"
 )
 
 // Keys of the state database are the group ID, one of these bytes, and the machine's key.
@@ -15,19 +16,19 @@ const (
 	machineKeyTag
 )
 
-func getAppliedStateKey(group GroupID) []byte { return []byte{byte(group), appliedStateTag} }
+func getAppliedStateKey(group raftgroup.GroupID) []byte { return []byte{byte(group), appliedStateTag} }
 
-func getStateSpan(group GroupID) pebble.KeyRange {
+func getStateSpan(group raftgroup.GroupID) pebble.KeyRange {
 	return pebble.KeyRange{Start: []byte{byte(group)}, End: []byte{byte(group) + 1}}
 }
 
-func (store *storage) getMachineKeyspace(group GroupID) kv.Keyspace {
+func (store *storage) getMachineKeyspace(group raftgroup.GroupID) kv.Keyspace {
 	return kv.Keyspace{Prefix: []byte{byte(group), machineKeyTag}, OnFailure: store.reportFailure}
 }
 
 // readAppliedState returns the applied state of group, which is empty if there
 // is none. With isDurableOnly it returns the one that a crash would leave.
-func (store *storage) readAppliedState(group GroupID, isDurableOnly bool) *raftgrouppb.AppliedState {
+func (store *storage) readAppliedState(group raftgroup.GroupID, isDurableOnly bool) *raftgrouppb.AppliedState {
 	iterator, err := store.state.NewIter(&pebble.IterOptions{
 		LowerBound: getAppliedStateKey(group), UpperBound: []byte{byte(group), machineKeyTag},
 		OnlyReadGuaranteedDurable: isDurableOnly,
@@ -36,13 +37,18 @@ func (store *storage) readAppliedState(group GroupID, isDurableOnly bool) *raftg
 	defer func() { store.check(iterator.Close()) }()
 	applied := &raftgrouppb.AppliedState{}
 	if iterator.First() {
-		store.checkDecoding(applied.UnmarshalVT(iterator.Value()))
+		store.CheckDecoding(applied.UnmarshalVT(iterator.Value()))
 	}
 	return applied
 }
 
-// deleteState removes the state of group. A crash may undo it.
-func (store *storage) deleteState(group GroupID) {
+// ReadAppliedState implements raftgroup.Store.
+func (store *storage) ReadAppliedState(group raftgroup.GroupID) *raftgrouppb.AppliedState {
+	return store.readAppliedState(group, false)
+}
+
+// DeleteState implements raftgroup.Store.
+func (store *storage) DeleteState(group raftgroup.GroupID) {
 	span := getStateSpan(group)
 	store.check(store.state.DeleteRange(span.Start, span.End, pebble.NoSync))
 }
@@ -53,11 +59,11 @@ type stateView struct {
 	applied *raftgrouppb.AppliedState
 }
 
-func (store *storage) newStateView(group GroupID) *stateView {
+func (store *storage) newStateView(group raftgroup.GroupID) *stateView {
 	groupView := kv.Keyspace{Prefix: []byte{byte(group)}, OnFailure: store.reportFailure}.NewView(store.state)
 	view := &stateView{View: groupView, applied: &raftgrouppb.AppliedState{}}
 	encoded, _ := groupView.Get([]byte{appliedStateTag})
-	store.checkDecoding(view.applied.UnmarshalVT(encoded))
+	store.CheckDecoding(view.applied.UnmarshalVT(encoded))
 	groupView.Narrow(machineKeyTag)
 	return view
 }
@@ -69,24 +75,24 @@ type stateBatch struct {
 	kv.Writer
 	store      *storage
 	batch      *pebble.Batch
-	group      GroupID
+	group      raftgroup.GroupID
 	applied    *raftgrouppb.AppliedState
 	isFinished bool
 }
 
-func (store *storage) newStateBatch(group GroupID, keyspace kv.Keyspace, applied *raftgrouppb.AppliedState) *stateBatch {
+func (store *storage) newStateBatch(group raftgroup.GroupID, keyspace kv.Keyspace, applied *raftgrouppb.AppliedState) *stateBatch {
 	batch := store.state.NewIndexedBatch()
 	return &stateBatch{Writer: keyspace.NewWriter(batch), store: store, batch: batch, group: group, applied: applied}
 }
 
 func (batch *stateBatch) Commit() {
 	batch.finish()
-	batch.store.commitState(batch.batch, batch.group, mustMarshal(batch.applied))
+	batch.store.commitState(batch.batch, batch.group, encodeAppliedState(batch.applied))
 }
 
-func (batch *stateBatch) Defer() Checkpoint {
+func (batch *stateBatch) Defer() raftgroup.Checkpoint {
 	batch.finish()
-	store, group, applied := batch.store, batch.group, mustMarshal(batch.applied)
+	store, group, applied := batch.store, batch.group, encodeAppliedState(batch.applied)
 	return func(write func(kv.Writer)) {
 		deferred := store.state.NewBatch()
 		write(store.getMachineKeyspace(group).NewWriter(deferred))
@@ -97,22 +103,30 @@ func (batch *stateBatch) Defer() Checkpoint {
 
 func (batch *stateBatch) finish() {
 	if batch.isFinished {
-		panic("raftgroup: a Batch was committed or deferred twice")
+		panic("rafthost: a Batch was committed or deferred twice")
 	}
 	batch.isFinished = true
 }
 
 func (batch *stateBatch) close() { batch.store.check(batch.batch.Close()) }
 
-func (store *storage) commitState(batch *pebble.Batch, group GroupID, encodedAppliedState []byte) {
+func (store *storage) commitState(batch *pebble.Batch, group raftgroup.GroupID, encodedAppliedState []byte) {
 	store.check(batch.Set(getAppliedStateKey(group), encodedAppliedState, nil))
 	store.check(batch.Commit(pebble.NoSync))
 }
 
-// resetState replaces the state of group by an empty one at applied. A crash may undo it.
-func (store *storage) resetState(group GroupID, applied *raftgrouppb.AppliedState) {
-	store.deleteState(group)
-	store.check(store.state.Set(getAppliedStateKey(group), mustMarshal(applied), pebble.NoSync))
+// CreateStates implements raftgroup.Store.
+func (store *storage) CreateStates(states map[raftgroup.GroupID]*raftgrouppb.AppliedState) {
+	for group, applied := range states {
+		store.DeleteState(group)
+		store.check(store.state.Set(getAppliedStateKey(group), encodeAppliedState(applied), pebble.NoSync))
+	}
+	store.check(store.state.Flush())
+}
+
+func encodeAppliedState(applied *raftgrouppb.AppliedState) []byte {
+	encoded, _ := applied.MarshalVT() // Only a string field can make it fail.
+	return encoded
 }
 
 // flushState makes the state durable. It returns early if ctx ends or the disk fails.

@@ -1,4 +1,4 @@
-package raftgroup
+package rafthost
 
 import (
 	"encoding/binary"

@@ -1,4 +1,4 @@
-package raftgroup
+package rafthost
 
 import (
 	"encoding/binary"
@@ -14,6 +14,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/kivane/kivo/internal/storage/kv"
+	"github.com/kivane/kivo/internal/storage/raftgroup"
 )
 
 const (
@@ -28,7 +29,7 @@ func getBenchmarkKey(number uint64) []byte {
 // bulkMachine writes keysPerEntry scattered keys, with half-compressible values, for the batch number in each entry.
 type bulkMachine struct{ benchmarkMachine }
 
-func (bulkMachine) Apply(entries []Entry, batch Batch) {
+func (bulkMachine) Apply(entries []raftgroup.Entry, batch raftgroup.Batch) {
 	value := make([]byte, benchmarkValueSize)
 	for _, entry := range entries {
 		if len(entry.Data) == 0 {
@@ -51,7 +52,7 @@ func BenchmarkLargeState(b *testing.B) {
 		configure: func(config *Config) {
 			config.FileSystem, config.Directory, config.Limits = vfs.Default, filepath.Join(directory, fmt.Sprint(config.Node)), Limits{}
 		},
-		newMachine: func(boot *testBoot, group Group) StateMachine {
+		newMachine: func(boot *testBoot, group raftgroup.Group) raftgroup.StateMachine {
 			newTestMachine(boot, group)
 			return bulkMachine{}
 		},

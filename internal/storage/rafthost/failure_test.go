@@ -1,4 +1,4 @@
-package raftgroup
+package rafthost
 
 import (
 	"bytes"
@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/internal/storage/kv"
+	"github.com/kivane/kivo/internal/storage/raftgroup"
 )
 
 // faultyMachine panics at every entry with faultyData while panicValue is set.
@@ -22,7 +23,7 @@ type faultyMachine struct {
 
 var faultyData = []byte("faulty")
 
-func (machine faultyMachine) Apply(entries []Entry, batch Batch) {
+func (machine faultyMachine) Apply(entries []raftgroup.Entry, batch raftgroup.Batch) {
 	for offset, entry := range entries {
 		entries[offset].IsStarted = true
 		if value := machine.panicValue.Load(); value != nil && bytes.Equal(entry.Data, faultyData) {
@@ -40,7 +41,7 @@ func TestPanicInApplyIsReportedAndStopsOnlyItsGroup(t *testing.T) {
 		var panicIndex atomic.Uint64
 		var eastLog bytes.Buffer
 		options := clusterOptions{
-			newMachine: func(boot *testBoot, group Group) StateMachine {
+			newMachine: func(boot *testBoot, group raftgroup.Group) raftgroup.StateMachine {
 				return faultyMachine{newTestMachine(boot, group), &panicValue, &panicIndex}
 			},
 			configure: func(config *Config) {
@@ -61,7 +62,7 @@ func TestPanicInApplyIsReportedAndStopsOnlyItsGroup(t *testing.T) {
 				failedCount := 0
 				for _, node := range cluster.getNodes() {
 					if failure := cluster.getStatus(node, 0).Failure; failure != nil {
-						require.Equal(t, Failure{Index: panicIndex.Load(), Reason: cause.Error()}, *failure)
+						require.Equal(t, raftgroup.Failure{Index: panicIndex.Load(), Reason: cause.Error()}, *failure)
 						require.Nil(t, cluster.getMachine(node, 0))
 						failedCount++
 					}

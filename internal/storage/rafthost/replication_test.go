@@ -1,4 +1,4 @@
-package raftgroup
+package rafthost
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kivane/kivo/internal/storage/raftgroup"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -119,26 +120,26 @@ func TestProposalsCommitInOrderAndAreReportedToTheLeader(t *testing.T) {
 func TestProposeRefusals(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
 		group := cluster.getMachine(west, 0).group
-		require.ErrorIs(t, group.Propose(make([]byte, MaxProposalSize+1)), ErrTooLarge)
-		cluster.write(west, 0, 1, MaxProposalSize)
+		require.ErrorIs(t, group.Propose(make([]byte, raftgroup.MaxProposalSize+1)), raftgroup.ErrTooLarge)
+		cluster.write(west, 0, 1, raftgroup.MaxProposalSize)
 
 		release := make(chan struct{})
 		blocked := make(chan struct{})
-		cluster.getHost(west).events.push(func() { close(blocked); <-release })
+		cluster.getHost(west).events.push(func(time.Time) { close(blocked); <-release })
 		<-blocked
 		cluster.isolate(west)
 		var err error
-		for range maxQueuedProposalSize/MaxProposalSize + 1 {
-			err = group.Propose(make([]byte, MaxProposalSize))
+		for range raftgroup.MaxQueuedProposalSize/raftgroup.MaxProposalSize + 1 {
+			err = group.Propose(make([]byte, raftgroup.MaxProposalSize))
 		}
 		close(release)
-		require.ErrorIs(t, err, ErrOverloaded)
+		require.ErrorIs(t, err, raftgroup.ErrOverloaded)
 
 		cluster.waitUntil("the leader is forgotten", func() bool { return cluster.getMachine(west, 0).role.Load().Leader == 0 })
-		require.ErrorIs(t, group.Propose(nil), ErrNoLeader)
+		require.ErrorIs(t, group.Propose(nil), raftgroup.ErrNoLeader)
 		cluster.stop(west)
 		_, err = group.ReadIndex(t.Context())
-		require.ErrorIs(t, err, ErrClosed)
+		require.ErrorIs(t, err, raftgroup.ErrClosed)
 	})
 }
 
@@ -158,7 +159,7 @@ func TestIsolatedLeaderNeitherCommitsNorReads(t *testing.T) {
 
 func TestFailoverElectsEveryGroupInOneTermWithinTheLease(t *testing.T) {
 	runCluster(t, clusterOptions{shardCount: 16}, func(t *testing.T, cluster *testCluster) {
-		terms := make(map[GroupID]uint64)
+		terms := make(map[raftgroup.GroupID]uint64)
 		for _, group := range cluster.getHost(west).GetStatus().Groups {
 			terms[group.ID] = group.Term
 		}
@@ -200,9 +201,9 @@ func TestFlappingHubDoesNotRegainLeadership(t *testing.T) {
 		term := cluster.getMachine(west, 0).group.GetRole().Term
 		for range 10 {
 			cluster.heal()
-			time.Sleep(hubTransferDelay / 2)
+			time.Sleep(raftgroup.HubTransferDelay / 2)
 			cluster.isolate(east)
-			time.Sleep(hubTransferDelay / 2)
+			time.Sleep(raftgroup.HubTransferDelay / 2)
 		}
 		require.Equal(t, term, cluster.getMachine(west, 0).group.GetRole().Term)
 	})
@@ -212,7 +213,7 @@ func TestLeaderMovesToTheRegionThatReachesBothOthers(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
 		cluster.cutLink(east, west)
 		cluster.write(west, 0, 1, 100)
-		time.Sleep(3 * hubTransferDelay)
+		time.Sleep(3 * raftgroup.HubTransferDelay)
 		require.Equal(t, europe, cluster.getStatus(west, 0).Leader)
 		require.Equal(t, testRoundTrips[0][2], cluster.measureCommit(east))
 		cluster.heal()
@@ -229,7 +230,7 @@ func TestHandOverAvoidsAnElectionTimeout(t *testing.T) {
 			cluster.stop(east)
 		}()
 		for range 30 {
-			require.Less(t, cluster.measureCommit(europe), leaderTimeout)
+			require.Less(t, cluster.measureCommit(europe), raftgroup.LeaderTimeout)
 		}
 		<-done
 	})

@@ -1,6 +1,7 @@
-package raftgroup
+package rafthost
 
 import (
+	"encoding/binary"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -12,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/kivane/kivo/internal/pb/raftgrouppb"
+	"github.com/kivane/kivo/internal/storage/raftgroup"
 )
 
 // BenchmarkLogStore appends -benchtime entries to the logs of six groups, 24 per sync,
@@ -39,15 +40,15 @@ func BenchmarkLogStore(b *testing.B) {
 				if (nextIndex-firstIndex)*groupCount > maxUnflushedEntryCount*5/4 {
 					end += maxUnflushedEntryCount / groupCount
 				}
-				store.writeLog(func(batch logBatch) {
-					for group := range GroupID(groupCount) {
-						batch.setEntries(group, entries)
+				store.WriteLog(func(batch raftgroup.LogBatch) {
+					for group := range raftgroup.GroupID(groupCount) {
+						batch.SetEntries(group, entries)
 						if end > firstIndex {
-							batch.deleteEntries(group, firstIndex, end)
-							batch.setRecord(getReplicaRecordKey(group), &raftgrouppb.ReplicaRecord{TruncatedIndex: end - 1})
+							batch.DeleteEntries(group, firstIndex, end)
+							batch.Set([]byte{'r', byte(group)}, binary.BigEndian.AppendUint64(nil, end-1))
 						}
 					}
-					batch.setRecord([]byte{syncCountTag}, &raftgrouppb.DiskPosition{SyncCount: nextIndex})
+					batch.Set([]byte{'s'}, binary.BigEndian.AppendUint64(nil, nextIndex))
 				})
 				firstIndex = end
 				_ = durations.RecordValue(time.Since(start).Microseconds())

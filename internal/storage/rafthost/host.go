@@ -1,10 +1,15 @@
-package raftgroup
+// Package rafthost runs a raftgroup.Node on real disks, sockets, timers and goroutines. All groups
+// share one synced log store, one state store and one event loop.
+package rafthost
 
 import (
 	"cmp"
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
+	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,8 +20,8 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/kivane/kivo/internal/cluster/clustermap"
-	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/raftgrouppb"
+	"github.com/kivane/kivo/internal/storage/raftgroup"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -77,31 +82,31 @@ type Config struct {
 // write carry the work of all of them. Log writes, each group's state machine
 // and snapshot transfers have their own goroutines.
 type Host struct {
-	config  *Config
-	store   *storage
-	metrics *metrics
+	config *Config
+	store  *storage
+	// node belongs to the event loop, as do runners and transfers.
+	node      *raftgroup.Node
+	runners   map[*raftgroup.Handle]*machineRunner
+	transfers map[*raftgroup.SnapshotTransfer]context.CancelFunc
+	metrics   *metrics
 
-	shardFactory, controlFactory Factory
+	shardFactory, controlFactory raftgroup.Factory
 
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
 	// events are run by the event loop.
-	events    *queue[func()]
-	logWrites *queue[logWrite]
+	events    *queue[event]
+	logWrites *queue[raftgroup.LogWrite]
 	// receivedSize is the size of the envelopes in events, in bytes.
 	receivedSize atomic.Int64
-	// syncCount is the sync count of the last durable log write.
-	syncCount atomic.Uint64
-	status    atomic.Pointer[Status]
+	status       atomic.Pointer[raftgroup.Status]
 
 	// snapshotSenders is a semaphore. A group receives one snapshot at a time.
 	snapshotSenders                  chan struct{}
-	snapshotReceivers                [ControlGroup + 1]atomic.Bool
+	snapshotReceivers                [raftgroup.ControlGroup + 1]atomic.Bool
 	snapshotLimiter, checksumLimiter *rate.Limiter
-
-	loopState
 }
 
 // Open opens the stores and publishes the last stored cluster map. No replica runs before Start.
@@ -117,24 +122,60 @@ func Open(config Config) (*Host, error) {
 		return nil, err
 	}
 	host := &Host{
-		config: &config, store: store, events: newQueue[func()](), logWrites: newQueue[logWrite](),
-		snapshotSenders: make(chan struct{}, maxSnapshotSenderCount), checksumLimiter: newChecksumLimiter(),
-		snapshotLimiter: rate.NewLimiter(snapshotScanRate, snapshotPartSize), loopState: newLoopState(config.ClusterMap.Get()),
+		config: &config, store: store, events: newQueue[event](), logWrites: newQueue[raftgroup.LogWrite](),
+		runners: make(map[*raftgroup.Handle]*machineRunner), transfers: make(map[*raftgroup.SnapshotTransfer]context.CancelFunc),
+		snapshotSenders: make(chan struct{}, maxSnapshotSenderCount), checksumLimiter: rate.NewLimiter(checksumScanRate, checksumScanStep),
+		snapshotLimiter: rate.NewLimiter(snapshotScanRate, snapshotPartSize),
 	}
-	if failure := store.runUntilFailure(func() { err = host.loadDisk() }); failure != nil || err != nil {
+	if failure := store.runUntilFailure(func() { err = host.openNode() }); failure != nil || err != nil {
 		return nil, errors.Join(failure, err, store.close())
 	}
 	host.ctx, host.cancel = context.WithCancel(context.Background())
-	host.status.Store(&Status{})
+	host.status.Store(&raftgroup.Status{})
 	host.metrics = newMetrics(host, config.Metrics)
 	return host, nil
 }
 
+func (host *Host) openNode() (err error) {
+	config := host.config
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // crypto/rand.Read never fails.
+	host.node, err = raftgroup.NewNode(raftgroup.NodeConfig{
+		ID: config.Node, InitialMap: config.ClusterMap.Get(), Store: host.store, Environment: environment{config.Network, host},
+		Random: rand.New(rand.NewChaCha8(seed)), Logger: config.Logger, Wake: host.events.wake,
+		MaxLogSize: config.Limits.MaxLogSize, ChecksumInterval: config.Limits.ChecksumInterval, IsEarlyCommitDisabled: config.isEarlyCommitDisabled,
+	})
+	if err != nil {
+		return fmt.Errorf("%s %w", config.Directory, err)
+	}
+	config.ClusterMap.Update(host.node.GetClusterMap())
+	return nil
+}
+
+// environment implements raftgroup.Environment.
+type environment struct {
+	Network
+	host *Host
+}
+
+func (environment environment) IsDiskHung() bool { return environment.host.config.IsDiskHung() }
+
+func (environment environment) HasMachine(group raftgroup.GroupID) bool {
+	return environment.host.getFactory(group) != nil
+}
+
+func (host *Host) getFactory(group raftgroup.GroupID) raftgroup.Factory {
+	if group == raftgroup.ControlGroup {
+		return host.controlFactory
+	}
+	return host.shardFactory
+}
+
 // RegisterShardFactory sets the factory of all shards. It must be called before Start.
-func (host *Host) RegisterShardFactory(factory Factory) { host.shardFactory = factory }
+func (host *Host) RegisterShardFactory(factory raftgroup.Factory) { host.shardFactory = factory }
 
 // RegisterControlFactory sets the factory of the control log. It must be called before Start.
-func (host *Host) RegisterControlFactory(factory Factory) { host.controlFactory = factory }
+func (host *Host) RegisterControlFactory(factory raftgroup.Factory) { host.controlFactory = factory }
 
 // RegisterService registers the receiver of snapshots. Only nodes may be allowed to call it.
 func (host *Host) RegisterService(registrar grpc.ServiceRegistrar) {
@@ -144,26 +185,14 @@ func (host *Host) RegisterService(registrar grpc.ServiceRegistrar) {
 // Start validates the disk with the peers and then runs the replicas. Groups of a kind
 // without a registered factory are not run.
 func (host *Host) Start() {
-	syncCount := host.syncCount.Load()
-	host.startGoroutine(func() { host.runLogWriter(host.ctx, syncCount) })
+	writer := host.node.NewLogWriter()
+	host.startGoroutine(func() { host.runLogWriter(host.ctx, writer) })
 	host.startGoroutine(func() { host.runTruncation(host.ctx) })
 	host.startGoroutine(func() { host.runLoop(host.ctx) })
 }
 
 func (host *Host) startGoroutine(function func()) {
 	host.goroutines.Go(func() { _ = host.store.runUntilFailure(function) })
-}
-
-// HandOver moves this node's leaderships to other nodes and stops it from
-// taking new ones. It returns when it leads no group, or when ctx ends.
-func (host *Host) HandOver(ctx context.Context) {
-	done := make(chan struct{})
-	host.events.push(func() { host.isStopping, host.onHandedOver = true, func() { close(done) } })
-	select {
-	case <-done:
-	case <-ctx.Done():
-	case <-host.store.failed:
-	}
 }
 
 // Stop closes every state machine and ends the Host's goroutines.
@@ -182,20 +211,3 @@ func (host *Host) Close() error {
 }
 
 const closeFlushTimeout = 5 * time.Second
-
-// GetPlacement returns the placement of group, which clusterMap must contain.
-func GetPlacement(clusterMap *clusterpb.ClusterMap, group GroupID) *clusterpb.Placement {
-	if group == ControlGroup {
-		return clusterMap.Control
-	}
-	return clusterMap.Shards[group]
-}
-
-// GetGroupIDs returns the shards of clusterMap in order, followed by the control log.
-func GetGroupIDs(clusterMap *clusterpb.ClusterMap) []GroupID {
-	groups := make([]GroupID, 0, len(clusterMap.Shards)+1)
-	for shard := range clusterMap.Shards {
-		groups = append(groups, GroupID(shard))
-	}
-	return append(groups, ControlGroup)
-}

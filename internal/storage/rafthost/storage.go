@@ -1,4 +1,4 @@
-package raftgroup
+package rafthost
 
 import (
 	"errors"
@@ -28,7 +28,7 @@ const (
 	quarantineDirectoryName = "quarantine"
 )
 
-// storage is the pair of Pebble databases of one node, and their failure handling.
+// storage is the pair of Pebble databases of one node, and their failure handling. It implements raftgroup.Store.
 type storage struct {
 	config *Config
 	// log is synced. state has no WAL: the log is its WAL.
@@ -162,8 +162,8 @@ var errCorruption = errors.New("corrupt data")
 // check reports err and panics with an error that wraps kv.ErrStorage, unless err is nil.
 func (store *storage) check(err error) { kv.Keyspace{OnFailure: store.reportFailure}.Check(err) }
 
-// checkDecoding is check for the error of decoding a stored record.
-func (store *storage) checkDecoding(err error) {
+// CheckDecoding is check for the error of decoding a stored record.
+func (store *storage) CheckDecoding(err error) {
 	if err != nil {
 		store.check(errors.Join(errCorruption, err))
 	}

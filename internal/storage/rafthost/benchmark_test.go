@@ -1,4 +1,4 @@
-package raftgroup
+package rafthost
 
 import (
 	"encoding/binary"
@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/internal/storage/kv"
+	"github.com/kivane/kivo/internal/storage/raftgroup"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -28,7 +29,7 @@ const (
 // benchmarkRun is the state that the machines of one benchmark share.
 type benchmarkRun struct {
 	start  time.Time
-	groups [europe + 1][benchmarkShardCount]atomic.Pointer[Group]
+	groups [europe + 1][benchmarkShardCount]atomic.Pointer[raftgroup.Group]
 	// appliedCount counts the entries that have been applied at their proposer.
 	appliedCount atomic.Int64
 
@@ -42,12 +43,12 @@ type benchmarkMachine struct {
 	node volume.NodeID
 }
 
-func (benchmarkMachine) Restore(kv.Reader, uint64) {}
-func (benchmarkMachine) Suspend()                  {}
-func (benchmarkMachine) OnRoleChange(Role)         {}
-func (benchmarkMachine) Close()                    {}
+func (benchmarkMachine) Restore(kv.Reader, uint64)   {}
+func (benchmarkMachine) Suspend()                    {}
+func (benchmarkMachine) OnRoleChange(raftgroup.Role) {}
+func (benchmarkMachine) Close()                      {}
 
-func (machine benchmarkMachine) Apply(entries []Entry, batch Batch) {
+func (machine benchmarkMachine) Apply(entries []raftgroup.Entry, batch raftgroup.Batch) {
 	for _, entry := range entries {
 		if len(entry.Data) > 0 {
 			batch.Set(entry.Data[9:25], entry.Data[25:125])
@@ -96,8 +97,8 @@ func runReplicationBenchmark(b *testing.B, rate int, isEarlyCommit, hasOutage bo
 			config.Limits, config.isEarlyCommitDisabled = Limits{}, !isEarlyCommit
 			run.latencies[config.Node] = hdrhistogram.New(1, time.Minute.Microseconds(), 3)
 		},
-		newMachine: func(boot *testBoot, group Group) StateMachine {
-			if group.ID() != ControlGroup {
+		newMachine: func(boot *testBoot, group raftgroup.Group) raftgroup.StateMachine {
+			if group.ID() != raftgroup.ControlGroup {
 				run.groups[boot.node][group.ID()].Store(&group)
 			}
 			return benchmarkMachine{run, boot.node}

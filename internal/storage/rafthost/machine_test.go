@@ -1,4 +1,4 @@
-package raftgroup
+package rafthost
 
 import (
 	"encoding/binary"
@@ -10,10 +10,11 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/kivane/kivo/internal/storage/kv"
+	"github.com/kivane/kivo/internal/storage/raftgroup"
 )
 
 type logPosition struct {
-	group GroupID
+	group raftgroup.GroupID
 	index uint64
 }
 
@@ -25,13 +26,13 @@ type history struct {
 	mu sync.Mutex
 	// chains holds the hash of the log up to each index.
 	chains       map[logPosition]uint64
-	lastIndexes  map[GroupID]uint64
+	lastIndexes  map[raftgroup.GroupID]uint64
 	acknowledged map[logPosition][]byte
 }
 
 func newHistory(t testing.TB) *history {
 	return &history{
-		t: t, chains: make(map[logPosition]uint64), lastIndexes: make(map[GroupID]uint64), acknowledged: make(map[logPosition][]byte),
+		t: t, chains: make(map[logPosition]uint64), lastIndexes: make(map[raftgroup.GroupID]uint64), acknowledged: make(map[logPosition][]byte),
 	}
 }
 
@@ -44,7 +45,7 @@ func (history *history) newValue(size int) []byte {
 	return value
 }
 
-func (history *history) recordChain(group GroupID, index, chain uint64) {
+func (history *history) recordChain(group raftgroup.GroupID, index, chain uint64) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
 	if expected, isKnown := history.chains[logPosition{group, index}]; isKnown && expected != chain {
@@ -54,13 +55,13 @@ func (history *history) recordChain(group GroupID, index, chain uint64) {
 	history.lastIndexes[group] = max(history.lastIndexes[group], index)
 }
 
-func (history *history) getLastIndex(group GroupID) uint64 {
+func (history *history) getLastIndex(group raftgroup.GroupID) uint64 {
 	history.mu.Lock()
 	defer history.mu.Unlock()
 	return history.lastIndexes[group]
 }
 
-func (history *history) recordAcknowledgement(group GroupID, index uint64, data []byte) {
+func (history *history) recordAcknowledgement(group raftgroup.GroupID, index uint64, data []byte) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
 	history.acknowledged[logPosition{group, index}] = data
@@ -72,7 +73,7 @@ func (history *history) getAcknowledgedCount() int {
 	return len(history.acknowledged)
 }
 
-func (history *history) verifyAcknowledgements(group GroupID, state kv.Reader) {
+func (history *history) verifyAcknowledgements(group raftgroup.GroupID, state kv.Reader) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
 	stored := make(map[string]string)
@@ -94,19 +95,19 @@ func getValueKey(index uint64) []byte { return binary.BigEndian.AppendUint64([]b
 // testMachine stores each entry under its index, and checks the contract of StateMachine.
 type testMachine struct {
 	boot         *testBoot
-	group        Group
+	group        raftgroup.Group
 	appliedIndex uint64
 	chain        uint64
 	isRestored   bool
 	suspendCount atomic.Int32
 	// appended maps the index of each entry that OnAppend reported to its term.
 	appended sync.Map
-	role     atomic.Pointer[Role]
+	role     atomic.Pointer[raftgroup.Role]
 	// onRestore and onApply, if set, run at the start of Restore and Apply.
 	onRestore, onApply atomic.Pointer[func()]
 }
 
-func newTestMachine(boot *testBoot, group Group) *testMachine {
+func newTestMachine(boot *testBoot, group raftgroup.Group) *testMachine {
 	machine := &testMachine{boot: boot, group: group}
 	boot.machines.Store(group.ID(), machine)
 	return machine
@@ -137,7 +138,7 @@ func (machine *testMachine) Suspend() {
 	machine.suspendCount.Add(1)
 }
 
-func (machine *testMachine) Apply(entries []Entry, batch Batch) {
+func (machine *testMachine) Apply(entries []raftgroup.Entry, batch raftgroup.Batch) {
 	if hook := machine.onApply.Load(); hook != nil {
 		(*hook)()
 	}
@@ -156,12 +157,12 @@ func (machine *testMachine) Apply(entries []Entry, batch Batch) {
 	batch.Commit()
 }
 
-func (machine *testMachine) OnAppend(entries []Entry) {
+func (machine *testMachine) OnAppend(entries []raftgroup.Entry) {
 	for _, entry := range entries {
 		machine.appended.Store(entry.Index, entry.Term)
 	}
 }
 
-func (machine *testMachine) OnRoleChange(role Role) { machine.role.Store(&role) }
+func (machine *testMachine) OnRoleChange(role raftgroup.Role) { machine.role.Store(&role) }
 
 func (machine *testMachine) Close() { machine.boot.machines.Delete(machine.group.ID()) }

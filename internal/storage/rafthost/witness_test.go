@@ -1,4 +1,4 @@
-package raftgroup
+package rafthost
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kivane/kivo/internal/storage/raftgroup"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -14,9 +15,9 @@ import (
 // With isRolledBack, east's disk is from after europe stopped and before those commits. It requires east to wait.
 func restartWithoutWitness(t *testing.T, cluster *testCluster, isRolledBack bool) {
 	cluster.losePower(0, europe)
-	time.Sleep(2 * witnessTolerance)
+	time.Sleep(2 * raftgroup.WitnessTolerance)
 	disk := cluster.copyDisk(east, 100)
-	for _, group := range GetGroupIDs(cluster.initialMap) {
+	for _, group := range raftgroup.GetGroupIDs(cluster.initialMap) {
 		cluster.write(west, group, 50, 100)
 	}
 	time.Sleep(time.Second)
@@ -26,8 +27,8 @@ func restartWithoutWitness(t *testing.T, cluster *testCluster, isRolledBack bool
 	}
 	time.Sleep(time.Second) // No envelope of east is still on its way to europe.
 	cluster.startAll()
-	time.Sleep(2 * diskValidationTimeout)
-	for _, group := range GetGroupIDs(cluster.initialMap) {
+	time.Sleep(2 * raftgroup.DiskValidationTimeout)
+	for _, group := range raftgroup.GetGroupIDs(cluster.initialMap) {
 		require.ErrorIs(t, cluster.executeWithin(10*time.Second, europe, group, []byte("x")), context.DeadlineExceeded)
 	}
 	require.Equal(t, []volume.NodeID{west}, cluster.getHost(east).GetStatus().AwaitedNodes)
@@ -82,7 +83,7 @@ func TestAbandonedNodeRebuildsFromThoseThatContinued(t *testing.T) {
 func TestRelayedPositionConfirmsOrExposesADisk(t *testing.T) {
 	runWithAndWithoutRollback(t, func(t *testing.T, cluster *testCluster, isRolledBack bool) {
 		cluster.losePower(0, europe)
-		time.Sleep(2 * witnessTolerance)
+		time.Sleep(2 * raftgroup.WitnessTolerance)
 		disk := cluster.copyDisk(east, 100)
 		cluster.write(west, 0, 5, 100)
 		if cluster.losePower(0, east); isRolledBack {
@@ -106,7 +107,7 @@ func TestAnyTwoNodesResumeAfterAllLostPower(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(_ *testing.T, cluster *testCluster) {
 		stopLoad := cluster.startLoad()
 		for _, nodes := range [][]volume.NodeID{{east, west}, {west, europe}, {europe, east}} {
-			time.Sleep(2 * witnessTolerance)
+			time.Sleep(2 * raftgroup.WitnessTolerance)
 			cluster.losePower(0, cluster.getNodes()...)
 			cluster.start(nodes[0])
 			cluster.start(nodes[1])

@@ -1,4 +1,4 @@
-package raftgroup
+package rafthost
 
 import (
 	"time"
@@ -7,6 +7,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
+
+	"github.com/kivane/kivo/internal/storage/raftgroup"
 )
 
 type metrics struct {
@@ -25,7 +27,7 @@ func newMetrics(host *Host, registerer prometheus.Registerer) *metrics {
 	newHistogram := func(name, help string) prometheus.Histogram {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(50e-6, 2, 17)})
 	}
-	addGroupSum := func(name, help string, getValue func(GroupStatus) uint64) {
+	addGroupSum := func(name, help string, getValue func(raftgroup.GroupStatus) uint64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() (sum float64) {
 			for _, group := range host.GetStatus().Groups {
 				sum += float64(getValue(group))
@@ -33,26 +35,28 @@ func newMetrics(host *Host, registerer prometheus.Registerer) *metrics {
 			return sum
 		})
 	}
-	addGroupCount := func(name, help string, isCounted func(GroupStatus) bool) {
-		addGroupSum(name, help, func(group GroupStatus) uint64 {
+	addGroupCount := func(name, help string, isCounted func(raftgroup.GroupStatus) bool) {
+		addGroupSum(name, help, func(group raftgroup.GroupStatus) uint64 {
 			if isCounted(group) {
 				return 1
 			}
 			return 0
 		})
 	}
-	addGroupCount("kivo_raft_groups", "Raft groups that this node runs or should run.", func(GroupStatus) bool { return true })
+	addGroupCount("kivo_raft_groups", "Raft groups that this node runs or should run.", func(raftgroup.GroupStatus) bool { return true })
 	addGroupCount("kivo_raft_led_groups", "Raft groups that this node leads.",
-		func(group GroupStatus) bool { return group.Leader == host.config.Node })
+		func(group raftgroup.GroupStatus) bool { return group.Leader == host.config.Node })
 	addGroupCount("kivo_raft_leaderless_groups", "Raft groups whose leader this node does not know.",
-		func(group GroupStatus) bool { return group.IsMember && group.Leader == 0 })
+		func(group raftgroup.GroupStatus) bool { return group.IsMember && group.Leader == 0 })
 	addGroupCount("kivo_raft_rebuilding_groups", "Raft groups in which this node is not yet a voter.",
-		func(group GroupStatus) bool { return group.IsMember && !group.IsVoter })
+		func(group raftgroup.GroupStatus) bool { return group.IsMember && !group.IsVoter })
 	addGroupCount("kivo_raft_failed_groups", "Raft groups whose replica on this node was stopped by a panic in apply.",
-		func(group GroupStatus) bool { return group.Failure != nil })
+		func(group raftgroup.GroupStatus) bool { return group.Failure != nil })
 	addGroupSum("kivo_raft_apply_lag_entries", "Committed entries that this node has not applied.",
-		func(group GroupStatus) uint64 { return group.CommitIndex - min(group.AppliedIndex, group.CommitIndex) })
-	addGroupSum("kivo_raft_log_bytes", "Estimated size of the retained Raft logs.", func(group GroupStatus) uint64 { return group.LogSize })
+		func(group raftgroup.GroupStatus) uint64 {
+			return group.CommitIndex - min(group.AppliedIndex, group.CommitIndex)
+		})
+	addGroupSum("kivo_raft_log_bytes", "Estimated size of the retained Raft logs.", func(group raftgroup.GroupStatus) uint64 { return group.LogSize })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "kivo_raft_awaited_nodes", Help: "Unreachable nodes that this node waits for, because only they can confirm its disk.",
 	}, func() float64 { return float64(len(host.GetStatus().AwaitedNodes)) })
@@ -75,4 +79,16 @@ func newMetrics(host *Host, registerer prometheus.Registerer) *metrics {
 // GetStoreMetrics returns Pebble's metrics of both databases. It must not overlap or follow Close.
 func (host *Host) GetStoreMetrics() (log, state *pebble.Metrics) {
 	return host.store.log.Metrics(), host.store.state.Metrics()
+}
+
+func (metrics *metrics) countOutput(output *raftgroup.Output) {
+	if len(output.Packets) > 0 {
+		metrics.sentEnvelopes.Add(float64(len(output.Packets)))
+	}
+	if counts := output.Counts; counts != (raftgroup.Counts{}) {
+		metrics.droppedProposals.Add(float64(counts.DroppedProposals))
+		metrics.electionWins.Add(float64(counts.ElectionWins))
+		metrics.retiredReplicas.Add(float64(counts.RetiredReplicas))
+		metrics.checksumMismatches.Add(float64(counts.ChecksumMismatches))
+	}
 }

@@ -1,4 +1,4 @@
-package raftgroup
+package rafthost
 
 import (
 	"context"
@@ -21,6 +21,7 @@ import (
 	"github.com/kivane/kivo/internal/cluster/clustermap"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/raftgrouppb"
+	"github.com/kivane/kivo/internal/storage/raftgroup"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -60,7 +61,7 @@ func TestNodeThatLostStateDoesNotVote(t *testing.T) {
 				disk := getDisk(cluster)
 				cluster.cutLink(east, europe)
 				cluster.write(east, 0, 1, 100)
-				time.Sleep(maintenanceInterval + testRoundTrips[1][2])
+				time.Sleep(raftgroup.MaintenanceInterval + testRoundTrips[1][2])
 				cluster.losePower(0, east)
 				cluster.replaceDisk(west, disk)
 				cluster.start(west)
@@ -132,7 +133,7 @@ func TestEmptyNodesDoNotFoundAGroupWithoutTheOtherListedNodes(t *testing.T) {
 	})
 }
 
-func (cluster *testCluster) moveGroup(group GroupID, target volume.NodeID) {
+func (cluster *testCluster) moveGroup(group raftgroup.GroupID, target volume.NodeID) {
 	cluster.changePlacement(target, group, func(placement *clusterpb.Placement) { placement.IncomingNode = uint32(target) })
 	cluster.waitUntil("the incoming replica has caught up", func() bool { return cluster.getStatus(target, group).IsCaughtUp })
 	require.False(cluster.t, cluster.getStatus(target, group).IsVoter)
@@ -322,7 +323,9 @@ func TestOpenRefusesAForeignStore(t *testing.T) {
 
 		store, err := openStorage(host.config)
 		require.NoError(t, err)
-		store.writeLog(func(batch logBatch) { batch.setRecord([]byte{diskRecordTag}, &raftgrouppb.DiskRecord{Version: 2}) })
+		diskRecord, err := (&raftgrouppb.DiskRecord{Version: 2}).MarshalVT()
+		require.NoError(t, err)
+		store.WriteLog(func(batch raftgroup.LogBatch) { batch.Set([]byte("d"), diskRecord) })
 		require.NoError(t, store.close())
 		_, err = Open(newConfig(east, cluster.initialMap))
 		require.ErrorContains(t, err, "format version 2")
@@ -358,7 +361,7 @@ func (cluster *testCluster) injectFault(random *rand.Rand) {
 		cluster.waitUntil("the loss is detected", func() bool { return cluster.getHost(node).GetStatus().IsDiskValidated })
 	case 7:
 		cluster.startAll()
-		cluster.changePlacement(node, GroupID(random.IntN(2)), func(placement *clusterpb.Placement) {
+		cluster.changePlacement(node, raftgroup.GroupID(random.IntN(2)), func(placement *clusterpb.Placement) {
 			placement.Nodes[getTestRegion(other)] = uint32(other)
 		})
 		cluster.heal()

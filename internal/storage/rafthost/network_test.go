@@ -1,4 +1,4 @@
-package raftgroup
+package rafthost
 
 import (
 	"context"
@@ -20,6 +20,7 @@ var testRoundTrips = [3][3]time.Duration{
 type testLink struct {
 	urgent, normal chan testPacket
 	isCut          atomic.Bool
+	lastPayload    atomic.Pointer[[]byte]
 	// congestion is a time.Duration that delays normal packets, so that urgent ones overtake them.
 	congestion atomic.Int64
 	// lossPercent is the share of packets that are dropped.
@@ -46,6 +47,7 @@ func (boot *testBoot) getLink(target volume.NodeID) *testLink {
 
 func (boot *testBoot) Send(node volume.NodeID, payload []byte, isUrgent bool) {
 	link := boot.getLink(node)
+	link.lastPayload.Store(&payload)
 	if boot.isDead.Load() || link.packetCount.Add(1)*37%100 < link.lossPercent.Load() {
 		return
 	}

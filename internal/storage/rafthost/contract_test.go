@@ -1,4 +1,4 @@
-package raftgroup
+package rafthost
 
 import (
 	"sync"
@@ -12,17 +12,29 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kivane/kivo/internal/pb/raftgrouppb"
+	"github.com/kivane/kivo/internal/storage/raftgroup"
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// runOnLeader passes the replica of shard 0 in east to function, on its event loop, and waits for it.
-func (cluster *testCluster) runOnLeader(function func(*replica)) {
-	host, done := cluster.getHost(east), make(chan struct{})
-	host.events.push(func() {
+// runOnLoop calls function on the event loop of node, and waits for it.
+func (cluster *testCluster) runOnLoop(node volume.NodeID, function func()) {
+	done := make(chan struct{})
+	cluster.getHost(node).events.push(func(time.Time) {
 		defer close(done)
-		function(host.getRunningReplica(0))
+		function()
 	})
 	<-done
+}
+
+// sendTimeoutNow makes the initial replica of shard 0 on follower campaign, as a transfer of the leadership does.
+func (cluster *testCluster) sendTimeoutNow(leader, follower volume.NodeID) {
+	previous, err := raftgroup.DecodeEnvelope(leader, *cluster.links[[2]volume.NodeID{leader, follower}].lastPayload.Load())
+	require.NoError(cluster.t, err)
+	payload, err := (&raftgrouppb.Envelope{Version: previous.Version, Position: previous.Position, Messages: []*raftgrouppb.RaftMessage{{
+		Type: int32(raftpb.MsgTimeoutNow), From: uint64(leader)<<32 | 1, To: uint64(follower)<<32 | 1, Term: cluster.getStatus(leader, 0).Term,
+	}}}).MarshalVT()
+	require.NoError(cluster.t, err)
+	cluster.boots[leader].Load().Send(follower, payload, true)
 }
 
 // A leader that restarts without its term could win that term again, and log other entries under the same index and term.
@@ -39,10 +51,7 @@ func TestCandidateDoesNotLeadBeforeItsTermIsDurable(t *testing.T) {
 	}
 	runCluster(t, clusterOptions{configure: stallWest}, func(t *testing.T, cluster *testCluster) {
 		stallEnd.Store(new(time.Now().Add(stallDuration)))
-		cluster.runOnLeader(func(leader *replica) {
-			leader.node.TransferLeader(getInitialReplicaID(west))
-			leader.isDirty = true
-		})
+		cluster.sendTimeoutNow(east, west)
 		cluster.waitUntil("west leads", func() bool { return cluster.getMachine(west, 0).group.GetRole().IsLeader })
 		assert.False(t, time.Now().Before(*stallEnd.Load()), "west leads while its log is stalled")
 		ledTerm := cluster.getMachine(west, 0).group.GetRole().Term
@@ -63,9 +72,9 @@ func TestReplicaCampaignsWhileItAppliesABacklog(t *testing.T) {
 				<-release
 			}
 		}))
-		cluster.runOnLeader(func(leader *replica) {
-			for range 2 * maxApplyBatchCount {
-				assert.NoError(t, leader.handle.Propose([]byte("x")))
+		cluster.runOnLoop(east, func() {
+			for range 2 * raftgroup.MaxApplyBatchCount {
+				assert.NoError(t, cluster.getMachine(east, 0).group.Propose([]byte("x")))
 			}
 		})
 		time.Sleep(2 * stateFlushInterval)
@@ -73,48 +82,6 @@ func TestReplicaCampaignsWhileItAppliesABacklog(t *testing.T) {
 		cluster.write(europe, 0, 1, 100)
 		close(release)
 		cluster.start(east)
-		cluster.verifyReplicas()
-	})
-}
-
-// Raft forwards a proposal that a follower steps, under the original sender, which makes the receiver drop the whole envelope.
-func TestFormerLeaderDoesNotForwardProposals(t *testing.T) {
-	runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
-		cluster.runOnLeader(func(leader *replica) {
-			leader.receiveMessage(&raftgrouppb.RaftMessage{
-				Type: int32(raftpb.MsgHeartbeat), From: getInitialReplicaID(west), To: leader.id, Term: leader.record.Term + 1,
-			})
-			leader.receiveMessage(&raftgrouppb.RaftMessage{
-				Type: int32(raftpb.MsgProp), From: getInitialReplicaID(europe), To: leader.id, Entries: []*raftgrouppb.RaftEntry{{}},
-			})
-		})
-		time.Sleep(time.Second)
-		require.Zero(t, testutil.ToFloat64(cluster.getHost(west).metrics.droppedEnvelopes))
-	})
-}
-
-// Raft would start a third transfer, whose start would cancel the second, and so on.
-func TestSupersededSnapshotTransferIsNotReportedAsFailed(t *testing.T) {
-	runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
-		cluster.fallBehind()
-		host := cluster.getHost(east)
-		for range maxSnapshotSenderCount {
-			host.snapshotSenders <- struct{}{}
-		}
-		cluster.heal()
-		time.Sleep(time.Second)
-		var first, second, last *snapshotTransfer
-		follower := getInitialReplicaID(europe)
-		cluster.runOnLeader(func(leader *replica) {
-			first = leader.leadership.snapshotTransfers[follower]
-			host.startSnapshotSender(leader, &raftpb.Message{To: &follower, Term: new(leader.record.Term)})
-			second = leader.leadership.snapshotTransfers[follower]
-		})
-		time.Sleep(5 * time.Second)
-		cluster.runOnLeader(func(leader *replica) { last = leader.leadership.snapshotTransfers[follower] })
-		require.NotNil(t, first)
-		require.Same(t, second, last)
-		<-host.snapshotSenders
 		cluster.verifyReplicas()
 	})
 }
@@ -127,7 +94,7 @@ func TestFollowerThatReplaysItsLogGetsNoSnapshot(t *testing.T) {
 		}
 	}
 	var isReplaySlow atomic.Bool
-	newMachine := func(boot *testBoot, group Group) StateMachine {
+	newMachine := func(boot *testBoot, group raftgroup.Group) raftgroup.StateMachine {
 		machine := newTestMachine(boot, group)
 		if boot.node == europe && isReplaySlow.Load() {
 			machine.onApply.Store(new(sync.OnceFunc(func() { time.Sleep(5 * time.Second) })))
@@ -146,22 +113,5 @@ func TestFollowerThatReplaysItsLogGetsNoSnapshot(t *testing.T) {
 		require.Zero(t, testutil.ToFloat64(cluster.getHost(east).metrics.startedSnapshots))
 		cluster.heal()
 		cluster.verifyReplicas()
-	})
-}
-
-// A follower answers a message of an earlier term with an acknowledgement of index 0, to depose its sender.
-func TestAcknowledgementOfIndexZeroStartsNoSnapshot(t *testing.T) {
-	runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
-		cluster.isolate(europe)
-		cluster.losePower(0, east)
-		cluster.start(east)
-		cluster.waitUntil("east leads again", func() bool { return cluster.getStatus(east, 0).Leader == east })
-		cluster.runOnLeader(func(leader *replica) {
-			leader.receiveMessage(&raftgrouppb.RaftMessage{
-				Type: int32(raftpb.MsgAppResp), From: getInitialReplicaID(europe), To: leader.id, Term: leader.record.Term,
-			})
-		})
-		time.Sleep(time.Second)
-		require.Zero(t, testutil.ToFloat64(cluster.getHost(east).metrics.startedSnapshots))
 	})
 }

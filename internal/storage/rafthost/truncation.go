@@ -1,0 +1,53 @@
+package rafthost
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/kivane/kivo/internal/storage/raftgroup"
+)
+
+const (
+	truncationInterval = time.Second
+	// maxUnflushedEntryCount bounds the entries that a restart applies again. Flushing
+	// by time alone would make an idle volume compact its base level over and over.
+	maxUnflushedEntryCount = 100000
+)
+
+// runTruncation flushes the state, and tells the event loop how far each
+// group's state is durable. It waits for the disk, so it has its own goroutine.
+func (host *Host) runTruncation(ctx context.Context) {
+	ticker := time.NewTicker(truncationInterval)
+	defer ticker.Stop()
+	flushTime := time.Now()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		unflushedCount := uint64(0)
+		for _, status := range host.GetStatus().Groups {
+			durable := host.store.readAppliedState(status.ID, true)
+			unflushedCount += status.AppliedIndex - min(durable.Index, status.AppliedIndex)
+			host.events.push(func(now time.Time) { host.node.TruncateLog(now, status.ID, durable) })
+		}
+		if unflushedCount > maxUnflushedEntryCount || time.Since(flushTime) >= host.config.Limits.FlushInterval {
+			host.store.flushState(ctx)
+			flushTime = time.Now()
+			host.removeQuarantineIfRebuilt()
+		}
+	}
+}
+
+// removeQuarantineIfRebuilt deletes the corrupt stores of an earlier boot once nothing depends on them.
+func (host *Host) removeQuarantineIfRebuilt() {
+	status := host.GetStatus()
+	if !status.IsDiskValidated || slices.ContainsFunc(status.Groups, func(group raftgroup.GroupStatus) bool { return !group.IsCaughtUp }) {
+		return
+	}
+	if err := host.config.FileSystem.RemoveAll(host.store.getPath(quarantineDirectoryName)); err != nil {
+		host.config.Logger.Warn("cannot remove the quarantined metadata store", "error", err)
+	}
+}
