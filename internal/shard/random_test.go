@@ -7,6 +7,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -97,6 +98,8 @@ func (history *randomHistory) newRevalidation(directory uint64) *metapb.Request 
 }
 
 func (history *randomHistory) getLastObservations(key volume.Key) []observation {
+	// A replica answers a revalidation on its own goroutine, which adds observations.
+	synctest.Wait()
 	observations := history.checker.observations[key]
 	return observations[max(0, len(observations)-2):]
 }

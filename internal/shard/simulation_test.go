@@ -235,6 +235,7 @@ func (sim *simulation) advanceTime(duration time.Duration) {
 
 func (sim *simulation) waitUntil(description string, condition func() bool) {
 	sim.t.Helper()
+	synctest.Wait() // A replica may be answering on its own goroutine.
 	for deadline := time.Now().Add(waitTimeout); !condition(); sim.runStep() {
 		require.True(sim.t, time.Now().Before(deadline), "timed out waiting until %s", description)
 	}
