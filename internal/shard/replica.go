@@ -2,8 +2,8 @@
 // operations, answers their reads, subleases to them, and holds each answer until the changes
 // that it depends on are released. docs/architecture.md describes the protocol.
 //
-// The package has no mutex, goroutine, clock or randomness, so equal events give equal output.
-// Package driver runs a Replica in a node.
+// The package has no mutex, goroutine, clock or randomness. Equal events give equal output,
+// except in the choice of leases to evict from a full table. Package driver runs a Replica in a node.
 package shard
 
 import (

@@ -58,6 +58,7 @@ func (recall *Recall) GetSession() volume.SessionID { return recall.holder.clien
 // Recall invalidates keys at all their holders. The entry of cause is blocked
 // until these recalls, and earlier ones of the same keys, have finished.
 func (table *Subleases) Recall(keys []volume.Key, cause Cause, now time.Time) {
+	var holders []*Holder
 	var keysByHolder map[*Holder][]volume.Key
 	for _, key := range keys {
 		for _, recall := range table.recallsByKey[key] {
@@ -68,11 +69,13 @@ func (table *Subleases) Recall(keys []volume.Key, cause Cause, now time.Time) {
 			if keysByHolder == nil {
 				keysByHolder = map[*Holder][]volume.Key{}
 			}
-			keysByHolder[holder] = append(keysByHolder[holder], key)
+			if keysByHolder[holder] = append(keysByHolder[holder], key); len(keysByHolder[holder]) == 1 {
+				holders = append(holders, holder)
+			}
 		}
 	}
-	for holder, holderKeys := range keysByHolder {
-		for batch := range slices.Chunk(holderKeys, maxRecallKeyCount) {
+	for _, holder := range holders {
+		for batch := range slices.Chunk(keysByHolder[holder], maxRecallKeyCount) {
 			table.startRecall(holder, batch, cause, now)
 		}
 	}
@@ -80,12 +83,12 @@ func (table *Subleases) Recall(keys []volume.Key, cause Cause, now time.Time) {
 
 // RecallAll invalidates every sublease on behalf of cause.
 func (table *Subleases) RecallAll(cause Cause, now time.Time) {
-	table.Recall(slices.AppendSeq(slices.Collect(maps.Keys(table.keys.byKey)), maps.Keys(table.recallsByKey)), cause, now)
+	table.Recall(sortKeys(slices.AppendSeq(slices.Collect(maps.Keys(table.keys.byKey)), maps.Keys(table.recallsByKey))), cause, now)
 }
 
 // FindRecalledKeys returns the keys with an outstanding recall that satisfy isMatch.
 func (table *Subleases) FindRecalledKeys(isMatch func(volume.Key) bool) []volume.Key {
-	return slices.DeleteFunc(slices.Collect(maps.Keys(table.recallsByKey)), func(key volume.Key) bool { return !isMatch(key) })
+	return sortKeys(slices.DeleteFunc(slices.Collect(maps.Keys(table.recallsByKey)), func(key volume.Key) bool { return !isMatch(key) }))
 }
 
 // Acknowledge finishes the recall of holder with this ID, if it is outstanding.
@@ -98,12 +101,16 @@ func (table *Subleases) Acknowledge(holder *Holder, id uint64) {
 // Expire drops the subleases of the holders whose lease has run out while they
 // have an outstanding acknowledgement or are disconnected. It returns the recalls that timed out.
 func (table *Subleases) Expire(now time.Time) []*Recall {
-	var timedOut []*Recall
+	var expired []*Holder
 	for _, holder := range table.holders {
 		if (holder.isDisconnected || len(holder.recalls) > 0) && holder.isExpired(now) {
-			timedOut = slices.AppendSeq(timedOut, maps.Values(holder.recalls))
-			table.reset(holder)
+			expired = append(expired, holder)
 		}
+	}
+	var timedOut []*Recall
+	for _, holder := range sortHolders(expired) {
+		timedOut = slices.AppendSeq(timedOut, maps.Values(holder.recalls))
+		table.reset(holder)
 	}
 	return timedOut
 }

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -173,7 +174,7 @@ func (table *Subleases) IsQuiescent(now time.Time) bool {
 
 // Reset drops all subleases. The region lease that bounded them must have ended.
 func (table *Subleases) Reset() {
-	for _, holder := range table.holders {
+	for _, holder := range sortHolders(slices.Collect(maps.Values(table.holders))) {
 		table.reset(holder)
 	}
 }
@@ -186,7 +187,7 @@ func (table *Subleases) FindKeys(isScopeMatch func(volume.InodeID) bool, isMatch
 			keys = append(keys, table.FindKeysInScope(scope, isMatch)...)
 		}
 	}
-	return keys
+	return sortKeys(keys)
 }
 
 // FindKeysInScope returns the subleased keys of scope that satisfy isMatch.
@@ -197,7 +198,7 @@ func (table *Subleases) FindKeysInScope(scope volume.InodeID, isMatch func(volum
 			keys = append(keys, key)
 		}
 	}
-	return keys
+	return sortKeys(keys)
 }
 
 // evict recalls the older half of a sample, so that a long listing keeps the subleases that it is about to use.

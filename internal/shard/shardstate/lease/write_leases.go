@@ -136,17 +136,13 @@ func (table *WriteLeases) Find(inode volume.InodeID) []*WriteLease {
 	return slices.Concat(table.queues[volume.InodeKey(inode)], table.names[inode])
 }
 
-// All iterates over the leases in no particular order.
+// All iterates over the leases in the order of their tokens.
 func (table *WriteLeases) All() iter.Seq[*WriteLease] {
-	return func(yield func(*WriteLease) bool) {
-		for _, leases := range table.byHolder {
-			for _, lease := range leases.byID {
-				if !yield(lease) {
-					return
-				}
-			}
-		}
+	var all []*WriteLease
+	for _, leases := range table.byHolder {
+		all = slices.AppendSeq(all, maps.Values(leases.byID))
 	}
+	return slices.Values(sortLeases(all))
 }
 
 // Return ends the granted lease of holder with this ID, if there is one.
@@ -225,19 +221,27 @@ func (table *WriteLeases) Expire(now time.Time) (revoked []*WriteLease) {
 			revoked = append(revoked, lease)
 		}
 	}
-	for _, lease := range revoked {
+	for _, lease := range sortLeases(revoked) {
 		// The new epoch keeps a later renewal from reviving the lease.
 		table.subleases.reset(lease.Holder)
 	}
+	var lapsedHolders []*Holder
 	for holder, leases := range table.byHolder {
 		if leases.epoch != holder.epoch {
-			table.Prune(holder, now)
+			lapsedHolders = append(lapsedHolders, holder)
 		}
 	}
+	for _, holder := range sortHolders(lapsedHolders) {
+		table.Prune(holder, now)
+	}
+	var lapsedLeases []*WriteLease
 	for lease := range table.recalled {
 		if lease.IsGranted && lease.HasLapsed() && lease.Key.Kind == volume.KindInode {
-			table.unblockTransfers(lease)
+			lapsedLeases = append(lapsedLeases, lease)
 		}
+	}
+	for _, lease := range sortLeases(lapsedLeases) {
+		table.unblockTransfers(lease)
 	}
 	return revoked
 }
@@ -264,7 +268,7 @@ func (table *WriteLeases) Prune(holder *Holder, now time.Time) {
 			ended = append(ended, lease)
 		}
 	}
-	table.end(ended, now)
+	table.end(sortLeases(ended), now)
 }
 
 // IsQuiescent reports whether no client may still use a write lease.

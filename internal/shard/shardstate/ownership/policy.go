@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
@@ -46,8 +47,8 @@ func (traffic *Traffic) PlanMoves(records *Records, hub volume.Region) *Plan {
 		children: map[volume.InodeID][]*node{}, split: map[volume.InodeID][]*node{},
 	}
 	var roots []*node
-	for inode, current := range traffic.candidates {
-		hasRecord := records.Get(inode) != nil
+	for _, inode := range slices.Sorted(maps.Keys(traffic.candidates)) {
+		current, hasRecord := traffic.candidates[inode], records.Get(inode) != nil
 		if hasRecord {
 			plan.addSplit(current)
 		}
