@@ -16,6 +16,7 @@ import (
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/client/lockclient"
+	"github.com/kivane/kivo/internal/testing/poll"
 	"github.com/kivane/kivo/internal/testing/testcluster"
 	"github.com/kivane/kivo/internal/testing/testcluster/testclient"
 	"github.com/kivane/kivo/internal/volume"
@@ -71,13 +72,8 @@ func (c testClient) requireContent(t *testing.T, name, expected string) {
 	require.Equal(t, expected, string(data))
 }
 
-func waitUntil(t *testing.T, isDone func() bool) {
-	t.Helper()
-	require.Eventually(t, isDone, 2*time.Minute, 50*time.Millisecond)
-}
-
 func (c testClient) waitForSecondSession(t *testing.T) {
-	waitUntil(t, func() bool {
+	poll.Cluster.WaitUntil(t, "the client has a second session", func() bool {
 		_, err := c.Stat(t.Context(), ".")
 		return err == nil && c.getMetric(t, "kivo_client_sessions_opened_total") >= 2
 	})
@@ -294,7 +290,7 @@ func TestReconnectStormFailsNoCallAndLosesNoLock(t *testing.T) {
 
 				cluster.Start(region)
 				for _, c := range storm.clients {
-					waitUntil(t, func() bool { return c.getMetric(t, "kivo_client_remote_shards") == 0 })
+					poll.Cluster.WaitUntil(t, "the client uses no remote shard", func() bool { return c.getMetric(t, "kivo_client_remote_shards") == 0 })
 					require.EqualValues(t, 1, c.getMetric(t, "kivo_client_sessions_opened_total"))
 				}
 				storm.assertLocksAreHeld(t)

@@ -13,12 +13,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/internal/mount/supervisor"
+	"github.com/kivane/kivo/internal/testing/poll"
 	"github.com/kivane/kivo/internal/testing/testcluster"
 	"github.com/kivane/kivo/internal/tools/devcluster"
 	"github.com/kivane/kivo/internal/tools/devcluster/devtest"
 )
 
-func TestNextHolderSeesOtherFilesBesideAContinuousWriter(t *testing.T) {
+func TestNextHolderSeesOtherFilesDuringContinuousWrites(t *testing.T) {
 	testcluster.Run(t, testcluster.Options{ShardCount: 2}, func(t *testing.T, cluster *testcluster.Cluster) {
 		clients := []testClient{connect(t, cluster, "west"), connect(t, cluster, "europe")}
 		require.NoError(t, clients[0].WriteFile(t.Context(), "counter", []byte{0}, 0o644))
@@ -134,7 +135,7 @@ func testLostLock(t *testing.T, m mounts, region string, loseLock func()) {
 	require.NoError(t, os.WriteFile(m.getPath("east", lockName), []byte("new"), 0o644))
 	require.NoError(t, os.Truncate(m.getPath("east", dataName), 0))
 	require.NoError(t, unix.Close(successor))
-	waitUntil(t, func() bool {
+	poll.Cluster.WaitUntil(t, "the closed file is readable", func() bool {
 		_, err := os.ReadFile(m.getPath(region, closedName))
 		return err == nil
 	})

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/testing/poll"
 	"github.com/kivane/kivo/internal/testing/testcluster"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -29,7 +30,7 @@ func TestMappingLockIsSharedByTheHandlesOfOneClient(t *testing.T) {
 		require.NoError(t, remote.LockMapping(t.Context()))
 
 		cluster.Partition(europe.host.Name)
-		waitUntil(t, func() bool { return first.LockMapping(t.Context()) == nil })
+		poll.Cluster.WaitUntil(t, "the mapping lock is granted", func() bool { return first.LockMapping(t.Context()) == nil })
 		cluster.Heal("all")
 		europe.waitForSecondSession(t)
 		require.NoError(t, first.ReleaseLocks(t.Context()))

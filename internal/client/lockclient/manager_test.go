@@ -92,7 +92,7 @@ func TestFindConflictReportsOnlyLocksThatAProcessHolds(t *testing.T) {
 	})
 }
 
-func TestBusyClientStarvesNobody(t *testing.T) {
+func TestBusyClientStarvesNoOtherClient(t *testing.T) {
 	for _, mode := range []lockrange.Range{exclusive, shared} {
 		runWithClients(t, func(t *testing.T, _ *fakeShard, busy, other *fakeSession) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

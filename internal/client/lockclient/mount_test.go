@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/kivane/kivo/internal/testing/poll"
 	"github.com/kivane/kivo/internal/tools/devcluster"
 	"github.com/kivane/kivo/internal/tools/devcluster/devtest"
 )
@@ -214,13 +215,13 @@ func testSQLite(t *testing.T, m mounts) {
 
 // requireWritesRefusedUntilClose checks a mount that has lost the lock on descriptor.
 func (m mounts) requireWritesRefusedUntilClose(t *testing.T, region string, descriptor int) {
-	waitUntil(t, func() bool {
+	poll.Cluster.WaitUntil(t, "the mount lists its root", func() bool {
 		_, err := os.ReadDir(m.getPath(region, "."))
 		return err == nil
 	})
 	require.ErrorIs(t, os.WriteFile(m.getPath(region, "guarded"), []byte("late bytes"), 0o644), unix.EIO)
 	_ = unix.Close(descriptor) // It fails if the descriptor lost writes.
-	waitUntil(t, func() bool { return os.WriteFile(m.getPath(region, "recovered"), nil, 0o644) == nil })
+	poll.Cluster.WaitUntil(t, "the mount saves a file", func() bool { return os.WriteFile(m.getPath(region, "recovered"), nil, 0o644) == nil })
 }
 
 func testEviction(t *testing.T, m mounts) {

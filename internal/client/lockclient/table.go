@@ -35,7 +35,7 @@ type table struct {
 	// requests is in order of arrival.
 	requests []*request
 	log      logState
-	// grant is set while a write lease stands in for the log. usedMode is the strongest mode that a process has had under it.
+	// grant is set while a write lease replaces the log's grant. usedMode is the strongest mode that a process has had under it.
 	grant    *localGrant
 	usedMode lockrange.Mode
 	// needsLease is set if the file's directory is probably delegated.
