@@ -31,7 +31,7 @@ var (
 )
 
 // admissionQueue makes overload cost latency only. Calls wait here, where they delay
-// no renewal and cause no retry, and clients take turns, so none can crowd out the others.
+// no renewal and cause no retry, and clients take turns, so none can starve the others.
 type admissionQueue struct {
 	// turns lists the attachments with waiting calls, each once.
 	turns   []*Attachment
@@ -80,7 +80,7 @@ func (queue *admissionQueue) add(current waitingCall, proposed load) admissionDe
 	return queued
 }
 
-// takeNext returns the oldest call of the client whose turn it is, if the log has room for it.
+// takeNext returns the oldest call of the client whose turn it is, if the log has capacity for it.
 func (queue *admissionQueue) takeNext(proposed load) (next waitingCall, isFound bool) {
 	for queue.waiting.count > 0 && queue.hasRoom(proposed) {
 		attachment := queue.turns[0]

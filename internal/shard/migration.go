@@ -23,7 +23,7 @@ const (
 	exportPeriod = 10 * time.Second
 )
 
-// migrationPlanner is the leader's input to the ownership policy, and returns the handoffs that it calls for. A new leader starts afresh.
+// migrationPlanner is the leader's input to the ownership policy, and returns the handoffs that it calls for. A new leader has no history.
 type migrationPlanner struct {
 	shard     volume.ShardID
 	traffic   *ownership.Traffic
@@ -73,7 +73,7 @@ func (planner *migrationPlanner) countWrite(state *shardstate.State, entry *appl
 	}
 }
 
-// recordWrite counts an acting owner's write for the assigned region that it stands in for. That
+// recordWrite counts an acting owner's write for the assigned region that it substitutes for. That
 // region's mounts work through it, and their subtrees should not have to move twice.
 func (planner *migrationPlanner) recordWrite(state *shardstate.State, chain shardstate.Chain, origin volume.Region) {
 	if _, record := state.Records.Find(chain); state.Regions.GetOwner(volume.Region(record.AssignedRegion)) == origin {

@@ -105,7 +105,7 @@ func (state *progressExchange) observeApplied(entry *appliedEntry) {
 	case entry.GetAcquire() != nil || (usesReadBarriers(entry.GetOperation()) && len(entry.Changes) == 0):
 		state.awaitEarlier(entry.index)
 	}
-	// Peers also judge from the reports whether this replica lags.
+	// Peers also infer from the reports whether this replica lags.
 	state.isChanged = state.isChanged || entry.GetOperation() != nil
 }
 

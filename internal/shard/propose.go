@@ -20,7 +20,7 @@ func (replica *Replica) sendProposals(proposals ...*proposal) {
 	}
 }
 
-// admit calls propose when the log has room, after the earlier calls of the same client.
+// admit calls propose when the log has capacity, after the earlier calls of the same client.
 func (replica *Replica) admit(current *call, propose func(now time.Time), now time.Time) {
 	switch replica.admission.add(waitingCall{current, propose}, replica.proposals.getLoad()) {
 	case admitted:

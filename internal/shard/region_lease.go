@@ -18,7 +18,7 @@ const (
 	maxJoinLag = time.Second
 	// failbackDelay is the time for which a region holds its lease before its subtrees return to it.
 	failbackDelay = 5 * time.Second
-	// stallThreshold is the age of the last renewal at which clients are told to try another region.
+	// stallThreshold is the age of the last renewal at which clients are directed to another region.
 	stallThreshold = 1500 * time.Millisecond
 )
 
@@ -54,7 +54,7 @@ type regionLease struct {
 	end time.Time
 	// lastSendTime is when the last join or renewal was first sent.
 	lastSendTime time.Time
-	// healthyTime is the start of the current period without a lapse.
+	// healthyTime is the start of the current period without an expiry.
 	healthyTime time.Time
 	// caughtUpTime is a time such that the replica has applied every entry committed before it.
 	caughtUpTime time.Time

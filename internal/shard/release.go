@@ -47,7 +47,7 @@ func (release *releaseTable) restore(appliedIndex, restoredIndex uint64) {
 	release.heldIndex, release.restoredIndex = release.getConfirmedIndex(appliedIndex), restoredIndex
 }
 
-// No name is empty or contains a slash, so these two keys stand for aspects of a directory that only the tracker needs.
+// No name is empty or contains a slash, so these two keys represent aspects of a directory that only the tracker needs.
 
 // getAllNamesKey returns the key that changes when a region loses the listing that covered every name of directory.
 func getAllNamesKey(directory volume.InodeID) volume.Key { return volume.NameKey(directory, "") }

@@ -12,7 +12,7 @@ import (
 // revalidationStepSize is the number of facts that are checked in one state of the shard.
 const revalidationStepSize = 64
 
-// revalidation leases the facts again that have not changed. It vouches for nothing else, so it
+// revalidation leases the facts again that have not changed. It guarantees nothing else, so it
 // needs no recent state, and it can run in steps: a fact that changes after its step is recalled.
 type revalidation struct {
 	*readAttempt

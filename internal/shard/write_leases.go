@@ -67,7 +67,7 @@ func (replica *Replica) offerNameLease(current *call, response *metapb.Response)
 	now, key := replica.now, volume.NameKey(volume.InodeID(lookup.Directory), string(lookup.Name))
 	request := replica.newWriteRequest(current, key, lease.ModeExclusive, func(message *metapb.WriteLease) { response.WriteLease = message })
 	chain, isFound := replica.state.GetChain(replica.store, key.Inode)
-	if isFound && replica.mayGrant(key.Inode, now) && replica.entitle(&request, chain) && replica.writeLeases.IsGrantable(request) {
+	if isFound && replica.mayGrant(key.Inode, now) && replica.selectRight(&request, chain) && replica.writeLeases.IsGrantable(request) {
 		replica.writeLeases.Add(request, replica.appliedIndex, now)
 	}
 }
@@ -151,7 +151,7 @@ func (replica *Replica) attemptClaim(claim *writeClaim, now time.Time) {
 		park()
 	case slices.ContainsFunc(replica.rights.parked, claim.hasSameKey):
 		park() // The claims of one key keep their order.
-	case !replica.entitle(&request, chain) || !isFound || len(replica.rights.acquiring[rightRequest{inode, request.Right}]) > 0:
+	case !replica.selectRight(&request, chain) || !isFound || len(replica.rights.acquiring[rightRequest{inode, request.Right}]) > 0:
 		replica.acquireRight(claim, rightRequest{inode, request.Right}, now)
 	default:
 		request.OnCancel = park
@@ -164,8 +164,8 @@ func (replica *Replica) mayGrant(inode volume.InodeID, now time.Time) bool {
 	return replica.hasLease(now) && !replica.rights.offered[inode] && !replica.rights.readBarriers[inode].isOutstanding(replica.appliedIndex, replica.appliedTerm)
 }
 
-// entitle sets the right that request needs, and reports whether the region has it. If so, it also sets the condition.
-func (replica *Replica) entitle(request *lease.WriteRequest, chain shardstate.Chain) bool {
+// selectRight sets the right that request needs, and reports whether the region has it. If so, it also sets the condition.
+func (replica *Replica) selectRight(request *lease.WriteRequest, chain shardstate.Chain) bool {
 	right := replica.getRight(request.Key, chain)
 	if request.Right = request.Mode; request.Key.Kind == volume.KindName && !right.Covers(replica.Region, lease.ModeExclusive) {
 		request.Right = lease.ModeAppend

@@ -150,7 +150,7 @@ func (replica *Replica) isCovered(held *lease.WriteLease) bool {
 	return !isFound || replica.getRight(held.Key, chain).Covers(replica.Region, held.Right)
 }
 
-// isTransferConfirmed reports whether requirement is met for a grant. The queues of leases stand for this region's own confirmation.
+// isTransferConfirmed reports whether requirement is met for a grant. The queues of leases replace this region's own confirmation.
 func (replica *Replica) isTransferConfirmed(requirement lease.Requirement) bool {
 	if replica.state == nil {
 		return false

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// controlHedgeDelay is how long an attempt runs alone. It leaves room for several nodes within one session term.
+	// controlHedgeDelay is how long an attempt runs alone. It leaves time for several nodes within one session term.
 	controlHedgeDelay = 1500 * time.Millisecond
 	// controlAttemptTimeout is the longest round trip at which successive renewals keep a session alive.
 	controlAttemptTimeout = volume.SessionTerm / 2

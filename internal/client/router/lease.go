@@ -12,7 +12,7 @@ import (
 const voidExpiry = -1
 
 // Lease covers the grants of one shard that arrived on one stream in one epoch.
-// A cache stores the pointer beside each leased fact. An expired Lease may be
+// A cache stores the pointer with each leased fact. An expired Lease may be
 // renewed; the facts of a void one are usable again only after revalidation.
 // A shard has at most one Lease that is not void. A nil Lease is void.
 type Lease struct {

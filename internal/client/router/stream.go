@@ -50,7 +50,7 @@ type stream struct {
 	// silentTickCount counts the ticks with an outstanding heartbeat since the last frame.
 	silentTickCount int
 	lastUseTick     uint64
-	// healthCheckTick is the last tick at which the health of the node was in doubt, or needed for a choice.
+	// healthCheckTick is the last tick at which the health of the node was unknown, or needed for a choice.
 	healthCheckTick uint64
 
 	hasReplied bool

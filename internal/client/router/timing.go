@@ -11,11 +11,11 @@ import (
 const tickInterval = 200 * time.Millisecond
 
 // A stream sends heartbeats seldom, because every mount has one to each node of its region. They become
-// frequent while its node is in doubt or a lease is shorter than minRemainingLease, as during an election.
+// frequent while its node is suspect or a lease is shorter than minRemainingLease, as during an election.
 const (
 	minHeartbeatTickCount = 2
 	maxHeartbeatTickCount = 5
-	// minRemainingLease leaves room for a whole kernel timeout until the next reply.
+	// minRemainingLease leaves time for a whole kernel timeout until the next reply.
 	minRemainingLease = 1600 * time.Millisecond
 )
 

@@ -56,8 +56,8 @@ type peerDiskValidation struct {
 	position, durablePosition *raftgrouppb.DiskPosition
 	// witness is stored, or about to be.
 	witness *raftgrouppb.WitnessRecord
-	// wasHeard is set when an envelope of the peer is used, and cleared by recordContacts.
-	wasHeard bool
+	// hadContact is set when an envelope of the peer is used, and cleared by recordContacts.
+	hadContact bool
 }
 
 // admitEnvelope handles the fields of envelope that concern disks, and reports whether the others may be used.
@@ -68,7 +68,7 @@ func (validator *diskValidator) admitEnvelope(sender *peer, envelope *raftgroupp
 	if envelope.Position == nil || !validator.recordPosition(sender, envelope.Position) || !validator.peers.canExchange(sender) {
 		return false
 	}
-	sender.wasHeard = true
+	sender.hadContact = true
 	return true
 }
 
@@ -100,7 +100,7 @@ func (validator *diskValidator) receiveExchange(sender *peer, envelope *raftgrou
 	}
 	if answer.InitialMapDigest != validator.shared.disk.record.InitialMapDigest {
 		validator.foreignPeerLog.Do(func() {
-			validator.shared.Logger.Error("peer's cluster configuration has another shard count or list of founding nodes", "peer_id", sender.id)
+			validator.shared.Logger.Error("peer's cluster configuration has another shard count or list of initial nodes", "peer_id", sender.id)
 		})
 		return
 	}

@@ -12,7 +12,7 @@ const TickInterval = 50 * time.Millisecond
 
 const (
 	raftHeartbeatInterval = 100 * time.Millisecond
-	// checkQuorumInterval is the period in which a leader must hear from a
+	// checkQuorumInterval is the period in which a leader must receive a message from a
 	// quorum, and the time limit of a leadership transfer.
 	checkQuorumInterval = 700 * time.Millisecond
 	// LeaderTimeout is the silence after which a follower is willing to vote.

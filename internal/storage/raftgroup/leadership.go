@@ -144,7 +144,7 @@ func (replica *replica) updateFollowers() {
 	leadership.recentCommitIndexes = [2]uint64{leadership.recentCommitIndexes[1], replica.record.CommitIndex}
 }
 
-// leaderScore orders the voters of a group by their fitness to lead. Higher is better.
+// leaderScore orders the voters of a group by their suitability as leader. Higher is better.
 type leaderScore [3]int
 
 const (

@@ -39,7 +39,7 @@ func openLocalDisk(config *NodeConfig) (localDisk, error) {
 	case record.Node != uint32(config.ID):
 		return localDisk{}, fmt.Errorf("belongs to node %d, not to node %d", record.Node, config.ID)
 	case record.InitialMapDigest != digest:
-		return localDisk{}, errors.New("was created with another shard count or list of founding nodes than the cluster configuration has")
+		return localDisk{}, errors.New("was created with another shard count or list of initial nodes than the cluster configuration has")
 	}
 	syncCount := readSyncCount(config.Store)
 	record.Boots = append(record.Boots, &raftgrouppb.Boot{Nonce: config.Random.Uint64(), StartSyncCount: syncCount})

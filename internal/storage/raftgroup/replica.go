@@ -187,7 +187,7 @@ func (replica *replica) receiveMessage(wire *raftgrouppb.RaftMessage) {
 	replica.step(fromWireMessage(wire))
 }
 
-// process passes queued proposals to Raft and carries out everything that Raft asks for.
+// process passes queued proposals to Raft and executes everything that Raft asks for.
 func (replica *replica) process() {
 	if replica.snapshot == nil {
 		replica.stepProposals()

@@ -30,7 +30,7 @@ type GroupStatus struct {
 	IsVoter  bool          `json:"is_voter"`
 	Term     uint64        `json:"term"`
 	Leader   volume.NodeID `json:"leader"`
-	// CommitIndex is the highest that the replica has heard of.
+	// CommitIndex is the highest that the replica knows.
 	CommitIndex uint64 `json:"commit_index"`
 	// AppliedIndex is 0 while the replica waits for its first snapshot.
 	AppliedIndex uint64 `json:"applied_index"`

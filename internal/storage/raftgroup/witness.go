@@ -11,8 +11,8 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// A peer that answers a disk validation is a witness only for the time in which it heard this node, directly or
-// through a third. So a node stores how far its disk was when it last heard from each peer. If a peer does
+// A peer that answers a disk validation is a witness only for the time in which it was in contact with this node, directly or
+// through a third. So a node stores how far its disk was when it last received a message from each peer. If a peer does
 // not answer, a witness in another region must know the disk at least that far. Otherwise the two were a
 // quorum without the witness, and may have gone on after the disk was copied. The node then waits for that
 // peer, or for TrustDisk. See journal/lost-disks.md.
@@ -61,8 +61,8 @@ func (validator *diskValidator) recordContacts() {
 		validator.recentPositions = validator.recentPositions[1:]
 	}
 	for _, peer := range validator.peers.getOtherNodes() {
-		if peer.wasHeard {
-			peer.wasHeard, peer.witness.ContactPosition = false, validator.recentPositions[0]
+		if peer.hadContact {
+			peer.hadContact, peer.witness.ContactPosition = false, validator.recentPositions[0]
 			validator.storeWitnessRecord(peer)
 		}
 	}
@@ -109,7 +109,7 @@ func (validator *diskValidator) finishIfWitnessed(witnessedPosition *raftgrouppb
 	}
 }
 
-// TrustDisk ends the wait for awaitedNodes, which must be those of the current Status, and gives up whatever
+// TrustDisk ends the wait for awaitedNodes, which must be those of the current Status, and discards whatever
 // only they have stored. Their logs may contradict those that continue without them. So this node and, through
 // its heartbeats, the others refuse their messages until they have started to rebuild their replicas.
 // Unless it fails, the Node calls onDurable once that decision is stored.

@@ -63,7 +63,7 @@ func TestCandidateDoesNotLeadBeforeItsTermIsDurable(t *testing.T) {
 	})
 }
 
-// Before it campaigns, Raft scans the log from the applied index that it was told, and panics if that part is truncated.
+// Before it campaigns, Raft scans the log from the applied index that it was given, and panics if that part is truncated.
 func TestReplicaCampaignsWhileItAppliesABacklog(t *testing.T) {
 	runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
 		release, batchCount := make(chan struct{}), 0

@@ -84,7 +84,7 @@ func TestRollbackIsDetectedByAPeerThatAnswersLate(t *testing.T) {
 		cluster.heal()
 		cluster.cutLink(east, west)
 		cluster.start(west)
-		cluster.waitUntil("west has checked in with europe", func() bool { return cluster.getHost(west).GetStatus().IsDiskValidated })
+		cluster.waitUntil("west has validated its disk with europe", func() bool { return cluster.getHost(west).GetStatus().IsDiskValidated })
 		require.Zero(t, cluster.getHost(west).GetStatus().DiskGeneration)
 		cluster.heal()
 		cluster.waitUntil("east has proved the rollback", func() bool { return cluster.getHost(west).GetStatus().DiskGeneration == 1 })

@@ -79,7 +79,7 @@ func TestAbandonedNodeRebuildsFromThoseThatContinued(t *testing.T) {
 	})
 }
 
-// Europe never hears east's last positions itself.
+// Europe never receives east's last positions itself.
 func TestRelayedPositionConfirmsOrExposesADisk(t *testing.T) {
 	runWithAndWithoutRollback(t, func(t *testing.T, cluster *testCluster, isRolledBack bool) {
 		cluster.losePower(0, europe)
@@ -96,7 +96,7 @@ func TestRelayedPositionConfirmsOrExposesADisk(t *testing.T) {
 		cluster.losePower(0, west, europe)
 		cluster.start(east)
 		cluster.start(europe)
-		cluster.waitUntil("east has checked in", func() bool { return cluster.getHost(east).GetStatus().IsDiskValidated })
+		cluster.waitUntil("east has validated its disk", func() bool { return cluster.getHost(east).GetStatus().IsDiskValidated })
 		require.Equal(t, isRolledBack, cluster.getHost(east).GetStatus().WasRolledBack)
 		cluster.start(west)
 		cluster.verifyReplicas()

@@ -16,7 +16,7 @@ import (
 
 var startTime = time.Unix(1_000_000, 0)
 
-// modelClient is what a client may still use, judged only from the messages that it received.
+// modelClient is what a client may still use, derived only from the messages that it received.
 type modelClient struct {
 	session volume.SessionID
 	holder  *lease.Holder
@@ -126,7 +126,7 @@ func (model *subleaseModel) runStep() {
 		limit := model.now.Add(time.Duration(model.random.Int64N(int64(volume.LeaseTerm))))
 		previousEnd := client.leaseEnd
 		client.renewLease(table, limit, model.now)
-		require.False(model.t, client.leaseEnd.After(limit) && client.leaseEnd.After(previousEnd), "the sublease outlasts the region lease")
+		require.False(model.t, client.leaseEnd.After(limit) && client.leaseEnd.After(previousEnd), "the sublease outlives the region lease")
 	case choice == 32 && !client.isDisconnected:
 		client.isDisconnected = true
 		table.Disconnect(client.holder, false)
@@ -135,7 +135,7 @@ func (model *subleaseModel) runStep() {
 		model.now = model.now.Add(time.Duration(model.random.IntN(800)) * time.Millisecond)
 		table.Expire(model.now)
 		for _, recall := range table.GetRecalls() {
-			require.Less(model.t, model.now.Sub(recall.StartTime), volume.LeaseTerm, "a recall outlasts one lease term")
+			require.Less(model.t, model.now.Sub(recall.StartTime), volume.LeaseTerm, "a recall outlives one lease term")
 		}
 	}
 	model.observeEpochs()
@@ -224,7 +224,7 @@ func TestSubleasesOfAllClientsAreBounded(t *testing.T) {
 	}
 }
 
-func TestEvictionForTheKeyLimitSparesSharedKeys(t *testing.T) {
+func TestEvictionForTheKeyLimitKeepsSharedKeys(t *testing.T) {
 	const clientCount, sharedCount = 8, 1000
 	table := lease.NewSubleases()
 	var holders []*lease.Holder
@@ -247,7 +247,7 @@ func TestEvictionForTheKeyLimitSparesSharedKeys(t *testing.T) {
 	}
 }
 
-func TestClientThatOwesManyAcknowledgementsIsGrantedNothing(t *testing.T) {
+func TestClientWithManyPendingAcknowledgementsIsGrantedNothing(t *testing.T) {
 	table, key := lease.NewSubleases(), volume.InodeKey(2)
 	client := connectClient(table, 1)
 	client.renewLease(table, startTime.Add(volume.LeaseTerm), startTime)

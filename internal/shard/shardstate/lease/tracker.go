@@ -60,15 +60,15 @@ type Tracker struct {
 	// changes keeps only the last change of a key for each region. That suffices because
 	// a region does not confirm a change while an earlier recall of the key is outstanding.
 	changes map[volume.Key][volume.RegionCount]Requirement
-	// borrowed keeps every requirement that a key takes from changes of other keys, since none implies another.
-	borrowed map[volume.Key]Condition
-	// unknown stands for the changes before the restored index, whose keys this replica never saw.
+	// inherited keeps every requirement that a key takes from changes of other keys, since none implies another.
+	inherited map[volume.Key]Condition
+	// unknown represents the changes before the restored index, whose keys this replica never saw.
 	unknown Condition
 }
 
 // NewTracker returns a tracker for a replica that restored its state at restoredIndex.
 func NewTracker(restoredIndex uint64) *Tracker {
-	tracker := &Tracker{changes: map[volume.Key][volume.RegionCount]Requirement{}, borrowed: map[volume.Key]Condition{}}
+	tracker := &Tracker{changes: map[volume.Key][volume.RegionCount]Requirement{}, inherited: map[volume.Key]Condition{}}
 	tracker.unknown.AddCumulative(restoredIndex)
 	return tracker
 }
@@ -85,10 +85,10 @@ func (tracker *Tracker) Record(key volume.Key, holders volume.RegionSet, index, 
 	tracker.changes[key] = requirements
 }
 
-// RecordIndirect is Record for a key that stands for others, and is not recalled itself.
+// RecordIndirect is Record for a key that represents others, and is not recalled itself.
 func (tracker *Tracker) RecordIndirect(key volume.Key, holders volume.RegionSet, index, barrierTerm uint64) {
 	for region := range holders.All() {
-		tracker.borrowed[key] = append(tracker.borrowed[key], Requirement{Region: region, Index: index, BarrierTerm: barrierTerm})
+		tracker.inherited[key] = append(tracker.inherited[key], Requirement{Region: region, Index: index, BarrierTerm: barrierTerm})
 	}
 }
 
@@ -96,9 +96,9 @@ func (tracker *Tracker) RecordIndirect(key volume.Key, holders volume.RegionSet,
 // it no longer depends on the subtrees that it left, whose holders may still cache it.
 func (tracker *Tracker) Inherit(key volume.Key, condition Condition) {
 	for _, requirement := range condition {
-		if borrowed := tracker.borrowed[key]; !requirement.IsCumulative {
-			borrowed.Add(requirement)
-			tracker.borrowed[key] = borrowed
+		if inherited := tracker.inherited[key]; !requirement.IsCumulative {
+			inherited.Add(requirement)
+			tracker.inherited[key] = inherited
 		}
 	}
 }
@@ -108,7 +108,7 @@ func (tracker *Tracker) Collect(key volume.Key, condition *Condition) {
 	for _, requirement := range tracker.unknown {
 		condition.Add(requirement)
 	}
-	*condition = append(*condition, tracker.borrowed[key]...)
+	*condition = append(*condition, tracker.inherited[key]...)
 	for _, requirement := range tracker.changes[key] {
 		if requirement.Index != 0 {
 			condition.Add(requirement)
@@ -119,9 +119,9 @@ func (tracker *Tracker) Collect(key volume.Key, condition *Condition) {
 // Prune forgets the requirements that are met.
 func (tracker *Tracker) Prune(isMet func(Requirement) bool) {
 	tracker.unknown = slices.DeleteFunc(tracker.unknown, isMet)
-	for key, condition := range tracker.borrowed {
-		if tracker.borrowed[key] = slices.DeleteFunc(condition, isMet); len(tracker.borrowed[key]) == 0 {
-			delete(tracker.borrowed, key)
+	for key, condition := range tracker.inherited {
+		if tracker.inherited[key] = slices.DeleteFunc(condition, isMet); len(tracker.inherited[key]) == 0 {
+			delete(tracker.inherited, key)
 		}
 	}
 	isPending := func(requirement Requirement) bool { return requirement.Index != 0 && !isMet(requirement) }

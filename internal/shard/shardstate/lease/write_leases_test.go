@@ -20,7 +20,7 @@ type writeFixture struct {
 	confirmedIndex uint64
 }
 
-// writeOutcome is what the client of one request has been told.
+// writeOutcome is what the client of one request has received.
 type writeOutcome struct {
 	client                  *modelClient
 	granted                 *lease.WriteLease
