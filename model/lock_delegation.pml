@@ -12,7 +12,7 @@
 #define NO_CLIENT 3
 #define BIT(n) (1 << (n))
 
-mtype = { DELEGATED, CONTESTED, YIELDED,
+mtype = { DELEGATED, CONTENDED, YIELDED,
           REQUESTING, QUEUED, HOLDING, UNLOCKED, PURGED }
 
 /* The state after the last entry, and the earlier one that the replica has applied. */
@@ -106,10 +106,10 @@ inline take_lock(c) {
 
 inline end_grant(c) { clients[c].has_grant = false; clients[c].must_return_lease = true }
 
-#ifdef BREAK_OTHER_REGION_CONTESTS
-#define CONTESTS(c) false
+#ifdef BREAK_OTHER_REGION_CONTENDS
+#define CONTENDS(c) false
 #else
-#define CONTESTS(c) ((c == REMOTE || clients[c].is_void) && committed.status == DELEGATED && !is_expired)
+#define CONTENDS(c) ((c == REMOTE || clients[c].is_void) && committed.status == DELEGATED && !is_expired)
 #endif
 #ifdef BREAK_EXPIRY_ENDS_THE_EPOCH
 #define LEARNS_EXPIRY false
@@ -122,7 +122,7 @@ inline end_grant(c) { clients[c].has_grant = false; clients[c].must_return_lease
   :: d_step { IS_LIVE(c) && clients[c].phase == REQUESTING && committed.holder == NO_CLIENT && !IS_DELEGATED -> committed.holder = c; take_lock(c) } \
   :: d_step { IS_LIVE(c) && clients[c].phase == REQUESTING && committed.holder != NO_CLIENT && clients[committed.holder].phase == UNLOCKED && \
               IS_LIVE(committed.holder) && !clients[committed.holder].is_dirty -> committed.holder = c; take_lock(c) } \
-  :: d_step { IS_LIVE(c) && clients[c].phase == REQUESTING && committed.holder == NO_CLIENT && CONTESTS(c) -> committed.status = CONTESTED } \
+  :: d_step { IS_LIVE(c) && clients[c].phase == REQUESTING && committed.holder == NO_CLIENT && CONTENDS(c) -> committed.status = CONTENDED } \
   :: d_step { IS_LIVE(c) && clients[c].phase == HOLDING -> clients[c].phase = UNLOCKED } \
   :: d_step { IS_LIVE(c) && clients[c].phase == UNLOCKED && clients[c].is_dirty -> clients[c].is_dirty = false } \
   :: d_step { IS_LIVE(c) && clients[c].phase == UNLOCKED && !clients[c].is_dirty && committed.holder == c -> committed.holder = NO_CLIENT }
@@ -161,7 +161,7 @@ active proctype cluster() {
   ENROLLED_STEPS(1)
 
   :: d_step { has_region_lease && IS_BEHIND -> apply_entries() }
-  :: d_step { has_region_lease && !is_yielding && IS_UNLEASED && (applied.status == CONTESTED || is_idle_yield_allowed) ->
+  :: d_step { has_region_lease && !is_yielding && IS_UNLEASED && (applied.status == CONTENDED || is_idle_yield_allowed) ->
        is_yielding = true; is_yield_in_flight = true }
   :: d_step { is_yield_in_flight -> is_yield_in_flight = false; committed.status = YIELDED }
   :: d_step { lease_holder != NO_CLIENT && IS_REVOCABLE -> lease_holder = NO_CLIENT }

@@ -36,7 +36,7 @@ func (replica *Replica) startLockLease(current *call, now time.Time) {
 	asked := current.GetAcquireWriteLease()
 	scope, isUnlocked := replica.findUnlockedScope(asked)
 	switch status, region := replica.state.Delegations.GetStatus(scope); {
-	case isUnlocked && (status == lock.Contested || status == lock.Frozen || status == lock.Delegated && region == replica.Region && replica.locks.isYielding[scope]):
+	case isUnlocked && (status == lock.Contended || status == lock.Frozen || status == lock.Delegated && region == replica.Region && replica.locks.isYielding[scope]):
 		replica.locks.parked = append(replica.locks.parked, current)
 	case isUnlocked && replica.getLockEnrollment(current.attachment.connection.GetSession(), scope) != 0:
 		replica.claimWriteLease(current, now)
@@ -109,16 +109,16 @@ func (replica *Replica) resumeLockLeases(now time.Time) {
 	}
 }
 
-// yieldDelegations gives back the directories that are contested or idle, once their leases with locks have ended.
+// yieldDelegations gives back the directories that are contended or idle, once their leases with locks have ended.
 func (replica *Replica) yieldDelegations(now time.Time) {
 	state, due := &replica.locks, map[volume.InodeID]uint64{}
 	for scope, index := range replica.state.Delegations.All() {
 		switch status, region := replica.state.Delegations.GetStatus(scope); {
-		case status != lock.Delegated && status != lock.Contested || region != replica.Region || !replica.holdsGeneration():
+		case status != lock.Delegated && status != lock.Contended || region != replica.Region || !replica.holdsGeneration():
 			delete(state.useTimes, scope)
 		case state.useTimes[scope].IsZero() && status == lock.Delegated:
 			state.useTimes[scope] = now
-		case !state.isYielding[scope] && (status == lock.Contested || now.Sub(state.useTimes[scope]) >= delegationIdleTime):
+		case !state.isYielding[scope] && (status == lock.Contended || now.Sub(state.useTimes[scope]) >= delegationIdleTime):
 			due[scope] = index
 		}
 	}
@@ -129,7 +129,7 @@ func (replica *Replica) yieldDelegations(now time.Time) {
 	for granted := range replica.writeLeases.All() {
 		if _, isDue := due[granted.LockScope]; isDue && granted.LockEnrollment != 0 {
 			delete(unused, granted.LockScope)
-			if status, _ := replica.state.Delegations.GetStatus(granted.LockScope); status == lock.Contested {
+			if status, _ := replica.state.Delegations.GetStatus(granted.LockScope); status == lock.Contended {
 				replica.writeLeases.RecallLease(granted, now)
 			} else {
 				state.useTimes[granted.LockScope] = now

@@ -868,11 +868,11 @@ type LockDelegation struct {
 	// The entry that began the delegation.
 	Index uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	// Another region has asked for a lock, last at this time.
-	IsContested            bool  `protobuf:"varint,4,opt,name=is_contested,json=isContested,proto3" json:"is_contested,omitempty"`
-	ContestUnixNanoseconds int64 `protobuf:"fixed64,5,opt,name=contest_unix_nanoseconds,json=contestUnixNanoseconds,proto3" json:"contest_unix_nanoseconds,omitempty"`
-	IsYielded              bool  `protobuf:"varint,6,opt,name=is_yielded,json=isYielded,proto3" json:"is_yielded,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	IsContended               bool  `protobuf:"varint,4,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`
+	ContentionUnixNanoseconds int64 `protobuf:"fixed64,5,opt,name=contention_unix_nanoseconds,json=contentionUnixNanoseconds,proto3" json:"contention_unix_nanoseconds,omitempty"`
+	IsYielded                 bool  `protobuf:"varint,6,opt,name=is_yielded,json=isYielded,proto3" json:"is_yielded,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *LockDelegation) Reset() {
@@ -926,16 +926,16 @@ func (x *LockDelegation) GetIndex() uint64 {
 	return 0
 }
 
-func (x *LockDelegation) GetIsContested() bool {
+func (x *LockDelegation) GetIsContended() bool {
 	if x != nil {
-		return x.IsContested
+		return x.IsContended
 	}
 	return false
 }
 
-func (x *LockDelegation) GetContestUnixNanoseconds() int64 {
+func (x *LockDelegation) GetContentionUnixNanoseconds() int64 {
 	if x != nil {
-		return x.ContestUnixNanoseconds
+		return x.ContentionUnixNanoseconds
 	}
 	return 0
 }
@@ -1190,15 +1190,15 @@ const file_internal_pb_metapb_lock_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\x04R\bclientId\x12,\n" +
 	"\x06ranges\x18\x03 \x03(\v2\x14.kivo.meta.LockRangeR\x06ranges\x12!\n" +
-	"\fis_abandoned\x18\x04 \x01(\bR\visAbandoned\"\xda\x01\n" +
+	"\fis_abandoned\x18\x04 \x01(\bR\visAbandoned\"\xe0\x01\n" +
 	"\x0eLockDelegation\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12!\n" +
-	"\fis_contested\x18\x04 \x01(\bR\visContested\x128\n" +
-	"\x18contest_unix_nanoseconds\x18\x05 \x01(\x10R\x16contestUnixNanoseconds\x12\x1d\n" +
+	"\fis_contended\x18\x04 \x01(\bR\visContended\x12>\n" +
+	"\x1bcontention_unix_nanoseconds\x18\x05 \x01(\x10R\x19contentionUnixNanoseconds\x12\x1d\n" +
 	"\n" +
 	"is_yielded\x18\x06 \x01(\bR\tisYielded\"^\n" +
 	"\x0eLockEnrollment\x12\x16\n" +

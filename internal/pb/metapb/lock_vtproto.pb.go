@@ -295,8 +295,8 @@ func (m *LockDelegation) CloneVT() *LockDelegation {
 	r.Region = m.Region
 	r.Generation = m.Generation
 	r.Index = m.Index
-	r.IsContested = m.IsContested
-	r.ContestUnixNanoseconds = m.ContestUnixNanoseconds
+	r.IsContended = m.IsContended
+	r.ContentionUnixNanoseconds = m.ContentionUnixNanoseconds
 	r.IsYielded = m.IsYielded
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1104,15 +1104,15 @@ func (m *LockDelegation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x30
 	}
-	if m.ContestUnixNanoseconds != 0 {
+	if m.ContentionUnixNanoseconds != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ContestUnixNanoseconds))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ContentionUnixNanoseconds))
 		i--
 		dAtA[i] = 0x29
 	}
-	if m.IsContested {
+	if m.IsContended {
 		i--
-		if m.IsContested {
+		if m.IsContended {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1568,10 +1568,10 @@ func (m *LockDelegation) SizeVT() (n int) {
 	if m.Index != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
 	}
-	if m.IsContested {
+	if m.IsContended {
 		n += 2
 	}
-	if m.ContestUnixNanoseconds != 0 {
+	if m.ContentionUnixNanoseconds != 0 {
 		n += 9
 	}
 	if m.IsYielded {
@@ -3434,7 +3434,7 @@ func (m *LockDelegation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsContested", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsContended", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3451,16 +3451,16 @@ func (m *LockDelegation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-			m.IsContested = bool(v != 0)
+			m.IsContended = bool(v != 0)
 		case 5:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ContestUnixNanoseconds", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ContentionUnixNanoseconds", wireType)
 			}
-			m.ContestUnixNanoseconds = 0
+			m.ContentionUnixNanoseconds = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ContestUnixNanoseconds = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ContentionUnixNanoseconds = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 6:
 			if wireType != 0 {

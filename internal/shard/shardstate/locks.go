@@ -46,7 +46,7 @@ func (apply *application) updateDelegation(session volume.SessionID, operation *
 	case status == lock.Delegated && region == apply.origin && mayEnroll:
 		apply.Delegations.Enroll(apply.store, session, apply.origin, generation, apply.index)
 	case status == lock.Delegated && region != apply.origin, status == lock.Undelegated && !isOwner:
-		apply.Delegations.Contest(apply.store, scope, apply.getTime())
+		apply.Delegations.RecordContention(apply.store, scope, apply.getTime())
 	}
 }
 

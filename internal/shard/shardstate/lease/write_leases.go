@@ -13,7 +13,7 @@ import (
 const (
 	// MaxHolderWriteLeaseCount is the number of write leases of one client in one shard past which each grant is recalled at once.
 	MaxHolderWriteLeaseCount = 32 << 10
-	// AllIndexes, as a blocked index, stands for every entry.
+	// AllIndexes, as a blocked index, means every entry.
 	AllIndexes = 0
 )
 
@@ -96,7 +96,7 @@ type holderLeases struct {
 	epoch uint64
 }
 
-// NewWriteLeases returns an empty table whose leases end with the subleases of their holders. isMet judges conditions.
+// NewWriteLeases returns an empty table whose leases end with the subleases of their holders. isMet evaluates conditions.
 func NewWriteLeases(subleases *Subleases, isMet func(Requirement) bool) *WriteLeases {
 	return &WriteLeases{
 		subleases: subleases, isMet: isMet,
@@ -225,32 +225,32 @@ func (table *WriteLeases) Expire(now time.Time) (revoked []*WriteLease) {
 		// The new epoch keeps a later renewal from reviving the lease.
 		table.subleases.reset(lease.Holder)
 	}
-	var lapsedHolders []*Holder
+	var expiredHolders []*Holder
 	for holder, leases := range table.byHolder {
 		if leases.epoch != holder.epoch {
-			lapsedHolders = append(lapsedHolders, holder)
+			expiredHolders = append(expiredHolders, holder)
 		}
 	}
-	for _, holder := range sortHolders(lapsedHolders) {
+	for _, holder := range sortHolders(expiredHolders) {
 		table.Prune(holder, now)
 	}
-	var lapsedLeases []*WriteLease
+	var expiredLeases []*WriteLease
 	for lease := range table.recalled {
 		if lease.IsGranted && lease.HasLapsed() && lease.Key.Kind == volume.KindInode {
-			lapsedLeases = append(lapsedLeases, lease)
+			expiredLeases = append(expiredLeases, lease)
 		}
 	}
-	for _, lease := range sortLeases(lapsedLeases) {
+	for _, lease := range sortLeases(expiredLeases) {
 		table.unblockTransfers(lease)
 	}
 	return revoked
 }
 
-// unblockTransfers lets rights move past a lapsed lease with locks, since one transfer may cover a whole subtree.
+// unblockTransfers lets rights move past an expired lease with locks, since one transfer may cover a whole subtree.
 // The lease stays queued, which is enough to exclude other locks: no other replica grants any on its file.
-func (table *WriteLeases) unblockTransfers(lapsed *WriteLease) {
-	table.unblock(lapsed)
-	table.cancel(slices.DeleteFunc(slices.Clone(table.queues[lapsed.Key]), func(lease *WriteLease) bool {
+func (table *WriteLeases) unblockTransfers(expired *WriteLease) {
+	table.unblock(expired)
+	table.cancel(slices.DeleteFunc(slices.Clone(table.queues[expired.Key]), func(lease *WriteLease) bool {
 		return lease.IsGranted || len(lease.blockedIndexes) == 0
 	}))
 }

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// MaxDelegationCount bounds the delegated and the recently contested directories of one shard.
+	// MaxDelegationCount bounds the delegated and the recently contended directories of one shard.
 	MaxDelegationCount = 4096
 	// coolDownTime is how long a directory is not delegated after a region other than the owner has locked in it.
 	coolDownTime = time.Minute
@@ -28,8 +28,8 @@ const (
 	Undelegated DelegationStatus = iota
 	// Delegated locks are granted by enrolled sessions to themselves, under write leases of one replica.
 	Delegated
-	// Contested locks wait until that replica has recalled those leases, and yields.
-	Contested
+	// Contended locks wait until that replica has recalled those leases, and yields.
+	Contended
 	// Frozen locks wait until every session that was enrolled with the ended generation has withdrawn or is fenced.
 	Frozen
 )
@@ -81,8 +81,8 @@ func (delegations *Delegations) GetStatus(scope volume.InodeID) (DelegationStatu
 	}
 	region := volume.Region(delegation.Region)
 	switch isActive := delegations.isActive(region, delegation.Generation); {
-	case isActive && delegation.IsContested:
-		return Contested, region
+	case isActive && delegation.IsContended:
+		return Contended, region
 	case isActive:
 		return Delegated, region
 	case delegations.counts[regionGeneration{delegation.Region, delegation.Generation}] > 0:
@@ -125,18 +125,18 @@ func (delegations *Delegations) Delegate(store kv.Writer, scope volume.InodeID, 
 func (delegations *Delegations) isUnused(scope volume.InodeID, now time.Time) bool {
 	status, _ := delegations.GetStatus(scope)
 	delegation := delegations.byScope[scope]
-	return status == Undelegated && (!delegation.GetIsYielded() || getContestAge(delegation, now) >= coolDownTime)
+	return status == Undelegated && (!delegation.GetIsYielded() || getContentionAge(delegation, now) >= coolDownTime)
 }
 
-// getContestAge also counts a time in the future, which a stepped wall clock leaves behind.
-func getContestAge(delegation *metapb.LockDelegation, now time.Time) time.Duration {
-	return now.Sub(time.Unix(0, delegation.ContestUnixNanoseconds)).Abs()
+// getContentionAge also counts a time in the future, which a stepped wall clock leaves behind.
+func getContentionAge(delegation *metapb.LockDelegation, now time.Time) time.Duration {
+	return now.Sub(time.Unix(0, delegation.ContentionUnixNanoseconds)).Abs()
 }
 
-// Contest records that another region locks in scope. It ends a delegation, and extends the cool-down of one that has ended.
-func (delegations *Delegations) Contest(store kv.Writer, scope volume.InodeID, now time.Time) {
-	if delegation := delegations.byScope[scope]; delegation != nil && getContestAge(delegation, now) >= coolDownRenewalInterval {
-		delegation.IsContested, delegation.ContestUnixNanoseconds = true, now.UnixNano()
+// RecordContention records that another region locks in scope. It ends a delegation, and extends the cool-down of one that has ended.
+func (delegations *Delegations) RecordContention(store kv.Writer, scope volume.InodeID, now time.Time) {
+	if delegation := delegations.byScope[scope]; delegation != nil && getContentionAge(delegation, now) >= coolDownRenewalInterval {
+		delegation.IsContended, delegation.ContentionUnixNanoseconds = true, now.UnixNano()
 		delegations.save(store, scope, delegation)
 	}
 }
@@ -145,7 +145,7 @@ func (delegations *Delegations) Contest(store kv.Writer, scope volume.InodeID, n
 func (delegations *Delegations) Yield(store kv.Writer, scope volume.InodeID, index uint64) {
 	switch delegation := delegations.byScope[scope]; {
 	case delegation == nil || delegation.Index != index:
-	case delegation.IsContested:
+	case delegation.IsContended:
 		delegation.IsYielded = true
 		delegations.save(store, scope, delegation)
 	default:

@@ -14,9 +14,9 @@ const (
 	// mixedBucketCount is the time for which a mix must last before it is acted on. The work
 	// passing from one region to another looks mixed for a moment, at a few writes a second.
 	mixedBucketCount = 4
-	// moveDecayBucketCount is the time without a contest that takes one move off a subtree's count.
+	// moveDecayBucketCount is the time without contention that takes one move off a subtree's count.
 	moveDecayBucketCount = 30
-	// maxMoveCount is the number of recent moves after which a contested subtree waits at the hub.
+	// maxMoveCount is the number of recent moves after which a contended subtree waits at the hub.
 	maxMoveCount = 3
 )
 
@@ -115,13 +115,13 @@ func (plan *Plan) classifySubtree(current *node, series *history, record *metapb
 		minCount = minSharedWriteCount
 	}
 	recent := classifyTraffic(series, baseWindow, minCount)
-	isContested := recent.isDominated && uint32(recent.region) != record.AssignedRegion
-	if isContested {
-		current.lastContestBucket = plan.traffic.bucket
-	} else if current.moveCount > 0 && plan.traffic.bucket-current.lastContestBucket >= moveDecayBucketCount {
-		current.moveCount, current.lastContestBucket = current.moveCount-1, plan.traffic.bucket
+	isContended := recent.isDominated && uint32(recent.region) != record.AssignedRegion
+	if isContended {
+		current.lastContentionBucket = plan.traffic.bucket
+	} else if current.moveCount > 0 && plan.traffic.bucket-current.lastContentionBucket >= moveDecayBucketCount {
+		current.moveCount, current.lastContentionBucket = current.moveCount-1, plan.traffic.bucket
 	}
-	if isContested && current.moveCount >= maxMoveCount && volume.Region(record.AssignedRegion) != plan.hub {
+	if isContended && current.moveCount >= maxMoveCount && volume.Region(record.AssignedRegion) != plan.hub {
 		return recent, true
 	}
 	if window := getWindow(current.moveCount); window > baseWindow {
@@ -157,7 +157,7 @@ func (plan *Plan) evaluate(current *node, record *metapb.OwnershipRecord, moveBu
 	for _, child := range plan.children[current.inode] {
 		// Otherwise the children would make the moves that their parent is too damped to make.
 		if current.moveCount > child.moveCount {
-			child.moveCount, child.lastContestBucket = current.moveCount, current.lastContestBucket
+			child.moveCount, child.lastContentionBucket = current.moveCount, current.lastContentionBucket
 		}
 		isMoved = plan.evaluate(child, record, moveBucket, depth+1) || isMoved
 	}
@@ -249,7 +249,7 @@ func (plan *Plan) isWholeSubtree(current *node, series *history, result trafficC
 func (plan *Plan) move(current *node, record *metapb.OwnershipRecord, assignedRegion volume.Region, reason metapb.Reason) {
 	if uint32(assignedRegion) != record.AssignedRegion {
 		current.moveCount++
-		current.lastContestBucket = plan.traffic.bucket
+		current.lastContentionBucket = plan.traffic.bucket
 	}
 	current.moveBucket = plan.traffic.bucket
 	plan.Moves = append(plan.Moves, &metapb.SetRecord{

@@ -65,8 +65,8 @@ type node struct {
 	// moveCount is the number of recent moves. It shrinks while no other region dominates.
 	moveCount int
 	// mixedCount is the number of consecutive evaluations that found no dominant region.
-	mixedCount                    int
-	moveBucket, lastContestBucket int64
+	mixedCount                       int
+	moveBucket, lastContentionBucket int64
 }
 
 // Traffic counts the recent writes of each region per subtree, in sliding windows.

@@ -20,15 +20,15 @@ func checkOrdering(finding *Finding, operations []*operation) {
 
 	writes := append([]*operation{newInitialWrite(history.InitialValue)}, filterOperations(operations, isKind(history.Write))...)
 	writesByValue := indexWrites(writes)
-	isContested := make(map[*operation]bool)
+	isContended := make(map[*operation]bool)
 	for index, write := range writes {
-		isContested[write] = slices.ContainsFunc(writes[:index], func(earlier *operation) bool {
+		isContended[write] = slices.ContainsFunc(writes[:index], func(earlier *operation) bool {
 			return earlier.Mount != write.Mount && isBufferedBefore(earlier, write) && earlier.End > write.Start
 		})
 	}
 	for _, read := range filterOperations(operations, isObservation) {
 		latest := findLatestWrite(writes, read)
-		if isContested[latest] {
+		if isContended[latest] {
 			finding.EvidenceCount++
 		}
 		for _, value := range read.Result.Values {
