@@ -95,7 +95,7 @@ func (replica *Replica) endObsoleteLeases(now time.Time) {
 		if granted.LockEnrollment != replica.state.Delegations.GetEnrollmentIndex(granted.GetSession(), replica.Region) {
 			granted.LockEnrollment = 0
 		}
-		return granted.LockEnrollment == 0 && (granted.HasLapsed() || replica.state.IsFenced(granted.GetSession()))
+		return granted.LockEnrollment == 0 && (granted.HasEpochEnded() || replica.state.IsFenced(granted.GetSession()))
 	}, now)
 }
 

@@ -57,8 +57,8 @@ func (lease *WriteLease) IsRecalled() bool { return !lease.RecallTime.IsZero() }
 
 func (lease *WriteLease) isRevocable() bool { return lease.IsGranted && lease.LockEnrollment == 0 }
 
-// HasLapsed reports whether the epoch in which lease was granted has ended.
-func (lease *WriteLease) HasLapsed() bool { return lease.epoch != lease.Holder.epoch }
+// HasEpochEnded reports whether the epoch in which lease was granted has ended.
+func (lease *WriteLease) HasEpochEnded() bool { return lease.epoch != lease.Holder.epoch }
 
 // conflictsWith is false within one session, whose client commits the changes of a file in order.
 func (lease *WriteLease) conflictsWith(other *WriteLease) bool {
@@ -217,7 +217,7 @@ func (table *WriteLeases) GrantConfirmed(now time.Time) {
 // Expire revokes the recalled leases of holders whose term has run out, and returns them. It also ends the leases of past epochs.
 func (table *WriteLeases) Expire(now time.Time) (revoked []*WriteLease) {
 	for lease := range table.recalled {
-		if lease.IsGranted && !lease.HasLapsed() && lease.Holder.isExpired(now) {
+		if lease.IsGranted && !lease.HasEpochEnded() && lease.Holder.isExpired(now) {
 			revoked = append(revoked, lease)
 		}
 	}
@@ -236,7 +236,7 @@ func (table *WriteLeases) Expire(now time.Time) (revoked []*WriteLease) {
 	}
 	var expiredLeases []*WriteLease
 	for lease := range table.recalled {
-		if lease.IsGranted && lease.HasLapsed() && lease.Key.Kind == volume.KindInode {
+		if lease.IsGranted && lease.HasEpochEnded() && lease.Key.Kind == volume.KindInode {
 			expiredLeases = append(expiredLeases, lease)
 		}
 	}
@@ -264,7 +264,7 @@ func (table *WriteLeases) Prune(holder *Holder, now time.Time) {
 	leases.epoch = holder.epoch
 	var ended []*WriteLease
 	for _, lease := range leases.byID {
-		if lease.isRevocable() && lease.HasLapsed() || !lease.IsGranted && holder.isDisconnected {
+		if lease.isRevocable() && lease.HasEpochEnded() || !lease.IsGranted && holder.isDisconnected {
 			ended = append(ended, lease)
 		}
 	}
