@@ -219,14 +219,22 @@ The new `ordering` check had 785 violations in 70 s before write leases, and `lo
 | Dev cluster on a busy 32-core host, 2 nodes and 2 mounts per region | `9e96aa9` | 30, of 28 kinds, held for up to 8 s | 1.84 million | passed |
 | Dev cluster of limited capacity on 8 cores, before local lock grants | `ad246f4` | 4: `full-volume`, killed and paused mounts | 0.61 million | passed |
 
-The slow `rename` overlapped slow disks and the rebuild of europe; its cause is unknown. Those faults ran up to 4.7 s later than planned, and
-the history passes with their actual times.
-
 The VMs recorded 12 mounts, while 6 more made 900 `publisher` requests/s. Their faults were:
 
 - Power loss of a region, of a survivor while that region was down, and twice of all nodes.
 - A region's disks wiped, an old disk, all disks at 150 operations/s, and a disk that hung for 36 s.
 - Partitions of a region and of a client host, a one-way cut, flapping, a paused node, and paused or killed mounts.
 - Delays of 1.5 and 3.2 s, and 10% packet loss.
+
+## The rename of 32 s
+
+The first guess was the record of the faults, which ran up to 4.7 s late. That was wrong: the same plan on `6202a39`, with the actual time
+of each fault, had a step of 35.3 s. A quorum was available too. During the 32 s, that mount completed 877 other changes, at most 0.54 s apart, and none failed.
+
+The step was two `rename` calls, to another directory and back, timed as one. Each call is now a step of its own, with the same limit.
+
+Each waited for Linux's mutex of renames between directories, which the workloads saturate on every mount. In the first run, single renames of that mount had a median of 2 to 9 s
+before the slow disks. With all disks at 150 operations/s, the longest took 19.8 s, and in the second run 29.6 s. There, none of them
+returned for 13 s, until the disks recovered. So a single call can still pass 30 s under this load.
 
 Several bugs of earlier runs showed only once in millions of operations, so rarer ones may remain.

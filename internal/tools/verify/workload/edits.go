@@ -110,12 +110,13 @@ func writeEditedFile(c *client, key string) {
 	edits, final := drawEdits(c.getEditSeed(key))
 	c.call(history.Operation{Kind: history.Write, Key: key, Method: fmt.Sprint(edits), Size: int64(len(final)), StoresData: true}, func(result *history.Result) error {
 		return useFile(c.getPath(key), os.O_RDWR|os.O_CREATE, func(file *os.File) error {
-			defer func() { result.StepEnds = append(result.StepEnds, c.Clock.Now()) }()
+			endStep := func() { result.StepEnds = append(result.StepEnds, c.Clock.Now()) }
+			defer endStep()
 			var content []byte
 			for index, next := range edits {
-				result.StepEnds = append(result.StepEnds, c.Clock.Now())
+				endStep()
 				content = next.applyToContent(content)
-				if err := c.applyToFile(next, file); err != nil {
+				if err := c.applyToFile(next, file, endStep); err != nil {
 					return fmt.Errorf("edit %d: %w", index, err)
 				}
 				if next.kind != editReadBack {
@@ -135,7 +136,7 @@ func writeEditedFile(c *client, key string) {
 	})
 }
 
-func (c *client) applyToFile(e edit, file *os.File) (err error) {
+func (c *client) applyToFile(e edit, file *os.File, endStep func()) (err error) {
 	switch e.kind {
 	case editWrite:
 		_, err = file.WriteAt(e.data, e.offset)
@@ -148,7 +149,7 @@ func (c *client) applyToFile(e edit, file *os.File) (err error) {
 	case editTruncateByPath:
 		err = os.Truncate(file.Name(), e.offset)
 	case editRename, editRelink:
-		err = moveAndReturn(e.kind, file.Name(), c.getPath(remoteDirectory, c.generateValue().String()))
+		err = moveAndReturn(e.kind, file.Name(), c.getPath(remoteDirectory, c.generateValue().String()), endStep)
 	case editSync:
 		err = file.Sync()
 	case editSleep:
@@ -158,14 +159,17 @@ func (c *client) applyToFile(e edit, file *os.File) (err error) {
 }
 
 // moveAndReturn leaves the file at name with its content, after it had only temporaryName for a moment.
-func moveAndReturn(kind editKind, name, temporaryName string) error {
+// It calls endStep after each system call, because each can wait in the kernel's queue of renames.
+func moveAndReturn(kind editKind, name, temporaryName string, endStep func()) error {
 	for _, move := range [][2]string{{name, temporaryName}, {temporaryName, name}} {
 		var err error
 		if kind == editRename {
 			err = renamePath(move[0], move[1], 0)
 		} else if err = os.Link(move[0], move[1]); err == nil {
+			endStep()
 			err = os.Remove(move[0])
 		}
+		endStep()
 		if err != nil {
 			return err
 		}
