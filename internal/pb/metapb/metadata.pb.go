@@ -84,8 +84,10 @@ type ClientFrame struct {
 	// IDs of invalidations that the client and its kernel have processed, and of returned write leases, in any order.
 	AcknowledgedInvalidations []uint64   `protobuf:"varint,3,rep,packed,name=acknowledged_invalidations,json=acknowledgedInvalidations,proto3" json:"acknowledged_invalidations,omitempty"`
 	Heartbeat                 *Heartbeat `protobuf:"bytes,4,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// The client's own region, sent with attach. Without it, the node assumes its own.
+	Region        *uint32 `protobuf:"varint,5,opt,name=region,proto3,oneof" json:"region,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClientFrame) Reset() {
@@ -144,6 +146,13 @@ func (x *ClientFrame) GetHeartbeat() *Heartbeat {
 		return x.Heartbeat
 	}
 	return nil
+}
+
+func (x *ClientFrame) GetRegion() uint32 {
+	if x != nil && x.Region != nil {
+		return *x.Region
+	}
+	return 0
 }
 
 type ServerFrame struct {
@@ -1875,12 +1884,14 @@ var File_internal_pb_metapb_metadata_proto protoreflect.FileDescriptor
 
 const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\n" +
-	"!internal/pb/metapb/metadata.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\x1a\"internal/pb/metapb/namespace.proto\x1a$internal/pb/metapb/write_lease.proto\"\xe1\x01\n" +
+	"!internal/pb/metapb/metadata.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\x1a\"internal/pb/metapb/namespace.proto\x1a$internal/pb/metapb/write_lease.proto\"\x89\x02\n" +
 	"\vClientFrame\x12/\n" +
 	"\x06attach\x18\x01 \x01(\v2\x17.kivo.meta.SessionTokenR\x06attach\x12.\n" +
 	"\brequests\x18\x02 \x03(\v2\x12.kivo.meta.RequestR\brequests\x12=\n" +
 	"\x1aacknowledged_invalidations\x18\x03 \x03(\x04R\x19acknowledgedInvalidations\x122\n" +
-	"\theartbeat\x18\x04 \x01(\v2\x14.kivo.meta.HeartbeatR\theartbeat\"C\n" +
+	"\theartbeat\x18\x04 \x01(\v2\x14.kivo.meta.HeartbeatR\theartbeat\x12\x1b\n" +
+	"\x06region\x18\x05 \x01(\rH\x00R\x06region\x88\x01\x01B\t\n" +
+	"\a_region\"C\n" +
 	"\vServerFrame\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.kivo.meta.ServerMessageR\bmessages\"\xc3\x02\n" +
 	"\rServerMessage\x121\n" +
@@ -2133,6 +2144,7 @@ func file_internal_pb_metapb_metadata_proto_init() {
 	file_internal_pb_metapb_lock_proto_init()
 	file_internal_pb_metapb_namespace_proto_init()
 	file_internal_pb_metapb_write_lease_proto_init()
+	file_internal_pb_metapb_metadata_proto_msgTypes[0].OneofWrappers = []any{}
 	file_internal_pb_metapb_metadata_proto_msgTypes[2].OneofWrappers = []any{
 		(*ServerMessage_Response)(nil),
 		(*ServerMessage_Invalidation)(nil),

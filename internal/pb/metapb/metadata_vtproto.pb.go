@@ -39,6 +39,10 @@ func (m *ClientFrame) CloneVT() *ClientFrame {
 		copy(tmpContainer, rhs)
 		r.AcknowledgedInvalidations = tmpContainer
 	}
+	if rhs := m.Region; rhs != nil {
+		tmpVal := *rhs
+		r.Region = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -731,6 +735,11 @@ func (m *ClientFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Region != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Region))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Heartbeat != nil {
 		size, err := m.Heartbeat.MarshalToSizedBufferVT(dAtA[:i])
@@ -2496,6 +2505,9 @@ func (m *ClientFrame) SizeVT() (n int) {
 		l = m.Heartbeat.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Region != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Region))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3430,6 +3442,26 @@ func (m *ClientFrame) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Region", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Region = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -153,6 +153,8 @@ type LogEntry struct {
 	ClusterVersion uint32 `protobuf:"varint,15,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// The proposer has no write lease on the file of the lock operation, and grants none until this entry has applied.
 	IsWriteRightIdle bool `protobuf:"varint,16,opt,name=is_write_right_idle,json=isWriteRightIdle,proto3" json:"is_write_right_idle,omitempty"`
+	// The region of the operation's client, if that is not region. Ownership follows it.
+	ClientRegion *uint32 `protobuf:"varint,20,opt,name=client_region,json=clientRegion,proto3,oneof" json:"client_region,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*LogEntry_Operation
@@ -240,6 +242,13 @@ func (x *LogEntry) GetIsWriteRightIdle() bool {
 		return x.IsWriteRightIdle
 	}
 	return false
+}
+
+func (x *LogEntry) GetClientRegion() uint32 {
+	if x != nil && x.ClientRegion != nil {
+		return *x.ClientRegion
+	}
+	return 0
 }
 
 func (x *LogEntry) GetKind() isLogEntry_Kind {
@@ -2277,14 +2286,15 @@ var File_internal_pb_metapb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/pb/metapb/shard.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\x1a!internal/pb/metapb/metadata.proto\x1a\"internal/pb/metapb/namespace.proto\x1a$internal/pb/metapb/write_lease.proto\"\xf5\x05\n" +
+	"\x1einternal/pb/metapb/shard.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\x1a!internal/pb/metapb/metadata.proto\x1a\"internal/pb/metapb/namespace.proto\x1a$internal/pb/metapb/write_lease.proto\"\xb1\x06\n" +
 	"\bLogEntry\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bproposal\x18\x03 \x01(\x04R\bproposal\x12)\n" +
 	"\x10unix_nanoseconds\x18\x04 \x01(\x10R\x0funixNanoseconds\x12'\n" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x12-\n" +
-	"\x13is_write_right_idle\x18\x10 \x01(\bR\x10isWriteRightIdle\x124\n" +
+	"\x13is_write_right_idle\x18\x10 \x01(\bR\x10isWriteRightIdle\x12(\n" +
+	"\rclient_region\x18\x14 \x01(\rH\x01R\fclientRegion\x88\x01\x01\x124\n" +
 	"\toperation\x18\x05 \x01(\v2\x14.kivo.meta.OperationH\x00R\toperation\x12.\n" +
 	"\acommand\x18\x06 \x01(\v2\x12.kivo.meta.CommandH\x00R\acommand\x12.\n" +
 	"\aacquire\x18\a \x01(\v2\x12.kivo.meta.AcquireH\x00R\aacquire\x127\n" +
@@ -2299,7 +2309,8 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\x13acquire_write_right\x18\r \x01(\v2\x1c.kivo.meta.AcquireWriteRightH\x00R\x11acquireWriteRight\x128\n" +
 	"\vyield_locks\x18\x0e \x01(\v2\x15.kivo.meta.YieldLocksH\x00R\n" +
 	"yieldLocksB\x06\n" +
-	"\x04kind\"\xe5\x01\n" +
+	"\x04kindB\x10\n" +
+	"\x0e_client_region\"\xe5\x01\n" +
 	"\aCommand\x12;\n" +
 	"\tnamespace\x18\x01 \x01(\v2\x1b.kivo.meta.NamespaceCommandH\x00R\tnamespace\x12.\n" +
 	"\x05fence\x18\x02 \x01(\v2\x16.kivo.meta.SessionListH\x00R\x05fence\x12.\n" +

@@ -32,6 +32,10 @@ func (m *LogEntry) CloneVT() *LogEntry {
 	r.UnixNanoseconds = m.UnixNanoseconds
 	r.ClusterVersion = m.ClusterVersion
 	r.IsWriteRightIdle = m.IsWriteRightIdle
+	if rhs := m.ClientRegion; rhs != nil {
+		tmpVal := *rhs
+		r.ClientRegion = &tmpVal
+	}
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isLogEntry_Kind }).CloneVT()
 	}
@@ -887,6 +891,13 @@ func (m *LogEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.ClientRegion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ClientRegion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.IsWriteRightIdle {
 		i--
@@ -2929,6 +2940,9 @@ func (m *LogEntry) SizeVT() (n int) {
 	if m.IsWriteRightIdle {
 		n += 3
 	}
+	if m.ClientRegion != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ClientRegion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4287,6 +4301,26 @@ func (m *LogEntry) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsWriteRightIdle = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClientRegion", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ClientRegion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
