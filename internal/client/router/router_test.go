@@ -32,14 +32,16 @@ func TestFailoverResendsInOrderAndReturns(t *testing.T) {
 				f.setFault(faultDead, 2)
 				f.setFault(fault, 0)
 
-				session, replies, predecessor := f.router.Session(), make(chan Reply, 20), uint64(0)
-				for range cap(replies) {
+				// A predecessor's callback must not have returned, so replies has no buffer.
+				const operationCount = 20
+				session, replies, predecessor := f.router.Session(), make(chan Reply), uint64(0)
+				for range operationCount {
 					predecessor = submitOperation(t, session, predecessor, replies)
 				}
-				for range cap(replies) {
+				for range operationCount {
 					require.EqualValues(t, 1, (<-replies).Response.GetIndex())
 				}
-				require.Len(t, f.nodes[1].operations, cap(replies))
+				require.Len(t, f.nodes[1].operations, operationCount)
 				for index, operation := range f.nodes[1].operations {
 					require.EqualValues(t, index+1, operation.GetSequence())
 					require.EqualValues(t, 1, operation.GetLowWatermark())
