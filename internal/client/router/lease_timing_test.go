@@ -11,7 +11,8 @@ import (
 // A replica times a sublease from when it receives the heartbeat, so a client may count on no later start than its send time.
 func TestLeaseIsCountedFromTheSendTimeOfItsHeartbeat(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		const grantedDuration, replyDelay = 2 * time.Second, 2 * tickInterval
+		// The reply arrives between two ticks. A simultaneous tick could send the next heartbeat, which renews the lease too.
+		const grantedDuration, replyDelay = 2 * time.Second, 2*tickInterval + tickInterval/4
 		_, lease := f.read()
 		time.Sleep(time.Second)
 		f.setFault(faultSilent, 0)
