@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -92,14 +93,6 @@ func (server *Server) DeleteChunks(ctx context.Context, messages []*metapb.Chunk
 	return nil
 }
 
-func (replica *replica) deleteLocally(references []chunk.Reference) error {
-	if len(references) == 0 {
-		return nil
-	}
-	replica.metrics.deletedChunks.Add(float64(len(references)))
-	return replica.store.Delete(references)
-}
-
 // SweepFunc reports for each of references, which all belong to shard, whether
 // the shard has logged that no extent refers to it or ever will.
 type SweepFunc func(ctx context.Context, shard volume.ShardID, references []*metapb.ChunkReference) (isGarbage []bool, err error)
@@ -107,28 +100,35 @@ type SweepFunc func(ctx context.Context, shard volume.ShardID, references []*met
 // StartSweep lets the server collect chunks that were never committed, or whose deletion it missed.
 func (server *Server) StartSweep(findGarbage SweepFunc) { server.sweepFunc.Store(&findGarbage) }
 
+// sweeper collects the chunks that no shard refers to.
+type sweeper struct {
+	*openStore
+	history              *sequenceHistory
+	isFullSweepRequested atomic.Bool
+}
+
 // runSweep passes every chunk to the SweepFunc once it is old enough. A chunk
 // that repair brings back is a new change, so it is swept again.
-func (replica *replica) runSweep() {
+func (sweeper *sweeper) runSweep() {
 	limiter := rate.NewLimiter(sweepRate, sweepBatchCount)
 	sweptSequence, fullSweepTime := uint64(0), time.Now()
-	for wait.Sleep(replica.ctx, sweepInterval) == nil {
-		findGarbage := replica.sweepFunc.Load()
+	for wait.Sleep(sweeper.ctx, sweepInterval) == nil {
+		findGarbage := sweeper.sweepFunc.Load()
 		if findGarbage == nil {
 			continue
 		}
 		sinceFullSweep := time.Since(fullSweepTime)
-		if sinceFullSweep >= fullSweepInterval || sinceFullSweep >= shortSweepAge && replica.isFullSweepRequested.Swap(false) {
+		if sinceFullSweep >= fullSweepInterval || sinceFullSweep >= shortSweepAge && sweeper.isFullSweepRequested.Swap(false) {
 			sweptSequence, fullSweepTime = 0, time.Now()
 		}
 		age := sweepAge
-		if usage := replica.store.GetUsage(); usage.FreeBytes < usage.LiveBytes/9 {
+		if usage := sweeper.store.GetUsage(); usage.FreeBytes < usage.LiveBytes/9 {
 			age = shortSweepAge
 		}
-		through := replica.getPastSequence(age)
-		sweep := &sweep{replica: replica, findGarbage: *findGarbage, limiter: limiter, batches: map[volume.ShardID][]chunk.Reference{}}
+		through := sweeper.history.getSequenceAt(time.Now().Add(-age))
+		sweep := &sweep{openStore: sweeper.openStore, findGarbage: *findGarbage, limiter: limiter, batches: map[volume.ShardID][]chunk.Reference{}}
 		if err := sweep.run(sweptSequence, through); err != nil {
-			replica.logFailure("sweep", err)
+			sweeper.logFailure("sweep", err)
 			continue
 		}
 		sweptSequence = max(sweptSequence, through)
@@ -137,14 +137,14 @@ func (replica *replica) runSweep() {
 
 // sweep is one pass over a range of the change log.
 type sweep struct {
-	replica     *replica
+	*openStore
 	findGarbage SweepFunc
 	limiter     *rate.Limiter
 	batches     map[volume.ShardID][]chunk.Reference
 }
 
 func (sweep *sweep) run(after, through uint64) error {
-	for group := range sweep.replica.config.ClusterMap.Get().PlacementGroups {
+	for group := range sweep.config.ClusterMap.Get().PlacementGroups {
 		if err := sweep.addGroup(chunk.GroupID(group), after, through); err != nil {
 			return err
 		}
@@ -159,7 +159,7 @@ func (sweep *sweep) run(after, through uint64) error {
 
 func (sweep *sweep) addGroup(group chunk.GroupID, after, through uint64) error {
 	for {
-		changes, err := sweep.replica.store.ListChanges(group, after, through, sweepBatchCount)
+		changes, err := sweep.store.ListChanges(group, after, through, sweepBatchCount)
 		if err != nil || len(changes) == 0 {
 			return err
 		}
@@ -179,32 +179,32 @@ func (sweep *sweep) addGroup(group chunk.GroupID, after, through uint64) error {
 
 // flushBatch waits for a shard that is unavailable, so that a long pass does not start over.
 func (sweep *sweep) flushBatch(shard volume.ShardID) error {
-	replica, references := sweep.replica, sweep.batches[shard]
+	references := sweep.batches[shard]
 	delete(sweep.batches, shard)
 	for {
-		if err := sweep.limiter.WaitN(replica.ctx, len(references)); err != nil {
+		if err := sweep.limiter.WaitN(sweep.ctx, len(references)); err != nil {
 			return err
 		}
 		garbage, err := sweep.selectGarbage(shard, references)
 		if err == nil {
-			return replica.deleteLocally(garbage)
+			return sweep.deleteLocally(garbage)
 		}
-		replica.logFailure("sweep", err)
-		if err := wait.Sleep(replica.ctx, sweepInterval); err != nil {
+		sweep.logFailure("sweep", err)
+		if err := wait.Sleep(sweep.ctx, sweepInterval); err != nil {
 			return err
 		}
 	}
 }
 
 func (sweep *sweep) selectGarbage(shard volume.ShardID, references []chunk.Reference) (garbage []chunk.Reference, err error) {
-	if int(shard) >= len(sweep.replica.config.ClusterMap.Get().Shards) {
+	if int(shard) >= len(sweep.config.ClusterMap.Get().Shards) {
 		return references, nil // No shard can refer to them.
 	}
 	messages := make([]*metapb.ChunkReference, len(references))
 	for index, reference := range references {
 		messages[index] = reference.ToMessage()
 	}
-	ctx, cancel := context.WithTimeout(sweep.replica.ctx, sweepTimeout)
+	ctx, cancel := context.WithTimeout(sweep.ctx, sweepTimeout)
 	defer cancel()
 	isGarbage, err := sweep.findGarbage(ctx, shard, messages)
 	if err != nil {

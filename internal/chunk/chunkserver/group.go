@@ -1,7 +1,6 @@
 package chunkserver
 
 import (
-	"encoding/binary"
 	"math"
 	"time"
 
@@ -163,43 +162,4 @@ func (group *groupState) getFollowedSequence(self volume.NodeID) uint64 {
 		}
 	}
 	return sequence
-}
-
-// A metadata key is a group and a source node. Two IDs that no node has hold the group's versions.
-const (
-	refilledVersionSource volume.NodeID = 0
-	importedVersionSource volume.NodeID = math.MaxUint32
-	scrubPositionKey                    = math.MaxUint64
-)
-
-func makeMetadataKey(group chunk.GroupID, source volume.NodeID) uint64 {
-	return uint64(group)<<32 | uint64(source)
-}
-
-func encodeIntegers(integers ...uint64) (data []byte) {
-	for _, integer := range integers {
-		data = binary.BigEndian.AppendUint64(data, integer)
-	}
-	return data
-}
-
-func loadGroups(metadata map[uint64][]byte, groupCount int) []*groupState {
-	groups := make([]*groupState, groupCount)
-	for index := range groups {
-		groups[index] = &groupState{id: chunk.GroupID(index), sources: map[volume.NodeID]*sourceProgress{}}
-	}
-	for key, value := range metadata {
-		switch index, source := key>>32, volume.NodeID(uint32(key)); {
-		case index >= uint64(groupCount):
-		case source == refilledVersionSource:
-			groups[index].refilledVersion = binary.BigEndian.Uint64(value)
-		case source == importedVersionSource:
-			groups[index].importedVersion = binary.BigEndian.Uint64(value)
-		default:
-			groups[index].getSource(source).cursor = chunkstore.Cursor{
-				Epoch: binary.BigEndian.Uint64(value), Sequence: binary.BigEndian.Uint64(value[8:]),
-			}
-		}
-	}
-	return groups
 }

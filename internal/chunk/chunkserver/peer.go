@@ -2,7 +2,6 @@ package chunkserver
 
 import (
 	"context"
-	"fmt"
 	"math"
 	"time"
 
@@ -15,11 +14,14 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
+// peerGrace is how long a peer still counts as possibly up: after this node's start, and after a failed exchange.
+const peerGrace = 2 * time.Second
+
 // linkGrace is longer than the retransmission of a lost ping. Dropping a busy link for that
 // would leave all its queued chunks to repair, and send them twice when the link can least afford it.
 const linkGrace = 750 * time.Millisecond
 
-// peer is another node. replica.state guards the fields after the signals.
+// peer is another node. clusterView.mu guards the fields after the signals.
 type peer struct {
 	id     volume.NodeID
 	region volume.Region
@@ -60,14 +62,39 @@ func (peer *peer) isServing() bool {
 	return peer.isDirect() && (peer.failingSince.IsZero() || time.Since(peer.failingSince) < peerGrace)
 }
 
-// adoptEpochLocked voids the acknowledgements of the peer's earlier store, which may be lost, in uploads that are still running.
-func (replica *replica) adoptEpochLocked(peer *peer, epoch uint64) {
+// peerTable holds the links to the other nodes. clusterView.mu guards it.
+type peerTable struct {
+	*openStore
+	garbage *garbageTracker
+	// jobs each get a goroutine per peer, and must return when the peer's ctx ends.
+	jobs []func(*peer)
+	byID map[volume.NodeID]*peer
+}
+
+// listExpected returns the peers that are up or may be.
+func (peers *peerTable) listExpected() (nodes []volume.NodeID) {
+	for node, peer := range peers.byID {
+		if isStarting := !peer.isOut && time.Since(peers.startTime) < peerGrace; isStarting || peer.isServing() {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+func (peers *peerTable) wakeAll() {
+	for _, peer := range peers.byID {
+		peer.wake()
+	}
+}
+
+// adoptEpoch voids the acknowledgements of the peer's earlier store, which may be lost, in uploads that are still running.
+func (peers *peerTable) adoptEpoch(peer *peer, epoch uint64) {
 	if epoch == peer.epoch {
 		return
 	}
 	peer.epoch = epoch
 	if peer.isDirect() {
-		replica.replaceLinkLocked(peer)
+		peers.replaceLink(peer)
 	}
 	if peer.report != nil {
 		// The new store is ready for no group until it says so.
@@ -76,28 +103,19 @@ func (replica *replica) adoptEpochLocked(peer *peer, epoch uint64) {
 	wait.Notify(peer.reportSignal)
 }
 
-func (replica *replica) replaceLinkLocked(peer *peer) {
-	replica.state.lastGarbageTime = time.Now() // Either side may have missed deletions.
+func (peers *peerTable) replaceLink(peer *peer) {
+	peers.garbage.recordGarbage() // Either side may have missed deletions.
 	peer.cancelLink()
 	peer.linkCtx, peer.cancelLink = context.WithCancel(peer.ctx)
 	peer.puts = chunklink.New(peer.linkCtx, chunklink.Config{
-		Node: peer.id, Pool: replica.config.Pool, Method: chunkpb.Replication_Put_FullMethodName, QueueTimeout: chunk.TransferTimeout,
-		NeedsWarmup: replica.config.NeedsWarmup,
+		Node: peer.id, Pool: peers.config.Pool, Method: chunkpb.Replication_Put_FullMethodName, QueueTimeout: chunk.TransferTimeout,
+		NeedsWarmup: peers.config.NeedsWarmup,
 	})
 	peer.reads = chunklink.New(peer.linkCtx, chunklink.Config{
-		Node: peer.id, Pool: replica.config.Pool, Method: chunkpb.Chunks_Read_FullMethodName, IdleTimeout: chunk.TransferTimeout, IsBackground: true,
+		Node: peer.id, Pool: peers.config.Pool, Method: chunkpb.Chunks_Read_FullMethodName, IdleTimeout: chunk.TransferTimeout, IsBackground: true,
 	})
-	replica.users.Go(peer.puts.Wait)
-	replica.users.Go(peer.reads.Wait)
-}
-
-func (replica *replica) getReadLink(node volume.NodeID) (*chunklink.Link, error) {
-	replica.state.Lock()
-	defer replica.state.Unlock()
-	if peer := replica.state.peers[node]; peer != nil && peer.isDirect() {
-		return peer.reads, nil
-	}
-	return nil, makeNoLinkError(node)
+	peers.users.Go(peer.puts.Wait)
+	peers.users.Go(peer.reads.Wait)
 }
 
 func (peer *peer) wake() {
@@ -105,32 +123,32 @@ func (peer *peer) wake() {
 	wait.Notify(peer.pullSignal)
 }
 
-func (replica *replica) adoptPeersLocked(clusterMap *clusterpb.ClusterMap) {
+func (peers *peerTable) adoptMap(clusterMap *clusterpb.ClusterMap) {
 	for _, node := range clusterMap.Nodes {
 		id := volume.NodeID(node.Id)
-		peer := replica.state.peers[id]
+		peer := peers.byID[id]
 		switch {
 		case clustermap.IsRemoved(node) && peer != nil:
 			peer.cancel()
-			delete(replica.state.peers, id)
+			delete(peers.byID, id)
 			continue
-		case clustermap.IsRemoved(node) || id == replica.config.Node:
+		case clustermap.IsRemoved(node) || id == peers.config.Node:
 			continue
 		case peer == nil:
-			peer = replica.addPeerLocked(id, volume.Region(node.Region))
+			peer = peers.addPeer(id, volume.Region(node.Region))
 		}
 		peer.isOut = node.State == clusterpb.NodeState_NODE_STATE_OUT
-		replica.followLinkLocked(peer)
+		peers.followLink(peer)
 	}
 }
 
-// followLinkLocked adopts the state of the direct link, but rides out a gap in pings and results of less than linkGrace.
-func (replica *replica) followLinkLocked(peer *peer) {
-	switch _, isDirect := replica.config.Links.RoundTrip(peer.id); {
+// followLink adopts the state of the direct link, but rides out a gap in pings and results of less than linkGrace.
+func (peers *peerTable) followLink(peer *peer) {
+	switch _, isDirect := peers.config.Links.RoundTrip(peer.id); {
 	case isDirect:
 		peer.silentSince = time.Time{}
 		if !peer.isDirect() {
-			replica.replaceLinkLocked(peer)
+			peers.replaceLink(peer)
 			peer.failingSince = time.Time{}
 			peer.wake()
 		}
@@ -141,49 +159,16 @@ func (replica *replica) followLinkLocked(peer *peer) {
 	}
 }
 
-func (replica *replica) addPeerLocked(id volume.NodeID, region volume.Region) *peer {
+func (peers *peerTable) addPeer(id volume.NodeID, region volume.Region) *peer {
 	added := &peer{
 		id: id, region: region, checkInSignal: make(chan struct{}, 1), pullSignal: make(chan struct{}, 1), reportSignal: make(chan struct{}, 1),
 	}
-	added.ctx, added.cancel = context.WithCancel(replica.ctx)
+	added.ctx, added.cancel = context.WithCancel(peers.ctx)
 	added.linkCtx, added.cancelLink = context.WithCancel(added.ctx)
 	added.cancelLink()
-	replica.state.peers[id] = added
-	replica.users.Go(func() { replica.runCheckIns(added) })
-	replica.users.Go(func() { replica.runPulls(added) })
-	replica.users.Go(func() { replica.runReports(added) })
+	peers.byID[id] = added
+	for _, run := range peers.jobs {
+		peers.users.Go(func() { run(added) })
+	}
 	return added
-}
-
-// getLinkContext returns a context that ends when the direct link to node goes
-// down, or ErrUnavailable if it is down now. The link to this node itself is always up.
-func (replica *replica) getLinkContext(node volume.NodeID) (context.Context, error) {
-	if node == replica.config.Node {
-		return replica.ctx, nil
-	}
-	replica.state.Lock()
-	defer replica.state.Unlock()
-	if peer := replica.state.peers[node]; peer != nil && peer.isDirect() {
-		return peer.linkCtx, nil
-	}
-	return nil, makeNoLinkError(node)
-}
-
-func makeNoLinkError(node volume.NodeID) error {
-	return fmt.Errorf("%w: no link to node %d", chunk.ErrUnavailable, node)
-}
-
-// callNode runs call with a context that also ends after chunk.TransferTimeout or when the link to node goes down.
-func (replica *replica) callNode(ctx context.Context, node volume.NodeID, call func(context.Context) error) error {
-	linkCtx, err := replica.getLinkContext(node)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, chunk.TransferTimeout)
-	defer cancel()
-	defer context.AfterFunc(linkCtx, cancel)()
-	if err := call(ctx); err != nil {
-		return fmt.Errorf("node %d: %w", node, err)
-	}
-	return nil
 }

@@ -18,43 +18,43 @@ import (
 const readArrivalTimeout = 100 * time.Millisecond
 
 // startRead reads in another goroutine, so that one disk access does not hold up the stream.
-func (replica *replica) startRead(ctx context.Context, incoming *chunklink.Incoming, _ io.Reader) error {
+func (transfers *transferHandler) startRead(ctx context.Context, incoming *chunklink.Incoming, _ io.Reader) error {
 	span, err := incoming.Reference.AlignRange(incoming.Header.Offset, incoming.Header.Length)
 	if err != nil {
 		return err
 	}
-	if replica.isHung(disk.Reads) {
+	if transfers.isHung(disk.Reads) {
 		return errDiskHung
 	}
-	if err := replica.readBudget.acquire(ctx, span.Size()); err != nil {
+	if err := transfers.readBudget.acquire(ctx, span.Size()); err != nil {
 		return err
 	}
 	incoming.BeginService()
-	replica.users.Go(func() {
-		defer replica.readBudget.release(span.Size())
-		content, err := replica.readSpan(ctx, incoming.Reference, span, incoming.Header.PlacementVersion)
+	transfers.users.Go(func() {
+		defer transfers.readBudget.release(span.Size())
+		content, err := transfers.readSpan(ctx, incoming.Reference, span, incoming.Header.PlacementVersion)
 		if err != nil {
 			incoming.Answer(err)
 			return
 		}
-		replica.metrics.readBytes.Add(float64(span.Size()))
+		transfers.metrics.readBytes.Add(float64(span.Size()))
 		incoming.AnswerRead(content)
 	})
 	return nil
 }
 
-func (replica *replica) readSpan(ctx context.Context, reference chunk.Reference, span chunk.Span, placementVersion uint64) (mem.Buffer, error) {
+func (transfers *transferHandler) readSpan(ctx context.Context, reference chunk.Reference, span chunk.Span, placementVersion uint64) (mem.Buffer, error) {
 	// The readiness comes first: one gained after the lookup says nothing about its result.
-	current, err := replica.getReadiness(reference.Group)
+	current, err := transfers.view.getReadiness(reference.Group)
 	if err != nil {
 		return nil, err
 	}
-	replica.inFlight.wait(ctx, reference.ID, readArrivalTimeout)
-	content, err := replica.store.Read(reference, span)
+	transfers.inFlight.wait(ctx, reference.ID, readArrivalTimeout)
+	content, err := transfers.store.Read(reference, span)
 	// Denials count only under one placement: a replaced node lacks what its successor acknowledged.
 	if errors.Is(err, chunk.ErrNotFound) && (!current.canDeny || current.placement.Version() != placementVersion) {
-		if state, _ := replica.store.GetState(reference.ID); state != chunkstore.StateDeleted {
-			return nil, replica.makeUnknownError(reference.ID)
+		if state, _ := transfers.store.GetState(reference.ID); state != chunkstore.StateDeleted {
+			return nil, transfers.makeUnknownError(reference.ID)
 		}
 	}
 	return content, err

@@ -38,8 +38,15 @@ const (
 	maxScrubPause    = 7 * 24 * time.Hour
 )
 
+// repairer fetches the chunks that the store lacks or has damaged, and scrubs it to find the latter.
+type repairer struct {
+	*openStore
+	view *clusterView
+	rate rateMeter
+}
+
 // applyChanges makes the store reflect changes of peer's log. isRecent means that they reach the log's end.
-func (replica *replica) applyChanges(peer *peer, changes []*chunkpb.Change, isRecent bool) error {
+func (repairer *repairer) applyChanges(peer *peer, changes []*chunkpb.Change, isRecent bool) error {
 	var missing, deleted []chunk.Reference
 	for _, change := range changes {
 		reference, err := chunk.ParseReference(change.Reference)
@@ -47,7 +54,7 @@ func (replica *replica) applyChanges(peer *peer, changes []*chunkpb.Change, isRe
 			return err
 		}
 		// Only a deletion that removes a copy is logged again. Otherwise tombstones would circulate for ever.
-		switch state, err := replica.store.GetState(reference.ID); {
+		switch state, err := repairer.store.GetState(reference.ID); {
 		case err != nil:
 			return err
 		case change.IsDeletion && (state == chunkstore.StateStored || state == chunkstore.StateDamaged):
@@ -56,17 +63,17 @@ func (replica *replica) applyChanges(peer *peer, changes []*chunkpb.Change, isRe
 			missing = append(missing, reference)
 		}
 	}
-	if err := replica.deleteLocally(deleted); err != nil || len(missing) == 0 {
+	if err := repairer.deleteLocally(deleted); err != nil || len(missing) == 0 {
 		return err
 	}
-	for start := time.Now(); time.Since(start) < replica.getForwardGrace(isRecent); {
+	for start := time.Now(); time.Since(start) < repairer.getForwardGrace(isRecent); {
 		if err := wait.Sleep(peer.ctx, minForwardGrace); err != nil {
 			return err
 		}
 	}
 	fetches := newFetchGroup(peer.ctx)
 	for _, reference := range missing {
-		if fetches.start(reference, func(ctx context.Context) error { return replica.repairFromSource(ctx, reference, peer.id) }) != nil {
+		if fetches.start(reference, func(ctx context.Context) error { return repairer.repairFromSource(ctx, reference, peer.id) }) != nil {
 			break
 		}
 	}
@@ -75,11 +82,11 @@ func (replica *replica) applyChanges(peer *peer, changes []*chunkpb.Change, isRe
 
 // getForwardGrace returns how long repair waits for a chunk's forward before it fetches
 // the chunk. Fetching what is only queued would add to the traffic of a link that is already behind.
-func (replica *replica) getForwardGrace(isRecent bool) time.Duration {
-	replica.state.Lock()
-	defer replica.state.Unlock()
+func (repairer *repairer) getForwardGrace(isRecent bool) time.Duration {
+	repairer.view.mu.Lock()
+	defer repairer.view.mu.Unlock()
 	var delay time.Duration
-	for _, peer := range replica.state.peers {
+	for _, peer := range repairer.view.peers.byID {
 		delay = max(delay, peer.inboundDelay)
 	}
 	if delay < minForwardGrace/4 && !isRecent {
@@ -88,15 +95,15 @@ func (replica *replica) getForwardGrace(isRecent bool) time.Duration {
 	return min(max(4*delay, minForwardGrace), maxForwardGrace)
 }
 
-func (replica *replica) repairFromSource(ctx context.Context, reference chunk.Reference, source volume.NodeID) error {
-	err := replica.fetchChunk(ctx, reference, source)
+func (repairer *repairer) repairFromSource(ctx context.Context, reference chunk.Reference, source volume.NodeID) error {
+	err := repairer.fetchChunk(ctx, reference, source)
 	// The chunk has been deleted, or the source's copy is damaged and will be listed again once it is repaired.
 	if errors.Is(err, chunk.ErrNotFound) || errors.Is(err, chunk.ErrRefused) || errors.Is(err, chunk.ErrCorrupt) {
 		return nil
 	}
 	// Two references with one ID come only from a faulty client, and must not block the log.
 	if errors.Is(err, chunk.ErrInvalid) {
-		replica.logFailure("repair", err)
+		repairer.logFailure("repair", err)
 		return nil
 	}
 	return err
@@ -131,33 +138,33 @@ func (group fetchGroup) start(reference chunk.Reference, fetch func(context.Cont
 func (group fetchGroup) wait() error { return errors.Join(group.fetches.Wait(), group.parent.Err()) }
 
 // fetchChunk returns nil once the store has an intact copy, which it reads from source if need be.
-func (replica *replica) fetchChunk(ctx context.Context, reference chunk.Reference, source volume.NodeID) error {
-	endArrival, earlier := replica.inFlight.begin(reference.ID)
+func (repairer *repairer) fetchChunk(ctx context.Context, reference chunk.Reference, source volume.NodeID) error {
+	endArrival, earlier := repairer.inFlight.begin(reference.ID)
 	for earlier != nil {
 		if !waitForSignal(ctx, earlier, chunk.TransferTimeout) {
 			return context.Cause(ctx)
 		}
-		endArrival, earlier = replica.inFlight.begin(reference.ID)
+		endArrival, earlier = repairer.inFlight.begin(reference.ID)
 	}
 	defer endArrival()
-	switch state, err := replica.store.GetState(reference.ID); {
+	switch state, err := repairer.store.GetState(reference.ID); {
 	case err != nil || state == chunkstore.StateStored:
 		return err
 	case state == chunkstore.StateDeleted:
 		return fmt.Errorf("%w: %v has been deleted", chunk.ErrRefused, reference.ID)
 	}
-	if err := replica.repairLimiter.WaitN(ctx, reference.Size); err != nil {
+	if err := repairer.repairLimiter.WaitN(ctx, reference.Size); err != nil {
 		return err
 	}
-	return replica.copyChunk(ctx, reference, source)
+	return repairer.copyChunk(ctx, reference, source)
 }
 
-func (replica *replica) copyChunk(ctx context.Context, reference chunk.Reference, source volume.NodeID) error {
-	current, err := replica.getReadiness(reference.Group)
+func (repairer *repairer) copyChunk(ctx context.Context, reference chunk.Reference, source volume.NodeID) error {
+	current, err := repairer.view.getReadiness(reference.Group)
 	if err != nil {
 		return err
 	}
-	link, err := replica.getReadLink(source)
+	link, err := repairer.view.getReadLink(source)
 	if err != nil {
 		return err
 	}
@@ -172,62 +179,60 @@ func (replica *replica) copyChunk(ctx context.Context, reference chunk.Reference
 		return fmt.Errorf("node %d: %w", source, err)
 	}
 	defer record.Free()
-	if err := replica.store.Put(record, chunkstore.PurposeRepair); err != nil {
+	if err := repairer.store.Put(record, chunkstore.PurposeRepair); err != nil {
 		return err
 	}
-	replica.metrics.repairedBytes.Add(float64(reference.Size))
-	replica.state.Lock()
-	defer replica.state.Unlock()
-	replica.state.repairedBytes += int64(reference.Size)
+	repairer.metrics.repairedBytes.Add(float64(reference.Size))
+	repairer.rate.addBytes(reference.Size)
 	return nil
 }
 
 // runDamageRepair replaces damaged chunks with a copy from another node, unless their own can be read again.
-func (replica *replica) runDamageRepair() {
-	for replica.ctx.Err() == nil {
-		damageFound := replica.store.WatchDamage()
-		fetches := newFetchGroup(replica.ctx)
-		err := replica.store.VisitDamaged(func(reference chunk.Reference) error {
+func (repairer *repairer) runDamageRepair() {
+	for repairer.ctx.Err() == nil {
+		damageFound := repairer.store.WatchDamage()
+		fetches := newFetchGroup(repairer.ctx)
+		err := repairer.store.VisitDamaged(func(reference chunk.Reference) error {
 			return fetches.start(reference, func(ctx context.Context) error {
-				if replica.store.Rewrite(reference) == nil {
+				if repairer.store.Rewrite(reference) == nil {
 					return nil // The read error was transient.
 				}
-				current, err := replica.getReadiness(reference.Group)
+				current, err := repairer.view.getReadiness(reference.Group)
 				for _, node := range current.placement.Nodes {
-					if err == nil && node != replica.config.Node && replica.fetchChunk(ctx, reference, node) == nil {
+					if err == nil && node != repairer.config.Node && repairer.fetchChunk(ctx, reference, node) == nil {
 						break
 					}
 				}
 				return nil // The chunk stays marked if no node has a copy now.
 			})
 		})
-		replica.logFailure("repair damaged chunks", errors.Join(fetches.wait(), err))
-		waitForSignal(replica.ctx, damageFound, damageRetryInterval)
+		repairer.logFailure("repair damaged chunks", errors.Join(fetches.wait(), err))
+		waitForSignal(repairer.ctx, damageFound, damageRetryInterval)
 	}
 }
 
 // runScrub verifies all chunks again and again. It resumes at savedPosition, so that restarts do not starve late segments.
-func (replica *replica) runScrub(savedPosition []byte) {
+func (repairer *repairer) runScrub(savedPosition []byte) {
 	var position uint64
 	if savedPosition != nil {
 		position = binary.BigEndian.Uint64(savedPosition)
 	}
 	limiter := rate.NewLimiter(scrubRate, volume.MaxChunkSize)
-	for passStart, damageFound := time.Now(), replica.store.WatchDamage(); replica.ctx.Err() == nil; {
+	for passStart, damageFound := time.Now(), repairer.store.WatchDamage(); repairer.ctx.Err() == nil; {
 		var err error
-		position, err = replica.store.Scrub(replica.ctx, position, limiter)
-		if replica.ctx.Err() != nil {
+		position, err = repairer.store.Scrub(repairer.ctx, position, limiter)
+		if repairer.ctx.Err() != nil {
 			return
 		}
-		replica.logFailure("scrub", err)
-		replica.saveMetadata(scrubPositionKey, encodeIntegers(position))
+		repairer.logFailure("scrub", err)
+		repairer.saveMetadata(scrubPositionKey, encodeIntegers(position))
 		if position == 0 {
 			if err == nil {
-				replica.metrics.scrubPasses.Inc()
+				repairer.metrics.scrubPasses.Inc()
 			}
 			// Damage rarely comes alone, so any that was found since the pass began ends the pause.
-			waitForSignal(replica.ctx, damageFound, min(max(scrubPauseFactor*time.Since(passStart), minScrubPause), maxScrubPause))
-			passStart, damageFound = time.Now(), replica.store.WatchDamage()
+			waitForSignal(repairer.ctx, damageFound, min(max(scrubPauseFactor*time.Since(passStart), minScrubPause), maxScrubPause))
+			passStart, damageFound = time.Now(), repairer.store.WatchDamage()
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -17,57 +18,77 @@ import (
 // reportInterval is how often a node asks each peer for its report.
 const reportInterval = time.Second
 
+// reporter exchanges the reports of space and load, by which writers choose groups.
+type reporter struct {
+	*openStore
+	view *clusterView
+	// load is guarded by view.mu.
+	load loadState
+	// healthDigest is at most maintenanceInterval old.
+	healthDigest atomic.Uint64
+}
+
 // getReportLocked describes this node for the writers' choice of groups.
-func (replica *replica) getReportLocked() *chunkpb.NodeReport {
-	usage := replica.store.GetUsage()
-	report := &chunkpb.NodeReport{
+func (reporter *reporter) getReportLocked() *chunkpb.NodeReport {
+	usage := reporter.store.GetUsage()
+	return &chunkpb.NodeReport{
 		Capacity:         uint64(usage.LiveBytes + usage.FreeBytes),
 		Free:             uint64(usage.FreeBytes),
-		MapVersion:       replica.state.mapVersion,
-		DelayNanoseconds: int64(replica.state.load.delay),
-		IsDiskHung:       replica.isHung(anyAccess),
-		Weight:           replica.state.load.computeWeight(usage.FreeBytes, usage.LiveBytes+usage.FreeBytes),
+		MapVersion:       reporter.view.groups.mapVersion,
+		DelayNanoseconds: int64(reporter.load.delay),
+		IsDiskHung:       reporter.isHung(anyAccess),
+		Weight:           reporter.load.computeWeight(usage.FreeBytes, usage.LiveBytes+usage.FreeBytes),
+		UnreadyGroups:    reporter.view.groups.listUnreadyGroups(),
 	}
-	for _, group := range replica.state.groups {
-		if !group.canAcknowledge && group.placement.IsAssigned(replica.config.Node) {
-			report.UnreadyGroups = append(report.UnreadyGroups, uint32(group.id))
+}
+
+// isAnyNodeShort reports whether a node was last known to have less than a quarter of its space free.
+func (reporter *reporter) isAnyNodeShort() bool {
+	reporter.view.mu.Lock()
+	defer reporter.view.mu.Unlock()
+	isShort := func(report *chunkpb.NodeReport) bool { return report != nil && report.Free <= report.Capacity/4 }
+	for _, peer := range reporter.view.peers.byID {
+		if isShort(peer.report) {
+			return true
 		}
 	}
-	return report
+	return isShort(reporter.getReportLocked())
 }
 
 // runReports is apart from runPulls, which waits for repair just when the load changes.
-func (replica *replica) runReports(peer *peer) {
+func (reporter *reporter) runReports(peer *peer) {
 	for waitForSignal(peer.ctx, peer.reportSignal, reportInterval) {
-		replica.state.Lock()
-		request := &chunkpb.ReportRequest{Node: uint32(replica.config.Node), DelayNanoseconds: int64(peer.outboundDelay)}
-		replica.state.Unlock()
+		reporter.view.mu.Lock()
+		request := &chunkpb.ReportRequest{Node: uint32(reporter.config.Node), DelayNanoseconds: int64(peer.outboundDelay)}
+		reporter.view.mu.Unlock()
 		// Failures show in the exchanges of changes.
-		_ = replica.callNode(peer.ctx, peer.id, func(ctx context.Context) error {
-			report, err := chunkpb.NewReplicationClient(replica.config.Pool.Get(peer.id, transport.ClassMetadata)).GetReport(ctx, request)
+		_ = reporter.view.callNode(peer.ctx, peer.id, func(ctx context.Context) error {
+			report, err := chunkpb.NewReplicationClient(reporter.config.Pool.Get(peer.id, transport.ClassMetadata)).GetReport(ctx, request)
 			if err == nil {
-				replica.state.Lock()
+				reporter.view.mu.Lock()
 				peer.report = report
-				replica.state.Unlock()
+				reporter.view.mu.Unlock()
 			}
 			return err
 		})
 	}
 }
 
-func (replica *replica) serveReport(request *chunkpb.ReportRequest) *chunkpb.NodeReport {
-	replica.state.Lock()
-	defer replica.state.Unlock()
-	if peer := replica.state.peers[volume.NodeID(request.Node)]; peer != nil {
+func (reporter *reporter) serveReport(request *chunkpb.ReportRequest) *chunkpb.NodeReport {
+	reporter.view.mu.Lock()
+	defer reporter.view.mu.Unlock()
+	if peer := reporter.view.peers.byID[volume.NodeID(request.Node)]; peer != nil {
 		peer.inboundDelay = time.Duration(request.DelayNanoseconds)
 	}
-	return replica.getReportLocked()
+	return reporter.getReportLocked()
 }
 
-// measureLoadLocked runs once per maintenanceInterval.
-func (replica *replica) measureLoadLocked() {
+// measureLoad runs once per maintenanceInterval.
+func (reporter *reporter) measureLoad() {
+	reporter.view.mu.Lock()
+	defer reporter.view.mu.Unlock()
 	var sample loadSample
-	for _, peer := range replica.state.peers {
+	for _, peer := range reporter.view.peers.byID {
 		if !peer.isDirect() {
 			peer.outboundDelay, peer.inboundDelay = 0, 0
 			continue
@@ -75,19 +96,21 @@ func (replica *replica) measureLoadLocked() {
 		peer.outboundDelay = smoothDelay(peer.outboundDelay, peer.puts.GetMaxDelay())
 		sample.outboundDelays = append(sample.outboundDelays, peer.outboundDelay)
 		sample.inboundDelays = append(sample.inboundDelays, peer.inboundDelay)
-		if peer.region == replica.config.Region && peer.report != nil {
+		if peer.region == reporter.config.Region && peer.report != nil {
 			sample.regionDelays = append(sample.regionDelays, time.Duration(peer.report.DelayNanoseconds))
 		}
 	}
-	replica.state.load.update(sample, maintenanceInterval)
+	reporter.load.update(sample, maintenanceInterval)
 }
 
-// getHealthLocked returns this node's view of all nodes, and publishes its digest.
-func (replica *replica) getHealthLocked() *chunkpb.Health {
-	self := replica.config.Node
-	nodes := map[volume.NodeID]*chunkpb.NodeHealth{self: {Node: uint32(self), IsReachable: true, Report: replica.getReportLocked()}}
-	for node, peer := range replica.state.peers {
-		roundTrip, _ := replica.config.Links.RoundTrip(node)
+// getHealth returns this node's view of all nodes, and publishes its digest.
+func (reporter *reporter) getHealth() *chunkpb.Health {
+	reporter.view.mu.Lock()
+	defer reporter.view.mu.Unlock()
+	self := reporter.config.Node
+	nodes := map[volume.NodeID]*chunkpb.NodeHealth{self: {Node: uint32(self), IsReachable: true, Report: reporter.getReportLocked()}}
+	for node, peer := range reporter.view.peers.byID {
+		roundTrip, _ := reporter.config.Links.RoundTrip(node)
 		nodes[node] = &chunkpb.NodeHealth{Node: uint32(node), IsReachable: peer.isServing(), RoundTripNanoseconds: int64(roundTrip), Report: peer.report}
 	}
 	health := &chunkpb.Health{}
@@ -95,7 +118,7 @@ func (replica *replica) getHealthLocked() *chunkpb.Health {
 		health.Nodes = append(health.Nodes, nodes[node])
 	}
 	health.Digest = computeDigest(health.Nodes)
-	replica.healthDigest.Store(health.Digest)
+	reporter.healthDigest.Store(health.Digest)
 	return health
 }
 

@@ -154,27 +154,3 @@ func (resolution *resolution) refuse(ctx context.Context, connection grpc.Client
 	request := &chunkpb.RefuseRequest{Reference: resolution.reference, PlacementVersion: resolution.placement.Version()}
 	return chunkpb.NewReplicationClient(connection).Refuse(ctx, request)
 }
-
-func (replica *replica) serveRefuse(ctx context.Context, request *chunkpb.RefuseRequest) (*chunkpb.RefuseReply, error) {
-	reference, err := chunk.ParseReference(request.Reference)
-	if err != nil {
-		return nil, err
-	}
-	current, err := replica.checkAssignment(reference.Group, request.PlacementVersion)
-	if err != nil {
-		return nil, err
-	}
-	if !current.canDeny {
-		return nil, replica.makeUnknownError(reference.ID)
-	}
-	replica.inFlight.wait(ctx, reference.ID, refusalArrivalTimeout)
-	isPresent, err := replica.store.Refuse(reference.ID)
-	if err != nil {
-		return nil, err
-	}
-	// As for an acknowledgement, a node that takes over the group either imports the refusal or makes this check fail.
-	if _, err := replica.checkAssignment(reference.Group, request.PlacementVersion); err != nil {
-		return nil, err
-	}
-	return &chunkpb.RefuseReply{IsPresent: isPresent, Epoch: replica.store.Epoch()}, nil
-}

@@ -2,12 +2,8 @@ package chunkserver
 
 import (
 	"context"
-	"io"
-
-	"google.golang.org/grpc"
 
 	"github.com/kivane/kivo/internal/chunk"
-	"github.com/kivane/kivo/internal/chunk/chunklink"
 	"github.com/kivane/kivo/internal/chunk/chunkstore"
 	"github.com/kivane/kivo/internal/pb/chunkpb"
 	"github.com/kivane/kivo/internal/storage/disk"
@@ -26,21 +22,6 @@ func serveDiskCall[Reply any](server *Server, access disk.Access, serve func(*re
 	return reply, chunk.ToStatus(err)
 }
 
-// serveStream passes each request of stream to start, which returns an error or has the request answered later.
-func (replica *replica) serveStream(
-	ctx context.Context, stream grpc.ServerStream, hasData bool, start func(context.Context, *chunklink.Incoming, io.Reader) error,
-) error {
-	return chunklink.Serve(ctx, stream, &replica.users, chunklink.Handler{
-		HasData:         hasData,
-		GetHealthDigest: replica.healthDigest.Load,
-		Handle: func(ctx context.Context, incoming *chunklink.Incoming, data io.Reader) {
-			if err := start(ctx, incoming, data); err != nil {
-				incoming.Answer(replica.qualifyNoSpace(err))
-			}
-		},
-	})
-}
-
 type chunksService struct {
 	chunkpb.UnimplementedChunksServer
 	server *Server
@@ -48,7 +29,7 @@ type chunksService struct {
 
 func (service chunksService) Upload(stream chunkpb.Chunks_UploadServer) error {
 	_, err := serveCall(service.server, func(replica *replica) (any, error) {
-		return nil, replica.serveStream(replica.ctx, stream, true, newUploader(stream.Context(), replica).startUpload)
+		return nil, replica.transfers.serveStream(replica.ctx, stream, true, newUploader(stream.Context(), replica.transfers).startUpload)
 	})
 	return err
 }
@@ -58,7 +39,7 @@ func (service chunksService) Read(stream chunkpb.Chunks_ReadServer) error {
 		// Ending the stream fails the reads that the disk holds, so that their senders turn to another region.
 		ctx, cancel := replica.cancelAtNextHang(replica.ctx)
 		defer cancel(nil)
-		return nil, replica.serveStream(ctx, stream, false, replica.startRead)
+		return nil, replica.transfers.serveStream(ctx, stream, false, replica.transfers.startRead)
 	})
 	return err
 }
@@ -83,9 +64,7 @@ func (service chunksService) Locate(_ context.Context, request *chunkpb.Referenc
 
 func (service chunksService) GetHealth(context.Context, *chunkpb.HealthRequest) (*chunkpb.Health, error) {
 	return serveCall(service.server, func(replica *replica) (*chunkpb.Health, error) {
-		replica.state.Lock()
-		defer replica.state.Unlock()
-		return replica.getHealthLocked(), nil
+		return replica.reporter.getHealth(), nil
 	})
 }
 
@@ -96,13 +75,15 @@ type replicationService struct {
 
 func (service replicationService) Put(stream chunkpb.Replication_PutServer) error {
 	_, err := serveCall(service.server, func(replica *replica) (any, error) {
-		return nil, replica.serveStream(replica.ctx, stream, true, replica.startPut)
+		return nil, replica.transfers.serveStream(replica.ctx, stream, true, replica.transfers.startPut)
 	})
 	return err
 }
 
 func (service replicationService) Refuse(ctx context.Context, request *chunkpb.RefuseRequest) (*chunkpb.RefuseReply, error) {
-	return serveDiskCall(service.server, anyAccess, func(replica *replica) (*chunkpb.RefuseReply, error) { return replica.serveRefuse(ctx, request) })
+	return serveDiskCall(service.server, anyAccess, func(replica *replica) (*chunkpb.RefuseReply, error) {
+		return replica.transfers.serveRefuse(ctx, request)
+	})
 }
 
 func (service replicationService) Restore(ctx context.Context, request *chunkpb.RestoreRequest) (*chunkpb.RestoreReply, error) {
@@ -111,7 +92,7 @@ func (service replicationService) Restore(ctx context.Context, request *chunkpb.
 		if err != nil {
 			return nil, err
 		}
-		return &chunkpb.RestoreReply{}, replica.fetchChunk(ctx, reference, volume.NodeID(request.SourceNode))
+		return &chunkpb.RestoreReply{}, replica.repairer.fetchChunk(ctx, reference, volume.NodeID(request.SourceNode))
 	})
 }
 
@@ -129,9 +110,9 @@ func (service replicationService) Delete(_ context.Context, request *chunkpb.Ref
 }
 
 func (service replicationService) ListChanges(_ context.Context, request *chunkpb.ChangesRequest) (*chunkpb.ChangesReply, error) {
-	return serveDiskCall(service.server, anyAccess, func(replica *replica) (*chunkpb.ChangesReply, error) { return replica.serveChanges(request) })
+	return serveDiskCall(service.server, anyAccess, func(replica *replica) (*chunkpb.ChangesReply, error) { return replica.changes.serveChanges(request) })
 }
 
 func (service replicationService) GetReport(_ context.Context, request *chunkpb.ReportRequest) (*chunkpb.NodeReport, error) {
-	return serveCall(service.server, func(replica *replica) (*chunkpb.NodeReport, error) { return replica.serveReport(request), nil })
+	return serveCall(service.server, func(replica *replica) (*chunkpb.NodeReport, error) { return replica.reporter.serveReport(request), nil })
 }

@@ -3,11 +3,10 @@ package chunkserver
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/kivane/kivo/internal/chunk"
-	"github.com/kivane/kivo/internal/pb/chunkpb"
-	"github.com/kivane/kivo/internal/volume"
 )
 
 // garbageMemory covers the time from a deletion until every node has heard of the space that it freed.
@@ -21,69 +20,54 @@ const startupGarbagePeriod = 8 * time.Second
 // that is full of live files always has some garbage under load, and must fail uploads at once all the same.
 const awaitedGarbageDivisor = 32
 
-// isAnyNodeShort reports whether a node was last known to have less than a quarter of its space free.
-func (replica *replica) isAnyNodeShort() bool {
-	replica.state.Lock()
-	defer replica.state.Unlock()
-	isShort := func(report *chunkpb.NodeReport) bool { return report != nil && report.Free <= report.Capacity/4 }
-	for _, peer := range replica.state.peers {
-		if isShort(peer.report) {
-			return true
-		}
-	}
-	return isShort(replica.getReportLocked())
+// garbageTracker knows whether the volume is about to free space, which uploads to a full store may wait for.
+type garbageTracker struct {
+	*openStore
+
+	mu sync.Mutex
+	// localResult is what Config.HasPendingGarbage returned at localResultTime.
+	localResult     bool
+	localResultTime time.Time
+	// lastGarbageTime is when this node or a peer last had pending garbage.
+	lastGarbageTime time.Time
 }
 
-// shouldAnnounceGarbage tells peers what their uploads may wait for. It avoids the scan of the shards while nothing can be waiting.
-func (replica *replica) shouldAnnounceGarbage() bool {
-	return replica.isAnyNodeShort() && replica.hasLocalGarbage(pullInterval)
+// recordGarbage notes that a peer has pending garbage, or may have.
+func (garbage *garbageTracker) recordGarbage() {
+	garbage.mu.Lock()
+	defer garbage.mu.Unlock()
+	garbage.lastGarbageTime = time.Now()
 }
 
 // hasLocalGarbage calls Config.HasPendingGarbage, unless its last result is younger than maxAge.
-func (replica *replica) hasLocalGarbage(maxAge time.Duration) bool {
-	state := &replica.state
-	state.Lock()
-	hasGarbage, isFresh := state.hasLocalGarbage, time.Since(state.localGarbageTime) < maxAge
-	state.Unlock()
+func (garbage *garbageTracker) hasLocalGarbage(maxAge time.Duration) bool {
+	garbage.mu.Lock()
+	hasGarbage, isFresh := garbage.localResult, time.Since(garbage.localResultTime) < maxAge
+	garbage.mu.Unlock()
 	if isFresh {
 		return hasGarbage
 	}
-	usage := replica.store.GetUsage()
-	hasGarbage = time.Since(replica.startTime) < startupGarbagePeriod ||
-		replica.config.HasPendingGarbage(usage.DeficitBytes+max(usage.LiveBytes/awaitedGarbageDivisor, 1))
-	state.Lock()
-	defer state.Unlock()
-	state.hasLocalGarbage, state.localGarbageTime = hasGarbage, time.Now()
+	usage := garbage.store.GetUsage()
+	hasGarbage = time.Since(garbage.startTime) < startupGarbagePeriod ||
+		garbage.config.HasPendingGarbage(usage.DeficitBytes+max(usage.LiveBytes/awaitedGarbageDivisor, 1))
+	garbage.mu.Lock()
+	defer garbage.mu.Unlock()
+	garbage.localResult, garbage.localResultTime = hasGarbage, time.Now()
 	if hasGarbage {
-		state.lastGarbageTime = time.Now()
+		garbage.lastGarbageTime = time.Now()
 	}
 	return hasGarbage
 }
 
-// logFullness logs when the store becomes full and when it has room again, and reports whether it counts as full.
-func (replica *replica) logFullness(wasFull bool) bool {
-	usage := replica.store.GetUsage()
-	switch {
-	case !wasFull && usage.FreeBytes < volume.MaxChunkSize:
-		replica.config.Logger.Warn("chunk store has reached its capacity or the file system's reserve; uploads wait or fail",
-			"disk_bytes", usage.DiskBytes, "live_bytes", usage.LiveBytes, "capacity", replica.config.Capacity)
-		return true
-	case wasFull && usage.FreeBytes >= 4*volume.MaxChunkSize:
-		replica.config.Logger.Info("chunk store has space again", "free_bytes", usage.FreeBytes)
-		return false
-	}
-	return wasFull
-}
-
 // qualifyNoSpace turns chunk.ErrNoSpace into chunk.ErrAwaitingCollection if any shard is about to free enough space.
-func (replica *replica) qualifyNoSpace(err error) error {
+func (garbage *garbageTracker) qualifyNoSpace(err error) error {
 	if !errors.Is(err, chunk.ErrNoSpace) {
 		return err
 	}
-	replica.state.Lock()
-	isCollecting := time.Since(replica.state.lastGarbageTime) < garbageMemory
-	replica.state.Unlock()
-	if isCollecting || replica.hasLocalGarbage(0) {
+	garbage.mu.Lock()
+	isCollecting := time.Since(garbage.lastGarbageTime) < garbageMemory
+	garbage.mu.Unlock()
+	if isCollecting || garbage.hasLocalGarbage(0) {
 		return fmt.Errorf("%w: %w", chunk.ErrAwaitingCollection, err)
 	}
 	return err

@@ -40,21 +40,19 @@ type Status struct {
 // group and no damage, the store has every chunk of its groups that another region stored before the call.
 func (server *Server) GetStatus(ctx context.Context) (Status, error) {
 	return useDisk(server, anyAccess, func(replica *replica) (Status, error) {
-		replica.adoptTopology() // A group that has just been assigned must count as refilling.
+		replica.view.adoptTopology() // A group that has just been assigned must count as refilling.
 		start := time.Now()
 		ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 		defer cancel()
-		replica.state.Lock()
-		for _, peer := range replica.state.peers {
-			peer.wake()
-		}
-		replica.state.Unlock()
+		replica.view.mu.Lock()
+		replica.view.peers.wakeAll()
+		replica.view.mu.Unlock()
 		for {
-			replica.state.Lock()
-			status, progressSignal := replica.getStatusLocked(start), replica.state.progressSignal
+			replica.view.mu.Lock()
+			status, progressSignal := replica.getStatusLocked(start), replica.view.progressSignal
 			isFinal := status.RefillingGroupCount+status.LaggingGroupCount == 0 ||
 				status.BacklogBytes > maxCurrentBacklog || !replica.arePartnersDirectLocked()
-			replica.state.Unlock()
+			replica.view.mu.Unlock()
 			if isFinal || !waitForSignal(ctx, progressSignal, catchUpTimeout) {
 				// A refill that is reported as finished must stay so after a power loss.
 				return status, replica.store.Sync()
@@ -66,19 +64,17 @@ func (server *Server) GetStatus(ctx context.Context) (Status, error) {
 // GetRecentStatus does not wait. It counts a group as lagging if it has not been current for a few seconds.
 func (server *Server) GetRecentStatus() (Status, error) {
 	return useReplica(server, func(replica *replica) (Status, error) {
-		replica.adoptTopology()
-		replica.state.Lock()
-		defer replica.state.Unlock()
+		replica.view.adoptTopology()
+		replica.view.mu.Lock()
+		defer replica.view.mu.Unlock()
 		return replica.getStatusLocked(time.Now().Add(-5 * pullInterval)), nil
 	})
 }
 
 func (replica *replica) arePartnersDirectLocked() bool {
-	for _, group := range replica.state.groups {
-		for _, node := range group.placement.Nodes {
-			if peer := replica.state.peers[node]; peer != nil && !peer.isDirect() && group.placement.IsAssigned(replica.config.Node) {
-				return false
-			}
+	for node := range replica.view.groups.listPartners() {
+		if peer := replica.view.peers.byID[node]; peer != nil && !peer.isDirect() {
+			return false
 		}
 	}
 	return true
@@ -86,8 +82,8 @@ func (replica *replica) arePartnersDirectLocked() bool {
 
 func (replica *replica) getStatusLocked(currentSince time.Time) Status {
 	self := replica.config.Node
-	status := Status{Usage: replica.store.GetUsage(), Weight: int64(replica.getReportLocked().Weight), QueueDelay: replica.state.load.delay}
-	for _, group := range replica.state.groups {
+	status := Status{Usage: replica.store.GetUsage(), Weight: int64(replica.reporter.getReportLocked().Weight), QueueDelay: replica.reporter.load.delay}
+	for _, group := range replica.view.groups.byID {
 		summary := replica.store.GetGroupSummary(group.id)
 		status.ChunkCount += summary.ChunkCount
 		if !group.placement.IsAssigned(self) {
@@ -113,8 +109,8 @@ func (replica *replica) getStatusLocked(currentSince time.Time) Status {
 		}
 	}
 	// Below 1% of the limit, repair has only just started or is blocked.
-	if replica.state.repairRate*100 > float64(replica.config.RepairRate) {
-		status.RepairEstimate = time.Duration(float64(status.BacklogBytes) / replica.state.repairRate * float64(time.Second))
+	if repairRate := replica.repairer.rate.getRate(); repairRate*100 > float64(replica.config.RepairRate) {
+		status.RepairEstimate = time.Duration(float64(status.BacklogBytes) / repairRate * float64(time.Second))
 	}
 	return status
 }

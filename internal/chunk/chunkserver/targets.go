@@ -28,12 +28,12 @@ const (
 
 // waitForPeers slows medium and bulk uploads to the pace of the third copy. Otherwise an overload
 // would leave it to repair, whose backlog would grow without bound. A small upload never waits.
-func (replica *replica) waitForPeers(ctx context.Context, reference chunk.Reference) error {
+func (transfers *transferHandler) waitForPeers(ctx context.Context, reference chunk.Reference) error {
 	class := chunk.GetSizeClass(reference.Size)
 	if class == chunk.Small {
 		return nil
 	}
-	plan, err := replica.listTargets(reference)
+	plan, err := transfers.listTargets(reference)
 	isBehind := func(target copyTarget) bool {
 		return target.link != nil && !target.isDiskHung &&
 			target.link.GetBacklogSize(class) >= budgetSizes[class] && target.link.GetDelay(class) < maxPacingDelay
@@ -62,8 +62,8 @@ type copyPlan struct {
 // planCopies returns the nodes of the group that are reachable. It leaves out one that has fallen behind,
 // be it this node's own disk; repair then brings it the chunk. It fails if the upload
 // cannot succeed, or cannot get three copies for lack of space.
-func (replica *replica) planCopies(reference chunk.Reference) (copyPlan, error) {
-	plan, err := replica.listTargets(reference)
+func (transfers *transferHandler) planCopies(reference chunk.Reference) (copyPlan, error) {
+	plan, err := transfers.listTargets(reference)
 	if err != nil {
 		return copyPlan{}, err
 	}
@@ -72,7 +72,7 @@ func (replica *replica) planCopies(reference chunk.Reference) (copyPlan, error) 
 		if target := &plan.targets[index]; target.link != nil {
 			target.backlogSize = target.link.GetBacklogSize(class)
 		} else {
-			target.backlogSize = replica.store.GetBacklogSize(class)
+			target.backlogSize = transfers.store.GetBacklogSize(class)
 		}
 	}
 	slices.SortFunc(plan.targets, func(left, right copyTarget) int { return cmp.Compare(left.backlogSize, right.backlogSize) })
@@ -85,30 +85,30 @@ func (replica *replica) planCopies(reference chunk.Reference) (copyPlan, error) 
 			return plan, nil
 		}
 		plan.targets = plan.targets[:last]
-		replica.metrics.skippedForwards.Inc()
+		transfers.metrics.skippedForwards.Inc()
 	}
 	return copyPlan{}, fmt.Errorf("%w: node %d reaches fewer than %d regions of group %d that keep up",
-		chunk.ErrUnavailable, replica.config.Node, acknowledgementCount, reference.Group)
+		chunk.ErrUnavailable, transfers.config.Node, acknowledgementCount, reference.Group)
 }
 
-func (replica *replica) listTargets(reference chunk.Reference) (copyPlan, error) {
-	replica.state.Lock()
-	defer replica.state.Unlock()
-	group, err := replica.getGroupLocked(reference.Group)
+func (transfers *transferHandler) listTargets(reference chunk.Reference) (copyPlan, error) {
+	transfers.view.mu.Lock()
+	defer transfers.view.mu.Unlock()
+	group, err := transfers.view.groups.getGroup(reference.Group)
 	if err != nil {
 		return copyPlan{}, err
 	}
-	self := replica.config.Node
+	self := transfers.config.Node
 	if !group.placement.IsAssigned(self) {
 		return copyPlan{}, fmt.Errorf("%w: node %d is not assigned to group %d", chunk.ErrUnavailable, self, group.id)
 	}
 	plan := copyPlan{placementVersion: group.placement.Version(), targets: make([]copyTarget, 0, volume.RegionCount)}
 	for _, node := range group.placement.Nodes {
 		var freeBytes uint64
-		target := copyTarget{node: node, linkCtx: replica.ctx}
-		switch peer := replica.state.peers[node]; {
+		target := copyTarget{node: node, linkCtx: transfers.ctx}
+		switch peer := transfers.view.peers.byID[node]; {
 		case node == self:
-			target.isDiskHung, freeBytes = replica.isHung(anyAccess), uint64(replica.store.GetUsage().FreeBytes)
+			target.isDiskHung, freeBytes = transfers.isHung(anyAccess), uint64(transfers.store.GetUsage().FreeBytes)
 		case peer == nil || !peer.isDirect():
 			continue
 		default:

@@ -37,19 +37,19 @@ func admitChunk(ctx context.Context, budget byteBudget, incoming *chunklink.Inco
 }
 
 // storeUpload returns an error, or later calls done, with nil if this node acknowledges the chunk.
-func (replica *replica) storeUpload(record *chunkstore.Record, placementVersion uint64, done func(error)) error {
+func (transfers *transferHandler) storeUpload(record *chunkstore.Record, placementVersion uint64, done func(error)) error {
 	reference, start := record.Reference(), time.Now()
-	endArrival, _ := replica.inFlight.begin(reference.ID)
+	endArrival, _ := transfers.inFlight.begin(reference.ID)
 	purpose := chunkstore.PurposeUpload
 	if reference.Session.IsRewrite() {
 		purpose = chunkstore.PurposeRepair // A volume that dead bytes have filled can free them only by writing.
 	}
-	err := replica.store.StartPut(record, purpose, func(err error) {
+	err := transfers.store.StartPut(record, purpose, func(err error) {
 		endArrival()
 		if err == nil {
-			replica.metrics.writeSeconds.Observe(time.Since(start).Seconds())
-			replica.metrics.writtenBytes.Add(float64(reference.Size))
-			err = replica.checkAcknowledgement(reference.ID, placementVersion)
+			transfers.metrics.writeSeconds.Observe(time.Since(start).Seconds())
+			transfers.metrics.writtenBytes.Add(float64(reference.Size))
+			err = transfers.checkAcknowledgement(reference.ID, placementVersion)
 		}
 		done(err)
 	})
@@ -60,36 +60,36 @@ func (replica *replica) storeUpload(record *chunkstore.Record, placementVersion 
 }
 
 // startPut stores a chunk that another node forwards.
-func (replica *replica) startPut(ctx context.Context, incoming *chunklink.Incoming, data io.Reader) error {
+func (transfers *transferHandler) startPut(ctx context.Context, incoming *chunklink.Incoming, data io.Reader) error {
 	reference, placementVersion := incoming.Reference, incoming.Header.PlacementVersion
-	if _, err := replica.checkAssignment(reference.Group, placementVersion); err != nil {
+	if _, err := transfers.view.checkAssignment(reference.Group, placementVersion); err != nil {
 		return err
 	}
-	record, err := admitChunk(ctx, replica.putBudget, incoming, data)
+	record, err := admitChunk(ctx, transfers.putBudget, incoming, data)
 	if err != nil {
 		return err
 	}
 	defer record.Free()
-	err = replica.storeUpload(record, placementVersion, func(err error) {
-		replica.putBudget.release(reference.Size)
+	err = transfers.storeUpload(record, placementVersion, func(err error) {
+		transfers.putBudget.release(reference.Size)
 		incoming.Answer(err)
 	})
 	if err != nil {
-		replica.putBudget.release(reference.Size)
+		transfers.putBudget.release(reference.Size)
 	}
 	return err
 }
 
 // uploader is the caller of one Upload stream.
 type uploader struct {
-	replica *replica
-	isNode  bool
+	transfers *transferHandler
+	isNode    bool
 	// token is the last one that was found valid.
 	token *metapb.SessionToken
 }
 
-func newUploader(ctx context.Context, replica *replica) *uploader {
-	return &uploader{replica: replica, isNode: transport.PeerIdentity(ctx).Role == pki.RoleNode}
+func newUploader(ctx context.Context, transfers *transferHandler) *uploader {
+	return &uploader{transfers: transfers, isNode: transport.PeerIdentity(ctx).Role == pki.RoleNode}
 }
 
 func (uploader *uploader) authorize(ctx context.Context, token *metapb.SessionToken, id chunk.ID) error {
@@ -101,7 +101,7 @@ func (uploader *uploader) authorize(ctx context.Context, token *metapb.SessionTo
 	case uploader.token != nil && token.Session == uploader.token.Session && bytes.Equal(token.Secret, uploader.token.Secret):
 		return nil
 	}
-	err := uploader.replica.config.Authorize(ctx, token)
+	err := uploader.transfers.config.Authorize(ctx, token)
 	if err == nil {
 		uploader.token = token
 	}
@@ -110,30 +110,30 @@ func (uploader *uploader) authorize(ctx context.Context, token *metapb.SessionTo
 
 // startUpload sends a client's chunk to the group's nodes, and has it answered at the second acknowledgement.
 func (uploader *uploader) startUpload(ctx context.Context, incoming *chunklink.Incoming, data io.Reader) error {
-	replica, reference := uploader.replica, incoming.Reference
+	transfers, reference := uploader.transfers, incoming.Reference
 	if err := uploader.authorize(ctx, incoming.Header.Token, reference.ID); err != nil {
 		return err
 	}
-	if err := replica.waitForPeers(ctx, reference); err != nil {
+	if err := transfers.waitForPeers(ctx, reference); err != nil {
 		return err
 	}
-	record, err := admitChunk(ctx, replica.uploadBudget, incoming, data)
+	record, err := admitChunk(ctx, transfers.uploadBudget, incoming, data)
 	if err != nil {
 		return err
 	}
 	defer record.Free()
-	plan, err := replica.planCopies(reference)
+	plan, err := transfers.planCopies(reference)
 	if err != nil {
-		replica.uploadBudget.release(reference.Size)
+		transfers.uploadBudget.release(reference.Size)
 		return err
 	}
-	quorum := &quorum{replica: replica, incoming: incoming, pendingCount: len(plan.targets)}
+	quorum := &quorum{transfers: transfers, incoming: incoming, pendingCount: len(plan.targets)}
 	header := &chunkpb.TransferHeader{Reference: incoming.Header.Reference, PlacementVersion: plan.placementVersion}
 	for _, target := range plan.targets {
 		done := func(err error) { quorum.recordResult(target, err) }
 		if target.link != nil {
 			target.link.Send(&chunklink.Request{Header: header, Data: record.ShareData(), Done: done})
-		} else if err := replica.storeUpload(record, plan.placementVersion, done); err != nil {
+		} else if err := transfers.storeUpload(record, plan.placementVersion, done); err != nil {
 			done(err)
 		}
 	}
@@ -142,8 +142,8 @@ func (uploader *uploader) startUpload(ctx context.Context, incoming *chunklink.I
 
 // quorum collects the results for the copies of one upload. The last copy follows after the client has its answer.
 type quorum struct {
-	replica  *replica
-	incoming *chunklink.Incoming
+	transfers *transferHandler
+	incoming  *chunklink.Incoming
 
 	mu           sync.Mutex
 	pendingCount int
@@ -158,8 +158,8 @@ var errAcknowledgerLost = errors.New("a node restarted or was cut off after it a
 func (quorum *quorum) recordResult(target copyTarget, err error) {
 	isDecisive, err := quorum.countResult(target, err)
 	if isDecisive {
-		quorum.replica.uploadBudget.release(quorum.incoming.Reference.Size)
-		quorum.incoming.Answer(quorum.replica.qualifyNoSpace(err))
+		quorum.transfers.uploadBudget.release(quorum.incoming.Reference.Size)
+		quorum.incoming.Answer(quorum.transfers.garbage.qualifyNoSpace(err))
 	}
 }
 

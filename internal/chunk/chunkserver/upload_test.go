@@ -299,7 +299,7 @@ func TestFullClusterReturnsNoSpaceAndRecoversAfterDeletion(t *testing.T) {
 func TestUploadWaitsForMemoryWithoutDelayingOtherClasses(t *testing.T) {
 	t.Parallel()
 	runCluster(t, 3, func(t *testing.T, cluster *testCluster) {
-		client, share := cluster.newClient(east), cluster.nodes[east].mu.replica.uploadBudget[chunk.Bulk]
+		client, share := cluster.newClient(east), cluster.nodes[east].mu.replica.transfers.uploadBudget[chunk.Bulk]
 		require.True(t, share.TryAcquire(share.size))
 		upload := client.startUpload(1, chunk.MaxMediumSize+1)
 		for _, smallerSize := range []int{chunk.MaxSmallSize, chunk.MaxMediumSize} {
@@ -341,7 +341,7 @@ func TestWritersAvoidGroupsThatCannotAcknowledge(t *testing.T) {
 func TestUploadsReportThatTheyAreDelayedOnlyWhileOthersAreSlow(t *testing.T) {
 	t.Parallel()
 	runCluster(t, 3, func(t *testing.T, cluster *testCluster) {
-		client, share := cluster.newClient(east), cluster.nodes[east].mu.replica.uploadBudget[chunk.Small]
+		client, share := cluster.newClient(east), cluster.nodes[east].mu.replica.transfers.uploadBudget[chunk.Small]
 		require.True(t, share.TryAcquire(share.size))
 		require.False(t, client.startUpload(1, 100).IsDelayed())
 		time.Sleep(time.Second)
