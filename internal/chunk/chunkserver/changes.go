@@ -39,7 +39,7 @@ func (server *changeServer) serveChanges(request *chunkpb.ChangesRequest) (*chun
 	if err != nil {
 		return nil, err
 	}
-	if request.IsCheckIn {
+	if request.IsHandshake {
 		for _, id := range server.store.ListRefusals() {
 			reply.Refusals = append(reply.Refusals, &chunkpb.Refusal{Group: uint32(id.Group), Session: uint64(id.Session), Counter: id.Counter})
 		}

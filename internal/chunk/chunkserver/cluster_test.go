@@ -195,12 +195,12 @@ func (cluster *testCluster) heal() {
 	require.NoError(cluster.t, cluster.network.Heal(netsim.AllTargets))
 }
 
-// moveGroups assigns all groups of a region to target. The nodes in uninformed keep their old map.
-func (cluster *testCluster) moveGroups(region volume.Region, target *testNode, uninformed ...*testNode) {
-	cluster.moveFirstGroups(len(cluster.clusterMap.Get().PlacementGroups), region, target, uninformed...)
+// moveGroups assigns all groups of a region to target. The nodes in outdated keep their old map.
+func (cluster *testCluster) moveGroups(region volume.Region, target *testNode, outdated ...*testNode) {
+	cluster.moveFirstGroups(len(cluster.clusterMap.Get().PlacementGroups), region, target, outdated...)
 }
 
-func (cluster *testCluster) moveFirstGroups(count int, region volume.Region, target *testNode, uninformed ...*testNode) {
+func (cluster *testCluster) moveFirstGroups(count int, region volume.Region, target *testNode, outdated ...*testNode) {
 	next := cluster.clusterMap.Get().CloneVT()
 	next.Version++
 	for _, placement := range next.PlacementGroups[:count] {
@@ -208,7 +208,7 @@ func (cluster *testCluster) moveFirstGroups(count int, region volume.Region, tar
 	}
 	cluster.clusterMap.Update(next)
 	for _, node := range cluster.nodes {
-		if !slices.Contains(uninformed, node) {
+		if !slices.Contains(outdated, node) {
 			node.clusterMap.Update(next)
 		}
 	}

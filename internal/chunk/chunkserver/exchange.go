@@ -35,15 +35,15 @@ func encodeCursor(cursor chunkstore.Cursor) *chunkpb.Cursor {
 	return &chunkpb.Cursor{Epoch: cursor.Epoch, Sequence: cursor.Sequence}
 }
 
-// startExchange takes the epoch of this node's store. A check-in covers only the groups that need one.
-func (table *groupTable) startExchange(now time.Time, source volume.NodeID, epoch uint64, isCheckIn bool) *exchange {
-	exchange := &exchange{source: source, startTime: now, request: &chunkpb.ChangesRequest{Node: uint32(table.self), Epoch: epoch, IsCheckIn: isCheckIn}}
+// startExchange takes the epoch of this node's store. A handshake covers only the groups that need one.
+func (table *groupTable) startExchange(now time.Time, source volume.NodeID, epoch uint64, isHandshake bool) *exchange {
+	exchange := &exchange{source: source, startTime: now, request: &chunkpb.ChangesRequest{Node: uint32(table.self), Epoch: epoch, IsHandshake: isHandshake}}
 	for _, group := range table.byID {
-		if !group.placement.IsAssigned(table.self) || group.isDropping && !isCheckIn {
+		if !group.placement.IsAssigned(table.self) || group.isDropping && !isHandshake {
 			continue
 		}
 		progress := group.getSource(source)
-		if progress.isCheckedIn() && isCheckIn {
+		if progress.isHandshakeDone() && isHandshake {
 			continue
 		}
 		exchange.groups, exchange.terms = append(exchange.groups, group), append(exchange.terms, group.term)
@@ -87,10 +87,10 @@ func (exchange *exchange) listRefusals() (refusals []chunk.ID) {
 	return refusals
 }
 
-// recordCheckIn must follow the import of the refusals. firstMapVersion is as in peer.
-func (exchange *exchange) recordCheckIn(now time.Time, firstMapVersion uint64) error {
+// recordHandshake must follow the import of the refusals. firstMapVersion is as in peer.
+func (exchange *exchange) recordHandshake(now time.Time, firstMapVersion uint64) error {
 	return exchange.visitPages(func(_ *groupState, source *sourceProgress, page *chunkpb.GroupChanges) {
-		source.checkInTime, source.isNew, source.isPredecessor, source.firstMapVersion = now, page.IsNew, page.IsPredecessor, firstMapVersion
+		source.handshakeTime, source.isNew, source.isPredecessor, source.firstMapVersion = now, page.IsNew, page.IsPredecessor, firstMapVersion
 	})
 }
 

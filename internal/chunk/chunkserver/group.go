@@ -46,9 +46,9 @@ type groupState struct {
 // sourceProgress is how much of one peer's log of a group this node has applied.
 type sourceProgress struct {
 	cursor chunkstore.Cursor // Persisted.
-	// checkInTime is zero, or when in this term the peer's refusals were
+	// handshakeTime is zero, or when in this term the peer's refusals were
 	// imported and its cursor was checked for a rollback of this store.
-	checkInTime          time.Time
+	handshakeTime        time.Time
 	isNew, isPredecessor bool   // As in chunkpb.GroupChanges.
 	firstMapVersion      uint64 // As in peer.
 	// drainTime is zero, or a time in this term before which all of the peer's changes have been applied.
@@ -56,7 +56,7 @@ type sourceProgress struct {
 	storedBytes int64
 }
 
-func (source *sourceProgress) isCheckedIn() bool { return !source.checkInTime.IsZero() }
+func (source *sourceProgress) isHandshakeDone() bool { return !source.handshakeTime.IsZero() }
 
 func (source *sourceProgress) isDrainedSince(start time.Time) bool {
 	return !source.drainTime.Before(start)
@@ -92,36 +92,36 @@ func (group *groupState) startTerm() {
 // To refuse, it needed both partners to know the assignment. So the proof is a
 // partner, assigned since before, that did not know it yet when it first answered this run.
 //
-// Only a listing that began after the last check-in counts. Until its check-in,
+// Only a listing that began after the last handshake counts. Until its handshake,
 // a peer may complete an upload with an acknowledgement from this node's previous disk.
 func (group *groupState) evaluate(region volume.Region, expectedPeers []volume.NodeID, isDiskConfirmed bool) {
-	var lastCheckIn time.Time
+	var lastHandshake time.Time
 	hasPredecessor := false
 	for _, source := range group.sources {
 		hasPredecessor = hasPredecessor || source.isPredecessor
-		if source.checkInTime.After(lastCheckIn) {
-			lastCheckIn = source.checkInTime
+		if source.handshakeTime.After(lastHandshake) {
+			lastHandshake = source.handshakeTime
 		}
 	}
 	areAllDrained := true
 	for _, node := range expectedPeers {
 		source := group.getSource(node)
-		if !source.isCheckedIn() {
+		if !source.isHandshakeDone() {
 			return
 		}
-		areAllDrained = areAllDrained && source.isDrainedSince(lastCheckIn)
+		areAllDrained = areAllDrained && source.isDrainedSince(lastHandshake)
 	}
 	sinceVersion := group.placement.SinceVersions[region]
-	checkedInCount, drainedCount, isPartnerNew, isFirstRun := 0, 0, false, false
+	handshakeCount, drainedCount, isPartnerNew, isFirstRun := 0, 0, false, false
 	for partnerRegion, node := range group.placement.Nodes {
 		if volume.Region(partnerRegion) == region {
 			continue
 		}
-		if source := group.getSource(node); source.isCheckedIn() {
-			checkedInCount++
+		if source := group.getSource(node); source.isHandshakeDone() {
+			handshakeCount++
 			isPartnerNew = isPartnerNew || source.isNew
 			isFirstRun = isFirstRun || max(source.firstMapVersion, group.placement.SinceVersions[partnerRegion]) < sinceVersion
-			if source.isDrainedSince(lastCheckIn) {
+			if source.isDrainedSince(lastHandshake) {
 				drainedCount++
 			}
 		}
@@ -132,7 +132,7 @@ func (group *groupState) evaluate(region volume.Region, expectedPeers []volume.N
 		}
 		return volume.RegionCount - 1
 	}
-	if checkedInCount >= getRequiredCount(isDiskConfirmed && group.importedVersion == sinceVersion || hasPredecessor && isFirstRun) {
+	if handshakeCount >= getRequiredCount(isDiskConfirmed && group.importedVersion == sinceVersion || hasPredecessor && isFirstRun) {
 		group.canAcknowledge, group.importedVersion = true, sinceVersion
 	}
 	// Two new stores of a group that has never moved are a cluster whose third region

@@ -28,7 +28,7 @@ func newTableFixture(t *testing.T, metadata map[uint64][]byte) *tableFixture {
 // newRefilledFixture returns a table that has checked in with both partners and applied their logs.
 func newRefilledFixture(t *testing.T) *tableFixture {
 	fixture := newTableFixture(t, map[uint64][]byte{})
-	fixture.checkIn(2, 3)
+	fixture.runHandshake(2, 3)
 	fixture.pullLogs(2, 3)
 	fixture.requireReadiness(true, true, true)
 	return fixture
@@ -50,17 +50,17 @@ func (fixture *tableFixture) restart() *tableFixture {
 }
 
 // newExchange returns an exchange whose source has answered that its log ends at sequence 7.
-func (fixture *tableFixture) newExchange(source volume.NodeID, isCheckIn bool) *exchange {
+func (fixture *tableFixture) newExchange(source volume.NodeID, isHandshake bool) *exchange {
 	fixture.now = fixture.now.Add(time.Second)
-	exchange := fixture.startExchange(fixture.now, source, 1, isCheckIn)
+	exchange := fixture.startExchange(fixture.now, source, 1, isHandshake)
 	exchange.reply = &chunkpb.ChangesReply{Groups: []*chunkpb.GroupChanges{{NextCursor: &chunkpb.Cursor{Epoch: 1, Sequence: 7}}}}
 	return exchange
 }
 
-func (fixture *tableFixture) checkIn(sources ...volume.NodeID) {
+func (fixture *tableFixture) runHandshake(sources ...volume.NodeID) {
 	for _, source := range sources {
 		exchange := fixture.newExchange(source, true)
-		require.NoError(fixture.t, exchange.recordCheckIn(fixture.now, 1))
+		require.NoError(fixture.t, exchange.recordHandshake(fixture.now, 1))
 	}
 }
 
@@ -80,13 +80,13 @@ func (fixture *tableFixture) requireReadiness(isDiskConfirmed, canAcknowledge, c
 
 func TestEmptyStoreNeedsBothPartners(t *testing.T) {
 	fixture := newTableFixture(t, nil)
-	fixture.checkIn(2)
+	fixture.runHandshake(2)
 	fixture.pullLogs(2)
 	fixture.requireReadiness(true, false, false)
 	require.Equal(t, []uint32{0}, fixture.listUnreadyGroups())
-	fixture.checkIn(3)
+	fixture.runHandshake(3)
 	fixture.pullLogs(3)
-	// The listing of node 2 began before the check-in of node 3.
+	// The listing of node 2 began before the handshake of node 3.
 	fixture.requireReadiness(true, true, false)
 	fixture.pullLogs(2)
 	fixture.requireReadiness(true, true, true)
@@ -96,7 +96,7 @@ func TestOnePartnerSufficesAfterARestartOnAConfirmedDisk(t *testing.T) {
 	fixture := newRefilledFixture(t).restart()
 	require.EqualValues(t, 7, fixture.newExchange(2, false).request.Groups[0].Cursor.Sequence)
 	fixture.requireReadiness(true, false, false)
-	fixture.checkIn(2)
+	fixture.runHandshake(2)
 	fixture.pullLogs(2)
 	fixture.requireReadiness(false, false, false)
 	fixture.requireReadiness(true, true, true)
@@ -107,7 +107,7 @@ func TestLostStateIsRememberedAcrossARestart(t *testing.T) {
 	fixture.recordLostState()
 	fixture.requireReadiness(true, false, false)
 	fixture = fixture.restart()
-	fixture.checkIn(2)
+	fixture.runHandshake(2)
 	fixture.pullLogs(2)
 	fixture.requireReadiness(true, false, false)
 }
@@ -116,8 +116,8 @@ func TestAnswerFromAnEarlierTermDoesNotCount(t *testing.T) {
 	fixture := newTableFixture(t, nil)
 	exchange := fixture.newExchange(2, true)
 	fixture.recordLostState()
-	require.NoError(t, exchange.recordCheckIn(fixture.now, 1))
-	fixture.checkIn(3)
+	require.NoError(t, exchange.recordHandshake(fixture.now, 1))
+	fixture.runHandshake(3)
 	fixture.requireReadiness(true, false, false)
 }
 

@@ -41,7 +41,7 @@ func (open *openStore) deleteLocally(references []chunk.Reference) error {
 	return open.store.Delete(references)
 }
 
-// logFullness logs when the store becomes full and when it has room again, and reports whether it counts as full.
+// logFullness logs when the store becomes full and when it has space again, and reports whether it counts as full.
 func (open *openStore) logFullness(wasFull bool) bool {
 	usage := open.store.GetUsage()
 	switch {

@@ -18,7 +18,7 @@ import (
 const peerGrace = 2 * time.Second
 
 // linkGrace is longer than the retransmission of a lost ping. Dropping a busy link for that
-// would leave all its queued chunks to repair, and send them twice when the link can least afford it.
+// would leave all its queued chunks to repair, and send them twice while the link is congested.
 const linkGrace = 750 * time.Millisecond
 
 // peer is another node. clusterView.mu guards the fields after the signals.
@@ -26,9 +26,9 @@ type peer struct {
 	id     volume.NodeID
 	region volume.Region
 	// ctx ends when the node is removed.
-	ctx                                     context.Context
-	cancel                                  context.CancelFunc
-	checkInSignal, pullSignal, reportSignal chan struct{}
+	ctx                                       context.Context
+	cancel                                    context.CancelFunc
+	handshakeSignal, pullSignal, reportSignal chan struct{}
 
 	epoch uint64 // Of the peer's store, as last announced.
 	// linkCtx ends when the direct link goes down or epoch changes. It, puts and reads are replaced while the direct link is up.
@@ -119,7 +119,7 @@ func (peers *peerTable) replaceLink(peer *peer) {
 }
 
 func (peer *peer) wake() {
-	wait.Notify(peer.checkInSignal)
+	wait.Notify(peer.handshakeSignal)
 	wait.Notify(peer.pullSignal)
 }
 
@@ -142,7 +142,7 @@ func (peers *peerTable) adoptMap(clusterMap *clusterpb.ClusterMap) {
 	}
 }
 
-// followLink adopts the state of the direct link, but rides out a gap in pings and results of less than linkGrace.
+// followLink adopts the state of the direct link, but tolerates a gap in pings and results of less than linkGrace.
 func (peers *peerTable) followLink(peer *peer) {
 	switch _, isDirect := peers.config.Links.RoundTrip(peer.id); {
 	case isDirect:
@@ -161,7 +161,7 @@ func (peers *peerTable) followLink(peer *peer) {
 
 func (peers *peerTable) addPeer(id volume.NodeID, region volume.Region) *peer {
 	added := &peer{
-		id: id, region: region, checkInSignal: make(chan struct{}, 1), pullSignal: make(chan struct{}, 1), reportSignal: make(chan struct{}, 1),
+		id: id, region: region, handshakeSignal: make(chan struct{}, 1), pullSignal: make(chan struct{}, 1), reportSignal: make(chan struct{}, 1),
 	}
 	added.ctx, added.cancel = context.WithCancel(peers.ctx)
 	added.linkCtx, added.cancelLink = context.WithCancel(added.ctx)

@@ -35,7 +35,7 @@ type changeFollower struct {
 
 // runCheckIns is apart from runPulls so that the right to acknowledge never waits for repair traffic.
 func (follower *changeFollower) runCheckIns(peer *peer) {
-	follower.repeatExchange(peer, peer.checkInSignal, func() (hasMore bool, err error) { return false, follower.checkIn(peer) })
+	follower.repeatExchange(peer, peer.handshakeSignal, func() (hasMore bool, err error) { return false, follower.runHandshake(peer) })
 }
 
 func (follower *changeFollower) runPulls(peer *peer) {
@@ -50,7 +50,7 @@ func (follower *changeFollower) repeatExchange(peer *peer, signal <-chan struct{
 		}
 		switch hasMore, err := run(); {
 		case errors.Is(err, chunk.ErrNoSpace):
-			// Deletions that would make room may lie behind the chunk that does not fit.
+			// Deletions that would free space may lie behind the chunk that does not fit.
 			follower.sweeper.isFullSweepRequested.Store(true)
 			delay = pullInterval
 		case err != nil:
@@ -64,13 +64,13 @@ func (follower *changeFollower) repeatExchange(peer *peer, signal <-chan struct{
 	}
 }
 
-func (follower *changeFollower) prepareExchange(peer *peer, isCheckIn bool) *exchange {
+func (follower *changeFollower) prepareExchange(peer *peer, isHandshake bool) *exchange {
 	follower.view.mu.Lock()
 	defer follower.view.mu.Unlock()
 	if partners := follower.view.groups.listPartners(); partners[peer.id] && peer.isDirect() {
 		peer.puts.Prepare(len(partners))
 	}
-	return follower.view.groups.startExchange(time.Now(), peer.id, follower.store.Epoch(), isCheckIn)
+	return follower.view.groups.startExchange(time.Now(), peer.id, follower.store.Epoch(), isHandshake)
 }
 
 func (follower *changeFollower) sendExchange(peer *peer, exchange *exchange) error {
@@ -100,8 +100,8 @@ func (follower *changeFollower) sendExchange(peer *peer, exchange *exchange) err
 	return err
 }
 
-// checkIn imports the peer's refusals and lets it expose a rollback of this store.
-func (follower *changeFollower) checkIn(peer *peer) (err error) {
+// runHandshake imports the peer's refusals and lets it expose a rollback of this store.
+func (follower *changeFollower) runHandshake(peer *peer) (err error) {
 	exchange := follower.prepareExchange(peer, true)
 	if len(exchange.groups) == 0 {
 		return nil
@@ -112,7 +112,7 @@ func (follower *changeFollower) checkIn(peer *peer) (err error) {
 	if err := follower.store.ImportRefusals(exchange.listRefusals()); err != nil {
 		return err
 	}
-	follower.view.recordProgress(func() { err = exchange.recordCheckIn(time.Now(), peer.firstMapVersion) })
+	follower.view.recordProgress(func() { err = exchange.recordHandshake(time.Now(), peer.firstMapVersion) })
 	follower.view.mu.Lock()
 	defer follower.view.mu.Unlock()
 	for _, peer := range follower.view.peers.byID {

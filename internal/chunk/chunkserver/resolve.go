@@ -28,7 +28,7 @@ const (
 
 // ResolveUpload decides an upload that its client has not confirmed. true means
 // that two regions have synced the chunk. false means that no client has been
-// or will be told so. After an error it is undecided, and the caller tries again.
+// or will be notified of that. After an error it is undecided, and the caller tries again.
 func (server *Server) ResolveUpload(ctx context.Context, message *metapb.ChunkReference) (isDurable bool, err error) {
 	reference, err := chunk.ParseReference(message)
 	if err != nil {

@@ -9,11 +9,11 @@ import (
 	"github.com/kivane/kivo/internal/chunk"
 )
 
-// garbageMemory covers the time from a deletion until every node has heard of the space that it freed.
+// garbageMemory covers the time from a deletion until every node has learned of the space that it freed.
 const garbageMemory = 3 * pullInterval
 
 // startupGarbagePeriod is how long a store that has just opened assumes pending garbage. Its node's
-// shards cannot tell yet, and it may have missed deletions that would make room.
+// shards cannot tell yet, and it may have missed deletions that would free space.
 const startupGarbagePeriod = 8 * time.Second
 
 // awaitedGarbageDivisor is the fraction of the live bytes from which garbage is worth waiting for. A volume

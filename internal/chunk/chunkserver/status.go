@@ -36,7 +36,7 @@ type Status struct {
 	QueueDelay time.Duration
 }
 
-// GetStatus reads the peers' logs afresh. If it reports no refilling or lagging
+// GetStatus rereads the peers' logs. If it reports no refilling or lagging
 // group and no damage, the store has every chunk of its groups that another region stored before the call.
 func (server *Server) GetStatus(ctx context.Context) (Status, error) {
 	return useDisk(server, anyAccess, func(replica *replica) (Status, error) {

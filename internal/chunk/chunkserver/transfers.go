@@ -52,9 +52,9 @@ func (transfers *transferHandler) checkAcknowledgement(id chunk.ID, placementVer
 	case err != nil:
 		return err
 	case transfers.store.IsRefused(id):
-		return fmt.Errorf("%w: recovery gave up on %v", chunk.ErrRefused, id)
+		return fmt.Errorf("%w: recovery rolled back the upload of %v", chunk.ErrRefused, id)
 	case !current.canAcknowledge:
-		return fmt.Errorf("%w: node %d has not checked in with the peers of group %d", chunk.ErrUnavailable, transfers.config.Node, id.Group)
+		return fmt.Errorf("%w: node %d has not completed the handshake with the peers of group %d", chunk.ErrUnavailable, transfers.config.Node, id.Group)
 	}
 	return nil
 }

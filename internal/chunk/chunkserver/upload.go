@@ -23,7 +23,7 @@ import (
 // acknowledgementCount is the number of regions that must sync a chunk.
 const acknowledgementCount = 2
 
-// admitChunk waits until budget has room for the chunk, and then copies and verifies it. The caller releases the budget unless it fails.
+// admitChunk waits until budget has capacity for the chunk, and then copies and verifies it. The caller releases the budget unless it fails.
 func admitChunk(ctx context.Context, budget byteBudget, incoming *chunklink.Incoming, data io.Reader) (*chunkstore.Record, error) {
 	if err := budget.acquire(ctx, incoming.Reference.Size); err != nil {
 		return nil, err

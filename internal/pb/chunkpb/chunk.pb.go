@@ -75,7 +75,7 @@ type TransferHeader struct {
 	// For Put and Read: the version of the group's placement that the sender uses.
 	// A node with another one never acknowledges, and never answers "absent".
 	PlacementVersion uint64 `protobuf:"varint,3,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
-	// Unless 0, the header stands for this many bytes of padding, which the node answers and ignores.
+	// Unless 0, the header represents this many bytes of padding, which the node answers and ignores.
 	PaddingSize uint32 `protobuf:"varint,4,opt,name=padding_size,json=paddingSize,proto3" json:"padding_size,omitempty"`
 	// For Read: the range.
 	Offset        uint32 `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
@@ -978,7 +978,7 @@ type ChangesRequest struct {
 	Node   uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	Groups []*GroupCursor         `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
 	// Return the refusals and no changes.
-	IsCheckIn bool `protobuf:"varint,3,opt,name=is_check_in,json=isCheckIn,proto3" json:"is_check_in,omitempty"`
+	IsHandshake bool `protobuf:"varint,3,opt,name=is_handshake,json=isHandshake,proto3" json:"is_handshake,omitempty"`
 	// The epoch of the requester's store.
 	Epoch         uint64 `protobuf:"fixed64,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1029,9 +1029,9 @@ func (x *ChangesRequest) GetGroups() []*GroupCursor {
 	return nil
 }
 
-func (x *ChangesRequest) GetIsCheckIn() bool {
+func (x *ChangesRequest) GetIsHandshake() bool {
 	if x != nil {
-		return x.IsCheckIn
+		return x.IsHandshake
 	}
 	return false
 }
@@ -1462,11 +1462,11 @@ const file_internal_pb_chunkpb_chunk_proto_rawDesc = "" +
 	"\vDeleteReply\":\n" +
 	"\x06Cursor\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x8b\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x8e\x01\n" +
 	"\x0eChangesRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12/\n" +
-	"\x06groups\x18\x02 \x03(\v2\x17.kivo.chunk.GroupCursorR\x06groups\x12\x1e\n" +
-	"\vis_check_in\x18\x03 \x01(\bR\tisCheckIn\x12\x14\n" +
+	"\x06groups\x18\x02 \x03(\v2\x17.kivo.chunk.GroupCursorR\x06groups\x12!\n" +
+	"\fis_handshake\x18\x03 \x01(\bR\visHandshake\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x06R\x05epoch\"|\n" +
 	"\vGroupCursor\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12+\n" +

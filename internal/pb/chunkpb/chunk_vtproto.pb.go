@@ -398,7 +398,7 @@ func (m *ChangesRequest) CloneVT() *ChangesRequest {
 	}
 	r := new(ChangesRequest)
 	r.Node = m.Node
-	r.IsCheckIn = m.IsCheckIn
+	r.IsHandshake = m.IsHandshake
 	r.Epoch = m.Epoch
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]*GroupCursor, len(rhs))
@@ -1491,9 +1491,9 @@ func (m *ChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x21
 	}
-	if m.IsCheckIn {
+	if m.IsHandshake {
 		i--
-		if m.IsCheckIn {
+		if m.IsHandshake {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2228,7 +2228,7 @@ func (m *ChangesRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.IsCheckIn {
+	if m.IsHandshake {
 		n += 2
 	}
 	if m.Epoch != 0 {
@@ -4477,7 +4477,7 @@ func (m *ChangesRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsCheckIn", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsHandshake", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4494,7 +4494,7 @@ func (m *ChangesRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-			m.IsCheckIn = bool(v != 0)
+			m.IsHandshake = bool(v != 0)
 		case 4:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
