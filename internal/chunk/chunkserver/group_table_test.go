@@ -25,7 +25,7 @@ func newTableFixture(t *testing.T, metadata map[uint64][]byte) *tableFixture {
 	return fixture
 }
 
-// newRefilledFixture returns a table that has checked in with both partners and applied their logs.
+// newRefilledFixture returns a table that has completed the handshake with both partners and applied their logs.
 func newRefilledFixture(t *testing.T) *tableFixture {
 	fixture := newTableFixture(t, map[uint64][]byte{})
 	fixture.runHandshake(2, 3)

@@ -33,8 +33,8 @@ type changeFollower struct {
 	sweeper  *sweeper
 }
 
-// runCheckIns is apart from runPulls so that the right to acknowledge never waits for repair traffic.
-func (follower *changeFollower) runCheckIns(peer *peer) {
+// runHandshakes is separate from runPulls so that the right to acknowledge never waits for repair traffic.
+func (follower *changeFollower) runHandshakes(peer *peer) {
 	follower.repeatExchange(peer, peer.handshakeSignal, func() (hasMore bool, err error) { return false, follower.runHandshake(peer) })
 }
 

@@ -40,7 +40,7 @@ func startReplica(server *Server, store *chunkstore.Store) (*replica, error) {
 		transfers: newTransferHandler(view, garbage, reporter),
 		changes:   &changeServer{openStore: open, view: view, garbage: garbage, reporter: reporter},
 	}
-	view.peers.jobs = []func(*peer){follower.runCheckIns, follower.runPulls, reporter.runReports}
+	view.peers.jobs = []func(*peer){follower.runHandshakes, follower.runPulls, reporter.runReports}
 	view.adoptTopology()
 	for _, run := range []func(){
 		view.followTopology, replica.runMaintenance, trimmer.runTrimming, sweeper.runSweep, repairer.runDamageRepair,

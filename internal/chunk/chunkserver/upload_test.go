@@ -255,7 +255,7 @@ func TestFullClusterReturnsNoSpaceAndRecoversAfterDeletion(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cluster := newTestCluster(t, 3)
-		// Only europe is small, and an upload from east must not overflow it.
+		// Only europe is small, and an upload from east must not succeed once it is full.
 		cluster.nodes[east].start()
 		cluster.nodes[west].start()
 		cluster.capacity = chunkstore.MinCapacity
