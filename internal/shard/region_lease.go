@@ -18,6 +18,8 @@ const (
 	maxJoinLag = time.Second
 	// failbackDelay is the time for which a region holds its lease before its subtrees return to it.
 	failbackDelay = 5 * time.Second
+	// maxRenewalDelay is the age of the last renewal up to which a failback goes first. Two more commits that slow end within the term.
+	maxRenewalDelay = volume.LeaseTerm / 4
 	// stallThreshold is the age of the last renewal at which clients are directed to another region.
 	stallThreshold = 1500 * time.Millisecond
 )
@@ -84,6 +86,12 @@ func (timers *regionLease) isRenewalDue(now time.Time) bool {
 	return now.Sub(timers.lastSendTime) >= interval || !now.Truncate(interval).Equal(timers.lastSendTime.Truncate(interval))
 }
 
+// mayDelayRenewal reports whether the lease can spare the time of another step. Where a commit takes
+// longer than the renewal interval, a renewal is always due, so waiting until none is would never end.
+func (timers *regionLease) mayDelayRenewal(now time.Time) bool {
+	return now.Sub(timers.lastSendTime) < maxRenewalDelay
+}
+
 // isHeld reports whether no change of a key that this region holds can be acknowledged without it.
 func (timers *regionLease) isHeld(regions *ownership.Regions, now time.Time) bool {
 	return timers.self.holdsGeneration(regions) && now.Before(timers.getEnd(now))
@@ -111,10 +119,10 @@ func (timers *regionLease) startStep(regions *ownership.Regions, clients service
 	case !timers.self.holdsGeneration(regions):
 	case clients == serviceEnded:
 		timers.step, timers.end = stepRelease, time.Time{}
+	case timers.isFailbackDue(regions, now) && timers.mayDelayRenewal(now):
+		timers.step = stepFailback
 	case timers.isRenewalDue(now):
 		timers.step, timers.lastSendTime = stepRenew, now
-	case timers.isFailbackDue(regions, now):
-		timers.step = stepFailback
 	}
 	timers.stepTime = now
 	return timers.step

@@ -50,6 +50,23 @@ func TestRegionLeaseChoosesItsNextStep(t *testing.T) {
 	}
 }
 
+func TestSlowCommitsStarveNeitherFailbackNorRenewal(t *testing.T) {
+	regions := newRegions(testIdentity.incarnation, 0, testIdentity.region)
+	for _, commitTime := range []time.Duration{volume.LeaseRenewalInterval, maxRenewalDelay - 1} {
+		timers, now, failbackCount := regionLease{self: testIdentity}, testStartTime, 0
+		for index := range 20 {
+			// No failback takes effect, so each is due again.
+			if timers.startStep(regions, serviceActive, now) == stepFailback {
+				failbackCount++
+			}
+			now = now.Add(commitTime)
+			require.True(t, index == 0 || timers.isHeld(regions, now))
+			timers.finishStep(true, now)
+		}
+		require.NotZero(t, failbackCount)
+	}
+}
+
 func TestRegionLeaseLastsATermFromTheSendTime(t *testing.T) {
 	regions := newRegions(testIdentity.incarnation, testIdentity.region)
 	for name, test := range map[string]struct {
