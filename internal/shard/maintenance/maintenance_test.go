@@ -101,7 +101,12 @@ func TestOpenOrphanOutlivesClosedOnes(t *testing.T) {
 	})
 }
 
-func TestSmallAppendsAreMerged(t *testing.T) {
+func TestSmallAppendsAreMerged(t *testing.T) { testSmallAppends(t, 100*time.Millisecond) }
+
+// Without a pause, one batch holds all merges, and each two adjacent ones share an extent.
+func TestBacklogOfSmallAppendsIsMerged(t *testing.T) { testSmallAppends(t, 0) }
+
+func testSmallAppends(t *testing.T, pauseDuration time.Duration) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		inode := f.createFile("log")
 		var expected []byte
@@ -109,7 +114,7 @@ func TestSmallAppendsAreMerged(t *testing.T) {
 			record := fmt.Appendf(nil, "%099d\n", line)
 			f.appendData(inode, record)
 			if expected = append(expected, record...); line%1000 == 0 {
-				time.Sleep(100 * time.Millisecond)
+				time.Sleep(pauseDuration)
 			}
 		}
 		f.WaitUntilEmpty(time.Minute, metapb.Queue_QUEUE_MERGES)

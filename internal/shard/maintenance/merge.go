@@ -1,9 +1,11 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -31,12 +33,7 @@ type inlineRun struct {
 // changes meanwhile, apply ignores its merge and the sweep deletes the chunk.
 func (s *service) mergeExtents(ctx context.Context, shard volume.ShardID, items []*metapb.QueueItem) error {
 	var runs []*inlineRun
-	err := s.Shards.View(shard, func(store kv.Reader) {
-		for _, item := range items {
-			runs = append(runs, findInlineRuns(store, volume.InodeID(item.Inode), item.Range)...)
-		}
-	})
-	if err != nil {
+	if err := s.Shards.View(shard, func(store kv.Reader) { runs = findDisjointRuns(store, items) }); err != nil {
 		return err
 	}
 	if len(runs) > 0 {
@@ -67,6 +64,21 @@ func (s *service) mergeRuns(ctx context.Context, shard volume.ShardID, runs []*i
 		})
 	}
 	return merges.Wait()
+}
+
+// findDisjointRuns returns the runs of items. A run extends to the end of its last extent, which
+// the next item's range may start in. Of two merges that overlap, apply would ignore the second.
+func findDisjointRuns(store kv.Reader, items []*metapb.QueueItem) (runs []*inlineRun) {
+	compareStarts := func(a, b *metapb.QueueItem) int { return cmp.Compare(a.Range.GetStart(), b.Range.GetStart()) }
+	runEnds := make(map[volume.InodeID]uint64)
+	for _, item := range slices.SortedFunc(slices.Values(items), compareStarts) {
+		inode := volume.InodeID(item.Inode)
+		remainder := &metapb.LayerRange{Start: max(item.Range.GetStart(), runEnds[inode]), End: item.Range.GetEnd()}
+		for _, run := range findInlineRuns(store, inode, remainder) {
+			runs, runEnds[inode] = append(runs, run), run.offset+uint64(len(run.data))
+		}
+	}
+	return runs
 }
 
 // findInlineRuns returns the runs that overlap byteRange and that one merge each can replace.
