@@ -30,7 +30,7 @@ func (handler *handler) getCaller(header *fuse.InHeader, names ...client.Name) (
 	caller := client.Caller{UID: header.Uid, Groups: append(handler.getVolumeGroups(header.Pid, status), header.Gid)}
 	switch capabilities, err := status.getCapabilities(); {
 	case err != nil:
-		// The groups and capabilities are unknown, so the kernel's decision stands for the inodes that it has seen.
+		// The groups and capabilities are unknown, so the kernel's decision is final for the inodes that it has seen.
 		caller.ApprovedInodes = []client.Inode{handler.getInode(header.NodeId)}
 		for _, name := range names {
 			resolved := handler.names.getInode(name)

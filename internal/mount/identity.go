@@ -17,7 +17,7 @@ const evictionTimeout = 100 * time.Millisecond
 //
 //   - The kernel looks up the source of a rename, then the target, and returns success
 //     without a request if both are one node. If another mount performs the same rename
-//     between the two lookups, both callers would be told that they won.
+//     between the two lookups, both callers would succeed.
 //   - The kernel moves a directory that turns up under a new parent only if it gets the rename
 //     lock and the old parent's lock without waiting. Otherwise the lookup fails with ESTALE.
 func (handler *handler) chooseIdentity(name client.Name, entry *client.Entry, threadID uint32) (client.Inode, error) {

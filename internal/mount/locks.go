@@ -118,7 +118,7 @@ func (handler *handler) recordLocks(file *openFile) {
 	}
 }
 
-// severalLockOwners is the Slot.LockOwner of a descriptor whose locks no single unlock gives up.
+// severalLockOwners is the Slot.LockOwner of a descriptor whose locks no single unlock releases.
 const severalLockOwners = math.MaxUint64
 
 // encodeLockOwner tells the flock of a descriptor from its OFD locks, which have the same owner. The kernel's owners are hashes.
@@ -133,7 +133,7 @@ func (file *openFile) recordLockOwner(lock client.Lock) {
 	}
 }
 
-// forgetLostLock is called when the application gives up the locks of file, which a previous daemon may have held.
+// forgetLostLock is called when the application releases the locks of file, which a previous daemon may have held.
 func (handler *handler) forgetLostLock(file *openFile) {
 	if file.isLost && file.slot.HoldsLock.Load() {
 		// The writes fail now. Afterwards, stores that were made under the lost lock would land.

@@ -15,7 +15,7 @@ import (
 	"github.com/kivane/kivo/internal/testing/testcluster/testclient"
 )
 
-// delayedObserver stands for a goroutine that gets no processor before it invalidates.
+// delayedObserver simulates a goroutine that gets no processor before it invalidates.
 type delayedObserver struct {
 	*kernelCache
 	delay atomic.Int64

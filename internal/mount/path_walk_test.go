@@ -35,7 +35,7 @@ func TestWalkThroughBusyDirectoryNeedsNoRequestAndStatStaysCurrent(t *testing.T)
 			walks = append(walks, func() { getStatus(t, west+"/file") })
 		}
 		for _, walk := range walks {
-			waitUntil(t, "walks beside creates need no request", func() bool {
+			waitUntil(t, "walks concurrent with creates need no request", func() bool {
 				before := cluster.sumMetric(t, "kivo_client_metadata_requests_total")
 				for range 3 {
 					createEntry()

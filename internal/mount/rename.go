@@ -11,7 +11,7 @@ import (
 )
 
 // renameRetryTimeout is how long the source of a refused rename gets no timeout. The retry
-// queues behind every other rename between directories, and each of those can wait out a failover.
+// queues behind every other rename between directories, and each of those can block for a whole failover.
 const renameRetryTimeout = time.Minute
 
 // renameCall identifies a rename across the kernel's retry, whose path may lead to another directory.

@@ -216,7 +216,7 @@ func TestIndexCorruptionHealsWithoutARestart(t *testing.T) {
 	})
 }
 
-// referenceSet stands for the shards in a sweep.
+// referenceSet simulates the shards in a sweep.
 type referenceSet struct{ counters sync.Map }
 
 func (set *referenceSet) findGarbage(_ context.Context, _ volume.ShardID, references []*metapb.ChunkReference) (isGarbage []bool, err error) {
@@ -262,7 +262,7 @@ func TestSweepCollectsOldUncommittedChunksAndMissedDeletions(t *testing.T) {
 	})
 }
 
-// One region at a time suffers a random fault while all regions upload and delete.
+// One region at a time has a random fault while all regions upload and delete.
 func TestRandomFaultsLoseNoAcknowledgedChunk(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {
@@ -316,7 +316,7 @@ func TestRandomFaultsLoseNoAcknowledgedChunk(t *testing.T) {
 	}
 }
 
-func TestTransientReadErrorDoesNotCondemnTheOnlyCopy(t *testing.T) {
+func TestTransientReadErrorDoesNotDiscardTheOnlyCopy(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cluster := newTestCluster(t, 3)

@@ -268,7 +268,7 @@ func TestSuccessorAcknowledgesWithoutTheLostRegionAndKeepsTheRefusals(t *testing
 	})
 }
 
-// The first east node misses the assignment in which the second refuses, and so cannot vouch for its region.
+// The first east node misses the assignment in which the second refuses, and so cannot answer for its region.
 func TestNodeThatSkippedAnAssignmentIsNoPredecessor(t *testing.T) {
 	t.Parallel()
 	runCluster(t, 7, func(t *testing.T, cluster *testCluster) {
