@@ -1,8 +1,9 @@
 package volume
 
-import "cmp"
-
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+)
 
 // KeyKind is the part of the namespace that a Key covers.
 type KeyKind uint8
