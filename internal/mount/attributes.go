@@ -51,10 +51,8 @@ func (handler *handler) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *f
 		}
 	}
 	inode := handler.cache.getIdentity(input.NodeId)
-	// A reload of the permissions is nested in another GETATTR, which may hold the gate.
-	mayBeReload := func() bool { return !isForRead(input) && handler.cache.mayBeSupervisor(input.Uid, input.Pid) }
-	if handler.cache.enterGateForAttributes(handler.ctx, &handler.reply, inode, mayBeReload) != nil {
-		return fuse.EINTR
+	if size, isLowering := handler.cache.getReloadSize(inode, input.Pid); isLowering {
+		return getStatus(handler.answerLowering(inode, size, out))
 	}
 	if err := handler.fillCurrentAttributes(inode, input, out); err != nil {
 		return getStatus(err)
@@ -93,6 +91,7 @@ func (handler *handler) fillCurrentAttributes(inode client.Inode, input *fuse.Ge
 
 func (handler *handler) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	inode := handler.cache.getIdentity(input.NodeId)
+	handler.cache.noteLockHolder(inode)
 	if input.Valid&fuse.FATTR_SIZE != 0 {
 		handler.cache.evictOtherIdentity(handler.aliases.getInode(inode), inode)
 		handler.cache.beginTruncation(&handler.reply, inode, input.Pid)

@@ -44,6 +44,9 @@ type kernelNotifier interface {
 	DropRange(nodeID, offset, size uint64, waitsForLocks bool) error
 	InvalidateEntry(directoryID uint64, name string, isExpireOnly bool) error
 	ReloadPermissions(nodeID uint64) error
+	ReloadAttributes(target supervisor.Target) error
+	CheckSize(target supervisor.Target, limit uint64) error
+	WaitForInodeLock(target supervisor.Target) error
 }
 
 // kernelCache tracks what the kernel may serve without a request, and revokes
@@ -147,7 +150,8 @@ type reply struct {
 	answered     chan struct{}
 	// pendingReply is nil unless the reply grants a timeout to a known thread.
 	pendingReply *pendingReply
-	gateHold     gateHold
+	// extension is nil for other replies.
+	extension *extension
 }
 
 func newKernelCache(kernel kernelNotifier, table *supervisor.HandleTable, metrics *metrics) *kernelCache {
@@ -283,7 +287,12 @@ func (cache *kernelCache) grantAttributes(reply *reply, inode client.Inode, attr
 	node.noteContent(attributes, now)
 	// The kernel stores these replies even after a notification. A truncation's also starts the timeout before it sets the size.
 	isForced := reply.opcode == opcodeSetAttr || reply.opcode == opcodeLink || reply.opcode == opcodeCreate
-	if isUnchanged && !state.isPending && !isForced && !node.mayHaveExcessSize(now) && isLeasedAs(inode, attributes) {
+	if reply.opcode == opcodeSetAttr || reply.opcode == opcodeLink {
+		node.size.noteExtension(reply, byteRange{attributes.Size, attributes.Size}, now)
+	} else {
+		node.size.noteSize(attributes.Size)
+	}
+	if isUnchanged && !state.isPending && !isForced && isLeasedAs(inode, attributes) {
 		timeout = cache.getTimeoutLocked(reply, client.Name{Directory: inode}, attributes.ValidUntil, now)
 	}
 	if timeout > 0 {
@@ -321,10 +330,13 @@ func (cache *kernelCache) suspendTimeoutsLocked(directory client.Inode, duration
 
 // finishReply is called after reply has been written.
 func (cache *kernelCache) finishReply(reply *reply) {
-	cache.releaseGate(reply)
 	if reply.pendingReply != nil {
 		reply.pendingReply.isWritten.Store(true)
 		reply.pendingReply = nil
+	}
+	if reply.extension != nil {
+		reply.extension.isAnswered.Store(true)
+		reply.extension = nil
 	}
 	if reply.truncation != nil {
 		reply.truncation.finish()
@@ -346,6 +358,11 @@ func (cache *kernelCache) finishReply(reply *reply) {
 	}
 	reply.clearGrants()
 	reply.mutatedNames, reply.answered, reply.pageDeadline = reply.mutatedNames[:0], nil, time.Time{}
+}
+
+// hasAttributes reports whether the reply passes the attributes of an existing file to the kernel.
+func (reply *reply) hasAttributes() bool {
+	return slices.Contains([]uint32{opcodeLookup, opcodeGetAttr, opcodeSetAttr, opcodeLink, opcodeReadDirPlus}, reply.opcode)
 }
 
 func (reply *reply) clearGrants() {

@@ -58,6 +58,18 @@ func (kernel *fakeKernel) ReloadPermissions(nodeID uint64) error {
 	return kernel.record(true, "permissions %d", nodeID)
 }
 
+func (kernel *fakeKernel) ReloadAttributes(target supervisor.Target) error {
+	return kernel.record(true, "reload %d", target.NodeID)
+}
+
+func (kernel *fakeKernel) CheckSize(target supervisor.Target, limit uint64) error {
+	return kernel.record(false, "check size %d %d", target.NodeID, limit)
+}
+
+func (kernel *fakeKernel) WaitForInodeLock(target supervisor.Target) error {
+	return kernel.record(true, "lock %d", target.NodeID)
+}
+
 func (kernel *fakeKernel) DropPages(nodeID uint64) error {
 	return kernel.record(true, "pages %d", nodeID)
 }
@@ -462,8 +474,8 @@ func TestSizeFromBeforeTruncationIsNotRaised(t *testing.T) {
 		fetchTime := time.Now()
 		time.Sleep(time.Millisecond)
 		fixture.noteTruncation(testInode, 1)
-		fixture.raiseSize(testInode, 9, fetchTime)
-		fixture.raiseSize(testInode, 5, time.Now())
+		fixture.raiseSize(testInode, 9, fetchTime, false)
+		fixture.raiseSize(testInode, 5, time.Now(), false)
 		assert.Equal(t, []string{"size 7 5"}, fixture.kernel.takeNotifications())
 	})
 }

@@ -2,6 +2,7 @@ package mount_test
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -75,11 +76,30 @@ func (cluster *testCluster) addMount(t *testing.T, flags ...string) (mountPoint,
 }
 
 // addMountInPIDNamespace runs a mount whose daemon cannot see its callers in /proc.
-func (cluster *testCluster) addMountInPIDNamespace(t *testing.T, region string) (mountPoint string) {
+func (cluster *testCluster) addMountInPIDNamespace(t *testing.T, region string) string {
+	return cluster.addForegroundMount(t, region, func(command *exec.Cmd) error {
+		command.SysProcAttr = &unix.SysProcAttr{Cloneflags: unix.CLONE_NEWPID}
+		return command.Start()
+	})
+}
+
+// addMountWithoutFileHandles runs a mount that lacks CAP_DAC_READ_SEARCH.
+func (cluster *testCluster) addMountWithoutFileHandles(t *testing.T, region string) string {
+	return cluster.addForegroundMount(t, region, func(command *exec.Cmd) error {
+		result := make(chan error)
+		go func() {
+			// The thread exits with the goroutine.
+			runtime.LockOSThread()
+			result <- cmp.Or(unix.Prctl(unix.PR_CAPBSET_DROP, unix.CAP_DAC_READ_SEARCH, 0, 0, 0), command.Start())
+		}()
+		return <-result
+	})
+}
+
+func (cluster *testCluster) addForegroundMount(t *testing.T, region string, start func(*exec.Cmd) error) string {
 	mountPoint, stateFile := t.TempDir(), filepath.Join(t.TempDir(), "state")
 	command := exec.Command(cluster.Executable, "mount", mountPoint, "--config", cluster.ClientConfigs[region], "--state-file", stateFile)
-	command.SysProcAttr = &unix.SysProcAttr{Cloneflags: unix.CLONE_NEWPID}
-	require.NoError(t, command.Start())
+	require.NoError(t, start(command))
 	t.Cleanup(func() { assert.NoError(t, errors.Join(command.Process.Signal(unix.SIGTERM), command.Wait())) })
 	waitUntil(t, "the mount is ready", func() bool { return isPresent(stateFile) })
 	return mountPoint

@@ -281,7 +281,7 @@ func (cache *kernelCache) tryRevokeAttributes(inode client.Inode) bool {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	node.lastUse = time.Now()
-	node.noteDiscard(node.lastUse)
+	node.permissions.noteDiscard(node.lastUse)
 	if errors.Is(err, syscall.ENOENT) && node.lookupCount > 0 && isInTransit {
 		return false
 	}

@@ -119,10 +119,7 @@ func (fileSystem *fileSystem) enterMappingLease(ctx context.Context, file *openF
 	}
 	waiter := &leaseWaiter{pages: bytes.roundToPages(), done: make(chan struct{})}
 	mapping.waiters = append(mapping.waiters, waiter)
-	if mapping.waiterAdded != nil {
-		close(mapping.waiterAdded)
-		mapping.waiterAdded = nil
-	}
+	mapping.announceWaiterLocked()
 	if !mapping.isLeasing {
 		mapping.isLeasing = true
 		go fileSystem.runMappingLeases(file.inode, file.node)

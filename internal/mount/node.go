@@ -39,7 +39,7 @@ type node struct {
 	// truncationTime is when this mount last truncated the file.
 	truncationTime time.Time
 	pages          pageState
-	sizeGate       sizeGate
+	size           sizeState
 }
 
 // contentStamp is what the kernel compares to decide whether a reply drops the pages of a file.
@@ -63,6 +63,8 @@ type retiredNode struct {
 	hasPages    bool
 	pageVersion uint64
 	content     contentStamp
+	sizeBound   uint64
+	padding     padding
 	// The other fields are those of pageState.
 	knownSize    uint64
 	hasKnownSize bool
@@ -79,6 +81,7 @@ func (cache *kernelCache) useNodeLocked(inode client.Inode, now time.Time) *node
 			used.pages = pageState{isTracked: true, hasPages: true, oldestVersion: retired.pageVersion, latestVersion: retired.pageVersion}
 		}
 		used.pages.knownSize, used.pages.hasKnownSize = retired.knownSize, retired.hasKnownSize
+		used.size.upperBound, used.size.padding = retired.sizeBound, retired.padding
 		cache.nodes[inode] = used
 	}
 	used.lastUse, used.isForgotten = now, false
@@ -117,7 +120,7 @@ func (cache *kernelCache) removeLapsedRecords(oldestStartTime time.Time) int {
 	maps.DeleteFunc(cache.nodes, func(inode client.Inode, node *node) bool {
 		node.names = slices.DeleteFunc(node.names, func(name client.Name) bool { return !cache.entries[name].isRetained(now) })
 		pages := &node.pages
-		if len(node.names) > 0 || len(pages.files) > 0 || pages.mapping.isLeasing || pages.dropped != nil || node.truncation.isInProgress() || node.attributes.isRetained(now) || oldestStartTime.Sub(node.lastUse) < retentionTime {
+		if len(node.names) > 0 || len(pages.files) > 0 || pages.mapping.isLeasing || pages.dropped != nil || node.size.loweringCount > 0 || node.truncation.isInProgress() || node.attributes.isRetained(now) || oldestStartTime.Sub(node.lastUse) < retentionTime {
 			return false
 		}
 		if !node.isForgotten {
@@ -141,6 +144,7 @@ func (cache *kernelCache) retireNodeLocked(inode client.Inode, node *node, now t
 	retired := retiredNode{
 		permissions: node.permissions.latest, content: node.content,
 		hasPages: pages.hasPages && pages.isReusable(), pageVersion: pages.oldestVersion,
+		sizeBound: node.size.upperBound, padding: node.size.padding,
 		knownSize: pages.knownSize, hasKnownSize: pages.hasKnownSize,
 	}
 	if node.permissions.updatePending(now); node.permissions.isPending {

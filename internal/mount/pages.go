@@ -98,7 +98,7 @@ func (cache *kernelCache) observeVersionLocked(reply *reply, inode client.Inode,
 	}
 	if now := time.Now(); node.pages.readerCount > 0 && node.pages.hasPages && node.pages.deadline.Before(now) {
 		// The supervisor is dropping the pages.
-		node.noteDiscard(now)
+		node.permissions.noteDiscard(now)
 	}
 	// The drop comes first, because the new deadline does not cover the older pages.
 	if node.pages.readerCount > 0 && node.pages.isStale() {
@@ -147,9 +147,6 @@ func (cache *kernelCache) beginRefresh(reply *reply, inode client.Inode, attribu
 	defer cache.mu.Unlock()
 	node := cache.useNodeLocked(inode, time.Now())
 	cache.observeVersionLocked(reply, inode, node, attributes)
-	if attributes.ContentVersion == node.pages.latestVersion {
-		node.noteCurrentSize(attributes.Size, reply.truncation != nil, reply.startTime)
-	}
 	if !node.pages.hasKnownSize || attributes.Size < node.pages.knownSize {
 		node.pages.knownSize, node.pages.hasKnownSize = attributes.Size, true
 	}
@@ -163,17 +160,15 @@ func (cache *kernelCache) startDropLocked(inode client.Inode, node *node) {
 	dropped := make(chan struct{})
 	node.pages.dropped = dropped
 	node.pages.hasPages, node.pages.isWritten = false, false
-	// The fill of a log waits for its appends, so it can return the result of the truncation that this drop is for.
-	mayHideShortFill := node.mayHaveExcessSize(time.Now()) || node.pages.appenderCount > 0 && node.sizeGate.fillCount > 0
+	dropSequence := node.size.beginDrop()
 	go func() {
 		defer close(dropped)
-		cache.enterGateForDrop(&node.sizeGate, mayHideShortFill)
 		cache.metrics.countNotification("pages")
 		err := cache.kernel.DropPages(cache.getNodeID(inode))
 		cache.mu.Lock()
 		defer cache.mu.Unlock()
-		node.sizeGate.dropCount--
-		node.noteDiscard(time.Now())
+		node.size.endDrop(dropSequence)
+		node.permissions.noteDiscard(time.Now())
 		if !isNotified(err) {
 			node.pages.isTracked = false
 		}
@@ -245,6 +240,7 @@ func (cache *kernelCache) openFile(reply *reply, file *openFile, attributes *cli
 	case pages.readerCount == 0:
 		// The kernel drops the pages before open returns. Until that is confirmed, other opens must do so too.
 		pages.isTracked, pages.hasPages, pages.isWritten = false, false, false
+		node.size.padding = padding{}
 	case pages.hasPages && pages.isWritten:
 		cache.startDropLocked(file.inode, node)
 	}
@@ -290,6 +286,7 @@ func (cache *kernelCache) adoptFile(file *openFile) {
 	}
 	node := cache.useNodeLocked(file.inode, time.Now())
 	if len(node.pages.files) == 0 {
+		node.size.noteSize(unknownSize)
 		cache.startDropLocked(file.inode, node)
 	}
 	if file.isReadable() {

@@ -127,7 +127,11 @@ func (cache *kernelCache) reloadPermissions(reply *reply, inode client.Inode, ui
 // mayBeSupervisor reports whether a request may be part of a reload, which must not wait for another one.
 // The supervisor is the daemon's parent. If it is unprivileged, fusermount3 has determined the namespace of threadID.
 func (cache *kernelCache) mayBeSupervisor(uid, threadID uint32) bool {
-	return uid == cache.ownUID && uid != 0 || unix.Tgkill(unix.Getppid(), int(threadID), 0) == nil
+	return uid == cache.ownUID && uid != 0 || isSupervisorThread(threadID)
+}
+
+func isSupervisorThread(threadID uint32) bool {
+	return unix.Tgkill(unix.Getppid(), int(threadID), 0) == nil
 }
 
 // waitForReloads precedes the reply to a direct write, which would make the kernel discard the reloaded permissions.

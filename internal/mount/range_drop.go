@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -8,7 +9,7 @@ import (
 )
 
 // dropRange has the kernel write back and drop the pages that bytes touches. It skips those that wait
-// for a lease: they are locked, and get their content later.
+// for a lease or a raise: they are locked, and get their content later.
 func (cache *kernelCache) dropRange(inode client.Inode, node *node, bytes byteRange) {
 	if bytes.isEmpty() {
 		return
@@ -16,7 +17,7 @@ func (cache *kernelCache) dropRange(inode client.Inode, node *node, bytes byteRa
 	pages := bytes.roundToPages()
 	var dropped chan struct{}
 	for {
-		locked, waiterAdded := cache.findWaiter(&node.pages.mapping, pages)
+		locked, waiterAdded := cache.findWaiter(node, pages)
 		if !locked.isEmpty() {
 			var parts sync.WaitGroup
 			parts.Go(func() { cache.dropRange(inode, node, byteRange{pages.start, locked.start}) })
@@ -40,9 +41,13 @@ func (cache *kernelCache) dropRange(inode client.Inode, node *node, bytes byteRa
 }
 
 // findWaiter returns the pages of a waiter that overlaps pages, or else a channel that is closed when a waiter is added.
-func (cache *kernelCache) findWaiter(mapping *mappingState, pages byteRange) (byteRange, <-chan struct{}) {
+func (cache *kernelCache) findWaiter(node *node, pages byteRange) (byteRange, <-chan struct{}) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
+	if index := slices.IndexFunc(node.size.blockedFills, pages.overlaps); index >= 0 {
+		return node.size.blockedFills[index], nil
+	}
+	mapping := &node.pages.mapping
 	for _, waiter := range mapping.waiters {
 		if waiter.pages.overlaps(pages) {
 			return waiter.pages, nil
@@ -54,11 +59,18 @@ func (cache *kernelCache) findWaiter(mapping *mappingState, pages byteRange) (by
 	return byteRange{}, mapping.waiterAdded
 }
 
+func (mapping *mappingState) announceWaiterLocked() {
+	if mapping.waiterAdded != nil {
+		close(mapping.waiterAdded)
+		mapping.waiterAdded = nil
+	}
+}
+
 func (cache *kernelCache) notifyDrop(inode client.Inode, node *node, pages byteRange, waitsForLocks bool) {
 	cache.metrics.countNotification("pages")
 	// This fails only if the inode or the connection is gone.
 	_ = cache.kernel.DropRange(cache.getNodeID(inode), pages.start, pages.end-pages.start, waitsForLocks)
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	node.noteDiscard(time.Now())
+	node.permissions.noteDiscard(time.Now())
 }

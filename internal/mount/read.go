@@ -83,8 +83,8 @@ func (handler *handler) fillPages(file *openFile, handle *client.Handle, buffer 
 	if file.isMappingRefused.Load() {
 		return 0, errMappingRefused
 	}
-	previousSize := handler.cache.enterGateForFill(&handler.reply, file.node)
 	requested := newByteRange(offset, len(buffer))
+	defer handler.cache.trackFill(file.node, requested)()
 	writeLease, err := handler.enterMappingLease(handler.ctx, file, requested)
 	if err != nil {
 		return 0, err
@@ -93,16 +93,14 @@ func (handler *handler) fillPages(file *openFile, handle *client.Handle, buffer 
 	if err := handler.refreshBeforeFill(file); err != nil {
 		return 0, err
 	}
-	lease, err := handler.acquirePageLease(file)
-	if err != nil {
-		return 0, err
-	}
-	handler.cache.noteFill(file.node, writeLease, requested)
-	size, err := handle.ReadAt(handler.ctx, buffer, int64(offset))
-	if err == nil && size < len(buffer) && handler.cache.exposesPadding(&handler.reply, file.node, offset+uint64(size), previousSize) {
-		// The kernel repeats a failed readahead. Otherwise the program repeats its read.
-		return 0, syscall.EINTR
-	}
+	var lease pageLease
+	size, err := handler.readWithinSize(file, requested, func() (size int, err error) {
+		if lease, err = handler.acquirePageLease(file); err != nil {
+			return 0, err
+		}
+		handler.cache.noteFill(file.node, writeLease, requested)
+		return handle.ReadAt(handler.ctx, buffer, int64(offset))
+	})
 	if err == nil {
 		handler.reply.pageDeadline = handler.cache.finishFill(file, lease, newByteRange(offset, size), size < len(buffer))
 	}

@@ -33,7 +33,12 @@ func (handler *handler) refreshPagesFor(reply *reply, inode client.Inode, attrib
 			return syscall.EINTR
 		}
 	}
-	handler.cache.raiseSize(inode, attributes.Size, fetchTime)
+	if reply.hasAttributes() {
+		if err := handler.lowerBeforeReply(inode, attributes.Size); err != nil {
+			return err
+		}
+	}
+	handler.cache.raiseSize(inode, attributes.Size, fetchTime, false)
 	return nil
 }
 
@@ -48,7 +53,7 @@ func (handler *handler) refreshAfterOpen(file *openFile, size uint64) {
 	if dropped != nil {
 		<-dropped
 	}
-	handler.cache.raiseSize(file.inode, size, handler.reply.fetchTime)
+	handler.cache.raiseSize(file.inode, size, handler.reply.fetchTime, false)
 }
 
 // refreshFile is refreshPages with the current attributes, which it returns.
@@ -75,34 +80,58 @@ func (handler *handler) refreshFileWith(inode client.Inode, getAttributes func(c
 //
 // After the reply the kernel raises its cached size to kernelEnd. If other
 // mounts append too, that lies inside a record, so the size must be beyond it first.
-// After another mount's truncation it lies beyond the end of the file; see [sizeGate].
+// After another mount's truncation it lies beyond the end of the file; see [sizeOrder].
 // An error here is left to the next fsync or close, since the append may still commit.
 func (handler *handler) refreshAfterAppend(file *openFile, kernelEnd uint64) {
 	if !handler.cache.noteAppend(file) {
-		handler.cache.noteKernelSize(file.node, kernelEnd)
+		handler.cache.noteAppendEnd(file.node, kernelEnd, kernelEnd)
 		return
 	}
 	fetchTime := time.Now()
 	attributes, err := handler.inodes.GetContentAttributes(handler.ctx, handler.aliases.getInode(file.inode))
-	if err == nil && attributes.Size == kernelEnd {
-		handler.cache.noteKernelSize(file.node, kernelEnd)
+	if err != nil {
+		return
 	}
-	isWithinFile := err == nil && attributes.Size >= kernelEnd && handler.refreshPages(file.inode, &attributes, fetchTime) == nil
-	ctx := handler.ctx
-	if ctx.Err() != nil {
-		// The reply to an interrupted append raises the size too.
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), replySlack)
-		defer cancel()
-	}
-	_ = handler.cache.enterGateForAppend(ctx, &handler.reply, file, kernelEnd, isWithinFile)
+	handler.cache.noteAppendEnd(file.node, kernelEnd, attributes.Size)
+	_ = handler.refreshPages(file.inode, &attributes, fetchTime)
 }
 
-// noteKernelSize precedes a reply that raises the kernel's size, which then needs no notification.
-func (cache *kernelCache) noteKernelSize(node *node, size uint64) {
+// noteAppendEnd precedes a reply that raises the kernel's size to kernelEnd. If that is the file's size, it needs no notification.
+func (cache *kernelCache) noteAppendEnd(node *node, kernelEnd, size uint64) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	node.pages.knownSize = max(node.pages.knownSize, size)
+	if size == kernelEnd {
+		node.pages.knownSize = max(node.pages.knownSize, size)
+	} else if size < kernelEnd {
+		node.size.excessEnds = node.size.excessEnds.extendTo(newByteRange(kernelEnd, 1))
+	}
+}
+
+// raiseBeyondExcess keeps a fill that ends at end from being cut inside a record, at the end of an append that the file has since outgrown.
+func (handler *handler) raiseBeyondExcess(file *openFile, end uint64) error {
+	cache, state := handler.cache, &file.node.size
+	cache.mu.Lock()
+	excessEnds := state.excessEnds
+	cache.mu.Unlock()
+	if excessEnds.isEmpty() || end <= excessEnds.start {
+		return nil
+	}
+	fetchTime := time.Now()
+	attributes, err := handler.inodes.GetRecentAttributes(handler.ctx, handler.aliases.getInode(file.inode))
+	if err != nil {
+		return err
+	}
+	cache.mu.Lock()
+	// A fill cannot drop pages. The reader stops at a padded one anyway.
+	canRaise := state.getPaddedBytes(attributes.Size).isEmpty()
+	if canRaise && state.excessEnds == excessEnds {
+		state.excessEnds.start = max(excessEnds.start, attributes.Size)
+	}
+	cache.mu.Unlock()
+	if canRaise {
+		cache.raiseSize(file.inode, attributes.Size, fetchTime, true)
+	}
+	return nil
 }
 
 // refreshBeforeFill raises a size that is marked as stale when a READ shows that it limits a reader.
@@ -124,7 +153,7 @@ func (handler *handler) refreshBeforeFill(file *openFile) error {
 		return err
 	}
 	if handler.cache.beginRefresh(&handler.reply, file.inode, &attributes) == nil {
-		handler.cache.raiseSize(file.inode, attributes.Size, fetchTime)
+		handler.cache.raiseSize(file.inode, attributes.Size, fetchTime, true)
 	}
 	handler.cache.mu.Lock()
 	defer handler.cache.mu.Unlock()
@@ -217,18 +246,24 @@ func (cache *kernelCache) hasReaders(inode client.Inode) bool {
 
 // raiseSize makes the kernel's size at least size, which the file had at some time after fetchTime, if the file has
 // readers. The kernel may discard the reply with that size, and neither sendfile nor a mapping asks again.
-func (cache *kernelCache) raiseSize(inode client.Inode, size uint64, fetchTime time.Time) {
+func (cache *kernelCache) raiseSize(inode client.Inode, size uint64, fetchTime time.Time, holdsPageLocks bool) {
 	cache.mu.Lock()
 	node := cache.nodes[inode]
 	isNeeded := node != nil && node.pages.readerCount > 0 && node.pages.knownSize < size
 	cache.mu.Unlock()
 	if isNeeded {
-		cache.notifySize(inode, node, size, fetchTime)
+		cache.notifySize(inode, node, size, fetchTime, holdsPageLocks)
 	}
 }
 
 // notifySize is raiseSize for any file.
-func (cache *kernelCache) notifySize(inode client.Inode, node *node, size uint64, fetchTime time.Time) {
+func (cache *kernelCache) notifySize(inode client.Inode, node *node, size uint64, fetchTime time.Time, holdsPageLocks bool) {
+	cache.beginRaise(inode, node, size, holdsPageLocks)
+	defer func() {
+		cache.mu.Lock()
+		defer cache.mu.Unlock()
+		node.size.endRaise()
+	}()
 	node.resizes.RLock()
 	defer node.resizes.RUnlock()
 	if node.truncationTime.After(fetchTime) {
@@ -238,7 +273,7 @@ func (cache *kernelCache) notifySize(inode client.Inode, node *node, size uint64
 	err := cache.kernel.RaiseSize(cache.getNodeID(inode), size)
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	node.noteDiscard(time.Now())
+	node.permissions.noteDiscard(time.Now())
 	if err == nil {
 		node.pages.knownSize = max(node.pages.knownSize, size)
 	}

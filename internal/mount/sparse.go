@@ -32,10 +32,14 @@ func (handler *handler) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fu
 	}
 	cache := handler.cache
 	cache.beginWrite(file, false)
+	cache.noteLockHolder(file.inode)
 	outdated, err := handler.allocate(file, handle, allocation)
 	cache.dropRange(file.inode, file.node, outdated)
 	// The kernel extends its size as it does after a write.
 	cache.endWrite(file, &writeRequest{offset: input.Offset + input.Length}, err == nil && !allocation.KeepsSize)
+	if !allocation.KeepsSize {
+		handler.admitExtension(file, byteRange{input.Offset, input.Offset + input.Length}, false)
+	}
 	return getStatus(err)
 }
 

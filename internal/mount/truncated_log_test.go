@@ -4,42 +4,63 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
-// The appender keeps the kernel's size from before each truncation, because one of its writes is nearly always in progress.
 func TestFollowerSeesNoZerosAfterRemoteTruncation(t *testing.T) {
-	const truncationCount = 20
 	runOnCluster(t, func(cluster *testCluster) {
-		cluster.runInDirectory(t, "log", func(t *testing.T, cluster *testCluster) {
-			follower, appender := openPredictedLog(t, cluster)
-			truncater := openFile(t, cluster.east+"/log", os.O_WRONLY)
-			record := bytes.Repeat([]byte("x"), 64)
-			defer repeatInBackground(t, func(int) error {
-				_, err := appender.Write(record)
-				return err
-			})()
-			buffer := make([]byte, 1<<20)
-			defer repeatInBackground(t, func(int) error {
-				time.Sleep(time.Millisecond)
-				size, err := follower.ReadAt(buffer, 0)
-				if zeroCount := bytes.Count(buffer[:size], []byte{0}); zeroCount > 0 {
-					return fmt.Errorf("pread returned %d bytes with %d zeros", size, zeroCount)
+		for _, recordSize := range []int{64, 3000, 12000} {
+			cluster.runInDirectory(t, fmt.Sprint(recordSize), func(t *testing.T, cluster *testCluster) { followTruncatedLog(t, cluster, recordSize) })
+		}
+		for name, addMount := range map[string]func(*testing.T, string) string{
+			"hidden callers": cluster.addMountInPIDNamespace,
+			"no handles":     cluster.addMountWithoutFileHandles,
+		} {
+			cluster.runInDirectory(t, name, func(t *testing.T, inner *testCluster) {
+				if os.Geteuid() != 0 {
+					t.Skip("namespaces and capabilities need root")
 				}
-				if errors.Is(err, io.EOF) {
-					return nil
-				}
-				return err
-			})()
-			for range truncationCount {
-				waitUntil(t, "three records", func() bool { return getStatus(t, truncater.Name()).Size >= int64(3*len(record)) })
-				require.NoError(t, errors.Join(truncater.Truncate(0), truncater.Sync()))
-			}
-		})
+				inner.west = addMount(t, "west") + "/" + name
+				followTruncatedLog(t, inner, 3000)
+			})
+		}
 	})
+}
+
+// The appender keeps the kernel's size from before each truncation, because one of its writes is nearly always in progress.
+func followTruncatedLog(t *testing.T, cluster *testCluster, recordSize int) {
+	const truncationCount, followerCount = 20, 2
+	path := cluster.west + "/log"
+	writeFile(t, path, []byte("previous"))
+	// Only a file that has been unchanged for a second is opened with the page cache.
+	time.Sleep(1500 * time.Millisecond)
+	getStatus(t, path)
+	follower := openFile(t, path, os.O_RDONLY)
+	appender, truncater := openFile(t, path, os.O_WRONLY|os.O_APPEND|os.O_TRUNC), openFile(t, cluster.east+"/log", os.O_WRONLY)
+	record := bytes.Repeat([]byte("x"), recordSize)
+	defer repeatInBackground(t, func(int) error {
+		_, err := appender.Write(record)
+		return err
+	})()
+	for range followerCount {
+		buffer := make([]byte, 1<<20)
+		defer repeatInBackground(t, func(int) error {
+			time.Sleep(time.Millisecond)
+			// os.File would repeat the call after EINTR.
+			size, err := unix.Pread(int(follower.Fd()), buffer, 0)
+			if err == nil && bytes.Contains(buffer[:size], []byte{0}) {
+				return fmt.Errorf("pread returned %d bytes with zeros from offset %d", size, bytes.IndexByte(buffer, 0))
+			}
+			return err
+		})()
+	}
+	for round := range truncationCount {
+		waitUntil(t, "three records", func() bool { return getStatus(t, truncater.Name()).Size >= int64(3*recordSize) })
+		require.NoError(t, errors.Join(truncater.Truncate(int64(round%2*recordSize)), truncater.Sync()))
+	}
 }

@@ -114,6 +114,8 @@ func (cache *kernelCache) noteTruncation(inode client.Inode, size uint64) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	node.pages.knownSize, node.pages.hasKnownSize = size, true
+	// The kernel drops the pages if the size changes, and an extension makes the padding a real hole.
+	node.size.padding = padding{}
 }
 
 // raiseSizeForStat precedes the reply to a stat. A truncation can begin before its caller has woken, unseen by waitForTruncation.
@@ -123,6 +125,6 @@ func (cache *kernelCache) raiseSizeForStat(inode client.Inode, size uint64, fetc
 	isNeeded := node.pages.knownSize < size
 	cache.mu.Unlock()
 	if isNeeded {
-		cache.notifySize(inode, node, size, fetchTime)
+		cache.notifySize(inode, node, size, fetchTime, false)
 	}
 }

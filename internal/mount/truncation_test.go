@@ -44,7 +44,7 @@ func startSpinner(t *testing.T) *os.Process {
 }
 
 // statDuringTruncation keeps the caller of stat from running between its reply and the start of a truncation.
-func statDuringTruncation(t *testing.T, spinner *os.Process, file *os.File, truncatedSize int64, wakeDelay time.Duration) int64 {
+func statDuringTruncation(t *testing.T, spinner *os.Process, file *os.File, truncate func() error, wakeDelay time.Duration) int64 {
 	const requestTime, replyTime = time.Millisecond, 40 * time.Millisecond
 	var status unix.Stat_t
 	var group sync.WaitGroup
@@ -61,7 +61,7 @@ func statDuringTruncation(t *testing.T, spinner *os.Process, file *os.File, trun
 	time.Sleep(requestTime)
 	require.NoError(t, spinner.Signal(unix.SIGCONT))
 	time.Sleep(replyTime)
-	group.Go(func() { assert.NoError(t, file.Truncate(truncatedSize)) })
+	group.Go(func() { assert.NoError(t, truncate()) })
 	time.Sleep(wakeDelay)
 	require.NoError(t, spinner.Signal(unix.SIGSTOP))
 	group.Wait()
@@ -82,8 +82,19 @@ func TestStatDuringTruncationReturnsNoReplacedSize(t *testing.T) {
 			require.NoError(t, errors.Join(file.Truncate(600), file.Sync()))
 			require.NoError(t, os.Truncate(cluster.east+"/file", size))
 			// The kernel sends other requests before the SETATTR.
-			actual := statDuringTruncation(t, spinner, file, truncatedSize, time.Duration(2*round)*time.Millisecond)
+			actual := statDuringTruncation(t, spinner, file, func() error { return file.Truncate(truncatedSize) }, time.Duration(2*round)*time.Millisecond)
 			assert.Contains(t, []int64{size, truncatedSize}, actual, "round %d", round)
+		}
+		// By path, after another mount has shrunk or extended the file.
+		const shrunkSize = 500
+		writeFile(t, cluster.east+"/named", nil)
+		named := openFile(t, cluster.europe+"/named", unix.O_PATH)
+		for round := range int64(20) {
+			size := 100 + round%2*800
+			require.NoError(t, os.Truncate(named.Name(), 600))
+			require.NoError(t, os.Truncate(cluster.east+"/named", size))
+			actual := statDuringTruncation(t, spinner, named, func() error { return os.Truncate(named.Name(), shrunkSize) }, time.Millisecond)
+			assert.Contains(t, []int64{size, shrunkSize}, actual, "round %d by path", round)
 		}
 	})
 }

@@ -65,6 +65,7 @@ func (handler *handler) writeData(file *openFile, handle *client.Handle, request
 	cache := handler.cache
 	cache.evictOtherIdentity(handle.Inode(), file.inode)
 	cache.beginWrite(file, !request.isDirect)
+	cache.noteLockHolder(file.inode)
 	var outdated byteRange
 	finishAppend, err := handler.excludeOtherAppends(file, handle, &request)
 	if err == nil {
@@ -83,6 +84,8 @@ func (handler *handler) writeData(file *openFile, handle *client.Handle, request
 	if err == nil && request.isAppend && request.isDirect {
 		handler.refreshAfterAppend(file, request.getBytes().end)
 	}
+	// After an error too, because earlier requests of the same call raise the size only now.
+	handler.admitExtension(file, request.getBytes(), !request.isDirect)
 	return err
 }
 
@@ -179,12 +182,7 @@ func (cache *kernelCache) endWrite(file *openFile, request *writeRequest, isSucc
 	if lease := pages.mapping.lease; lease != nil {
 		lease.limitValidityLocked()
 	}
-	if now := time.Now(); request.isAppend && request.isDirect && file.node.mayHaveExcessSize(now) {
-		// The gate keeps the reply from overlapping a fill.
-		file.node.permissions.noteDiscard(now)
-	} else {
-		file.node.noteDiscard(now)
-	}
+	file.node.permissions.noteDiscard(time.Now())
 	if isSuccessful && !request.isAppend {
 		pages.knownSize = max(pages.knownSize, request.getBytes().end)
 	}
@@ -262,7 +260,6 @@ func (cache *kernelCache) orderOpen(inode client.Inode, flags int, open func() e
 	}
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	node.noteCurrentSize(0, true, time.Time{})
 	if mapping.lease != nil {
 		mapping.lease.validity.markSuperseded(wholeFile)
 	}

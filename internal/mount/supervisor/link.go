@@ -119,7 +119,26 @@ func (link *Link) InvalidateEntry(directoryID uint64, name string, isExpireOnly 
 // ReloadPermissions returns when the kernel has stored a mode and an owner that the node had during the call.
 // The supervisor causes a GETATTR for that, so it fails with EPERM on an unprivileged mount.
 func (link *Link) ReloadPermissions(nodeID uint64) error {
-	return link.callSupervisor(messageHeader{Kind: kindReloadPermissions, NodeID: nodeID}, "")
+	return link.callOnInode(kindReloadPermissions, Target{NodeID: nodeID}, 0)
+}
+
+// ReloadAttributes causes a GETATTR, and returns when the kernel has processed or discarded the reply.
+func (link *Link) ReloadAttributes(target Target) error {
+	return link.callOnInode(kindReloadAttributes, target, 0)
+}
+
+// CheckSize returns [ErrLargerSize] if the size that the kernel has stored exceeds limit.
+func (link *Link) CheckSize(target Target, limit uint64) error {
+	return link.callOnInode(kindCheckSize, target, limit)
+}
+
+// WaitForInodeLock returns when the inode's lock has been free. Writes and truncations hold it until they have set the size.
+func (link *Link) WaitForInodeLock(target Target) error {
+	return link.callOnInode(kindWaitForInodeLock, target, 0)
+}
+
+func (link *Link) callOnInode(kind messageKind, target Target, size uint64) error {
+	return link.callSupervisor(messageHeader{Kind: kind, NodeID: target.NodeID, ThreadID: target.ThreadID, Size: size}, "")
 }
 
 func (link *Link) callSupervisor(header messageHeader, text string) error {

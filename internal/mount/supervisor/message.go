@@ -36,7 +36,11 @@ const (
 	kindRaiseSize
 	kindRemoveEntry
 	kindExpireEntry
+	// The daemon asks for a system call on an inode.
 	kindReloadPermissions
+	kindReloadAttributes
+	kindCheckSize
+	kindWaitForInodeLock
 	// The supervisor has completed the notification with the same ID.
 	kindResult
 )
@@ -49,12 +53,13 @@ type message struct {
 }
 
 type messageHeader struct {
-	Kind   messageKind
-	Errno  uint32
-	ID     uint64
-	NodeID uint64
-	Offset uint64
-	Size   uint64
+	Kind     messageKind
+	Errno    uint32
+	ID       uint64
+	NodeID   uint64
+	ThreadID uint32
+	Offset   uint64
+	Size     uint64
 }
 
 func sendMessage(socket *net.UnixConn, outgoing message) error {

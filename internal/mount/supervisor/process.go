@@ -21,12 +21,15 @@ type daemonProcess struct {
 	socket     *net.UnixConn
 	supervisor *supervisor
 	// The limits are separate because a request that holds a directory lock may wait for a page drop,
-	// and a READ for a store.
-	entrySlots  chan struct{}
-	pageSlots   chan struct{}
-	storeSlots  chan struct{}
-	rangeSlots  chan struct{}
-	reloadSlots chan struct{}
+	// and a READ for a store or for the calls that lower a size.
+	entrySlots      chan struct{}
+	pageSlots       chan struct{}
+	storeSlots      chan struct{}
+	rangeSlots      chan struct{}
+	reloadSlots     chan struct{}
+	sizeReloadSlots chan struct{}
+	sizeCheckSlots  chan struct{}
+	lockSlots       chan struct{}
 	// ready and exited each deliver one value.
 	ready  chan struct{}
 	exited chan error
@@ -62,16 +65,19 @@ func (supervisor *supervisor) startDaemon() (*daemonProcess, error) {
 		return nil, errors.Join(fmt.Errorf("start the mount daemon: %w", err), socket.Close(), clone.Close())
 	}
 	daemon := &daemonProcess{
-		process:     command.Process,
-		socket:      socket,
-		supervisor:  supervisor,
-		entrySlots:  make(chan struct{}, maxBlockedNotifications),
-		pageSlots:   make(chan struct{}, maxBlockedNotifications),
-		storeSlots:  make(chan struct{}, MaxRequestCount),
-		rangeSlots:  make(chan struct{}, MaxRequestCount),
-		reloadSlots: make(chan struct{}, maxBlockedNotifications),
-		ready:       make(chan struct{}, 1),
-		exited:      make(chan error, 1),
+		process:         command.Process,
+		socket:          socket,
+		supervisor:      supervisor,
+		entrySlots:      make(chan struct{}, maxBlockedNotifications),
+		pageSlots:       make(chan struct{}, maxBlockedNotifications),
+		storeSlots:      make(chan struct{}, MaxRequestCount),
+		rangeSlots:      make(chan struct{}, MaxRequestCount),
+		reloadSlots:     make(chan struct{}, maxBlockedNotifications),
+		sizeReloadSlots: make(chan struct{}, maxBlockedNotifications),
+		sizeCheckSlots:  make(chan struct{}, maxBlockedNotifications),
+		lockSlots:       make(chan struct{}, maxBlockedNotifications),
+		ready:           make(chan struct{}, 1),
+		exited:          make(chan error, 1),
 	}
 	go func() {
 		failure := daemon.serveMessages()
@@ -107,10 +113,13 @@ func (daemon *daemonProcess) serveMessages() (failure error) {
 				return daemon.supervisor.notifier.RaiseSize(request.NodeID, request.Size, func() { daemon.sendResult(request.ID, nil) })
 			})
 		case kindReloadPermissions:
-			go daemon.runNotification(request.ID, daemon.reloadSlots, func() error {
-				mount := daemon.supervisor.mount
-				return mount.runWithoutDevice(func() error { return mount.reloadPermissions(request.NodeID) })
-			})
+			go daemon.runInodeCall(request.messageHeader, daemon.reloadSlots, reloadPermissions)
+		case kindReloadAttributes:
+			go daemon.runInodeCall(request.messageHeader, daemon.sizeReloadSlots, reloadAttributes)
+		case kindCheckSize:
+			go daemon.runInodeCall(request.messageHeader, daemon.sizeCheckSlots, func(descriptor int) error { return checkSize(descriptor, request.Size) })
+		case kindWaitForInodeLock:
+			go daemon.runInodeCall(request.messageHeader, daemon.lockSlots, waitForInodeLock)
 		default:
 			go daemon.runNotification(request.ID, daemon.entrySlots, func() error {
 				return daemon.supervisor.notifier.InvalidateEntry(request.NodeID, request.text, request.Kind == kindExpireEntry)
@@ -128,6 +137,12 @@ func (daemon *daemonProcess) dropRange(request messageHeader) error {
 		return drop()
 	}
 	return runWatched(func() { daemon.sendResult(request.ID, nil) }, drop)
+}
+
+func (daemon *daemonProcess) runInodeCall(request messageHeader, slots chan struct{}, call func(descriptor int) error) {
+	daemon.runNotification(request.ID, slots, func() error {
+		return daemon.supervisor.mount.runOnInode(Target{request.NodeID, request.ThreadID}, call)
+	})
 }
 
 func (daemon *daemonProcess) runNotification(id uint64, slots chan struct{}, notify func() error) {

@@ -1,0 +1,271 @@
+package mount
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/supervisor"
+	"github.com/kivane/kivo/internal/process/wait"
+)
+
+// maxLoweringTime bounds the attempts of one lowering. The kernel ignores them during a write through the
+// page cache that extends the file. That write can wait for the fill, whose padding is then a real hole.
+const maxLoweringTime = time.Second
+
+// maxReloadCount bounds the reloads before one reply.
+const maxReloadCount = 16
+
+// readWithinSize repeats read until it fills all of requested, or the kernel's size is within its end.
+func (handler *handler) readWithinSize(file *openFile, requested byteRange, read func() (int, error)) (int, error) {
+	cache := handler.cache
+	var deadline time.Time
+	for backoff := (wait.Backoff{Min: firstRetryDelay, Max: replySlack}); ; {
+		size, err := read()
+		end := requested.start + uint64(size)
+		if err == nil {
+			err = handler.raiseBeyondExcess(file, end)
+		}
+		if err != nil || end == requested.end || cache.admitShortFill(file.node, end) {
+			return size, err
+		}
+		if deadline.IsZero() {
+			// The file may only have grown since the read.
+			cache.beginLowering(file.node, requested.roundToPages(), end)
+			defer cache.endLowering(file.node)
+			deadline = time.Now().Add(maxLoweringTime)
+			continue
+		}
+		target := supervisor.Target{NodeID: cache.getNodeID(file.inode), ThreadID: handler.reply.threadID}
+		if !cache.waitForExtension(target, file.node, requested, end) {
+			// That unlocks the pages. The kernel reports no failure of a readahead, and reads them one at a time.
+			return 0, syscall.EINTR
+		}
+		cache.addPadding(file.node, end)
+		err = cache.lowerSize(target, file.node, end)
+		// The kernel also ignores a lowering during this mount's truncation, which waits for no fill before it sets the size.
+		if !errors.Is(err, supervisor.ErrLargerSize) || time.Now().After(deadline) && !cache.isTruncating(file.node) {
+			if err != nil {
+				// The READ itself then lowers the size, unless something overlaps it.
+				handler.logger.Debug("cannot lower the kernel's size", "inode", file.inode, "size", end, "error", err)
+			}
+			return size, nil
+		}
+		if err := wait.Sleep(handler.ctx, backoff.Next()); err != nil {
+			return 0, syscall.EINTR
+		}
+	}
+}
+
+// admitShortFill is [sizeOrder.admitShortFill].
+func (cache *kernelCache) admitShortFill(node *node, end uint64) bool {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	return node.size.admitShortFill(end)
+}
+
+// beginLowering returns when no raise is in progress, for a caller that has locked pages and seen the size end. endLowering follows.
+func (cache *kernelCache) beginLowering(node *node, pages byteRange, end uint64) {
+	state := &node.size
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	state.beginLowering(end)
+	state.blockedFills = append(state.blockedFills, pages)
+	node.pages.mapping.announceWaiterLocked()
+	cache.waitForSizeLocked(state, func() bool { return state.raiseCount == 0 })
+	state.blockedFills = removeOne(state.blockedFills, pages)
+}
+
+func (cache *kernelCache) endLowering(node *node) {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	node.size.loweringCount--
+	node.size.wakeWaiters()
+}
+
+// waitForExtension returns when no caller raises the size beyond end while the pages of the fill are cached.
+//
+// A direct write drops the pages that it overlaps, before its request and after its reply, and holds the inode's lock meanwhile.
+// So the lock's holder may wait for the fill. For a readahead it then reports false. A single page can be answered,
+// once the caller of the extension sleeps and no other fill blocks it: it has finished, or drops this page before it raises the size.
+func (cache *kernelCache) waitForExtension(target supervisor.Target, node *node, pages byteRange, end uint64) bool {
+	state := &node.size
+	cache.mu.Lock()
+	pending := state.getExtensionBeyond(end, time.Now())
+	cache.mu.Unlock()
+	if pending == nil {
+		return true
+	}
+	locked := make(chan struct{})
+	go func() {
+		defer close(locked)
+		err := cache.kernel.WaitForInodeLock(target) // After an error, lowerSize fails too.
+		cache.mu.Lock()
+		defer cache.mu.Unlock()
+		if err == nil && state.extension == pending {
+			state.extension = nil
+		}
+	}()
+	written := pending.written.roundToPages()
+	// The caller drops pages in ascending order.
+	mayBlockCaller := func(other byteRange) bool { return other.overlaps(written) && other.start > pages.start }
+	for activeTime := time.Now(); !wait.UntilClosed(locked, blockedNotificationTimeout); {
+		cache.mu.Lock()
+		isPending, isBlockedElsewhere := state.getExtensionBeyond(end, time.Now()) == pending, slices.ContainsFunc(state.fills, mayBlockCaller)
+		cache.mu.Unlock()
+		if !isPending || pages.end-pages.start > pageSize {
+			return !isPending
+		}
+		isAnswered, caller := pending.isAnswered.Load(), cache.readScheduling(pending.threadID)
+		if !isAnswered || caller.isRunnable || isBlockedElsewhere {
+			activeTime = time.Now()
+		} else if !caller.isHidden && pages.overlaps(written) || time.Since(activeTime) > replySlack {
+			break
+		}
+	}
+	return true
+}
+
+// lowerSize tries once to admit a fill that ends at end. It returns [supervisor.ErrLargerSize] if another attempt may succeed.
+func (cache *kernelCache) lowerSize(target supervisor.Target, node *node, end uint64) error {
+	err := cache.checkSize(target, node, end)
+	if errors.Is(err, supervisor.ErrLargerSize) {
+		err = cmp.Or(cache.reloadSize(target, node, end), cache.checkSize(target, node, end))
+	}
+	return err
+}
+
+// checkSize returns nil if the kernel's size is within end, and only an extension that is already answered can raise it.
+func (cache *kernelCache) checkSize(target supervisor.Target, node *node, end uint64) error {
+	cache.metrics.countNotification("size_check")
+	cache.mu.Lock()
+	check := node.size.beginCheck(end, time.Now())
+	cache.mu.Unlock()
+	// The kernel then discards every earlier reply with a larger size.
+	_ = cache.kernel.InvalidateAttributes(target.NodeID)
+	err := cache.kernel.CheckSize(target, end)
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	node.permissions.noteDiscard(time.Now())
+	if err == nil && !node.size.confirmCheck(check) {
+		return supervisor.ErrLargerSize
+	}
+	return err
+}
+
+// reloadSize returns when the kernel's size is within end. The reload itself then waits for the fill.
+func (cache *kernelCache) reloadSize(target supervisor.Target, node *node, end uint64) error {
+	result := cache.startReload(target, node, end)
+	for backoff := (wait.Backoff{Min: firstRetryDelay, Max: replySlack}); ; {
+		select {
+		case err := <-result:
+			return cmp.Or(err, cache.kernel.CheckSize(target, end))
+		case <-time.After(backoff.Next()):
+			if err := cache.kernel.CheckSize(target, end); !errors.Is(err, supervisor.ErrLargerSize) {
+				return err
+			}
+		}
+	}
+}
+
+// startReload has the supervisor send a GETATTR, which answerLowering answers with size. The kernel stores that, and
+// later erases the rest of its page. So size must start a page or its padding, and raises are excluded until then.
+func (cache *kernelCache) startReload(target supervisor.Target, node *node, size uint64) <-chan error {
+	state, result := &node.size, make(chan error, 1)
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	state.beginLowering(size)
+	state.reloadSizes = append(state.reloadSizes, size)
+	go func() {
+		err := cache.kernel.ReloadAttributes(target)
+		cache.mu.Lock()
+		state.reloadSizes = removeOne(state.reloadSizes, size)
+		node.permissions.noteDiscard(time.Now())
+		cache.mu.Unlock()
+		cache.endLowering(node)
+		result <- err
+	}()
+	return result
+}
+
+// lowerBeforeReply keeps a reply from lowering the kernel's size to size, in the middle of a page. Its caller would erase
+// the rest of that page at an unknown time, possibly after appends. The size is lowered to the start of the page instead, and raiseSize follows.
+func (handler *handler) lowerBeforeReply(inode client.Inode, size uint64) error {
+	cache := handler.cache
+	node := cache.findNodeAbove(inode, size)
+	if node == nil || size%pageSize == 0 {
+		return nil
+	}
+	cache.beginLowering(node, byteRange{}, size)
+	defer cache.endLowering(node)
+	target := supervisor.Target{NodeID: cache.getNodeID(inode), ThreadID: handler.reply.threadID}
+	for range maxReloadCount {
+		// The file may only have grown since size was read.
+		current, err := handler.inodes.GetRecentAttributes(handler.ctx, handler.aliases.getInode(inode))
+		if err != nil || cache.findNodeAbove(inode, current.Size) == nil {
+			return err
+		}
+		if !errors.Is(cache.checkSize(target, node, current.Size), supervisor.ErrLargerSize) || <-cache.startReload(target, node, size/pageSize*pageSize) != nil {
+			break
+		}
+	}
+	return nil
+}
+
+// findNodeAbove returns nil unless inode has readers that use the page cache, and the kernel's size may exceed size.
+func (cache *kernelCache) findNodeAbove(inode client.Inode, size uint64) *node {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	if node := cache.nodes[inode]; node != nil && node.pages.cachedReaderCount > 0 && node.size.upperBound > size {
+		return node
+	}
+	return nil
+}
+
+func (cache *kernelCache) addPadding(node *node, end uint64) {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	node.size.addPadding(end)
+}
+
+func (cache *kernelCache) isTruncating(node *node) bool {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	return node.truncation.isInProgress()
+}
+
+// getReloadSize returns the size for a GETATTR of startReload. It reports false for other requests.
+func (cache *kernelCache) getReloadSize(inode client.Inode, threadID uint32) (uint64, bool) {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	node := cache.nodes[inode]
+	if node == nil || len(node.size.reloadSizes) == 0 || !isSupervisorThread(threadID) {
+		return 0, false
+	}
+	size := slices.Min(node.size.reloadSizes)
+	// The size may already be lower, for another fill.
+	if padded := node.size.getPaddedBytes(size); !padded.isEmpty() {
+		size = padded.start
+	}
+	node.size.noteSize(size)
+	node.pages.knownSize = min(node.pages.knownSize, size)
+	return size, true
+}
+
+// answerLowering waits for no drop, which the fill would block. So its reply must raise nothing, and has no timeout.
+func (handler *handler) answerLowering(inode client.Inode, size uint64, out *fuse.AttrOut) error {
+	for isUnchanged := false; !isUnchanged; handler.reply.fetchTime = time.Now() {
+		attributes, err := handler.inodes.GetRecentAttributes(handler.ctx, handler.aliases.getInode(inode))
+		if err != nil {
+			return err
+		}
+		attributes.Size, attributes.ValidUntil = size, time.Time{}
+		isUnchanged = handler.fillAttributes(inode, &attributes, out)
+	}
+	return nil
+}
