@@ -21,7 +21,7 @@ lowering the size by a `stat` from the supervisor needs `CAP_DAC_READ_SEARCH`.
 A thread's state alone does not show that its read has ended. The `READ` for a page that a size notification created is synchronous,
 so its caller sleeps interruptibly; the daemon checks the system call instead.
 
-## What remains
+## What that left
 
 An independent load on a virtual machine (`6a6308c`) still read zeros in 5 of 36,990 reads, against 783 of about 43,700 before. It used plain `pread`
 as root, without signals, and the truncating mount was in another region each time. The cause was not found. The daemon infers overlaps from
@@ -30,3 +30,33 @@ times and thread states, so this approach cannot be exact. Direct I/O for the re
 The first version also took two harmless events for a truncation: a `GETATTR` with an older size, since unsaved appends change no content version,
 and a short fill from before an append. It then failed fills of a log that nobody truncated, and a follower's read ended inside a record in 4 of 6
 runs on Linux 6.1, and in none of 24 on 7.3. With both excluded, 10 of 10 runs pass on 6.1. The 5 in 36,990 predate that change.
+
+## Ordering by the kernel's own state
+
+The replacement infers no overlap. The daemon keeps an upper bound of the kernel's size, and answers a short fill only at that bound.
+Otherwise the supervisor reads the stored size (`statx` with `AT_STATX_DONT_SYNC`), lowers it with a forced `statx`, and reads it again, while raises
+wait. A raise beyond a short fill first drops its pages. A failing `removexattr` takes the inode's lock, and so proves that the last append has set its size.
+The objection to `CAP_DAC_READ_SEARCH` was wrong: without it the supervisor opens the reader's own descriptor in `/proc`.
+
+A load of 100-byte records found no zeros in the old design. That needed records of 3 and 12 KB and truncations to unaligned sizes.
+Each row is 30 logs on five mounts, with two or three readers each and a truncation about every 0.2 s, on a host with a load average of 100 to 500.
+
+| State | Truncations | Reads with zeros | Other results |
+|---|---|---|---|
+| Inferred overlaps (`e258263`) | 3,106 | 48 | `EINTR` |
+| Bound, lowering and inode lock, with 100-byte records only | 3,418 | 0 | Calls stalled for 1 to 2 s |
+| A readahead fails when the lock's holder waits for it | 4,057 | 2 | |
+| No ordinary reply lowers the size in the middle of a page | 6,093 | 3 | 3 torn records |
+| A check counts a pending append from its start; fills raise the size past an outgrown append | 6,879 | 1 | |
+| A reload never raises the size (readers that pause for 0.1 ms more) | 9,411 | 0 | No error, no torn record |
+
+The causes were inferred from the offsets of the zeros, except the first, which kernel stacks showed:
+
+- Linux 7.3 drops the pages of a direct write while it holds the inode's lock. So the append waited for the fill that
+  waited for the append. Failing the readahead unlocks its pages, and no program sees that.
+- The caller of a `GETATTR` that lowers the size erases the rest of the last page when it next runs, which can be after new appends.
+- An append that finished between the supervisor's comparison and its result was taken for finished before it.
+- A fill beyond the end of the file reloaded its own offset as the size, after another fill had lowered it further.
+
+Rejected without a trial: a second kernel inode for appenders (`ESTALE` at `open`), which shows open files as deleted; a reserved name in the root
+to reach an inode, whose lookup waits for the root's lock; and replies with `ERESTARTSYS`, which the kernel refuses.
