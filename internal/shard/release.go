@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/shard/shardstate"
 	"github.com/kivane/kivo/internal/shard/shardstate/lease"
 	"github.com/kivane/kivo/internal/shard/shardstate/ownership"
@@ -83,6 +84,38 @@ func (release *releaseTable) trackChanges(entry *appliedEntry) {
 			collectAncestors(tracker, change.Chain, &ancestors)
 			tracker.Inherit(change.Key, ancestors)
 		default:
+		}
+	}
+	if hasTransaction(entry.GetOperation().GetNamespace()) {
+		release.joinChanges(entry.Changes)
+	}
+}
+
+func hasTransaction(operation *metapb.NamespaceOperation) bool {
+	return operation.GetTransaction() != nil || slices.ContainsFunc(operation.GetBatch().GetOperations(), hasTransaction)
+}
+
+// joinChanges makes each name and inode of changes depend on all that the others depend on. The keys have different
+// holders, so one region could otherwise see a renamed file leave its old name while another still misses the new one.
+func (release *releaseTable) joinChanges(changes []shardstate.Change) {
+	var joint lease.Condition
+	ownConditions := make([]lease.Condition, len(changes))
+	for position, change := range changes {
+		if change.Key.Kind == volume.KindName || change.Key.Kind == volume.KindInode {
+			release.collectDependencies(change.Key, change.Chain, &ownConditions[position])
+			for _, requirement := range ownConditions[position] {
+				joint.Add(requirement)
+			}
+		}
+	}
+	for position, change := range changes {
+		// A key inherits its own requirements too, because its next change replaces them without covering the other keys.
+		if change.Key.Kind == volume.KindName || change.Key.Kind == volume.KindInode {
+			release.tracker.Inherit(change.Key, joint)
+		}
+		if change.Key.Kind == volume.KindName {
+			isOwn := func(requirement lease.Requirement) bool { return slices.Contains(ownConditions[position], requirement) }
+			release.tracker.Inherit(getAnyNameKey(change.Key.Inode), slices.DeleteFunc(slices.Clone(joint), isOwn))
 		}
 	}
 }
