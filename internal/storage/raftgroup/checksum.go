@@ -2,7 +2,10 @@ package raftgroup
 
 import (
 	"fmt"
+	"slices"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kivane/kivo/internal/pb/raftgrouppb"
 )
@@ -13,6 +16,9 @@ import (
 
 // comparisonRetryDelay follows a request of requestDueComparison, which may be lost.
 const comparisonRetryDelay = time.Minute
+
+// checksumResendInterval is how long StartComparison waits for its entry. It exceeds a commit by far.
+const checksumResendInterval = 3 * time.Second
 
 // Comparison is the outcome of comparing the checksums of a group's voters.
 type Comparison struct {
@@ -29,23 +35,40 @@ func (node *Node) StartComparison(group GroupID, onCompared func(Comparison)) er
 	if replica == nil || !replica.isVoter(replica.id) {
 		return fmt.Errorf("node %d has no voter of %s", node.shared.ID, group)
 	}
-	if err := replica.handle.proposeFrame(entryFrame{kind: entryKindChecksum}); err != nil {
-		return err
-	}
 	replica.slot.endComparison(Comparison{})
 	replica.slot.onCompared = onCompared
+	replica.slot.proposeChecksum()
 	return nil
+}
+
+// proposeChecksum repeats until the log has a checksum entry, since a change of leader loses proposals.
+func (slot *groupSlot) proposeChecksum() {
+	slot.checksumResendTime = slot.shared.now
+	if slot.replica.handle.proposeFrame(entryFrame{kind: entryKindChecksum}) == nil {
+		slot.checksumResendTime = slot.shared.now.Add(checksumResendInterval)
+	}
+}
+
+// observeCommitted stops proposeChecksum. A later entry could reach a voter that is still scanning, which would skip it.
+func (slot *groupSlot) observeCommitted(entries []*raftpb.Entry) {
+	isChecksum := func(entry *raftpb.Entry) bool { return getEntryFrame(entry).kind == entryKindChecksum }
+	if !slot.checksumResendTime.IsZero() && slices.ContainsFunc(entries, isChecksum) {
+		slot.checksumResendTime = time.Time{}
+	}
 }
 
 // endComparison answers StartComparison. A zero outcome means that none will come.
 func (slot *groupSlot) endComparison(outcome Comparison) {
 	if slot.onCompared != nil {
 		slot.onCompared(outcome)
-		slot.onCompared = nil
+		slot.onCompared, slot.checksumResendTime = nil, time.Time{}
 	}
 }
 
 func (slot *groupSlot) requestDueComparison() {
+	if resendTime := slot.checksumResendTime; slot.replica != nil && !resendTime.IsZero() && slot.shared.now.After(resendTime) {
+		slot.proposeChecksum()
+	}
 	switch replica := slot.replica; {
 	case slot.comparisonTime.IsZero() || replica == nil:
 	case replica.comparison.Index > 0:

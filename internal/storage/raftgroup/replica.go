@@ -321,6 +321,7 @@ func (replica *replica) sendMessage(message *raftpb.Message) {
 // Configuration changes take effect here, because Raft belongs to the Node.
 func (replica *replica) dispatchEntries(message *raftpb.Message) {
 	entries, start := message.Entries, 0
+	replica.slot.observeCommitted(entries)
 	for offset, entry := range entries {
 		if entry.GetType() == raftpb.EntryConfChangeV2 {
 			replica.submitTask(ApplyTask{entries: entries[start : offset+1], configuration: replica.applyConfigurationChange(entry)})

@@ -30,6 +30,8 @@ type groupSlot struct {
 	comparisonTime time.Time
 	// onCompared, if set, receives the next comparison of the group's replicas.
 	onCompared func(Comparison)
+	// checksumResendTime is set until the checksum entry that onCompared waits for has committed.
+	checksumResendTime time.Time
 }
 
 func (slot *groupSlot) receiveMessage(message *raftgrouppb.RaftMessage) {
