@@ -38,7 +38,7 @@ func encodeAttributes(attributes *client.Attributes, out *fuse.Attr) {
 
 // fillAttributes reports false if attributes may be older than those of an overlapping reply.
 func (handler *handler) fillAttributes(inode client.Inode, attributes *client.Attributes, out *fuse.AttrOut) bool {
-	timeout, isUnchanged := handler.cache.grantAttributes(&handler.reply, inode, attributes, 0)
+	timeout, isUnchanged := handler.cache.attributes.grantAttributes(&handler.reply, inode, attributes, 0)
 	out.SetTimeout(timeout)
 	encodeAttributes(attributes, &out.Attr)
 	return isUnchanged
@@ -51,13 +51,13 @@ func (handler *handler) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *f
 		}
 	}
 	inode := handler.cache.getIdentity(input.NodeId)
-	if size, isLowering := handler.cache.getReloadSize(inode, input.Pid); isLowering {
+	if size, isLowering := handler.cache.sizes.getReloadSize(inode, input.Pid); isLowering {
 		return getStatus(handler.answerLowering(inode, size, out))
 	}
 	if err := handler.fillCurrentAttributes(inode, input, out); err != nil {
 		return getStatus(err)
 	}
-	if err := handler.cache.reloadPermissions(&handler.reply, inode, input.Uid); err != nil {
+	if err := handler.cache.attributes.reloadPermissions(&handler.reply, inode, input.Uid); err != nil {
 		handler.logger.Warn("the kernel may check outdated permissions", "inode", inode, "error", err)
 	}
 	return fuse.OK
@@ -72,14 +72,14 @@ func (handler *handler) fillCurrentAttributes(inode client.Inode, input *fuse.Ge
 		}
 		// If another truncation follows this one, the kernel's size is at least from the time of the call.
 		if !hasWaited {
-			if hasWaited, err = handler.cache.waitForTruncation(handler.ctx, inode, threadID); err != nil {
+			if hasWaited, err = handler.cache.sizes.waitForTruncation(handler.ctx, inode, threadID); err != nil {
 				return err
 			} else if hasWaited {
 				continue
 			}
 		}
 		if attributes.Mode&syscall.S_IFMT == syscall.S_IFREG && !isForRead(input) {
-			handler.cache.raiseSizeForStat(inode, attributes.Size, handler.reply.fetchTime)
+			handler.cache.sizes.raiseSizeForStat(inode, attributes.Size, handler.reply.fetchTime)
 		}
 		// The notification can make the kernel discard this reply, which reloadPermissions must know.
 		handler.finishRecall(inode)
@@ -91,19 +91,19 @@ func (handler *handler) fillCurrentAttributes(inode client.Inode, input *fuse.Ge
 
 func (handler *handler) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	inode := handler.cache.getIdentity(input.NodeId)
-	handler.cache.noteLockHolder(inode)
+	handler.cache.sizes.noteLockHolder(inode)
 	if input.Valid&fuse.FATTR_SIZE != 0 {
-		handler.cache.evictOtherIdentity(handler.aliases.getInode(inode), inode)
-		handler.cache.beginTruncation(&handler.reply, inode, input.Pid)
+		handler.cache.mappings.evictOtherIdentity(handler.aliases.getInode(inode), inode)
+		handler.cache.sizes.beginTruncation(&handler.reply, inode, input.Pid)
 	}
 	attributes, err := handler.changeAttributes(inode, input)
 	if err != nil {
 		return getStatus(err)
 	}
 	if handler.reply.truncation != nil {
-		handler.cache.noteTruncation(inode, attributes.Size)
+		handler.cache.sizes.noteTruncation(inode, attributes.Size)
 		// A drop would wait for write-back, which the kernel suspends during a truncation.
-		handler.cache.beginRefresh(&handler.reply, inode, &attributes)
+		handler.cache.pages.beginRefresh(&handler.reply, inode, &attributes)
 	} else if err := handler.refreshPages(inode, &attributes, handler.reply.fetchTime); err != nil {
 		return getStatus(err)
 	}
@@ -142,7 +142,7 @@ func (handler *handler) changeAttributes(inode client.Inode, input *fuse.SetAttr
 		}
 	}
 	// The request names no descriptor, except for a truncation.
-	change.IsBufferable = input.Valid&fuse.FATTR_FH != 0 || handler.cache.hasUnsavedWrites(inode) && readSystemCall(input.Pid).isDescriptorChange()
+	change.IsBufferable = input.Valid&fuse.FATTR_FH != 0 || handler.cache.pages.hasUnsavedWrites(inode) && readSystemCall(input.Pid).isDescriptorChange()
 	return handler.inodes.SetAttributes(handler.getChangeContext(&input.InHeader, inode), handler.aliases.getInode(inode), change)
 }
 

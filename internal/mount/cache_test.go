@@ -146,8 +146,8 @@ func (fixture *cacheFixture) newReply() *reply {
 // answerLookup returns the entry and attribute timeouts.
 func (fixture *cacheFixture) answerLookup(reply *reply, entry *client.Entry) [2]time.Duration {
 	defer fixture.finishReply(reply)
-	attributeTimeout, _ := fixture.grantAttributes(reply, testInode, &entry.Attributes, 1)
-	return [2]time.Duration{fixture.grantEntry(reply, testName, entry), attributeTimeout}
+	attributeTimeout, _ := fixture.attributes.grantAttributes(reply, testInode, &entry.Attributes, 1)
+	return [2]time.Duration{fixture.names.grantEntry(reply, testName, entry), attributeTimeout}
 }
 
 // recall returns how long the invalidation of the test name and inode takes.
@@ -160,14 +160,14 @@ func (fixture *cacheFixture) recall() time.Duration {
 func (fixture *cacheFixture) open(flags int, version uint64) (*openFile, uint32) {
 	file, err := fixture.files.addFile(testInode, flags, nil)
 	require.NoError(fixture.t, err)
-	return file, fixture.openFile(fixture.newReply(), file, &newLeasedEntry(syscall.S_IFREG, version).Attributes, false)
+	return file, fixture.pages.openFile(fixture.newReply(), file, &newLeasedEntry(syscall.S_IFREG, version).Attributes, false)
 }
 
 func (fixture *cacheFixture) fillPages(file *openFile) {
-	fixture.beginTransfer(file)
-	_, err := fixture.beginFill(file)
+	fixture.pages.beginTransfer(file)
+	_, err := fixture.pages.beginFill(file)
 	require.NoError(fixture.t, err)
-	fixture.endTransfer(file)
+	fixture.pages.endTransfer(file)
 }
 
 func TestTimeoutsEndBeforeTheLease(t *testing.T) {
@@ -181,7 +181,7 @@ func TestTimeoutsEndBeforeTheLease(t *testing.T) {
 
 func TestBoundCreateGetsNoAttributeTimeout(t *testing.T) {
 	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
-		timeout, _ := fixture.grantAttributes(fixture.newReply(), testInode+1, &newLeasedEntry(syscall.S_IFREG, 1).Attributes, 0)
+		timeout, _ := fixture.attributes.grantAttributes(fixture.newReply(), testInode+1, &newLeasedEntry(syscall.S_IFREG, 1).Attributes, 0)
 		assert.Zero(t, timeout)
 	})
 }
@@ -209,8 +209,8 @@ func TestRecallNotifiesOnlyWhatTheKernelHolds(t *testing.T) {
 		assert.Empty(t, fixture.kernel.takeNotifications(), "lapsed")
 		time.Sleep(retentionTime)
 		fixture.removeLapsedRecords(time.Now())
-		assert.Empty(t, fixture.entries)
-		assert.Empty(t, fixture.nodes)
+		assert.Empty(t, fixture.names.entries.grants)
+		assert.Empty(t, fixture.nodes.active)
 	})
 }
 
@@ -226,9 +226,9 @@ func TestOwnRecallCompletesWithItsCall(t *testing.T) {
 	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
 		fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1))
 		unlink := fixture.newReply()
-		fixture.beginMutation(unlink, testName)
+		fixture.names.beginMutation(unlink, testName)
 		time.AfterFunc(time.Millisecond, func() {
-			fixture.forgetEntry(testName)
+			fixture.names.forgetEntry(testName)
 			fixture.finishReply(unlink)
 		})
 		start := time.Now()
@@ -242,15 +242,15 @@ func TestRenameMovesNoTimeout(t *testing.T) {
 	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
 		names := []client.Name{testName}
 		fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1))
-		_, needsRetry := fixture.prepareRename(1, names)
+		_, needsRetry := fixture.names.prepareRename(1, names)
 		require.True(t, needsRetry)
 
-		expiry, needsRetry := fixture.prepareRename(1, names)
+		expiry, needsRetry := fixture.names.prepareRename(1, names)
 		assert.False(t, needsRetry)
 		assert.Equal(t, maxKernelTimeout+replySlack, time.Until(expiry), "the name was not looked up again")
 
 		assert.Zero(t, fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1))[0])
-		expiry, needsRetry = fixture.prepareRename(1, names)
+		expiry, needsRetry = fixture.names.prepareRename(1, names)
 		assert.False(t, needsRetry)
 		assert.Zero(t, expiry)
 	})
@@ -261,14 +261,14 @@ func TestRenameIsNotRefusedTwice(t *testing.T) {
 		runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
 			isRefused := func(threadID uint32) bool {
 				fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1))
-				_, needsRetry := fixture.prepareRename(threadID, []client.Name{testName})
+				_, needsRetry := fixture.names.prepareRename(threadID, []client.Name{testName})
 				return needsRetry
 			}
 			require.True(t, isRefused(threadID))
 			// Another thread renames the source, and it is created again.
 			require.False(t, isRefused(2))
-			fixture.forgetEntry(testName)
-			fixture.endRefusal(2, []client.Name{testName})
+			fixture.names.forgetEntry(testName)
+			fixture.names.endRefusal(2, []client.Name{testName})
 			assert.False(t, isRefused(threadID))
 		})
 	}
@@ -302,14 +302,14 @@ func TestLateReplyIsRevokedUnlessItsLeaseCoversIt(t *testing.T) {
 	} {
 		runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
 			late, entry := fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1)
-			fixture.grantEntry(late, testName, entry)
-			fixture.grantAttributes(late, testInode, &entry.Attributes, 1)
+			fixture.names.grantEntry(late, testName, entry)
+			fixture.attributes.grantAttributes(late, testInode, &entry.Attributes, 1)
 			time.Sleep(delay)
 			fixture.removeLapsedRecords(time.Now())
 			fixture.finishReply(late)
 			assert.Equal(t, expected, fixture.kernel.takeNotifications())
 			if expected == nil {
-				assert.Equal(t, maxKernelTimeout+replySlack, time.Until(fixture.entries[testName].expiry))
+				assert.Equal(t, maxKernelTimeout+replySlack, time.Until(fixture.names.entries.grants[testName].expiry))
 			}
 		})
 	}
@@ -322,14 +322,14 @@ func TestPagesAreKeptOnlyForTheSameVersion(t *testing.T) {
 		second, flags := fixture.open(syscall.O_RDONLY, 1)
 		assert.Zero(t, flags, "the first open may not have dropped them yet")
 		fixture.fillPages(first)
-		fixture.closeFile(first)
-		fixture.closeFile(second)
+		fixture.pages.closeFile(first)
+		fixture.pages.closeFile(second)
 		time.Sleep(time.Minute)
 		fixture.removeLapsedRecords(time.Now())
 
 		file, flags := fixture.open(syscall.O_RDONLY, 1)
 		assert.EqualValues(t, fuse.FOPEN_KEEP_CACHE, flags)
-		fixture.closeFile(file)
+		fixture.pages.closeFile(file)
 		_, flags = fixture.open(syscall.O_RDONLY, 2)
 		assert.Zero(t, flags)
 		assert.Empty(t, fixture.kernel.takeNotifications())
@@ -355,8 +355,8 @@ func TestNewVersionDropsPagesOnce(t *testing.T) {
 		file, _ := fixture.open(syscall.O_RDONLY, 1)
 		fixture.fillPages(file)
 		attributes := &newLeasedEntry(syscall.S_IFREG, 2).Attributes
-		<-fixture.beginRefresh(fixture.newReply(), testInode, attributes)
-		assert.Nil(t, fixture.beginRefresh(fixture.newReply(), testInode, attributes))
+		<-fixture.pages.beginRefresh(fixture.newReply(), testInode, attributes)
+		assert.Nil(t, fixture.pages.beginRefresh(fixture.newReply(), testInode, attributes))
 		assert.Equal(t, []string{"pages 7"}, fixture.kernel.takeNotifications())
 	})
 }
@@ -371,7 +371,7 @@ func TestRecallWaitsForPagesUnlessTransferBlocksThem(t *testing.T) {
 
 		defer fixture.kernel.block()()
 		fixture.fillPages(file)
-		fixture.beginTransfer(file)
+		fixture.pages.beginTransfer(file)
 		assert.Equal(t, blockedNotificationTimeout, fixture.recall())
 	})
 }
@@ -380,10 +380,10 @@ func TestRestartedDaemonDoesNotRefuseRetriedRename(t *testing.T) {
 	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
 		isRefused := func() bool {
 			fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1))
-			_, needsRetry := fixture.prepareRename(1, []client.Name{testName})
+			_, needsRetry := fixture.names.prepareRename(1, []client.Name{testName})
 			return needsRetry
 		}
-		fixture.expectInheritedRetries()
+		fixture.names.expectInheritedRetries()
 		time.Sleep(renameRetryTimeout - time.Second)
 		assert.False(t, isRefused())
 		time.Sleep(time.Second)
@@ -401,9 +401,9 @@ func TestRevocationAfterAbortWaitsForTimeouts(t *testing.T) {
 		for _, isEntry := range []bool{false, true} {
 			runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
 				if entry := newLeasedEntry(syscall.S_IFREG, 1); isEntry {
-					fixture.grantEntry(fixture.newReply(), testName, entry)
+					fixture.names.grantEntry(fixture.newReply(), testName, entry)
 				} else {
-					fixture.grantAttributes(fixture.newReply(), testInode, &entry.Attributes, 1)
+					fixture.attributes.grantAttributes(fixture.newReply(), testInode, &entry.Attributes, 1)
 				}
 				fixture.kernel.attributesError, fixture.kernel.entryErrors = err, []error{err}
 				startTime := time.Now()
@@ -422,7 +422,7 @@ func TestBlockedDropKeepsTheDeadlineOfTheOlderPages(t *testing.T) {
 		oldSlot := fmt.Sprint(file.slot)
 		unblock := fixture.kernel.block()
 		time.Sleep(time.Second)
-		dropped := fixture.beginRefresh(fixture.newReply(), testInode, &newLeasedEntry(syscall.S_IFREG, 2).Attributes)
+		dropped := fixture.pages.beginRefresh(fixture.newReply(), testInode, &newLeasedEntry(syscall.S_IFREG, 2).Attributes)
 		fixture.fillPages(file)
 		assert.Equal(t, oldSlot, fmt.Sprint(file.slot))
 		unblock()
@@ -437,7 +437,7 @@ func TestNamesGetNoTimeoutWhereTheDirectoryLockWouldBlockTheirRecall(t *testing.
 			return fixture.answerLookup(fixture.newReply(), newLeasedEntry(mode, 1))[0]
 		}
 		unlink := fixture.newReply()
-		fixture.beginMutation(unlink, client.Name{Directory: testName.Directory, Name: "sibling"})
+		fixture.names.beginMutation(unlink, client.Name{Directory: testName.Directory, Name: "sibling"})
 		time.Sleep(time.Minute)
 		fixture.finishReply(unlink)
 		assert.Zero(t, getTimeout(syscall.S_IFREG))
@@ -457,7 +457,7 @@ func TestBlockedDirectoryGetsOneNotification(t *testing.T) {
 		var recalled client.Invalidation
 		for index := range 1000 {
 			name := client.Name{Directory: testName.Directory, Name: fmt.Sprint(index)}
-			fixture.grantEntry(fixture.newReply(), name, newLeasedEntry(syscall.S_IFREG, 1))
+			fixture.names.grantEntry(fixture.newReply(), name, newLeasedEntry(syscall.S_IFREG, 1))
 			recalled.Names = append(recalled.Names, name)
 		}
 		defer fixture.kernel.block()()
@@ -473,9 +473,9 @@ func TestSizeFromBeforeTruncationIsNotRaised(t *testing.T) {
 		fixture.open(syscall.O_RDWR, 1)
 		fetchTime := time.Now()
 		time.Sleep(time.Millisecond)
-		fixture.noteTruncation(testInode, 1)
-		fixture.raiseSize(testInode, 9, fetchTime, false)
-		fixture.raiseSize(testInode, 5, time.Now(), false)
+		fixture.sizes.noteTruncation(testInode, 1)
+		fixture.sizes.raiseSize(testInode, 9, fetchTime, false)
+		fixture.sizes.raiseSize(testInode, 5, time.Now(), false)
 		assert.Equal(t, []string{"size 7 5"}, fixture.kernel.takeNotifications())
 	})
 }
@@ -483,12 +483,12 @@ func TestSizeFromBeforeTruncationIsNotRaised(t *testing.T) {
 func TestGetAttrWaitsUntilTruncationHasReturned(t *testing.T) {
 	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
 		truncate, startTime := fixture.newReply(), time.Now()
-		fixture.beginTruncation(truncate, testInode, 0)
+		fixture.sizes.beginTruncation(truncate, testInode, 0)
 		time.AfterFunc(time.Minute, func() {
 			fixture.removeLapsedRecords(time.Now())
 			fixture.finishReply(truncate)
 		})
-		hasWaited, err := fixture.waitForTruncation(t.Context(), testInode, 0)
+		hasWaited, err := fixture.sizes.waitForTruncation(t.Context(), testInode, 0)
 		require.NoError(t, err)
 		assert.True(t, hasWaited)
 		assert.Equal(t, time.Minute+invisibleThreadDelay, time.Since(startTime))

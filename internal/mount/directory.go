@@ -109,13 +109,13 @@ func (handler *handler) ReadDirPlus(_ <-chan struct{}, input *fuse.ReadIn, out *
 // fillListedEntry saves the kernel a lookup if the name is leased and needs no special handling. Otherwise the node ID stays 0.
 func (handler *handler) fillListedEntry(name client.Name, inode client.Inode, out *fuse.EntryOut) {
 	entry, isLeased := handler.inodes.LookupCached(name.Directory, name.Name)
-	if !isLeased || entry.Inode != inode || handler.cache.beginRefresh(&handler.reply, inode, &entry.Attributes) != nil {
+	if !isLeased || entry.Inode != inode || handler.cache.pages.beginRefresh(&handler.reply, inode, &entry.Attributes) != nil {
 		return
 	}
-	if handler.aliases.findAlias(name) != 0 || handler.cache.isRenameSource(name) || entry.IsDirectory() && handler.tree.mayBeElsewhere(inode, name) {
+	if handler.aliases.findAlias(name) != 0 || handler.cache.names.isRenameSource(name) || entry.IsDirectory() && handler.tree.mayBeElsewhere(inode, name) {
 		return
 	}
-	timeout := handler.cache.grantEntry(&handler.reply, name, &entry)
+	timeout := handler.cache.names.grantEntry(&handler.reply, name, &entry)
 	if timeout == 0 {
 		return
 	}
@@ -150,7 +150,7 @@ func (handler *handler) listDirectory(input *fuse.ReadIn, withAttributes bool, a
 		return getStatus(err)
 	}
 	if input.Offset < dotEntryCount {
-		_, parent := handler.cache.getModeAndParent(handler.cache.getIdentity(input.NodeId))
+		_, parent := handler.cache.attributes.getModeAndParent(handler.cache.getIdentity(input.NodeId))
 		dots := [dotEntryCount]fuse.DirEntry{
 			{Name: ".", Ino: uint64(directory.inode), Mode: syscall.S_IFDIR, Off: 1},
 			{Name: "..", Ino: uint64(cmp.Or(parent, directory.inode)), Mode: syscall.S_IFDIR, Off: 2},

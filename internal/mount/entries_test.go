@@ -24,7 +24,7 @@ func TestPresentNameIsOnlyExpiredAndOnlyAfterItsReply(t *testing.T) {
 				fixture.readScheduling = func(uint32) schedulingState { return test.state }
 				lookup := fixture.newReply()
 				lookup.threadID = test.threadID
-				require.NotZero(t, fixture.grantEntry(lookup, testName, newLeasedEntry(mode, 1)))
+				require.NotZero(t, fixture.names.grantEntry(lookup, testName, newLeasedEntry(mode, 1)))
 				time.AfterFunc(writeDelay, func() { fixture.finishReply(lookup) })
 				assert.InDelta(t, test.expected, fixture.recall(), float64(firstRetryDelay), "%+v", test)
 				assert.Equal(t, []string{"entry a expire_only=true"}, fixture.kernel.takeNotifications())
@@ -37,14 +37,14 @@ func TestKernelWithoutExpireOnlyCachesOnlyAbsentNames(t *testing.T) {
 	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
 		fixture.table.SetCapabilities(fixture.table.GetCapabilities() &^ fuse.CAP_HAS_EXPIRE_ONLY)
 		grantAbsence := func() time.Duration {
-			return fixture.grantEntry(fixture.newReply(), testName, &client.Entry{NameValidUntil: time.Now().Add(time.Minute)})
+			return fixture.names.grantEntry(fixture.newReply(), testName, &client.Entry{NameValidUntil: time.Now().Add(time.Minute)})
 		}
 		require.NotZero(t, grantAbsence())
 		assert.Zero(t, fixture.recall())
 		assert.Equal(t, []string{"entry a expire_only=false"}, fixture.kernel.takeNotifications())
 
 		require.NotZero(t, grantAbsence())
-		assert.Zero(t, fixture.grantEntry(fixture.newReply(), testName, newLeasedEntry(syscall.S_IFDIR, 1)))
+		assert.Zero(t, fixture.names.grantEntry(fixture.newReply(), testName, newLeasedEntry(syscall.S_IFDIR, 1)))
 		fixture.recall()
 		assert.Empty(t, fixture.kernel.takeNotifications())
 	})
@@ -79,7 +79,7 @@ func TestReplyThatOverridesNotificationsGetsNoAttributeTimeout(t *testing.T) {
 		for _, opcode := range []uint32{opcodeSetAttr, opcodeLink, opcodeCreate} {
 			forced := fixture.newReply()
 			forced.opcode = opcode
-			timeout, _ := fixture.grantAttributes(forced, testInode, &newLeasedEntry(syscall.S_IFREG, 1).Attributes, 0)
+			timeout, _ := fixture.attributes.grantAttributes(forced, testInode, &newLeasedEntry(syscall.S_IFREG, 1).Attributes, 0)
 			assert.Zero(t, timeout, opcode)
 		}
 	})

@@ -47,7 +47,7 @@ func (handler *handler) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Op
 		return getStatus(err)
 	}
 	if flags&syscall.O_TRUNC != 0 {
-		handler.cache.evictOtherIdentity(handler.aliases.getInode(inode), inode)
+		handler.cache.mappings.evictOtherIdentity(handler.aliases.getInode(inode), inode)
 		if err := handler.checkWritable(); err != nil {
 			return getStatus(err)
 		}
@@ -60,7 +60,7 @@ func (handler *handler) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Op
 	}
 	var handle *client.Handle
 	var attributes client.Attributes
-	if err := handler.cache.orderOpen(inode, flags, func() (err error) {
+	if err := handler.cache.pages.orderOpen(inode, flags, func() (err error) {
 		handle, attributes, err = handler.inodes.Open(handler.ctx, handler.aliases.getInode(inode), flags)
 		return err
 	}); err != nil {
@@ -78,9 +78,9 @@ func (handler *handler) registerFile(handle *client.Handle, inode client.Inode, 
 	file.slot.IsDirty.Store(isCreated && flags&syscall.O_EXCL == 0 || !isCreated && flags&syscall.O_TRUNC != 0)
 	file.hasClearedCapabilities.Store(isCreated)
 	out.Fh = file.number
-	out.OpenFlags = handler.cache.openFile(&handler.reply, file, attributes, isCreated)
+	out.OpenFlags = handler.cache.pages.openFile(&handler.reply, file, attributes, isCreated)
 	if flags&syscall.O_TRUNC != 0 {
-		handler.cache.noteTruncation(inode, 0)
+		handler.cache.sizes.noteTruncation(inode, 0)
 	} else if file.isReadable() {
 		handler.refreshAfterOpen(file, attributes.Size)
 	}
@@ -93,7 +93,7 @@ func (handler *handler) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Statu
 	if file == nil {
 		return fuse.EBADF
 	}
-	handler.cache.confirmOpen(file)
+	handler.cache.pages.confirmOpen(file)
 	handle := file.handle.Load()
 	var err error
 	if file.isLost {
@@ -124,9 +124,9 @@ func (handler *handler) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Statu
 func (handler *handler) saveFile(file *openFile, save func(context.Context) error) error {
 	err := file.saveChanges(func() error { return save(handler.ctx) })
 	if err == nil {
-		handler.cache.noteSave(file)
+		handler.cache.pages.noteSave(file)
 	} else if handler.ctx.Err() == nil {
-		handler.cache.discardPages(file.inode)
+		handler.cache.pages.discardPages(file.inode)
 	}
 	return err
 }
@@ -147,7 +147,7 @@ func (handler *handler) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 		}
 		handle.Release()
 	}
-	handler.cache.closeFile(file)
+	handler.cache.pages.closeFile(file)
 	// The next daemon must not apply this RELEASE to a file that reuses the number.
 	handler.prefix.Clear()
 	handler.files.removeFile(file)

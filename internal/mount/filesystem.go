@@ -64,11 +64,11 @@ func (fileSystem *fileSystem) attach(inodes *client.InodeClient, root client.Ino
 	fileSystem.files.retainInheritedFiles(inodes)
 	fileSystem.cache.root.Store(uint64(root))
 	for _, file := range fileSystem.files.getAll() {
-		fileSystem.cache.adoptFile(file)
+		fileSystem.cache.pages.adoptFile(file)
 	}
 	fileSystem.markInheritedLosses()
 	if fileSystem.isRestart {
-		fileSystem.cache.expectInheritedRetries()
+		fileSystem.cache.names.expectInheritedRetries()
 	}
 	close(fileSystem.attached)
 }

@@ -1,8 +1,6 @@
 package mount
 
 import (
-	"errors"
-	"syscall"
 	"time"
 
 	"github.com/kivane/kivo/client"
@@ -67,17 +65,13 @@ func (handler *handler) placeDirectory(directory client.Inode, name client.Name)
 	evicted := make(chan struct{})
 	go func() {
 		defer close(evicted)
-		cache.notifyEntry(old.name, entryGrant{}, false)
+		cache.names.notifyEntry(old.name, entryGrant{}, false)
 	}()
 	if wait.UntilClosed(evicted, time.Until(deadline)) && !cache.isInKernel(directory) {
 		wait.UntilClosed(old.forgotten, time.Until(deadline))
 	}
 	_, isClaimed = handler.tree.claimPosition(directory, name)
 	return isClaimed
-}
-
-func (cache *kernelCache) isInKernel(identity client.Inode) bool {
-	return !errors.Is(cache.kernel.InvalidateAttributes(cache.getNodeID(identity)), syscall.ENOENT)
 }
 
 // recordName notes that a reply resolves name to identity.

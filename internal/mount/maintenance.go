@@ -66,7 +66,7 @@ type pageRenewer struct {
 }
 
 func (renewer *pageRenewer) renewExpiringFiles(ctx context.Context) {
-	for _, inode := range renewer.fileSystem.cache.getExpiringFiles(time.Now().Add(pageRenewalWindow)) {
+	for _, inode := range renewer.fileSystem.cache.pages.getExpiringFiles(time.Now().Add(pageRenewalWindow)) {
 		if _, isRenewing := renewer.renewing.LoadOrStore(inode, nil); isRenewing {
 			continue
 		}
@@ -86,7 +86,7 @@ func (fileSystem *fileSystem) renewPages(ctx context.Context, inode client.Inode
 	renewal := reply{startTime: time.Now()}
 	attributes, err := fileSystem.getAttributes(ctx, inode)
 	if err == nil {
-		fileSystem.cache.beginRefresh(&renewal, inode, &attributes)
+		fileSystem.cache.pages.beginRefresh(&renewal, inode, &attributes)
 	}
 	return err
 }

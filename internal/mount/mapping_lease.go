@@ -18,6 +18,13 @@ const (
 	writeBackDelay = 10 * time.Millisecond
 )
 
+// mappingCache holds the write leases under which pages may become dirty.
+type mappingCache struct {
+	*cacheCore
+	// leases is keyed by the inode that the cluster knows.
+	leases map[client.Inode]*mappingLease
+}
+
 // mappingState covers the pages of a file that a shared mapping can make dirty.
 //
 // The kernel reports neither mmap nor a store, so that is every page while a descriptor allows such a mapping.
@@ -146,12 +153,12 @@ func (fileSystem *fileSystem) runMappingLeases(inode client.Inode, node *node) {
 		held, end := context.WithCancel(context.Background())
 		pin, err := fileSystem.inodes.PinWriteLease(context.Background(), fileSystem.aliases.getInode(inode), end)
 		if err != nil {
-			cache.failWaiters(mapping, err)
+			cache.mappings.failWaiters(mapping, err)
 			end()
 		} else {
 			lease := &mappingLease{pin: pin, identity: inode, node: node, evicted: make(chan struct{}), end: end}
-			for !cache.installLease(pin.Inode(), lease) {
-				cache.evictOtherIdentity(pin.Inode(), inode)
+			for !cache.mappings.installLease(pin.Inode(), lease) {
+				cache.mappings.evictOtherIdentity(pin.Inode(), inode)
 			}
 			<-held.Done()
 			fileSystem.evictPages(lease)
@@ -164,21 +171,21 @@ func (fileSystem *fileSystem) runMappingLeases(inode client.Inode, node *node) {
 	}
 }
 
-func (cache *kernelCache) failWaiters(mapping *mappingState, err error) {
+func (cache *mappingCache) failWaiters(mapping *mappingState, err error) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	mapping.wakeWaitersLocked(nil, err)
 }
 
 // installLease admits the waiters. It reports false if another identity of inode has the lease.
-func (cache *kernelCache) installLease(inode client.Inode, lease *mappingLease) bool {
+func (cache *mappingCache) installLease(inode client.Inode, lease *mappingLease) bool {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	if cache.mappingLeases[inode] != nil {
+	if cache.leases[inode] != nil {
 		return false
 	}
 	mapping := &lease.node.pages.mapping
-	cache.mappingLeases[inode], mapping.lease = lease, lease
+	cache.leases[inode], mapping.lease = lease, lease
 	lease.fills.Add(len(mapping.waiters))
 	mapping.wakeWaitersLocked(lease, nil)
 	mapping.endUnusedLeaseLocked()
@@ -195,9 +202,9 @@ func (mapping *mappingState) wakeWaitersLocked(lease *mappingLease, err error) {
 
 // evictOtherIdentity precedes an access to the content of inode through identity. An alias, and the
 // first number of a bound create, have a page cache of their own, which is treated like another mount's.
-func (cache *kernelCache) evictOtherIdentity(inode, identity client.Inode) {
+func (cache *mappingCache) evictOtherIdentity(inode, identity client.Inode) {
 	cache.mu.Lock()
-	lease := cache.mappingLeases[inode]
+	lease := cache.leases[inode]
 	isOther := lease != nil && lease.identity != identity
 	if isOther {
 		lease.startEvictionLocked()
@@ -225,12 +232,12 @@ func (fileSystem *fileSystem) evictPages(lease *mappingLease) {
 	if mayBeDirty {
 		lease.fills.Wait()
 		time.Sleep(fillUseTime)
-		cache.writeBackPages(lease)
+		cache.mappings.writeBackPages(lease)
 	}
 	mapping.writeBacks.Lock()
 	cache.mu.Lock()
 	mapping.lease = nil
-	delete(cache.mappingLeases, lease.pin.Inode())
+	delete(cache.mappings.leases, lease.pin.Inode())
 	hasStores := lease.hasStores
 	cache.mu.Unlock()
 	mapping.writeBacks.Unlock()
@@ -242,7 +249,7 @@ func (fileSystem *fileSystem) evictPages(lease *mappingLease) {
 }
 
 // writeBackPages returns when the client has buffered the stores that were made before the call.
-func (cache *kernelCache) writeBackPages(lease *mappingLease) {
+func (cache *mappingCache) writeBackPages(lease *mappingLease) {
 	cache.dropRange(lease.identity, lease.node, wholeFile)
 	time.Sleep(writeBackDelay)
 	writeBacks := &lease.node.pages.mapping.writeBacks
@@ -250,7 +257,7 @@ func (cache *kernelCache) writeBackPages(lease *mappingLease) {
 	defer writeBacks.Unlock()
 }
 
-func (cache *kernelCache) getMappingLease(node *node) *mappingLease {
+func (cache *mappingCache) getMappingLease(node *node) *mappingLease {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	return node.pages.mapping.lease

@@ -43,7 +43,7 @@ func (fileSystem *fileSystem) startMappingLock(file *openFile, handle *client.Ha
 func (fileSystem *fileSystem) refuseMapping(file *openFile, cause error) {
 	if !file.isMappingRefused.Swap(true) {
 		fileSystem.logger.Error("a shared writable mapping is refused until its descriptor is closed", "inode", file.inode, "error", cause)
-		fileSystem.cache.discardPages(file.inode)
+		fileSystem.cache.pages.discardPages(file.inode)
 	}
 }
 

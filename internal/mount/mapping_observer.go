@@ -30,8 +30,8 @@ func (writes *mappedWrites) record() {
 // WriteBackMappings implements [client.MappingObserver]. The kernel writes a dirty page before it drops it.
 func (fileSystem *fileSystem) WriteBackMappings() time.Time {
 	var drops sync.WaitGroup
-	for _, lease := range fileSystem.cache.listMappingLeases() {
-		drops.Go(func() { fileSystem.cache.writeBackPages(lease) })
+	for _, lease := range fileSystem.cache.mappings.listMappingLeases() {
+		drops.Go(func() { fileSystem.cache.mappings.writeBackPages(lease) })
 	}
 	drops.Wait()
 	fileSystem.mappedWrites.mu.Lock()
@@ -39,8 +39,8 @@ func (fileSystem *fileSystem) WriteBackMappings() time.Time {
 	return fileSystem.mappedWrites.lastTime
 }
 
-func (cache *kernelCache) listMappingLeases() []*mappingLease {
+func (cache *mappingCache) listMappingLeases() []*mappingLease {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	return slices.Collect(maps.Values(cache.mappingLeases))
+	return slices.Collect(maps.Values(cache.leases))
 }

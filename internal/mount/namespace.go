@@ -17,7 +17,7 @@ func (handler *handler) getName(directoryID uint64, name string) client.Name {
 // fillEntry encodes entry with a zero entry timeout, and counts the kernel's reference.
 func (handler *handler) fillEntry(identity client.Inode, entry *client.Entry, out *fuse.EntryOut) {
 	out.NodeId = handler.cache.getNodeID(identity)
-	timeout, _ := handler.cache.grantAttributes(&handler.reply, identity, &entry.Attributes, 1)
+	timeout, _ := handler.cache.attributes.grantAttributes(&handler.reply, identity, &entry.Attributes, 1)
 	out.SetAttrTimeout(timeout)
 	encodeAttributes(&entry.Attributes, &out.Attr)
 }
@@ -26,13 +26,13 @@ func (handler *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name st
 	key, directory := handler.getName(header.NodeId, name), handler.getInode(header.NodeId)
 	entry, err := handler.inodes.LookupName(handler.ctx, directory, name)
 	// The reply sets the size that open files read with, and the owner that some calls check.
-	if err == nil && (entry.ValidUntil.IsZero() && handler.cache.hasReaders(entry.Inode) || entry.IsOutdated && mayCheckCachedOwner(header)) {
+	if err == nil && (entry.ValidUntil.IsZero() && handler.cache.pages.hasReaders(entry.Inode) || entry.IsOutdated && mayCheckCachedOwner(header)) {
 		entry, err = handler.inodes.LookupPermissions(handler.ctx, directory, name)
 	}
 	if errors.Is(err, syscall.ENOENT) {
 		// Node ID 0 lets the kernel cache the absence. A create goes on to hold the directory's lock, which would block its recall.
 		if !entry.NameValidUntil.IsZero() && !readSystemCall(header.Pid).isCreate() {
-			out.SetEntryTimeout(handler.cache.grantEntry(&handler.reply, key, &entry))
+			out.SetEntryTimeout(handler.cache.names.grantEntry(&handler.reply, key, &entry))
 		}
 		return fuse.OK
 	}
@@ -48,7 +48,7 @@ func (handler *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name st
 	}
 	handler.fillEntry(identity, &entry, out)
 	if !isAlias(identity) {
-		out.SetEntryTimeout(handler.cache.grantEntry(&handler.reply, key, &entry))
+		out.SetEntryTimeout(handler.cache.names.grantEntry(&handler.reply, key, &entry))
 	}
 	handler.recordName(key, identity, out.EntryTimeout())
 	handler.reloadOwner(header, identity)
@@ -76,11 +76,11 @@ func (handler *handler) changeEntry(header *fuse.InHeader, name string, change f
 		return getStatus(err)
 	}
 	key := handler.getName(header.NodeId, name)
-	handler.cache.beginMutation(&handler.reply, key)
+	handler.cache.names.beginMutation(&handler.reply, key)
 	if err := change(handler.getInode(header.NodeId)); err != nil {
 		return getStatus(err)
 	}
-	handler.cache.forgetEntry(key)
+	handler.cache.names.forgetEntry(key)
 	handler.names.removeName(key)
 	return fuse.OK
 }

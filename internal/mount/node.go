@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -56,99 +55,20 @@ func (node *node) noteContent(attributes *client.Attributes, now time.Time) {
 	node.content = content
 }
 
-// retiredNode is what the kernel keeps of an inode after its timeouts.
-type retiredNode struct {
-	// permissions has unknownMode if the kernel's are unknown.
-	permissions permissions
-	hasPages    bool
-	pageVersion uint64
-	content     contentStamp
-	sizeBound   uint64
-	padding     padding
-	// The other fields are those of pageState.
-	knownSize    uint64
-	hasKnownSize bool
-}
-
-func (cache *kernelCache) useNodeLocked(inode client.Inode, now time.Time) *node {
-	used := cache.nodes[inode]
-	if used == nil {
-		used = &node{}
-		retired := cache.retiredNodes[inode]
-		delete(cache.retiredNodes, inode)
-		used.permissions.latest, used.content = retired.permissions, retired.content
-		if retired.hasPages {
-			used.pages = pageState{isTracked: true, hasPages: true, oldestVersion: retired.pageVersion, latestVersion: retired.pageVersion}
-		}
-		used.pages.knownSize, used.pages.hasKnownSize = retired.knownSize, retired.hasKnownSize
-		used.size.upperBound, used.size.padding = retired.sizeBound, retired.padding
-		cache.nodes[inode] = used
-	}
-	used.lastUse, used.isForgotten = now, false
-	return used
-}
-
-func (cache *kernelCache) forgetNode(inode client.Inode, lookupCount uint64) {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	delete(cache.retiredNodes, inode)
-	if node := cache.nodes[inode]; node != nil {
-		node.lookupCount -= min(lookupCount, node.lookupCount)
-		node.isForgotten = node.lookupCount == 0
-	}
-}
-
-// getModeAndParent returns zeros if the inode is neither open nor recently used.
-func (cache *kernelCache) getModeAndParent(inode client.Inode) (uint32, client.Inode) {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	if node := cache.nodes[inode]; node != nil {
-		return node.mode, node.parent
-	}
-	return 0, 0
-}
-
-// removeLapsedRecords bounds the records by the open files and the requests of the last seconds. It returns the count of the rest.
-// It keeps the nodes with events that requests which started at oldestStartTime or later must know.
-func (cache *kernelCache) removeLapsedRecords(oldestStartTime time.Time) int {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	now := time.Now()
-	maps.DeleteFunc(cache.entries, func(_ client.Name, entry entryGrant) bool { return !entry.isRetained(now) })
-	maps.DeleteFunc(cache.renameSources, func(_ client.Name, deadline time.Time) bool { return now.After(deadline) })
-	maps.DeleteFunc(cache.refusedRenames, func(_ renameCall, deadline time.Time) bool { return now.After(deadline) })
-	maps.DeleteFunc(cache.nodes, func(inode client.Inode, node *node) bool {
-		node.names = slices.DeleteFunc(node.names, func(name client.Name) bool { return !cache.entries[name].isRetained(now) })
-		pages := &node.pages
-		if len(node.names) > 0 || len(pages.files) > 0 || pages.mapping.isLeasing || pages.dropped != nil || node.size.loweringCount > 0 || node.truncation.isInProgress() || node.attributes.isRetained(now) || oldestStartTime.Sub(node.lastUse) < retentionTime {
-			return false
-		}
-		if !node.isForgotten {
-			cache.retireNodeLocked(inode, node, now)
-		}
-		return true
-	})
-	maps.DeleteFunc(cache.busyDirectories, func(_ client.Inode, deadline time.Time) bool { return now.After(deadline) })
-	cache.prunePendingRepliesLocked(now)
-	return len(cache.nodes) + len(cache.pendingReplies) + len(cache.entries) + len(cache.renameSources) + len(cache.busyDirectories)
-}
-
-func (cache *kernelCache) retireNodeLocked(inode client.Inode, node *node, now time.Time) {
-	if len(cache.retiredNodes) == maxRetiredNodeCount {
-		for evicted := range cache.retiredNodes {
-			delete(cache.retiredNodes, evicted)
-			break
-		}
-	}
+func (node *node) isInUse(now time.Time) bool {
 	pages := &node.pages
-	retired := retiredNode{
-		permissions: node.permissions.latest, content: node.content,
-		hasPages: pages.hasPages && pages.isReusable(), pageVersion: pages.oldestVersion,
-		sizeBound: node.size.upperBound, padding: node.size.padding,
-		knownSize: pages.knownSize, hasKnownSize: pages.hasKnownSize,
+	return len(node.names) > 0 || len(pages.files) > 0 || pages.mapping.isLeasing || pages.dropped != nil ||
+		node.size.loweringCount > 0 || node.truncation.isInProgress() || node.attributes.isRetained(now)
+}
+
+// addName makes a recall of the inode revoke name too. It reports false if that would be unreliable for the request of reply.
+func (node *node) addName(reply *reply, name client.Name) bool {
+	// For a new size or mtime the caller drops pages, and may sleep, before it starts the timeout.
+	if reply.startTime.Sub(node.contentChangeTime) < replySlack {
+		return false
 	}
-	if node.permissions.updatePending(now); node.permissions.isPending {
-		retired.permissions.mode = unknownMode
+	if !slices.Contains(node.names, name) && len(node.names) < maxCachedNameCount {
+		node.names = append(node.names, name)
 	}
-	cache.retiredNodes[inode] = retired
+	return slices.Contains(node.names, name)
 }

@@ -29,9 +29,9 @@ func mayCheckCachedOwner(header *fuse.InHeader) bool {
 
 // reloadOwner precedes the reply to a LOOKUP, whose attributes the kernel may discard; see [permissionState].
 func (handler *handler) reloadOwner(header *fuse.InHeader, identity client.Inode) {
-	if _, isPending := handler.cache.getPermissions(identity); isPending && mayCheckCachedOwner(header) {
+	if _, isPending := handler.cache.attributes.getPermissions(identity); isPending && mayCheckCachedOwner(header) {
 		// This fails if the kernel has evicted the inode, and then accepts the reply, or on an unprivileged mount.
-		_ = handler.cache.reloadPermissions(&handler.reply, identity, header.Uid)
+		_ = handler.cache.attributes.reloadPermissions(&handler.reply, identity, header.Uid)
 	}
 }
 
@@ -42,7 +42,7 @@ func (handler *handler) getChangeContext(header *fuse.InHeader, identity client.
 	if !isRestricted {
 		return handler.ctx
 	}
-	if latest, _ := handler.cache.getPermissions(identity); latest.uid == header.Uid {
+	if latest, _ := handler.cache.attributes.getPermissions(identity); latest.uid == header.Uid {
 		caller.ApprovedInodes = nil
 	}
 	return client.WithCaller(handler.ctx, caller)

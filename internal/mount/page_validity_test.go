@@ -64,7 +64,7 @@ func TestDropSkipsPagesThatWaitForTheLease(t *testing.T) {
 		}()
 		expected := []string{fmt.Sprint("pages 7 at 0+", pageSize), fmt.Sprint("pages 7 at ", 2*pageSize, "+", pageSize)}
 		assert.ElementsMatch(t, expected, fixture.kernel.takeNotifications())
-		fixture.failWaiters(&file.node.pages.mapping, syscall.EIO)
+		fixture.mappings.failWaiters(&file.node.pages.mapping, syscall.EIO)
 	})
 }
 
@@ -72,12 +72,12 @@ func TestCachedWriteDropsOnlyPagesThatMayLackIt(t *testing.T) {
 	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
 		file, _ := fixture.open(syscall.O_RDWR, 1)
 		copied := byteRange{0, pageSize + 10}
-		assert.Equal(t, byteRange{0, pageSize}, fixture.noteCachedWrite(file.node, copied, copied), "no lease")
+		assert.Equal(t, byteRange{0, pageSize}, fixture.pages.noteCachedWrite(file.node, copied, copied), "no lease")
 		lease := &mappingLease{node: file.node}
-		fixture.installLease(testInode, lease)
-		fixture.noteFill(file.node, lease, byteRange{0, pageSize})
-		assert.Equal(t, copied, fixture.noteCachedWrite(file.node, copied, copied), "a fill may have replaced the page")
-		assert.Zero(t, fixture.noteCachedWrite(file.node, copied, copied))
+		fixture.mappings.installLease(testInode, lease)
+		fixture.pages.noteFill(file.node, lease, byteRange{0, pageSize})
+		assert.Equal(t, copied, fixture.pages.noteCachedWrite(file.node, copied, copied), "a fill may have replaced the page")
+		assert.Zero(t, fixture.pages.noteCachedWrite(file.node, copied, copied))
 	})
 }
 

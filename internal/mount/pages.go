@@ -16,65 +16,11 @@ import (
 // quietTime is how long after a change by another mount a file is opened for direct I/O.
 const quietTime = time.Second
 
-// pageState tracks the kernel's pages of a regular file.
-//
-// Pages have no timeout, and an unchanged size and mtime would keep them. So
-// they are compared by content version at every point where freshness is
-// promised: an open, a reply with attributes, and a lock. A recall also drops
-// the pages of open files, and so does the supervisor when their lease ends.
-//
-// The kernel discards a reply with attributes that overlaps any notification,
-// and would then read with an old size. Files that are changing are therefore
-// opened for direct I/O, where the kernel's size does not limit a read. It still
-// limits sendfile and mappings, so it is raised for every reader.
-type pageState struct {
-	// files holds the open files.
-	files []*openFile
-	// readerCount counts the files that can fill pages, cachedReaderCount those of them
-	// that have done so or are not opened for direct I/O.
-	readerCount, cachedReaderCount int
-	// appenderCount counts the files that are opened with O_APPEND.
-	appenderCount int
-	// sizeSequence counts the appends that left the kernel's size unchecked, for lack of
-	// a reader that it limits. checkedSizeSequence is its value at the last check.
-	sizeSequence, checkedSizeSequence uint64
-	// knownSize is a lower bound of the kernel's size. The kernel discards a reply that overlaps
-	// another one, so only the first reply, truncations, stores and positional writes raise it.
-	knownSize    uint64
-	hasKnownSize bool
-	mapping      mappingState
-	// recentFills includes every page that was filled since the last write through the page cache.
-	recentFills byteRange
-	// transferCount counts the READ and WRITE requests in progress, which may hold page locks.
-	transferCount int
-	// isTracked is false while the kernel may hold pages that the other fields do not describe.
-	isTracked bool
-	// hasPages is set if a page was filled since the last drop began.
-	hasPages bool
-	// isWritten is set if the pages may differ from every committed version.
-	isWritten bool
-	// oldestVersion is the oldest content version that a page can reflect. latestVersion is the newest one seen.
-	oldestVersion, latestVersion uint64
-	// appendedSize is the last size seen that included unsaved appends, which change no version. lacksAppends is set if a page may be older.
-	appendedSize uint64
-	lacksAppends bool
-	// followedSize is the last appendedSize at which a fill has ended.
-	followedSize uint64
-	// dropped is closed when the latest drop has completed. It is nil if none is in progress.
-	dropped chan struct{}
-	// deadline is when the pages must go unless their version is confirmed again.
-	deadline time.Time
-	// dropDeadline is the deadline of the pages that the drop in progress has yet to reach.
-	dropDeadline time.Time
-	recallTime   time.Time
-}
-
-func (pages *pageState) isStale() bool {
-	return pages.hasPages && (pages.oldestVersion < pages.latestVersion || pages.lacksAppends)
-}
-
-func (pages *pageState) isReusable() bool {
-	return pages.isTracked && pages.dropped == nil && !pages.isWritten && !pages.isStale()
+// pageCache keeps the kernel's pages of regular files current. [pageState] makes its decisions.
+type pageCache struct {
+	*cacheCore
+	// unleasedFiles holds the inodes that are open for reading, and whose pages or size may be outdated.
+	unleasedFiles map[client.Inode]struct{}
 }
 
 type pageDrop struct {
@@ -83,25 +29,16 @@ type pageDrop struct {
 }
 
 // observeVersionLocked notes attributes that were current during the request of reply, and starts to drop older pages of an open file.
-func (cache *kernelCache) observeVersionLocked(reply *reply, inode client.Inode, node *node, attributes *client.Attributes) {
-	if attributes.ContentVersion > node.pages.latestVersion {
-		// After a truncation, appends can reach the same size again.
-		node.pages.latestVersion, node.pages.appendedSize = attributes.ContentVersion, 0
-	}
-	if attributes.HasUnsavedAppends && attributes.Size != node.pages.appendedSize {
-		node.pages.appendedSize, node.pages.lacksAppends = attributes.Size, true
-	}
+func (cache *pageCache) observeVersionLocked(reply *reply, inode client.Inode, node *node, attributes *client.Attributes) {
 	// A drop of many dirty pages would exceed their deadline.
 	isCurrent := node.pages.mapping.lease.coversAllPagesLocked()
-	if isCurrent {
-		node.pages.oldestVersion, node.pages.lacksAppends = node.pages.latestVersion, false
-	}
+	needsDrop := node.pages.observeVersion(attributes, isCurrent)
 	if now := time.Now(); node.pages.readerCount > 0 && node.pages.hasPages && node.pages.deadline.Before(now) {
 		// The supervisor is dropping the pages.
 		node.permissions.noteDiscard(now)
 	}
 	// The drop comes first, because the new deadline does not cover the older pages.
-	if node.pages.readerCount > 0 && node.pages.isStale() {
+	if needsDrop {
 		cache.startDropLocked(inode, node)
 	}
 	deadline := attributes.ValidUntil
@@ -110,7 +47,7 @@ func (cache *kernelCache) observeVersionLocked(reply *reply, inode client.Inode,
 	}
 	// The request may have begun before a suspend.
 	deadline = suspend.AdjustDeadline(deadline, volume.LeaseTerm, time.Now())
-	if deadline = deadline.Add(-replySlack); deadline.After(node.pages.deadline) && !cache.isRevoked {
+	if deadline = deadline.Add(-replySlack); deadline.After(node.pages.deadline) && !cache.recalls.isStopped {
 		if isCurrent {
 			node.pages.dropDeadline = deadline
 		}
@@ -119,14 +56,14 @@ func (cache *kernelCache) observeVersionLocked(reply *reply, inode client.Inode,
 }
 
 // setPageDeadlineLocked also publishes the deadline to the supervisor.
-func (cache *kernelCache) setPageDeadlineLocked(node *node, deadline time.Time) {
+func (cache *pageCache) setPageDeadlineLocked(node *node, deadline time.Time) {
 	node.pages.deadline = deadline
 	for _, file := range node.pages.files {
 		cache.publishDeadlineLocked(node, file)
 	}
 }
 
-func (cache *kernelCache) publishDeadlineLocked(node *node, file *openFile) {
+func (cache *pageCache) publishDeadlineLocked(node *node, file *openFile) {
 	switch pages := &node.pages; {
 	case !file.isReadable() || !pages.hasPages && pages.dropped == nil:
 		file.slot.ClearPageDeadline()
@@ -139,13 +76,13 @@ func (cache *kernelCache) publishDeadlineLocked(node *node, file *openFile) {
 
 // beginRefresh notes current attributes of a regular file and starts to drop
 // older pages if it is open. It returns the drop in progress, or nil.
-func (cache *kernelCache) beginRefresh(reply *reply, inode client.Inode, attributes *client.Attributes) <-chan struct{} {
+func (cache *pageCache) beginRefresh(reply *reply, inode client.Inode, attributes *client.Attributes) <-chan struct{} {
 	if attributes.Mode&syscall.S_IFMT != syscall.S_IFREG {
 		return nil
 	}
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	node := cache.useNodeLocked(inode, time.Now())
+	node := cache.nodes.useNode(inode, time.Now())
 	cache.observeVersionLocked(reply, inode, node, attributes)
 	if !node.pages.hasKnownSize || attributes.Size < node.pages.knownSize {
 		node.pages.knownSize, node.pages.hasKnownSize = attributes.Size, true
@@ -153,7 +90,7 @@ func (cache *kernelCache) beginRefresh(reply *reply, inode client.Inode, attribu
 	return node.pages.dropped
 }
 
-func (cache *kernelCache) startDropLocked(inode client.Inode, node *node) {
+func (cache *pageCache) startDropLocked(inode client.Inode, node *node) {
 	if node.pages.dropped == nil {
 		node.pages.dropDeadline = node.pages.deadline
 	}
@@ -180,20 +117,20 @@ func (cache *kernelCache) startDropLocked(inode client.Inode, node *node) {
 }
 
 // discardPages starts to drop pages that may hold writes that were lost. The result is closed when they are gone.
-func (cache *kernelCache) discardPages(inode client.Inode) <-chan struct{} {
+func (cache *pageCache) discardPages(inode client.Inode) <-chan struct{} {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	node := cache.useNodeLocked(inode, time.Now())
+	node := cache.nodes.useNode(inode, time.Now())
 	cache.startDropLocked(inode, node)
 	return node.pages.dropped
 }
 
 // recallPagesLocked starts to drop the pages of the open files among inodes, which another mount changes.
-func (cache *kernelCache) recallPagesLocked(inodes []client.Inode) []pageDrop {
+func (cache *pageCache) recallPagesLocked(inodes []client.Inode) []pageDrop {
 	var drops []pageDrop
 	now := time.Now()
 	for _, inode := range inodes {
-		node := cache.nodes[inode]
+		node := cache.nodes.active[inode]
 		if node == nil {
 			continue
 		}
@@ -211,7 +148,7 @@ func (cache *kernelCache) recallPagesLocked(inodes []client.Inode) []pageDrop {
 // waitForRecalledPages waits for a drop unless a transfer blocks it. That transfer may
 // wait for the writer that waits for this recall. The drop then completes later, and
 // the next refresh waits for it.
-func (cache *kernelCache) waitForRecalledPages(drop pageDrop) {
+func (cache *pageCache) waitForRecalledPages(drop pageDrop) {
 	deadline := time.Now().Add(maxKernelTimeout)
 	for !wait.UntilClosed(drop.dropped, blockedNotificationTimeout) {
 		cache.mu.Lock()
@@ -224,11 +161,11 @@ func (cache *kernelCache) waitForRecalledPages(drop pageDrop) {
 }
 
 // openFile registers file and returns the flags of its reply. It decides whether the kernel keeps its pages.
-func (cache *kernelCache) openFile(reply *reply, file *openFile, attributes *client.Attributes, isCreated bool) uint32 {
+func (cache *pageCache) openFile(reply *reply, file *openFile, attributes *client.Attributes, isCreated bool) uint32 {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	now := time.Now()
-	node := cache.useNodeLocked(file.inode, now)
+	node := cache.nodes.useNode(file.inode, now)
 	node.mode = attributes.Mode
 	pages := &node.pages
 	cache.observeVersionLocked(reply, file.inode, node, attributes)
@@ -252,14 +189,14 @@ func (cache *kernelCache) openFile(reply *reply, file *openFile, attributes *cli
 
 	// Direct I/O delivers each write whole, also after fcntl has set O_APPEND, and without a request for security.capability.
 	isWriteOnly := !file.isReadable() || file.isAppender()
-	isChanging := !isLeasedAs(file.inode, attributes) || now.Sub(pages.recallTime) < quietTime || pages.appenderCount > 0
+	isChanging := !isLeasedAs(file.inode, attributes) || pages.isChanging(now)
 	// A file that this mount has just created empty is likely a log whose appender comes next.
 	isAboutToChange := attributes.Size == 0 && now.Sub(node.saveTime) < quietTime
 	if isWriteOnly || (isChanging || isAboutToChange || file.isWritable()) && cache.canMapDirectFiles() {
 		flags |= fuse.FOPEN_DIRECT_IO
 		file.isDirect, file.refreshesReads = true, !isWriteOnly && (!isChanging || isCreated)
 	}
-	if file.isReadable() && !cache.willBeRecalledLocked(reply, file.inode, attributes) {
+	if file.isReadable() && !cache.recalls.willRecall(reply, file.inode, attributes) {
 		cache.unleasedFiles[file.inode] = struct{}{}
 	}
 	cache.addFileLocked(node, file)
@@ -268,23 +205,23 @@ func (cache *kernelCache) openFile(reply *reply, file *openFile, attributes *cli
 
 // canMapDirectFiles reports whether the kernel allows shared mappings of files that are opened for direct I/O.
 // Only such a kernel writes back dirty pages before a direct read.
-func (cache *kernelCache) canMapDirectFiles() bool {
+func (cache *pageCache) canMapDirectFiles() bool {
 	return cache.table.GetCapabilities()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
 }
 
 // isMappable reports whether file allows a shared writable mapping.
-func (cache *kernelCache) isMappable(file *openFile) bool {
+func (cache *pageCache) isMappable(file *openFile) bool {
 	return file.isReadable() && file.isWritable() && (!file.isAppender() || cache.canMapDirectFiles())
 }
 
 // adoptFile registers a file that a previous daemon opened, and drops its pages.
-func (cache *kernelCache) adoptFile(file *openFile) {
+func (cache *pageCache) adoptFile(file *openFile) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	if file.isReleased {
 		return
 	}
-	node := cache.useNodeLocked(file.inode, time.Now())
+	node := cache.nodes.useNode(file.inode, time.Now())
 	if len(node.pages.files) == 0 {
 		node.size.noteSize(unknownSize)
 		cache.startDropLocked(file.inode, node)
@@ -295,7 +232,7 @@ func (cache *kernelCache) adoptFile(file *openFile) {
 	cache.addFileLocked(node, file)
 }
 
-func (cache *kernelCache) addFileLocked(node *node, file *openFile) {
+func (cache *pageCache) addFileLocked(node *node, file *openFile) {
 	file.node, file.nodeIndex = node, len(node.pages.files)
 	node.pages.files = append(node.pages.files, file)
 	cache.countFileLocked(file, 1)
@@ -303,7 +240,7 @@ func (cache *kernelCache) addFileLocked(node *node, file *openFile) {
 	cache.publishDeadlineLocked(node, file)
 }
 
-func (cache *kernelCache) countFileLocked(file *openFile, change int) {
+func (cache *pageCache) countFileLocked(file *openFile, change int) {
 	pages := &file.node.pages
 	if cache.isMappable(file) {
 		pages.mapping.fileCount += change
@@ -320,7 +257,7 @@ func (cache *kernelCache) countFileLocked(file *openFile, change int) {
 	}
 }
 
-func (cache *kernelCache) closeFile(file *openFile) {
+func (cache *pageCache) closeFile(file *openFile) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	file.isReleased = true
@@ -339,14 +276,14 @@ func (cache *kernelCache) closeFile(file *openFile) {
 }
 
 // confirmOpen is called for a request on file, which proves that its open has returned.
-func (cache *kernelCache) confirmOpen(file *openFile) {
+func (cache *pageCache) confirmOpen(file *openFile) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	file.confirmOpenLocked()
 }
 
 // noteSave is called after a successful close or fsync of file.
-func (cache *kernelCache) noteSave(file *openFile) {
+func (cache *pageCache) noteSave(file *openFile) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	if file.isCreator {
@@ -361,7 +298,7 @@ func (file *openFile) confirmOpenLocked() {
 }
 
 // beginTransfer is called before a READ or WRITE, and endTransfer after it.
-func (cache *kernelCache) beginTransfer(file *openFile) {
+func (cache *pageCache) beginTransfer(file *openFile) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	file.confirmOpenLocked()
@@ -369,7 +306,7 @@ func (cache *kernelCache) beginTransfer(file *openFile) {
 }
 
 // beginWrite is beginTransfer for a WRITE.
-func (cache *kernelCache) beginWrite(file *openFile, fillsPages bool) {
+func (cache *pageCache) beginWrite(file *openFile, fillsPages bool) {
 	cache.beginTransfer(file)
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
@@ -381,7 +318,7 @@ func (cache *kernelCache) beginWrite(file *openFile, fillsPages bool) {
 }
 
 // addPagesLocked notes that pages are filled with data of version or a later one.
-func (cache *kernelCache) addPagesLocked(node *node, version uint64) {
+func (cache *pageCache) addPagesLocked(node *node, version uint64) {
 	if node.pages.hasPages {
 		node.pages.oldestVersion = min(node.pages.oldestVersion, version)
 		return
@@ -390,25 +327,25 @@ func (cache *kernelCache) addPagesLocked(node *node, version uint64) {
 	cache.setPageDeadlineLocked(node, node.pages.deadline)
 }
 
-func (cache *kernelCache) endTransfer(file *openFile) {
+func (cache *pageCache) endTransfer(file *openFile) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	file.node.pages.transferCount--
 }
 
-func (cache *kernelCache) hasUnsavedWrites(inode client.Inode) bool {
+func (cache *pageCache) hasUnsavedWrites(inode client.Inode) bool {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	node := cache.nodes[inode]
+	node := cache.nodes.active[inode]
 	return node != nil && slices.ContainsFunc(node.pages.files, func(file *openFile) bool { return file.slot.IsDirty.Load() })
 }
 
 // getExpiringFiles returns the open files that have pages with a deadline before limit.
-func (cache *kernelCache) getExpiringFiles(limit time.Time) []client.Inode {
+func (cache *pageCache) getExpiringFiles(limit time.Time) []client.Inode {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	var inodes []client.Inode
-	for inode, node := range cache.nodes {
+	for inode, node := range cache.nodes.active {
 		if node.pages.readerCount > 0 && node.pages.hasPages && node.pages.deadline.Before(limit) {
 			inodes = append(inodes, inode)
 		}

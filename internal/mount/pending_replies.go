@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/process/wait"
 )
 
 // replyTickCount is an advance of a thread's CPU ticks that is far above the cost of processing a reply.
@@ -21,30 +22,33 @@ type pendingReply struct {
 	isWritten atomic.Bool
 }
 
-func (cache *kernelCache) recordPendingReplyLocked(reply *reply, key client.Name) {
+// pendingReplyTable holds the last timeouts that each thread was sent, until it is known to have processed them.
+type pendingReplyTable map[uint32]*pendingReply
+
+func (table pendingReplyTable) addKey(reply *reply, key client.Name) {
 	if reply.threadID == 0 {
 		return
 	}
 	// A thread that makes a request has processed its previous reply.
-	last := cache.pendingReplies[reply.threadID]
+	last := table[reply.threadID]
 	if last == nil || !last.grantTime.Equal(reply.firstGrantTime) {
 		last = &pendingReply{grantTime: reply.firstGrantTime}
-		cache.pendingReplies[reply.threadID] = last
+		table[reply.threadID] = last
 	}
 	reply.pendingReply = last
 	last.keys = append(last.keys, key)
 }
 
-// prunePendingRepliesLocked forgets the replies whose grants are no longer notified.
-func (cache *kernelCache) prunePendingRepliesLocked(now time.Time) {
-	maps.DeleteFunc(cache.pendingReplies, func(_ uint32, last *pendingReply) bool {
+// removeExpired forgets the replies whose grants are no longer notified.
+func (table pendingReplyTable) removeExpired(now time.Time) {
+	maps.DeleteFunc(table, func(_ uint32, last *pendingReply) bool {
 		return now.Sub(last.grantTime) > maxKernelTimeout+replySlack+retentionTime
 	})
 }
 
 // checkTransit precedes a notification of key, and reports whether a reply with granted may still be on its way.
 // Before it reports false, it waits for the pending replies of key, and moves granted.expiry past their timeouts.
-func (cache *kernelCache) checkTransit(key client.Name, granted *grant) bool {
+func (cache *cacheCore) checkTransit(key client.Name, granted *grant) bool {
 	if granted.isInTransit(time.Now()) {
 		return true
 	}
@@ -52,14 +56,7 @@ func (cache *kernelCache) checkTransit(key client.Name, granted *grant) bool {
 	return false
 }
 
-// waitForEntryReplies returns when no reply can start the timeout of name any more.
-// A revalidation holds no lock, so it would undo a notification that only expires the entry.
-func (cache *kernelCache) waitForEntryReplies(name client.Name, entry *entryGrant) {
-	time.Sleep(time.Until(entry.anonymousTime.Add(replySlack)))
-	cache.waitForPendingReplies(name, &entry.grant)
-}
-
-func (cache *kernelCache) waitForPendingReplies(key client.Name, granted *grant) {
+func (cache *cacheCore) waitForPendingReplies(key client.Name, granted *grant) {
 	unconfirmed := map[uint32]*pendingReply{}
 	cache.mu.Lock()
 	for threadID, last := range cache.pendingReplies {
@@ -77,7 +74,7 @@ func (cache *kernelCache) waitForPendingReplies(key client.Name, granted *grant)
 
 // waitForPendingReply returns when the reply has been written, and the thread has since slept, exited, made
 // another request or used enough CPU time. It reports whether the thread was runnable at first.
-func (cache *kernelCache) waitForPendingReply(threadID uint32, last *pendingReply) bool {
+func (cache *cacheCore) waitForPendingReply(threadID uint32, last *pendingReply) bool {
 	isPending := func() bool {
 		cache.mu.Lock()
 		defer cache.mu.Unlock()
@@ -91,9 +88,10 @@ func (cache *kernelCache) waitForPendingReply(threadID uint32, last *pendingRepl
 	if first.isHidden {
 		time.Sleep(time.Until(transitEnd))
 	}
-	for state, delay := first, firstRetryDelay; state.isRunnable && state.cpuTicks-first.cpuTicks < replyTickCount && isPending(); {
-		time.Sleep(delay)
-		state, delay = cache.readScheduling(threadID), min(2*delay, time.Millisecond)
+	backoff := wait.Backoff{Min: firstRetryDelay, Max: time.Millisecond}
+	for state := first; state.isRunnable && state.cpuTicks-first.cpuTicks < replyTickCount && isPending(); {
+		time.Sleep(backoff.Next())
+		state = cache.readScheduling(threadID)
 	}
 	cache.mu.Lock()
 	defer cache.mu.Unlock()

@@ -24,9 +24,9 @@ func (fixture *cacheFixture) starveThreads() (scheduleTime time.Time) {
 func TestGetAttrWaitsForATruncatingThreadThatGetsNoProcessor(t *testing.T) {
 	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
 		scheduleTime, truncate := fixture.starveThreads(), fixture.newReply()
-		fixture.beginTruncation(truncate, testInode, 1)
+		fixture.sizes.beginTruncation(truncate, testInode, 1)
 		fixture.finishReply(truncate)
-		hasWaited, err := fixture.waitForTruncation(t.Context(), testInode, 2)
+		hasWaited, err := fixture.sizes.waitForTruncation(t.Context(), testInode, 2)
 		require.NoError(t, err)
 		require.True(t, hasWaited)
 		require.WithinRange(t, time.Now(), scheduleTime, scheduleTime.Add(replySlack))

@@ -102,9 +102,9 @@ func (state *permissionState) noteReply(reply *reply, attributes *client.Attribu
 }
 
 // reloadPermissions precedes the reply to a GETATTR of user uid, and follows its grantAttributes.
-func (cache *kernelCache) reloadPermissions(reply *reply, inode client.Inode, uid uint32) error {
+func (cache *attributeCache) reloadPermissions(reply *reply, inode client.Inode, uid uint32) error {
 	cache.mu.Lock()
-	node := cache.useNodeLocked(inode, time.Now())
+	node := cache.nodes.useNode(inode, time.Now())
 	state := &node.permissions
 	// No permission restricts root.
 	isNeeded, changeTime := state.isOwnerPending || uid != 0 && state.mayDiscard(reply), state.changeTime
@@ -126,7 +126,7 @@ func (cache *kernelCache) reloadPermissions(reply *reply, inode client.Inode, ui
 
 // mayBeSupervisor reports whether a request may be part of a reload, which must not wait for another one.
 // The supervisor is the daemon's parent. If it is unprivileged, fusermount3 has determined the namespace of threadID.
-func (cache *kernelCache) mayBeSupervisor(uid, threadID uint32) bool {
+func (cache *attributeCache) mayBeSupervisor(uid, threadID uint32) bool {
 	return uid == cache.ownUID && uid != 0 || isSupervisorThread(threadID)
 }
 
@@ -143,7 +143,7 @@ func (node *node) waitForReloads() {
 
 // checkOpen repeats the kernel's permission check if that may have used older permissions.
 func (handler *handler) checkOpen(input *fuse.OpenIn, inode client.Inode) error {
-	latest, isPending := handler.cache.getPermissions(inode)
+	latest, isPending := handler.cache.attributes.getPermissions(inode)
 	if !isPending {
 		return nil
 	}
@@ -163,10 +163,10 @@ func (handler *handler) checkOpen(input *fuse.OpenIn, inode client.Inode) error 
 	return nil
 }
 
-func (cache *kernelCache) getPermissions(inode client.Inode) (latest permissions, isPending bool) {
+func (cache *attributeCache) getPermissions(inode client.Inode) (latest permissions, isPending bool) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	if node := cache.nodes[inode]; node != nil {
+	if node := cache.nodes.active[inode]; node != nil {
 		return node.permissions.latest, node.permissions.isPending
 	}
 	return permissions{}, false

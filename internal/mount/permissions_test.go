@@ -41,9 +41,9 @@ func (fixture *cacheFixture) answerGetAttr(started *reply, change permissionChan
 	if change(attributes); !isLeased {
 		attributes.ValidUntil = time.Time{}
 	}
-	timeout, _ := fixture.grantAttributes(started, testInode, attributes, 0)
+	timeout, _ := fixture.attributes.grantAttributes(started, testInode, attributes, 0)
 	fixture.kernel.takeNotifications()
-	assert.NoError(fixture.t, fixture.reloadPermissions(started, testInode, testCallerID))
+	assert.NoError(fixture.t, fixture.attributes.reloadPermissions(started, testInode, testCallerID))
 	return timeout, len(fixture.kernel.takeNotifications()) > 0
 }
 
@@ -87,7 +87,7 @@ func TestReplyThatOvertakesASetAttrWaitsForReload(t *testing.T) {
 		fixture.recall()
 		setAttr.opcode = opcodeSetAttr
 		change(&entry.Attributes)
-		fixture.grantAttributes(setAttr, testInode, &entry.Attributes, 0)
+		fixture.attributes.grantAttributes(setAttr, testInode, &entry.Attributes, 0)
 		_, isReloaded := fixture.answerGetAttr(overlapping, change, false)
 		assert.True(t, isReloaded)
 
@@ -104,7 +104,7 @@ func TestOlderPermissionsDoNotFollowNewerOnes(t *testing.T) {
 		change(&expected)
 		time.Sleep(time.Millisecond)
 		fixture.answerGetAttr(fixture.newReply(), change, true)
-		timeout, isUnchanged := fixture.grantAttributes(older, testInode, &entry.Attributes, 1)
+		timeout, isUnchanged := fixture.attributes.grantAttributes(older, testInode, &entry.Attributes, 1)
 		assert.Zero(t, timeout)
 		assert.False(t, isUnchanged)
 		assert.Equal(t, permissions{expected.Mode, expected.UID, expected.GID}, permissions{entry.Mode, entry.UID, entry.GID})
@@ -118,11 +118,11 @@ func TestFirstGetAttrAfterAChownOfAnotherMountWaitsForReload(t *testing.T) {
 			fixture.answerLookup(fixture.newReply(), entry)
 			revealing := fixture.newReply()
 			revealing.opcode, entry.UID = opcode, testCallerID
-			fixture.grantAttributes(revealing, testInode, &entry.Attributes, 0)
+			fixture.attributes.grantAttributes(revealing, testInode, &entry.Attributes, 0)
 			countReloads := func(threadID int) int {
 				started := fixture.newReply()
 				started.threadID = uint32(threadID)
-				assert.NoError(t, fixture.reloadPermissions(started, testInode, 0))
+				assert.NoError(t, fixture.attributes.reloadPermissions(started, testInode, 0))
 				return len(fixture.kernel.takeNotifications())
 			}
 			assert.Zero(t, countReloads(os.Getppid()), "the supervisor's request")

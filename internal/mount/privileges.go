@@ -66,14 +66,14 @@ func (handler *handler) getRetainingGroups(maxAge time.Duration) *client.GroupSe
 
 // addClearing makes change clear the set-ID bits for the caller of the request. It reports whether inode is known to have such bits.
 func (handler *handler) addClearing(inode client.Inode, change *client.AttributeChange) (hasPrivileges bool) {
-	mode, _ := handler.cache.getModeAndParent(inode)
+	mode, _ := handler.cache.attributes.getModeAndParent(inode)
 	change.ClearsPrivileges = true
 	if mode&(syscall.S_ISGID|syscall.S_IXGRP) != syscall.S_ISGID {
 		change.RetainingGroups = handler.getRetainingGroups(groupsLifetime)
 		return posix.ClearPrivileges(mode) != mode
 	}
 	change.RetainingGroups = handler.getRetainingGroups(0)
-	if latest, _ := handler.cache.getPermissions(inode); change.RetainingGroups.Excludes(latest.gid) {
+	if latest, _ := handler.cache.attributes.getPermissions(inode); change.RetainingGroups.Excludes(latest.gid) {
 		// The bit may be in a buffered mode, which RetainingGroups does not affect. After an error the commit decides alone.
 		current, err := handler.inodes.GetPermissions(handler.ctx, handler.aliases.getInode(inode))
 		change.ClearsSetGroupID = err == nil && change.RetainingGroups.Excludes(current.GID)
@@ -90,7 +90,7 @@ func (handler *handler) clearPrivileges(inode client.Inode) error {
 		if err != nil {
 			return err
 		}
-		handler.cache.replaceMode(inode, attributes.Mode)
+		handler.cache.attributes.replaceMode(inode, attributes.Mode)
 	}
 	handler.ctx = client.WithoutPrivileges(handler.ctx, change.RetainingGroups)
 	return nil
@@ -98,7 +98,7 @@ func (handler *handler) clearPrivileges(inode client.Inode) error {
 
 // addEmptyChown makes change clear the set-ID bits if there are any, since only then must the caller own the file.
 func (handler *handler) addEmptyChown(inode client.Inode, change *client.AttributeChange) error {
-	if mode, _ := handler.cache.getModeAndParent(inode); mode&syscall.S_IFMT == syscall.S_IFREG {
+	if mode, _ := handler.cache.attributes.getModeAndParent(inode); mode&syscall.S_IFMT == syscall.S_IFREG {
 		// Another mount may have buffered a mode with such bits.
 		if err := handler.inodes.RecallWriters(handler.ctx, handler.aliases.getInode(inode)); err != nil {
 			return err

@@ -10,7 +10,7 @@ import (
 
 // dropRange has the kernel write back and drop the pages that bytes touches. It skips those that wait
 // for a lease or a raise: they are locked, and get their content later.
-func (cache *kernelCache) dropRange(inode client.Inode, node *node, bytes byteRange) {
+func (cache *cacheCore) dropRange(inode client.Inode, node *node, bytes byteRange) {
 	if bytes.isEmpty() {
 		return
 	}
@@ -41,7 +41,7 @@ func (cache *kernelCache) dropRange(inode client.Inode, node *node, bytes byteRa
 }
 
 // findWaiter returns the pages of a waiter that overlaps pages, or else a channel that is closed when a waiter is added.
-func (cache *kernelCache) findWaiter(node *node, pages byteRange) (byteRange, <-chan struct{}) {
+func (cache *cacheCore) findWaiter(node *node, pages byteRange) (byteRange, <-chan struct{}) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	if index := slices.IndexFunc(node.size.blockedFills, pages.overlaps); index >= 0 {
@@ -66,7 +66,7 @@ func (mapping *mappingState) announceWaiterLocked() {
 	}
 }
 
-func (cache *kernelCache) notifyDrop(inode client.Inode, node *node, pages byteRange, waitsForLocks bool) {
+func (cache *cacheCore) notifyDrop(inode client.Inode, node *node, pages byteRange, waitsForLocks bool) {
 	cache.metrics.countNotification("pages")
 	// This fails only if the inode or the connection is gone.
 	_ = cache.kernel.DropRange(cache.getNodeID(inode), pages.start, pages.end-pages.start, waitsForLocks)

@@ -33,9 +33,9 @@ func (handler *handler) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byt
 	if err != nil {
 		return nil, getStatus(err)
 	}
-	handler.cache.beginTransfer(file)
-	defer handler.cache.endTransfer(file)
-	handler.cache.evictOtherIdentity(handle.Inode(), file.inode)
+	handler.cache.pages.beginTransfer(file)
+	defer handler.cache.pages.endTransfer(file)
+	handler.cache.mappings.evictOtherIdentity(handle.Inode(), file.inode)
 	read := handler.readDirect
 	if handler.prefix.IsPageRead() {
 		read = handler.fillPages
@@ -50,7 +50,7 @@ func (handler *handler) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byt
 // readDirect returns when sendfile and mappings see at least the content that it has read.
 func (handler *handler) readDirect(file *openFile, handle *client.Handle, buffer []byte, offset uint64) (int, error) {
 	cache := handler.cache
-	if !cache.canMapDirectFiles() && cache.getMappingLease(file.node) != nil {
+	if !cache.pages.canMapDirectFiles() && cache.mappings.getMappingLease(file.node) != nil {
 		cache.dropRange(file.inode, file.node, newByteRange(offset, len(buffer)))
 	}
 	if file.refreshesReads {
@@ -59,7 +59,7 @@ func (handler *handler) readDirect(file *openFile, handle *client.Handle, buffer
 		}
 	}
 	size, err := handle.ReadAt(handler.ctx, buffer, int64(offset))
-	if err != nil || !cache.mayLagRead(file.node, newByteRange(offset, size)) {
+	if err != nil || !cache.pages.mayLagRead(file.node, newByteRange(offset, size)) {
 		return size, err
 	}
 	fetchTime := time.Now()
@@ -71,20 +71,13 @@ func (handler *handler) readDirect(file *openFile, handle *client.Handle, buffer
 	return size, handler.refreshPagesFor(&reply{}, file.inode, &attributes, fetchTime)
 }
 
-// mayLagRead reports whether the kernel's pages or size may be older than the result of a direct read.
-func (cache *kernelCache) mayLagRead(node *node, read byteRange) bool {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	return node.pages.hasPages || node.pages.dropped != nil || !read.isEmpty() && read.end > node.pages.knownSize
-}
-
 // fillPages gives its reply a deadline, because readers that start later use the pages too.
 func (handler *handler) fillPages(file *openFile, handle *client.Handle, buffer []byte, offset uint64) (int, error) {
 	if file.isMappingRefused.Load() {
 		return 0, errMappingRefused
 	}
 	requested := newByteRange(offset, len(buffer))
-	defer handler.cache.trackFill(file.node, requested)()
+	defer handler.cache.sizes.trackFill(file.node, requested)()
 	writeLease, err := handler.enterMappingLease(handler.ctx, file, requested)
 	if err != nil {
 		return 0, err
@@ -98,30 +91,19 @@ func (handler *handler) fillPages(file *openFile, handle *client.Handle, buffer 
 		if lease, err = handler.acquirePageLease(file); err != nil {
 			return 0, err
 		}
-		handler.cache.noteFill(file.node, writeLease, requested)
+		handler.cache.pages.noteFill(file.node, writeLease, requested)
 		return handle.ReadAt(handler.ctx, buffer, int64(offset))
 	})
 	if err == nil {
-		handler.reply.pageDeadline = handler.cache.finishFill(file, lease, newByteRange(offset, size), size < len(buffer))
+		handler.reply.pageDeadline = handler.cache.pages.finishFill(file, lease, newByteRange(offset, size), size < len(buffer))
 	}
 	return size, err
-}
-
-// noteFill precedes the read of pages. writeLease may be nil.
-func (cache *kernelCache) noteFill(node *node, writeLease *mappingLease, pages byteRange) {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	node.pages.recentFills = node.pages.recentFills.extendTo(pages)
-	if writeLease != nil {
-		writeLease.validity.markCurrent(pages)
-		writeLease.limitValidityLocked()
-	}
 }
 
 // acquirePageLease returns a lease that leaves time to write the reply.
 func (handler *handler) acquirePageLease(file *openFile) (pageLease, error) {
 	for renewalCount := 0; ; renewalCount++ {
-		lease, err := handler.cache.beginFill(file)
+		lease, err := handler.cache.pages.beginFill(file)
 		if err != nil || time.Until(lease.deadline) > maxWriteDelay {
 			return lease, err
 		}
@@ -136,10 +118,10 @@ func (handler *handler) acquirePageLease(file *openFile) (pageLease, error) {
 }
 
 // beginFill notes that a READ of file is about to fill pages.
-func (cache *kernelCache) beginFill(file *openFile) (pageLease, error) {
+func (cache *pageCache) beginFill(file *openFile) (pageLease, error) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	if cache.isRevoked {
+	if cache.recalls.isStopped {
 		return pageLease{}, errStopping
 	}
 	pages := &file.node.pages
@@ -150,7 +132,7 @@ func (cache *kernelCache) beginFill(file *openFile) (pageLease, error) {
 }
 
 // finishFill returns the deadline of bytes that were read under lease.
-func (cache *kernelCache) finishFill(file *openFile, lease pageLease, read byteRange, isShort bool) time.Time {
+func (cache *pageCache) finishFill(file *openFile, lease pageLease, read byteRange, isShort bool) time.Time {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	pages := &file.node.pages
@@ -172,10 +154,22 @@ func (cache *kernelCache) finishFill(file *openFile, lease pageLease, read byteR
 }
 
 // dropFollowedPages lets the next append skip the wait for a drop, after a follower has read the file up to size.
-func (cache *kernelCache) dropFollowedPages(inode client.Inode, node *node, size uint64) {
+func (cache *pageCache) dropFollowedPages(inode client.Inode, node *node, size uint64) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	if pages := &node.pages; pages.appendedSize == size && pages.hasPages && pages.readerCount > 0 && pages.mapping.fileCount == 0 {
 		cache.startDropLocked(inode, node)
 	}
+}
+
+func (cache *pageCache) mayLagRead(node *node, read byteRange) bool {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	return node.pages.mayLagRead(read)
+}
+
+func (cache *pageCache) noteFill(node *node, writeLease *mappingLease, pages byteRange) {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	node.pages.noteFill(writeLease, pages)
 }

@@ -26,7 +26,7 @@ func (handler *handler) refreshPagesFor(reply *reply, inode client.Inode, attrib
 			return err
 		}
 	}
-	if dropped := handler.cache.beginRefresh(reply, inode, attributes); dropped != nil {
+	if dropped := handler.cache.pages.beginRefresh(reply, inode, attributes); dropped != nil {
 		select {
 		case <-dropped:
 		case <-handler.ctx.Done():
@@ -38,7 +38,7 @@ func (handler *handler) refreshPagesFor(reply *reply, inode client.Inode, attrib
 			return err
 		}
 	}
-	handler.cache.raiseSize(inode, attributes.Size, fetchTime, false)
+	handler.cache.sizes.raiseSize(inode, attributes.Size, fetchTime, false)
 	return nil
 }
 
@@ -53,7 +53,7 @@ func (handler *handler) refreshAfterOpen(file *openFile, size uint64) {
 	if dropped != nil {
 		<-dropped
 	}
-	handler.cache.raiseSize(file.inode, size, handler.reply.fetchTime, false)
+	handler.cache.sizes.raiseSize(file.inode, size, handler.reply.fetchTime, false)
 }
 
 // refreshFile is refreshPages with the current attributes, which it returns.
@@ -83,8 +83,8 @@ func (handler *handler) refreshFileWith(inode client.Inode, getAttributes func(c
 // After another mount's truncation it lies beyond the end of the file; see [sizeOrder].
 // An error here is left to the next fsync or close, since the append may still commit.
 func (handler *handler) refreshAfterAppend(file *openFile, kernelEnd uint64) {
-	if !handler.cache.noteAppend(file) {
-		handler.cache.noteAppendEnd(file.node, kernelEnd, kernelEnd)
+	if !handler.cache.pages.noteAppend(file) {
+		handler.cache.pages.noteAppendEnd(file.node, kernelEnd, kernelEnd)
 		return
 	}
 	fetchTime := time.Now()
@@ -92,12 +92,12 @@ func (handler *handler) refreshAfterAppend(file *openFile, kernelEnd uint64) {
 	if err != nil {
 		return
 	}
-	handler.cache.noteAppendEnd(file.node, kernelEnd, attributes.Size)
+	handler.cache.pages.noteAppendEnd(file.node, kernelEnd, attributes.Size)
 	_ = handler.refreshPages(file.inode, &attributes, fetchTime)
 }
 
 // noteAppendEnd precedes a reply that raises the kernel's size to kernelEnd. If that is the file's size, it needs no notification.
-func (cache *kernelCache) noteAppendEnd(node *node, kernelEnd, size uint64) {
+func (cache *pageCache) noteAppendEnd(node *node, kernelEnd, size uint64) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	if size == kernelEnd {
@@ -129,7 +129,7 @@ func (handler *handler) raiseBeyondExcess(file *openFile, end uint64) error {
 	}
 	cache.mu.Unlock()
 	if canRaise {
-		cache.raiseSize(file.inode, attributes.Size, fetchTime, true)
+		cache.sizes.raiseSize(file.inode, attributes.Size, fetchTime, true)
 	}
 	return nil
 }
@@ -138,12 +138,12 @@ func (handler *handler) raiseBeyondExcess(file *openFile, end uint64) error {
 // It cannot wait for a drop, which the READ itself blocks. So a size is marked as stale only while the
 // file has no pages, and the other READ requests fill none until it has been raised.
 func (handler *handler) refreshBeforeFill(file *openFile) error {
-	if _, isSizeStale := handler.cache.addCachedReader(file); !isSizeStale {
+	if _, isSizeStale := handler.cache.pages.addCachedReader(file); !isSizeStale {
 		return nil
 	}
 	file.node.sizeCheck.Lock()
 	defer file.node.sizeCheck.Unlock()
-	sequence, isSizeStale := handler.cache.addCachedReader(file)
+	sequence, isSizeStale := handler.cache.pages.addCachedReader(file)
 	if !isSizeStale {
 		return nil
 	}
@@ -152,8 +152,8 @@ func (handler *handler) refreshBeforeFill(file *openFile) error {
 	if err != nil {
 		return err
 	}
-	if handler.cache.beginRefresh(&handler.reply, file.inode, &attributes) == nil {
-		handler.cache.raiseSize(file.inode, attributes.Size, fetchTime, true)
+	if handler.cache.pages.beginRefresh(&handler.reply, file.inode, &attributes) == nil {
+		handler.cache.sizes.raiseSize(file.inode, attributes.Size, fetchTime, true)
 	}
 	handler.cache.mu.Lock()
 	defer handler.cache.mu.Unlock()
@@ -169,12 +169,12 @@ func (handler *handler) refreshAfterLock() {
 	handler.ctx = context.WithoutCancel(handler.ctx)
 	refresh := func(inode client.Inode) {
 		if attributes, err := handler.refreshFile(inode); err != nil {
-			<-handler.cache.discardPages(inode)
+			<-handler.cache.pages.discardPages(inode)
 		} else {
-			handler.cache.noteRefresh(&handler.reply, inode, &attributes)
+			handler.cache.pages.noteRefresh(&handler.reply, inode, &attributes)
 		}
 	}
-	inodes := handler.cache.getUnleasedFiles()
+	inodes := handler.cache.pages.getUnleasedFiles()
 	if len(inodes) == 1 {
 		refresh(inodes[0])
 		return
@@ -192,28 +192,23 @@ func (handler *handler) refreshAfterLock() {
 
 // getUnleasedFiles returns the files that are open for reading, and that a lock must refresh. Logs that are also open
 // for appending are included although that commits them: sendfile at the old end would send no request.
-func (cache *kernelCache) getUnleasedFiles() []client.Inode {
+func (cache *pageCache) getUnleasedFiles() []client.Inode {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	return slices.Collect(maps.Keys(cache.unleasedFiles))
 }
 
 // noteRefresh follows refreshPages.
-func (cache *kernelCache) noteRefresh(reply *reply, inode client.Inode, attributes *client.Attributes) {
+func (cache *pageCache) noteRefresh(reply *reply, inode client.Inode, attributes *client.Attributes) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	if cache.willBeRecalledLocked(reply, inode, attributes) {
+	if cache.recalls.willRecall(reply, inode, attributes) {
 		delete(cache.unleasedFiles, inode)
 	}
 }
 
-// willBeRecalledLocked reports whether the next change after attributes has yet to be invalidated, and will be.
-func (cache *kernelCache) willBeRecalledLocked(reply *reply, inode client.Inode, attributes *client.Attributes) bool {
-	return isLeasedAs(inode, attributes) && *cache.getLastRecallLocked(client.Name{Directory: inode}) <= reply.startSequence
-}
-
 // noteAppend reports whether the file has readers that may be using the page cache.
-func (cache *kernelCache) noteAppend(file *openFile) bool {
+func (cache *pageCache) noteAppend(file *openFile) bool {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	pages := &file.node.pages
@@ -225,7 +220,7 @@ func (cache *kernelCache) noteAppend(file *openFile) bool {
 }
 
 // addCachedReader notes that file fills pages, as sendfile and mappings do even with direct I/O.
-func (cache *kernelCache) addCachedReader(file *openFile) (sizeSequence uint64, isSizeStale bool) {
+func (cache *pageCache) addCachedReader(file *openFile) (sizeSequence uint64, isSizeStale bool) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	pages := &file.node.pages
@@ -237,44 +232,9 @@ func (cache *kernelCache) addCachedReader(file *openFile) (sizeSequence uint64, 
 }
 
 // hasReaders reports whether inode is open for reading.
-func (cache *kernelCache) hasReaders(inode client.Inode) bool {
+func (cache *pageCache) hasReaders(inode client.Inode) bool {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	node := cache.nodes[inode]
+	node := cache.nodes.active[inode]
 	return node != nil && node.pages.readerCount > 0
-}
-
-// raiseSize makes the kernel's size at least size, which the file had at some time after fetchTime, if the file has
-// readers. The kernel may discard the reply with that size, and neither sendfile nor a mapping asks again.
-func (cache *kernelCache) raiseSize(inode client.Inode, size uint64, fetchTime time.Time, holdsPageLocks bool) {
-	cache.mu.Lock()
-	node := cache.nodes[inode]
-	isNeeded := node != nil && node.pages.readerCount > 0 && node.pages.knownSize < size
-	cache.mu.Unlock()
-	if isNeeded {
-		cache.notifySize(inode, node, size, fetchTime, holdsPageLocks)
-	}
-}
-
-// notifySize is raiseSize for any file.
-func (cache *kernelCache) notifySize(inode client.Inode, node *node, size uint64, fetchTime time.Time, holdsPageLocks bool) {
-	cache.beginRaise(inode, node, size, holdsPageLocks)
-	defer func() {
-		cache.mu.Lock()
-		defer cache.mu.Unlock()
-		node.size.endRaise()
-	}()
-	node.resizes.RLock()
-	defer node.resizes.RUnlock()
-	if node.truncationTime.After(fetchTime) {
-		return
-	}
-	cache.metrics.countNotification("size")
-	err := cache.kernel.RaiseSize(cache.getNodeID(inode), size)
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	node.permissions.noteDiscard(time.Now())
-	if err == nil {
-		node.pages.knownSize = max(node.pages.knownSize, size)
-	}
 }

@@ -7,6 +7,11 @@ import (
 	"github.com/kivane/kivo/client"
 )
 
+// sizeCache keeps the kernel's sizes of regular files within what their pages hold. [sizeOrder] makes its decisions.
+type sizeCache struct {
+	*cacheCore
+}
+
 // sizeState is a node's [sizeOrder], with the requests that wait for it. The cache's mutex guards it.
 type sizeState struct {
 	sizeOrder
@@ -28,7 +33,7 @@ func (state *sizeState) wakeWaiters() {
 }
 
 // waitForSizeLocked releases the mutex until isReady reports true.
-func (cache *kernelCache) waitForSizeLocked(state *sizeState, isReady func() bool) {
+func (cache *sizeCache) waitForSizeLocked(state *sizeState, isReady func() bool) {
 	for !isReady() {
 		if state.changed == nil {
 			state.changed = make(chan struct{})
@@ -42,7 +47,7 @@ func (cache *kernelCache) waitForSizeLocked(state *sizeState, isReady func() boo
 
 // beginRaise returns when the kernel may get size. endRaise follows. A caller that holds page locks can wait
 // neither for a lowering nor for a drop, so it must know that no padding is wrong.
-func (cache *kernelCache) beginRaise(inode client.Inode, node *node, size uint64, holdsPageLocks bool) {
+func (cache *sizeCache) beginRaise(inode client.Inode, node *node, size uint64, holdsPageLocks bool) {
 	state := &node.size
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
@@ -61,7 +66,7 @@ func (cache *kernelCache) beginRaise(inode client.Inode, node *node, size uint64
 // admitExtension precedes a reply whose caller then raises the size to the end of written.
 func (handler *handler) admitExtension(file *openFile, written byteRange, holdsPageLocks bool) {
 	cache := handler.cache
-	cache.beginRaise(file.inode, file.node, written.end, holdsPageLocks)
+	cache.sizes.beginRaise(file.inode, file.node, written.end, holdsPageLocks)
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	file.node.size.noteExtension(&handler.reply, written, time.Now())
@@ -74,14 +79,14 @@ func (state *sizeState) endRaise() {
 }
 
 // noteLockHolder is called for a request whose caller holds the inode's lock, which the previous holder has therefore released.
-func (cache *kernelCache) noteLockHolder(inode client.Inode) {
+func (cache *sizeCache) noteLockHolder(inode client.Inode) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	cache.useNodeLocked(inode, time.Now()).size.extension = nil
+	cache.nodes.useNode(inode, time.Now()).size.extension = nil
 }
 
 // trackFill returns the function that ends the fill of pages.
-func (cache *kernelCache) trackFill(node *node, pages byteRange) (finish func()) {
+func (cache *sizeCache) trackFill(node *node, pages byteRange) (finish func()) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	node.size.fills = append(node.size.fills, pages)
@@ -96,4 +101,39 @@ func (cache *kernelCache) trackFill(node *node, pages byteRange) (finish func())
 func removeOne[Value comparable](values []Value, removed Value) []Value {
 	index := slices.Index(values, removed)
 	return slices.Delete(values, index, index+1)
+}
+
+// raiseSize makes the kernel's size at least size, which the file had at some time after fetchTime, if the file has
+// readers. The kernel may discard the reply with that size, and neither sendfile nor a mapping asks again.
+func (cache *sizeCache) raiseSize(inode client.Inode, size uint64, fetchTime time.Time, holdsPageLocks bool) {
+	cache.mu.Lock()
+	node := cache.nodes.active[inode]
+	isNeeded := node != nil && node.pages.readerCount > 0 && node.pages.knownSize < size
+	cache.mu.Unlock()
+	if isNeeded {
+		cache.notifySize(inode, node, size, fetchTime, holdsPageLocks)
+	}
+}
+
+// notifySize is raiseSize for any file.
+func (cache *sizeCache) notifySize(inode client.Inode, node *node, size uint64, fetchTime time.Time, holdsPageLocks bool) {
+	cache.beginRaise(inode, node, size, holdsPageLocks)
+	defer func() {
+		cache.mu.Lock()
+		defer cache.mu.Unlock()
+		node.size.endRaise()
+	}()
+	node.resizes.RLock()
+	defer node.resizes.RUnlock()
+	if node.truncationTime.After(fetchTime) {
+		return
+	}
+	cache.metrics.countNotification("size")
+	err := cache.kernel.RaiseSize(cache.getNodeID(inode), size)
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	node.permissions.noteDiscard(time.Now())
+	if err == nil {
+		node.pages.knownSize = max(node.pages.knownSize, size)
+	}
 }

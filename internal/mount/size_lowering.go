@@ -31,25 +31,25 @@ func (handler *handler) readWithinSize(file *openFile, requested byteRange, read
 		if err == nil {
 			err = handler.raiseBeyondExcess(file, end)
 		}
-		if err != nil || end == requested.end || cache.admitShortFill(file.node, end) {
+		if err != nil || end == requested.end || cache.sizes.admitShortFill(file.node, end) {
 			return size, err
 		}
 		if deadline.IsZero() {
 			// The file may only have grown since the read.
-			cache.beginLowering(file.node, requested.roundToPages(), end)
-			defer cache.endLowering(file.node)
+			cache.sizes.beginLowering(file.node, requested.roundToPages(), end)
+			defer cache.sizes.endLowering(file.node)
 			deadline = time.Now().Add(maxLoweringTime)
 			continue
 		}
 		target := supervisor.Target{NodeID: cache.getNodeID(file.inode), ThreadID: handler.reply.threadID}
-		if !cache.waitForExtension(target, file.node, requested, end) {
+		if !cache.sizes.waitForExtension(target, file.node, requested, end) {
 			// That unlocks the pages. The kernel reports no failure of a readahead, and reads them one at a time.
 			return 0, syscall.EINTR
 		}
-		cache.addPadding(file.node, end)
-		err = cache.lowerSize(target, file.node, end)
+		cache.sizes.addPadding(file.node, end)
+		err = cache.sizes.lowerSize(target, file.node, end)
 		// The kernel also ignores a lowering during this mount's truncation, which waits for no fill before it sets the size.
-		if !errors.Is(err, supervisor.ErrLargerSize) || time.Now().After(deadline) && !cache.isTruncating(file.node) {
+		if !errors.Is(err, supervisor.ErrLargerSize) || time.Now().After(deadline) && !cache.sizes.isTruncating(file.node) {
 			if err != nil {
 				// The READ itself then lowers the size, unless something overlaps it.
 				handler.logger.Debug("cannot lower the kernel's size", "inode", file.inode, "size", end, "error", err)
@@ -63,14 +63,14 @@ func (handler *handler) readWithinSize(file *openFile, requested byteRange, read
 }
 
 // admitShortFill is [sizeOrder.admitShortFill].
-func (cache *kernelCache) admitShortFill(node *node, end uint64) bool {
+func (cache *sizeCache) admitShortFill(node *node, end uint64) bool {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	return node.size.admitShortFill(end)
 }
 
 // beginLowering returns when no raise is in progress, for a caller that has locked pages and seen the size end. endLowering follows.
-func (cache *kernelCache) beginLowering(node *node, pages byteRange, end uint64) {
+func (cache *sizeCache) beginLowering(node *node, pages byteRange, end uint64) {
 	state := &node.size
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
@@ -81,7 +81,7 @@ func (cache *kernelCache) beginLowering(node *node, pages byteRange, end uint64)
 	state.blockedFills = removeOne(state.blockedFills, pages)
 }
 
-func (cache *kernelCache) endLowering(node *node) {
+func (cache *sizeCache) endLowering(node *node) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	node.size.loweringCount--
@@ -93,7 +93,7 @@ func (cache *kernelCache) endLowering(node *node) {
 // A direct write drops the pages that it overlaps, before its request and after its reply, and holds the inode's lock meanwhile.
 // So the lock's holder may wait for the fill. For a readahead it then reports false. A single page can be answered,
 // once the caller of the extension sleeps and no other fill blocks it: it has finished, or drops this page before it raises the size.
-func (cache *kernelCache) waitForExtension(target supervisor.Target, node *node, pages byteRange, end uint64) bool {
+func (cache *sizeCache) waitForExtension(target supervisor.Target, node *node, pages byteRange, end uint64) bool {
 	state := &node.size
 	cache.mu.Lock()
 	pending := state.getExtensionBeyond(end, time.Now())
@@ -132,7 +132,7 @@ func (cache *kernelCache) waitForExtension(target supervisor.Target, node *node,
 }
 
 // lowerSize tries once to admit a fill that ends at end. It returns [supervisor.ErrLargerSize] if another attempt may succeed.
-func (cache *kernelCache) lowerSize(target supervisor.Target, node *node, end uint64) error {
+func (cache *sizeCache) lowerSize(target supervisor.Target, node *node, end uint64) error {
 	err := cache.checkSize(target, node, end)
 	if errors.Is(err, supervisor.ErrLargerSize) {
 		err = cmp.Or(cache.reloadSize(target, node, end), cache.checkSize(target, node, end))
@@ -141,7 +141,7 @@ func (cache *kernelCache) lowerSize(target supervisor.Target, node *node, end ui
 }
 
 // checkSize returns nil if the kernel's size is within end, and only an extension that is already answered can raise it.
-func (cache *kernelCache) checkSize(target supervisor.Target, node *node, end uint64) error {
+func (cache *sizeCache) checkSize(target supervisor.Target, node *node, end uint64) error {
 	cache.metrics.countNotification("size_check")
 	cache.mu.Lock()
 	check := node.size.beginCheck(end, time.Now())
@@ -159,7 +159,7 @@ func (cache *kernelCache) checkSize(target supervisor.Target, node *node, end ui
 }
 
 // reloadSize returns when the kernel's size is within end. The reload itself then waits for the fill.
-func (cache *kernelCache) reloadSize(target supervisor.Target, node *node, end uint64) error {
+func (cache *sizeCache) reloadSize(target supervisor.Target, node *node, end uint64) error {
 	result := cache.startReload(target, node, end)
 	for backoff := (wait.Backoff{Min: firstRetryDelay, Max: replySlack}); ; {
 		select {
@@ -175,7 +175,7 @@ func (cache *kernelCache) reloadSize(target supervisor.Target, node *node, end u
 
 // startReload has the supervisor send a GETATTR, which answerLowering answers with size. The kernel stores that, and
 // later erases the rest of its page. So size must start a page or its padding, and raises are excluded until then.
-func (cache *kernelCache) startReload(target supervisor.Target, node *node, size uint64) <-chan error {
+func (cache *sizeCache) startReload(target supervisor.Target, node *node, size uint64) <-chan error {
 	state, result := &node.size, make(chan error, 1)
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
@@ -197,20 +197,20 @@ func (cache *kernelCache) startReload(target supervisor.Target, node *node, size
 // the rest of that page at an unknown time, possibly after appends. The size is lowered to the start of the page instead, and raiseSize follows.
 func (handler *handler) lowerBeforeReply(inode client.Inode, size uint64) error {
 	cache := handler.cache
-	node := cache.findNodeAbove(inode, size)
+	node := cache.sizes.findNodeAbove(inode, size)
 	if node == nil || size%pageSize == 0 {
 		return nil
 	}
-	cache.beginLowering(node, byteRange{}, size)
-	defer cache.endLowering(node)
+	cache.sizes.beginLowering(node, byteRange{}, size)
+	defer cache.sizes.endLowering(node)
 	target := supervisor.Target{NodeID: cache.getNodeID(inode), ThreadID: handler.reply.threadID}
 	for range maxReloadCount {
 		// The file may only have grown since size was read.
 		current, err := handler.inodes.GetRecentAttributes(handler.ctx, handler.aliases.getInode(inode))
-		if err != nil || cache.findNodeAbove(inode, current.Size) == nil {
+		if err != nil || cache.sizes.findNodeAbove(inode, current.Size) == nil {
 			return err
 		}
-		if !errors.Is(cache.checkSize(target, node, current.Size), supervisor.ErrLargerSize) || <-cache.startReload(target, node, size/pageSize*pageSize) != nil {
+		if !errors.Is(cache.sizes.checkSize(target, node, current.Size), supervisor.ErrLargerSize) || <-cache.sizes.startReload(target, node, size/pageSize*pageSize) != nil {
 			break
 		}
 	}
@@ -218,32 +218,32 @@ func (handler *handler) lowerBeforeReply(inode client.Inode, size uint64) error 
 }
 
 // findNodeAbove returns nil unless inode has readers that use the page cache, and the kernel's size may exceed size.
-func (cache *kernelCache) findNodeAbove(inode client.Inode, size uint64) *node {
+func (cache *sizeCache) findNodeAbove(inode client.Inode, size uint64) *node {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	if node := cache.nodes[inode]; node != nil && node.pages.cachedReaderCount > 0 && node.size.upperBound > size {
+	if node := cache.nodes.active[inode]; node != nil && node.pages.cachedReaderCount > 0 && node.size.upperBound > size {
 		return node
 	}
 	return nil
 }
 
-func (cache *kernelCache) addPadding(node *node, end uint64) {
+func (cache *sizeCache) addPadding(node *node, end uint64) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	node.size.addPadding(end)
 }
 
-func (cache *kernelCache) isTruncating(node *node) bool {
+func (cache *sizeCache) isTruncating(node *node) bool {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	return node.truncation.isInProgress()
 }
 
 // getReloadSize returns the size for a GETATTR of startReload. It reports false for other requests.
-func (cache *kernelCache) getReloadSize(inode client.Inode, threadID uint32) (uint64, bool) {
+func (cache *sizeCache) getReloadSize(inode client.Inode, threadID uint32) (uint64, bool) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	node := cache.nodes[inode]
+	node := cache.nodes.active[inode]
 	if node == nil || len(node.size.reloadSizes) == 0 || !isSupervisorThread(threadID) {
 		return 0, false
 	}

@@ -31,12 +31,12 @@ func (handler *handler) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fu
 		IsErasing: input.Mode&erasingModes != 0, KeepsSize: input.Mode&unix.FALLOC_FL_KEEP_SIZE != 0,
 	}
 	cache := handler.cache
-	cache.beginWrite(file, false)
-	cache.noteLockHolder(file.inode)
+	cache.pages.beginWrite(file, false)
+	cache.sizes.noteLockHolder(file.inode)
 	outdated, err := handler.allocate(file, handle, allocation)
 	cache.dropRange(file.inode, file.node, outdated)
 	// The kernel extends its size as it does after a write.
-	cache.endWrite(file, &writeRequest{offset: input.Offset + input.Length}, err == nil && !allocation.KeepsSize)
+	cache.pages.endWrite(file, &writeRequest{offset: input.Offset + input.Length}, err == nil && !allocation.KeepsSize)
 	if !allocation.KeepsSize {
 		handler.admitExtension(file, byteRange{input.Offset, input.Offset + input.Length}, false)
 	}
@@ -56,7 +56,7 @@ func (handler *handler) allocate(file *openFile, handle *client.Handle, allocati
 	if err != nil || erased.isEmpty() {
 		return byteRange{}, err
 	}
-	return handler.cache.noteDirectWrite(file.node, erased), nil
+	return handler.cache.pages.noteDirectWrite(file.node, erased), nil
 }
 
 // Lseek serves SEEK_DATA and SEEK_HOLE. The kernel handles the other kinds itself.

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/process/wait"
 )
 
 // invisibleThreadDelay is how long a thread that the daemon cannot inspect is given to process a reply.
@@ -24,12 +25,12 @@ type truncation struct {
 }
 
 // beginTruncation records a truncation until reply has been written. The kernel sends one per inode at a time.
-func (cache *kernelCache) beginTruncation(reply *reply, inode client.Inode, threadID uint32) {
+func (cache *sizeCache) beginTruncation(reply *reply, inode client.Inode, threadID uint32) {
 	reply.truncation = &truncation{threadID: threadID, answered: make(chan struct{})}
 	reply.truncation.startTicks = cache.readScheduling(threadID).cpuTicks
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	cache.useNodeLocked(inode, time.Now()).truncation = reply.truncation
+	cache.nodes.useNode(inode, time.Now()).truncation = reply.truncation
 }
 
 func (truncation *truncation) finish() {
@@ -51,9 +52,9 @@ func (truncation *truncation) isInProgress() bool {
 }
 
 // waitForTruncation precedes the reply to a thread's GETATTR. It reports whether another thread's truncation was in progress.
-func (cache *kernelCache) waitForTruncation(ctx context.Context, inode client.Inode, threadID uint32) (hasWaited bool, err error) {
+func (cache *sizeCache) waitForTruncation(ctx context.Context, inode client.Inode, threadID uint32) (hasWaited bool, err error) {
 	cache.mu.Lock()
-	node := cache.useNodeLocked(inode, time.Now())
+	node := cache.nodes.useNode(inode, time.Now())
 	latest := node.truncation
 	cache.mu.Unlock()
 	if latest == nil {
@@ -81,8 +82,8 @@ func (cache *kernelCache) waitForTruncation(ctx context.Context, inode client.In
 
 // waitForTruncatingThread returns when the caller has processed the reply. It reports whether it slept.
 // A caller that still sleeps in a truncation after replySlack has been woken, and has set the size.
-func (cache *kernelCache) waitForTruncatingThread(ctx context.Context, latest *truncation) (hasSlept bool, err error) {
-	for delay := firstRetryDelay; ctx.Err() == nil; delay = min(2*delay, time.Millisecond) {
+func (cache *sizeCache) waitForTruncatingThread(ctx context.Context, latest *truncation) (hasSlept bool, err error) {
+	for backoff := (wait.Backoff{Min: firstRetryDelay, Max: time.Millisecond}); ctx.Err() == nil; {
 		if state := cache.readScheduling(latest.threadID); state.isRunnable {
 			if state.cpuTicks-latest.startTicks >= replyTickCount {
 				return hasSlept, nil
@@ -96,7 +97,7 @@ func (cache *kernelCache) waitForTruncatingThread(ctx context.Context, latest *t
 				return hasSlept, nil
 			}
 		}
-		time.Sleep(delay)
+		time.Sleep(backoff.Next())
 		hasSlept = true
 	}
 	return hasSlept, unix.EINTR
@@ -104,9 +105,9 @@ func (cache *kernelCache) waitForTruncatingThread(ctx context.Context, latest *t
 
 // noteTruncation comes between a truncation and its reply, which sets the kernel's size. An older size
 // must not be raised afterwards, because the kernel would write back a mapping up to it.
-func (cache *kernelCache) noteTruncation(inode client.Inode, size uint64) {
+func (cache *sizeCache) noteTruncation(inode client.Inode, size uint64) {
 	cache.mu.Lock()
-	node := cache.useNodeLocked(inode, time.Now())
+	node := cache.nodes.useNode(inode, time.Now())
 	cache.mu.Unlock()
 	node.resizes.Lock()
 	defer node.resizes.Unlock()
@@ -119,9 +120,9 @@ func (cache *kernelCache) noteTruncation(inode client.Inode, size uint64) {
 }
 
 // raiseSizeForStat precedes the reply to a stat. A truncation can begin before its caller has woken, unseen by waitForTruncation.
-func (cache *kernelCache) raiseSizeForStat(inode client.Inode, size uint64, fetchTime time.Time) {
+func (cache *sizeCache) raiseSizeForStat(inode client.Inode, size uint64, fetchTime time.Time) {
 	cache.mu.Lock()
-	node := cache.useNodeLocked(inode, time.Now())
+	node := cache.nodes.useNode(inode, time.Now())
 	isNeeded := node.pages.knownSize < size
 	cache.mu.Unlock()
 	if isNeeded {

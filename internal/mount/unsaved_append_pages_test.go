@@ -14,7 +14,7 @@ func TestUnsavedAppendDropsPagesOnce(t *testing.T) {
 			fixture.fillPages(file)
 			attributes := &newLeasedEntry(syscall.S_IFREG, version).Attributes
 			attributes.Size, attributes.HasUnsavedAppends = size, hasUnsavedAppends
-			fixture.beginRefresh(fixture.newReply(), testInode, attributes)
+			fixture.pages.beginRefresh(fixture.newReply(), testInode, attributes)
 			return len(fixture.kernel.takeNotifications())
 		}
 		assert.Equal(t, 1, countDrops(1, 20, true))

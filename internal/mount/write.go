@@ -63,9 +63,9 @@ func (request *writeRequest) getBytes() byteRange {
 // writeData returns when no cached page lacks the data.
 func (handler *handler) writeData(file *openFile, handle *client.Handle, request writeRequest) error {
 	cache := handler.cache
-	cache.evictOtherIdentity(handle.Inode(), file.inode)
-	cache.beginWrite(file, !request.isDirect)
-	cache.noteLockHolder(file.inode)
+	cache.mappings.evictOtherIdentity(handle.Inode(), file.inode)
+	cache.pages.beginWrite(file, !request.isDirect)
+	cache.sizes.noteLockHolder(file.inode)
 	var outdated byteRange
 	finishAppend, err := handler.excludeOtherAppends(file, handle, &request)
 	if err == nil {
@@ -73,11 +73,11 @@ func (handler *handler) writeData(file *openFile, handle *client.Handle, request
 	}
 	finishAppend()
 	// A fill may have overlapped the write.
-	cache.evictOtherIdentity(handle.Inode(), file.inode)
+	cache.mappings.evictOtherIdentity(handle.Inode(), file.inode)
 	if !outdated.isEmpty() {
-		cache.dropAfterWrite(file, outdated, &request)
+		cache.pages.dropAfterWrite(file, outdated, &request)
 	}
-	cache.endWrite(file, &request, err == nil)
+	cache.pages.endWrite(file, &request, err == nil)
 	if request.isDirect {
 		file.node.waitForReloads()
 	}
@@ -104,7 +104,7 @@ func (handler *handler) bufferWrite(file *openFile, handle *client.Handle, reque
 	}
 	changed, size := request.getBytes(), uint64(len(request.data))
 	if request.isAppend {
-		if handler.cache.getMappingLease(file.node) != nil {
+		if handler.cache.mappings.getMappingLease(file.node) != nil {
 			// The lease is exclusive, so the data ends the file. After an error the kernel's offset is the best estimate.
 			if attributes, err := handler.getAttributes(handler.ctx, file.inode); err == nil && attributes.Size >= size {
 				changed = byteRange{attributes.Size - size, attributes.Size}
@@ -115,52 +115,14 @@ func (handler *handler) bufferWrite(file *openFile, handle *client.Handle, reque
 		}
 	}
 	if request.isDirect {
-		return handler.cache.noteDirectWrite(file.node, changed), nil
+		return handler.cache.pages.noteDirectWrite(file.node, changed), nil
 	}
-	return handler.cache.noteCachedWrite(file.node, request.getBytes(), changed), nil
-}
-
-// noteDirectWrite returns the bytes whose pages must be dropped. Linux 6.1 drops none itself, and 6.6 only before the write.
-func (cache *kernelCache) noteDirectWrite(node *node, changed byteRange) (outdated byteRange) {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	pages := &node.pages
-	if lease := pages.mapping.lease; lease != nil {
-		lease.validity.markSuperseded(changed)
-		lease.noteSizeLocked(changed.end)
-	}
-	if pages.readerCount > 0 && (pages.hasPages || pages.dropped != nil) {
-		return changed
-	}
-	return byteRange{}
-}
-
-// noteCachedWrite is noteDirectWrite for data that the kernel has copied to its pages. Only for an append can changed differ from copied.
-func (cache *kernelCache) noteCachedWrite(node *node, copied, changed byteRange) (outdated byteRange) {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	// The kernel unlocks a page before it sends the data. If the page was dropped and filled meanwhile, it lacks them.
-	mayBeReplaced := node.pages.recentFills.overlaps(copied)
-	node.pages.recentFills = byteRange{}
-	lease := node.pages.mapping.lease
-	if lease == nil {
-		// Only the pages that the data covers are valid, and they must not stay without a lease.
-		node.pages.mapping.overwritten = copied.getCoveredPages()
-		return copied.getCoveredPages()
-	}
-	lease.validity.markCurrent(copied)
-	if mayBeReplaced || lease.isEvicting || changed != copied {
-		lease.validity.markSuperseded(copied)
-		lease.validity.markSuperseded(changed)
-		outdated = changed.extendTo(copied)
-	}
-	lease.noteSizeLocked(changed.end)
-	return outdated
+	return handler.cache.pages.noteCachedWrite(file.node, request.getBytes(), changed), nil
 }
 
 // dropAfterWrite drops the pages of outdated. A write through the page cache keeps its last page
 // locked if it covers only part of it and the rest is not cached, so that drop may complete after the reply.
-func (cache *kernelCache) dropAfterWrite(file *openFile, outdated byteRange, request *writeRequest) {
+func (cache *pageCache) dropAfterWrite(file *openFile, outdated byteRange, request *writeRequest) {
 	copied := request.getBytes()
 	last := byteRange{copied.end - 1, copied.end}.roundToPages()
 	if request.isDirect || !outdated.overlaps(last) || copied.getCoveredPages().overlaps(last) {
@@ -173,7 +135,7 @@ func (cache *kernelCache) dropAfterWrite(file *openFile, outdated byteRange, req
 }
 
 // endWrite is endTransfer for the WRITE of a system call. The kernel extends its size to the end of a successful one.
-func (cache *kernelCache) endWrite(file *openFile, request *writeRequest, isSuccessful bool) {
+func (cache *pageCache) endWrite(file *openFile, request *writeRequest, isSuccessful bool) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	pages := &file.node.pages
@@ -193,13 +155,13 @@ func (handler *handler) writeBack(file *openFile, handle *client.Handle, offset 
 	cache, mapping := handler.cache, &file.node.pages.mapping
 	mapping.writeBacks.RLock()
 	defer mapping.writeBacks.RUnlock()
-	cache.beginWrite(file, false)
-	defer cache.endTransfer(file)
+	cache.pages.beginWrite(file, false)
+	defer cache.pages.endTransfer(file)
 	mapping.writes.Lock()
 	defer mapping.writes.Unlock()
 
 	dirty := newByteRange(offset, len(data))
-	lease, parts, size, err := cache.selectWriteBack(file.node, dirty)
+	lease, parts, size, err := cache.pages.selectWriteBack(file.node, dirty)
 	if lease == nil {
 		return err
 	}
@@ -226,31 +188,13 @@ func (handler *handler) writeBack(file *openFile, handle *client.Handle, offset 
 	return nil
 }
 
-// selectWriteBack returns the lease under which dirty was filled, with the parts to write and its checkedSize.
-// The lease is nil if nothing may be written.
-func (cache *kernelCache) selectWriteBack(node *node, dirty byteRange) (_ *mappingLease, parts []byteRange, checkedSize uint64, _ error) {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	mapping := &node.pages.mapping
-	if lease := mapping.lease; lease != nil {
-		if parts, isLeased := lease.validity.selectWriteBack(dirty); isLeased {
-			lease.hasStores = true
-			return lease, parts, lease.checkedSize, nil
-		}
-	}
-	if mapping.overwritten.extendTo(dirty) == mapping.overwritten {
-		return nil, nil, 0, nil
-	}
-	return nil, nil, 0, errUnleasedPages
-}
-
 // orderOpen runs open. For O_TRUNC, unlike for SETATTR, the kernel does not suspend write-back meanwhile.
-func (cache *kernelCache) orderOpen(inode client.Inode, flags int, open func() error) error {
+func (cache *pageCache) orderOpen(inode client.Inode, flags int, open func() error) error {
 	if flags&syscall.O_TRUNC == 0 {
 		return open()
 	}
 	cache.mu.Lock()
-	node := cache.useNodeLocked(inode, time.Now())
+	node := cache.nodes.useNode(inode, time.Now())
 	mapping := &node.pages.mapping
 	cache.mu.Unlock()
 	mapping.writes.Lock()
@@ -264,4 +208,22 @@ func (cache *kernelCache) orderOpen(inode client.Inode, flags int, open func() e
 		mapping.lease.validity.markSuperseded(wholeFile)
 	}
 	return nil
+}
+
+func (cache *pageCache) noteDirectWrite(node *node, changed byteRange) (outdated byteRange) {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	return node.pages.noteDirectWrite(changed)
+}
+
+func (cache *pageCache) noteCachedWrite(node *node, copied, changed byteRange) (outdated byteRange) {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	return node.pages.noteCachedWrite(copied, changed)
+}
+
+func (cache *pageCache) selectWriteBack(node *node, dirty byteRange) (_ *mappingLease, parts []byteRange, checkedSize uint64, _ error) {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	return node.pages.selectWriteBack(dirty)
 }

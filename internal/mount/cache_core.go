@@ -1,0 +1,72 @@
+package mount
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/supervisor"
+)
+
+// kernelNotifier is implemented by [supervisor.Link].
+type kernelNotifier interface {
+	InvalidateAttributes(nodeID uint64) error
+	RaiseSize(nodeID, size uint64) error
+	DropPages(nodeID uint64) error
+	DropRange(nodeID, offset, size uint64, waitsForLocks bool) error
+	InvalidateEntry(directoryID uint64, name string, isExpireOnly bool) error
+	ReloadPermissions(nodeID uint64) error
+	ReloadAttributes(target supervisor.Target) error
+	CheckSize(target supervisor.Target, limit uint64) error
+	WaitForInodeLock(target supervisor.Target) error
+}
+
+// cacheCore is what the parts of a [kernelCache] share. Their one mutex makes a recall atomic across names, attributes and pages.
+type cacheCore struct {
+	kernel  kernelNotifier
+	table   *supervisor.HandleTable
+	metrics *metrics
+	// root is the inode of node 1.
+	root           atomic.Uint64
+	ownUID         uint32
+	readScheduling func(threadID uint32) schedulingState
+
+	// mu also guards the fields of the parts, and is never held during a wait or a notification.
+	mu             sync.Mutex
+	recalls        recallLog
+	nodes          nodeTable
+	pendingReplies pendingReplyTable
+}
+
+// getIdentity returns the key of a node in the cache: its inode number, or an alias.
+func (cache *cacheCore) getIdentity(nodeID uint64) client.Inode {
+	if nodeID == fuse.FUSE_ROOT_ID || nodeID == remappedRootID {
+		return client.Inode(cache.root.Load())
+	}
+	return client.Inode(nodeID)
+}
+
+func (cache *cacheCore) getNodeID(inode client.Inode) uint64 {
+	if uint64(inode) == cache.root.Load() {
+		return fuse.FUSE_ROOT_ID
+	}
+	return uint64(inode)
+}
+
+func (cache *cacheCore) isInKernel(identity client.Inode) bool {
+	return !errors.Is(cache.kernel.InvalidateAttributes(cache.getNodeID(identity)), syscall.ENOENT)
+}
+
+// grantTimeoutLocked is [recallLog.grantTimeout], and records the reply as pending.
+func (cache *cacheCore) grantTimeoutLocked(reply *reply, key client.Name, validUntil, now time.Time) time.Duration {
+	timeout := cache.recalls.grantTimeout(reply, key, validUntil, now)
+	if timeout > 0 {
+		cache.pendingReplies.addKey(reply, key)
+	}
+	return timeout
+}

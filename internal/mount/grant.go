@@ -1,0 +1,69 @@
+package mount
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kivane/kivo/client"
+)
+
+// grant is a timeout that the kernel has been given.
+type grant struct {
+	grantTime time.Time
+	// expiry is when the kernel's timeout has lapsed. It includes replySlack.
+	expiry time.Time
+}
+
+func (grant grant) isRetained(now time.Time) bool { return now.Before(grant.expiry.Add(retentionTime)) }
+
+// isInTransit reports whether the kernel may not have processed the reply yet.
+func (grant grant) isInTransit(now time.Time) bool {
+	return now.Before(grant.grantTime.Add(replySlack))
+}
+
+func (grant *grant) extend(now time.Time, timeout time.Duration) {
+	grant.grantTime = now
+	if expiry := now.Add(timeout + replySlack); expiry.After(grant.expiry) {
+		grant.expiry = expiry
+	}
+}
+
+// reply records the grants of one reply, from the start of its request until it has been written.
+type reply struct {
+	opcode, threadID uint32
+	// truncation is nil for other requests.
+	truncation    *truncation
+	startTime     time.Time
+	startSequence uint64
+	// fetchTime is when the daemon began to read the attributes of the reply.
+	fetchTime time.Time
+	// firstGrantTime is zero if the reply grants nothing.
+	firstGrantTime time.Time
+	// leaseEnd is the end of the shortest lease behind the grants.
+	leaseEnd time.Time
+	granted  client.Invalidation
+	// pageDeadline is when the data of a READ that fills pages is no longer covered by a lease.
+	pageDeadline time.Time
+	mutatedNames []client.Name
+	answered     chan struct{}
+	// pendingReply is nil unless the reply grants a timeout to a known thread.
+	pendingReply *pendingReply
+	// extension is nil for other replies.
+	extension *extension
+}
+
+// hasAttributes reports whether the reply passes the attributes of an existing file to the kernel.
+func (reply *reply) hasAttributes() bool {
+	return slices.Contains([]uint32{opcodeLookup, opcodeGetAttr, opcodeSetAttr, opcodeLink, opcodeReadDirPlus}, reply.opcode)
+}
+
+func (reply *reply) clearGrants() {
+	reply.firstGrantTime = time.Time{}
+	reply.granted.Names, reply.granted.Inodes = reply.granted.Names[:0], reply.granted.Inodes[:0]
+}
+
+// isLeasedAs reports whether invalidations of attributes will name inode. They do
+// not for an alias, or for the first number of a create that was bound to an existing file.
+func isLeasedAs(inode client.Inode, attributes *client.Attributes) bool {
+	return attributes.Inode == inode && !attributes.ValidUntil.IsZero()
+}

@@ -1,0 +1,150 @@
+package mount
+
+import (
+	"time"
+
+	"github.com/kivane/kivo/client"
+)
+
+// pageState tracks the kernel's pages of a regular file.
+//
+// Pages have no timeout, and an unchanged size and mtime would keep them. So
+// they are compared by content version at every point where freshness is
+// promised: an open, a reply with attributes, and a lock. A recall also drops
+// the pages of open files, and so does the supervisor when their lease ends.
+//
+// The kernel discards a reply with attributes that overlaps any notification,
+// and would then read with an old size. Files that are changing are therefore
+// opened for direct I/O, where the kernel's size does not limit a read. It still
+// limits sendfile and mappings, so it is raised for every reader.
+type pageState struct {
+	// files holds the open files.
+	files []*openFile
+	// readerCount counts the files that can fill pages, cachedReaderCount those of them
+	// that have done so or are not opened for direct I/O.
+	readerCount, cachedReaderCount int
+	// appenderCount counts the files that are opened with O_APPEND.
+	appenderCount int
+	// sizeSequence counts the appends that left the kernel's size unchecked, for lack of
+	// a reader that it limits. checkedSizeSequence is its value at the last check.
+	sizeSequence, checkedSizeSequence uint64
+	// knownSize is a lower bound of the kernel's size. The kernel discards a reply that overlaps
+	// another one, so only the first reply, truncations, stores and positional writes raise it.
+	knownSize    uint64
+	hasKnownSize bool
+	mapping      mappingState
+	// recentFills includes every page that was filled since the last write through the page cache.
+	recentFills byteRange
+	// transferCount counts the READ and WRITE requests in progress, which may hold page locks.
+	transferCount int
+	// isTracked is false while the kernel may hold pages that the other fields do not describe.
+	isTracked bool
+	// hasPages is set if a page was filled since the last drop began.
+	hasPages bool
+	// isWritten is set if the pages may differ from every committed version.
+	isWritten bool
+	// oldestVersion is the oldest content version that a page can reflect. latestVersion is the newest one seen.
+	oldestVersion, latestVersion uint64
+	// appendedSize is the last size seen that included unsaved appends, which change no version. lacksAppends is set if a page may be older.
+	appendedSize uint64
+	lacksAppends bool
+	// followedSize is the last appendedSize at which a fill has ended.
+	followedSize uint64
+	// dropped is closed when the latest drop has completed. It is nil if none is in progress.
+	dropped chan struct{}
+	// deadline is when the pages must go unless their version is confirmed again.
+	deadline time.Time
+	// dropDeadline is the deadline of the pages that the drop in progress has yet to reach.
+	dropDeadline time.Time
+	recallTime   time.Time
+}
+
+func (pages *pageState) isStale() bool {
+	return pages.hasPages && (pages.oldestVersion < pages.latestVersion || pages.lacksAppends)
+}
+
+func (pages *pageState) isReusable() bool {
+	return pages.isTracked && pages.dropped == nil && !pages.isWritten && !pages.isStale()
+}
+
+func (pages *pageState) isChanging(now time.Time) bool {
+	return now.Sub(pages.recallTime) < quietTime || pages.appenderCount > 0
+}
+
+// observeVersion notes current attributes, and reports whether readers have older pages. isCurrent says that no page is older.
+func (pages *pageState) observeVersion(attributes *client.Attributes, isCurrent bool) (needsDrop bool) {
+	if attributes.ContentVersion > pages.latestVersion {
+		// After a truncation, appends can reach the same size again.
+		pages.latestVersion, pages.appendedSize = attributes.ContentVersion, 0
+	}
+	if attributes.HasUnsavedAppends && attributes.Size != pages.appendedSize {
+		pages.appendedSize, pages.lacksAppends = attributes.Size, true
+	}
+	if isCurrent {
+		pages.oldestVersion, pages.lacksAppends = pages.latestVersion, false
+	}
+	return pages.readerCount > 0 && pages.isStale()
+}
+
+// mayLagRead reports whether the kernel's pages or size may be older than the result of a direct read.
+func (pages *pageState) mayLagRead(read byteRange) bool {
+	return pages.hasPages || pages.dropped != nil || !read.isEmpty() && read.end > pages.knownSize
+}
+
+// noteFill precedes the read of pages. writeLease may be nil.
+func (pages *pageState) noteFill(writeLease *mappingLease, filled byteRange) {
+	pages.recentFills = pages.recentFills.extendTo(filled)
+	if writeLease != nil {
+		writeLease.validity.markCurrent(filled)
+		writeLease.limitValidityLocked()
+	}
+}
+
+// noteDirectWrite returns the bytes whose pages must be dropped. Linux 6.1 drops none itself, and 6.6 only before the write.
+func (pages *pageState) noteDirectWrite(changed byteRange) (outdated byteRange) {
+	if lease := pages.mapping.lease; lease != nil {
+		lease.validity.markSuperseded(changed)
+		lease.noteSizeLocked(changed.end)
+	}
+	if pages.readerCount > 0 && (pages.hasPages || pages.dropped != nil) {
+		return changed
+	}
+	return byteRange{}
+}
+
+// noteCachedWrite is noteDirectWrite for data that the kernel has copied to its pages. Only for an append can changed differ from copied.
+func (pages *pageState) noteCachedWrite(copied, changed byteRange) (outdated byteRange) {
+	// The kernel unlocks a page before it sends the data. If the page was dropped and filled meanwhile, it lacks them.
+	mayBeReplaced := pages.recentFills.overlaps(copied)
+	pages.recentFills = byteRange{}
+	lease := pages.mapping.lease
+	if lease == nil {
+		// Only the pages that the data covers are valid, and they must not stay without a lease.
+		pages.mapping.overwritten = copied.getCoveredPages()
+		return copied.getCoveredPages()
+	}
+	lease.validity.markCurrent(copied)
+	if mayBeReplaced || lease.isEvicting || changed != copied {
+		lease.validity.markSuperseded(copied)
+		lease.validity.markSuperseded(changed)
+		outdated = changed.extendTo(copied)
+	}
+	lease.noteSizeLocked(changed.end)
+	return outdated
+}
+
+// selectWriteBack returns the lease under which dirty was filled, with the parts to write and its checkedSize.
+// The lease is nil if nothing may be written.
+func (pages *pageState) selectWriteBack(dirty byteRange) (_ *mappingLease, parts []byteRange, checkedSize uint64, _ error) {
+	mapping := &pages.mapping
+	if lease := mapping.lease; lease != nil {
+		if parts, isLeased := lease.validity.selectWriteBack(dirty); isLeased {
+			lease.hasStores = true
+			return lease, parts, lease.checkedSize, nil
+		}
+	}
+	if mapping.overwritten.extendTo(dirty) == mapping.overwritten {
+		return nil, nil, 0, nil
+	}
+	return nil, nil, 0, errUnleasedPages
+}

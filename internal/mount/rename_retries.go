@@ -1,0 +1,72 @@
+package mount
+
+import (
+	"maps"
+	"time"
+
+	"github.com/kivane/kivo/client"
+)
+
+// renameRetryTimeout is how long the source of a refused rename gets no timeout. The retry
+// queues behind every other rename between directories, and each of those can block for a whole failover.
+const renameRetryTimeout = time.Minute
+
+// renameCall identifies a rename across the kernel's retry, whose path may lead to another directory.
+type renameCall struct {
+	// threadID is 0 for all threads outside the daemon's PID namespace.
+	threadID   uint32
+	sourceName string
+}
+
+// renameRetries keeps the kernel from moving a timeout to a name that no lease covers.
+//
+// The kernel moves an entry with its timeout, and a notification cannot reliably follow,
+// because the next mutation in the directory blocks it. So a rename of names with a timeout
+// fails once with ESTALE. The kernel then looks them up again, gets no timeout, and repeats the
+// rename. If it has not done so, the rename must wait until expiry.
+//
+// The kernel retries once, so no call may be refused twice. Other threads can rename and create
+// the source meanwhile, so only the refused thread's return, or the deadline, ends a refusal.
+type renameRetries struct {
+	// sources holds the names whose rename the kernel is repeating, and the deadline of that retry.
+	sources map[client.Name]time.Time
+	// calls holds the same deadlines by caller.
+	calls map[renameCall]time.Time
+	// inheritedDeadline is the deadline for retries of the renames that previous daemons refused.
+	// Their names are unknown, so no present name gets a timeout until then.
+	inheritedDeadline time.Time
+}
+
+// refuse reports whether a rename of names that have a timeout must fail, which it does unless it is a retry.
+func (retries *renameRetries) refuse(threadID uint32, names []client.Name, now time.Time) bool {
+	call := renameCall{threadID, names[0].Name}
+	if _, isRetry := retries.calls[call]; isRetry {
+		return false
+	}
+	retries.calls[call] = now.Add(renameRetryTimeout)
+	for _, name := range names {
+		retries.sources[name] = now.Add(renameRetryTimeout)
+	}
+	return true
+}
+
+func (retries *renameRetries) endRefusal(threadID uint32, names []client.Name) {
+	call := renameCall{threadID, names[0].Name}
+	if _, isRetry := retries.calls[call]; !isRetry || threadID == 0 {
+		return
+	}
+	delete(retries.calls, call)
+	for _, name := range names {
+		delete(retries.sources, name)
+	}
+}
+
+func (retries *renameRetries) isSource(name client.Name) bool {
+	_, isSource := retries.sources[name]
+	return isSource
+}
+
+func (retries *renameRetries) removeExpired(now time.Time) {
+	maps.DeleteFunc(retries.sources, func(_ client.Name, deadline time.Time) bool { return now.After(deadline) })
+	maps.DeleteFunc(retries.calls, func(_ renameCall, deadline time.Time) bool { return now.After(deadline) })
+}
