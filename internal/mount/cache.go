@@ -14,10 +14,10 @@ const (
 	maxKernelTimeout = time.Second
 	// replySlack bounds the time from granting a timeout until the kernel starts it.
 	replySlack = 100 * time.Millisecond
-	// retentionTime is how long a lapsed grant is still notified, in case the kernel exceeded replySlack.
+	// retentionTime is how long an expired grant is still notified, in case the kernel exceeded replySlack.
 	retentionTime = time.Second
 	// mutationQuietTime is how long a directory counts as busy after a local mutation,
-	// and blockedQuietTime how long after a recall that waited for its lock until a timeout lapsed.
+	// and blockedQuietTime how long after a recall that waited for its lock until a timeout expired.
 	mutationQuietTime = 2 * time.Second
 	blockedQuietTime  = time.Minute
 	// maxCachedNameCount bounds the names of one inode that have a timeout.
@@ -104,9 +104,9 @@ func (cache *kernelCache) forgetNode(inode client.Inode, lookupCount uint64) {
 	cache.nodes.forgetNode(inode, lookupCount)
 }
 
-// removeLapsedRecords bounds the records by the open files and the requests of the last seconds. It returns the count of the rest.
+// removeExpiredRecords bounds the records by the open files and the requests of the last seconds. It returns the count of the rest.
 // It keeps the nodes with events that requests which started at oldestStartTime or later must know.
-func (cache *kernelCache) removeLapsedRecords(oldestStartTime time.Time) int {
+func (cache *kernelCache) removeExpiredRecords(oldestStartTime time.Time) int {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	now := time.Now()

@@ -206,9 +206,9 @@ func TestRecallNotifiesOnlyWhatTheKernelHolds(t *testing.T) {
 		fixture.answerLookup(fixture.newReply(), newLeasedEntry(syscall.S_IFREG, 1))
 		time.Sleep(maxKernelTimeout + replySlack + retentionTime)
 		fixture.recall()
-		assert.Empty(t, fixture.kernel.takeNotifications(), "lapsed")
+		assert.Empty(t, fixture.kernel.takeNotifications(), "expired")
 		time.Sleep(retentionTime)
-		fixture.removeLapsedRecords(time.Now())
+		fixture.removeExpiredRecords(time.Now())
 		assert.Empty(t, fixture.names.entries.grants)
 		assert.Empty(t, fixture.nodes.active)
 	})
@@ -305,7 +305,7 @@ func TestLateReplyIsRevokedUnlessItsLeaseCoversIt(t *testing.T) {
 			fixture.names.grantEntry(late, testName, entry)
 			fixture.attributes.grantAttributes(late, testInode, &entry.Attributes, 1)
 			time.Sleep(delay)
-			fixture.removeLapsedRecords(time.Now())
+			fixture.removeExpiredRecords(time.Now())
 			fixture.finishReply(late)
 			assert.Equal(t, expected, fixture.kernel.takeNotifications())
 			if expected == nil {
@@ -325,7 +325,7 @@ func TestPagesAreKeptOnlyForTheSameVersion(t *testing.T) {
 		fixture.pages.closeFile(first)
 		fixture.pages.closeFile(second)
 		time.Sleep(time.Minute)
-		fixture.removeLapsedRecords(time.Now())
+		fixture.removeExpiredRecords(time.Now())
 
 		file, flags := fixture.open(syscall.O_RDONLY, 1)
 		assert.EqualValues(t, fuse.FOPEN_KEEP_CACHE, flags)
@@ -391,7 +391,7 @@ func TestRestartedDaemonDoesNotRefuseRetriedRename(t *testing.T) {
 
 		// The retry of this one waits for the kernel's rename lock.
 		time.Sleep(3 * volume.SessionTerm)
-		fixture.removeLapsedRecords(time.Now())
+		fixture.removeExpiredRecords(time.Now())
 		assert.False(t, isRefused())
 	})
 }
@@ -485,7 +485,7 @@ func TestGetAttrWaitsUntilTruncationHasReturned(t *testing.T) {
 		truncate, startTime := fixture.newReply(), time.Now()
 		fixture.sizes.beginTruncation(truncate, testInode, 0)
 		time.AfterFunc(time.Minute, func() {
-			fixture.removeLapsedRecords(time.Now())
+			fixture.removeExpiredRecords(time.Now())
 			fixture.finishReply(truncate)
 		})
 		hasWaited, err := fixture.sizes.waitForTruncation(t.Context(), testInode, 0)

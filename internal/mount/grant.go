@@ -10,7 +10,7 @@ import (
 // grant is a timeout that the kernel has been given.
 type grant struct {
 	grantTime time.Time
-	// expiry is when the kernel's timeout has lapsed. It includes replySlack.
+	// expiry is when the kernel's timeout has expired. It includes replySlack.
 	expiry time.Time
 }
 

@@ -82,8 +82,8 @@ func (history *nameHistory) getOtherNames(name client.Name, inode client.Inode, 
 	return others
 }
 
-// removeLapsedNames keeps what lookups that started at oldestStartTime or later need, and returns its count.
-func (history *nameHistory) removeLapsedNames(oldestStartTime time.Time) int {
+// removeExpiredNames keeps what lookups that started at oldestStartTime or later need, and returns its count.
+func (history *nameHistory) removeExpiredNames(oldestStartTime time.Time) int {
 	history.mu.Lock()
 	defer history.mu.Unlock()
 	maps.DeleteFunc(history.byInode, func(_ client.Inode, names [2]servedName) bool {

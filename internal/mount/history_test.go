@@ -17,14 +17,14 @@ func TestNameHistory(t *testing.T) {
 	assert.Empty(t, history.getOtherNames(target, testInode, now.Add(time.Hour)))
 	// Lookups of the target by other threads do not displace the source.
 	for range 3 {
-		history.removeLapsedNames(now)
+		history.removeExpiredNames(now)
 		assert.Equal(t, []client.Name{testName}, history.getOtherNames(target, testInode, now))
 		history.addName(target, testInode, 0)
 	}
 	history.removeName(testName)
 	assert.Empty(t, history.getOtherNames(target, testInode, now))
 
-	history.removeLapsedNames(now.Add(time.Hour))
+	history.removeExpiredNames(now.Add(time.Hour))
 	assert.Empty(t, history.byInode)
 	assert.Empty(t, history.byName)
 }

@@ -17,7 +17,7 @@ const (
 )
 
 // Invalidate implements [client.CacheObserver]. It returns when the kernel has
-// dropped the names and attributes, or their timeouts have lapsed.
+// dropped the names and attributes, or their timeouts have expired.
 func (cache *kernelCache) Invalidate(invalidation client.Invalidation) {
 	cache.mu.Lock()
 	cache.recalls.noteRecall(&invalidation)

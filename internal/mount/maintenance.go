@@ -23,7 +23,7 @@ const (
 	trimInterval = time.Minute
 )
 
-// runMaintenance removes lapsed records, cleans the slots of saved files, renews the pages of open files and returns unused memory, until ctx ends.
+// runMaintenance removes expired records, cleans the slots of saved files, renews the pages of open files and returns unused memory, until ctx ends.
 // It sleeps while there are no requests and no records.
 func (server *server) runMaintenance(ctx context.Context) {
 	fileSystem := server.fileSystem
@@ -37,7 +37,7 @@ func (server *server) runMaintenance(ctx context.Context) {
 		}
 		server.scaler.adjust(now)
 		oldestStartTime := server.getOldestQueryTime()
-		recordCount := fileSystem.cache.removeLapsedRecords(oldestStartTime) + fileSystem.names.removeLapsedNames(oldestStartTime)
+		recordCount := fileSystem.cache.removeExpiredRecords(oldestStartTime) + fileSystem.names.removeExpiredNames(oldestStartTime)
 		recordCount += fileSystem.files.settleFiles(fileSystem.isSettled)
 		renewer.renewExpiringFiles(ctx)
 		if now.Sub(activeTime) < idleTime {

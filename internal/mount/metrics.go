@@ -11,11 +11,11 @@ import (
 
 type metrics struct {
 	// getDuration is indexed by opcode. A series exists from the first request on.
-	getDuration   [len(operations)]func() prometheus.Observer
-	ioErrors      *prometheus.CounterVec
-	failedCloses  prometheus.Counter
-	notifications *prometheus.CounterVec
-	lapsedRecalls prometheus.Counter
+	getDuration    [len(operations)]func() prometheus.Observer
+	ioErrors       *prometheus.CounterVec
+	failedCloses   prometheus.Counter
+	notifications  *prometheus.CounterVec
+	expiredRecalls prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -38,9 +38,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "kivo_mount_notifications_total",
 			Help: "Invalidations sent to the kernel.",
 		}, []string{"kind"}),
-		lapsedRecalls: factory.NewCounter(prometheus.CounterOpts{
+		expiredRecalls: factory.NewCounter(prometheus.CounterOpts{
 			Name: "kivo_mount_lapsed_recalls_total",
-			Help: "Recalled names whose notification was blocked until their kernel timeout lapsed.",
+			Help: "Recalled names whose notification was blocked until their kernel timeout expired.",
 		}),
 	}
 	for opcode := range result.getDuration {

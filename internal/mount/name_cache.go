@@ -132,7 +132,7 @@ func (cache *nameCache) revokeEntries(names []client.Name, isOwn bool) {
 	group.Wait()
 }
 
-// revokeEntry returns when the kernel has dropped the name or its timeout has lapsed.
+// revokeEntry returns when the kernel has dropped the name or its timeout has expired.
 //
 // The notification waits for the lock of the directory. Its holder may wait for
 // the writer that waits for this recall, so only the timeout breaks that cycle.
@@ -171,9 +171,9 @@ func (cache *nameCache) revokeEntry(name client.Name, isOwn bool, blocked <-chan
 	if wait.UntilClosed(notified, max(time.Until(entry.expiry), blockedNotificationTimeout-time.Since(now))) {
 		return nil
 	}
-	// A timeout that was about to lapse anyway says nothing about the lock.
+	// A timeout that was about to expire anyway says nothing about the lock.
 	if entry.expiry.Sub(now) > 2*replySlack {
-		cache.metrics.lapsedRecalls.Inc()
+		cache.metrics.expiredRecalls.Inc()
 		cache.mu.Lock()
 		defer cache.mu.Unlock()
 		cache.entries.suspendTimeouts(name.Directory, time.Now().Add(blockedQuietTime))
