@@ -19,6 +19,8 @@ const (
 	maxBlockedDrops = 4096
 	// stuckTimeout is how long a range that cannot be split may stay blocked.
 	stuckTimeout = 200 * time.Millisecond
+	// splitRetryInterval is short, because each level of splitting can find the limit taken by drops that are about to end.
+	splitRetryInterval = stuckTimeout / 20
 )
 
 // watchdog drops the pages of open files whose deadline has passed. The kernel
@@ -163,9 +165,10 @@ func (watchdog *watchdog) startDrop(nodeID uint64, dropped byteRange) <-chan str
 // dropParts returns when only locked pages remain in a range whose drop has blocked. done ends that drop.
 func (watchdog *watchdog) dropParts(nodeID uint64, blocked byteRange, done <-chan struct{}) {
 	parts, isReserved := watchdog.reserveParts(nodeID, blocked)
-	if !isReserved && !wait.UntilClosed(done, stuckTimeout) {
-		if parts, isReserved = watchdog.reserveParts(nodeID, blocked); !isReserved {
+	for deadline := time.Now().Add(stuckTimeout); !isReserved && !wait.UntilClosed(done, splitRetryInterval); {
+		if parts, isReserved = watchdog.reserveParts(nodeID, blocked); !isReserved && !time.Now().Before(deadline) {
 			wait.Notify(watchdog.stuck)
+			return
 		}
 	}
 	var group sync.WaitGroup
@@ -187,9 +190,13 @@ func (watchdog *watchdog) dropParts(nodeID uint64, blocked byteRange, done <-cha
 // reserveParts splits a blocked range and adds the parts to dropCount. It returns none and false if they exceed maxDropCount.
 func (watchdog *watchdog) reserveParts(nodeID uint64, blocked byteRange) ([]byteRange, bool) {
 	parts := blocked.split(watchdog.table.getReadRanges(nodeID))
-	if count := int32(len(parts)); watchdog.dropCount.Add(count) > watchdog.maxDropCount && count > 0 {
-		watchdog.dropCount.Add(-count)
+	// The mutex keeps a refused reservation from causing the refusal of another.
+	watchdog.mu.Lock()
+	defer watchdog.mu.Unlock()
+	count := int32(len(parts))
+	if count > 0 && watchdog.dropCount.Load()+count > watchdog.maxDropCount {
 		return nil, false
 	}
+	watchdog.dropCount.Add(count)
 	return parts, true
 }
