@@ -1214,7 +1214,12 @@ type ReadDirectory struct {
 	// Also yield InodeStates for the entries that are in this shard and can be leased.
 	WithInodes bool `protobuf:"varint,5,opt,name=with_inodes,json=withInodes,proto3" json:"with_inodes,omitempty"`
 	// The InodeStates of small files include their extents, up to a limit for the page.
-	WithExtents   bool `protobuf:"varint,6,opt,name=with_extents,json=withExtents,proto3" json:"with_extents,omitempty"`
+	WithExtents bool `protobuf:"varint,6,opt,name=with_extents,json=withExtents,proto3" json:"with_extents,omitempty"`
+	// If not 0, the client has every name that has not changed since this log index. The
+	// replica may then answer a request for the first page with a difference.
+	BaseIndex uint64 `protobuf:"varint,7,opt,name=base_index,json=baseIndex,proto3" json:"base_index,omitempty"`
+	// The client has a lease on each of those names.
+	IsBaseLeased  bool `protobuf:"varint,8,opt,name=is_base_leased,json=isBaseLeased,proto3" json:"is_base_leased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1287,6 +1292,20 @@ func (x *ReadDirectory) GetWithInodes() bool {
 func (x *ReadDirectory) GetWithExtents() bool {
 	if x != nil {
 		return x.WithExtents
+	}
+	return false
+}
+
+func (x *ReadDirectory) GetBaseIndex() uint64 {
+	if x != nil {
+		return x.BaseIndex
+	}
+	return 0
+}
+
+func (x *ReadDirectory) GetIsBaseLeased() bool {
+	if x != nil {
+		return x.IsBaseLeased
 	}
 	return false
 }
@@ -1572,10 +1591,12 @@ type Response struct {
 	IsRevalidated []bool `protobuf:"varint,12,rep,packed,name=is_revalidated,json=isRevalidated,proto3" json:"is_revalidated,omitempty"`
 	Usage         *Usage `protobuf:"bytes,13,opt,name=usage,proto3" json:"usage,omitempty"`
 	// After Lookup: the entries of the directory, if they fit one page with inodes and nothing below it was written recently.
-	QuietEntryCount uint32      `protobuf:"varint,14,opt,name=quiet_entry_count,json=quietEntryCount,proto3" json:"quiet_entry_count,omitempty"`
-	WriteLease      *WriteLease `protobuf:"bytes,20,opt,name=write_lease,json=writeLease,proto3" json:"write_lease,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	QuietEntryCount uint32 `protobuf:"varint,14,opt,name=quiet_entry_count,json=quietEntryCount,proto3" json:"quiet_entry_count,omitempty"`
+	// After ReadDirectory: names holds each name that has changed since base_index, with inode 0 if it is absent.
+	IsDifference  bool        `protobuf:"varint,18,opt,name=is_difference,json=isDifference,proto3" json:"is_difference,omitempty"`
+	WriteLease    *WriteLease `protobuf:"bytes,20,opt,name=write_lease,json=writeLease,proto3" json:"write_lease,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -1704,6 +1725,13 @@ func (x *Response) GetQuietEntryCount() uint32 {
 		return x.QuietEntryCount
 	}
 	return 0
+}
+
+func (x *Response) GetIsDifference() bool {
+	if x != nil {
+		return x.IsDifference
+	}
+	return false
 }
 
 func (x *Response) GetWriteLease() *WriteLease {
@@ -1965,7 +1993,7 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\bGetInode\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x1f\n" +
 	"\vneeds_times\x18\x02 \x01(\bR\n" +
-	"needsTimes\"\xc7\x01\n" +
+	"needsTimes\"\x8c\x02\n" +
 	"\rReadDirectory\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x1d\n" +
 	"\n" +
@@ -1975,7 +2003,10 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"startIndex\x12\x1f\n" +
 	"\vwith_inodes\x18\x05 \x01(\bR\n" +
 	"withInodes\x12!\n" +
-	"\fwith_extents\x18\x06 \x01(\bR\vwithExtents\":\n" +
+	"\fwith_extents\x18\x06 \x01(\bR\vwithExtents\x12\x1d\n" +
+	"\n" +
+	"base_index\x18\a \x01(\x04R\tbaseIndex\x12$\n" +
+	"\x0eis_base_leased\x18\b \x01(\bR\fisBaseLeased\":\n" +
 	"\n" +
 	"GetExtents\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x16\n" +
@@ -1992,7 +2023,7 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\fInodeVersion\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
-	"\x0fcontent_version\x18\x03 \x01(\x04R\x0econtentVersion\"\xc7\x04\n" +
+	"\x0fcontent_version\x18\x03 \x01(\x04R\x0econtentVersion\"\xec\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x11.kivo.meta.StatusR\x06status\x12\x18\n" +
@@ -2009,7 +2040,8 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\x06xattrs\x18\v \x03(\v2\x10.kivo.meta.XattrR\x06xattrs\x12%\n" +
 	"\x0eis_revalidated\x18\f \x03(\bR\risRevalidated\x12&\n" +
 	"\x05usage\x18\r \x01(\v2\x10.kivo.meta.UsageR\x05usage\x12*\n" +
-	"\x11quiet_entry_count\x18\x0e \x01(\rR\x0fquietEntryCount\x126\n" +
+	"\x11quiet_entry_count\x18\x0e \x01(\rR\x0fquietEntryCount\x12#\n" +
+	"\ris_difference\x18\x12 \x01(\bR\fisDifference\x126\n" +
 	"\vwrite_lease\x18\x14 \x01(\v2\x15.kivo.meta.WriteLeaseR\n" +
 	"writeLease\"\xa3\x01\n" +
 	"\tNameState\x12\x1c\n" +

@@ -487,6 +487,8 @@ func (m *ReadDirectory) CloneVT() *ReadDirectory {
 	r.StartIndex = m.StartIndex
 	r.WithInodes = m.WithInodes
 	r.WithExtents = m.WithExtents
+	r.BaseIndex = m.BaseIndex
+	r.IsBaseLeased = m.IsBaseLeased
 	if rhs := m.AfterName; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -619,6 +621,7 @@ func (m *Response) CloneVT() *Response {
 	r.IsEndOfDirectory = m.IsEndOfDirectory
 	r.Usage = m.Usage.CloneVT()
 	r.QuietEntryCount = m.QuietEntryCount
+	r.IsDifference = m.IsDifference
 	r.WriteLease = m.WriteLease.CloneVT()
 	if rhs := m.Names; rhs != nil {
 		tmpContainer := make([]*NameState, len(rhs))
@@ -1875,6 +1878,21 @@ func (m *ReadDirectory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsBaseLeased {
+		i--
+		if m.IsBaseLeased {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.BaseIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseIndex))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.WithExtents {
 		i--
 		if m.WithExtents {
@@ -2194,6 +2212,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.IsDifference {
+		i--
+		if m.IsDifference {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.QuietEntryCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuietEntryCount))
@@ -3010,6 +3040,12 @@ func (m *ReadDirectory) SizeVT() (n int) {
 	if m.WithExtents {
 		n += 2
 	}
+	if m.BaseIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BaseIndex))
+	}
+	if m.IsBaseLeased {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3156,6 +3192,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.QuietEntryCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.QuietEntryCount))
+	}
+	if m.IsDifference {
+		n += 3
 	}
 	if m.WriteLease != nil {
 		l = m.WriteLease.SizeVT()
@@ -5776,6 +5815,45 @@ func (m *ReadDirectory) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.WithExtents = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseIndex", wireType)
+			}
+			m.BaseIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BaseIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBaseLeased", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBaseLeased = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6715,6 +6793,26 @@ func (m *Response) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDifference", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDifference = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WriteLease", wireType)

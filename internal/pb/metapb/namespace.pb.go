@@ -1475,9 +1475,11 @@ func (x *GroupSet) GetIds() []uint32 {
 // the session's Write with this sequence. It fails with EIO if that Write was rolled
 // back. In cluster version 1 it also confirms the earlier Writes of the inode.
 type ConfirmUpload struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Inode         uint64                 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Inode    uint64                 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The chunks were stored before recovery could begin, so no rollback is possible. Apply ignores this.
+	IsIrrevocable bool `protobuf:"varint,3,opt,name=is_irrevocable,json=isIrrevocable,proto3" json:"is_irrevocable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1524,6 +1526,13 @@ func (x *ConfirmUpload) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *ConfirmUpload) GetIsIrrevocable() bool {
+	if x != nil {
+		return x.IsIrrevocable
+	}
+	return false
 }
 
 type SetXattr struct {
@@ -3816,10 +3825,11 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x04_gidB\x11\n" +
 	"\x0f_required_owner\"\x1c\n" +
 	"\bGroupSet\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\rR\x03ids\"A\n" +
+	"\x03ids\x18\x01 \x03(\rR\x03ids\"h\n" +
 	"\rConfirmUpload\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xa8\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12%\n" +
+	"\x0eis_irrevocable\x18\x03 \x01(\bR\risIrrevocable\"\xa8\x01\n" +
 	"\bSetXattr\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12&\n" +
 	"\x05xattr\x18\x02 \x01(\v2\x10.kivo.meta.XattrR\x05xattr\x12\x14\n" +

@@ -1218,8 +1218,12 @@ type Progress struct {
 	BlockedIndexes []uint64 `protobuf:"varint,8,rep,packed,name=blocked_indexes,json=blockedIndexes,proto3" json:"blocked_indexes,omitempty"`
 	// The same for write leases. Only grants of write leases wait for these entries. Index 0 means all entries.
 	WriteBlockedIndexes []uint64 `protobuf:"varint,9,rep,packed,name=write_blocked_indexes,json=writeBlockedIndexes,proto3" json:"write_blocked_indexes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Names whose write leases have outlived the region's right to their directory. No other region may grant one on them.
+	ReservedNames []*Key `protobuf:"bytes,14,rep,name=reserved_names,json=reservedNames,proto3" json:"reserved_names,omitempty"`
+	// Writes whose irrevocable confirmation is on its way to the log.
+	IrrevocableWrites *WriteList `protobuf:"bytes,15,opt,name=irrevocable_writes,json=irrevocableWrites,proto3" json:"irrevocable_writes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -1315,6 +1319,73 @@ func (x *Progress) GetWriteBlockedIndexes() []uint64 {
 	return nil
 }
 
+func (x *Progress) GetReservedNames() []*Key {
+	if x != nil {
+		return x.ReservedNames
+	}
+	return nil
+}
+
+func (x *Progress) GetIrrevocableWrites() *WriteList {
+	if x != nil {
+		return x.IrrevocableWrites
+	}
+	return nil
+}
+
+// WriteList identifies Writes by the elements of its two fields at each index.
+type WriteList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sessions      []uint64               `protobuf:"varint,1,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
+	Sequences     []uint64               `protobuf:"varint,2,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteList) Reset() {
+	*x = WriteList{}
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteList) ProtoMessage() {}
+
+func (x *WriteList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteList.ProtoReflect.Descriptor instead.
+func (*WriteList) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *WriteList) GetSessions() []uint64 {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
+}
+
+func (x *WriteList) GetSequences() []uint64 {
+	if x != nil {
+		return x.Sequences
+	}
+	return nil
+}
+
 // OwnershipRecord is the stored ownership of a subtree or a file.
 type OwnershipRecord struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1332,7 +1403,7 @@ type OwnershipRecord struct {
 
 func (x *OwnershipRecord) Reset() {
 	*x = OwnershipRecord{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[15]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1415,7 @@ func (x *OwnershipRecord) String() string {
 func (*OwnershipRecord) ProtoMessage() {}
 
 func (x *OwnershipRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[15]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1428,7 @@ func (x *OwnershipRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnershipRecord.ProtoReflect.Descriptor instead.
 func (*OwnershipRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OwnershipRecord) GetAssignedRegion() uint32 {
@@ -1417,7 +1488,7 @@ type SetRecord struct {
 
 func (x *SetRecord) Reset() {
 	*x = SetRecord{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[16]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1500,7 @@ func (x *SetRecord) String() string {
 func (*SetRecord) ProtoMessage() {}
 
 func (x *SetRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[16]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1513,7 @@ func (x *SetRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRecord.ProtoReflect.Descriptor instead.
 func (*SetRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetRecord) GetInode() uint64 {
@@ -1477,7 +1548,7 @@ type TrafficRequest struct {
 
 func (x *TrafficRequest) Reset() {
 	*x = TrafficRequest{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[17]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1560,7 @@ func (x *TrafficRequest) String() string {
 func (*TrafficRequest) ProtoMessage() {}
 
 func (x *TrafficRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[17]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1573,7 @@ func (x *TrafficRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficRequest.ProtoReflect.Descriptor instead.
 func (*TrafficRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TrafficRequest) GetShard() uint32 {
@@ -1531,7 +1602,7 @@ type ChildTraffic struct {
 
 func (x *ChildTraffic) Reset() {
 	*x = ChildTraffic{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[18]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1614,7 @@ func (x *ChildTraffic) String() string {
 func (*ChildTraffic) ProtoMessage() {}
 
 func (x *ChildTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[18]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1627,7 @@ func (x *ChildTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildTraffic.ProtoReflect.Descriptor instead.
 func (*ChildTraffic) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChildTraffic) GetChild() uint64 {
@@ -1592,7 +1663,7 @@ type TrafficResponse struct {
 
 func (x *TrafficResponse) Reset() {
 	*x = TrafficResponse{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[19]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1675,7 @@ func (x *TrafficResponse) String() string {
 func (*TrafficResponse) ProtoMessage() {}
 
 func (x *TrafficResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[19]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1688,7 @@ func (x *TrafficResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficResponse.ProtoReflect.Descriptor instead.
 func (*TrafficResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TrafficResponse) GetParentRecords() []*OwnershipRecord {
@@ -1647,7 +1718,7 @@ type PrefetchRequest struct {
 
 func (x *PrefetchRequest) Reset() {
 	*x = PrefetchRequest{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1730,7 @@ func (x *PrefetchRequest) String() string {
 func (*PrefetchRequest) ProtoMessage() {}
 
 func (x *PrefetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1743,7 @@ func (x *PrefetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefetchRequest.ProtoReflect.Descriptor instead.
 func (*PrefetchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PrefetchRequest) GetShard() uint32 {
@@ -1704,7 +1775,7 @@ type PrefetchResponse struct {
 
 func (x *PrefetchResponse) Reset() {
 	*x = PrefetchResponse{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1787,7 @@ func (x *PrefetchResponse) String() string {
 func (*PrefetchResponse) ProtoMessage() {}
 
 func (x *PrefetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1800,7 @@ func (x *PrefetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefetchResponse.ProtoReflect.Descriptor instead.
 func (*PrefetchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 type LocateRequest struct {
@@ -1745,7 +1816,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +1828,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +1841,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LocateRequest) GetInode() uint64 {
@@ -1815,7 +1886,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1898,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1911,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Location) GetErrno() uint32 {
@@ -1908,7 +1979,7 @@ type GetOwnerRequest struct {
 
 func (x *GetOwnerRequest) Reset() {
 	*x = GetOwnerRequest{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +1991,7 @@ func (x *GetOwnerRequest) String() string {
 func (*GetOwnerRequest) ProtoMessage() {}
 
 func (x *GetOwnerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +2004,7 @@ func (x *GetOwnerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOwnerRequest.ProtoReflect.Descriptor instead.
 func (*GetOwnerRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetOwnerRequest) GetInode() uint64 {
@@ -1955,7 +2026,7 @@ type SetOwnerRequest struct {
 
 func (x *SetOwnerRequest) Reset() {
 	*x = SetOwnerRequest{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[25]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2038,7 @@ func (x *SetOwnerRequest) String() string {
 func (*SetOwnerRequest) ProtoMessage() {}
 
 func (x *SetOwnerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[25]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2051,7 @@ func (x *SetOwnerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOwnerRequest.ProtoReflect.Descriptor instead.
 func (*SetOwnerRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetOwnerRequest) GetInode() uint64 {
@@ -2017,7 +2088,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[26]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2029,7 +2100,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[26]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2042,7 +2113,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Owner) GetLocation() *Location {
@@ -2074,7 +2145,7 @@ type GetActivityRequest struct {
 
 func (x *GetActivityRequest) Reset() {
 	*x = GetActivityRequest{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[27]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2086,7 +2157,7 @@ func (x *GetActivityRequest) String() string {
 func (*GetActivityRequest) ProtoMessage() {}
 
 func (x *GetActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[27]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2170,7 @@ func (x *GetActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetActivityRequest.ProtoReflect.Descriptor instead.
 func (*GetActivityRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 type Activity struct {
@@ -2112,7 +2183,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[28]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2124,7 +2195,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[28]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2137,7 +2208,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Activity) GetBusySubtrees() []*BusySubtree {
@@ -2164,7 +2235,7 @@ type BusySubtree struct {
 
 func (x *BusySubtree) Reset() {
 	*x = BusySubtree{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[29]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2247,7 @@ func (x *BusySubtree) String() string {
 func (*BusySubtree) ProtoMessage() {}
 
 func (x *BusySubtree) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[29]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2260,7 @@ func (x *BusySubtree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BusySubtree.ProtoReflect.Descriptor instead.
 func (*BusySubtree) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{29}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BusySubtree) GetPath() []byte {
@@ -2219,7 +2290,7 @@ type SlowRequest struct {
 
 func (x *SlowRequest) Reset() {
 	*x = SlowRequest{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[30]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2231,7 +2302,7 @@ func (x *SlowRequest) String() string {
 func (*SlowRequest) ProtoMessage() {}
 
 func (x *SlowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[30]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2244,7 +2315,7 @@ func (x *SlowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowRequest.ProtoReflect.Descriptor instead.
 func (*SlowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{30}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SlowRequest) GetSession() uint64 {
@@ -2370,7 +2441,7 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12,\n" +
 	"\x12last_renewal_index\x18\x04 \x01(\x04R\x10lastRenewalIndex\x12!\n" +
 	"\facting_owner\x18\x05 \x01(\rR\vactingOwner\x122\n" +
-	"\x15last_renewal_sequence\x18\x06 \x01(\x04R\x13lastRenewalSequence\"\xbe\x02\n" +
+	"\x15last_renewal_sequence\x18\x06 \x01(\x04R\x13lastRenewalSequence\"\xba\x03\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\rR\x06region\x12\x1e\n" +
@@ -2382,7 +2453,12 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\fbarrier_term\x18\x06 \x01(\x04R\vbarrierTerm\x12#\n" +
 	"\rbarrier_index\x18\a \x01(\x04R\fbarrierIndex\x12'\n" +
 	"\x0fblocked_indexes\x18\b \x03(\x04R\x0eblockedIndexes\x122\n" +
-	"\x15write_blocked_indexes\x18\t \x03(\x04R\x13writeBlockedIndexes\"\xec\x01\n" +
+	"\x15write_blocked_indexes\x18\t \x03(\x04R\x13writeBlockedIndexes\x125\n" +
+	"\x0ereserved_names\x18\x0e \x03(\v2\x0e.kivo.meta.KeyR\rreservedNames\x12C\n" +
+	"\x12irrevocable_writes\x18\x0f \x01(\v2\x14.kivo.meta.WriteListR\x11irrevocableWrites\"E\n" +
+	"\tWriteList\x12\x1a\n" +
+	"\bsessions\x18\x01 \x03(\x04R\bsessions\x12\x1c\n" +
+	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\xec\x01\n" +
 	"\x0fOwnershipRecord\x12'\n" +
 	"\x0fassigned_region\x18\x01 \x01(\rR\x0eassignedRegion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1b\n" +
@@ -2488,7 +2564,7 @@ func file_internal_pb_metapb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_metapb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_pb_metapb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_pb_metapb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_pb_metapb_shard_proto_goTypes = []any{
 	(RetentionReason)(0),           // 0: kivo.meta.RetentionReason
 	(Reason)(0),                    // 1: kivo.meta.Reason
@@ -2507,34 +2583,35 @@ var file_internal_pb_metapb_shard_proto_goTypes = []any{
 	(*Failback)(nil),               // 14: kivo.meta.Failback
 	(*RegionLease)(nil),            // 15: kivo.meta.RegionLease
 	(*Progress)(nil),               // 16: kivo.meta.Progress
-	(*OwnershipRecord)(nil),        // 17: kivo.meta.OwnershipRecord
-	(*SetRecord)(nil),              // 18: kivo.meta.SetRecord
-	(*TrafficRequest)(nil),         // 19: kivo.meta.TrafficRequest
-	(*ChildTraffic)(nil),           // 20: kivo.meta.ChildTraffic
-	(*TrafficResponse)(nil),        // 21: kivo.meta.TrafficResponse
-	(*PrefetchRequest)(nil),        // 22: kivo.meta.PrefetchRequest
-	(*PrefetchResponse)(nil),       // 23: kivo.meta.PrefetchResponse
-	(*LocateRequest)(nil),          // 24: kivo.meta.LocateRequest
-	(*Location)(nil),               // 25: kivo.meta.Location
-	(*GetOwnerRequest)(nil),        // 26: kivo.meta.GetOwnerRequest
-	(*SetOwnerRequest)(nil),        // 27: kivo.meta.SetOwnerRequest
-	(*Owner)(nil),                  // 28: kivo.meta.Owner
-	(*GetActivityRequest)(nil),     // 29: kivo.meta.GetActivityRequest
-	(*Activity)(nil),               // 30: kivo.meta.Activity
-	(*BusySubtree)(nil),            // 31: kivo.meta.BusySubtree
-	(*SlowRequest)(nil),            // 32: kivo.meta.SlowRequest
-	(*Operation)(nil),              // 33: kivo.meta.Operation
-	(*AcquireWriteRight)(nil),      // 34: kivo.meta.AcquireWriteRight
-	(*YieldLocks)(nil),             // 35: kivo.meta.YieldLocks
-	(*NamespaceCommand)(nil),       // 36: kivo.meta.NamespaceCommand
-	(*NamespaceCommandResult)(nil), // 37: kivo.meta.NamespaceCommandResult
-	(*Key)(nil),                    // 38: kivo.meta.Key
-	(*Lookup)(nil),                 // 39: kivo.meta.Lookup
-	(*ListWriteLeasesRequest)(nil), // 40: kivo.meta.ListWriteLeasesRequest
-	(*WriteLeaseListing)(nil),      // 41: kivo.meta.WriteLeaseListing
+	(*WriteList)(nil),              // 17: kivo.meta.WriteList
+	(*OwnershipRecord)(nil),        // 18: kivo.meta.OwnershipRecord
+	(*SetRecord)(nil),              // 19: kivo.meta.SetRecord
+	(*TrafficRequest)(nil),         // 20: kivo.meta.TrafficRequest
+	(*ChildTraffic)(nil),           // 21: kivo.meta.ChildTraffic
+	(*TrafficResponse)(nil),        // 22: kivo.meta.TrafficResponse
+	(*PrefetchRequest)(nil),        // 23: kivo.meta.PrefetchRequest
+	(*PrefetchResponse)(nil),       // 24: kivo.meta.PrefetchResponse
+	(*LocateRequest)(nil),          // 25: kivo.meta.LocateRequest
+	(*Location)(nil),               // 26: kivo.meta.Location
+	(*GetOwnerRequest)(nil),        // 27: kivo.meta.GetOwnerRequest
+	(*SetOwnerRequest)(nil),        // 28: kivo.meta.SetOwnerRequest
+	(*Owner)(nil),                  // 29: kivo.meta.Owner
+	(*GetActivityRequest)(nil),     // 30: kivo.meta.GetActivityRequest
+	(*Activity)(nil),               // 31: kivo.meta.Activity
+	(*BusySubtree)(nil),            // 32: kivo.meta.BusySubtree
+	(*SlowRequest)(nil),            // 33: kivo.meta.SlowRequest
+	(*Operation)(nil),              // 34: kivo.meta.Operation
+	(*AcquireWriteRight)(nil),      // 35: kivo.meta.AcquireWriteRight
+	(*YieldLocks)(nil),             // 36: kivo.meta.YieldLocks
+	(*NamespaceCommand)(nil),       // 37: kivo.meta.NamespaceCommand
+	(*NamespaceCommandResult)(nil), // 38: kivo.meta.NamespaceCommandResult
+	(*Key)(nil),                    // 39: kivo.meta.Key
+	(*Lookup)(nil),                 // 40: kivo.meta.Lookup
+	(*ListWriteLeasesRequest)(nil), // 41: kivo.meta.ListWriteLeasesRequest
+	(*WriteLeaseListing)(nil),      // 42: kivo.meta.WriteLeaseListing
 }
 var file_internal_pb_metapb_shard_proto_depIdxs = []int32{
-	33, // 0: kivo.meta.LogEntry.operation:type_name -> kivo.meta.Operation
+	34, // 0: kivo.meta.LogEntry.operation:type_name -> kivo.meta.Operation
 	3,  // 1: kivo.meta.LogEntry.command:type_name -> kivo.meta.Command
 	7,  // 2: kivo.meta.LogEntry.acquire:type_name -> kivo.meta.Acquire
 	10, // 3: kivo.meta.LogEntry.relinquish:type_name -> kivo.meta.Relinquish
@@ -2542,53 +2619,55 @@ var file_internal_pb_metapb_shard_proto_depIdxs = []int32{
 	12, // 5: kivo.meta.LogEntry.renew:type_name -> kivo.meta.Renew
 	13, // 6: kivo.meta.LogEntry.expire:type_name -> kivo.meta.Expire
 	14, // 7: kivo.meta.LogEntry.failback:type_name -> kivo.meta.Failback
-	34, // 8: kivo.meta.LogEntry.acquire_write_right:type_name -> kivo.meta.AcquireWriteRight
-	35, // 9: kivo.meta.LogEntry.yield_locks:type_name -> kivo.meta.YieldLocks
-	36, // 10: kivo.meta.Command.namespace:type_name -> kivo.meta.NamespaceCommand
+	35, // 8: kivo.meta.LogEntry.acquire_write_right:type_name -> kivo.meta.AcquireWriteRight
+	36, // 9: kivo.meta.LogEntry.yield_locks:type_name -> kivo.meta.YieldLocks
+	37, // 10: kivo.meta.Command.namespace:type_name -> kivo.meta.NamespaceCommand
 	4,  // 11: kivo.meta.Command.fence:type_name -> kivo.meta.SessionList
 	4,  // 12: kivo.meta.Command.purge:type_name -> kivo.meta.SessionList
-	18, // 13: kivo.meta.Command.set_record:type_name -> kivo.meta.SetRecord
-	37, // 14: kivo.meta.CommandResult.namespace:type_name -> kivo.meta.NamespaceCommandResult
+	19, // 13: kivo.meta.Command.set_record:type_name -> kivo.meta.SetRecord
+	38, // 14: kivo.meta.CommandResult.namespace:type_name -> kivo.meta.NamespaceCommandResult
 	3,  // 15: kivo.meta.ExecuteRequest.command:type_name -> kivo.meta.Command
-	38, // 16: kivo.meta.Acquire.keys:type_name -> kivo.meta.Key
-	39, // 17: kivo.meta.Acquire.if_present:type_name -> kivo.meta.Lookup
+	39, // 16: kivo.meta.Acquire.keys:type_name -> kivo.meta.Key
+	40, // 17: kivo.meta.Acquire.if_present:type_name -> kivo.meta.Lookup
 	8,  // 18: kivo.meta.Acquire.retentions:type_name -> kivo.meta.Retention
 	0,  // 19: kivo.meta.Retention.reason:type_name -> kivo.meta.RetentionReason
 	8,  // 20: kivo.meta.RetentionList.retentions:type_name -> kivo.meta.Retention
-	38, // 21: kivo.meta.Relinquish.keys:type_name -> kivo.meta.Key
-	38, // 22: kivo.meta.Relinquish.kept_keys:type_name -> kivo.meta.Key
+	39, // 21: kivo.meta.Relinquish.keys:type_name -> kivo.meta.Key
+	39, // 22: kivo.meta.Relinquish.kept_keys:type_name -> kivo.meta.Key
 	16, // 23: kivo.meta.Renew.progress:type_name -> kivo.meta.Progress
-	1,  // 24: kivo.meta.OwnershipRecord.reason:type_name -> kivo.meta.Reason
-	17, // 25: kivo.meta.SetRecord.record:type_name -> kivo.meta.OwnershipRecord
-	20, // 26: kivo.meta.TrafficRequest.children:type_name -> kivo.meta.ChildTraffic
-	17, // 27: kivo.meta.TrafficResponse.parent_records:type_name -> kivo.meta.OwnershipRecord
-	17, // 28: kivo.meta.Location.record:type_name -> kivo.meta.OwnershipRecord
-	8,  // 29: kivo.meta.Location.retentions:type_name -> kivo.meta.Retention
-	25, // 30: kivo.meta.Owner.location:type_name -> kivo.meta.Location
-	31, // 31: kivo.meta.Activity.busy_subtrees:type_name -> kivo.meta.BusySubtree
-	32, // 32: kivo.meta.Activity.slow_requests:type_name -> kivo.meta.SlowRequest
-	25, // 33: kivo.meta.BusySubtree.location:type_name -> kivo.meta.Location
-	6,  // 34: kivo.meta.Shards.Execute:input_type -> kivo.meta.ExecuteRequest
-	19, // 35: kivo.meta.Shards.ExchangeTraffic:input_type -> kivo.meta.TrafficRequest
-	24, // 36: kivo.meta.Shards.Locate:input_type -> kivo.meta.LocateRequest
-	22, // 37: kivo.meta.Shards.Prefetch:input_type -> kivo.meta.PrefetchRequest
-	26, // 38: kivo.meta.Ownership.GetOwner:input_type -> kivo.meta.GetOwnerRequest
-	27, // 39: kivo.meta.Ownership.SetOwner:input_type -> kivo.meta.SetOwnerRequest
-	29, // 40: kivo.meta.Ownership.GetActivity:input_type -> kivo.meta.GetActivityRequest
-	40, // 41: kivo.meta.Ownership.ListWriteLeases:input_type -> kivo.meta.ListWriteLeasesRequest
-	5,  // 42: kivo.meta.Shards.Execute:output_type -> kivo.meta.CommandResult
-	21, // 43: kivo.meta.Shards.ExchangeTraffic:output_type -> kivo.meta.TrafficResponse
-	25, // 44: kivo.meta.Shards.Locate:output_type -> kivo.meta.Location
-	23, // 45: kivo.meta.Shards.Prefetch:output_type -> kivo.meta.PrefetchResponse
-	28, // 46: kivo.meta.Ownership.GetOwner:output_type -> kivo.meta.Owner
-	28, // 47: kivo.meta.Ownership.SetOwner:output_type -> kivo.meta.Owner
-	30, // 48: kivo.meta.Ownership.GetActivity:output_type -> kivo.meta.Activity
-	41, // 49: kivo.meta.Ownership.ListWriteLeases:output_type -> kivo.meta.WriteLeaseListing
-	42, // [42:50] is the sub-list for method output_type
-	34, // [34:42] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	39, // 24: kivo.meta.Progress.reserved_names:type_name -> kivo.meta.Key
+	17, // 25: kivo.meta.Progress.irrevocable_writes:type_name -> kivo.meta.WriteList
+	1,  // 26: kivo.meta.OwnershipRecord.reason:type_name -> kivo.meta.Reason
+	18, // 27: kivo.meta.SetRecord.record:type_name -> kivo.meta.OwnershipRecord
+	21, // 28: kivo.meta.TrafficRequest.children:type_name -> kivo.meta.ChildTraffic
+	18, // 29: kivo.meta.TrafficResponse.parent_records:type_name -> kivo.meta.OwnershipRecord
+	18, // 30: kivo.meta.Location.record:type_name -> kivo.meta.OwnershipRecord
+	8,  // 31: kivo.meta.Location.retentions:type_name -> kivo.meta.Retention
+	26, // 32: kivo.meta.Owner.location:type_name -> kivo.meta.Location
+	32, // 33: kivo.meta.Activity.busy_subtrees:type_name -> kivo.meta.BusySubtree
+	33, // 34: kivo.meta.Activity.slow_requests:type_name -> kivo.meta.SlowRequest
+	26, // 35: kivo.meta.BusySubtree.location:type_name -> kivo.meta.Location
+	6,  // 36: kivo.meta.Shards.Execute:input_type -> kivo.meta.ExecuteRequest
+	20, // 37: kivo.meta.Shards.ExchangeTraffic:input_type -> kivo.meta.TrafficRequest
+	25, // 38: kivo.meta.Shards.Locate:input_type -> kivo.meta.LocateRequest
+	23, // 39: kivo.meta.Shards.Prefetch:input_type -> kivo.meta.PrefetchRequest
+	27, // 40: kivo.meta.Ownership.GetOwner:input_type -> kivo.meta.GetOwnerRequest
+	28, // 41: kivo.meta.Ownership.SetOwner:input_type -> kivo.meta.SetOwnerRequest
+	30, // 42: kivo.meta.Ownership.GetActivity:input_type -> kivo.meta.GetActivityRequest
+	41, // 43: kivo.meta.Ownership.ListWriteLeases:input_type -> kivo.meta.ListWriteLeasesRequest
+	5,  // 44: kivo.meta.Shards.Execute:output_type -> kivo.meta.CommandResult
+	22, // 45: kivo.meta.Shards.ExchangeTraffic:output_type -> kivo.meta.TrafficResponse
+	26, // 46: kivo.meta.Shards.Locate:output_type -> kivo.meta.Location
+	24, // 47: kivo.meta.Shards.Prefetch:output_type -> kivo.meta.PrefetchResponse
+	29, // 48: kivo.meta.Ownership.GetOwner:output_type -> kivo.meta.Owner
+	29, // 49: kivo.meta.Ownership.SetOwner:output_type -> kivo.meta.Owner
+	31, // 50: kivo.meta.Ownership.GetActivity:output_type -> kivo.meta.Activity
+	42, // 51: kivo.meta.Ownership.ListWriteLeases:output_type -> kivo.meta.WriteLeaseListing
+	44, // [44:52] is the sub-list for method output_type
+	36, // [36:44] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_shard_proto_init() }
@@ -2618,14 +2697,14 @@ func file_internal_pb_metapb_shard_proto_init() {
 		(*Command_Purge)(nil),
 		(*Command_SetRecord)(nil),
 	}
-	file_internal_pb_metapb_shard_proto_msgTypes[25].OneofWrappers = []any{}
+	file_internal_pb_metapb_shard_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_metapb_shard_proto_rawDesc), len(file_internal_pb_metapb_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
