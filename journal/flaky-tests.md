@@ -1,0 +1,30 @@
+# Tests that fail by chance
+
+CI runs each test once, and `TestCandidateDoesNotLeadBeforeItsTermIsDurable` failed there on an unchanged package.
+Virtual time does not make a test deterministic: goroutines that wake at one instant run in any order.
+All figures are from a busy 32-core host (load 80 to 240).
+
+## Ways to find them
+
+| Method | Result |
+|---|---|
+| Repeat each test with the race detector | Too slow: one pass took 4,200 s of process time, against 850 s without. It found nothing. |
+| Repeat with `-overlay` setting the runtime's `randomizeScheduler`, which only the race detector sets otherwise | Three tests in two runs of 78,000 and 101,000 executions. The median test ran about 30 times in each. |
+| Also yield at one in eight `Mutex.Lock` calls | Used with the next method. |
+| Print each numeric assertion's distance from its bound, and rank by standard deviations | Ranked the watchdog's test after 18 passes. Repeating it then gave 2 failures in 144. |
+| Repeat the tests on real mounts 3 to 8 times | No failure. |
+| `GOGC=800`, to fit more runs | Twice as slow in one trial, with five times the system time. |
+
+The goal was to see rates of 1 in 500. Only the cheapest tests ran that often; those that take seconds ran 2 to 10 times per run.
+
+## Causes
+
+| Test | Failures | Cause | Fix |
+|---|---|---|---|
+| `TestCandidateDoesNotLeadBeforeItsTermIsDurable` | once in CI, and within 1,000 runs here | Test. It delayed each log write by 500 ms. Behind a bookkeeping write the term took 1 s, past the election timeout, so another region rightly won. | One stall with a fixed end: 0 of 1,500. With vote requests sent before the write, 20 of 20 fail. |
+| `TestFailoverResendsInOrderAndReturns` | 1 of 34 | Test. It named a predecessor whose callback could have returned, which `Submit` forbids. | An unbuffered channel: 0 of 798. |
+| `TestLeaseIsCountedFromTheSendTimeOfItsHeartbeat` | 3 of 414 | Test. The late reply tied with a tick, which then sent the next heartbeat. | The reply falls between ticks: 0 of 3,025. With the lease counted from the reply, 20 of 20 fail. |
+| `TestSmallAppendsAreMerged` | 13 of 58 | Product. Two merges of one batch shared an extent, and apply ignored the second. Under a backlog, 0.9 to 1.2 MB of a 2 MB file stayed inline for good. | Disjoint runs: 0 of 69, half of them with a backlog. |
+| `TestWatchdogGivesUpOnUnreadRequests` | 2 of 144 | Product. A refused split was retried once, after 200 ms, and the next level could wait 200 ms again. | A retry every 10 ms. The report came at 400 ms in 2 of 795 runs before, and before 220 ms in all 714 after. |
+
+A test in virtual time should change state between the product's ticks, or call `synctest.Wait` first.
