@@ -7,14 +7,19 @@ LDFLAGS = -X github.com/kivane/kivo/internal/process/version.linked=$(VERSION)
 TEST = go test -count=1 -timeout 30m
 # Each guest and its cluster keep about three cores busy.
 GUEST_COUNT ?= $(shell echo $$((($$(nproc) + 3) / 4)))
+SEEDS ?= 0-2999
 
-.PHONY: build test test-short test-race test-race-mount test-guest demo install lint generate dist clean
+.PHONY: build test simulate test-short test-race test-race-mount test-guest demo install lint generate dist clean
 
 build:
 	$(BUILD) -ldflags='$(LDFLAGS)' -o bin/kivo ./cmd/kivo
 
 test:
 	$(TEST) ./...
+
+# Runs SEEDS, one seed or a range, in the deterministic simulation. TRACE=1 prints the history of one seed.
+simulate:
+	$(TEST) -v ./internal/testing/simulation -run '^TestSeeds$$' -seeds $(SEEDS) $(if $(TRACE),-trace)
 
 # Skips the tests that start processes and mounts.
 test-short:

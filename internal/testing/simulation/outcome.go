@@ -1,0 +1,16 @@
+// Package simulation runs whole clusters under faults in a deterministic simulation. docs/testing.md describes it.
+//
+// Its tests build the program in the directory scenario with package rewrite, and start one process for each seed.
+package simulation
+
+import "time"
+
+// Outcome is the result of one seed, which the program prints as JSON.
+type Outcome struct {
+	// TraceHash covers every step of the scheduler, every byte on the network and every result of an operation.
+	TraceHash  uint64
+	Violations []string
+	// Counts holds the number of faults and operations of each kind.
+	Counts      map[string]int
+	VirtualTime time.Duration
+}

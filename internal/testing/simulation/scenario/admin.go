@@ -1,0 +1,97 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/cluster/config"
+	"github.com/kivane/kivo/internal/node/fsck"
+	"github.com/kivane/kivo/internal/node/health"
+	"github.com/kivane/kivo/internal/node/membership"
+	"github.com/kivane/kivo/internal/node/provision"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/storage/raftgroup"
+	"github.com/kivane/kivo/internal/tools/netsim"
+	"github.com/kivane/kivo/internal/transport"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+const (
+	handoffTimeout = 2 * time.Second
+	// healthTimeout covers the rebuild of an empty disk, and the repair of chunks.
+	healthTimeout = 2 * time.Minute
+)
+
+// adminMachine does what an operator's commands do. No fault stops it.
+type adminMachine struct {
+	machine
+	endpoint  transport.Endpoint
+	collector *health.Collector
+}
+
+func (run *scenario) startAdmin() *adminMachine {
+	admin := &adminMachine{machine: machine{host: run.network.addHost("admin", netsim.Regions()[0])}}
+	run.startProcess(&admin.machine, func() error {
+		settings, err := config.LoadClient(filepath.Join(run.directory, provision.AdminFileName))
+		if err != nil {
+			return err
+		}
+		if admin.endpoint, err = transport.LoadEndpoint(settings); err != nil {
+			return err
+		}
+		admin.endpoint.Dial = admin.dial
+		admin.collector, err = health.NewCollector(admin.endpoint)
+		return err
+	})
+	return admin
+}
+
+// handOff asks node to move the subtree of directory to region. Another fault may make that fail.
+func (admin *adminMachine) handOff(node volume.NodeID, directory client.Inode, region volume.Region, isPinned bool) {
+	admin.process.Go(func() {
+		ctx, cancel := context.WithTimeout(context.Background(), handoffTimeout)
+		defer cancel()
+		request := &metapb.SetOwnerRequest{Inode: uint64(directory), AssignedRegion: new(uint32(region)), IsPinned: isPinned}
+		_, _ = metapb.NewOwnershipClient(admin.collector.Pool.Get(node, transport.ClassMetadata)).SetOwner(ctx, request)
+	})
+}
+
+// checkCluster fails unless the cluster becomes healthy, the replicas of each group are equal and fsck finds no problem.
+func (admin *adminMachine) checkCluster() error {
+	return admin.call(2*healthTimeout, func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, healthTimeout)
+		defer cancel()
+		if _, err := admin.collector.WaitUntilHealthy(ctx); err != nil {
+			return err
+		}
+		if err := admin.compareReplicas(ctx); err != nil {
+			return err
+		}
+		report, err := fsck.CheckCluster(ctx, admin.endpoint, "", false)
+		if err == nil && report.ProblemCount > 0 {
+			return fmt.Errorf("fsck found %d problems: %v", report.ProblemCount, report.Problems)
+		}
+		return err
+	})
+}
+
+func (admin *adminMachine) compareReplicas(ctx context.Context) error {
+	members, err := membership.Connect(ctx, admin.endpoint)
+	if err != nil {
+		return err
+	}
+	defer members.Close()
+	for _, group := range raftgroup.GetGroupIDs(members.GetMap()) {
+		comparison, err := members.CompareReplicas(ctx, group)
+		if err != nil {
+			return fmt.Errorf("compare the replicas of %v: %w", group, err)
+		}
+		if comparison.GetDistinctCount() != 1 {
+			return fmt.Errorf("the replicas of %v have %d distinct states at index %d", group, comparison.GetDistinctCount(), comparison.GetIndex())
+		}
+	}
+	return nil
+}

@@ -1,0 +1,290 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// stopTimeout bounds a graceful stop, which waits for the disk.
+const stopTimeout = time.Minute
+
+// fault is one injection. Its method returns when the fault has ended.
+type fault struct {
+	*scenario
+	// random is the fault's own generator, so that its choices do not depend on the timing of other faults.
+	random   *rand.Rand
+	name     string
+	duration time.Duration
+}
+
+type faultKind struct {
+	name   string
+	inject func(*fault)
+}
+
+var faultKinds = []faultKind{
+	{"partition", (*fault).partition},
+	{"delay", (*fault).delayRoutes},
+	{"delay-then-partition", (*fault).delayThenPartition},
+	{"loss", (*fault).loseSegments},
+	{"reset", (*fault).resetConnections},
+	{"crash-node", (*fault).crashNode},
+	{"crash-cluster", (*fault).crashCluster},
+	{"stop-node", (*fault).stopNode},
+	{"wipe-node", (*fault).wipeNode},
+	{"slow-disk", (*fault).slowDisk},
+	{"crash-client", (*fault).crashClient},
+	{"pause", (*fault).pauseProcess},
+	{"stall", (*fault).stallTasks},
+	{"handoff", (*fault).handOffDirectory},
+}
+
+// injectFaults starts overlapping faults for faultDuration, and returns when all have ended.
+// A seed uses a few kinds only, because many faults of one kind reach states that a mixture hides.
+func (run *scenario) injectFaults() {
+	const faultFreePeriod = 32
+	kinds := slices.Clone(faultKinds)
+	run.random.Shuffle(len(kinds), func(left, right int) { kinds[left], kinds[right] = kinds[right], kinds[left] })
+	kinds = kinds[:1+run.random.IntN(len(kinds)/2)]
+	if run.random.IntN(faultFreePeriod) == 0 {
+		time.Sleep(faultDuration)
+		return
+	}
+	maxGap := pickRandom(run.random, 2*time.Second, 4*time.Second, 8*time.Second)
+	var faults sync.WaitGroup
+	for startTime := pickDuration(run.random, 0, maxGap); startTime < faultDuration; startTime += pickDuration(run.random, 0, maxGap) {
+		kind := pickRandom(run.random, kinds...)
+		injected := &fault{scenario: run, random: rand.New(rand.NewPCG(run.random.Uint64(), 0)), name: kind.name, duration: pickFaultDuration(run.random)}
+		faults.Go(func() {
+			time.Sleep(startTime)
+			kind.inject(injected)
+		})
+	}
+	time.Sleep(faultDuration)
+	faults.Wait()
+}
+
+// pickFaultDuration favours the durations at which an election, a lease and a session time out.
+func pickFaultDuration(random *rand.Rand) time.Duration {
+	timeout := pickRandom(random, 200*time.Millisecond, time.Second, volume.LeaseTerm, volume.LeaseTerm, 2*volume.LeaseTerm, volume.SessionTerm)
+	return pickDuration(random, timeout/2, 3*timeout/2)
+}
+
+// begin records the start of the fault.
+func (injected *fault) begin(format string, arguments ...any) {
+	injected.mayFail = true
+	injected.outcome.Counts["fault "+injected.name]++
+	injected.trace("FAULT %s for %v: %s", injected.name, injected.duration, fmt.Sprintf(format, arguments...))
+}
+
+func (injected *fault) pickMachine() *machine {
+	if injected.random.IntN(2) == 0 {
+		return &pickRandom(injected.random, injected.nodes...).machine
+	}
+	return &pickRandom(injected.random, injected.clients...).machine
+}
+
+// pickRoutes selects the routes of a host, of a region or between two regions, in one direction or both, for all connections or some.
+func (injected *fault) pickRoutes() (isAffected func(route) bool, description string) {
+	random, target := injected.random, injected.pickMachine().host
+	other := pickRandom(random, slices.DeleteFunc(slices.Clone(injected.nodes), func(node *nodeMachine) bool { return node.region == target.region })...)
+	var isOutbound func(route) bool
+	switch random.IntN(4) {
+	case 0, 1:
+		isOutbound, description = func(path route) bool { return path.from == target && path.to != target }, target.name
+	case 2:
+		isOutbound, description = func(path route) bool { return path.from.region == target.region && path.to.region != target.region }, target.region
+	default:
+		isOutbound = func(path route) bool { return path.from.region == target.region && path.to.region == other.region }
+		description = target.region + " to " + other.region
+	}
+	direction, connectionMask := pickRandom(random, "outbound", "inbound", "both ways", "both ways"), pickRandom[uint64](random, 0, 0, 0, 1<<random.IntN(64))
+	if description += ", " + direction; connectionMask != 0 {
+		description += ", half of the connections"
+	}
+	return func(path route) bool {
+		return path.connectionID&connectionMask == 0 && (direction != "inbound" && isOutbound(path) || direction != "outbound" && isOutbound(path.reverse()))
+	}, description
+}
+
+func (injected *fault) applyLinkFault(link *linkFault, duration time.Duration) {
+	defer injected.network.addFault(link)()
+	time.Sleep(duration)
+}
+
+func (injected *fault) partition() {
+	isAffected, description := injected.pickRoutes()
+	injected.begin("%s", description)
+	injected.applyLinkFault(&linkFault{isAffected: isAffected, isBlocked: true}, injected.duration)
+}
+
+func (injected *fault) delayRoutes() {
+	isAffected, description := injected.pickRoutes()
+	delay := pickDuration(injected.random, 0, pickRandom(injected.random, 300*time.Millisecond, volume.LeaseTerm))
+	injected.begin("%s, by %v", description, delay)
+	injected.applyLinkFault(&linkFault{isAffected: isAffected, delay: delay}, injected.duration)
+}
+
+// delayThenPartition makes the last renewal of a lease a slow one.
+func (injected *fault) delayThenPartition() {
+	isAffected, description := injected.pickRoutes()
+	delay := pickDuration(injected.random, volume.LeaseMargin, volume.LeaseTerm/2)
+	delayDuration := pickDuration(injected.random, delay, 4*delay)
+	injected.duration += volume.LeaseTerm
+	injected.begin("%s, after %v with a delay of %v", description, delayDuration, delay)
+	injected.applyLinkFault(&linkFault{isAffected: isAffected, delay: delay}, delayDuration)
+	injected.applyLinkFault(&linkFault{isAffected: isAffected, isBlocked: true}, injected.duration)
+}
+
+func (injected *fault) loseSegments() {
+	isAffected, description := injected.pickRoutes()
+	probability := pickRandom(injected.random, 0.02, 0.2, 0.5)
+	injected.begin("%s, with probability %v", description, probability)
+	injected.applyLinkFault(&linkFault{isAffected: isAffected, lossProbability: probability}, injected.duration)
+}
+
+func (injected *fault) resetConnections() {
+	target := injected.pickMachine()
+	injected.begin("%s", target.name)
+	for deadline := time.Now().Add(injected.duration); time.Now().Before(deadline); time.Sleep(rand.N(300 * time.Millisecond)) {
+		if len(target.connections) > 0 {
+			target.connections[rand.IntN(len(target.connections))].abort(syscall.ECONNRESET)
+		}
+	}
+}
+
+// reserve reports whether no other fault controls the process of target. release must then follow.
+func (target *machine) reserve() (isReserved bool) {
+	isReserved, target.isBusy = !target.isBusy, true
+	return isReserved
+}
+
+func (target *machine) release() { target.isBusy = false }
+
+func (injected *fault) crashNode() {
+	if target := pickRandom(injected.random, injected.nodes...); target.reserve() {
+		defer target.release()
+		isPowerLoss := injected.random.IntN(3) > 0
+		injected.begin("%s, power loss %t", target.name, isPowerLoss)
+		injected.crashAndRestart(target, isPowerLoss, injected.duration)
+	}
+}
+
+func (injected *fault) crashAndRestart(target *nodeMachine, isPowerLoss bool, downtime time.Duration) {
+	survivingPercent := 100
+	if isPowerLoss {
+		survivingPercent = pickRandom(injected.random, 0, 0, 50)
+	}
+	target.crash(isPowerLoss)
+	target.node, target.disk = nil, target.disk.cloneAfterCrash(survivingPercent)
+	time.Sleep(downtime)
+	injected.startNode(target)
+}
+
+// crashCluster cuts the power of all nodes while two have many unsynced writes. Those two return first.
+func (injected *fault) crashCluster() {
+	last := pickRandom(injected.random, injected.nodes...)
+	slowdown := pickDuration(injected.random, 0, time.Second)
+	injected.begin("%s returns last, and the other disks are slow by %v", last.name, slowdown)
+	var restarts sync.WaitGroup
+	for _, target := range injected.nodes {
+		if !target.reserve() {
+			continue
+		}
+		downtime := volume.LeaseTerm + injected.duration
+		if target != last {
+			downtime, target.disk.slowdown = pickDuration(injected.random, 0, time.Second), slowdown
+		}
+		restarts.Go(func() {
+			defer target.release()
+			time.Sleep(slowdown)
+			injected.crashAndRestart(target, true, downtime)
+		})
+	}
+	restarts.Wait()
+}
+
+// stopNode does what SIGTERM does.
+func (injected *fault) stopNode() {
+	target := pickRandom(injected.random, injected.nodes...)
+	if target.node == nil || !target.reserve() {
+		return
+	}
+	defer target.release()
+	injected.begin("%s", target.name)
+	node := target.node
+	target.node = nil
+	if err := target.call(stopTimeout, func(context.Context) error {
+		node.Drain()
+		return node.Stop()
+	}); err != nil {
+		injected.reportViolation("stop %s: %v", target.name, err)
+	}
+	injected.crashAndRestart(target, false, injected.duration)
+}
+
+// wipeNode restarts a node on an empty disk. It acts once in a run, since the promises cover the loss of one region.
+func (injected *fault) wipeNode() {
+	if target := pickRandom(injected.random, injected.nodes...); injected.outcome.Counts["fault "+injected.name] == 0 && target.reserve() {
+		defer target.release()
+		injected.begin("%s", target.name)
+		target.disk = &disk{MemFS: vfs.NewCrashableMem(), syncLatency: target.disk.syncLatency}
+		injected.crashAndRestart(target, true, injected.duration)
+	}
+}
+
+func (injected *fault) slowDisk() {
+	target := pickRandom(injected.random, injected.nodes...)
+	device, slowdown := target.disk, pickDuration(injected.random, 0, pickRandom(injected.random, 200*time.Millisecond, injected.duration))
+	injected.begin("%s, by %v", target.name, slowdown)
+	device.slowdown += slowdown
+	time.Sleep(injected.duration)
+	device.slowdown = max(0, device.slowdown-slowdown)
+}
+
+func (injected *fault) crashClient() {
+	if target := pickRandom(injected.random, injected.clients...); target.reserve() {
+		defer target.release()
+		injected.begin("%s", target.name)
+		target.crash(injected.random.IntN(2) == 0)
+		time.Sleep(injected.duration)
+		injected.startClient(target)
+		injected.startActors(target)
+	}
+}
+
+func (injected *fault) pauseProcess() {
+	if target := injected.pickMachine(); target.reserve() {
+		defer target.release()
+		injected.begin("%s", target.name)
+		target.process.Pause()
+		time.Sleep(injected.duration)
+		target.process.Resume()
+	}
+}
+
+func (injected *fault) stallTasks() {
+	injected.stallProbability = pickRandom(injected.random, 0.0002, 0.002)
+	injected.begin("with probability %v", injected.stallProbability)
+	time.Sleep(injected.duration)
+	injected.stallProbability = 0
+}
+
+func (injected *fault) handOffDirectory() {
+	random := injected.random
+	injected.begin("random directories")
+	for deadline := time.Now().Add(injected.duration); time.Now().Before(deadline); time.Sleep(pickDuration(random, 0, time.Second)) {
+		directory, region := pickRandom(random, injected.directories...), volume.Region(random.IntN(volume.RegionCount))
+		injected.trace("handoff of %s to region %d", directory.path, region)
+		injected.admin.handOff(volume.NodeID(1+random.IntN(len(injected.nodes))), directory.inode, region, random.IntN(2) == 0)
+	}
+}

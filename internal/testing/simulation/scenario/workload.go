@@ -1,0 +1,190 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/testing/simulation/virtual"
+)
+
+const (
+	// recoveryTimeout is the time of promise 5. It bounds how long after the last fault a call may wait or fail.
+	recoveryTimeout = 30 * time.Second
+	directoryCount  = 3
+	busyDuration    = 2 * time.Second
+	// maxPendingChangeCount bounds the changes of one workload that are running or have failed. The linearizability check is exponential in them.
+	maxPendingChangeCount = 8
+)
+
+// directory is one of the directories in which the workloads keep their files.
+type directory struct {
+	path  string
+	inode client.Inode
+}
+
+// workload is a set of names or one file, with the history of the operations on it.
+type workload struct {
+	name string
+	// read and change each run one operation, and return its error if its outcome is unknown.
+	read, change func(ctx context.Context, caller *actor) error
+	checkHistory func(history []*operation) error
+	// isBuffered limits a client to one actor, since a client reads its own unsaved writes, which other clients cannot.
+	isBuffered bool
+	// quietDuration is the time without changes after each busyDuration.
+	quietDuration      time.Duration
+	history            []*operation
+	lastValue          uint32
+	pendingChangeCount int
+}
+
+// actor is one thread of an application.
+type actor struct {
+	*client.Client
+	run      *scenario
+	workload *workload
+	name     string
+}
+
+// workloadConstructors create the files of a workload through creator. All their names start with prefix. The workload is never nil.
+var workloadConstructors = []func(ctx context.Context, run *scenario, creator *client.Client, prefix string) (*workload, error){
+	newNameWorkload, newNameWorkload, newAttributeWorkload, newOverwriteWorkload, newAppendWorkload, newLockWorkload,
+}
+
+func (run *scenario) createWorkloads() error {
+	for index := range directoryCount {
+		// A name that looks like a date leaves the root's shard, and the first few others stay there.
+		creator, path := pickRandom(run.random, run.clients...), fmt.Sprint(pickRandom(run.random, "200", "directory-"), index)
+		if err := creator.call(recoveryTimeout, func(ctx context.Context) error {
+			entry, err := creator.client.Inodes().MakeDirectory(ctx, client.RootInode, path, client.NewInode{Mode: 0o755})
+			run.directories = append(run.directories, directory{path, entry.Inode})
+			run.trace("%s is inode %#x", path, entry.Inode)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	// Regions lease a whole subtree once nothing in it has changed for 3 s.
+	quietDuration := pickRandom(run.random, 0, 0, time.Second, 3500*time.Millisecond)
+	for index := range 2 + run.random.IntN(2) {
+		creator, construct := pickRandom(run.random, run.clients...), pickRandom(run.random, workloadConstructors...)
+		if err := creator.call(recoveryTimeout, func(ctx context.Context) error {
+			created, err := construct(ctx, run, creator.client, fmt.Sprint("workload-", index, "-"))
+			created.quietDuration, run.workloads = quietDuration, append(run.workloads, created)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// pickPath returns the path of name in a random directory.
+func (run *scenario) pickPath(name string) string {
+	return pickRandom(run.random, run.directories...).path + "/" + name
+}
+
+// startActors runs every workload on target until the scenario stops. Some actors only read, so that their caches stay leased.
+func (run *scenario) startActors(target *clientMachine) {
+	for _, shared := range run.workloads {
+		actorCount := 1
+		if !shared.isBuffered {
+			actorCount += run.random.IntN(2)
+		}
+		for index := range actorCount {
+			changeProbability := pickRandom(run.random, 0, 0, 0.02, 0.1, 0.6)
+			maxDelay := pickRandom(run.random, 100*time.Millisecond, 200*time.Millisecond, time.Second)
+			target.actorCount++
+			target.process.Go(func() {
+				waitUntil(runTimeout, func() bool { return target.client != nil })
+				caller := &actor{Client: target.client, run: run, workload: shared, name: fmt.Sprint(target.name, "/", index)}
+				caller.runUntilStopped(changeProbability, maxDelay)
+				target.actorCount--
+			})
+		}
+	}
+}
+
+// runUntilStopped reads after each failure, so that an ended session does not use up maxPendingChangeCount.
+func (caller *actor) runUntilStopped(changeProbability float64, maxDelay time.Duration) {
+	for shared, hasSucceeded := caller.workload, true; !caller.run.isStopped; time.Sleep(rand.N(maxDelay)) {
+		isQuiet := virtual.GetElapsed()%(shared.quietDuration+busyDuration) < shared.quietDuration
+		if !hasSucceeded || isQuiet || rand.Float64() >= changeProbability || shared.pendingChangeCount == maxPendingChangeCount {
+			hasSucceeded = caller.runOperation(shared.read)
+			continue
+		}
+		shared.pendingChangeCount++
+		if hasSucceeded = caller.runOperation(shared.change); hasSucceeded {
+			shared.pendingChangeCount--
+		}
+	}
+}
+
+// runOperation reports whether perform succeeded. The only error that it accepts is EIO, after a fault.
+func (caller *actor) runOperation(perform func(context.Context, *actor) error) bool {
+	err := perform(context.Background(), caller)
+	if err != nil {
+		caller.run.outcome.Counts["failed operation"]++
+		caller.run.trace("%s: an operation of %s failed: %v", caller.workload.name, caller.name, err)
+		if errno, _ := errors.AsType[syscall.Errno](err); errno != syscall.EIO || !caller.run.mayFail {
+			caller.run.reportViolation("%s: unexpected error on %s at %v: %v", caller.workload.name, caller.name, virtual.GetElapsed(), err)
+		}
+	}
+	return err == nil
+}
+
+// newValue returns a value that the workload has not written yet.
+func (caller *actor) newValue() uint32 {
+	caller.workload.lastValue++
+	return caller.workload.lastValue
+}
+
+// record adds current to the history, with the times of perform. If that fails or never returns, the outcome stays unknown.
+func (caller *actor) record(current *operation, perform func() error) error {
+	current.actor, current.start, current.end = caller.name, virtual.GetElapsed(), never
+	caller.workload.history = append(caller.workload.history, current)
+	if !current.isRead() {
+		caller.run.trace("%s: start of %v", caller.workload.name, current)
+	}
+	if err := perform(); err != nil {
+		return err
+	}
+	current.end = virtual.GetElapsed()
+	virtual.AddToTraceHash(uint64(current.value))
+	caller.run.outcome.Counts[string(current.kind)]++
+	caller.run.trace("%s: %v", caller.workload.name, current)
+	return nil
+}
+
+// checkProgress fails unless, within recoveryTimeout, all calls return and every client changes and reads every workload.
+func (run *scenario) checkProgress() error {
+	deadline := time.Now().Add(recoveryTimeout)
+	for _, target := range run.clients {
+		if !waitUntil(time.Until(deadline), func() bool { return target.actorCount == 0 }) {
+			return fmt.Errorf("%d calls on %s have not returned after %v", target.actorCount, target.name, recoveryTimeout)
+		}
+	}
+	for _, target := range run.clients {
+		for _, shared := range run.workloads {
+			caller := &actor{Client: target.client, run: run, workload: shared, name: target.name + "/last"}
+			target.actorCount++
+			target.process.Go(func() {
+				// The first read shows lost writes before a change can hide them.
+				for !caller.runOperation(shared.read) || !caller.runOperation(shared.change) || !caller.runOperation(shared.read) {
+					time.Sleep(recoveryTimeout / 100)
+				}
+				target.actorCount--
+			})
+		}
+	}
+	isBusy := func(target *clientMachine) bool { return target.actorCount > 0 }
+	if !waitUntil(time.Until(deadline), func() bool { return !slices.ContainsFunc(run.clients, isBusy) }) {
+		return fmt.Errorf("%s has not changed and read every workload after %v", run.clients[slices.IndexFunc(run.clients, isBusy)].name, recoveryTimeout)
+	}
+	return nil
+}

@@ -1,0 +1,142 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/testing/simulation/virtual"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// pickFileSize returns a size that travels in a log entry, or one that goes to the chunk stores.
+func pickFileSize(random *rand.Rand) int { return pickRandom(random, 64, volume.MaxInlineSize+64) }
+
+// encodeContent repeats value up to size, which is a multiple of 4.
+func encodeContent(value uint32, size int) []byte {
+	return bytes.Repeat(binary.BigEndian.AppendUint32(nil, value), size/4)
+}
+
+// holdOpen sometimes leaves a change buffered, so that another client must recall its write lease.
+func holdOpen() { time.Sleep(pickRandom(virtual.GetRandom(), 0, 0, rand.N(500*time.Millisecond))) }
+
+// newOverwriteWorkload uses the content of a file as a register.
+func newOverwriteWorkload(ctx context.Context, run *scenario, creator *client.Client, prefix string) (*workload, error) {
+	filePath, size := run.pickPath(prefix+"overwrite"), pickFileSize(run.random)
+	created := &workload{name: prefix + "overwrite", checkHistory: checkBufferedWrites, isBuffered: true}
+	created.read = func(ctx context.Context, caller *actor) error {
+		current := &operation{kind: kindRead}
+		return caller.record(current, func() error {
+			content, err := caller.ReadFile(ctx, filePath)
+			if _, _ = binary.Decode(content, binary.BigEndian, &current.value); err == nil && !bytes.Equal(content, encodeContent(current.value, size)) {
+				return fmt.Errorf("the %d bytes of %s are not the content of one write", len(content), filePath)
+			}
+			return err
+		})
+	}
+	created.change = func(ctx context.Context, caller *actor) error {
+		file, err := caller.OpenFile(ctx, filePath, os.O_WRONLY, 0)
+		if err != nil {
+			return err
+		}
+		current := &operation{kind: kindWrite, value: caller.newValue(), bufferStart: virtual.GetElapsed()}
+		return caller.record(current, func() error {
+			if _, err = file.WriteAt(encodeContent(current.value, size), 0); err == nil {
+				current.bufferEnd = virtual.GetElapsed()
+			}
+			holdOpen()
+			return cmp.Or(err, file.Close())
+		})
+	}
+	return created, creator.WriteFile(ctx, filePath, encodeContent(0, size), 0o644)
+}
+
+// logFile is a file of records.
+type logFile string
+
+func (filePath logFile) readRecords(ctx context.Context, caller *actor) (records []record, err error) {
+	current := &operation{kind: kindRead}
+	err = caller.record(current, func() error {
+		content, err := caller.ReadFile(ctx, string(filePath))
+		if err != nil {
+			return err
+		}
+		recordSize := binary.Size(record{})
+		if len(content)%recordSize != 0 {
+			return fmt.Errorf("the %d bytes of %s end inside a record", len(content), filePath)
+		}
+		current.records, current.value = make([]record, len(content)/recordSize), uint32(len(content)/recordSize)
+		return binary.Read(bytes.NewReader(content), binary.BigEndian, current.records)
+	})
+	return current.records, err
+}
+
+func (filePath logFile) read(ctx context.Context, caller *actor) error {
+	_, err := filePath.readRecords(ctx, caller)
+	return err
+}
+
+// appendRecord calls beforeClose while the record is buffered.
+func (filePath logFile) appendRecord(ctx context.Context, caller *actor, lockedLength int, beforeClose func() error) error {
+	file, err := caller.OpenFile(ctx, string(filePath), os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	current := &operation{kind: kindAppend, value: caller.newValue()}
+	return caller.record(current, func() error {
+		err := binary.Write(file, binary.BigEndian, record{Value: current.value, LockedLength: uint32(lockedLength)})
+		holdOpen()
+		return cmp.Or(err, beforeClose(), file.Close())
+	})
+}
+
+// newAppendWorkload appends to one file from all clients.
+func newAppendWorkload(ctx context.Context, run *scenario, creator *client.Client, prefix string) (*workload, error) {
+	filePath := logFile(run.pickPath(prefix + "append"))
+	created := &workload{name: prefix + "append", read: filePath.read, checkHistory: checkLog, isBuffered: true}
+	created.change = func(ctx context.Context, caller *actor) error {
+		return filePath.appendRecord(ctx, caller, 0, func() error { return nil })
+	}
+	return created, creator.WriteFile(ctx, string(filePath), nil, 0o644)
+}
+
+// newLockWorkload reads a log and appends to it under a lock on another file. A record shows what its
+// writer read, so one that lands under a lost lock is found even if its writer never learns the outcome.
+func newLockWorkload(ctx context.Context, run *scenario, creator *client.Client, prefix string) (*workload, error) {
+	filePath, lockPath := logFile(run.pickPath(prefix+"guarded")), run.pickPath(prefix+"lock")
+	kind := pickRandom(run.random, client.LockKindFlock, client.LockKindRecord)
+	created := &workload{name: prefix + "lock", read: filePath.read, checkHistory: checkLog, isBuffered: true}
+	created.change = func(ctx context.Context, caller *actor) error {
+		lockFile, err := caller.OpenFile(ctx, lockPath, os.O_RDWR, 0)
+		if err != nil {
+			return err
+		}
+		defer lockFile.Close()
+		setLock := func(mode client.LockMode) error {
+			return lockFile.Handle().SetLock(ctx, client.Lock{Kind: kind, Owner: 1, Mode: mode, End: client.LockToEnd}, true)
+		}
+		if err := setLock(client.LockModeExclusive); err != nil {
+			return err
+		}
+		run.trace("%s: %s has the lock", created.name, caller.name)
+		run.outcome.Counts["lock"]++
+		records, err := filePath.readRecords(ctx, caller)
+		if err != nil {
+			return err
+		}
+		// An unlock must hand over what is still buffered in other files. Otherwise the close of lockFile unlocks.
+		return filePath.appendRecord(ctx, caller, len(records)+1, func() error {
+			if rand.IntN(2) == 0 {
+				return nil
+			}
+			return setLock(client.LockModeUnlock)
+		})
+	}
+	return created, cmp.Or(creator.WriteFile(ctx, string(filePath), nil, 0o644), creator.WriteFile(ctx, lockPath, nil, 0o644))
+}
