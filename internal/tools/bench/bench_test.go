@@ -147,6 +147,25 @@ func TestLatencyIncludesTheWaitBehindAStalledRequest(t *testing.T) {
 	})
 }
 
+func TestRequestThatNeverStartsCountsWithItsWait(t *testing.T) {
+	synctest.Test(t, func(*testing.T) {
+		collector, start := &reporter{}, time.Now()
+		client := &loadClient{reporter: collector, slots: make(chan struct{}, 1), window: window{start, start.Add(time.Second)}}
+		runCount := 0
+		for range 2 {
+			(&request{loadClient: client, due: start}).start(func(r *request) {
+				r.measure(saveOperation, 0, func() error { runCount++; time.Sleep(time.Minute); return nil })
+			})
+		}
+		client.requests.Wait()
+		reported := collector.takeBatch()
+		require.Equal(t, 1, runCount)
+		require.Equal(t, 1, reported.MissedCount)
+		require.Len(t, reported.Samples, 2)
+		require.Equal(t, time.Minute, reported.Samples[1].Latency)
+	})
+}
+
 func TestFileSizesMatchTheTargetDistribution(t *testing.T) {
 	random, sizes := rand.New(rand.NewPCG(1, 1)), make([]int64, 100_000)
 	for index := range sizes {

@@ -187,7 +187,7 @@ func (c *coordinator) runSuccessiveProcesses(ctx context.Context, slot *processS
 		if !isLast && ctx.Err() == nil {
 			isKilled := random.Float64() < killShare
 			if isKilled {
-				process.kill(nil)
+				c.addFailure(slot.getRegion(), c.crashClient(ctx, process, mount))
 			}
 			c.updateResult(func(result *Result) { result.addDeparture(isKilled) })
 		}
@@ -217,12 +217,34 @@ func (c *coordinator) removeMount(ctx context.Context, mount *mountProcess) erro
 	if mount == nil {
 		return nil
 	}
+	var err error
+	if !mount.isKilled.Load() {
+		err = c.addMountCounters(ctx, mount)
+	}
+	return errors.Join(err, mount.unmount())
+}
+
+// crashClient kills a client process together with its mount, as the loss of a container does. mount may be nil.
+func (c *coordinator) crashClient(ctx context.Context, process *clientProcess, mount *mountProcess) error {
+	if mount == nil {
+		process.kill(nil)
+		return nil
+	}
+	mount.isKilled.Store(true)
+	err := c.addMountCounters(ctx, mount)
+	process.kill(nil)
+	// That signal is sent in the background, and the process must not live to report the mount's errors.
+	_ = process.command.Process.Kill() // Fails only if the process has exited.
+	return errors.Join(err, mount.kill())
+}
+
+func (c *coordinator) addMountCounters(ctx context.Context, mount *mountProcess) error {
 	counters, err := mount.ScrapeCounters(context.WithoutCancel(ctx))
 	c.updateResult(func(result *Result) {
 		result.MountCounters.add(counters)
 		result.MaxMountCounters.keepMaximum(counters)
 	})
-	return errors.Join(err, mount.unmount())
+	return err
 }
 
 func (c *coordinator) updateResult(change func(*Result)) {

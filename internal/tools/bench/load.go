@@ -128,6 +128,8 @@ type request struct {
 	random *rand.Rand
 	// due is when the next operation should start: at the arrival, and then when the previous one ends.
 	due time.Time
+	// isMissed is set if the request never started. Its operations are recorded with the time that they had waited by then, and do not run.
+	isMissed bool
 }
 
 // start waits for a free slot and then runs the request in the background.
@@ -136,6 +138,8 @@ func (r *request) start(run func(*request)) {
 	if time.Since(r.window.End) > drainTimeout {
 		<-r.slots
 		r.reporter.addMissedRequest()
+		r.isMissed = true
+		run(r)
 		return
 	}
 	r.requests.Go(func() {
@@ -158,6 +162,10 @@ func (r *request) runLater(delay time.Duration, run func(*request)) {
 
 // measure runs one operation, reports its latency from when it was due, and returns whether it succeeded.
 func (r *request) measure(kind operation, byteCount int64, run func() error) bool {
+	if r.isMissed {
+		r.reporter.addSample(sample{Operation: kind, Due: r.due.Sub(r.window.RunStart), Latency: time.Since(r.due), ByteCount: byteCount})
+		return false
+	}
 	return r.report(kind, byteCount, run())
 }
 

@@ -10,8 +10,11 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
 const (
@@ -33,6 +36,11 @@ type mounter struct {
 type mountProcess struct {
 	path, metricsAddress string
 	terminate            func()
+	// processGroup has the supervisor and its daemon. isKilled is set before both get SIGKILL.
+	processGroup int
+	isKilled     atomic.Bool
+	// killed is closed when the dead mount has been detached.
+	killed chan struct{}
 	// exited is closed when the process has exited with exitErr.
 	exited  chan struct{}
 	exitErr error
@@ -40,7 +48,7 @@ type mountProcess struct {
 
 // startMount returns when the mount is ready.
 func (m *mounter) startMount(ctx context.Context, target Target, name string) (*mountProcess, error) {
-	mount := &mountProcess{path: filepath.Join(m.config.MountDirectory, m.config.RunID+"-"+name), exited: make(chan struct{})}
+	mount := &mountProcess{path: filepath.Join(m.config.MountDirectory, m.config.RunID+"-"+name), killed: make(chan struct{}), exited: make(chan struct{})}
 	err := os.MkdirAll(mount.path, 0o755)
 	if err == nil {
 		mount.metricsAddress, err = m.reserveMetricsAddress()
@@ -48,7 +56,7 @@ func (m *mounter) startMount(ctx context.Context, target Target, name string) (*
 	if err != nil {
 		return nil, err
 	}
-	stateFile := mount.path + ".json"
+	stateFile := mount.getStateFile()
 	running, terminate := context.WithCancel(context.WithoutCancel(ctx))
 	command := exec.CommandContext(running, m.config.MountCommand[0], slices.Concat(m.config.MountCommand[1:], []string{
 		"--config", target.ConfigPath, "--region", target.Region, "--name", "bench-" + name, "--log-level", "warn",
@@ -57,10 +65,16 @@ func (m *mounter) startMount(ctx context.Context, target Target, name string) (*
 	command.Stderr, command.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Setpgid: true}
 	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(syscall.SIGTERM) }, unmountTimeout
 	mount.terminate = terminate
+	if err := command.Start(); err != nil {
+		terminate()
+		m.metricsAddresses.Delete(mount.metricsAddress)
+		return nil, errors.Join(err, os.Remove(mount.path))
+	}
+	mount.processGroup = command.Process.Pid
 	go func() {
 		defer close(mount.exited)
 		defer m.metricsAddresses.Delete(mount.metricsAddress)
-		if err := command.Run(); !errors.Is(err, context.Canceled) {
+		if err := command.Wait(); !errors.Is(err, context.Canceled) {
 			mount.exitErr = err
 		}
 	}()
@@ -98,7 +112,21 @@ func (p *mountProcess) ScrapeCounters(ctx context.Context) (Counters, error) {
 	return ScrapeCounters(ctx, "http://"+p.metricsAddress+"/metrics")
 }
 
+func (p *mountProcess) getStateFile() string { return p.path + ".json" }
+
+// kill leaves the mount's leases, locks and session to expire.
+func (p *mountProcess) kill() error {
+	defer close(p.killed)
+	return errors.Join(syscall.Kill(-p.processGroup, syscall.SIGKILL), supervisor.ForceUnmount(p.path), os.Remove(p.getStateFile()))
+}
+
 func (p *mountProcess) unmount() error {
+	if p.isKilled.Load() {
+		<-p.killed
+		p.terminate()
+		<-p.exited
+		return os.Remove(p.path)
+	}
 	p.terminate()
 	<-p.exited
 	return errors.Join(p.exitErr, os.Remove(p.path))

@@ -258,7 +258,7 @@ func (r *Result) Err() error {
 	case r.WrongAnswerCount > 0:
 		return fmt.Errorf("%d wrong answers void the result", r.WrongAnswerCount)
 	case r.ErrorCount > 0 || r.MissedCount > 0:
-		return fmt.Errorf("%d operations failed and %d requests never started; the percentiles leave them out", r.ErrorCount, r.MissedCount)
+		return fmt.Errorf("%d operations failed, which the percentiles leave out, and %d requests never started, which count with their wait so far", r.ErrorCount, r.MissedCount)
 	case len(r.Totals) == 0:
 		return errors.New("no operation was due during the measurement")
 	}
