@@ -691,6 +691,8 @@ type Request struct {
 	Shard uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The client does not cache the answer, so the replica grants nothing.
 	IsUncached bool `protobuf:"varint,3,opt,name=is_uncached,json=isUncached,proto3" json:"is_uncached,omitempty"`
+	// The client uses the directory that it asks about so often that a lease on its listing pays even if writes recall it.
+	IsDirectoryHot bool `protobuf:"varint,18,opt,name=is_directory_hot,json=isDirectoryHot,proto3" json:"is_directory_hot,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Request_Operation
@@ -754,6 +756,13 @@ func (x *Request) GetShard() uint32 {
 func (x *Request) GetIsUncached() bool {
 	if x != nil {
 		return x.IsUncached
+	}
+	return false
+}
+
+func (x *Request) GetIsDirectoryHot() bool {
+	if x != nil {
+		return x.IsDirectoryHot
 	}
 	return false
 }
@@ -1953,12 +1962,13 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\fInvalidation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\"\n" +
 	"\x04keys\x18\x02 \x03(\v2\x0e.kivo.meta.KeyR\x04keys\x12!\n" +
-	"\fown_sequence\x18\x03 \x01(\x04R\vownSequence\"\xe0\x04\n" +
+	"\fown_sequence\x18\x03 \x01(\x04R\vownSequence\"\x8a\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vis_uncached\x18\x03 \x01(\bR\n" +
-	"isUncached\x124\n" +
+	"isUncached\x12(\n" +
+	"\x10is_directory_hot\x18\x12 \x01(\bR\x0eisDirectoryHot\x124\n" +
 	"\toperation\x18\x04 \x01(\v2\x14.kivo.meta.OperationH\x00R\toperation\x12+\n" +
 	"\x06lookup\x18\x05 \x01(\v2\x11.kivo.meta.LookupH\x00R\x06lookup\x122\n" +
 	"\tget_inode\x18\x06 \x01(\v2\x13.kivo.meta.GetInodeH\x00R\bgetInode\x12A\n" +

@@ -281,6 +281,7 @@ func (m *Request) CloneVT() *Request {
 	r.Id = m.Id
 	r.Shard = m.Shard
 	r.IsUncached = m.IsUncached
+	r.IsDirectoryHot = m.IsDirectoryHot
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isRequest_Kind }).CloneVT()
 	}
@@ -1346,6 +1347,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.IsDirectoryHot {
+		i--
+		if m.IsDirectoryHot {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.IsUncached {
 		i--
@@ -2774,6 +2787,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Kind.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.IsDirectoryHot {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5055,6 +5071,26 @@ func (m *Request) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Kind = &Request_AcquireWriteLease{AcquireWriteLease: v}
 			}
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDirectoryHot", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDirectoryHot = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
