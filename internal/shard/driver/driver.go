@@ -9,6 +9,7 @@ import (
 
 	"github.com/kivane/kivo/internal/shard"
 	"github.com/kivane/kivo/internal/shard/shardstate"
+	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
 	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/storage/raftgroup"
 	"github.com/kivane/kivo/internal/volume"
@@ -51,6 +52,7 @@ func New(group raftgroup.Group, environment shard.Environment, fail func(err err
 // Restore implements raftgroup.StateMachine.
 func (driver *Driver) Restore(stored kv.Reader, appliedIndex uint64) {
 	store := kv.NewCache(stored, cacheSize)
+	namespace.FilterEntries(store)
 	state, err := shardstate.Load(driver.id, store)
 	if err != nil {
 		driver.fail(err)

@@ -74,6 +74,7 @@ func (driver *Driver) startFlushLocked(now time.Time) {
 	driver.flush = flushState{startTime: now, done: done}
 	go func() {
 		checkpoint(writes.WriteTo)
+		writes.LoadFilter()
 		close(done)
 	}()
 }

@@ -23,6 +23,7 @@ type Cache struct {
 	// ranges is sorted, and no prefix starts with another.
 	ranges  []*residentRange
 	cursors []*cursor
+	filter  keyFilter
 
 	dirty     []*record
 	dirtySize int
@@ -62,10 +63,13 @@ func (cache *Cache) Get(key []byte) ([]byte, bool) {
 		current.isUsed = true
 		return current.value, current.value != nil
 	}
-	if cache.findLoadedRange(key) != nil {
+	if cache.findLoadedRange(key) != nil || cache.filter.isAbsent(key) {
 		return nil, false
 	}
 	value, isFound := cache.base.Get(key)
+	if !isFound {
+		cache.filter.recordMiss(key)
+	}
 	current := &record{key: string(key), value: value, mayBeStored: isFound}
 	cache.records[current.key] = current
 	cache.updateResidence(current)
@@ -73,7 +77,10 @@ func (cache *Cache) Get(key []byte) ([]byte, bool) {
 }
 
 // Set implements Writer.
-func (cache *Cache) Set(key, value []byte) { cache.write(key, append([]byte{}, value...)) }
+func (cache *Cache) Set(key, value []byte) {
+	cache.write(key, append([]byte{}, value...))
+	cache.filter.addKey(key)
+}
 
 // Delete implements Writer.
 func (cache *Cache) Delete(key []byte) { cache.write(key, nil) }
@@ -84,7 +91,7 @@ func (cache *Cache) write(key, value []byte) {
 	if current == nil {
 		current = &record{key: string(key)}
 		resident := cache.findLoadedRange(key)
-		current.mayBeStored = resident == nil
+		current.mayBeStored = resident == nil && !cache.filter.isAbsent(key)
 		current.setResident(resident)
 		cache.records[current.key] = current
 	}

@@ -11,8 +11,12 @@ type pair struct {
 	value []byte
 }
 
-// Flush is the writes that bring the base of a Cache up to date. It shares no mutable state with the cache.
-type Flush struct{ pairs []pair }
+// Flush is the writes that bring the base of a Cache up to date. The cache does not touch it before FinishFlush.
+type Flush struct {
+	pairs []pair
+	base  Reader
+	scans []prefixScan
+}
 
 // GetDirtySize estimates the memory that the writes since the last StartFlush occupy, in bytes.
 func (cache *Cache) GetDirtySize() int { return cache.dirtySize }
@@ -22,7 +26,7 @@ func (cache *Cache) GetDirtySize() int { return cache.dirtySize }
 func (cache *Cache) StartFlush() Flush {
 	cache.FinishFlush()
 	cache.pruneUnordered()
-	flush := Flush{pairs: make([]pair, 0, len(cache.dirty))}
+	flush := Flush{pairs: make([]pair, 0, len(cache.dirty)), base: cache.base, scans: cache.filter.startScans()}
 	for _, current := range cache.dirty {
 		if current.isDirty && (current.value != nil || current.mayBeStored) {
 			flush.pairs = append(flush.pairs, pair{current.key, current.value})
@@ -42,6 +46,7 @@ func (cache *Cache) FinishFlush() {
 		cache.updateResidence(current)
 	}
 	cache.flushing = nil
+	cache.filter.finishScans()
 }
 
 // WriteTo adds the writes to batch in key order, which a memtable inserts fastest.

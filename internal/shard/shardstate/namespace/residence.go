@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -17,3 +18,6 @@ func GetResidentPrefixes() [][]byte {
 
 // GetEntriesPrefix returns the key prefix of the entries of directory.
 func GetEntriesPrefix(directory volume.InodeID) []byte { return makeEntryKey(directory, "") }
+
+// FilterEntries lets cache learn which names a directory lacks, which every create asks.
+func FilterEntries(cache *kv.Cache) { cache.FilterTable(tableEntries, len(GetEntriesPrefix(0))) }
