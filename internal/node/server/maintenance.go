@@ -83,6 +83,14 @@ func (shards maintenanceShards) View(id volume.ShardID, read func(kv.Reader)) er
 	return nil
 }
 
+func (shards maintenanceShards) ViewInMemory(id volume.ShardID, read func(kv.Reader)) error {
+	replica := shards.host.GetReplica(id)
+	if replica == nil {
+		return shard.ErrUnavailable
+	}
+	return replica.View(read)
+}
+
 func (shards maintenanceShards) Barrier(ctx context.Context, id volume.ShardID) error {
 	replica := shards.host.GetReplica(id)
 	if replica == nil {

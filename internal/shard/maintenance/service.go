@@ -27,6 +27,9 @@ type Shards interface {
 	IsLeader(shard volume.ShardID) bool
 	// View reads a consistent, possibly stale state of shard. It fails if the node has no replica.
 	View(shard volume.ShardID, read func(kv.Reader)) error
+	// ViewInMemory is View for a short read of records that the replica keeps in memory. The replica waits for
+	// read, but need not first store its recent writes, most of which would soon be overwritten or deleted.
+	ViewInMemory(shard volume.ShardID, read func(kv.Reader)) error
 	// Barrier waits until all changes that the node's replica has applied are released.
 	Barrier(ctx context.Context, shard volume.ShardID) error
 	// Execute logs command in any shard, and returns once it is released.
@@ -103,7 +106,7 @@ func Run(ctx context.Context, config Config) {
 // age of log indexes, so that a new leader recovers old items at once.
 func (s *service) poll(ctx context.Context, shard *shardState, running *sync.WaitGroup) {
 	var usage *metapb.Usage
-	if err := s.Shards.View(shard.id, func(store kv.Reader) { usage = namespace.GetUsage(store) }); err != nil {
+	if err := s.Shards.ViewInMemory(shard.id, func(store kv.Reader) { usage = namespace.GetUsage(store) }); err != nil {
 		s.metrics.forgetShard(strconv.Itoa(int(shard.id)))
 		return
 	}

@@ -117,7 +117,11 @@ func (w *worker) run(ctx context.Context) {
 
 func (w *worker) runBatch(ctx context.Context) error {
 	var items []*metapb.QueueItem
-	err := w.Shards.View(w.shard, func(store kv.Reader) {
+	view := w.Shards.View
+	if namespace.IsQueueResident(w.task.queue) {
+		view = w.Shards.ViewInMemory
+	}
+	err := view(w.shard, func(store kv.Reader) {
 		items = namespace.ListQueue(store, w.task.queue, w.cursor, w.end, w.task.batchSize)
 	})
 	if err != nil {

@@ -1,19 +1,25 @@
 package namespace
 
 import (
+	"slices"
+
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/volume"
 )
 
+var residentQueues = []metapb.Queue{metapb.Queue_QUEUE_INTENTS, metapb.Queue_QUEUE_OUTCOMES, metapb.Queue_QUEUE_UPLOADS}
+
+// IsQueueResident reports whether GetResidentPrefixes covers queue.
+func IsQueueResident(queue metapb.Queue) bool { return slices.Contains(residentQueues, queue) }
+
 // GetResidentPrefixes returns the key prefixes of the tables that hold only work in progress.
 func GetResidentPrefixes() [][]byte {
-	return [][]byte{
-		makeKey(tableKeyLocks), makeKey(tableIntents), makeKey(tableRefusals), makeKey(tableUndo), makeKey(tableRollbacks),
-		makeKey(tableQueues, uint64(metapb.Queue_QUEUE_INTENTS)),
-		makeKey(tableQueues, uint64(metapb.Queue_QUEUE_OUTCOMES)),
-		makeKey(tableQueues, uint64(metapb.Queue_QUEUE_UPLOADS)),
+	prefixes := [][]byte{makeKey(tableKeyLocks), makeKey(tableIntents), makeKey(tableRefusals), makeKey(tableUndo), makeKey(tableRollbacks)}
+	for _, queue := range residentQueues {
+		prefixes = append(prefixes, makeKey(tableQueues, uint64(queue)))
 	}
+	return prefixes
 }
 
 // GetEntriesPrefix returns the key prefix of the entries of directory.

@@ -8,6 +8,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,6 +26,9 @@ import (
 // Volume implements maintenance.Shards and fsck.Source. It fails the test if an
 // operation that did not succeed writes anything.
 type Volume struct {
+	// ViewCount counts the calls of View.
+	ViewCount atomic.Int64
+
 	*ChunkStore
 	// ChecksObserver makes every entry compare the whole shard with what it reported to its observer. Set it first.
 	ChecksObserver bool
@@ -198,6 +202,12 @@ func (v *Volume) IsLeader(volume.ShardID) bool { return true }
 
 // View implements maintenance.Shards.
 func (v *Volume) View(id volume.ShardID, read func(kv.Reader)) error {
+	v.ViewCount.Add(1)
+	return v.ViewInMemory(id, read)
+}
+
+// ViewInMemory implements maintenance.Shards.
+func (v *Volume) ViewInMemory(id volume.ShardID, read func(kv.Reader)) error {
 	read(v.snapshot(id))
 	return nil
 }
