@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 	"unsafe"
 
@@ -33,12 +34,50 @@ func transferRaw(call, descriptor uintptr, data []byte) (int, syscall.Errno) {
 	}
 }
 
-func (connection nonblockingConnection) Read(buffer []byte) (size int, err error) {
-	var errno syscall.Errno
-	err = connection.socket.Read(func(descriptor uintptr) bool {
-		size, errno = transferRaw(unix.SYS_READ, descriptor, buffer)
-		return errno != unix.EAGAIN
-	})
+// rawTransfer is one Read or Write. Reusing it with its bound methods saves the allocations of a closure per call.
+type rawTransfer struct {
+	data        []byte
+	size        int
+	errno       syscall.Errno
+	read, write func(descriptor uintptr) (isDone bool)
+}
+
+var rawTransfers = sync.Pool{New: func() any {
+	transfer := &rawTransfer{}
+	transfer.read, transfer.write = transfer.tryRead, transfer.tryWrite
+	return transfer
+}}
+
+func startRawTransfer(data []byte) *rawTransfer {
+	transfer := rawTransfers.Get().(*rawTransfer)
+	transfer.data, transfer.size, transfer.errno = data, 0, 0
+	return transfer
+}
+
+func (transfer *rawTransfer) finish() (size int, errno syscall.Errno) {
+	size, errno, transfer.data = transfer.size, transfer.errno, nil
+	rawTransfers.Put(transfer)
+	return size, errno
+}
+
+func (transfer *rawTransfer) tryRead(descriptor uintptr) (isDone bool) {
+	transfer.size, transfer.errno = transferRaw(unix.SYS_READ, descriptor, transfer.data)
+	return transfer.errno != unix.EAGAIN
+}
+
+func (transfer *rawTransfer) tryWrite(descriptor uintptr) (isDone bool) {
+	for transfer.errno = 0; transfer.size < len(transfer.data) && transfer.errno == 0; {
+		var size int
+		size, transfer.errno = transferRaw(unix.SYS_WRITE, descriptor, transfer.data[transfer.size:])
+		transfer.size += size
+	}
+	return transfer.errno != unix.EAGAIN
+}
+
+func (connection nonblockingConnection) Read(buffer []byte) (int, error) {
+	transfer := startRawTransfer(buffer)
+	err := connection.socket.Read(transfer.read)
+	size, errno := transfer.finish()
 	switch {
 	case err != nil:
 		return 0, err
@@ -50,19 +89,13 @@ func (connection nonblockingConnection) Read(buffer []byte) (size int, err error
 	return size, nil
 }
 
-func (connection nonblockingConnection) Write(data []byte) (writtenSize int, err error) {
+func (connection nonblockingConnection) Write(data []byte) (int, error) {
 	if len(data) > maxRawTransferSize {
 		return connection.TCPConn.Write(data)
 	}
-	var errno syscall.Errno
-	err = connection.socket.Write(func(descriptor uintptr) bool {
-		for errno = 0; writtenSize < len(data) && errno == 0; {
-			var size int
-			size, errno = transferRaw(unix.SYS_WRITE, descriptor, data[writtenSize:])
-			writtenSize += size
-		}
-		return errno != unix.EAGAIN
-	})
+	transfer := startRawTransfer(data)
+	err := connection.socket.Write(transfer.write)
+	writtenSize, errno := transfer.finish()
 	if err == nil && errno != 0 {
 		err = os.NewSyscallError("write", errno)
 	}

@@ -48,6 +48,8 @@ type record struct {
 	isDirty, isFlushing, isPinned, isUsed bool
 	// These say whether the record is in Cache.ordered and Cache.unordered. The latter may hold unpinned ones.
 	isOrdered, isUnordered bool
+	// isDropped is set once the record has left Cache.records.
+	isDropped bool
 }
 
 func (current *record) getSize() int { return recordOverhead + len(current.key) + len(current.value) }
@@ -77,14 +79,12 @@ func (cache *Cache) Get(key []byte) ([]byte, bool) {
 }
 
 // Set implements Writer.
-func (cache *Cache) Set(key, value []byte) {
-	cache.write(key, append([]byte{}, value...))
-	cache.filter.addKey(key)
-}
+func (cache *Cache) Set(key, value []byte) { cache.write(key, append([]byte{}, value...)) }
 
 // Delete implements Writer.
 func (cache *Cache) Delete(key []byte) { cache.write(key, nil) }
 
+// write keeps value. nil deletes the key.
 func (cache *Cache) write(key, value []byte) {
 	cache.detachCursors()
 	current := cache.records[string(key)]
@@ -94,6 +94,9 @@ func (cache *Cache) write(key, value []byte) {
 		current.mayBeStored = resident == nil && !cache.filter.isAbsent(key)
 		current.setResident(resident)
 		cache.records[current.key] = current
+	}
+	if value != nil {
+		cache.filter.addKey(key)
 	}
 	if !current.isDirty {
 		current.isDirty = true
@@ -140,7 +143,8 @@ func (cache *Cache) queueForEviction(current *record) {
 
 // dropRecord forgets an unpinned record. The lists that still point to it ignore it from now on.
 func (cache *Cache) dropRecord(current *record) {
-	if cache.records[current.key] == current {
+	if !current.isDropped {
+		current.isDropped = true
 		delete(cache.records, current.key)
 	}
 	current.setResident(nil)

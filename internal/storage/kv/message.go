@@ -28,5 +28,9 @@ func SetMessage(store Writer, key []byte, message Message) {
 	if err != nil {
 		panic(fmt.Errorf("%w: encode the value of key %x: %w", ErrStorage, key, err))
 	}
-	store.Set(key, value)
+	if cache, isCache := store.(*Cache); isCache && value != nil {
+		cache.write(key, value) // Nothing else refers to value, so it needs no copy.
+	} else {
+		store.Set(key, value)
+	}
 }

@@ -58,7 +58,7 @@ func (replica *replica) commitEarly() bool {
 	}
 	replica.step(&raftpb.Message{
 		Type: raftpb.MsgHeartbeat.Enum(), From: new(replica.leader), To: &replica.id,
-		Term: &term, Commit: &index, Context: []byte(earlyCommitContext),
+		Term: new(term), Commit: new(index), Context: []byte(earlyCommitContext),
 	})
 	return true
 }
