@@ -134,6 +134,7 @@ func (client *Client) Close(ctx context.Context) (err error) {
 // InodeClient is the inode-based API. Its errors are not wrapped in a [fs.PathError].
 // A call on an inode that no longer exists fails with ESTALE.
 type InodeClient struct {
+	clusterID    string
 	pool         *transport.Pool
 	router       *router.Router
 	chunks       *chunkclient.Client
@@ -154,6 +155,9 @@ type InodeClient struct {
 	lockTick atomic.Uint64
 }
 
+// ClusterID identifies the volume, and so the scope of inode numbers.
+func (inodes *InodeClient) ClusterID() string { return inodes.clusterID }
+
 func connectInodeClient(ctx context.Context, endpoint transport.Endpoint, region volume.Region, options *Options) (*InodeClient, error) {
 	initialMap, err := endpoint.Cluster.NewInitialMap()
 	if err != nil {
@@ -173,9 +177,10 @@ func connectInodeClient(ctx context.Context, endpoint transport.Endpoint, region
 	}
 
 	inodes := &InodeClient{
-		pool:     transport.NewPool(endpoint, getClusterMap),
-		cache:    metacache.New(options.CacheSize / 2),
-		notifier: newNotifier(options.Observer),
+		clusterID: endpoint.Cluster.ID,
+		pool:      transport.NewPool(endpoint, getClusterMap),
+		cache:     metacache.New(options.CacheSize / 2),
+		notifier:  newNotifier(options.Observer),
 	}
 	inodes.mappings.observer, _ = options.Observer.(MappingObserver)
 	inodes.chunks = chunkclient.New(chunkclient.Config{

@@ -31,6 +31,9 @@ type Description struct {
 	hasAllExtents bool
 }
 
+// HasAllExtents reports whether [InodeClient.ReadDescribed] reads the content as it was described, instead of the current one.
+func (description *Description) HasAllExtents() bool { return description.hasAllExtents }
+
 // DescribeEntries reads many names of directory with few requests, for bulk scans. It may ignore this client's
 // buffered changes, and show changes that are not yet acknowledged. The result is in the order of names, with nil for an absent one.
 func (inodes *InodeClient) DescribeEntries(ctx context.Context, directory Inode, names []string) ([]*Description, error) {

@@ -8,17 +8,14 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/tools/bench"
 )
 
 func init() { register(groupTest, newPopulateCommand) }
 
 func newPopulateCommand(global *globalOptions) *cobra.Command {
-	var (
-		population bench.Population
-		region     string
-	)
+	var population bench.Population
+	clients := bulkClients{global: global, name: "populate"}
 	command := &cobra.Command{
 		Use:   "populate DESTINATION",
 		Short: "Fill a new directory with many small files, for tests of scale",
@@ -28,21 +25,25 @@ through the same batches as kivo import. "kivo bench namespace" reads and verifi
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			population.Root = arguments[0]
+			ctx := command.Context()
+			connection, err := clients.connect(ctx, nil)
+			if err != nil {
+				return err
+			}
 			var createdCount atomic.Int64
-			return runBulkLoad(command, global, region, func(connection *client.Client, start time.Time) error {
-				describe := func() string {
-					seconds := time.Since(start).Seconds()
-					return fmt.Sprintf("%.1f s: %d files (%.0f/s)", seconds, createdCount.Load(), float64(createdCount.Load())/seconds)
-				}
-				err := runWithProgress(command, describe, func() error { return bench.Populate(command.Context(), connection, population, &createdCount) })
-				_, printErr := fmt.Fprintln(command.OutOrStdout(), describe())
-				return errors.Join(err, printErr)
-			})
+			start := time.Now()
+			describe := func() string {
+				seconds := time.Since(start).Seconds()
+				return fmt.Sprintf("%.1f s: %d files (%.0f/s)", seconds, createdCount.Load(), float64(createdCount.Load())/seconds)
+			}
+			err = runWithProgress(command, describe, func() error { return bench.Populate(ctx, connection, population, &createdCount) })
+			_, printErr := fmt.Fprintln(command.OutOrStdout(), describe())
+			return errors.Join(err, printErr, clients.closeAll(ctx))
 		},
 	}
 	command.Flags().Int64Var(&population.FileCount, "files", 1_000_000, "number of files")
 	command.Flags().Int64Var(&population.FilesPerDirectory, "files-per-directory", 1024, "number of files in each directory")
 	command.Flags().IntVar(&population.FileSize, "file-size", 16, "bytes in each file")
-	command.Flags().StringVar(&region, "region", "", "region that this host is in (default: from the configuration)")
+	clients.addRegionFlag(command.Flags())
 	return command
 }

@@ -24,7 +24,9 @@ const (
 	selinuxAttribute = "security.selinux"
 	// locationAttribute is computed by the mount and not listed.
 	locationAttribute = systemPrefix + "kivo.location"
-	maxLocationSize   = 2 * unix.PathMax
+	// commitAttribute is empty and not listed. Reading it commits the buffered changes, as syncfs would if the kernel forwarded it.
+	commitAttribute = systemPrefix + "kivo.commit"
+	maxLocationSize = 2 * unix.PathMax
 )
 
 // Location says to which cluster and inode a path inside a mount belongs.
@@ -32,8 +34,9 @@ type Location struct {
 	// ConfigPath is the absolute path of the mount's client configuration.
 	ConfigPath string `json:"config_path"`
 	// Region is the region that the mount was given, or empty if the configuration names it.
-	Region string       `json:"region"`
-	Inode  client.Inode `json:"inode"`
+	Region    string       `json:"region"`
+	ClusterID string       `json:"cluster_id"`
+	Inode     client.Inode `json:"inode"`
 }
 
 // GetLocation asks the mount that contains path. It fails if path is not inside a mount.
@@ -47,6 +50,14 @@ func GetLocation(path string) (Location, error) {
 	return location, json.Unmarshal(value[:size], &location)
 }
 
+// CommitBuffered returns once the mount that contains path has committed or lost the changes that it has buffered.
+func CommitBuffered(path string) error {
+	if _, err := unix.Getxattr(path, commitAttribute, nil); err != nil {
+		return fmt.Errorf("commit the mount's buffered changes: %w", err)
+	}
+	return nil
+}
+
 func (handler *handler) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string, buffer []byte) (uint32, fuse.Status) {
 	inode := handler.getInode(header.NodeId)
 	var value []byte
@@ -54,7 +65,9 @@ func (handler *handler) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name 
 	switch {
 	case name == locationAttribute:
 		options := &handler.options.Client
-		value, err = json.Marshal(Location{ConfigPath: options.ConfigPath, Region: options.Region, Inode: inode})
+		value, err = json.Marshal(Location{ConfigPath: options.ConfigPath, Region: options.Region, ClusterID: handler.inodes.ClusterID(), Inode: inode})
+	case name == commitAttribute:
+		err = handler.inodes.CommitBuffered(handler.ctx)
 	case strings.HasPrefix(name, systemPrefix):
 		return 0, fuse.ENOTSUP
 	default:

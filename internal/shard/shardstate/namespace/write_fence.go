@@ -42,9 +42,19 @@ func ListUnleasedTargets(store kv.Reader, shard volume.ShardID, operation *metap
 			add(volume.InodeKey(volume.InodeID(step.Inode)), nil)
 		}
 	}
+	var created volume.Key
 	for _, nested := range operation.GetBatch().GetOperations() {
-		if nested.GetBatch() == nil {
-			targets = append(targets, ListUnleasedTargets(store, shard, nested)...)
+		if nested.GetBatch() != nil {
+			continue
+		}
+		if write := nested.GetWrite(); write.GetCreate() != nil {
+			created = volume.InodeKey(volume.InodeID(write.Inode))
+		}
+		for _, target := range ListUnleasedTargets(store, shard, nested) {
+			// No session has a lease on a file that the batch has just created, and the right to it would cost a log entry.
+			if target.Key != created {
+				targets = append(targets, target)
+			}
 		}
 	}
 	return targets

@@ -1,4 +1,4 @@
-package importer_test
+package transfer_test
 
 import (
 	"context"
@@ -17,15 +17,16 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount"
 	"github.com/kivane/kivo/internal/node/fsck"
 	"github.com/kivane/kivo/internal/testing/testcluster"
 	"github.com/kivane/kivo/internal/testing/testcluster/testclient"
-	"github.com/kivane/kivo/internal/tools/importer"
+	"github.com/kivane/kivo/internal/tools/transfer"
 )
 
 const destination = "/imported/site"
 
-// fixture imports through west, and reads through europe.
+// fixture writes through west, and reads through europe.
 type fixture struct {
 	t              *testing.T
 	cluster        *testcluster.Cluster
@@ -35,12 +36,19 @@ type fixture struct {
 	failures       []string
 }
 
+// runFixture starts with a source that has every kind of inode.
 func runFixture(t *testing.T, test func(*testing.T, *fixture)) {
+	runEmptyFixture(t, func(t *testing.T, f *fixture) {
+		f.fillSource()
+		test(t, f)
+	})
+}
+
+func runEmptyFixture(t *testing.T, test func(*testing.T, *fixture)) {
 	t.Parallel()
 	testcluster.Run(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
 		f := &fixture{t: t, cluster: cluster, source: t.TempDir(), random: rand.NewChaCha8([32]byte{})}
 		f.writer, f.reader = f.connect("west"), f.connect("europe")
-		f.fillSource()
 		test(t, f)
 		report, err := fsck.CheckCluster(t.Context(), cluster.Admin().Endpoint, "", false)
 		require.NoError(t, err)
@@ -50,6 +58,10 @@ func runFixture(t *testing.T, test func(*testing.T, *fixture)) {
 
 func (f *fixture) connect(region string) *client.Client {
 	return testclient.Connect(f.t, f.cluster, region)
+}
+
+func (f *fixture) getWriter(context.Context, *mount.Location) (*client.Client, error) {
+	return f.writer, nil
 }
 
 func (f *fixture) getPath(name string) string { return filepath.Join(f.source, name) }
@@ -95,25 +107,27 @@ func (f *fixture) fillSource() {
 	require.NoError(t, os.Chtimes(f.getPath("wide/file3"), time.Unix(1, 2), time.Unix(-86400, 123456789)))
 }
 
-func (f *fixture) run(ctx context.Context, options importer.Options) (*importer.Progress, error) {
-	options.Source, options.Destination, options.Parallelism = f.source, destination, 16
+// getOptions completes options for a run through the writer.
+func (f *fixture) getOptions(options transfer.Options) transfer.Options {
+	options.Connect, options.Parallelism = f.getWriter, 16
 	options.OnFailure = func(path string, _ error) { f.failures = append(f.failures, strings.TrimPrefix(path, f.source)) }
-	progress := &importer.Progress{}
-	return progress, importer.Run(ctx, f.writer, options, progress)
+	return options
 }
 
-// inodeSummary is what an import must keep. FirstPath is the first name of the inode, in the order of a walk.
+// inodeSummary is what a copy must keep. FirstPath is the first name of the inode, in the order of a walk.
 type inodeSummary struct {
 	Mode, UID, GID, Checksum uint32
 	ModifyTime               int64
 	Xattr, FirstPath         string
 }
 
-func (f *fixture) summarizeSource() map[string]inodeSummary {
+func (f *fixture) summarizeSource() map[string]inodeSummary { return f.summarizeLocal(f.source) }
+
+func (f *fixture) summarizeLocal(root string) map[string]inodeSummary {
 	summaries, firstPaths := map[string]inodeSummary{}, map[uint64]string{}
-	require.NoError(f.t, filepath.Walk(f.source, func(path string, info fs.FileInfo, err error) error {
+	require.NoError(f.t, filepath.Walk(root, func(path string, info fs.FileInfo, err error) error {
 		require.NoError(f.t, err)
-		stat, name := info.Sys().(*syscall.Stat_t), strings.TrimPrefix(path, f.source)
+		stat, name := info.Sys().(*syscall.Stat_t), strings.TrimPrefix(path, root)
 		var content []byte
 		if info.Mode().IsRegular() {
 			content, err = os.ReadFile(path)
@@ -132,10 +146,14 @@ func (f *fixture) summarizeSource() map[string]inodeSummary {
 }
 
 func (f *fixture) summarizeDestination() map[string]inodeSummary {
+	return f.summarizeVolume(destination)
+}
+
+func (f *fixture) summarizeVolume(root string) map[string]inodeSummary {
 	ctx, summaries, firstPaths := f.t.Context(), map[string]inodeSummary{}, map[client.Inode]string{}
 	var walk func(name string)
 	walk = func(name string) {
-		info, err := f.reader.Lstat(ctx, destination+name)
+		info, err := f.reader.Lstat(ctx, root+name)
 		require.NoError(f.t, err)
 		attributes := info.Sys().(*client.Attributes)
 		if _, isSeen := firstPaths[attributes.Inode]; !isSeen {
@@ -143,12 +161,12 @@ func (f *fixture) summarizeDestination() map[string]inodeSummary {
 		}
 		var content []byte
 		if info.Mode().IsRegular() {
-			content, err = f.reader.ReadFile(ctx, destination+name)
-		} else if target, linkErr := f.reader.Readlink(ctx, destination+name); linkErr == nil {
+			content, err = f.reader.ReadFile(ctx, root+name)
+		} else if target, linkErr := f.reader.Readlink(ctx, root+name); linkErr == nil {
 			content = []byte(target)
 		} else if info.IsDir() {
 			var entries []fs.DirEntry
-			entries, err = f.reader.ReadDir(ctx, destination+name)
+			entries, err = f.reader.ReadDir(ctx, root+name)
 			for _, entry := range entries {
 				walk(name + "/" + entry.Name())
 			}
@@ -163,99 +181,4 @@ func (f *fixture) summarizeDestination() map[string]inodeSummary {
 	time.Sleep(4 * time.Second)
 	walk("")
 	return summaries
-}
-
-func (f *fixture) requireImported(options importer.Options) *importer.Progress {
-	f.t.Helper()
-	progress, err := f.run(f.t.Context(), options)
-	require.NoError(f.t, err, "%q", f.failures)
-	require.Equal(f.t, f.summarizeSource(), f.summarizeDestination())
-	return progress
-}
-
-func TestImportKeepsEverything(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
-		progress := f.requireImported(importer.Options{})
-		require.EqualValues(t, 605, progress.Verified.Load())
-		sparse, err := f.reader.Resolve(t.Context(), destination+"/sparse")
-		require.NoError(t, err)
-		require.Less(t, sparse.AllocatedSize, sparse.Size/4)
-
-		progress, err = f.run(t.Context(), importer.Options{})
-		require.NoError(t, err)
-		require.Equal(t, progress.Scanned.Load(), progress.Unchanged.Load())
-	})
-}
-
-func TestInterruptedImportResumes(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
-		interruptionCount := 0
-		for timeout := 200 * time.Millisecond; ; timeout += 50 * time.Millisecond {
-			ctx, cancel := context.WithTimeout(t.Context(), timeout)
-			_, err := f.run(ctx, importer.Options{})
-			if cancel(); err == nil {
-				break
-			}
-			require.Error(t, ctx.Err(), "%v: %q", err, f.failures)
-			interruptionCount++
-		}
-		require.Greater(t, interruptionCount, 2)
-		require.Equal(t, f.summarizeSource(), f.summarizeDestination())
-	})
-}
-
-func TestCatchUpPassAppliesChanges(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
-		_, err := f.run(t.Context(), importer.Options{})
-		require.NoError(t, err)
-		f.writeFile("wide/file10", 7000)
-		f.writeFile("wide/file299", 3)
-		f.writeFile("new/file", 3)
-		f.setXattr("wide/file2", "user.name", "changed")
-		require.NoError(t, os.Chmod(f.getPath("wide/file11"), 0o400))
-		for _, name := range []string{"wide/file12", "wide/file13", "wide/symlink", "hashed/00/link", "hashed/09", "hashed/0a"} {
-			require.NoError(t, os.RemoveAll(f.getPath(name)))
-		}
-		f.writeFile("hashed/0a", 3)
-		f.writeFile("hashed/00/link", 3)
-		f.writeFile("wide/file13/file", 3)
-		require.NoError(t, os.Symlink("elsewhere", f.getPath("wide/symlink")))
-
-		progress, err := f.run(t.Context(), importer.Options{})
-		require.ErrorContains(t, err, "1 paths were not imported")
-		require.Equal(t, []string{"/hashed/0a"}, f.failures, "a directory with content is replaced only on request")
-		require.EqualValues(t, 2, progress.Extra.Load())
-		require.Zero(t, progress.Deleted.Load())
-		require.EqualValues(t, 1, f.requireImported(importer.Options{DeletesExtras: true}).Copied.Load())
-	})
-}
-
-func TestContentComparisonFindsChangeWithSameSizeAndTime(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
-		_, err := f.run(t.Context(), importer.Options{})
-		require.NoError(t, err)
-		for _, name := range []string{"wide/file5", "wide/file250", "large"} {
-			info, err := os.Stat(f.getPath(name))
-			require.NoError(t, err)
-			f.writeFile(name, int(info.Size()))
-			require.NoError(t, os.Chtimes(f.getPath(name), info.ModTime(), info.ModTime()))
-		}
-		require.EqualValues(t, 3, f.requireImported(importer.Options{ComparesContent: true}).Copied.Load())
-
-		f.source = f.getPath("large")
-		_, err = f.run(t.Context(), importer.Options{})
-		require.ErrorIs(t, err, syscall.ENOTDIR)
-	})
-}
-
-func TestImportSurvivesLossOfItsRegionsNodes(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
-		killed := make(chan struct{})
-		time.AfterFunc(300*time.Millisecond, func() {
-			f.cluster.Kill("west")
-			close(killed)
-		})
-		require.EqualValues(t, 605, f.requireImported(importer.Options{}).Verified.Load())
-		<-killed
-	})
 }

@@ -1,0 +1,247 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/kivane/kivo/client"
+)
+
+// target is a directory of the destination.
+type target struct {
+	directory
+	// isChanged is set before any change of its entries, which changes its time.
+	isChanged atomic.Bool
+	// changes has the goroutines that may change its entries, and subtrees those that fill its subdirectories.
+	changes, subtrees sync.WaitGroup
+}
+
+func (parent *target) waitForAll() {
+	parent.changes.Wait()
+	parent.subtrees.Wait()
+}
+
+// item is an inode of the source, and the name that its copy gets.
+type item struct {
+	source *entry
+	parent *target
+	name   string
+	// existing is nil if the destination lacks the name.
+	existing *entry
+	// isOperand is set if the user named source.
+	isOperand bool
+	// links is set if source has several names.
+	links *linkGroup
+	// mustCopy is set if existing cannot serve as the copy, even if it matches.
+	mustCopy bool
+}
+
+// plannedDirectory stands for a directory that a dry run would create. Nothing but its path is used.
+type plannedDirectory struct {
+	directory
+	path displayPath
+}
+
+func (d plannedDirectory) getPath(name string) string { return d.path.getPath(name) }
+func (d plannedDirectory) close()                     {}
+
+var errIntoItself = errors.New("cannot copy a directory into itself")
+
+// startDirectory creates the copy of a directory if it is missing, and starts to fill it.
+func (t *transfer) startDirectory(ctx context.Context, current item) (err error) {
+	isNew := current.existing == nil || !current.existing.IsDirectory()
+	if isNew {
+		if current.existing, isNew, err = t.createDirectory(ctx, current); err != nil {
+			return err
+		}
+	}
+	if current.isOperand && current.existing != nil {
+		t.destinationRoots.Store(current.existing.id, nil)
+	}
+	t.spawn(&current.parent.subtrees, func() {
+		t.reportFailure(ctx, current.source.getPath(), errors.Join(t.fillDirectory(ctx, current, isNew), current.source.checkACL()))
+	})
+	return nil
+}
+
+// createDirectory returns nil in a dry run. isNew is false if another client has created the directory first.
+func (t *transfer) createDirectory(ctx context.Context, current item) (created *entry, isNew bool, err error) {
+	if err := t.freeName(ctx, current); err != nil || t.IsDryRun {
+		return nil, true, err
+	}
+	// The final mode may deny its owner the creation of entries.
+	mode := t.getExpected(current.source).Mode&permissionBits | syscall.S_IRWXU
+	created, err = current.parent.createInode(ctx, current.name, t.describeNewInode(current.source, mode), "")
+	if errors.Is(err, syscall.EEXIST) {
+		if found, _ := describeEntry(ctx, current.parent.directory, current.name); found != nil && found.IsDirectory() {
+			return found, false, nil
+		}
+	}
+	return created, true, describeWriteError(err)
+}
+
+// openTarget opens the copy of a directory.
+func (t *transfer) openTarget(ctx context.Context, current item) (*target, error) {
+	if current.existing == nil {
+		return &target{directory: plannedDirectory{path: displayPath(current.parent.getPath(current.name))}}, nil
+	}
+	isChanged, err := t.makeWritable(ctx, current.existing)
+	if err != nil {
+		return nil, err
+	}
+	opened := &target{}
+	opened.isChanged.Store(isChanged)
+	opened.directory, err = current.existing.openDirectory(ctx)
+	return opened, err
+}
+
+// fillDirectory copies the entries of a directory, and then its attributes, since each new entry changes its time.
+func (t *transfer) fillDirectory(ctx context.Context, current item, isNew bool) error {
+	source, err := current.source.openDirectory(ctx)
+	if err != nil {
+		return describeSourceError(err)
+	}
+	defer source.close()
+	// The operands were checked, but a second mount or a concurrent move can still lead here.
+	if _, isDestination := t.destinationRoots.Load(source.getID()); isDestination {
+		return errIntoItself
+	}
+	children, err := source.listEntries(ctx, "")
+	if err != nil {
+		return describeSourceError(err)
+	}
+	destination, err := t.openTarget(ctx, current)
+	if err != nil {
+		return err
+	}
+	defer destination.close()
+	defer destination.waitForAll()
+	var present []client.DirectoryEntry
+	if !isNew {
+		if present, err = destination.listEntries(ctx, ""); err != nil {
+			return err
+		}
+	}
+	names := make([]string, len(children))
+	for index, child := range children {
+		names[index] = child.Name
+	}
+	isPresent := t.removeExtras(ctx, destination, present, names)
+	for page := range slices.Chunk(names, pageSize) {
+		if ctx.Err() == nil {
+			t.spawn(&destination.changes, func() { t.copyPage(ctx, source, destination, page, isPresent) })
+		}
+	}
+	destination.changes.Wait()
+
+	if !isNew {
+		return t.updateAttributes(ctx, current.source, current.existing, !destination.isChanged.Load() && t.hasAttributes(current.existing, current.source))
+	}
+	if !t.IsDryRun {
+		if err := t.copyAttributes(ctx, current.source, current.existing); err != nil {
+			return err
+		}
+	}
+	t.recordChange(ActionCopy, current.parent, current.name)
+	return nil
+}
+
+// removeExtras starts the removal of the present entries that must go, and returns those that are among the sorted names.
+func (t *transfer) removeExtras(ctx context.Context, destination *target, present []client.DirectoryEntry, names []string) (isPresent map[string]bool) {
+	isPresent = make(map[string]bool, len(present))
+	var extras []client.DirectoryEntry
+	for _, child := range present {
+		if _, isInSource := slices.BinarySearch(names, child.Name); isInSource {
+			isPresent[child.Name] = true
+		} else {
+			extras = append(extras, child)
+		}
+	}
+	if !t.DeletesExtras {
+		leftovers := findLeftovers(extras, names)
+		t.progress.Extra.Add(uint64(len(extras) - len(leftovers)))
+		extras = leftovers
+	}
+	if len(extras) > 0 {
+		t.spawn(&destination.changes, func() { t.removeEntries(ctx, destination, extras) })
+	}
+	return isPresent
+}
+
+// copyPage copies names of one directory.
+func (t *transfer) copyPage(ctx context.Context, source directory, destination *target, names []string, isPresent map[string]bool) {
+	var existing []lookupResult
+	if presentNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !isPresent[name] }); len(presentNames) > 0 {
+		existing = destination.describeEntries(ctx, presentNames)
+	}
+	items := make([]item, 0, len(names))
+	for index, found := range source.describeEntries(ctx, names) {
+		t.progress.Scanned.Add(1)
+		current := item{source: found.entry, parent: destination, name: names[index]}
+		if isPresent[current.name] {
+			current.existing, found.err, existing = existing[0].entry, errors.Join(found.err, existing[0].err), existing[1:]
+		}
+		switch {
+		case found.err != nil:
+			t.reportFailure(ctx, source.getPath(current.name), found.err)
+		case found.entry == nil:
+			t.reportFailure(ctx, source.getPath(current.name), errUnstable)
+		default:
+			items = append(items, current)
+		}
+	}
+	t.copyItems(ctx, destination, items)
+}
+
+// copyItems starts to copy at most pageSize items into destination. Small files share a batch.
+func (t *transfer) copyItems(ctx context.Context, destination *target, items []item) {
+	var batches sync.WaitGroup
+	var batch, newDirectories []item
+	var batchSize uint64
+	// These may wait for the first name of a file, so they start only after all first names of items.
+	var dependents []item
+	startBatch := func() {
+		if full := batch; len(full) > 0 {
+			t.spawn(&batches, func() { t.copyBatch(ctx, full) })
+		}
+		batch, batchSize = nil, 0
+	}
+	for _, current := range items {
+		if ctx.Err() != nil {
+			break
+		}
+		current.mustCopy = t.command == commandCopy
+		switch isFurtherName := t.hardLinks.join(&current); {
+		case isFurtherName || current.source.IsDirectory() && current.existing != nil:
+			dependents = append(dependents, current)
+		case current.source.IsDirectory():
+			newDirectories = append(newDirectories, current)
+		case t.isBatched(current) && !t.mayReuse(current):
+			if batch, batchSize = append(batch, current), batchSize+current.source.Size; batchSize >= maxBatchDataSize {
+				startBatch()
+			}
+		default:
+			t.spawn(&destination.changes, func() { t.copyFile(ctx, current) })
+		}
+	}
+	startBatch()
+	t.startDependents(ctx, dependents)
+	// Files go first, because the subdirectories of a directory without files are placed in other shards.
+	batches.Wait()
+	t.startDependents(ctx, newDirectories)
+}
+
+// startDependents starts to copy directories, and further names of files.
+func (t *transfer) startDependents(ctx context.Context, items []item) {
+	for _, current := range items {
+		start := t.linkFile
+		if current.source.IsDirectory() {
+			start = t.startDirectory
+		}
+		t.spawn(&current.parent.changes, func() { t.reportFailure(ctx, current.source.getPath(), start(ctx, current)) })
+	}
+}

@@ -1,0 +1,192 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"syscall"
+)
+
+const (
+	// blockSize is the unit in which large files are copied and compared.
+	blockSize = 4 << 20
+	// maxAttemptCount bounds the copies of a file that keeps changing.
+	maxAttemptCount = 3
+)
+
+// mayReuse reports whether the attributes of the destination's inode allow it to be the copy.
+func (t *transfer) mayReuse(current item) bool {
+	source, existing := current.source, current.existing
+	switch {
+	case current.mustCopy || existing == nil || existing.getType() != source.getType():
+		return false
+	case existing.LinkCount > source.LinkCount:
+		// Some of its names may be separate files in the source by now.
+		return false
+	case source.isHardLinked() && !t.mayChangeAttributes(existing):
+		// Linux may deny a link to another user's file.
+		return false
+	case source.getType() == syscall.S_IFREG && (existing.Size != source.Size || !existing.ModifyTime.Equal(source.ModifyTime)):
+		return false
+	}
+	return t.canUpdate(existing, source)
+}
+
+// isReusable reports whether the destination's inode needs at most new attributes.
+func (t *transfer) isReusable(ctx context.Context, current item) (bool, error) {
+	isRegular := current.source.getType() == syscall.S_IFREG
+	if mayReuse := t.mayReuse(current); !mayReuse || isRegular && !t.ComparesContent {
+		return mayReuse, nil
+	}
+	isSame, err := t.hasSameContent(ctx, current.source, current.existing)
+	if isSame && isRegular {
+		t.progress.Verified.Add(1)
+	}
+	return isSame, err
+}
+
+// copyFile makes the destination's name hold a copy of a non-directory.
+func (t *transfer) copyFile(ctx context.Context, current item) {
+	switch isReusable, err := t.isReusable(ctx, current); {
+	case err != nil && !errors.Is(err, errUnstable):
+		t.finishFile(ctx, current, nil, err)
+	case isReusable:
+		t.finishFile(ctx, current, current.existing, t.updateAttributes(ctx, current.source, current.existing, t.hasAttributes(current.existing, current.source)))
+	case t.isBatched(current):
+		t.copyBatch(ctx, []item{current})
+	default:
+		t.copyAlone(ctx, current)
+	}
+}
+
+// finishFile records the outcome of a non-directory, exactly once.
+func (t *transfer) finishFile(ctx context.Context, current item, copied *entry, err error) {
+	if group := current.links; group != nil {
+		group.copied, group.err = copied, err
+		close(group.done)
+	}
+	if err == nil {
+		err = current.source.checkACL()
+	}
+	t.reportFailure(ctx, current.source.getPath(), describeWriteError(err))
+}
+
+// copyAlone copies a non-directory outside a batch. It starts again if the source changes, or another run removes the temporary file.
+func (t *transfer) copyAlone(ctx context.Context, current item) {
+	var copied *entry
+	var err error
+	for attempt := 1; ; attempt++ {
+		// A symbolic link or special file has its content from the start.
+		isDirect := current.existing == nil && current.source.getType() != syscall.S_IFREG
+		err = t.publishInode(ctx, current, isDirect, func(name string) (err error) {
+			if copied, err = t.createCopy(ctx, current, name, attempt == maxAttemptCount); err == nil {
+				err = t.copyAttributes(ctx, current.source, copied)
+			}
+			return err
+		})
+		if t.command == commandImport || attempt == maxAttemptCount || !errors.Is(err, errUnstable) && !isAbsent(err) {
+			break
+		}
+		source, _ := describeEntry(ctx, current.source.parent, current.source.name)
+		if source == nil || source.getType() != current.source.getType() {
+			break
+		}
+		current.source = source
+	}
+	if err == nil {
+		if t.recordChange(ActionCopy, current.parent, current.name); copied != nil {
+			copied.name = current.name
+		} else if current.source.getType() == syscall.S_IFREG {
+			t.progress.CopiedBytes.Add(current.source.Size)
+		}
+		err = t.verifyCopies(ctx, []item{current})[0]
+	}
+	t.finishFile(ctx, current, copied, err)
+}
+
+// createCopy creates the copy under name, without its final attributes. acceptsGrowth is that of checkUnchanged.
+func (t *transfer) createCopy(ctx context.Context, current item, name string, acceptsGrowth bool) (_ *entry, err error) {
+	source, initial := current.source, t.describeNewInode(current.source, 0o600)
+	if source.getType() != syscall.S_IFREG {
+		var symlinkTarget string
+		if source.getType() == syscall.S_IFLNK {
+			if symlinkTarget, err = source.parent.readLink(ctx, source); err != nil {
+				return nil, describeSourceError(err)
+			}
+		}
+		return current.parent.createInode(ctx, name, initial, symlinkTarget)
+	}
+	reader, err := source.parent.openFile(ctx, source)
+	if err != nil {
+		return nil, describeSourceError(err)
+	}
+	defer reader.close()
+	writer, created, err := current.parent.createFile(ctx, name, initial)
+	if err != nil {
+		return nil, err
+	}
+	defer writer.close()
+	if err := t.copyContent(ctx, reader, writer, int64(source.Size)); err != nil {
+		return nil, err
+	}
+	if err := checkUnchanged(ctx, reader, source, acceptsGrowth); err != nil {
+		return nil, err
+	}
+	return created, writer.finish(ctx, int64(source.Size))
+}
+
+// copyContent keeps holes.
+func (t *transfer) copyContent(ctx context.Context, reader fileReader, writer fileWriter, size int64) error {
+	bufferSize := min(blockSize, size)
+	if err := t.memory.Acquire(ctx, bufferSize); err != nil {
+		return err
+	}
+	defer t.memory.Release(bufferSize)
+	buffer := make([]byte, bufferSize)
+	for offset, dataEnd := int64(0), int64(0); offset < size; {
+		err := ctx.Err()
+		if err != nil {
+			return err
+		}
+		if offset >= dataEnd {
+			if offset, dataEnd, err = findData(ctx, reader, offset, size); err != nil {
+				return err
+			}
+			continue
+		}
+		block := buffer[:min(blockSize, dataEnd-offset)]
+		if err := reader.readRange(ctx, block, offset); err != nil {
+			return err
+		}
+		if err := writer.writeRange(ctx, block, offset); err != nil {
+			return err
+		}
+		offset += int64(len(block))
+		t.progress.CopiedBytes.Add(uint64(len(block)))
+	}
+	return nil
+}
+
+// findData returns the first range of data in [offset, size), or an empty one at size.
+func findData(ctx context.Context, reader fileReader, offset, size int64) (start, end int64, err error) {
+	if start, err = reader.seekSparse(ctx, offset, true); err == nil && start < size {
+		end, err = reader.seekSparse(ctx, start, false)
+	}
+	if errors.Is(err, syscall.ENXIO) || err == nil && start >= size {
+		return size, size, nil
+	}
+	return start, min(end, size), err
+}
+
+// checkUnchanged returns errUnstable unless reader has read source as it was described.
+// If acceptsGrowth, it takes a larger file for a log, whose earlier content is the described one.
+func checkUnchanged(ctx context.Context, reader fileReader, source *entry, acceptsGrowth bool) error {
+	current, err := reader.getAttributes(ctx)
+	if err != nil {
+		return describeSourceError(err)
+	}
+	isSame := current.Size == source.Size && current.ChangeTime.Equal(source.ChangeTime) && current.ContentVersion == source.ContentVersion
+	if current.Inode == source.Inode && (isSame || acceptsGrowth && current.Size > source.Size) {
+		return nil
+	}
+	return errUnstable
+}

@@ -1,0 +1,67 @@
+package transfer
+
+import (
+	"context"
+	"fmt"
+	"sync"
+)
+
+// linkGroup is a source inode with several names. The first name that the run reaches copies it.
+type linkGroup struct {
+	// copied and err are set before done is closed. copied is nil in a dry run, unless the destination's inode is reused.
+	done   chan struct{}
+	copied *entry
+	err    error
+	// nameCount is guarded by hardLinkTable.mu.
+	nameCount uint32
+}
+
+type hardLinkTable struct {
+	mu sync.Mutex
+	// groups holds the inodes with names that the run has yet to reach.
+	groups map[fileID]*linkGroup
+	// isTaken marks the destination inodes that some group has reused.
+	isTaken map[fileID]bool
+}
+
+// join sets the group of current, if it has one, and reports whether another name came first. The first may reuse
+// the destination's inode unless another group has, which happens when the source's links have changed.
+func (table *hardLinkTable) join(current *item) (isFurtherName bool) {
+	source := current.source
+	if !source.isHardLinked() {
+		return false
+	}
+	table.mu.Lock()
+	defer table.mu.Unlock()
+	if table.groups == nil {
+		table.groups, table.isTaken = map[fileID]*linkGroup{}, map[fileID]bool{}
+	}
+	if current.links, isFurtherName = table.groups[source.id]; !isFurtherName {
+		current.links = &linkGroup{done: make(chan struct{})}
+		table.groups[source.id] = current.links
+		if existing := current.existing; existing != nil {
+			current.mustCopy, table.isTaken[existing.id] = current.mustCopy || table.isTaken[existing.id], true
+		}
+	}
+	if current.links.nameCount++; current.links.nameCount >= source.LinkCount {
+		delete(table.groups, source.id)
+	}
+	return isFurtherName
+}
+
+// linkFile gives the copy of a file a further name.
+func (t *transfer) linkFile(ctx context.Context, current item) error {
+	group := current.links
+	if <-group.done; group.err != nil {
+		return fmt.Errorf("another name of the file failed: %w", group.err)
+	}
+	if current.existing != nil && group.copied != nil && current.existing.id == group.copied.id {
+		t.progress.Unchanged.Add(1)
+		return nil
+	}
+	err := t.publishInode(ctx, current, current.existing == nil, func(name string) error { return current.parent.link(ctx, group.copied, name) })
+	if err == nil {
+		t.recordChange(ActionCopy, current.parent, current.name)
+	}
+	return err
+}

@@ -1,0 +1,226 @@
+// Package transfer copies, synchronizes and removes trees in parallel, with many small files in each commit.
+//
+// A run keeps no state of its own. A file gets its name only when it is complete and has its
+// modification time, so a file whose size and time match the source is done. Running a
+// synchronization again therefore both resumes it and catches up.
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// Bounds of Options.Parallelism.
+const (
+	DefaultParallelism = 512
+	MaxParallelism     = 8192
+)
+
+const (
+	// pageSize is the number of names that one worker handles, and the most files in one batch.
+	pageSize = 256
+	// maxBufferedSize bounds the file data that is held in memory, in bytes.
+	maxBufferedSize = 256 << 20
+	// maxVerifiedSize bounds the buffers of comparisons, in bytes.
+	maxVerifiedSize = 128 << 20
+	// maxShardPageCount bounds the pages that one shard has yet to apply, so that other clients' operations and lease renewals wait little.
+	maxShardPageCount = 8
+	// maxReadPageCount bounds the pages that are being read, in all shards.
+	maxReadPageCount = 32
+	// maxFailureCount is the number of failed paths after which a run stops.
+	maxFailureCount = 1000
+)
+
+// Action is a kind of change of the destination.
+type Action string
+
+// The actions that Options.OnChange reports.
+const (
+	ActionCopy   Action = "copy"
+	ActionUpdate Action = "update"
+	ActionDelete Action = "delete"
+)
+
+// Options describe one run. Calls of the callbacks are serialized, and each may be nil.
+type Options struct {
+	// Connect returns a client of the volume at location, or of the configured one if that is nil. The caller closes it after the run.
+	Connect ConnectFunc
+	// User, if not nil, is the unprivileged user of this process, whose permissions then apply in the volume too. Its first group is the primary one.
+	User *client.Caller
+	// Parallelism bounds the directories, batches and large files in progress.
+	Parallelism int
+	// IsRecursive lets Copy and Remove accept directories. Without it, Copy follows a source that is a symbolic link.
+	IsRecursive bool
+	// IsExactDestination makes Copy treat an existing directory as the copy, not as its parent.
+	IsExactDestination bool
+	// IgnoresMissing makes Remove accept paths that do not exist.
+	IgnoresMissing bool
+	// DeletesExtras removes what the source lacks, and lets a non-directory replace a non-empty directory.
+	DeletesExtras bool
+	// ComparesContent also reads the files whose size and time match, and copies those that differ.
+	ComparesContent bool
+	// SkipsVerification keeps Import from reading back what it copied.
+	SkipsVerification bool
+	// IsDryRun counts and reports changes without making them.
+	IsDryRun bool
+
+	// OnChange is called for each changed path of the destination.
+	OnChange func(action Action, path string)
+	// OnFailure is called for each path that failed.
+	OnFailure func(path string, err error)
+	// OnFallback is called for a path in a mount that is accessed by system calls, without batches.
+	OnFallback func(path string, reason error)
+}
+
+// Progress counts paths, unless named otherwise. It may be read during the run.
+type Progress struct {
+	Scanned, Copied, Updated, Unchanged, Deleted, Verified, Failed atomic.Uint64
+	// Extra paths exist only in the destination, and were left there.
+	Extra atomic.Uint64
+	// Unstable paths changed or vanished in the source while Import copied them. The next pass catches up with them.
+	Unstable    atomic.Uint64
+	CopiedBytes atomic.Uint64
+}
+
+// command selects the rules in which the entry points differ.
+type command int
+
+const (
+	// commandCopy copies every file, and replaces no directory by a non-directory or the reverse.
+	commandCopy command = iota
+	// commandSync skips files that match.
+	commandSync
+	// commandImport is commandSync that verifies, and leaves unstable paths to the next pass.
+	commandImport
+	commandRemove
+)
+
+type transfer struct {
+	Options
+	command  command
+	progress *Progress
+	abort    context.CancelCauseFunc
+	// workers has one element for each goroutine in progress.
+	workers chan struct{}
+	// memory and verifyMemory count bytes. They are apart, so that no small read queues behind a batch.
+	memory, verifyMemory *semaphore.Weighted
+	load                 volumeLoad
+	hardLinks            hardLinkTable
+	// opened holds the directories that the operands name, by path. Only the goroutine of the entry point uses it.
+	opened map[string]directory
+	// destinationRoots has the fileID of each directory that an operand is copied to.
+	destinationRoots sync.Map
+	callbackMu       sync.Mutex
+}
+
+// volumeLoad limits requests. Both semaphores count names.
+type volumeLoad struct {
+	reads  *semaphore.Weighted
+	shards [volume.MaxShardCount]*semaphore.Weighted
+}
+
+// runCommand calls start, which returns an error only before it has changed anything. The run
+// continues past paths that fail, and then returns an error that counts them.
+func runCommand(ctx context.Context, command command, options Options, progress *Progress, start func(context.Context, *transfer) error) error {
+	if options.Parallelism < 1 || options.Parallelism > MaxParallelism {
+		return fmt.Errorf("parallelism is %d: expected 1 to %d", options.Parallelism, MaxParallelism)
+	}
+	if options.User != nil {
+		ctx = client.WithCaller(ctx, *options.User)
+	}
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	t := &transfer{
+		Options: options, command: command, progress: progress, abort: abort, opened: map[string]directory{},
+		workers: make(chan struct{}, options.Parallelism-1), memory: semaphore.NewWeighted(maxBufferedSize),
+		verifyMemory: semaphore.NewWeighted(maxVerifiedSize), load: volumeLoad{reads: semaphore.NewWeighted(maxReadPageCount * pageSize)},
+	}
+	for shard := range t.load.shards {
+		t.load.shards[shard] = semaphore.NewWeighted(maxShardPageCount * pageSize)
+	}
+	err := start(ctx, t)
+	for _, opened := range t.opened {
+		opened.close()
+	}
+	switch count := progress.Failed.Load(); {
+	case ctx.Err() != nil:
+		return fmt.Errorf("stopped early, and running the command again completes it: %w", context.Cause(ctx))
+	case err == nil && count > 0:
+		return fmt.Errorf("%d paths were not %s", count, [...]string{"copied", "synchronized", "imported", "removed"}[command])
+	}
+	return err
+}
+
+// spawn runs work in a new goroutine of group if a worker is free, and otherwise
+// in the caller's. Nothing waits for a worker, so the recursion cannot deadlock.
+func (t *transfer) spawn(group *sync.WaitGroup, work func()) {
+	select {
+	case t.workers <- struct{}{}:
+		group.Go(func() {
+			defer func() { <-t.workers }()
+			work()
+		})
+	default:
+		work()
+	}
+}
+
+// recordChange counts a change of name in parent, which has happened unless the run is dry.
+func (t *transfer) recordChange(action Action, parent directory, name string) {
+	switch action {
+	case ActionCopy:
+		t.progress.Copied.Add(1)
+	case ActionUpdate:
+		t.progress.Updated.Add(1)
+	case ActionDelete:
+		t.progress.Deleted.Add(1)
+	}
+	if t.OnChange != nil {
+		t.callbackMu.Lock()
+		defer t.callbackMu.Unlock()
+		t.OnChange(action, parent.getPath(name))
+	}
+}
+
+// errUnstable means that the source changed while it was read.
+var errUnstable = errors.New("the source changed or vanished while it was read")
+
+// reportFailure counts err, unless it is nil, as the outcome of path.
+func (t *transfer) reportFailure(ctx context.Context, path string, err error) {
+	switch {
+	case err == nil || ctx.Err() != nil:
+		return
+	case errors.Is(err, errUnstable) && t.command == commandImport:
+		t.progress.Unstable.Add(1)
+		return
+	}
+	t.callbackMu.Lock()
+	defer t.callbackMu.Unlock()
+	if t.OnFailure != nil {
+		t.OnFailure(path, err)
+	}
+	if count := t.progress.Failed.Add(1); count >= maxFailureCount {
+		t.abort(fmt.Errorf("%d paths failed", count))
+	} else if errors.Is(err, errDestinationFull) {
+		t.abort(errDestinationFull)
+	}
+}
+
+var errDestinationFull = errors.New("the destination is full")
+
+// describeWriteError tells a full destination apart from an inode's limit on extended attributes, which has the same errno.
+func describeWriteError(err error) error {
+	if errors.Is(err, syscall.ENOSPC) {
+		return errDestinationFull
+	}
+	return err
+}
