@@ -45,6 +45,8 @@ It runs on the dev cluster in --dir, unless --mount or --region is given. Files 
   spool        deliver a job by rename, append a record, claim a job by rename
   bulk         save 64 MiB files
   publisher    a mix of cached code, image reads, uploads, a spool, locked sessions and fsyncs
+  programs     the calls of WordPress, PHP, Maildir, tar and rsync, in directories of one region
+  programs-shared  the same, from all regions in one directory per program
   namespace    saves, and cold reads of the trees that kivo populate has made`,
 		Example: `  kivo bench save --rate 200
   kivo bench spool --api --clients 100 --rotate 1s

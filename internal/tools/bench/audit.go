@@ -25,7 +25,7 @@ type receiptKind uint8
 const (
 	savedFile          receiptKind = iota // Name is the file
 	syncedRange                           // Size bytes at Offset of the file Name
-	appendedRecord                        // Name is the record's key
+	appendedRecord                        // the file Name has the record of Key
 	deliveredJob                          // Name is the job
 	claimedJob                            // Name is the job
 	incrementedCounter                    // the counter in the file Name was set to Offset
@@ -34,7 +34,7 @@ const (
 // receipt records a change that was acknowledged to a client.
 type receipt struct {
 	Kind         receiptKind
-	Name         string
+	Name, Key    string
 	Offset, Size int64
 }
 
@@ -64,11 +64,7 @@ func auditReceipts(ctx context.Context, config *Config, volumes []fileSystem, re
 	}
 	a.checkEachFile(byKind[syncedRange], checkRanges)
 	a.checkEachFile(byKind[incrementedCounter], checkCounter)
-	if records := byKind[appendedRecord]; len(records) > 0 {
-		a.startCheck(func(volume fileSystem) error {
-			return a.readFile(volume, sharedAppendFile, func(opened file) error { return checkRecords(opened, records) })
-		})
-	}
+	a.checkEachFile(byKind[appendedRecord], checkRecords)
 	a.startCheck(func(volume fileSystem) error {
 		return a.checkSpools(volume, config.SpoolCount, byKind[deliveredJob], byKind[claimedJob])
 	})
@@ -154,8 +150,8 @@ func checkRecords(opened file, records []receipt) error {
 		isSeen[key] = true
 	}
 	for _, appended := range records {
-		if !isSeen[appended.Name] {
-			return fmt.Errorf("%w: record %s is missing", errWrongAnswer, appended.Name)
+		if !isSeen[appended.Key] {
+			return fmt.Errorf("%w: record %s is missing", errWrongAnswer, appended.Key)
 		}
 	}
 	return nil

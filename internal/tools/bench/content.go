@@ -53,18 +53,26 @@ func getFileSize(name string) int64 {
 
 // saveFile creates name with its content. flags are added to those of a plain create.
 func saveFile(volume fileSystem, name string, flags int) error {
+	return saveContent(volume, name, name, flags)
+}
+
+// saveContent is saveFile for a file that will be renamed to finalName.
+func saveContent(volume fileSystem, name, finalName string, flags int) error {
+	return useFile(volume, name, os.O_WRONLY|os.O_CREATE|flags, func(opened file) error { return writeContent(opened, finalName) })
+}
+
+// writeContent writes the content of name.
+func writeContent(opened file, name string) error {
 	buffer := transferBuffers.Get().(*[transferSize]byte)
 	defer transferBuffers.Put(buffer)
-	return useFile(volume, name, os.O_WRONLY|os.O_CREATE|flags, func(opened file) error {
-		for offset, size := int64(0), getFileSize(name); offset < size; offset += transferSize {
-			data := buffer[:min(transferSize, size-offset)]
-			generateContent(data, getContentKey(name), offset)
-			if _, err := opened.Write(data); err != nil {
-				return err
-			}
+	for offset, size := int64(0), getFileSize(name); offset < size; offset += transferSize {
+		data := buffer[:min(transferSize, size-offset)]
+		generateContent(data, getContentKey(name), offset)
+		if _, err := opened.Write(data); err != nil {
+			return err
 		}
-		return nil
-	})
+	}
+	return nil
 }
 
 // verifyRange checks that name has its content in [offset, offset+size).

@@ -34,7 +34,10 @@ type fileSystem interface {
 	ReadDir(name string) ([]fs.DirEntry, error)
 	MkdirAll(name string) error
 	Rename(oldName, newName string) error
+	Link(oldName, newName string) error
 	Remove(name string) error
+	Chmod(name string, mode fs.FileMode) error
+	SetTimes(name string, value time.Time) error
 	Close() error
 }
 
@@ -71,6 +74,18 @@ func (m mountFileSystem) Rename(oldName, newName string) error {
 			return os.NewSyscallError("rename", err)
 		}
 	}
+}
+
+func (m mountFileSystem) Link(oldName, newName string) error {
+	return os.Link(m.getPath(oldName), m.getPath(newName))
+}
+
+func (m mountFileSystem) Chmod(name string, mode fs.FileMode) error {
+	return os.Chmod(m.getPath(name), mode)
+}
+
+func (m mountFileSystem) SetTimes(name string, value time.Time) error {
+	return os.Chtimes(m.getPath(name), value, value)
 }
 
 func (m mountFileSystem) Stat(name string) (fs.FileInfo, error) { return os.Stat(m.getPath(name)) }
@@ -114,6 +129,18 @@ func (a *apiFileSystem) Remove(name string) error   { return a.session.Remove(a.
 
 func (a *apiFileSystem) Rename(oldName, newName string) error {
 	return a.session.Rename(a.ctx, oldName, newName)
+}
+
+func (a *apiFileSystem) Link(oldName, newName string) error {
+	return a.session.Link(a.ctx, oldName, newName)
+}
+
+func (a *apiFileSystem) Chmod(name string, mode fs.FileMode) error {
+	return a.session.Chmod(a.ctx, name, mode)
+}
+
+func (a *apiFileSystem) SetTimes(name string, value time.Time) error {
+	return a.session.Chtimes(a.ctx, name, value, value)
 }
 
 func (a *apiFileSystem) Close() error {

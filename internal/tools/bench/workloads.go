@@ -43,6 +43,13 @@ var floors = map[operation]floor{
 	claimOperation:      {commitCount: 1, sharedLookupCount: 1},
 	deleteOperation:     {commitCount: 1},
 	sessionOperation:    {commitCount: 2},
+	wordPressOperation:  {commitCount: imageSizeCount},
+	phpSessionOperation: {commitCount: 1},
+	tempnamOperation:    {commitCount: 4},
+	maildirOperation:    {commitCount: 5},
+	logOperation:        {commitCount: 1},
+	untarOperation:      {commitCount: 2},
+	rsyncOperation:      {commitCount: 5},
 }
 
 const (
@@ -85,6 +92,9 @@ var workloads = map[string]workload{
 	"spool":       {headline: deliverOperation, requests: []weightedRequest{{1, runSpoolCycle}}},
 	"publisher":   publisherWorkload,
 	"namespace":   namespaceWorkload,
+
+	"programs":        newProgramsWorkload(func(region string) string { return region + "/programs" }),
+	"programs-shared": newProgramsWorkload(func(string) string { return "shared/programs" }),
 }
 
 func (w workload) chooseRequest(random *rand.Rand) func(*request) {
@@ -204,6 +214,6 @@ func appendRecord(r *request) {
 		_, err := current.Write(encodeRecord(r.id))
 		return err
 	}) {
-		r.reporter.addReceipt(receipt{Kind: appendedRecord, Name: r.id})
+		r.reporter.addReceipt(receipt{Kind: appendedRecord, Name: sharedAppendFile, Key: r.id})
 	}
 }
