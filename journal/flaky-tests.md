@@ -10,7 +10,7 @@ All figures are from a busy 32-core host (load 80 to 240).
 |---|---|
 | Repeat each test with the race detector | Too slow: one pass took 4,200 s of process time, against 850 s without. It found nothing. |
 | Repeat with `-overlay` setting the runtime's `randomizeScheduler`, which only the race detector sets otherwise | Three tests in two runs of 78,000 and 101,000 executions. The median test ran about 30 times in each. |
-| Also yield at one in eight `Mutex.Lock` calls | Used with the next method. |
+| Also yield at one in eight `Mutex.Lock` calls | No failure in 90,000 executions after the first four fixes below. |
 | Print each numeric assertion's distance from its bound, and rank by standard deviations | Ranked the watchdog's test after 18 passes. Repeating it then gave 2 failures in 144. |
 | Repeat the tests on real mounts 3 to 8 times | No failure. |
 | `GOGC=800`, to fit more runs | Twice as slow in one trial, with five times the system time. |
@@ -26,5 +26,8 @@ The goal was to see rates of 1 in 500. Only the cheapest tests ran that often; t
 | `TestLeaseIsCountedFromTheSendTimeOfItsHeartbeat` | 3 of 414 | Test. The late reply tied with a tick, which then sent the next heartbeat. | The reply falls between ticks: 0 of 3,025. With the lease counted from the reply, 20 of 20 fail. |
 | `TestSmallAppendsAreMerged` | 13 of 58 | Product. Two merges of one batch shared an extent, and apply ignored the second. Under a backlog, 0.9 to 1.2 MB of a 2 MB file stayed inline for good. | Disjoint runs: 0 of 69, half of them with a backlog. |
 | `TestWatchdogGivesUpOnUnreadRequests` | 2 of 144 | Product. A refused split was retried once, after 200 ms, and the next level could wait 200 ms again. | A retry every 10 ms. The report came at 400 ms in 2 of 795 runs before, and before 220 ms in all 714 after. |
+
+Two bounds are close but never failed. `TestWritersShiftAwayFromASlowNodeAndReturn` is 4.4 standard deviations from its bound (80 runs).
+`TestRefillIsThrottledAndReportsItsBacklog` allows an error of 0.5, and its largest was 0.444 in each of four samples (205 runs).
 
 A test in virtual time should change state between the product's ticks, or call `synctest.Wait` first.
