@@ -35,3 +35,12 @@ With one node per region in one process, on a busy host:
 | Read of a file whose writer died, with one node's syncs hung | over 90 s | 3.3 to 3.4 s, as with that node killed |
 
 The figures before are those of the defect report.
+
+## Calls between nodes
+
+A recording on virtual machines, with three nodes per region and one disk of the hub limited to 10 operations/s for 28 s, had renames of 44 s.
+The five shards of that node had a new leader after 2.4 s. But a node that called another shard always began with its own region's replica, and
+gave it 6 s, while the callers' own timeouts were 4 and 6 s. So intents were not recovered and expired sessions were not fenced until the disk
+returned. The existing test had one node per region, where the caller's own node is the hung one and leads nothing.
+
+The next region's replica is now called after 1 s, while the first attempt continues. A dead client's lock was not released in 60 s before, and is after about 14 s.
