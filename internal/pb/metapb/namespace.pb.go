@@ -3081,7 +3081,9 @@ type InodeRecord struct {
 	// The bytes that have died in surviving chunks since the last QUEUE_REWRITES item.
 	DeadSize uint64 `protobuf:"varint,15,opt,name=dead_size,json=deadSize,proto3" json:"dead_size,omitempty"`
 	// The first parent of a regular file, once it has another one or none.
-	FirstParent   uint64 `protobuf:"fixed64,14,opt,name=first_parent,json=firstParent,proto3" json:"first_parent,omitempty"`
+	FirstParent uint64 `protobuf:"fixed64,14,opt,name=first_parent,json=firstParent,proto3" json:"first_parent,omitempty"`
+	// A directory with another entry for the inode than that in attributes.parent, or 0. It becomes the parent when that entry is removed.
+	NextParent    uint64 `protobuf:"fixed64,21,opt,name=next_parent,json=nextParent,proto3" json:"next_parent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3224,6 +3226,13 @@ func (x *InodeRecord) GetDeadSize() uint64 {
 func (x *InodeRecord) GetFirstParent() uint64 {
 	if x != nil {
 		return x.FirstParent
+	}
+	return 0
+}
+
+func (x *InodeRecord) GetNextParent() uint64 {
+	if x != nil {
+		return x.NextParent
 	}
 	return 0
 }
@@ -3947,7 +3956,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x16NamespaceCommandResult\x123\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x1b.kivo.meta.TransactionStateR\x06states\x12#\n" +
 	"\ris_referenced\x18\x02 \x03(\bR\fisReferenced\x12.\n" +
-	"\x13first_merge_counter\x18\x03 \x01(\x04R\x11firstMergeCounter\"\xb3\x05\n" +
+	"\x13first_merge_counter\x18\x03 \x01(\x04R\x11firstMergeCounter\"\xd4\x05\n" +
 	"\vInodeRecord\x125\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x15.kivo.meta.AttributesR\n" +
@@ -3972,7 +3981,9 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\vlast_append\x18\r \x01(\v2\x14.kivo.meta.LastWriteR\n" +
 	"lastAppend\x12\x1b\n" +
 	"\tdead_size\x18\x0f \x01(\x04R\bdeadSize\x12!\n" +
-	"\ffirst_parent\x18\x0e \x01(\x06R\vfirstParent\"v\n" +
+	"\ffirst_parent\x18\x0e \x01(\x06R\vfirstParent\x12\x1f\n" +
+	"\vnext_parent\x18\x15 \x01(\x06R\n" +
+	"nextParent\"v\n" +
 	"\fPendingWrite\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x124\n" +

@@ -1059,6 +1059,7 @@ func (m *InodeRecord) CloneVT() *InodeRecord {
 	r.LastAppend = m.LastAppend.CloneVT()
 	r.DeadSize = m.DeadSize
 	r.FirstParent = m.FirstParent
+	r.NextParent = m.NextParent
 	if rhs := m.Layers; rhs != nil {
 		tmpContainer := make([]*LayerRange, len(rhs))
 		for k, v := range rhs {
@@ -3976,6 +3977,14 @@ func (m *InodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NextParent != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NextParent))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa9
+	}
 	if m.LastLoss != nil {
 		size, err := m.LastLoss.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5696,6 +5705,9 @@ func (m *InodeRecord) SizeVT() (n int) {
 	if m.LastLoss != nil {
 		l = m.LastLoss.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NextParent != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12986,6 +12998,16 @@ func (m *InodeRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextParent", wireType)
+			}
+			m.NextParent = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NextParent = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

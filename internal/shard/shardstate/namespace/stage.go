@@ -198,15 +198,31 @@ func (s *stage) changeLinks(change posix.LinkChange) syscall.Errno {
 	if change.To != 0 && !s.isLocal(change.To) {
 		record.RemoteLinkCount++
 	}
-	if attributes := record.Attributes; attributes.Parent == uint64(change.From) || attributes.Parent == 0 {
-		if s.Version >= volume.ClusterVersion2 && record.fileType() == syscall.S_IFREG && attributes.Parent != uint64(change.To) {
-			record.FirstParent = cmp.Or(record.FirstParent, attributes.Parent)
-		}
-		attributes.Parent = uint64(change.To)
-	}
+	s.changeParent(record, change)
 	s.touchInode(record)
 	s.linked = append(s.linked, record)
 	return 0
+}
+
+// changeParent keeps a file that is published by link and unlink in its directory's subtree. Without a parent, the hub would own it.
+func (s *stage) changeParent(record *inodeRecord, change posix.LinkChange) {
+	from, to, parent := uint64(change.From), uint64(change.To), record.Attributes.Parent
+	switch {
+	case s.Version < volume.ClusterVersion2:
+		if parent == from || parent == 0 {
+			record.Attributes.Parent = to
+		}
+		return
+	case parent == from && from != 0 && to == 0:
+		record.Attributes.Parent, record.NextParent = record.NextParent, 0
+	case parent == from || parent == 0:
+		record.Attributes.Parent = to
+	case record.NextParent == from || to != 0:
+		record.NextParent = to
+	}
+	if record.fileType() == syscall.S_IFREG && record.Attributes.Parent != parent {
+		record.FirstParent = cmp.Or(record.FirstParent, parent)
+	}
 }
 
 func (s *stage) changeFileLinkCount(record *inodeRecord, change posix.LinkChange) syscall.Errno {
