@@ -52,6 +52,7 @@ func (replica *Replica) IsAdvanceDue() bool { return replica.schedule.pending !=
 func (replica *Replica) Advance(now time.Time) {
 	replica.now = now
 	due := replica.schedule.take(now)
+	replica.publishLeaseStatus()
 	if replica.state == nil {
 		return
 	}
@@ -71,7 +72,7 @@ func (replica *Replica) Advance(now time.Time) {
 		replica.finishReleased()
 	}
 	if due&triggerTick != 0 {
-		replica.observeLag(now)
+		replica.window.observePeers(replica.appliedIndex, replica.state.Regions.GetActive().Without(replica.Region), &replica.progress.peers, now)
 	}
 	if due&triggerApply != 0 {
 		replica.resumeReads(nil, now)

@@ -56,6 +56,14 @@ func DecodeCommitted(entries []raftgroup.Entry) Committed {
 	return Committed{entries, decoded}
 }
 
+// Len returns the number of entries.
+func (batch Committed) Len() int { return len(batch.entries) }
+
+// SplitFirst returns the first entry, and the others.
+func (batch Committed) SplitFirst() (first, rest Committed) {
+	return Committed{batch.entries[:1], batch.decoded[:1]}, Committed{batch.entries[1:], batch.decoded[1:]}
+}
+
 // Apply executes the entries that follow the applied index. The replica must have state.
 func (replica *Replica) Apply(batch Committed, now time.Time) {
 	replica.now = now
@@ -103,9 +111,10 @@ func (replica *Replica) processOutcome(entry *appliedEntry) {
 			attachment.connection.Send(&metapb.ServerMessage{Kind: &metapb.ServerMessage_LockEvent{LockEvent: notification.Event}})
 		}
 	}
-	if completed := replica.proposals.complete(entry.LogEntry); completed != nil && completed.onApplied != nil {
-		completed.onApplied(entry)
+	if command := entry.GetCommand(); command.GetFence() != nil || command.GetPurge() != nil {
+		replica.markFencedAttachments()
 	}
+	replica.completeProposal(entry)
 }
 
 // recallChanges invalidates the subleases on changed keys, and on keys that this region no longer holds.

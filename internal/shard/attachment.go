@@ -2,9 +2,11 @@ package shard
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shard/fairqueue"
 	"github.com/kivane/kivo/internal/shard/shardstate/lease"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -26,23 +28,41 @@ type Connection interface {
 
 // Attachment is one client's use of one replica.
 type Attachment struct {
-	connection   Connection
-	holder       *lease.Holder
+	connection Connection
+	// region is the client's own, which differs from the replica's after a failover.
+	region volume.Region
+	holder *lease.Holder
+	// isFenced is read by renewals.
+	isFenced     atomic.Bool
 	requestCount int
 	heldSize     int
 	isDetached   bool
 	// waiting holds the calls that wait for admission to the log, in order.
-	waiting []waitingCall
+	waiting fairqueue.Flow[waitingCall]
 }
 
 func (attachment *Attachment) isAbandoned() bool { return attachment.isDetached }
 
+// NewAttachment returns the attachment of a client in region. It can be renewed before Attach, which must precede its other events.
+func NewAttachment(connection Connection, region volume.Region) *Attachment {
+	return &Attachment{connection: connection, region: region, holder: lease.NewHolder(leaseClient{connection})}
+}
+
 // Attach connects a client to the replica.
-func (replica *Replica) Attach(connection Connection) *Attachment {
-	attachment := &Attachment{connection: connection, holder: replica.subleases.Connect(leaseClient{connection})}
-	session := connection.GetSession()
+func (replica *Replica) Attach(attachment *Attachment) {
+	session := attachment.connection.GetSession()
+	replica.subleases.Connect(attachment.holder)
 	replica.attachments[session] = append(replica.attachments[session], attachment)
-	return attachment
+	attachment.isFenced.Store(replica.state != nil && replica.state.IsFenced(session))
+}
+
+// markFencedAttachments ends the renewals of the sessions that the state refuses.
+func (replica *Replica) markFencedAttachments() {
+	for session, attachments := range replica.attachments {
+		for _, attachment := range attachments {
+			attachment.isFenced.Store(replica.state.IsFenced(session))
+		}
+	}
 }
 
 // Detach ends attachment. Unless the client has returned its subleases, they last until its lease runs out.
@@ -56,23 +76,6 @@ func (replica *Replica) Detach(attachment *Attachment, isReturned bool, now time
 	replica.subleases.Disconnect(attachment.holder, isReturned)
 	replica.writeLeases.Prune(attachment.holder, now)
 	replica.observeFinishedRecalls()
-}
-
-// Renew extends the client's subleases. It returns nil if the client should not use this replica.
-func (replica *Replica) Renew(attachment *Attachment, now time.Time) *metapb.ShardLease {
-	if !replica.isServing() {
-		return nil
-	}
-	renewal := &metapb.ShardLease{Shard: uint32(replica.id), Epoch: attachment.holder.GetEpoch(), IsStalled: true}
-	if replica.hasLease(now) {
-		end := replica.regionLease.getEnd(now)
-		renewal.IsStalled = volume.LeaseTerm-end.Sub(now) > stallThreshold
-		if !replica.state.IsFenced(attachment.connection.GetSession()) {
-			// After a suspend, end can precede the expiry of an earlier renewal.
-			renewal.DurationNanoseconds = int64(max(0, min(replica.subleases.Renew(attachment.holder, end, now).Sub(now), end.Sub(now))))
-		}
-	}
-	return renewal
 }
 
 // Serve starts request, which reached the node at arrivalTime. Its response is sent on the connection, now or later.

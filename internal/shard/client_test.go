@@ -26,9 +26,10 @@ const (
 type modelClient struct {
 	simulation *simulation
 	session    volume.SessionID
-	region     volume.Region
-	attachment *driver.Attachment
-	stream     *clientStream
+	// region is that of the replica that the client is attached to, and homeRegion its own.
+	region, homeRegion volume.Region
+	attachment         *driver.Attachment
+	stream             *clientStream
 	// acknowledgementDelay is the time for which the client keeps using recalled facts.
 	acknowledgementDelay time.Duration
 
@@ -62,7 +63,7 @@ type call struct {
 }
 
 func (sim *simulation) connectClient(region volume.Region) *modelClient {
-	client := &modelClient{simulation: sim, session: volume.SessionID(len(sim.clients) + 1), calls: map[uint64]*call{}}
+	client := &modelClient{simulation: sim, session: volume.SessionID(len(sim.clients) + 1), homeRegion: region, calls: map[uint64]*call{}}
 	sim.update(func() { sim.clients = append(sim.clients, client) })
 	client.attachTo(region)
 	return client
@@ -82,7 +83,7 @@ func (client *modelClient) attachTo(region volume.Region) {
 		client.stream = &clientStream{client}
 		client.setEpochLocked(0)
 	})
-	client.region, client.attachment = region, client.simulation.nodes[region].replica.Attach(client.stream)
+	client.region, client.attachment = region, client.simulation.nodes[region].replica.Attach(client.stream, client.homeRegion)
 	client.heartbeatTime = time.Time{}
 	client.renewLease()
 	for _, id := range slices.Sorted(maps.Keys(client.calls)) {

@@ -64,17 +64,17 @@ func (planner *migrationPlanner) countWrite(state *shardstate.State, entry *appl
 	isCounted := false
 	for _, change := range entry.Changes {
 		if change.Key.Kind == volume.KindListing {
-			planner.recordWrite(state, change.Chain, volume.Region(entry.Region))
+			planner.recordWrite(state, change.Chain, state.GetClientRegion(entry.LogEntry))
 			isCounted = true
 		}
 	}
 	if !isCounted {
-		planner.recordWrite(state, entry.Changes[0].Chain, volume.Region(entry.Region))
+		planner.recordWrite(state, entry.Changes[0].Chain, state.GetClientRegion(entry.LogEntry))
 	}
 }
 
-// recordWrite counts an acting owner's write for the assigned region that it substitutes for. That
-// region's mounts work through it, and their subtrees should not have to move twice.
+// recordWrite counts a write from an acting owner's region for the assigned region.
+// The subtrees of a failed region then stay assigned to it, and do not have to move twice.
 func (planner *migrationPlanner) recordWrite(state *shardstate.State, chain shardstate.Chain, origin volume.Region) {
 	if _, record := state.Records.Find(chain); state.Regions.GetOwner(volume.Region(record.AssignedRegion)) == origin {
 		origin = volume.Region(record.AssignedRegion)

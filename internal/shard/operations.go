@@ -23,13 +23,21 @@ type blockedOperation struct {
 
 func (replica *Replica) startOperation(current *call, now time.Time) {
 	current.GetOperation().Session = uint64(current.attachment.connection.GetSession())
+	if operation := current.GetOperation(); operation.GetNamespace().GetConfirmUpload() != nil && operation.Predecessor == 0 && !replica.proposals.isFull() {
+		// A confirmation follows an admitted Write. If it waited, so would the file's readers, and recovery would add its own entries.
+		replica.proposeOperation(current, now)
+		return
+	}
 	replica.recallConflicts(current, func(now time.Time) {
-		replica.admit(current, func(now time.Time) { replica.proposeOperation(current, now) }, now)
+		replica.admit(current, getOperationWork(current.GetOperation().GetNamespace()), func(now time.Time) { replica.proposeOperation(current, now) }, now)
 	}, now)
 }
 
 func (replica *Replica) proposeOperation(current *call, now time.Time) {
 	entry := &metapb.LogEntry{Kind: &metapb.LogEntry_Operation{Operation: current.GetOperation()}}
+	if region := current.attachment.region; region != replica.Region {
+		entry.ClientRegion = new(uint32(region))
+	}
 	pending := &proposal{
 		isAbandoned: current.attachment.isAbandoned,
 		onApplied:   func(entry *appliedEntry) { replica.completeOperation(current, entry) },

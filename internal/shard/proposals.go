@@ -6,20 +6,21 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shard/fairqueue"
 	"github.com/kivane/kivo/internal/volume"
 )
 
-const (
-	// maxPendingSize and maxPendingCount bound one replica's unapplied proposals. Optional work past them is skipped.
-	maxPendingSize  = 64 << 20
-	maxPendingCount = 8192
-	// resendTimeout is the time after which a proposal is resent although no later one has overtaken it.
-	resendTimeout = 3 * time.Second
-)
+// resendTimeout is the time without an applied proposal after which one is resent although no later one has overtaken it.
+const resendTimeout = 3 * time.Second
+
+// maxPendingLoad bounds one replica's unapplied proposals. Optional work past it is skipped.
+var maxPendingLoad = fairqueue.Load{Count: 8192, Size: 64 << 20}
 
 // proposal is an entry of this replica that has not applied here yet.
 type proposal struct {
 	data []byte
+	// work is that of the entry, and workInFlight that of all pending proposals when this one was last sent.
+	work, workInFlight int
 	// lastSend is drawn from the same counter as the proposal IDs. It is 0 if the log refused the proposal.
 	lastSend     uint64
 	lastSendTime time.Time
@@ -41,20 +42,19 @@ func (pending *proposal) markRefused() { pending.lastSend = 0 }
 type proposalTable struct {
 	self          identity
 	pending       map[uint64]*proposal
-	size          int
+	load          fairqueue.Load
+	work          int
 	counter       uint64
 	lastAppliedID uint64
+	// progressTime is when a pending proposal last applied.
+	progressTime time.Time
 }
 
 func newProposalTable(self identity) proposalTable {
 	return proposalTable{self: self, pending: map[uint64]*proposal{}}
 }
 
-func (table *proposalTable) getLoad() load { return load{len(table.pending), table.size} }
-
-func (table *proposalTable) isFull() bool {
-	return !table.getLoad().isBelow(load{maxPendingCount, maxPendingSize})
-}
+func (table *proposalTable) isFull() bool { return !table.load.IsBelow(maxPendingLoad) }
 
 // add completes the header of entry, and encodes it as the data of pending.
 func (table *proposalTable) add(entry *metapb.LogEntry, pending *proposal, now time.Time) {
@@ -67,13 +67,14 @@ func (table *proposalTable) add(entry *metapb.LogEntry, pending *proposal, now t
 	if pending.timeout == 0 {
 		pending.timeout = resendTimeout
 	}
-	table.pending[entry.Proposal] = pending
-	table.size += len(pending.data)
+	table.pending[entry.Proposal], pending.work = pending, getEntryWork(entry)
+	table.load.Add(1, len(pending.data))
+	table.work += pending.work
 	table.markSent(pending, now)
 }
 
 // complete removes and returns the proposal of an applied entry. It returns nil for a copy, or an entry of another replica.
-func (table *proposalTable) complete(entry *metapb.LogEntry) *proposal {
+func (table *proposalTable) complete(entry *metapb.LogEntry, now time.Time) *proposal {
 	if entry.Incarnation != table.self.incarnation {
 		return nil
 	}
@@ -81,6 +82,7 @@ func (table *proposalTable) complete(entry *metapb.LogEntry) *proposal {
 	pending := table.pending[entry.Proposal]
 	if pending != nil {
 		table.remove(entry.Proposal)
+		table.progressTime = now
 	}
 	return pending
 }
@@ -91,9 +93,10 @@ func (table *proposalTable) resendAll(now time.Time) []*proposal {
 }
 
 // resendLost returns the proposals that were refused or overtaken, or have timed out.
+// None times out while earlier ones apply: the log is then slow, and a copy would only add to its work.
 func (table *proposalTable) resendLost(now time.Time) []*proposal {
 	return table.resendIf(now, func(pending *proposal) bool {
-		return pending.lastSend <= table.lastAppliedID || now.Sub(pending.lastSendTime) >= pending.timeout
+		return pending.lastSend <= table.lastAppliedID || min(now.Sub(pending.lastSendTime), now.Sub(table.progressTime)) >= pending.timeout
 	})
 }
 
@@ -111,10 +114,11 @@ func (table *proposalTable) resendIf(now time.Time, isDue func(*proposal) bool) 
 
 func (table *proposalTable) markSent(pending *proposal, now time.Time) {
 	table.counter++
-	pending.lastSend, pending.lastSendTime = table.counter, now
+	pending.lastSend, pending.lastSendTime, pending.workInFlight = table.counter, now, table.work
 }
 
 func (table *proposalTable) remove(id uint64) {
-	table.size -= len(table.pending[id].data)
+	table.load.Add(-1, -len(table.pending[id].data))
+	table.work -= table.pending[id].work
 	delete(table.pending, id)
 }

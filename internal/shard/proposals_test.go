@@ -38,15 +38,19 @@ func TestProposalTableResendsOnlyLostProposals(t *testing.T) {
 	}{
 		"slow log":  {prepare: func(*proposalFixture) {}, elapsed: resendTimeout - 1},
 		"timed out": {prepare: func(*proposalFixture) {}, elapsed: resendTimeout, expectedIndexes: []int{0, 1, 2}},
+		"slow log that applies earlier proposals": {
+			prepare: func(fixture *proposalFixture) { fixture.complete(fixture.entries[0], testStartTime.Add(resendTimeout)) },
+			elapsed: 2*resendTimeout - 1,
+		},
 		"refused":   {prepare: func(fixture *proposalFixture) { fixture.proposals[1].markRefused() }, expectedIndexes: []int{1}},
-		"overtaken": {prepare: func(fixture *proposalFixture) { fixture.complete(fixture.entries[1]) }, expectedIndexes: []int{0}},
+		"overtaken": {prepare: func(fixture *proposalFixture) { fixture.complete(fixture.entries[1], testStartTime) }, expectedIndexes: []int{0}},
 		"overtaken and resent": {prepare: func(fixture *proposalFixture) {
-			fixture.complete(fixture.entries[1])
+			fixture.complete(fixture.entries[1], testStartTime)
 			fixture.resendLost(testStartTime)
-			fixture.complete(fixture.entries[2])
+			fixture.complete(fixture.entries[2], testStartTime)
 		}},
 		"entry of another incarnation": {prepare: func(fixture *proposalFixture) {
-			fixture.complete(&metapb.LogEntry{Incarnation: testIdentity.incarnation + 1, Proposal: fixture.entries[2].Proposal})
+			fixture.complete(&metapb.LogEntry{Incarnation: testIdentity.incarnation + 1, Proposal: fixture.entries[2].Proposal}, testStartTime)
 		}},
 		"abandoned": {
 			prepare: func(fixture *proposalFixture) { fixture.proposals[0].isAbandoned = func() bool { return true } },
@@ -68,9 +72,9 @@ func TestProposalTableResendsOnlyLostProposals(t *testing.T) {
 func TestProposalCompletesOnce(t *testing.T) {
 	fixture := newProposalFixture()
 	for index, entry := range fixture.entries {
-		require.Same(t, fixture.proposals[index], fixture.complete(entry))
-		require.Nil(t, fixture.complete(entry))
+		require.Same(t, fixture.proposals[index], fixture.complete(entry, testStartTime))
+		require.Nil(t, fixture.complete(entry, testStartTime))
 	}
-	require.Zero(t, fixture.getLoad())
+	require.Zero(t, fixture.load)
 	require.Empty(t, fixture.resendAll(testStartTime))
 }

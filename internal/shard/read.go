@@ -64,7 +64,7 @@ func (replica *Replica) attemptRead(current *read, now time.Time) {
 
 // orderRead sends acquire through the log, and calls restart in the state right after it.
 func (replica *Replica) orderRead(current *read, acquire *metapb.Acquire, restart func(*read, time.Time), now time.Time) {
-	replica.admit(current.call, func(now time.Time) {
+	replica.admit(current.call, baseWork+getKeysWork(acquire.Keys), func(now time.Time) {
 		replica.Metrics.orderedReads.Inc()
 		replica.propose(&metapb.LogEntry{Kind: &metapb.LogEntry_Acquire{Acquire: acquire}}, &proposal{
 			isAbandoned: current.attachment.isAbandoned,

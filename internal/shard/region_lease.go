@@ -69,10 +69,12 @@ type regionLease struct {
 	termStartTime time.Time
 }
 
-// getEnd returns end, less the time in suspend, during which the other regions' clocks ran.
-func (timers *regionLease) getEnd(now time.Time) time.Time {
-	return suspend.AdjustDeadline(timers.end, volume.LeaseTerm, now)
+// adjustLeaseEnd subtracts from end the time in suspend, during which the other regions' clocks ran.
+func adjustLeaseEnd(end, now time.Time) time.Time {
+	return suspend.AdjustDeadline(end, volume.LeaseTerm, now)
 }
+
+func (timers *regionLease) getEnd(now time.Time) time.Time { return adjustLeaseEnd(timers.end, now) }
 
 func (timers *regionLease) restartTimers(now time.Time) {
 	for region := range timers.renewalTimes {
@@ -95,14 +97,6 @@ func (timers *regionLease) mayDelayRenewal(now time.Time) bool {
 // isHeld reports whether no change of a key that this region holds can be acknowledged without it.
 func (timers *regionLease) isHeld(regions *ownership.Regions, now time.Time) bool {
 	return timers.self.holdsGeneration(regions) && now.Before(timers.getEnd(now))
-}
-
-// getRenewalDelay returns the time since the last join or renewal was sent, or 0 if no step is in flight.
-func (timers *regionLease) getRenewalDelay(now time.Time) time.Duration {
-	if timers.step == stepNone {
-		return 0
-	}
-	return now.Sub(timers.lastSendTime)
 }
 
 // startStep returns the entry that is due. Unless that is stepNone, the caller proposes it and calls finishStep when it applies.

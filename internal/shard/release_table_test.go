@@ -48,8 +48,9 @@ func TestReleaseTableWaitsForEachHolder(t *testing.T) {
 			require.False(t, release.add(pending, view))
 
 			if test.hasRecall {
-				holder, key := release.subleases.Connect(silentClient{}), volume.InodeKey(volume.RootInode)
-				release.subleases.Renew(holder, testStartTime.Add(time.Second), testStartTime)
+				holder, key := lease.NewHolder(silentClient{}), volume.InodeKey(volume.RootInode)
+				release.subleases.Connect(holder)
+				holder.Renew(testStartTime.Add(time.Second), testStartTime)
 				release.subleases.Grant(holder, key, 0, testStartTime)
 				release.subleases.Recall([]volume.Key{key}, lease.Cause{Index: index}, testStartTime)
 			}

@@ -70,7 +70,8 @@ func newReplay(t *testing.T, seed uint64) *replay {
 		run.replicas[region] = replica
 		for range 4 {
 			client := &replayClient{replay: run, replica: replica, session: volume.SessionID(len(run.clients) + 1)}
-			client.attachment, run.clients = replica.Attach(client), append(run.clients, client)
+			client.attachment, run.clients = shard.NewAttachment(client, region), append(run.clients, client)
+			replica.Attach(client.attachment)
 		}
 	}
 	return run
@@ -126,7 +127,7 @@ func (run *replay) runStep(step uint64) {
 	if client := pickRandom(run.random, run.clients); run.random.IntN(40) == 0 {
 		client.isSilent = !client.isSilent
 	} else if !client.isSilent {
-		client.replica.Renew(client.attachment, run.now)
+		client.replica.GetLiveness().Renew(client.attachment, run.now)
 		client.replica.Serve(client.attachment, run.newRequest(step), run.now, run.now)
 	}
 	for _, replica := range run.replicas {

@@ -2,7 +2,7 @@
 // operations, answers their reads, subleases to them, and holds each answer until the changes
 // that it depends on are released. docs/architecture.md describes the protocol.
 //
-// The package has no mutex, goroutine, clock or randomness. Equal events give equal output,
+// A Replica has no mutex, goroutine, clock or randomness. Equal events give equal output,
 // except in the choice of leases to evict from a full table. Package driver runs a Replica in a node.
 package shard
 
@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shard/fairqueue"
 	"github.com/kivane/kivo/internal/shard/shardstate"
 	"github.com/kivane/kivo/internal/shard/shardstate/lease"
 	"github.com/kivane/kivo/internal/shard/shardstate/ownership"
@@ -70,7 +71,9 @@ type Replica struct {
 	isStopping   bool
 
 	proposals     proposalTable
-	admission     admissionQueue
+	window        window
+	admission     fairqueue.Queue[waitingCall]
+	liveness      *Liveness
 	regionLease   regionLease
 	progress      progressExchange
 	release       releaseTable
@@ -99,6 +102,9 @@ func NewReplica(id volume.ShardID, incarnation uint64, environment Environment) 
 		id:           id,
 		self:         self,
 		proposals:    newProposalTable(self),
+		window:       newWindow(),
+		admission:    fairqueue.New[waitingCall](maxWaitingLoad, baseWork),
+		liveness:     newLiveness(id),
 		regionLease:  regionLease{self: self},
 		progress:     progressExchange{region: self.region, subleases: subleases},
 		readBarriers: readBarrierTable{byKey: map[volume.Key]readBarrier{}},
@@ -125,6 +131,7 @@ func (replica *Replica) Restore(state *shardstate.State, store *kv.Cache, applie
 	// The snapshot does not say which keys changed.
 	replica.subleases.RecallAll(lease.Cause{Index: appliedIndex}, now)
 	replica.restoreRights(now)
+	replica.markFencedAttachments()
 	replica.sendProposals(replica.proposals.resendAll(now)...)
 	replica.schedule.add(triggerRegionLease | triggerConfirmation)
 }

@@ -74,6 +74,9 @@ type node struct {
 	isApplyPaused, isIsolated bool
 	// maxBatchCount, if not 0, limits the entries that the replica applies in one step.
 	maxBatchCount int
+	// extentDuration is the time that the replica takes to apply one extent, and idleTime when it is done with its last entry.
+	extentDuration time.Duration
+	idleTime       time.Time
 }
 
 type memoryBatch struct{ *kv.Memory }
@@ -169,8 +172,12 @@ func (member *node) applyCommitted() {
 	}
 	var entries []raftgroup.Entry
 	for _, record := range sim.log[member.appliedIndex-1:] {
-		if member.isApplyPaused || member.isIsolated || time.Since(record.appendTime) < delay {
+		if member.isApplyPaused || member.isIsolated || time.Since(record.appendTime) < delay || time.Now().Before(member.idleTime) {
 			break
+		}
+		if member.extentDuration > 0 {
+			extents := sim.decodeRecord(record).GetOperation().GetNamespace().GetWrite().GetExtents()
+			member.idleTime = time.Now().Add(time.Duration(len(extents)) * member.extentDuration)
 		}
 		if entries = append(entries, record.Entry); len(entries) == member.maxBatchCount {
 			break

@@ -80,7 +80,7 @@ func (replica *Replica) newWriteRequest(current *call, key volume.Key, mode meta
 		OnGrant: func(granted *lease.WriteLease) {
 			// The client uses the lease once even if its last renewal is late, so it gets a term in which to commit.
 			now := replica.now
-			replica.subleases.Renew(granted.Holder, replica.regionLease.getEnd(now), now)
+			granted.Holder.Renew(replica.regionLease.getEnd(now), now)
 			message := &metapb.WriteLease{Id: granted.ID, Token: granted.Token}
 			if key.Kind == volume.KindName {
 				message.IsNameExclusive, message.IsNamePresent = granted.Right == lease.ModeExclusive, replica.mayHaveName(key)

@@ -187,7 +187,7 @@ func (stream *stream) detachLocked() {
 
 // sendFrames sends whatever has queued since its last frame, so batches form under load and no timer delays a request.
 func (stream *stream) sendFrames(connection metapb.Metadata_AttachClient) {
-	token := stream.session.token
+	token, region := stream.session.token, new(uint32(stream.session.router.config.Region))
 	for {
 		select {
 		case <-stream.wakeup:
@@ -196,10 +196,10 @@ func (stream *stream) sendFrames(connection metapb.Metadata_AttachClient) {
 		}
 		stream.session.mu.Lock()
 		requests := stream.queuedRequests
-		frame := &metapb.ClientFrame{Attach: token, AcknowledgedInvalidations: stream.queuedAcknowledgements, Heartbeat: stream.queuedHeartbeat}
+		frame := &metapb.ClientFrame{Attach: token, Region: region, AcknowledgedInvalidations: stream.queuedAcknowledgements, Heartbeat: stream.queuedHeartbeat}
 		stream.queuedRequests, stream.queuedAcknowledgements, stream.queuedHeartbeat = nil, nil, nil
 		stream.session.mu.Unlock()
-		token = nil
+		token, region = nil, nil
 
 		for len(requests) > 0 || frame.Heartbeat != nil || len(frame.AcknowledgedInvalidations) > 0 {
 			frame.Requests, requests = splitBatch(requests)

@@ -5,20 +5,36 @@ import (
 
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/shard"
+	"github.com/kivane/kivo/internal/shard/fairqueue"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 // Attachment is one client's use of one replica. Its methods must be called one at a time.
+// None waits for the driver's mutex, so a busy shard delays neither the stream's heartbeats nor its other shards.
 type Attachment struct {
 	driver     *Driver
 	connection shard.Connection
 	attached   *shard.Attachment
+	// isAttached means that the replica knows attached. The driver's mutex guards it.
+	isAttached bool
+	// The inbox's mutex guards the flows.
+	calls, scans fairqueue.Flow[*call]
 }
 
-// Attach connects a client to the replica.
-func (driver *Driver) Attach(connection shard.Connection) *Attachment {
-	attachment := &Attachment{driver: driver, connection: connection}
-	driver.handle(func(time.Time) { attachment.attached = driver.replica.Attach(connection) })
+// Attach connects a client in region to the replica.
+func (driver *Driver) Attach(connection shard.Connection, region volume.Region) *Attachment {
+	attachment := &Attachment{driver: driver, connection: connection, attached: shard.NewAttachment(connection, region)}
+	driver.submit(func(time.Time) { attachment.getAttachedLocked() })
 	return attachment
+}
+
+// getAttachedLocked attaches the client, if the event that does so is still in the inbox.
+func (attachment *Attachment) getAttachedLocked() *shard.Attachment {
+	if !attachment.isAttached {
+		attachment.isAttached = true
+		attachment.driver.replica.Attach(attachment.attached)
+	}
+	return attachment.attached
 }
 
 // GetDriver returns the replica that the client is attached to.
@@ -27,45 +43,51 @@ func (attachment *Attachment) GetDriver() *Driver { return attachment.driver }
 // Detach ends the attachment. Unless the client has returned its subleases, they last until its lease runs out.
 func (attachment *Attachment) Detach(isReturned bool) {
 	driver := attachment.driver
-	driver.handle(func(now time.Time) { driver.replica.Detach(attachment.attached, isReturned, now) })
+	driver.submit(func(now time.Time) { driver.replica.Detach(attachment.getAttachedLocked(), isReturned, now) })
 }
 
 // Renew extends the client's subleases. It returns nil if the client should not use this replica.
-func (attachment *Attachment) Renew() (renewal *metapb.ShardLease) {
-	driver := attachment.driver
-	driver.handle(func(now time.Time) { renewal = driver.replica.Renew(attachment.attached, now) })
-	return renewal
+func (attachment *Attachment) Renew() *metapb.ShardLease {
+	return attachment.driver.liveness.Renew(attachment.attached, time.Now())
 }
 
-// Acknowledge finishes the client's recalls and write leases with these IDs, without blocking. It keeps ids.
+// Acknowledge finishes the client's recalls and write leases with these IDs. It keeps ids.
 func (attachment *Attachment) Acknowledge(ids []uint64) {
 	driver := attachment.driver
+	driver.submit(func(now time.Time) { driver.replica.Acknowledge(attachment.getAttachedLocked(), ids, now) })
+}
+
+// submit runs event now if the replica is idle, and otherwise leaves it to the driver's goroutine.
+// That goroutine advances in either case, so that the events of many clients share one pass over the held answers.
+func (driver *Driver) submit(event func(now time.Time)) {
 	if !driver.mu.TryLock() {
-		driver.inbox.addAcknowledgement(acknowledgement{attachment, ids})
+		driver.inbox.update(func() { driver.inbox.clientEvents = append(driver.inbox.clientEvents, event) })
 		return
 	}
 	defer driver.mu.Unlock()
-	driver.replica.Acknowledge(attachment.attached, ids, time.Now())
-	// The driver's goroutine advances, so that the acknowledgements of many clients share one pass over the held answers.
-	if driver.replica.IsAdvanceDue() {
+	if event(time.Now()); driver.replica.IsAdvanceDue() {
 		driver.inbox.wake()
 	}
 }
 
-// Serve starts request, after the client's earlier operations. Its response is sent on the connection, now or later.
-// It does not wait for the mutex, so a busy shard delays neither the stream's heartbeats nor its other shards.
+// Serve is Enqueue, except that it starts request on the caller's goroutine if the replica is idle.
 func (attachment *Attachment) Serve(request *metapb.Request) {
-	driver := attachment.driver
-	if attachment.tryServe(request) || driver.inbox.addCall(&call{attachment, request, time.Now(), request.SizeVT()}) {
-		return
+	if !attachment.tryServe(request) {
+		attachment.Enqueue(request)
 	}
-	driver.metrics.CountShedRequest()
-	attachment.connection.Send(&metapb.ServerMessage{Kind: &metapb.ServerMessage_Response{
-		Response: &metapb.Response{Id: request.Id, Status: metapb.Status_STATUS_UNAVAILABLE},
-	}})
 }
 
-// tryServe starts request on the caller's goroutine, unless the replica is busy or has queued calls.
+// Enqueue starts request on the driver's goroutine, after the client's earlier operations. Its response is sent on the connection.
+func (attachment *Attachment) Enqueue(request *metapb.Request) {
+	driver := attachment.driver
+	if !driver.inbox.addCall(&call{attachment, request, time.Now()}) {
+		driver.metrics.CountShedRequest()
+		attachment.connection.Send(&metapb.ServerMessage{Kind: &metapb.ServerMessage_Response{
+			Response: &metapb.Response{Id: request.Id, Status: metapb.Status_STATUS_UNAVAILABLE},
+		}})
+	}
+}
+
 func (attachment *Attachment) tryServe(request *metapb.Request) bool {
 	driver := attachment.driver
 	if !driver.mu.TryLock() {
@@ -76,7 +98,7 @@ func (attachment *Attachment) tryServe(request *metapb.Request) bool {
 		return false
 	}
 	now := time.Now()
-	driver.replica.Serve(attachment.attached, request, now, now)
+	driver.replica.Serve(attachment.getAttachedLocked(), request, now, now)
 	driver.advanceLocked(now)
 	return true
 }

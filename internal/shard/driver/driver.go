@@ -5,6 +5,7 @@ package driver
 import (
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kivane/kivo/internal/shard"
@@ -17,20 +18,26 @@ import (
 
 // Driver is safe for concurrent use. It implements raftgroup.StateMachine.
 type Driver struct {
-	id      volume.ShardID
-	group   raftgroup.Group
-	metrics *shard.Metrics
-	fail    func(err error)
-	inbox   inbox
-	closed  chan struct{}
-	done    chan struct{}
+	id       volume.ShardID
+	group    raftgroup.Group
+	metrics  *shard.Metrics
+	fail     func(err error)
+	liveness *shard.Liveness
+	// report is the last one that was made, or nil if the replica had no state then.
+	report atomic.Pointer[shard.Report]
+	inbox  inbox
+	closed chan struct{}
+	done   chan struct{}
 
+	// applyMu is held throughout a batch, which releases mu between its entries. No flush may start then. It is taken before mu.
+	applyMu sync.Mutex
 	// mu guards the remaining fields. It is held while the store is read, and never while waiting for another goroutine.
 	mu      sync.Mutex
 	replica *shard.Replica
 	// store is that of the replica. It is nil until Restore, while a snapshot is installed, and after Close.
-	store *kv.Cache
-	flush flushState
+	store      *kv.Cache
+	flush      flushState
+	reportTime time.Time
 }
 
 // New starts the replica of group, and sets environment.Propose. fail stops the node because of a state that this release cannot run on.
@@ -39,12 +46,13 @@ func New(group raftgroup.Group, environment shard.Environment, fail func(err err
 	environment.Propose = group.Propose
 	driver := &Driver{
 		id: id, group: group, metrics: environment.Metrics, fail: fail,
-		inbox:   inbox{signal: make(chan struct{}, 1)},
+		inbox:   newInbox(),
 		closed:  make(chan struct{}),
 		done:    make(chan struct{}),
 		replica: shard.NewReplica(id, rand.Uint64(), environment),
 		flush:   newFlushState(),
 	}
+	driver.liveness = driver.replica.GetLiveness()
 	go driver.run()
 	return driver
 }
@@ -73,37 +81,6 @@ func (driver *Driver) Suspend() {
 func (driver *Driver) dropStateLocked() {
 	driver.store = nil
 	driver.replica.Suspend()
-}
-
-// Apply implements raftgroup.StateMachine. It blocks while the store is too slow for the log.
-func (driver *Driver) Apply(entries []raftgroup.Entry, batch raftgroup.Batch) {
-	if awaitedFlush := driver.applyCommitted(shard.DecodeCommitted(entries), batch); awaitedFlush != nil {
-		driver.flushAfter(awaitedFlush)
-	}
-}
-
-// applyCommitted returns the flush in progress if the cache has reached maxDirtySize.
-func (driver *Driver) applyCommitted(committed shard.Committed, batch raftgroup.Batch) (awaitedFlush chan struct{}) {
-	driver.mu.Lock()
-	defer driver.mu.Unlock()
-	if driver.store == nil {
-		return nil // Restore refused the state, and the node is stopping.
-	}
-	now, isComplete := time.Now(), false
-	driver.flush.checkpoint = nil
-	defer func() {
-		if !isComplete {
-			// A panic has left part of an entry in the cache.
-			driver.dropStateLocked()
-		}
-	}()
-	driver.replica.Apply(committed, now)
-	driver.flush.checkpoint, isComplete = batch.Defer(), true
-	driver.advanceLocked(now)
-	if driver.flushIfDueLocked(now); driver.store.GetDirtySize() >= maxDirtySize {
-		return driver.flush.done
-	}
-	return nil
 }
 
 // OnRoleChange implements raftgroup.StateMachine.
@@ -169,5 +146,8 @@ func (driver *Driver) tick() (nextTickTime time.Time) {
 	now := time.Now()
 	driver.advanceLocked(now)
 	driver.flushIfDueLocked(now)
+	if now.Sub(driver.reportTime) >= reportInterval {
+		driver.refreshReportLocked(now)
+	}
 	return driver.replica.GetNextTickTime()
 }

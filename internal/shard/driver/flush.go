@@ -42,6 +42,8 @@ func (driver *Driver) Flush() {
 // flushAfter waits for the flush that closes previous, and makes sure that the next has started if there are writes for it.
 func (driver *Driver) flushAfter(previous chan struct{}) (done chan struct{}) {
 	<-previous
+	driver.applyMu.Lock()
+	defer driver.applyMu.Unlock()
 	driver.mu.Lock()
 	defer driver.mu.Unlock()
 	if driver.flush.done == previous {

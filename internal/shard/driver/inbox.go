@@ -7,33 +7,31 @@ import (
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/process/wait"
 	"github.com/kivane/kivo/internal/shard"
+	"github.com/kivane/kivo/internal/shard/fairqueue"
 	"github.com/kivane/kivo/internal/storage/raftgroup"
 	"github.com/kivane/kivo/internal/volume"
 )
 
 const (
-	// Requests past these limits of one callQueue are shed.
-	maxQueuedCount, maxQueuedSize = 32 << 10, 32 << 20
-	// timeSliceDuration is the time for which one callQueue is served before apply gets the mutex.
+	// timeSliceDuration is the time for which one queue of calls is served before apply gets the mutex.
 	timeSliceDuration = time.Millisecond
 	// revalidationTimeSliceDuration is short because no call of a client waits for a revalidation.
 	revalidationTimeSliceDuration = timeSliceDuration / 2
 )
 
+// maxQueuedLoad is the content of one queue of calls at which further ones are shed.
+var maxQueuedLoad = fairqueue.Load{Count: 32 << 10, Size: 32 << 20}
+
 // inbox receives from callers that must not wait for the driver's mutex.
 type inbox struct {
-	mu               sync.Mutex
-	appended         []raftgroup.Entry
-	progress         [volume.RegionCount]*metapb.Progress
-	acknowledgements []acknowledgement
+	mu       sync.Mutex
+	appended []raftgroup.Entry
+	progress [volume.RegionCount]*metapb.Progress
+	// clientEvents holds attachments, acknowledgements and detachments. They precede the calls.
+	clientEvents []func(now time.Time)
 	// scans holds listings. They can cost a thousand times as much as other calls, so they queue apart.
-	calls, scans callQueue
+	calls, scans fairqueue.Queue[*call]
 	signal       chan struct{}
-}
-
-type acknowledgement struct {
-	attachment *Attachment
-	ids        []uint64
 }
 
 // call is a request that has not reached the replica.
@@ -41,12 +39,10 @@ type call struct {
 	attachment  *Attachment
 	request     *metapb.Request
 	arrivalTime time.Time
-	size        int
 }
 
-type callQueue struct {
-	calls []*call
-	size  int
+func newInbox() inbox {
+	return inbox{calls: fairqueue.New[*call](maxQueuedLoad, 1), scans: fairqueue.New[*call](maxQueuedLoad, 1), signal: make(chan struct{}, 1)}
 }
 
 func (box *inbox) update(change func()) {
@@ -60,39 +56,27 @@ func (box *inbox) wake() {
 	wait.Notify(box.signal)
 }
 
-func (box *inbox) addAcknowledgement(received acknowledgement) {
-	box.update(func() { box.acknowledgements = append(box.acknowledgements, received) })
-}
-
 func (box *inbox) addCall(current *call) (isAdded bool) {
-	queue := &box.calls
+	queue, flow, size := &box.calls, &current.attachment.calls, current.request.SizeVT()
 	if current.request.GetReadDirectory() != nil {
-		queue = &box.scans
+		queue, flow = &box.scans, &current.attachment.scans
 	}
-	box.update(func() {
-		if isAdded = len(queue.calls) < maxQueuedCount && queue.size < maxQueuedSize; isAdded {
-			queue.calls, queue.size = append(queue.calls, current), queue.size+current.size
-		}
-	})
+	box.update(func() { isAdded = queue.Push(flow, current, size, 1) })
 	return isAdded
 }
 
-// takeCall returns the oldest call of queue, or nil. The caller holds the driver's mutex, so no later call can start first.
-func (box *inbox) takeCall(queue *callQueue) *call {
+// takeCall returns the next call of queue, or nil. The caller holds the driver's mutex, so no later call can start first.
+func (box *inbox) takeCall(queue *fairqueue.Queue[*call]) *call {
 	box.mu.Lock()
 	defer box.mu.Unlock()
-	if len(queue.calls) == 0 {
-		return nil
-	}
-	oldest := queue.calls[0]
-	queue.calls[0], queue.calls, queue.size = nil, queue.calls[1:], queue.size-oldest.size
-	return oldest
+	next, _ := queue.Pop()
+	return next
 }
 
 func (box *inbox) hasCalls() bool {
 	box.mu.Lock()
 	defer box.mu.Unlock()
-	return len(box.calls.calls)+len(box.scans.calls) > 0
+	return !box.calls.IsEmpty() || !box.scans.IsEmpty()
 }
 
 // OnAppend implements raftgroup.AppendObserver.
@@ -116,8 +100,8 @@ func (driver *Driver) ReceiveProgress(progress *metapb.Progress) {
 func (driver *Driver) processInbox() {
 	box, replica := &driver.inbox, driver.replica
 	box.mu.Lock()
-	entries, reports, acknowledgements := box.appended, box.progress, box.acknowledgements
-	box.appended, box.progress, box.acknowledgements = nil, [volume.RegionCount]*metapb.Progress{}, nil
+	entries, reports, clientEvents := box.appended, box.progress, box.clientEvents
+	box.appended, box.progress, box.clientEvents = nil, [volume.RegionCount]*metapb.Progress{}, nil
 	box.mu.Unlock()
 	appended := shard.DecodeAppended(driver.id, entries)
 
@@ -130,8 +114,8 @@ func (driver *Driver) processInbox() {
 			replica.ReceiveProgress(progress, now)
 		}
 	}
-	for _, received := range acknowledgements {
-		replica.Acknowledge(received.attachment.attached, received.ids, now)
+	for _, event := range clientEvents {
+		event(now)
 	}
 	replica.Advance(now)
 	driver.runTimeSliceLocked(timeSliceDuration, func(now time.Time) bool { return driver.serveNextLocked(&box.calls, now) })
@@ -151,10 +135,10 @@ func (driver *Driver) runTimeSliceLocked(duration time.Duration, runEvent func(n
 	driver.inbox.wake()
 }
 
-func (driver *Driver) serveNextLocked(queue *callQueue, now time.Time) bool {
+func (driver *Driver) serveNextLocked(queue *fairqueue.Queue[*call], now time.Time) bool {
 	next := driver.inbox.takeCall(queue)
 	if next != nil {
-		driver.replica.Serve(next.attachment.attached, next.request, next.arrivalTime, now)
+		driver.replica.Serve(next.attachment.getAttachedLocked(), next.request, next.arrivalTime, now)
 	}
 	return next != nil
 }

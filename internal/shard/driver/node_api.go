@@ -29,12 +29,6 @@ func (driver *Driver) NewSnapshot() (snapshot raftgroup.Snapshot, err error) {
 	return snapshot, err
 }
 
-// GetReport describes the replica to operators.
-func (driver *Driver) GetReport() (report shard.Report, err error) {
-	err = driver.handleWithState(func(now time.Time) { report = driver.replica.GetReport(now) })
-	return report, err
-}
-
 // ListWriteLeases returns at most limit of the replica's leases on files, and whether there are more.
 func (driver *Driver) ListWriteLeases(limit int) (holders []*metapb.WriteLeaseHolder, isTruncated bool) {
 	driver.handle(func(time.Time) { holders, isTruncated = driver.replica.ListWriteLeases(limit) })

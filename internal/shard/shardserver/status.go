@@ -66,7 +66,7 @@ func (host *Host) GetStatus(ctx context.Context, describeSession func(volume.Ses
 				state = "never acknowledged"
 			}
 			section.Warnings = append(section.Warnings, fmt.Sprintf("%s %s the recall of %q, sent %s ago", describeSession(recall.Session), state,
-				path.Join(host.getPath(ctx, recall.Key.Inode), recall.Key.Name), time.Since(recall.StartTime).Round(100*time.Millisecond)))
+				path.Join(host.getPathUntilDone(ctx, recall.Key.Inode), recall.Key.Name), time.Since(recall.StartTime).Round(100*time.Millisecond)))
 		}
 	}
 	if awayCount > 0 {
@@ -75,4 +75,18 @@ func (host *Host) GetStatus(ctx context.Context, describeSession func(volume.Ses
 	section.Summary = fmt.Sprintf("%d of %d region leases, %d ownership records, %d client leases",
 		len(reports)-len(missing), len(reports), section.Values["ownership_records"], section.Values["client_leases"])
 	return section
+}
+
+// getPathUntilDone is getPath, except that it returns when ctx ends although a local replica is busy.
+func (host *Host) getPathUntilDone(ctx context.Context, inode volume.InodeID) string {
+	found := make(chan string, 1)
+	if ctx.Err() == nil {
+		go func() { found <- host.getPath(ctx, inode) }()
+	}
+	select {
+	case inodePath := <-found:
+		return inodePath
+	case <-ctx.Done():
+		return describeInode(inode)
+	}
 }

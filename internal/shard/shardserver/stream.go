@@ -19,6 +19,9 @@ import (
 // A client that leaves this much unread loses its stream, so a slow reader cannot grow the node's memory.
 var senderLimits = transport.SenderLimits{QueueSize: 32 << 20, BatchSize: 1 << 20}
 
+// maxInlineCount is the number of requests of one frame that may run on the goroutine that also answers heartbeats.
+const maxInlineCount = 16
+
 // shardBits is the number of low bits of an invalidation ID that name its shard.
 const shardBits = 8
 
@@ -31,6 +34,7 @@ type metadataService struct {
 type clientStream struct {
 	host    *Host
 	session volume.SessionID
+	region  volume.Region
 	sender  *transport.Sender[*metapb.ServerMessage]
 	cancel  context.CancelCauseFunc
 	lastID  atomic.Uint64
@@ -52,10 +56,17 @@ func (service *metadataService) Attach(server metapb.Metadata_AttachServer) erro
 	if err != nil {
 		return err
 	}
+	region := service.host.Region
+	if frame.Region != nil {
+		if *frame.Region >= volume.RegionCount {
+			return status.Errorf(codes.InvalidArgument, "the client's region %d is not below the region count %d", *frame.Region, volume.RegionCount)
+		}
+		region = volume.Region(*frame.Region)
+	}
 	ctx, cancel := context.WithCancelCause(server.Context())
 	defer cancel(nil)
 	stream := &clientStream{
-		host: service.host, session: session, cancel: cancel,
+		host: service.host, session: session, region: region, cancel: cancel,
 		sender:      transport.NewSender(senderLimits, (*metapb.ServerMessage).SizeVT),
 		attachments: map[volume.ShardID]*driver.Attachment{},
 	}
@@ -89,18 +100,27 @@ func (stream *clientStream) receive(frame *metapb.ClientFrame, server metapb.Met
 		if frame.Heartbeat != nil {
 			stream.renew(frame.Heartbeat)
 		}
-		for _, request := range frame.Requests {
-			if attachment := stream.getAttachment(volume.ShardID(request.Shard)); attachment != nil {
-				stream.host.refuseGrowthIfFull(request)
-				attachment.Serve(request)
-			} else {
-				stream.send(&metapb.ServerMessage{Kind: &metapb.ServerMessage_Response{
-					Response: &metapb.Response{Id: request.Id, Status: metapb.Status_STATUS_UNAVAILABLE},
-				}})
-			}
+		for position, request := range frame.Requests {
+			stream.serve(request, position < maxInlineCount && request.GetReadDirectory() == nil)
 		}
 	}
 	return err
+}
+
+func (stream *clientStream) serve(request *metapb.Request, mayRunInline bool) {
+	attachment := stream.getAttachment(volume.ShardID(request.Shard))
+	if attachment == nil {
+		stream.send(&metapb.ServerMessage{Kind: &metapb.ServerMessage_Response{
+			Response: &metapb.Response{Id: request.Id, Status: metapb.Status_STATUS_UNAVAILABLE},
+		}})
+		return
+	}
+	stream.host.refuseGrowthIfFull(request)
+	if mayRunInline {
+		attachment.Serve(request)
+	} else {
+		attachment.Enqueue(request)
+	}
 }
 
 // getAttachment returns the attachment to the node's current replica of id, or nil.
@@ -112,7 +132,7 @@ func (stream *clientStream) getAttachment(id volume.ShardID) *driver.Attachment 
 		stream.cancel(status.Errorf(codes.Unavailable, "the replica of shard %d has closed", id))
 		return nil
 	case attachment == nil && replica != nil:
-		attachment = replica.Attach(shardConnection{stream, id})
+		attachment = replica.Attach(shardConnection{stream, id}, stream.region)
 		stream.attachments[id] = attachment
 	}
 	return attachment

@@ -55,12 +55,20 @@ func (apply *application) applyFailback(failback *metapb.Failback) bool {
 	return isChanged
 }
 
+// GetClientRegion returns the region of the client whose operation entry carries. After a failover, it is not the proposer's.
+func (state *State) GetClientRegion(entry *metapb.LogEntry) volume.Region {
+	if entry.ClientRegion != nil && state.Version >= volume.ClusterVersion2 {
+		return volume.Region(*entry.ClientRegion)
+	}
+	return volume.Region(entry.Region)
+}
+
 // assignNewDirectory starts a directory in its creator's region, unless its parent is
 // shared or pinned. No region holds a new inode, so this needs no confirmation.
 // The policy revises the assigned region of a directory whose parent is in another shard.
 func (apply *application) assignNewDirectory(directory, parent volume.InodeID) {
 	record := &metapb.OwnershipRecord{
-		AssignedRegion: uint32(apply.origin), Epoch: 1, Reason: metapb.Reason_REASON_CREATED,
+		AssignedRegion: uint32(apply.GetClientRegion(apply.entry)), Epoch: 1, Reason: metapb.Reason_REASON_CREATED,
 		Version: apply.index, ChangedUnixNanoseconds: apply.entry.UnixNanoseconds,
 	}
 	if parent.Shard() == apply.shard {

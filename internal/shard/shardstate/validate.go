@@ -11,7 +11,7 @@ import (
 // isWellFormed checks the fields of entry that apply uses as indexes and keys. Only a faulty node
 // proposes an entry that fails. The namespace and the lock table check the operations that clients send.
 func isWellFormed(entry *metapb.LogEntry) bool {
-	if entry.Region >= volume.RegionCount {
+	if entry.Region >= volume.RegionCount || entry.GetClientRegion() >= volume.RegionCount {
 		return false
 	}
 	switch kind := entry.Kind.(type) {

@@ -95,6 +95,18 @@ func (table *Subleases) FindRecalledKeys(isMatch func(volume.Key) bool) []volume
 func (table *Subleases) Acknowledge(holder *Holder, id uint64) {
 	if recall := holder.recalls[id]; recall != nil {
 		table.finishRecall(recall)
+		holder.dropFinishedRecalls()
+	}
+}
+
+func (holder *Holder) dropFinishedRecalls() {
+	for len(holder.recallOrder) > 0 && holder.recalls[holder.recallOrder[0].ID] == nil {
+		holder.recallOrder[0], holder.recallOrder = nil, holder.recallOrder[1:]
+	}
+	if len(holder.recallOrder) == 0 {
+		holder.setRecallTime(time.Time{})
+	} else {
+		holder.setRecallTime(holder.recallOrder[0].StartTime)
 	}
 }
 
@@ -109,8 +121,9 @@ func (table *Subleases) Expire(now time.Time) []*Recall {
 	}
 	var timedOut []*Recall
 	for _, holder := range sortHolders(expired) {
-		timedOut = slices.AppendSeq(timedOut, maps.Values(holder.recalls))
-		table.reset(holder)
+		if recalls := slices.Collect(maps.Values(holder.recalls)); table.resetIfExpired(holder, now) {
+			timedOut = append(timedOut, recalls...)
+		}
 	}
 	return timedOut
 }
@@ -143,13 +156,8 @@ func (table *Subleases) GetRecalls() []*Recall {
 	return recalls
 }
 
-func (holder *Holder) isExpired(now time.Time) bool {
-	return now.After(holder.expiry.Add(volume.LeaseMargin))
-}
-
 func (table *Subleases) startRecall(holder *Holder, keys []volume.Key, cause Cause, now time.Time) {
-	if holder.isExpired(now) {
-		table.reset(holder)
+	if table.resetIfExpired(holder, now) {
 		return
 	}
 	recall := &Recall{ID: holder.client.NextID(), StartTime: now, holder: holder}
@@ -164,6 +172,9 @@ func (table *Subleases) startRecall(holder *Holder, keys []volume.Key, cause Cau
 		}
 	}
 	holder.recalls[recall.ID] = recall
+	if holder.recallOrder = append(holder.recallOrder, recall); len(holder.recallOrder) == 1 {
+		holder.setRecallTime(now)
+	}
 	table.block(cause, recall)
 	holder.client.Invalidate(recall)
 }

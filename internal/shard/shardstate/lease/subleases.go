@@ -36,19 +36,20 @@ type Client interface {
 type Holder struct {
 	client Client
 	id     holderID
-	// epoch changes whenever the subleases are dropped without the client's acknowledgement.
-	epoch uint64
-	// expiry is no earlier than the end of any lease that the client was given.
-	expiry time.Time
+	term
 	// grants contains no pointers, so the collector skips the millions that many clients of one tree hold.
 	grants  map[slotIndex]GrantID
 	recalls map[uint64]*Recall
+	// recallOrder lists the recalls from the oldest outstanding one on.
+	recallOrder []*Recall
 	// isDisconnected means that no acknowledgement or renewal can arrive any more.
 	isDisconnected bool
 }
 
-// GetEpoch returns the epoch of the holder's current subleases.
-func (holder *Holder) GetEpoch() uint64 { return holder.epoch }
+// NewHolder returns a holder with no subleases, which can be renewed at once. Connect adds it to a table.
+func NewHolder(client Client) *Holder {
+	return &Holder{client: client, term: term{epoch: client.NextID()}, grants: map[slotIndex]GrantID{}, recalls: map[uint64]*Recall{}}
+}
 
 // GrantID distinguishes a sublease from an earlier, recalled one of the same key. 0 is no sublease.
 type GrantID uint64
@@ -104,14 +105,12 @@ func (table *Subleases) GetReleasedValue(key volume.Key) (value uint64, scope vo
 	return entry.releasedValue, entry.scope
 }
 
-// Connect adds a holder with no subleases.
-func (table *Subleases) Connect(client Client) *Holder {
+// Connect adds a new holder.
+func (table *Subleases) Connect(holder *Holder) {
 	for table.lastHolder++; table.holders[table.lastHolder] != nil; {
 		table.lastHolder++
 	}
-	holder := &Holder{client: client, id: table.lastHolder, epoch: client.NextID(), grants: map[slotIndex]GrantID{}, recalls: map[uint64]*Recall{}}
-	table.holders[holder.id] = holder
-	return holder
+	holder.id, table.holders[table.lastHolder] = table.lastHolder, holder
 }
 
 // Disconnect ends the renewals of holder. Its subleases stay until its lease runs
@@ -119,27 +118,8 @@ func (table *Subleases) Connect(client Client) *Holder {
 func (table *Subleases) Disconnect(holder *Holder, isReturned bool) {
 	holder.isDisconnected = true
 	if isReturned {
-		holder.expiry = time.Time{}
 		table.reset(holder)
 	}
-}
-
-// Renew extends the lease of holder to at most limit, and returns when it ends.
-// The term of a client with an outstanding acknowledgement counts from that recall.
-func (table *Subleases) Renew(holder *Holder, limit, now time.Time) time.Time {
-	start := now
-	for _, recall := range holder.recalls {
-		if recall.StartTime.Before(start) {
-			start = recall.StartTime
-		}
-	}
-	if end := start.Add(ClientTerm); end.Before(limit) {
-		limit = end
-	}
-	if limit.After(holder.expiry) {
-		holder.expiry = limit
-	}
-	return limit
 }
 
 // Grant subleases key to holder, or returns 0. scope is the
@@ -162,7 +142,7 @@ func (table *Subleases) Grant(holder *Holder, key volume.Key, scope volume.Inode
 	return table.lastGrant
 }
 
-// IsQuiescent reports whether the lease of every client has run out.
+// IsQuiescent reports whether the lease of every client has run out. Renewals must have stopped.
 func (table *Subleases) IsQuiescent(now time.Time) bool {
 	for _, holder := range table.holders {
 		if len(holder.grants)+len(holder.recalls) > 0 && !holder.isExpired(now) {
@@ -235,13 +215,27 @@ func (table *Subleases) remove(holder *Holder, index slotIndex) {
 
 // reset drops everything that holder has. The client must be unable to use any of it.
 func (table *Subleases) reset(holder *Holder) {
+	holder.startEpoch(holder.client)
+	table.dropPastEpoch(holder)
+}
+
+// resetIfExpired is reset if the lease of holder has run out, and reports whether it has.
+func (table *Subleases) resetIfExpired(holder *Holder, now time.Time) bool {
+	isExpired := holder.startEpochIfExpired(holder.client, now)
+	if isExpired {
+		table.dropPastEpoch(holder)
+	}
+	return isExpired
+}
+
+func (table *Subleases) dropPastEpoch(holder *Holder) {
 	for index := range holder.grants {
 		table.remove(holder, index)
 	}
+	holder.recallOrder = nil
 	for _, recall := range holder.recalls {
 		table.finishRecall(recall)
 	}
-	holder.epoch = holder.client.NextID()
 	if holder.isDisconnected {
 		delete(table.holders, holder.id)
 	}

@@ -31,7 +31,8 @@ type modelClient struct {
 
 func connectClient(table *lease.Subleases, session volume.SessionID) *modelClient {
 	client := &modelClient{session: session, keys: map[volume.Key]bool{}, recalls: map[uint64]*lease.Recall{}}
-	client.holder = table.Connect(client)
+	client.holder = lease.NewHolder(client)
+	table.Connect(client.holder)
 	client.epoch = client.holder.GetEpoch()
 	return client
 }
@@ -50,8 +51,8 @@ func (client *modelClient) Invalidate(recall *lease.Recall) {
 	}
 }
 
-func (client *modelClient) renewLease(table *lease.Subleases, limit, now time.Time) {
-	if end := table.Renew(client.holder, limit, now); end.After(client.leaseEnd) {
+func (client *modelClient) renewLease(limit, now time.Time) {
+	if end, _ := client.holder.Renew(limit, now); end.After(client.leaseEnd) {
 		client.leaseEnd = end
 	}
 }
@@ -125,7 +126,7 @@ func (model *subleaseModel) runStep() {
 	case choice < 32 && !client.isDisconnected:
 		limit := model.now.Add(time.Duration(model.random.Int64N(int64(volume.LeaseTerm))))
 		previousEnd := client.leaseEnd
-		client.renewLease(table, limit, model.now)
+		client.renewLease(limit, model.now)
 		require.False(model.t, client.leaseEnd.After(limit) && client.leaseEnd.After(previousEnd), "the sublease outlives the region lease")
 	case choice == 32 && !client.isDisconnected:
 		client.isDisconnected = true
@@ -195,7 +196,7 @@ func TestSubleasesMatchModel(t *testing.T) {
 func TestSubleasesOfOneClientAreBounded(t *testing.T) {
 	table := lease.NewSubleases()
 	client := connectClient(table, 1)
-	client.renewLease(table, startTime.Add(volume.LeaseTerm), startTime)
+	client.renewLease(startTime.Add(volume.LeaseTerm), startTime)
 	const keyCount = 3 * lease.MaxHolderKeyCount
 	for inode := range volume.InodeID(keyCount) {
 		require.NotZero(t, table.Grant(client.holder, volume.InodeKey(inode), 1, startTime))
@@ -216,7 +217,7 @@ func TestSubleasesOfAllClientsAreBounded(t *testing.T) {
 	table := lease.NewSubleases()
 	for session := range volume.SessionID(lease.MaxSubleaseCount/lease.MaxHolderKeyCount + 1) {
 		client := connectClient(table, session+1)
-		client.renewLease(table, startTime.Add(volume.LeaseTerm), startTime)
+		client.renewLease(startTime.Add(volume.LeaseTerm), startTime)
 		for inode := range volume.InodeID(lease.MaxHolderKeyCount) {
 			table.Grant(client.holder, volume.InodeKey(inode), 1, startTime)
 		}
@@ -230,7 +231,7 @@ func TestEvictionForTheKeyLimitKeepsSharedKeys(t *testing.T) {
 	var holders []*lease.Holder
 	for session := range volume.SessionID(clientCount) {
 		client := connectClient(table, session+1)
-		client.renewLease(table, startTime.Add(volume.LeaseTerm), startTime)
+		client.renewLease(startTime.Add(volume.LeaseTerm), startTime)
 		holders = append(holders, client.holder)
 		for inode := range volume.InodeID(sharedCount) {
 			table.Grant(client.holder, volume.InodeKey(inode), 1, startTime)
@@ -250,7 +251,7 @@ func TestEvictionForTheKeyLimitKeepsSharedKeys(t *testing.T) {
 func TestClientWithManyPendingAcknowledgementsIsGrantedNothing(t *testing.T) {
 	table, key := lease.NewSubleases(), volume.InodeKey(2)
 	client := connectClient(table, 1)
-	client.renewLease(table, startTime.Add(volume.LeaseTerm), startTime)
+	client.renewLease(startTime.Add(volume.LeaseTerm), startTime)
 	for table.Grant(client.holder, key, 1, startTime) != 0 {
 		table.Recall([]volume.Key{key}, lease.Cause{}, startTime)
 		require.Less(t, len(client.recalls), 10_000)
@@ -262,7 +263,7 @@ func TestClientWithManyPendingAcknowledgementsIsGrantedNothing(t *testing.T) {
 func TestGrantAfterRecallDiffersFromRecalledGrant(t *testing.T) {
 	table, key := lease.NewSubleases(), volume.InodeKey(2)
 	client := connectClient(table, 1)
-	client.renewLease(table, startTime.Add(volume.LeaseTerm), startTime)
+	client.renewLease(startTime.Add(volume.LeaseTerm), startTime)
 	first := table.Grant(client.holder, key, 1, startTime)
 	require.Equal(t, first, table.Grant(client.holder, key, 1, startTime))
 	table.Recall([]volume.Key{key}, lease.Cause{Index: 5, Session: 1, Sequence: 9}, startTime)

@@ -223,8 +223,9 @@ func (table *WriteLeases) Expire(now time.Time) (revoked []*WriteLease) {
 	}
 	for _, lease := range sortLeases(revoked) {
 		// The new epoch keeps a later renewal from reviving the lease.
-		table.subleases.reset(lease.Holder)
+		table.subleases.resetIfExpired(lease.Holder, now)
 	}
+	revoked = slices.DeleteFunc(revoked, func(lease *WriteLease) bool { return !lease.HasEpochEnded() })
 	var expiredHolders []*Holder
 	for holder, leases := range table.byHolder {
 		if leases.epoch != holder.epoch {

@@ -35,7 +35,7 @@ func newWriteFixture() *writeFixture {
 
 func (f *writeFixture) connect(session volume.SessionID) *modelClient {
 	client := connectClient(f.subleases, session)
-	client.renewLease(f.subleases, startTime.Add(time.Hour), startTime)
+	client.renewLease(startTime.Add(time.Hour), startTime)
 	return client
 }
 
@@ -108,7 +108,7 @@ func TestRecalledLeaseIsRevokedOnlyFromASilentHolder(t *testing.T) {
 	holder := f.connect(1)
 	held, waiting := f.add(holder, lease.WriteRequest{}), f.add(f.connect(2), lease.WriteRequest{})
 	renewalTime := startTime.Add(time.Minute)
-	holder.renewLease(f.subleases, renewalTime.Add(time.Hour), renewalTime)
+	holder.renewLease(renewalTime.Add(time.Hour), renewalTime)
 	require.Empty(t, f.table.Expire(holder.leaseEnd.Add(volume.LeaseMargin)))
 	require.Nil(t, waiting.granted)
 
