@@ -63,6 +63,7 @@ func (replica *Replica) completeProposal(entry *appliedEntry) {
 		return
 	}
 	replica.window.observeApplied(completed, entry.now)
+	replica.completeConfirmations(completed.confirmations, entry)
 	if completed.onApplied != nil {
 		completed.onApplied(entry)
 	}

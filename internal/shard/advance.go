@@ -81,7 +81,10 @@ func (replica *Replica) Advance(now time.Time) {
 	}
 	if due&triggerTick != 0 {
 		replica.pruneTables(now)
+		replica.uploadConfirmations.observeTick()
 	}
+	replica.proposeOrderedReads(now)
+	replica.proposeDueConfirmations(now)
 }
 
 // pruneTables runs once per tick, and keeps the replica's memory bounded.

@@ -38,7 +38,8 @@ func (entry *appliedEntry) getPredictedKeys() []volume.Key {
 // mayDecide reports whether the entry may have ended the intent or upload that blocks key. A nil entry stands for any.
 func (entry *appliedEntry) mayDecide(key volume.Key) bool {
 	return entry == nil || entry.GetCommand() != nil || entry.GetOperation().GetNamespace().GetResolution() != nil ||
-		volume.InodeID(entry.Operation.GetNamespace().GetInode()) == key.Inode
+		volume.InodeID(entry.Operation.GetNamespace().GetInode()) == key.Inode ||
+		slices.ContainsFunc(entry.Confirmations, func(result *metapb.NamespaceResult) bool { return volume.InodeID(result.GetInode()) == key.Inode })
 }
 
 // Committed is a batch of committed entries with contiguous indexes.

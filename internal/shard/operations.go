@@ -23,9 +23,8 @@ type blockedOperation struct {
 
 func (replica *Replica) startOperation(current *call, now time.Time) {
 	current.GetOperation().Session = uint64(current.attachment.connection.GetSession())
-	if operation := current.GetOperation(); operation.GetNamespace().GetConfirmUpload() != nil && operation.Predecessor == 0 && !replica.proposals.isFull() {
-		// A confirmation follows an admitted Write. If it waited, so would the file's readers, and recovery would add its own entries.
-		replica.proposeOperation(current, now)
+	if operation := current.GetOperation(); operation.GetNamespace().GetConfirmUpload() != nil && operation.Predecessor == 0 {
+		replica.startUploadConfirmation(current)
 		return
 	}
 	replica.recallConflicts(current, func(now time.Time) {
@@ -43,7 +42,7 @@ func (replica *Replica) proposeOperation(current *call, now time.Time) {
 		onApplied:   func(entry *appliedEntry) { replica.completeOperation(current, entry) },
 	}
 	replica.offerIdleRight(entry, pending)
-	replica.propose(entry, pending, now)
+	replica.proposeWithConfirmations(entry, pending, now)
 }
 
 func (replica *Replica) completeOperation(current *call, entry *appliedEntry) {

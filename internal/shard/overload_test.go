@@ -48,11 +48,10 @@ func TestExpensiveWritesCostNoLeaseAndDelayNoOtherClient(t *testing.T) {
 func TestConfirmationPassesTheQueuedWritesOfItsClient(t *testing.T) {
 	runSimulation(t, func(t *testing.T, sim *simulation) {
 		client := sim.connectClient(west)
-		bulkFile, upload := client.createFile(root, "a"), newAppend(client.createFile(root, "b"))
-		confirmation := convertToUpload(upload.GetOperation().GetNamespace().GetWrite(), uint64(client.session), client.lastSequence+1)
-		client.execute(upload)
+		bulkFile := client.createFile(root, "a")
+		_, confirmation := client.upload("b")
 		writes := client.startScatteredWrites(bulkFile, 30)
-		confirmed := client.execute(newOperation(confirmation))
+		confirmed := client.execute(confirmation)
 		require.Less(t, confirmed.response.Result.Index, sim.awaitResponse(writes[len(writes)-1]).Result.Index)
 	})
 }

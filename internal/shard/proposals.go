@@ -19,7 +19,10 @@ var maxPendingLoad = fairqueue.Load{Count: 8192, Size: 64 << 20}
 // proposal is an entry of this replica that has not applied here yet.
 type proposal struct {
 	data []byte
-	// work is that of the entry, and workInFlight that of all pending proposals when this one was last sent.
+	// confirmations are the calls whose upload confirmations the entry carries. It is not abandoned if it has any.
+	confirmations []*call
+	// work is what the caller has set plus that of the entry.
+	// workInFlight is that of all pending proposals when this one was last sent.
 	work, workInFlight int
 	// lastSend is drawn from the same counter as the proposal IDs. It is 0 if the log refused the proposal.
 	lastSend     uint64
@@ -67,7 +70,8 @@ func (table *proposalTable) add(entry *metapb.LogEntry, pending *proposal, now t
 	if pending.timeout == 0 {
 		pending.timeout = resendTimeout
 	}
-	table.pending[entry.Proposal], pending.work = pending, getEntryWork(entry)
+	pending.work += getEntryWork(entry)
+	table.pending[entry.Proposal] = pending
 	table.load.Add(1, len(pending.data))
 	table.work += pending.work
 	table.markSent(pending, now)
@@ -102,7 +106,7 @@ func (table *proposalTable) resendLost(now time.Time) []*proposal {
 
 func (table *proposalTable) resendIf(now time.Time, isDue func(*proposal) bool) (due []*proposal) {
 	for _, id := range slices.Sorted(maps.Keys(table.pending)) {
-		if pending := table.pending[id]; pending.isAbandoned != nil && pending.isAbandoned() {
+		if pending := table.pending[id]; len(pending.confirmations) == 0 && pending.isAbandoned != nil && pending.isAbandoned() {
 			table.remove(id)
 		} else if isDue(pending) {
 			table.markSent(pending, now)

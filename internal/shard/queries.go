@@ -50,7 +50,7 @@ func (attempt *readAttempt) lookup(request *metapb.Lookup) syscall.Errno {
 	attempt.require(key, isLeaseUseful)
 	if inode == 0 && isLeaseUseful && attempt.acquire != nil && !replica.leasePolicy.IsCoolingDown(key, attempt.now) {
 		// The name may have been created elsewhere a moment ago.
-		attempt.acquire.IfPresent = request
+		attempt.acquire.IfPresent = []*metapb.Lookup{request}
 	}
 	if errno != 0 {
 		return errno

@@ -57,23 +57,10 @@ func (replica *Replica) attemptRead(current *read, now time.Time) {
 			current.freshIndex = replica.appliedIndex
 		}
 		replica.parked.reads = append(replica.parked.reads, current)
+		replica.uploadConfirmations.observeBlockedRead(current.blockedKey.Inode)
 	default:
 		attempt.send()
 	}
-}
-
-// orderRead sends acquire through the log, and calls restart in the state right after it.
-func (replica *Replica) orderRead(current *read, acquire *metapb.Acquire, restart func(*read, time.Time), now time.Time) {
-	replica.admit(current.call, baseWork+getKeysWork(acquire.Keys), func(now time.Time) {
-		replica.Metrics.orderedReads.Inc()
-		replica.propose(&metapb.LogEntry{Kind: &metapb.LogEntry_Acquire{Acquire: acquire}}, &proposal{
-			isAbandoned: current.attachment.isAbandoned,
-			onApplied: func(entry *appliedEntry) {
-				current.isOrdered = true
-				restart(current, entry.now)
-			},
-		}, now)
-	}, now)
 }
 
 // resumeReads attempts the parked reads again that no longer have a reason to wait.

@@ -70,23 +70,25 @@ type Replica struct {
 	role         raftgroup.Role
 	isStopping   bool
 
-	proposals     proposalTable
-	window        window
-	admission     fairqueue.Queue[waitingCall]
-	liveness      *Liveness
-	regionLease   regionLease
-	progress      progressExchange
-	release       releaseTable
-	readBarriers  readBarrierTable
-	parked        parkedRequests
-	subleases     *lease.Subleases
-	writeLeases   *lease.WriteLeases
-	rights        rightState
-	locks         lockLeaseState
-	leasePolicy   *lease.Policy
-	attachments   map[volume.SessionID][]*Attachment
-	revalidations []*revalidation
-	queues        queueListings
+	proposals           proposalTable
+	window              window
+	admission           fairqueue.Queue[waitingCall]
+	orderedReads        readBatch
+	uploadConfirmations confirmationQueue
+	liveness            *Liveness
+	regionLease         regionLease
+	progress            progressExchange
+	release             releaseTable
+	readBarriers        readBarrierTable
+	parked              parkedRequests
+	subleases           *lease.Subleases
+	writeLeases         *lease.WriteLeases
+	rights              rightState
+	locks               lockLeaseState
+	leasePolicy         *lease.Policy
+	attachments         map[volume.SessionID][]*Attachment
+	revalidations       []*revalidation
+	queues              queueListings
 	// migration is nil unless the replica led at the last round of the ownership policy.
 	migration *migrationPlanner
 	// lastHandoffIndex is the last applied change of a record.

@@ -11,7 +11,8 @@ const (
 )
 
 func getEntryWork(entry *metapb.LogEntry) int {
-	return getOperationWork(entry.GetOperation().GetNamespace()) + getKeysWork(entry.GetAcquire().GetKeys()) + getKeysWork(entry.GetRelinquish().GetKeys())
+	return getOperationWork(entry.GetOperation().GetNamespace()) + len(entry.UploadConfirmations) +
+		getKeysWork(entry.GetAcquire().GetKeys()) + getKeysWork(entry.GetRelinquish().GetKeys())
 }
 
 // getOperationWork returns baseWork for nil.

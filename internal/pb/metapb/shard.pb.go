@@ -155,6 +155,8 @@ type LogEntry struct {
 	IsWriteRightIdle bool `protobuf:"varint,16,opt,name=is_write_right_idle,json=isWriteRightIdle,proto3" json:"is_write_right_idle,omitempty"`
 	// The region of the operation's client, if that is not region. Ownership follows it.
 	ClientRegion *uint32 `protobuf:"varint,20,opt,name=client_region,json=clientRegion,proto3,oneof" json:"client_region,omitempty"`
+	// These apply first, whatever becomes of kind, which may be absent.
+	UploadConfirmations []*UploadConfirmation `protobuf:"bytes,21,rep,name=upload_confirmations,json=uploadConfirmations,proto3" json:"upload_confirmations,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*LogEntry_Operation
@@ -249,6 +251,13 @@ func (x *LogEntry) GetClientRegion() uint32 {
 		return *x.ClientRegion
 	}
 	return 0
+}
+
+func (x *LogEntry) GetUploadConfirmations() []*UploadConfirmation {
+	if x != nil {
+		return x.UploadConfirmations
+	}
+	return nil
 }
 
 func (x *LogEntry) GetKind() isLogEntry_Kind {
@@ -412,6 +421,59 @@ func (*LogEntry_AcquireWriteRight) isLogEntry_Kind() {}
 
 func (*LogEntry_YieldLocks) isLogEntry_Kind() {}
 
+// UploadConfirmation is a session's ConfirmUpload. Repeating it changes nothing, so no result is stored.
+type UploadConfirmation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	Upload        *ConfirmUpload         `protobuf:"bytes,2,opt,name=upload,proto3" json:"upload,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UploadConfirmation) Reset() {
+	*x = UploadConfirmation{}
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UploadConfirmation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UploadConfirmation) ProtoMessage() {}
+
+func (x *UploadConfirmation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UploadConfirmation.ProtoReflect.Descriptor instead.
+func (*UploadConfirmation) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *UploadConfirmation) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *UploadConfirmation) GetUpload() *ConfirmUpload {
+	if x != nil {
+		return x.Upload
+	}
+	return nil
+}
+
 // Command is an idempotent change that any node can ask for.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -428,7 +490,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[1]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +502,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[1]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +515,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{1}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -536,7 +598,7 @@ type SessionList struct {
 
 func (x *SessionList) Reset() {
 	*x = SessionList{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[2]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +610,7 @@ func (x *SessionList) String() string {
 func (*SessionList) ProtoMessage() {}
 
 func (x *SessionList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[2]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +623,7 @@ func (x *SessionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionList.ProtoReflect.Descriptor instead.
 func (*SessionList) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{2}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SessionList) GetSessions() []uint64 {
@@ -582,7 +644,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[3]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +656,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[3]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +669,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{3}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CommandResult) GetNamespace() *NamespaceCommandResult {
@@ -634,7 +696,7 @@ type ExecuteRequest struct {
 
 func (x *ExecuteRequest) Reset() {
 	*x = ExecuteRequest{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[4]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +708,7 @@ func (x *ExecuteRequest) String() string {
 func (*ExecuteRequest) ProtoMessage() {}
 
 func (x *ExecuteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[4]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +721,7 @@ func (x *ExecuteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteRequest.ProtoReflect.Descriptor instead.
 func (*ExecuteRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ExecuteRequest) GetShard() uint32 {
@@ -680,8 +742,8 @@ func (x *ExecuteRequest) GetCommand() *Command {
 type Acquire struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Keys  []*Key                 `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	// If this name is present, it and its inode are leased.
-	IfPresent *Lookup `protobuf:"bytes,2,opt,name=if_present,json=ifPresent,proto3" json:"if_present,omitempty"`
+	// Each of these names that is present is leased, with its inode.
+	IfPresent []*Lookup `protobuf:"bytes,2,rep,name=if_present,json=ifPresent,proto3" json:"if_present,omitempty"`
 	// The proposer waits for every region's confirmation of this entry.
 	IsBarrier bool `protobuf:"varint,3,opt,name=is_barrier,json=isBarrier,proto3" json:"is_barrier,omitempty"`
 	// Subtrees to lease and retain. Apply sets region and unix_nanoseconds.
@@ -692,7 +754,7 @@ type Acquire struct {
 
 func (x *Acquire) Reset() {
 	*x = Acquire{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[5]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +766,7 @@ func (x *Acquire) String() string {
 func (*Acquire) ProtoMessage() {}
 
 func (x *Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[5]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +779,7 @@ func (x *Acquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acquire.ProtoReflect.Descriptor instead.
 func (*Acquire) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Acquire) GetKeys() []*Key {
@@ -727,7 +789,7 @@ func (x *Acquire) GetKeys() []*Key {
 	return nil
 }
 
-func (x *Acquire) GetIfPresent() *Lookup {
+func (x *Acquire) GetIfPresent() []*Lookup {
 	if x != nil {
 		return x.IfPresent
 	}
@@ -761,7 +823,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[6]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +835,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[6]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +848,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Retention) GetRoot() uint64 {
@@ -827,7 +889,7 @@ type RetentionList struct {
 
 func (x *RetentionList) Reset() {
 	*x = RetentionList{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[7]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +901,7 @@ func (x *RetentionList) String() string {
 func (*RetentionList) ProtoMessage() {}
 
 func (x *RetentionList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[7]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +914,7 @@ func (x *RetentionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionList.ProtoReflect.Descriptor instead.
 func (*RetentionList) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RetentionList) GetRetentions() []*Retention {
@@ -874,7 +936,7 @@ type Relinquish struct {
 
 func (x *Relinquish) Reset() {
 	*x = Relinquish{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[8]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +948,7 @@ func (x *Relinquish) String() string {
 func (*Relinquish) ProtoMessage() {}
 
 func (x *Relinquish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[8]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +961,7 @@ func (x *Relinquish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relinquish.ProtoReflect.Descriptor instead.
 func (*Relinquish) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Relinquish) GetKeys() []*Key {
@@ -926,7 +988,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[9]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1000,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[9]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1013,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Join) GetGeneration() uint64 {
@@ -972,7 +1034,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[10]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1046,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[10]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1059,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Renew) GetProgress() *Progress {
@@ -1020,7 +1082,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[11]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1094,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[11]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1107,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Expire) GetRegion() uint32 {
@@ -1079,7 +1141,7 @@ type Failback struct {
 
 func (x *Failback) Reset() {
 	*x = Failback{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[12]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1153,7 @@ func (x *Failback) String() string {
 func (*Failback) ProtoMessage() {}
 
 func (x *Failback) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[12]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1166,7 @@ func (x *Failback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failback.ProtoReflect.Descriptor instead.
 func (*Failback) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Failback) GetGeneration() uint64 {
@@ -1132,7 +1194,7 @@ type RegionLease struct {
 
 func (x *RegionLease) Reset() {
 	*x = RegionLease{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[13]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1206,7 @@ func (x *RegionLease) String() string {
 func (*RegionLease) ProtoMessage() {}
 
 func (x *RegionLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[13]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1219,7 @@ func (x *RegionLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionLease.ProtoReflect.Descriptor instead.
 func (*RegionLease) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RegionLease) GetGeneration() uint64 {
@@ -1228,7 +1290,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[14]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1302,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[14]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1315,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Progress) GetShard() uint32 {
@@ -1344,7 +1406,7 @@ type WriteList struct {
 
 func (x *WriteList) Reset() {
 	*x = WriteList{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[15]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1418,7 @@ func (x *WriteList) String() string {
 func (*WriteList) ProtoMessage() {}
 
 func (x *WriteList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[15]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1431,7 @@ func (x *WriteList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteList.ProtoReflect.Descriptor instead.
 func (*WriteList) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WriteList) GetSessions() []uint64 {
@@ -1403,7 +1465,7 @@ type OwnershipRecord struct {
 
 func (x *OwnershipRecord) Reset() {
 	*x = OwnershipRecord{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[16]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1477,7 @@ func (x *OwnershipRecord) String() string {
 func (*OwnershipRecord) ProtoMessage() {}
 
 func (x *OwnershipRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[16]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1490,7 @@ func (x *OwnershipRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnershipRecord.ProtoReflect.Descriptor instead.
 func (*OwnershipRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OwnershipRecord) GetAssignedRegion() uint32 {
@@ -1488,7 +1550,7 @@ type SetRecord struct {
 
 func (x *SetRecord) Reset() {
 	*x = SetRecord{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[17]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1562,7 @@ func (x *SetRecord) String() string {
 func (*SetRecord) ProtoMessage() {}
 
 func (x *SetRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[17]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1575,7 @@ func (x *SetRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRecord.ProtoReflect.Descriptor instead.
 func (*SetRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetRecord) GetInode() uint64 {
@@ -1548,7 +1610,7 @@ type TrafficRequest struct {
 
 func (x *TrafficRequest) Reset() {
 	*x = TrafficRequest{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[18]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1622,7 @@ func (x *TrafficRequest) String() string {
 func (*TrafficRequest) ProtoMessage() {}
 
 func (x *TrafficRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[18]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1635,7 @@ func (x *TrafficRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficRequest.ProtoReflect.Descriptor instead.
 func (*TrafficRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TrafficRequest) GetShard() uint32 {
@@ -1602,7 +1664,7 @@ type ChildTraffic struct {
 
 func (x *ChildTraffic) Reset() {
 	*x = ChildTraffic{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[19]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1676,7 @@ func (x *ChildTraffic) String() string {
 func (*ChildTraffic) ProtoMessage() {}
 
 func (x *ChildTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[19]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1689,7 @@ func (x *ChildTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildTraffic.ProtoReflect.Descriptor instead.
 func (*ChildTraffic) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ChildTraffic) GetChild() uint64 {
@@ -1663,7 +1725,7 @@ type TrafficResponse struct {
 
 func (x *TrafficResponse) Reset() {
 	*x = TrafficResponse{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1737,7 @@ func (x *TrafficResponse) String() string {
 func (*TrafficResponse) ProtoMessage() {}
 
 func (x *TrafficResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1750,7 @@ func (x *TrafficResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficResponse.ProtoReflect.Descriptor instead.
 func (*TrafficResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TrafficResponse) GetParentRecords() []*OwnershipRecord {
@@ -1718,7 +1780,7 @@ type PrefetchRequest struct {
 
 func (x *PrefetchRequest) Reset() {
 	*x = PrefetchRequest{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1792,7 @@ func (x *PrefetchRequest) String() string {
 func (*PrefetchRequest) ProtoMessage() {}
 
 func (x *PrefetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1805,7 @@ func (x *PrefetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefetchRequest.ProtoReflect.Descriptor instead.
 func (*PrefetchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PrefetchRequest) GetShard() uint32 {
@@ -1775,7 +1837,7 @@ type PrefetchResponse struct {
 
 func (x *PrefetchResponse) Reset() {
 	*x = PrefetchResponse{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1849,7 @@ func (x *PrefetchResponse) String() string {
 func (*PrefetchResponse) ProtoMessage() {}
 
 func (x *PrefetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1862,7 @@ func (x *PrefetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefetchResponse.ProtoReflect.Descriptor instead.
 func (*PrefetchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 type LocateRequest struct {
@@ -1816,7 +1878,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +1890,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +1903,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LocateRequest) GetInode() uint64 {
@@ -1886,7 +1948,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +1960,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +1973,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Location) GetErrno() uint32 {
@@ -1979,7 +2041,7 @@ type GetOwnerRequest struct {
 
 func (x *GetOwnerRequest) Reset() {
 	*x = GetOwnerRequest{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[25]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2053,7 @@ func (x *GetOwnerRequest) String() string {
 func (*GetOwnerRequest) ProtoMessage() {}
 
 func (x *GetOwnerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[25]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2066,7 @@ func (x *GetOwnerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOwnerRequest.ProtoReflect.Descriptor instead.
 func (*GetOwnerRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetOwnerRequest) GetInode() uint64 {
@@ -2026,7 +2088,7 @@ type SetOwnerRequest struct {
 
 func (x *SetOwnerRequest) Reset() {
 	*x = SetOwnerRequest{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[26]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2038,7 +2100,7 @@ func (x *SetOwnerRequest) String() string {
 func (*SetOwnerRequest) ProtoMessage() {}
 
 func (x *SetOwnerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[26]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2051,7 +2113,7 @@ func (x *SetOwnerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOwnerRequest.ProtoReflect.Descriptor instead.
 func (*SetOwnerRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetOwnerRequest) GetInode() uint64 {
@@ -2088,7 +2150,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[27]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2162,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[27]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +2175,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Owner) GetLocation() *Location {
@@ -2145,7 +2207,7 @@ type GetActivityRequest struct {
 
 func (x *GetActivityRequest) Reset() {
 	*x = GetActivityRequest{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[28]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2219,7 @@ func (x *GetActivityRequest) String() string {
 func (*GetActivityRequest) ProtoMessage() {}
 
 func (x *GetActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[28]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2232,7 @@ func (x *GetActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetActivityRequest.ProtoReflect.Descriptor instead.
 func (*GetActivityRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{29}
 }
 
 type Activity struct {
@@ -2183,7 +2245,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[29]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2195,7 +2257,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[29]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2208,7 +2270,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{29}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Activity) GetBusySubtrees() []*BusySubtree {
@@ -2235,7 +2297,7 @@ type BusySubtree struct {
 
 func (x *BusySubtree) Reset() {
 	*x = BusySubtree{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[30]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2247,7 +2309,7 @@ func (x *BusySubtree) String() string {
 func (*BusySubtree) ProtoMessage() {}
 
 func (x *BusySubtree) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[30]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2260,7 +2322,7 @@ func (x *BusySubtree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BusySubtree.ProtoReflect.Descriptor instead.
 func (*BusySubtree) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{30}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BusySubtree) GetPath() []byte {
@@ -2290,7 +2352,7 @@ type SlowRequest struct {
 
 func (x *SlowRequest) Reset() {
 	*x = SlowRequest{}
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[31]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2302,7 +2364,7 @@ func (x *SlowRequest) String() string {
 func (*SlowRequest) ProtoMessage() {}
 
 func (x *SlowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_shard_proto_msgTypes[31]
+	mi := &file_internal_pb_metapb_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2315,7 +2377,7 @@ func (x *SlowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowRequest.ProtoReflect.Descriptor instead.
 func (*SlowRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{31}
+	return file_internal_pb_metapb_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SlowRequest) GetSession() uint64 {
@@ -2357,7 +2419,7 @@ var File_internal_pb_metapb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/pb/metapb/shard.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\x1a!internal/pb/metapb/metadata.proto\x1a\"internal/pb/metapb/namespace.proto\x1a$internal/pb/metapb/write_lease.proto\"\xb1\x06\n" +
+	"\x1einternal/pb/metapb/shard.proto\x12\tkivo.meta\x1a\x1dinternal/pb/metapb/lock.proto\x1a!internal/pb/metapb/metadata.proto\x1a\"internal/pb/metapb/namespace.proto\x1a$internal/pb/metapb/write_lease.proto\"\x83\a\n" +
 	"\bLogEntry\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -2365,7 +2427,8 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\x10unix_nanoseconds\x18\x04 \x01(\x10R\x0funixNanoseconds\x12'\n" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x12-\n" +
 	"\x13is_write_right_idle\x18\x10 \x01(\bR\x10isWriteRightIdle\x12(\n" +
-	"\rclient_region\x18\x14 \x01(\rH\x01R\fclientRegion\x88\x01\x01\x124\n" +
+	"\rclient_region\x18\x14 \x01(\rH\x01R\fclientRegion\x88\x01\x01\x12P\n" +
+	"\x14upload_confirmations\x18\x15 \x03(\v2\x1d.kivo.meta.UploadConfirmationR\x13uploadConfirmations\x124\n" +
 	"\toperation\x18\x05 \x01(\v2\x14.kivo.meta.OperationH\x00R\toperation\x12.\n" +
 	"\acommand\x18\x06 \x01(\v2\x12.kivo.meta.CommandH\x00R\acommand\x12.\n" +
 	"\aacquire\x18\a \x01(\v2\x12.kivo.meta.AcquireH\x00R\aacquire\x127\n" +
@@ -2381,7 +2444,10 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\vyield_locks\x18\x0e \x01(\v2\x15.kivo.meta.YieldLocksH\x00R\n" +
 	"yieldLocksB\x06\n" +
 	"\x04kindB\x10\n" +
-	"\x0e_client_region\"\xe5\x01\n" +
+	"\x0e_client_region\"`\n" +
+	"\x12UploadConfirmation\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\x120\n" +
+	"\x06upload\x18\x02 \x01(\v2\x18.kivo.meta.ConfirmUploadR\x06upload\"\xe5\x01\n" +
 	"\aCommand\x12;\n" +
 	"\tnamespace\x18\x01 \x01(\v2\x1b.kivo.meta.NamespaceCommandH\x00R\tnamespace\x12.\n" +
 	"\x05fence\x18\x02 \x01(\v2\x16.kivo.meta.SessionListH\x00R\x05fence\x12.\n" +
@@ -2400,7 +2466,7 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\aAcquire\x12\"\n" +
 	"\x04keys\x18\x01 \x03(\v2\x0e.kivo.meta.KeyR\x04keys\x120\n" +
 	"\n" +
-	"if_present\x18\x02 \x01(\v2\x11.kivo.meta.LookupR\tifPresent\x12\x1d\n" +
+	"if_present\x18\x02 \x03(\v2\x11.kivo.meta.LookupR\tifPresent\x12\x1d\n" +
 	"\n" +
 	"is_barrier\x18\x03 \x01(\bR\tisBarrier\x124\n" +
 	"\n" +
@@ -2564,110 +2630,114 @@ func file_internal_pb_metapb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_metapb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_pb_metapb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_pb_metapb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_internal_pb_metapb_shard_proto_goTypes = []any{
 	(RetentionReason)(0),           // 0: kivo.meta.RetentionReason
 	(Reason)(0),                    // 1: kivo.meta.Reason
 	(*LogEntry)(nil),               // 2: kivo.meta.LogEntry
-	(*Command)(nil),                // 3: kivo.meta.Command
-	(*SessionList)(nil),            // 4: kivo.meta.SessionList
-	(*CommandResult)(nil),          // 5: kivo.meta.CommandResult
-	(*ExecuteRequest)(nil),         // 6: kivo.meta.ExecuteRequest
-	(*Acquire)(nil),                // 7: kivo.meta.Acquire
-	(*Retention)(nil),              // 8: kivo.meta.Retention
-	(*RetentionList)(nil),          // 9: kivo.meta.RetentionList
-	(*Relinquish)(nil),             // 10: kivo.meta.Relinquish
-	(*Join)(nil),                   // 11: kivo.meta.Join
-	(*Renew)(nil),                  // 12: kivo.meta.Renew
-	(*Expire)(nil),                 // 13: kivo.meta.Expire
-	(*Failback)(nil),               // 14: kivo.meta.Failback
-	(*RegionLease)(nil),            // 15: kivo.meta.RegionLease
-	(*Progress)(nil),               // 16: kivo.meta.Progress
-	(*WriteList)(nil),              // 17: kivo.meta.WriteList
-	(*OwnershipRecord)(nil),        // 18: kivo.meta.OwnershipRecord
-	(*SetRecord)(nil),              // 19: kivo.meta.SetRecord
-	(*TrafficRequest)(nil),         // 20: kivo.meta.TrafficRequest
-	(*ChildTraffic)(nil),           // 21: kivo.meta.ChildTraffic
-	(*TrafficResponse)(nil),        // 22: kivo.meta.TrafficResponse
-	(*PrefetchRequest)(nil),        // 23: kivo.meta.PrefetchRequest
-	(*PrefetchResponse)(nil),       // 24: kivo.meta.PrefetchResponse
-	(*LocateRequest)(nil),          // 25: kivo.meta.LocateRequest
-	(*Location)(nil),               // 26: kivo.meta.Location
-	(*GetOwnerRequest)(nil),        // 27: kivo.meta.GetOwnerRequest
-	(*SetOwnerRequest)(nil),        // 28: kivo.meta.SetOwnerRequest
-	(*Owner)(nil),                  // 29: kivo.meta.Owner
-	(*GetActivityRequest)(nil),     // 30: kivo.meta.GetActivityRequest
-	(*Activity)(nil),               // 31: kivo.meta.Activity
-	(*BusySubtree)(nil),            // 32: kivo.meta.BusySubtree
-	(*SlowRequest)(nil),            // 33: kivo.meta.SlowRequest
-	(*Operation)(nil),              // 34: kivo.meta.Operation
-	(*AcquireWriteRight)(nil),      // 35: kivo.meta.AcquireWriteRight
-	(*YieldLocks)(nil),             // 36: kivo.meta.YieldLocks
-	(*NamespaceCommand)(nil),       // 37: kivo.meta.NamespaceCommand
-	(*NamespaceCommandResult)(nil), // 38: kivo.meta.NamespaceCommandResult
-	(*Key)(nil),                    // 39: kivo.meta.Key
-	(*Lookup)(nil),                 // 40: kivo.meta.Lookup
-	(*ListWriteLeasesRequest)(nil), // 41: kivo.meta.ListWriteLeasesRequest
-	(*WriteLeaseListing)(nil),      // 42: kivo.meta.WriteLeaseListing
+	(*UploadConfirmation)(nil),     // 3: kivo.meta.UploadConfirmation
+	(*Command)(nil),                // 4: kivo.meta.Command
+	(*SessionList)(nil),            // 5: kivo.meta.SessionList
+	(*CommandResult)(nil),          // 6: kivo.meta.CommandResult
+	(*ExecuteRequest)(nil),         // 7: kivo.meta.ExecuteRequest
+	(*Acquire)(nil),                // 8: kivo.meta.Acquire
+	(*Retention)(nil),              // 9: kivo.meta.Retention
+	(*RetentionList)(nil),          // 10: kivo.meta.RetentionList
+	(*Relinquish)(nil),             // 11: kivo.meta.Relinquish
+	(*Join)(nil),                   // 12: kivo.meta.Join
+	(*Renew)(nil),                  // 13: kivo.meta.Renew
+	(*Expire)(nil),                 // 14: kivo.meta.Expire
+	(*Failback)(nil),               // 15: kivo.meta.Failback
+	(*RegionLease)(nil),            // 16: kivo.meta.RegionLease
+	(*Progress)(nil),               // 17: kivo.meta.Progress
+	(*WriteList)(nil),              // 18: kivo.meta.WriteList
+	(*OwnershipRecord)(nil),        // 19: kivo.meta.OwnershipRecord
+	(*SetRecord)(nil),              // 20: kivo.meta.SetRecord
+	(*TrafficRequest)(nil),         // 21: kivo.meta.TrafficRequest
+	(*ChildTraffic)(nil),           // 22: kivo.meta.ChildTraffic
+	(*TrafficResponse)(nil),        // 23: kivo.meta.TrafficResponse
+	(*PrefetchRequest)(nil),        // 24: kivo.meta.PrefetchRequest
+	(*PrefetchResponse)(nil),       // 25: kivo.meta.PrefetchResponse
+	(*LocateRequest)(nil),          // 26: kivo.meta.LocateRequest
+	(*Location)(nil),               // 27: kivo.meta.Location
+	(*GetOwnerRequest)(nil),        // 28: kivo.meta.GetOwnerRequest
+	(*SetOwnerRequest)(nil),        // 29: kivo.meta.SetOwnerRequest
+	(*Owner)(nil),                  // 30: kivo.meta.Owner
+	(*GetActivityRequest)(nil),     // 31: kivo.meta.GetActivityRequest
+	(*Activity)(nil),               // 32: kivo.meta.Activity
+	(*BusySubtree)(nil),            // 33: kivo.meta.BusySubtree
+	(*SlowRequest)(nil),            // 34: kivo.meta.SlowRequest
+	(*Operation)(nil),              // 35: kivo.meta.Operation
+	(*AcquireWriteRight)(nil),      // 36: kivo.meta.AcquireWriteRight
+	(*YieldLocks)(nil),             // 37: kivo.meta.YieldLocks
+	(*ConfirmUpload)(nil),          // 38: kivo.meta.ConfirmUpload
+	(*NamespaceCommand)(nil),       // 39: kivo.meta.NamespaceCommand
+	(*NamespaceCommandResult)(nil), // 40: kivo.meta.NamespaceCommandResult
+	(*Key)(nil),                    // 41: kivo.meta.Key
+	(*Lookup)(nil),                 // 42: kivo.meta.Lookup
+	(*ListWriteLeasesRequest)(nil), // 43: kivo.meta.ListWriteLeasesRequest
+	(*WriteLeaseListing)(nil),      // 44: kivo.meta.WriteLeaseListing
 }
 var file_internal_pb_metapb_shard_proto_depIdxs = []int32{
-	34, // 0: kivo.meta.LogEntry.operation:type_name -> kivo.meta.Operation
-	3,  // 1: kivo.meta.LogEntry.command:type_name -> kivo.meta.Command
-	7,  // 2: kivo.meta.LogEntry.acquire:type_name -> kivo.meta.Acquire
-	10, // 3: kivo.meta.LogEntry.relinquish:type_name -> kivo.meta.Relinquish
-	11, // 4: kivo.meta.LogEntry.join:type_name -> kivo.meta.Join
-	12, // 5: kivo.meta.LogEntry.renew:type_name -> kivo.meta.Renew
-	13, // 6: kivo.meta.LogEntry.expire:type_name -> kivo.meta.Expire
-	14, // 7: kivo.meta.LogEntry.failback:type_name -> kivo.meta.Failback
-	35, // 8: kivo.meta.LogEntry.acquire_write_right:type_name -> kivo.meta.AcquireWriteRight
-	36, // 9: kivo.meta.LogEntry.yield_locks:type_name -> kivo.meta.YieldLocks
-	37, // 10: kivo.meta.Command.namespace:type_name -> kivo.meta.NamespaceCommand
-	4,  // 11: kivo.meta.Command.fence:type_name -> kivo.meta.SessionList
-	4,  // 12: kivo.meta.Command.purge:type_name -> kivo.meta.SessionList
-	19, // 13: kivo.meta.Command.set_record:type_name -> kivo.meta.SetRecord
-	38, // 14: kivo.meta.CommandResult.namespace:type_name -> kivo.meta.NamespaceCommandResult
-	3,  // 15: kivo.meta.ExecuteRequest.command:type_name -> kivo.meta.Command
-	39, // 16: kivo.meta.Acquire.keys:type_name -> kivo.meta.Key
-	40, // 17: kivo.meta.Acquire.if_present:type_name -> kivo.meta.Lookup
-	8,  // 18: kivo.meta.Acquire.retentions:type_name -> kivo.meta.Retention
-	0,  // 19: kivo.meta.Retention.reason:type_name -> kivo.meta.RetentionReason
-	8,  // 20: kivo.meta.RetentionList.retentions:type_name -> kivo.meta.Retention
-	39, // 21: kivo.meta.Relinquish.keys:type_name -> kivo.meta.Key
-	39, // 22: kivo.meta.Relinquish.kept_keys:type_name -> kivo.meta.Key
-	16, // 23: kivo.meta.Renew.progress:type_name -> kivo.meta.Progress
-	39, // 24: kivo.meta.Progress.reserved_names:type_name -> kivo.meta.Key
-	17, // 25: kivo.meta.Progress.irrevocable_writes:type_name -> kivo.meta.WriteList
-	1,  // 26: kivo.meta.OwnershipRecord.reason:type_name -> kivo.meta.Reason
-	18, // 27: kivo.meta.SetRecord.record:type_name -> kivo.meta.OwnershipRecord
-	21, // 28: kivo.meta.TrafficRequest.children:type_name -> kivo.meta.ChildTraffic
-	18, // 29: kivo.meta.TrafficResponse.parent_records:type_name -> kivo.meta.OwnershipRecord
-	18, // 30: kivo.meta.Location.record:type_name -> kivo.meta.OwnershipRecord
-	8,  // 31: kivo.meta.Location.retentions:type_name -> kivo.meta.Retention
-	26, // 32: kivo.meta.Owner.location:type_name -> kivo.meta.Location
-	32, // 33: kivo.meta.Activity.busy_subtrees:type_name -> kivo.meta.BusySubtree
-	33, // 34: kivo.meta.Activity.slow_requests:type_name -> kivo.meta.SlowRequest
-	26, // 35: kivo.meta.BusySubtree.location:type_name -> kivo.meta.Location
-	6,  // 36: kivo.meta.Shards.Execute:input_type -> kivo.meta.ExecuteRequest
-	20, // 37: kivo.meta.Shards.ExchangeTraffic:input_type -> kivo.meta.TrafficRequest
-	25, // 38: kivo.meta.Shards.Locate:input_type -> kivo.meta.LocateRequest
-	23, // 39: kivo.meta.Shards.Prefetch:input_type -> kivo.meta.PrefetchRequest
-	27, // 40: kivo.meta.Ownership.GetOwner:input_type -> kivo.meta.GetOwnerRequest
-	28, // 41: kivo.meta.Ownership.SetOwner:input_type -> kivo.meta.SetOwnerRequest
-	30, // 42: kivo.meta.Ownership.GetActivity:input_type -> kivo.meta.GetActivityRequest
-	41, // 43: kivo.meta.Ownership.ListWriteLeases:input_type -> kivo.meta.ListWriteLeasesRequest
-	5,  // 44: kivo.meta.Shards.Execute:output_type -> kivo.meta.CommandResult
-	22, // 45: kivo.meta.Shards.ExchangeTraffic:output_type -> kivo.meta.TrafficResponse
-	26, // 46: kivo.meta.Shards.Locate:output_type -> kivo.meta.Location
-	24, // 47: kivo.meta.Shards.Prefetch:output_type -> kivo.meta.PrefetchResponse
-	29, // 48: kivo.meta.Ownership.GetOwner:output_type -> kivo.meta.Owner
-	29, // 49: kivo.meta.Ownership.SetOwner:output_type -> kivo.meta.Owner
-	31, // 50: kivo.meta.Ownership.GetActivity:output_type -> kivo.meta.Activity
-	42, // 51: kivo.meta.Ownership.ListWriteLeases:output_type -> kivo.meta.WriteLeaseListing
-	44, // [44:52] is the sub-list for method output_type
-	36, // [36:44] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	3,  // 0: kivo.meta.LogEntry.upload_confirmations:type_name -> kivo.meta.UploadConfirmation
+	35, // 1: kivo.meta.LogEntry.operation:type_name -> kivo.meta.Operation
+	4,  // 2: kivo.meta.LogEntry.command:type_name -> kivo.meta.Command
+	8,  // 3: kivo.meta.LogEntry.acquire:type_name -> kivo.meta.Acquire
+	11, // 4: kivo.meta.LogEntry.relinquish:type_name -> kivo.meta.Relinquish
+	12, // 5: kivo.meta.LogEntry.join:type_name -> kivo.meta.Join
+	13, // 6: kivo.meta.LogEntry.renew:type_name -> kivo.meta.Renew
+	14, // 7: kivo.meta.LogEntry.expire:type_name -> kivo.meta.Expire
+	15, // 8: kivo.meta.LogEntry.failback:type_name -> kivo.meta.Failback
+	36, // 9: kivo.meta.LogEntry.acquire_write_right:type_name -> kivo.meta.AcquireWriteRight
+	37, // 10: kivo.meta.LogEntry.yield_locks:type_name -> kivo.meta.YieldLocks
+	38, // 11: kivo.meta.UploadConfirmation.upload:type_name -> kivo.meta.ConfirmUpload
+	39, // 12: kivo.meta.Command.namespace:type_name -> kivo.meta.NamespaceCommand
+	5,  // 13: kivo.meta.Command.fence:type_name -> kivo.meta.SessionList
+	5,  // 14: kivo.meta.Command.purge:type_name -> kivo.meta.SessionList
+	20, // 15: kivo.meta.Command.set_record:type_name -> kivo.meta.SetRecord
+	40, // 16: kivo.meta.CommandResult.namespace:type_name -> kivo.meta.NamespaceCommandResult
+	4,  // 17: kivo.meta.ExecuteRequest.command:type_name -> kivo.meta.Command
+	41, // 18: kivo.meta.Acquire.keys:type_name -> kivo.meta.Key
+	42, // 19: kivo.meta.Acquire.if_present:type_name -> kivo.meta.Lookup
+	9,  // 20: kivo.meta.Acquire.retentions:type_name -> kivo.meta.Retention
+	0,  // 21: kivo.meta.Retention.reason:type_name -> kivo.meta.RetentionReason
+	9,  // 22: kivo.meta.RetentionList.retentions:type_name -> kivo.meta.Retention
+	41, // 23: kivo.meta.Relinquish.keys:type_name -> kivo.meta.Key
+	41, // 24: kivo.meta.Relinquish.kept_keys:type_name -> kivo.meta.Key
+	17, // 25: kivo.meta.Renew.progress:type_name -> kivo.meta.Progress
+	41, // 26: kivo.meta.Progress.reserved_names:type_name -> kivo.meta.Key
+	18, // 27: kivo.meta.Progress.irrevocable_writes:type_name -> kivo.meta.WriteList
+	1,  // 28: kivo.meta.OwnershipRecord.reason:type_name -> kivo.meta.Reason
+	19, // 29: kivo.meta.SetRecord.record:type_name -> kivo.meta.OwnershipRecord
+	22, // 30: kivo.meta.TrafficRequest.children:type_name -> kivo.meta.ChildTraffic
+	19, // 31: kivo.meta.TrafficResponse.parent_records:type_name -> kivo.meta.OwnershipRecord
+	19, // 32: kivo.meta.Location.record:type_name -> kivo.meta.OwnershipRecord
+	9,  // 33: kivo.meta.Location.retentions:type_name -> kivo.meta.Retention
+	27, // 34: kivo.meta.Owner.location:type_name -> kivo.meta.Location
+	33, // 35: kivo.meta.Activity.busy_subtrees:type_name -> kivo.meta.BusySubtree
+	34, // 36: kivo.meta.Activity.slow_requests:type_name -> kivo.meta.SlowRequest
+	27, // 37: kivo.meta.BusySubtree.location:type_name -> kivo.meta.Location
+	7,  // 38: kivo.meta.Shards.Execute:input_type -> kivo.meta.ExecuteRequest
+	21, // 39: kivo.meta.Shards.ExchangeTraffic:input_type -> kivo.meta.TrafficRequest
+	26, // 40: kivo.meta.Shards.Locate:input_type -> kivo.meta.LocateRequest
+	24, // 41: kivo.meta.Shards.Prefetch:input_type -> kivo.meta.PrefetchRequest
+	28, // 42: kivo.meta.Ownership.GetOwner:input_type -> kivo.meta.GetOwnerRequest
+	29, // 43: kivo.meta.Ownership.SetOwner:input_type -> kivo.meta.SetOwnerRequest
+	31, // 44: kivo.meta.Ownership.GetActivity:input_type -> kivo.meta.GetActivityRequest
+	43, // 45: kivo.meta.Ownership.ListWriteLeases:input_type -> kivo.meta.ListWriteLeasesRequest
+	6,  // 46: kivo.meta.Shards.Execute:output_type -> kivo.meta.CommandResult
+	23, // 47: kivo.meta.Shards.ExchangeTraffic:output_type -> kivo.meta.TrafficResponse
+	27, // 48: kivo.meta.Shards.Locate:output_type -> kivo.meta.Location
+	25, // 49: kivo.meta.Shards.Prefetch:output_type -> kivo.meta.PrefetchResponse
+	30, // 50: kivo.meta.Ownership.GetOwner:output_type -> kivo.meta.Owner
+	30, // 51: kivo.meta.Ownership.SetOwner:output_type -> kivo.meta.Owner
+	32, // 52: kivo.meta.Ownership.GetActivity:output_type -> kivo.meta.Activity
+	44, // 53: kivo.meta.Ownership.ListWriteLeases:output_type -> kivo.meta.WriteLeaseListing
+	46, // [46:54] is the sub-list for method output_type
+	38, // [38:46] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_shard_proto_init() }
@@ -2691,20 +2761,20 @@ func file_internal_pb_metapb_shard_proto_init() {
 		(*LogEntry_AcquireWriteRight)(nil),
 		(*LogEntry_YieldLocks)(nil),
 	}
-	file_internal_pb_metapb_shard_proto_msgTypes[1].OneofWrappers = []any{
+	file_internal_pb_metapb_shard_proto_msgTypes[2].OneofWrappers = []any{
 		(*Command_Namespace)(nil),
 		(*Command_Fence)(nil),
 		(*Command_Purge)(nil),
 		(*Command_SetRecord)(nil),
 	}
-	file_internal_pb_metapb_shard_proto_msgTypes[26].OneofWrappers = []any{}
+	file_internal_pb_metapb_shard_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_metapb_shard_proto_rawDesc), len(file_internal_pb_metapb_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -126,13 +126,15 @@ func (driver *Driver) processInbox() {
 // runTimeSliceLocked repeats runEvent until it reports that there was none. After duration it leaves the rest to the next pass.
 func (driver *Driver) runTimeSliceLocked(duration time.Duration, runEvent func(now time.Time) bool) {
 	start := time.Now()
-	for now := start; now.Sub(start) < duration; now = time.Now() {
-		if !runEvent(now) {
-			return
+	now := start
+	for runEvent(now) {
+		if now = time.Now(); now.Sub(start) >= duration {
+			driver.inbox.wake()
+			break
 		}
-		driver.replica.Advance(now)
 	}
-	driver.inbox.wake()
+	// One Advance for the whole slice lets its ordered reads share an entry.
+	driver.replica.Advance(now)
 }
 
 func (driver *Driver) serveNextLocked(queue *fairqueue.Queue[*call], now time.Time) bool {

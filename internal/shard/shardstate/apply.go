@@ -28,6 +28,8 @@ type Outcome struct {
 	Disposition Disposition
 	Operation   *metapb.OperationResult
 	Command     *metapb.CommandResult
+	// Confirmations holds the result of each of the entry's upload confirmations. It is nil for a fenced session.
+	Confirmations []*metapb.NamespaceResult
 	// Changes lists the changed keys, each once.
 	Changes []Change
 	// Losses lists the leases and the ownership that regions lost beyond the changed keys.
@@ -65,6 +67,11 @@ func (state *State) Apply(store kv.Writer, index uint64, entry *metapb.LogEntry)
 		return refuseMalformed(entry)
 	}
 	apply := &application{State: state, store: store, index: index, entry: entry, origin: volume.Region(entry.Region)}
+	if state.Version >= volume.ClusterVersion2 {
+		for _, confirmation := range entry.UploadConfirmations {
+			apply.Confirmations = append(apply.Confirmations, apply.applyUploadConfirmation(confirmation))
+		}
+	}
 	isAccepted := true
 	switch kind := entry.Kind.(type) {
 	case *metapb.LogEntry_Operation:
@@ -135,6 +142,17 @@ func (apply *application) applyOperation(operation *metapb.Operation) Dispositio
 	stored.add(apply.store, operation.Sequence, result)
 	apply.Operation = result
 	return Applied
+}
+
+func (apply *application) applyUploadConfirmation(confirmation *metapb.UploadConfirmation) *metapb.NamespaceResult {
+	context := apply.newNamespaceContext()
+	if context.Session = volume.SessionID(confirmation.Session); isInvalidSession(confirmation.Session) || apply.IsFenced(context.Session) {
+		return nil
+	}
+	operation := &metapb.NamespaceOperation{Kind: &metapb.NamespaceOperation_ConfirmUpload{ConfirmUpload: confirmation.Upload}}
+	// A confirmation is never blocked.
+	result, _ := namespace.Apply(context, apply.store, operation)
+	return result
 }
 
 func (apply *application) applyCommand(command *metapb.Command) *metapb.CommandResult {

@@ -114,14 +114,12 @@ func (apply *application) applyAcquire(acquire *metapb.Acquire) {
 	for _, key := range acquire.Keys {
 		apply.grant(key.Decode())
 	}
-	lookup := acquire.IfPresent
-	if lookup == nil {
-		return
-	}
-	directory, name := volume.InodeID(lookup.Directory), string(lookup.Name)
-	if entry, errno := namespace.Lookup(apply.store, directory, name); errno == 0 && entry.Inode != 0 {
-		apply.grant(volume.NameKey(directory, name))
-		apply.grant(volume.InodeKey(volume.InodeID(entry.Inode)))
+	for _, lookup := range acquire.IfPresent {
+		directory, name := volume.InodeID(lookup.Directory), string(lookup.Name)
+		if entry, errno := namespace.Lookup(apply.store, directory, name); errno == 0 && entry.Inode != 0 {
+			apply.grant(volume.NameKey(directory, name))
+			apply.grant(volume.InodeKey(volume.InodeID(entry.Inode)))
+		}
 	}
 }
 

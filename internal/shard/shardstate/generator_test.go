@@ -88,7 +88,7 @@ func (g *generator) newEntry() *metapb.LogEntry {
 		entry.Kind = &metapb.LogEntry_Command{Command: g.newCommand()}
 	case kind < 92:
 		entry.Kind = &metapb.LogEntry_Acquire{Acquire: &metapb.Acquire{
-			Keys: makeList(g, 4, g.newKey), IfPresent: pickValue(g, nil, &metapb.Lookup{Directory: g.pickInode(syscall.S_IFDIR), Name: g.pickName()}),
+			Keys: makeList(g, 4, g.newKey), IfPresent: pickValue(g, nil, []*metapb.Lookup{{Directory: g.pickInode(syscall.S_IFDIR), Name: g.pickName()}}),
 		}}
 	case kind < 94:
 		entry.Kind = &metapb.LogEntry_Relinquish{Relinquish: &metapb.Relinquish{Keys: makeList(g, 8, g.newKey)}}
@@ -100,6 +100,9 @@ func (g *generator) newEntry() *metapb.LogEntry {
 		entry.Kind = &metapb.LogEntry_Expire{Expire: &metapb.Expire{Region: entry.Region, LastRenewalIndex: lease.LastRenewalIndex, Successor: g.Uint32N(3)}}
 	default:
 		entry.Kind = &metapb.LogEntry_Failback{Failback: &metapb.Failback{Generation: lease.Generation}}
+	}
+	if upload := g.lastWrites[g.session]; upload != nil && g.IntN(20) == 0 {
+		entry.UploadConfirmations = []*metapb.UploadConfirmation{{Session: g.session, Upload: upload}}
 	}
 	return entry
 }
