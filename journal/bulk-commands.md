@@ -42,3 +42,8 @@ East and west had read every file before the replacement and the removal.
 | WordPress 6.1: 2,803 paths, 49 MiB | 2.7 | 2.1 | 1.2 | 3.5 | 1.6 | 1.2 |
 
 The time of a deep tree follows its depth: each level waits for its `mkdir` and its files.
+
+Replacing the first tree when west owned it took 2.7 s. A user without the key, who goes through the mount, took 9.4 s to copy it, 8.0 s to replace it
+and 4.7 s to remove it (load average 80).
+
+Trying a 1 TiB sparse file showed that the import read its holes back, for 494 s. Comparisons now skip what is a hole in both files.
