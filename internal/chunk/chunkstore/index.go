@@ -106,7 +106,7 @@ func makeLocationKey(at location) []byte {
 
 func (store *Store) openIndex() error {
 	options := &pebble.Options{
-		FS:                 disk.BufferTables(store.config.FS),
+		FS:                 disk.BufferTables(disk.OrderMarkers(store.config.FS)),
 		CacheSize:          indexCacheSize,
 		MemTableSize:       indexMemTableSize,
 		FormatMajorVersion: pebble.FormatTableFormatV6,

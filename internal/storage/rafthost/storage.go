@@ -86,7 +86,7 @@ func (store *storage) openDatabases() (err error) {
 
 func (store *storage) newOptions() *pebble.Options {
 	return &pebble.Options{
-		FS:                 disk.BufferTables(store.config.FileSystem),
+		FS:                 disk.BufferTables(disk.OrderMarkers(store.config.FileSystem)),
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		Logger:             kv.PebbleLogger{Logger: store.config.Logger, OnFatal: store.check},
 		MemTableSize:       store.config.Limits.MemTableSize,
