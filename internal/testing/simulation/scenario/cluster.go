@@ -115,13 +115,20 @@ func (run *scenario) startProcess(target *machine, main func() error) {
 	})
 }
 
-// pickStall returns 0, or a duration whose order of magnitude is uniform from a millisecond to seconds.
-func (run *scenario) pickStall() time.Duration {
+// stallProbabilities are the chances that a task is descheduled before it starts, and before it takes a mutex.
+type stallProbabilities struct{ start, lock float64 }
+
+// pickStall returns 0, or a duration of any order of magnitude from a millisecond to seconds.
+func (run *scenario) pickStall(isStarting bool) time.Duration {
 	const maxExponent = 12
-	if run.stallProbability == 0 || rand.Float64() >= run.stallProbability {
+	probability := run.stalls.lock
+	if isStarting {
+		probability = run.stalls.start
+	}
+	if probability == 0 || rand.Float64() >= probability {
 		return 0
 	}
-	stall := rand.N(time.Millisecond << rand.IntN(maxExponent+1))
+	stall := rand.N(time.Millisecond << max(rand.IntN(maxExponent+1), rand.IntN(maxExponent+1)))
 	run.trace("a task stalls for %v", stall)
 	return stall
 }

@@ -124,6 +124,11 @@ func (local *connection) Write(data []byte) (int, error) {
 	if local.writeError != nil || local.readError == syscall.ECONNRESET { //nolint:errorlint // It is never wrapped.
 		return 0, cmp.Or(local.writeError, local.readError)
 	}
+	for _, marker := range serviceMarkers {
+		if local.outbound.service == "" && bytes.Contains(data, []byte(marker)) {
+			local.outbound.service = marker
+		}
+	}
 	virtual.AddToTraceHash(uint64(crc32.ChecksumIEEE(data)))
 	local.send(segment{data: bytes.Clone(data)})
 	return len(data), nil

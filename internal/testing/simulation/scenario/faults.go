@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -37,6 +36,7 @@ var faultKinds = []faultKind{
 	{"delay-then-partition", (*fault).delayThenPartition},
 	{"loss", (*fault).loseSegments},
 	{"reset", (*fault).resetConnections},
+	{"expire-session", (*fault).expireSession},
 	{"crash-node", (*fault).crashNode},
 	{"crash-cluster", (*fault).crashCluster},
 	{"stop-node", (*fault).stopNode},
@@ -91,75 +91,6 @@ func (injected *fault) pickMachine() *machine {
 		return &pickRandom(injected.random, injected.nodes...).machine
 	}
 	return &pickRandom(injected.random, injected.clients...).machine
-}
-
-// pickRoutes selects the routes of a host, of a region or between two regions, in one direction or both, for all connections or some.
-func (injected *fault) pickRoutes() (isAffected func(route) bool, description string) {
-	random, target := injected.random, injected.pickMachine().host
-	other := pickRandom(random, slices.DeleteFunc(slices.Clone(injected.nodes), func(node *nodeMachine) bool { return node.region == target.region })...)
-	var isOutbound func(route) bool
-	switch random.IntN(4) {
-	case 0, 1:
-		isOutbound, description = func(path route) bool { return path.from == target && path.to != target }, target.name
-	case 2:
-		isOutbound, description = func(path route) bool { return path.from.region == target.region && path.to.region != target.region }, target.region
-	default:
-		isOutbound = func(path route) bool { return path.from.region == target.region && path.to.region == other.region }
-		description = target.region + " to " + other.region
-	}
-	direction, connectionMask := pickRandom(random, "outbound", "inbound", "both ways", "both ways"), pickRandom[uint64](random, 0, 0, 0, 1<<random.IntN(64))
-	if description += ", " + direction; connectionMask != 0 {
-		description += ", half of the connections"
-	}
-	return func(path route) bool {
-		return path.connectionID&connectionMask == 0 && (direction != "inbound" && isOutbound(path) || direction != "outbound" && isOutbound(path.reverse()))
-	}, description
-}
-
-func (injected *fault) applyLinkFault(link *linkFault, duration time.Duration) {
-	defer injected.network.addFault(link)()
-	time.Sleep(duration)
-}
-
-func (injected *fault) partition() {
-	isAffected, description := injected.pickRoutes()
-	injected.begin("%s", description)
-	injected.applyLinkFault(&linkFault{isAffected: isAffected, isBlocked: true}, injected.duration)
-}
-
-func (injected *fault) delayRoutes() {
-	isAffected, description := injected.pickRoutes()
-	delay := pickDuration(injected.random, 0, pickRandom(injected.random, 300*time.Millisecond, volume.LeaseTerm))
-	injected.begin("%s, by %v", description, delay)
-	injected.applyLinkFault(&linkFault{isAffected: isAffected, delay: delay}, injected.duration)
-}
-
-// delayThenPartition makes the last renewal of a lease a slow one.
-func (injected *fault) delayThenPartition() {
-	isAffected, description := injected.pickRoutes()
-	delay := pickDuration(injected.random, volume.LeaseMargin, volume.LeaseTerm/2)
-	delayDuration := pickDuration(injected.random, delay, 4*delay)
-	injected.duration += volume.LeaseTerm
-	injected.begin("%s, after %v with a delay of %v", description, delayDuration, delay)
-	injected.applyLinkFault(&linkFault{isAffected: isAffected, delay: delay}, delayDuration)
-	injected.applyLinkFault(&linkFault{isAffected: isAffected, isBlocked: true}, injected.duration)
-}
-
-func (injected *fault) loseSegments() {
-	isAffected, description := injected.pickRoutes()
-	probability := pickRandom(injected.random, 0.02, 0.2, 0.5)
-	injected.begin("%s, with probability %v", description, probability)
-	injected.applyLinkFault(&linkFault{isAffected: isAffected, lossProbability: probability}, injected.duration)
-}
-
-func (injected *fault) resetConnections() {
-	target := injected.pickMachine()
-	injected.begin("%s", target.name)
-	for deadline := time.Now().Add(injected.duration); time.Now().Before(deadline); time.Sleep(rand.N(300 * time.Millisecond)) {
-		if len(target.connections) > 0 {
-			target.connections[rand.IntN(len(target.connections))].abort(syscall.ECONNRESET)
-		}
-	}
 }
 
 // reserve reports whether no other fault controls the process of target. release must then follow.
@@ -237,6 +168,11 @@ func (injected *fault) wipeNode() {
 	if target := pickRandom(injected.random, injected.nodes...); injected.outcome.Counts["fault "+injected.name] == 0 && target.reserve() {
 		defer target.release()
 		injected.begin("%s", target.name)
+		// The disk will hold the only copy of the last chunks that the node received.
+		isReplication := func(path route) bool {
+			return selectOutbound(target.host, chunkMarker)(path) && path.to.region != target.region
+		}
+		injected.applyLinkFault(&linkFault{isAffected: isReplication, isBlocked: true}, pickDuration(injected.random, 0, volume.LeaseTerm))
 		target.disk = &disk{MemFS: vfs.NewCrashableMem(), syncLatency: target.disk.syncLatency}
 		injected.crashAndRestart(target, true, injected.duration)
 	}
@@ -273,10 +209,15 @@ func (injected *fault) pauseProcess() {
 }
 
 func (injected *fault) stallTasks() {
-	injected.stallProbability = pickRandom(injected.random, 0.0002, 0.002)
-	injected.begin("with probability %v", injected.stallProbability)
-	time.Sleep(injected.duration)
-	injected.stallProbability = 0
+	stalls := pickRandom(injected.random, stallProbabilities{lock: 0.0002}, stallProbabilities{lock: 0.002}, stallProbabilities{start: 0.1})
+	injected.begin("with probabilities %+v", stalls)
+	injected.applyStalls(stalls, injected.duration)
+}
+
+func (injected *fault) applyStalls(stalls stallProbabilities, duration time.Duration) {
+	injected.stalls = stalls
+	time.Sleep(duration)
+	injected.stalls = stallProbabilities{}
 }
 
 func (injected *fault) handOffDirectory() {

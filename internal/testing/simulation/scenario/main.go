@@ -44,8 +44,7 @@ type scenario struct {
 	admin       *adminMachine
 	directories []directory
 	workloads   []*workload
-	// stallProbability is the chance that a task is descheduled before it takes a mutex.
-	stallProbability float64
+	stalls      stallProbabilities
 	// mayFail is set by the first fault. Until then, no call may return EIO.
 	mayFail   bool
 	isStopped bool

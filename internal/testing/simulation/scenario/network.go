@@ -33,9 +33,22 @@ type network struct {
 // route is one direction between two hosts.
 type route struct {
 	from, to *host
-	// connectionID is random, and the same in both directions of a connection.
-	connectionID uint64
+	*flow
 }
+
+// flow is what both directions of a connection share.
+type flow struct {
+	// id is random.
+	id uint64
+	// service is empty until a side has written one of serviceMarkers.
+	service string
+}
+
+// serviceMarkers tell the kinds of connections apart by their first message: calls over HTTP/2, such as the renewals of
+// sessions, and the dedicated streams of metadata, of chunks and between nodes.
+var serviceMarkers = []string{callMarker, metadataMarker, chunkMarker, "kivo.mesh"}
+
+const callMarker, metadataMarker, chunkMarker = "HTTP/2", "kivo.meta", "kivo.chunk"
 
 // linkFault changes the routes for which isAffected reports true.
 type linkFault struct {
@@ -68,7 +81,7 @@ func (network *network) addFault(fault *linkFault) (remove func()) {
 	}
 }
 
-func (path route) reverse() route { return route{path.to, path.from, path.connectionID} }
+func (path route) reverse() route { return route{path.to, path.from, path.flow} }
 
 func (path route) isBlocked() bool {
 	return path.from.isPoweredOff || path.to.isPoweredOff ||
@@ -92,7 +105,7 @@ func (path route) pickDelay() time.Duration {
 
 func (source *host) dial(ctx context.Context, address string) (net.Conn, error) {
 	name, _, _ := net.SplitHostPort(address)
-	outbound := route{from: source, to: source.network.hosts[name], connectionID: rand.Uint64()}
+	outbound := route{from: source, to: source.network.hosts[name], flow: &flow{id: rand.Uint64()}}
 	for _, path := range []route{outbound, outbound.reverse()} {
 		for delay, isDelivered := path.pickDelay(), false; !isDelivered; delay, isDelivered = retransmissionTimeout, !path.isBlocked() {
 			if err := wait.Sleep(ctx, delay); err != nil {

@@ -8,8 +8,8 @@ const processorCount = 1
 // Process is a set of tasks with one clock. A task belongs to the process of the task that started it.
 type Process struct {
 	Name string
-	// GetStall, if set, returns how long a task waits before it takes a mutex of the product, as if it were descheduled.
-	GetStall func() time.Duration
+	// GetStall, if set, returns how long a task is descheduled before it starts, or before it takes a mutex of the product.
+	GetStall func(isStarting bool) time.Duration
 
 	clockOffset time.Duration
 	clockRate   float64
@@ -40,13 +40,17 @@ func (process *Process) Resume() {
 	process.isPaused, process.pausedTasks = false, nil
 }
 
+func (process *Process) stallTask(isStarting bool) {
+	if process.GetStall != nil {
+		Sleep(process.GetStall(isStarting))
+	}
+}
+
 // LockAfterPreemption lets other tasks run, and then calls lock. Only the product's own mutexes are taken through it.
 func LockAfterPreemption(lock func()) {
 	const yieldPeriod = 16
 	if current := scheduler.current; current != rootTask {
-		if getStall := current.process.GetStall; getStall != nil {
-			Sleep(getStall())
-		}
+		current.process.stallTask(false)
 		if random.Uint32N(yieldPeriod) == 0 {
 			Gosched()
 		}

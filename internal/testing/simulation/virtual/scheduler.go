@@ -120,6 +120,7 @@ func takeCoroutine() (taken *coroutine) {
 	taken.resume, _ = iter.Pull(func(yield func(struct{}) bool) {
 		defer recordPanic()
 		for taken.yield = yield; ; yield(struct{}{}) {
+			scheduler.current.process.stallTask(true)
 			scheduler.current.run()
 			scheduler.idle = append(scheduler.idle, taken)
 		}
