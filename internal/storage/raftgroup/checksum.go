@@ -14,11 +14,14 @@ import (
 // at that index, which also makes Pebble verify every block, and sends the hash
 // to the others. A replica that differs from two agreeing ones is rebuilt.
 
-// comparisonRetryDelay follows a request of requestDueComparison, which may be lost.
+// comparisonRetryDelay follows a request of maintainComparison, which may be lost.
 const comparisonRetryDelay = time.Minute
 
-// checksumResendInterval is how long StartComparison waits for its entry. It exceeds a commit by far.
-const checksumResendInterval = 3 * time.Second
+const (
+	// checksumResendInterval is the time between two sends of a checksum entry, or of a checksum. It exceeds a commit by far.
+	checksumResendInterval = 3 * time.Second
+	checksumSendCount      = int(comparisonRetryDelay / checksumResendInterval)
+)
 
 // Comparison is the outcome of comparing the checksums of a group's voters.
 type Comparison struct {
@@ -65,9 +68,12 @@ func (slot *groupSlot) endComparison(outcome Comparison) {
 	}
 }
 
-func (slot *groupSlot) requestDueComparison() {
-	if resendTime := slot.checksumResendTime; slot.replica != nil && !resendTime.IsZero() && slot.shared.now.After(resendTime) {
-		slot.proposeChecksum()
+func (slot *groupSlot) maintainComparison() {
+	if slot.replica != nil {
+		slot.replica.sendDueChecksum()
+		if !slot.checksumResendTime.IsZero() && slot.shared.now.After(slot.checksumResendTime) {
+			slot.proposeChecksum()
+		}
 	}
 	switch replica := slot.replica; {
 	case slot.comparisonTime.IsZero() || replica == nil:
@@ -91,13 +97,31 @@ func (node *Node) PublishChecksum(checksum *raftgrouppb.StateChecksum) {
 	if replica == nil {
 		return
 	}
+	replica.published = publishedChecksum{StateChecksum: checksum, remainingSendCount: checksumSendCount}
+	replica.sendDueChecksum()
+	replica.compareChecksum(checksum)
+}
+
+// publishedChecksum is a replica's latest checksum. It is sent several times, since envelopes may be lost.
+type publishedChecksum struct {
+	*raftgrouppb.StateChecksum
+	remainingSendCount int
+	sendTime           time.Time
+}
+
+func (replica *replica) sendDueChecksum() {
+	published := &replica.published
+	if published.remainingSendCount == 0 || replica.shared.now.Before(published.sendTime) {
+		return
+	}
+	published.remainingSendCount--
+	published.sendTime = replica.shared.now.Add(checksumResendInterval)
 	for _, voter := range replica.configuration.Voters {
 		if voterNode := getReplicaNode(voter); voterNode != replica.shared.ID {
 			envelope := replica.peers.getEnvelope(&replica.peers.getPeer(voterNode).urgent)
-			envelope.Checksums = append(envelope.Checksums, checksum)
+			envelope.Checksums = append(envelope.Checksums, published.StateChecksum)
 		}
 	}
-	replica.compareChecksum(checksum)
 }
 
 // compareChecksum records a voter's latest checksum, and acts once all voters have one for the same index.

@@ -73,6 +73,7 @@ type replica struct {
 	offeredSnapshot *StagedSnapshot
 
 	checksums  map[uint64]*raftgrouppb.StateChecksum
+	published  publishedChecksum
 	comparison Comparison
 }
 
