@@ -9,7 +9,6 @@ import (
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/shard/shardstate/ownership"
 	"github.com/kivane/kivo/internal/storage/kv"
-	"github.com/kivane/kivo/internal/volume"
 )
 
 // startScatteredWrites starts count Writes of 500 extents, each of which the replicas take 100 ms to apply.
@@ -57,19 +56,15 @@ func TestConfirmationPassesTheQueuedWritesOfItsClient(t *testing.T) {
 }
 
 // Each call would deadlock if it waited for the replica.
-func TestHeartbeatsAndStatusDoNotWaitForABusyReplica(t *testing.T) {
+func TestHeartbeatsAndReadinessDoNotWaitForABusyReplica(t *testing.T) {
 	runSimulation(t, func(t *testing.T, sim *simulation) {
 		replica, client := sim.nodes[east].replica, sim.connectClient(east)
-		sim.advanceTime(2 * time.Second)
 		require.NoError(t, replica.View(func(kv.Reader) {
 			require.Positive(t, client.attachment.Renew().DurationNanoseconds)
 			client.attachment.Detach(false)
 			client.attachment = replica.Attach(client.stream, east)
 			require.Positive(t, client.attachment.Renew().DurationNanoseconds)
-			report, err := replica.GetReport()
-			require.NoError(t, err)
-			require.True(t, report.HasLease)
-			require.Equal(t, volume.AllRegions, report.ActiveRegions)
+			require.True(t, replica.HasLease())
 		}))
 		client.createFile(root, "a")
 	})

@@ -27,7 +27,7 @@ type inbox struct {
 	mu       sync.Mutex
 	appended []raftgroup.Entry
 	progress [volume.RegionCount]*metapb.Progress
-	// clientEvents holds attachments, acknowledgements and detachments. They precede the calls.
+	// clientEvents holds attachments, acknowledgements, detachments and requests for reports. They precede the calls.
 	clientEvents []func(now time.Time)
 	// scans holds listings. They can cost a thousand times as much as other calls, so they queue apart.
 	calls, scans fairqueue.Queue[*call]

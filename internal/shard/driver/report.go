@@ -6,21 +6,33 @@ import (
 	"github.com/kivane/kivo/internal/shard"
 )
 
-// reportInterval is the time between the reports that the driver makes for callers that find the replica busy.
-const reportInterval = time.Second
+const (
+	// reportTimeout is the longest wait for a busy replica's current report.
+	reportTimeout = 20 * time.Millisecond
+	// reportInterval is the time between the reports that the driver makes for callers that time out.
+	reportInterval = time.Second
+)
 
-// GetReport describes the replica to operators, without blocking. Only HasLease is always current: the rest of a busy replica's is its last report.
+// HasLease reports whether the replica holds its region lease, without blocking.
+func (driver *Driver) HasLease() bool { return driver.liveness.HasLease(time.Now()) }
+
+// GetReport describes the replica to operators. After reportTimeout it returns the last report that was made.
 func (driver *Driver) GetReport() (shard.Report, error) {
-	if driver.mu.TryLock() {
-		defer driver.mu.Unlock()
-		driver.refreshReportLocked(time.Now())
+	refreshed := make(chan struct{})
+	driver.submit(func(now time.Time) {
+		driver.refreshReportLocked(now)
+		close(refreshed)
+	})
+	select {
+	case <-refreshed:
+	case <-time.After(reportTimeout):
 	}
 	last := driver.report.Load()
 	if last == nil {
 		return shard.Report{}, shard.ErrUnavailable
 	}
 	report := *last
-	report.HasLease = driver.liveness.HasLease(time.Now())
+	report.HasLease = report.HasLease && driver.HasLease()
 	return report, nil
 }
 

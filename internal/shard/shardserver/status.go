@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path"
+	"slices"
 	"time"
 
 	"github.com/kivane/kivo/internal/cluster/clustermap"
@@ -14,19 +15,29 @@ import (
 
 // CheckReady returns an error unless every shard that the cluster map assigns to this node holds its region lease here.
 func (host *Host) CheckReady() error {
-	if _, missing := host.getReports(); len(missing) > 0 {
+	missing := slices.DeleteFunc(host.getAssignedShards(), func(id volume.ShardID) bool {
+		replica := host.GetReplica(id)
+		return replica != nil && replica.HasLease()
+	})
+	if len(missing) > 0 {
 		return fmt.Errorf("no region lease for shards %v", missing)
 	}
 	return nil
 }
 
-// getReports returns the reports of the assigned replicas, and the assigned shards that have no region lease.
-func (host *Host) getReports() (reports []shard.Report, missing []volume.ShardID) {
+func (host *Host) getAssignedShards() (assigned []volume.ShardID) {
 	clusterMap := host.ClusterMap.Get()
 	for id := range volume.ShardID(len(clusterMap.Shards)) {
-		if clustermap.GetShardNode(clusterMap, id, host.Region) != host.Node {
-			continue
+		if clustermap.GetShardNode(clusterMap, id, host.Region) == host.Node {
+			assigned = append(assigned, id)
 		}
+	}
+	return assigned
+}
+
+// getReports returns the reports of the assigned replicas, and the assigned shards that have no region lease.
+func (host *Host) getReports() (reports []shard.Report, missing []volume.ShardID) {
+	for _, id := range host.getAssignedShards() {
 		var report shard.Report
 		if replica := host.GetReplica(id); replica != nil {
 			// A replica without state has the zero report, which holds no lease.
