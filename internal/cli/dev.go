@@ -78,6 +78,7 @@ DIR/admin.yaml is the configuration for other commands.`,
 	flags.IntVar(&mountsPerRegion, "mounts-per-region", 1, "mounts in each region; 0 needs no FUSE")
 	flags.IntVar(&options.ShardCount, "shards", 0, "metadata shards of a new cluster (default 16)")
 	flags.Var(&options.Capacity, "capacity", "disk space for the chunks of each node (default: the whole file system)")
+	flags.StringVar((*string)(&options.LeaseRetention), "lease-retention", "", "`mode` of retained read leases: auto, off, or churn for tests (default auto)")
 	flags.Var(&roundTrips, "rtt", "round-trip times between the regions")
 	flags.BoolVar(&isDetached, "detach", false, "return once the mounts are writable, and leave the cluster running")
 	flags.BoolVar(&dev.isJSON, "json", false, "print the layout as JSON")

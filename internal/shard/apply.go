@@ -103,6 +103,7 @@ func (replica *Replica) processOutcome(entry *appliedEntry) {
 	if len(entry.Changes) > 0 && replica.migration != nil {
 		replica.migration.countWrite(replica.state, entry)
 	}
+	replica.observeRetention(entry)
 	replica.updateWriteLeases(entry)
 	replica.progress.observeApplied(entry)
 	replica.observeHandoff(entry)
@@ -134,7 +135,9 @@ func (replica *Replica) recallChanges(entry *appliedEntry) {
 		}
 	}
 	if len(lost) > 0 {
-		keys = append(keys, replica.findUncoveredKeys(lost)...)
+		uncovered := replica.findUncoveredKeys(lost)
+		replica.observeUncoveredKeys(entry, uncovered)
+		keys = append(keys, uncovered...)
 	}
 	replica.subleases.Recall(keys, newCause(entry.index, entry.GetOperation()), entry.now)
 }

@@ -53,6 +53,11 @@ func (replica *Replica) Locate(inode volume.InodeID) *metapb.Location {
 	parent, _ := replica.state.GetParent(replica.store, inode)
 	recordInode, record := replica.state.Records.Find(chain)
 	location := &metapb.Location{Parent: uint64(parent), RecordInode: uint64(recordInode), Record: record, OwnerRegion: uint32(replica.state.GetOwner(chain))}
+	for region := range volume.AllRegions.All() {
+		if retention := replica.state.Leases.FindRetention(chain, region); retention != nil {
+			location.Retentions = append(location.Retentions, retention)
+		}
+	}
 	if replica.migration != nil {
 		location.WriteRates = replica.migration.traffic.GetRates(inode)
 	}

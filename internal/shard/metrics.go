@@ -17,7 +17,8 @@ type Metrics struct {
 	takeovers        prometheus.Counter
 	handoffs         prometheus.Counter
 
-	writeRecalls, rightAcquisitions prometheus.Counter
+	writeRecalls, rightAcquisitions    prometheus.Counter
+	retainedSubtrees, returnedSubtrees prometheus.Counter
 }
 
 // NewMetrics registers the metrics on registerer.
@@ -42,6 +43,9 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 
 		writeRecalls:      newCounter("kivo_shard_write_recalls_total", "Write leases recalled from clients."),
 		rightAcquisitions: newCounter("kivo_shard_write_right_acquisitions_total", "Log entries by which this region took the right to grant write leases on an inode."),
+
+		retainedSubtrees: newCounter("kivo_shard_retained_subtrees_total", "Subtree leases that this region began to retain through other regions' writes."),
+		returnedSubtrees: newCounter("kivo_shard_returned_subtrees_total", "Retained subtree leases that this region returned."),
 	}
 	for _, kind := range []string{"write", "namespace", "confirm", "lock", "write_lease", "lookup", "listing", "revalidate", "read"} {
 		metrics.requestDurations[kind] = durations.WithLabelValues(kind)

@@ -39,6 +39,12 @@ func (attempt *readAttempt) prefetchSiblings(directory volume.InodeID) {
 // Prefetch leases the subtrees of sibling directories, if all of them are quiet.
 // One that is being written suggests that the others will be, and each lease would delay a write.
 func (replica *Replica) Prefetch(request *metapb.PrefetchRequest, now time.Time) {
+	if request.IsParentRetained {
+		for _, directory := range request.Directories {
+			replica.retainSubdirectory(volume.InodeID(directory), now)
+		}
+		return
+	}
 	acquire := &metapb.Acquire{}
 	isWritten := func(directory uint64) bool {
 		_, isQuiet := replica.leasePolicy.FindQuietSubtree([]volume.InodeID{volume.InodeID(directory)}, now)

@@ -62,6 +62,7 @@ func (attempt *readAttempt) lookup(request *metapb.Lookup) syscall.Errno {
 	}
 	if entry.Type == syscall.S_IFDIR {
 		attempt.prefetchSiblings(key.Inode)
+		attempt.extendRetention(key.Inode, inode)
 	}
 	return 0
 }

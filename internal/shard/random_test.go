@@ -229,9 +229,20 @@ func dumpStore(store kv.Reader) map[string]string {
 
 // The checker runs on every response. The test adds that all requests finish, operations apply once and replicas agree.
 func TestRandomHistoriesAreLinearizable(t *testing.T) {
+	runRandomHistories(t, volume.RetentionAuto, func(*testing.T, *simulation) {})
+}
+
+func TestRandomHistoriesAreLinearizableWhileRetentionsChurn(t *testing.T) {
+	runRandomHistories(t, volume.RetentionChurn, func(t *testing.T, sim *simulation) {
+		require.Greater(t, sim.countEntries(func(entry *metapb.LogEntry) bool { return len(entry.GetRelinquish().GetKeptKeys()) > 0 }), 5)
+	})
+}
+
+func runRandomHistories(t *testing.T, mode volume.RetentionMode, checkLog func(t *testing.T, sim *simulation)) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			runSimulation(t, func(t *testing.T, sim *simulation) {
+			t.Parallel()
+			runSimulationInMode(t, mode, func(t *testing.T, sim *simulation) {
 				history := newRandomHistory(sim, seed)
 				for range 12 {
 					history.runRound()
@@ -250,6 +261,7 @@ func TestRandomHistoriesAreLinearizable(t *testing.T) {
 				history.requireQuietKeysBecomeCached()
 				require.Greater(t, sim.checker.leasedFactCount, 100)
 				require.Greater(t, sim.checker.changeCount, 30)
+				checkLog(t, sim)
 			})
 		})
 	}

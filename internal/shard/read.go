@@ -21,6 +21,8 @@ type read struct {
 	*call
 	arrivalBarrier readBarrier
 	isOrdered      bool
+	// isCounted is set once the retention policy has counted the read.
+	isCounted bool
 	// freshIndex is the applied index at which the state first was recent enough, or 0.
 	freshIndex uint64
 
@@ -101,8 +103,10 @@ func (attempt *readAttempt) require(key volume.Key, isLeaseUseful bool) {
 			if isLeaseUseful {
 				attempt.acquireLease(key)
 			}
+			attempt.countRead(key, false)
 			return
 		}
+		attempt.countRead(key, true)
 		// Only the last read barrier of a key is known. Waiting for later ones would starve a read of a hot key.
 		if last, hasBarrier := replica.getReadBarrier(key); hasBarrier && current.arrivalBarrier.isOutstanding(replica.appliedIndex, replica.appliedTerm) {
 			if last.term != current.arrivalBarrier.term || last.index > current.arrivalBarrier.index {

@@ -37,6 +37,9 @@ type Environment struct {
 	SendPrefetch func(request *metapb.PrefetchRequest)
 	// GetNearestRegion returns the region to which the clients of a failed region move.
 	GetNearestRegion func(failed volume.Region) volume.Region
+	// GetRoundTrips returns the current round-trip times between the regions.
+	GetRoundTrips func() volume.RoundTrips
+	RetentionMode volume.RetentionMode
 }
 
 // identity names a replica in the log. A restarted replica has forgotten its subleases,
@@ -86,6 +89,7 @@ type Replica struct {
 	rights              rightState
 	locks               lockLeaseState
 	leasePolicy         *lease.Policy
+	retention           retentionState
 	attachments         map[volume.SessionID][]*Attachment
 	revalidations       []*revalidation
 	queues              queueListings
@@ -114,6 +118,7 @@ func NewReplica(id volume.ShardID, incarnation uint64, environment Environment) 
 		rights:       newRightState(),
 		locks:        newLockLeaseState(),
 		leasePolicy:  lease.NewPolicy(),
+		retention:    newRetentionState(environment.Region, environment.RetentionMode),
 		attachments:  map[volume.SessionID][]*Attachment{},
 	}
 	replica.release = releaseTable{self: self, subleases: subleases, peers: &replica.progress.peers}

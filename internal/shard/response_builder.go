@@ -65,9 +65,12 @@ func (reply *responseBuilder) offerLease(key volume.Key, isLeased *bool) bool {
 	if _, hasBarrier := reply.replica.getReadBarrier(key); hasBarrier || reply.IsUncached || !reply.replica.isServing() || !reply.isHeld(key) {
 		return false
 	}
+	chain, _ := reply.getChain(key.Inode)
+	if reply.replica.isReturning(key, chain) {
+		return false
+	}
 	scope := key.Inode
 	if key.Kind == volume.KindInode {
-		chain, _ := reply.getChain(key.Inode)
 		scope = chain.GetParent()
 	}
 	*isLeased = true

@@ -40,7 +40,8 @@ type simulation struct {
 	nodes   [volume.RegionCount]*node
 	clients []*modelClient
 	// lastInode is the last inode number that a client has used.
-	lastInode uint64
+	lastInode     uint64
+	retentionMode volume.RetentionMode
 
 	// mu guards what the replicas' goroutines reach: the fields below, the
 	// faults of the nodes and the state of the clients. It is never held during a call of a replica.
@@ -72,6 +73,8 @@ type node struct {
 	appliedIndex uint64
 	// isApplyPaused keeps the replica from learning of commits. isIsolated also drops all its messages.
 	isApplyPaused, isIsolated bool
+	// applyLag delays the entries that the replica applies.
+	applyLag time.Duration
 	// maxBatchCount, if not 0, limits the entries that the replica applies in one step.
 	maxBatchCount int
 	// extentDuration is the time that the replica takes to apply one extent, and idleTime when it is done with its last entry.
@@ -95,8 +98,12 @@ func runSimulation(t *testing.T, test func(t *testing.T, sim *simulation)) {
 
 // runSimulationAlone is runSimulation for a test that changes the state of the process.
 func runSimulationAlone(t *testing.T, test func(t *testing.T, sim *simulation)) {
+	runSimulationInMode(t, volume.RetentionAuto, test)
+}
+
+func runSimulationInMode(t *testing.T, mode volume.RetentionMode, test func(t *testing.T, sim *simulation)) {
 	synctest.Test(t, func(t *testing.T) {
-		sim := &simulation{t: t, term: 1, lastInode: 100, checker: checker{t: t, observations: map[volume.Key][]observation{}}}
+		sim := &simulation{t: t, retentionMode: mode, term: 1, lastInode: 100, checker: checker{t: t, observations: map[volume.Key][]observation{}}}
 		for region := range volume.AllRegions.All() {
 			sim.nodes[region] = &node{simulation: sim, region: region, store: kv.NewMemory(), appliedIndex: 1}
 			sim.nodes[region].startReplica()
@@ -119,10 +126,15 @@ func (member *node) startReplica() {
 	member.replica = driver.New(member, shard.Environment{
 		Region: member.region, Logger: slog.New(slog.DiscardHandler), Metrics: shard.NewMetrics(prometheus.NewRegistry()),
 		GetNearestRegion: func(volume.Region) volume.Region { return east },
-		SendProgress:     member.sendProgress,
+		SendProgress:     member.sendProgress, GetRoundTrips: getRoundTrips, RetentionMode: sim.retentionMode,
 	}, func(err error) { sim.t.Error(err) })
 	member.replica.Restore(member.store, member.appliedIndex)
 	member.replica.OnRoleChange(member.GetRole())
+}
+
+func getRoundTrips() volume.RoundTrips {
+	const roundTrip = 2 * oneWayDelay
+	return volume.RoundTrips{{0, roundTrip, roundTrip}, {roundTrip, 0, roundTrip}, {roundTrip, roundTrip, 0}}
 }
 
 func (member *node) ID() raftgroup.GroupID { return 0 }
@@ -172,7 +184,7 @@ func (member *node) applyCommitted() {
 	}
 	var entries []raftgroup.Entry
 	for _, record := range sim.log[member.appliedIndex-1:] {
-		if member.isApplyPaused || member.isIsolated || time.Since(record.appendTime) < delay || time.Now().Before(member.idleTime) {
+		if member.isApplyPaused || member.isIsolated || time.Since(record.appendTime) < delay+member.applyLag || time.Now().Before(member.idleTime) {
 			break
 		}
 		if member.extentDuration > 0 {

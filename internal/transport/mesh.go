@@ -150,6 +150,15 @@ func (mesh *Mesh) GetNearestRegion(region volume.Region) volume.Region {
 	return mesh.completeRoundTrips.Load().getNearest(region)
 }
 
+// GetRoundTrips returns the round-trip times as last measured while all links worked.
+func (mesh *Mesh) GetRoundTrips() (roundTrips volume.RoundTrips) {
+	for third, roundTrip := range mesh.completeRoundTrips.Load() {
+		next, last := (third+1)%volume.RegionCount, (third+2)%volume.RegionCount
+		roundTrips[next][last], roundTrips[last][next] = roundTrip, roundTrip
+	}
+	return roundTrips
+}
+
 // Watch returns a channel that is closed at the next change of IsDirect, IsReachable or Hub.
 func (mesh *Mesh) Watch() <-chan struct{} { return *mesh.changed.Load() }
 

@@ -3,6 +3,8 @@ package config
 import (
 	"cmp"
 	"fmt"
+
+	"github.com/kivane/kivo/internal/volume"
 )
 
 // Defaults of the node configuration.
@@ -43,6 +45,8 @@ type Node struct {
 	CacheSize ByteSize `yaml:"cache_size,omitempty"`
 	// RepairRate limits the bytes per second that the node copies for repair.
 	RepairRate ByteSize `yaml:"repair_rate,omitempty"`
+	// LeaseRetention selects when the node retains subtree leases.
+	LeaseRetention volume.RetentionMode `yaml:"lease_retention,omitempty"`
 }
 
 // Client is the configuration of mounts, of the Go API and of administrative
@@ -102,6 +106,7 @@ func (node *Node) Validate() error {
 		requireValue("data_directory", node.DataDirectory),
 		validateListenAddress("listen", node.Listen),
 		validateListenAddress("http_listen", node.HTTPListen),
+		node.LeaseRetention.Validate(),
 	)
 }
 

@@ -35,7 +35,8 @@ type Options struct {
 	// Authenticate returns the session that token proves.
 	Authenticate func(ctx context.Context, token *metapb.SessionToken) (volume.SessionID, error)
 	// IsShardFull reports whether a replica of the shard has no disk space for more metadata.
-	IsShardFull func(volume.ShardID) bool
+	IsShardFull   func(volume.ShardID) bool
+	RetentionMode volume.RetentionMode
 	// Fail stops the node.
 	Fail func(err error)
 }
@@ -74,6 +75,7 @@ func (host *Host) NewStateMachine(group raftgroup.Group) raftgroup.StateMachine 
 	replica := driver.New(group, shard.Environment{
 		Region: host.Region, Logger: host.Logger, Metrics: host.replicaMetrics,
 		SendProgress: host.sendProgress, SendPrefetch: host.queuePrefetch, GetNearestRegion: host.Mesh.GetNearestRegion,
+		GetRoundTrips: host.Mesh.GetRoundTrips, RetentionMode: host.RetentionMode,
 	}, host.Fail)
 	host.replicas[replica.ID()].Store(replica)
 	return hostedReplica{replica, host}

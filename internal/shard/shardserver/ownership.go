@@ -32,6 +32,9 @@ func (service *ownershipService) GetOwner(ctx context.Context, request *metapb.G
 	if inode := volume.InodeID(location.RecordInode); inode != ownership.DefaultInode {
 		owner.RecordPath = []byte(service.host.getPath(ctx, inode))
 	}
+	for _, retention := range location.Retentions {
+		owner.RetentionPaths = append(owner.RetentionPaths, []byte(service.host.getPath(ctx, volume.InodeID(retention.Root))))
+	}
 	return owner, nil
 }
 

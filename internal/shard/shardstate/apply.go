@@ -91,8 +91,7 @@ func (state *State) Apply(store kv.Writer, index uint64, entry *metapb.LogEntry)
 	case *metapb.LogEntry_Renew:
 		isAccepted = state.Regions.Renew(store, apply.origin, kind.Renew.Progress, index)
 	case *metapb.LogEntry_Expire:
-		expire := kind.Expire
-		isAccepted = state.Regions.Expire(store, volume.Region(expire.Region), expire.LastRenewalIndex, volume.Region(expire.Successor))
+		isAccepted = apply.applyExpire(kind.Expire)
 	case *metapb.LogEntry_Failback:
 		isAccepted = apply.applyFailback(kind.Failback)
 	}

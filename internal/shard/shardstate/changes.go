@@ -27,7 +27,7 @@ type Loss struct {
 	Regions volume.RegionSet
 }
 
-// BeforeChange implements namespace.Observer. A change ends the leases of other regions that cover it.
+// BeforeChange implements namespace.Observer. A change ends the leases of other regions that cover it, unless they are retained.
 func (apply *application) BeforeChange(key volume.Key) {
 	defer apply.forgetParent(key)
 	if _, isKnown := apply.changedKeys[key]; isKnown {
@@ -59,7 +59,7 @@ func (apply *application) BeforeChange(key volume.Key) {
 	}
 	for _, inode := range chain {
 		subtree := volume.SubtreeKey(inode)
-		apply.addLoss(subtree, apply.Leases.Revoke(apply.store, subtree, others))
+		apply.addLoss(subtree, apply.Leases.Revoke(apply.store, subtree, others&^apply.Leases.GetRetainers(inode)))
 	}
 	apply.Changes = append(apply.Changes, change)
 }
@@ -74,6 +74,8 @@ func (apply *application) AfterRemove(inode volume.InodeID) {
 	apply.parents.Remove(inode)
 	apply.Records.Remove(apply.store, inode)
 	apply.writeRights.Remove(apply.store, inode)
+	// No region holds the keys of an inode that does not exist, so this is no loss.
+	apply.Leases.Revoke(apply.store, volume.SubtreeKey(inode), apply.Leases.GetRetainers(inode))
 	lock.RemoveInode(apply.store, inode)
 }
 
@@ -111,6 +113,9 @@ func (apply *application) finishChanges() {
 }
 
 func (apply *application) applyAcquire(acquire *metapb.Acquire) {
+	for _, retention := range acquire.Retentions {
+		apply.retain(retention)
+	}
 	for _, key := range acquire.Keys {
 		apply.grant(key.Decode())
 	}
@@ -148,6 +153,11 @@ func (apply *application) applyRelinquish(relinquish *metapb.Relinquish) {
 		}
 		if regions != 0 && key.Kind != volume.KindSubtree {
 			apply.Changes = append(apply.Changes, Change{Key: key, Holders: regions})
+		}
+	}
+	if apply.Version >= volume.ClusterVersion2 {
+		for _, key := range relinquish.KeptKeys {
+			apply.grant(key.Decode())
 		}
 	}
 }

@@ -131,11 +131,16 @@ func (state *State) GetOwner(chain Chain) volume.Region {
 
 // GetHolders returns the active regions that may read and sublease key. chain is that of key.Inode.
 func (state *State) GetHolders(key volume.Key, chain Chain) volume.RegionSet {
+	return (state.getKeyHolders(key, chain) | state.getSubtreeHolders(chain)) & state.Regions.GetActive()
+}
+
+// getKeyHolders returns the regions that need no subtree lease to hold key.
+func (state *State) getKeyHolders(key volume.Key, chain Chain) volume.RegionSet {
 	holders := state.Leases.Get(key).With(state.GetOwner(chain))
 	if key.Kind == volume.KindName {
 		holders |= state.Leases.Get(volume.ListingKey(key.Inode))
 	}
-	return (holders | state.getSubtreeHolders(chain)) & state.Regions.GetActive()
+	return holders
 }
 
 // getSubtreeHolders returns the regions that lease a subtree on chain.

@@ -149,8 +149,11 @@ func (generator *entryGenerator) drawEntry() *metapb.LogEntry {
 		entry = generator.drawChange()
 	case choice < 20:
 		entry.Kind = &metapb.LogEntry_Acquire{Acquire: &metapb.Acquire{Keys: keys}}
+		if choice < 13 {
+			entry.GetAcquire().Retentions = []*metapb.Retention{{Root: pickRandom(random, generator.directories)}}
+		}
 	case choice < 22:
-		entry.Kind = &metapb.LogEntry_Relinquish{Relinquish: &metapb.Relinquish{Keys: keys}}
+		entry.Kind = &metapb.LogEntry_Relinquish{Relinquish: &metapb.Relinquish{Keys: keys[:1+choice%2], KeptKeys: keys[1+choice%2:]}}
 	case choice < 24:
 		change := &metapb.SetRecord{Inode: pickRandom(random, generator.directories)}
 		chain, _ := generator.state.GetChain(generator.store, volume.InodeID(change.Inode))

@@ -22,7 +22,7 @@ func isWellFormed(entry *metapb.LogEntry) bool {
 	case *metapb.LogEntry_Acquire:
 		return !slices.ContainsFunc(kind.Acquire.Keys, isInvalidKey)
 	case *metapb.LogEntry_Relinquish:
-		return !slices.ContainsFunc(kind.Relinquish.Keys, isInvalidKey)
+		return !slices.ContainsFunc(kind.Relinquish.Keys, isInvalidKey) && !slices.ContainsFunc(kind.Relinquish.KeptKeys, isInvalidKey)
 	case *metapb.LogEntry_AcquireWriteRight:
 		_, isKnown := metapb.WriteMode_name[int32(kind.AcquireWriteRight.Mode)]
 		return isKnown

@@ -225,6 +225,7 @@ func (cluster *controller) addNodeLocked(name string) error {
 	}
 	cluster.network.destinations.Store(node.Address, host)
 	node.HTTPListen, node.Capacity = added.HTTPAddress, cmp.Or(cluster.settings.Capacity, node.Capacity)
+	node.LeaseRetention = cmp.Or(cluster.settings.LeaseRetention, node.LeaseRetention)
 	// Relative paths keep the directory movable.
 	for _, file := range []*string{&node.DataDirectory, &node.ClusterFile, &node.TLS.CA, &node.TLS.Certificate, &node.TLS.Key} {
 		if *file, err = filepath.Rel(filepath.Dir(path), *file); err != nil {

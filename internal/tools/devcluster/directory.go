@@ -51,6 +51,7 @@ type Options struct {
 	MountsPerRegion *int
 	RoundTrips      *netsim.RoundTrips
 	Capacity        config.ByteSize
+	LeaseRetention  volume.RetentionMode
 }
 
 // settings is the content of dev.json.
@@ -58,10 +59,11 @@ type settings struct {
 	Version int `json:"version"`
 	// Host is a random loopback address. No other cluster, and no outgoing
 	// connection, takes a port on it while a node or the whole cluster is down.
-	Host            string            `json:"host"`
-	MountsPerRegion int               `json:"mounts_per_region"`
-	RoundTrips      netsim.RoundTrips `json:"round_trips"`
-	Capacity        config.ByteSize   `json:"capacity"`
+	Host            string               `json:"host"`
+	MountsPerRegion int                  `json:"mounts_per_region"`
+	RoundTrips      netsim.RoundTrips    `json:"round_trips"`
+	Capacity        config.ByteSize      `json:"capacity"`
+	LeaseRetention  volume.RetentionMode `json:"lease_retention,omitempty"`
 }
 
 // Prepare creates the cluster in directory, or applies options to the stopped cluster there.
@@ -119,13 +121,14 @@ func (options Options) validate() error {
 	if count := options.MountsPerRegion; count != nil && (*count < 0 || *count > MaxMountsPerRegion) {
 		return fmt.Errorf("--mounts-per-region is %d: expected 0 to %d", *count, MaxMountsPerRegion)
 	}
-	return nil
+	return options.LeaseRetention.Validate()
 }
 
 func (options Options) apply(current settings) settings {
 	current.MountsPerRegion = *cmp.Or(options.MountsPerRegion, &current.MountsPerRegion)
 	current.RoundTrips = *cmp.Or(options.RoundTrips, &current.RoundTrips)
 	current.Capacity = cmp.Or(options.Capacity, current.Capacity)
+	current.LeaseRetention = cmp.Or(options.LeaseRetention, current.LeaseRetention)
 	return current
 }
 

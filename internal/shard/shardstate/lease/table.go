@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"iter"
 
+	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -22,24 +23,30 @@ const (
 
 // Table is the replicated set of read leases that regions hold in one shard.
 //
-// A lease outlives its region's generation. An expired region serves nothing,
-// and by the time it has joined again it has applied every change that it missed.
+// A lease outlives its region's generation, unless it is retained. An expired region serves
+// nothing, and by the time it has joined again it has applied every change that it missed.
 type Table struct {
 	holders map[volume.Key]volume.RegionSet
 	// subtrees repeats the few subtree leases, which every request looks up for each ancestor.
 	subtrees map[volume.InodeID]volume.RegionSet
 	counts   [volume.RegionCount]int
+	// retentions holds the subtree leases of each region that are retained.
+	retentions [volume.RegionCount]map[volume.InodeID]*metapb.Retention
 }
 
 // LoadTable reads all leases from store.
 func LoadTable(store kv.Reader) *Table {
 	table := &Table{holders: map[volume.Key]volume.RegionSet{}, subtrees: map[volume.InodeID]volume.RegionSet{}}
+	for region := range table.retentions {
+		table.retentions[region] = map[volume.InodeID]*metapb.Retention{}
+	}
 	store.Scan([]byte{tablePrefix}, []byte{tablePrefix + 1}, func(key, value []byte) bool {
 		table.update(volume.Key{
 			Inode: volume.InodeID(binary.BigEndian.Uint64(key[1:])),
 			Kind:  volume.KeyKind(key[tableNameOffset-1]),
 			Name:  string(key[tableNameOffset:]),
 		}, volume.RegionSet(value[0]))
+		table.loadRetentions(key, value[1:])
 		return true
 	})
 	return table
@@ -67,16 +74,22 @@ func (table *Table) Grant(store kv.Writer, key volume.Key, region volume.Region)
 func (table *Table) Revoke(store kv.Writer, key volume.Key, regions volume.RegionSet) volume.RegionSet {
 	holders := table.Get(key)
 	if holders&regions != 0 {
+		if key.Kind == volume.KindSubtree {
+			for region := range regions.All() {
+				delete(table.retentions[region], key.Inode)
+			}
+		}
 		table.save(store, key, holders&^regions)
 	}
 	return holders & regions
 }
 
-// GetKeys iterates over the keys that region leases, in random order.
+// GetKeys iterates over the keys that region leases and may evict, in random order. Retained leases are not among them.
 func (table *Table) GetKeys(region volume.Region) iter.Seq[volume.Key] {
 	return func(yield func(volume.Key) bool) {
 		for key, holders := range table.holders {
-			if holders.Has(region) && !yield(key) {
+			isRetained := key.Kind == volume.KindSubtree && table.retentions[region][key.Inode] != nil
+			if holders.Has(region) && !isRetained && !yield(key) {
 				return
 			}
 		}
@@ -90,7 +103,7 @@ func (table *Table) save(store kv.Writer, key volume.Key, holders volume.RegionS
 	if holders == 0 {
 		store.Delete(encoded)
 	} else {
-		store.Set(encoded, []byte{byte(holders)})
+		store.Set(encoded, table.appendRetentions([]byte{byte(holders)}, key))
 	}
 }
 

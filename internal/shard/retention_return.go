@@ -1,0 +1,96 @@
+package shard
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shard/shardstate"
+	"github.com/kivane/kivo/internal/shard/shardstate/lease"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// A return keeps at most maxKeptKeyCount keys. The limit of volume.RetentionChurn is low, so that many returns recall some.
+const maxKeptKeyCount, maxChurnKeptKeyCount = maxAcquireKeyCount, 8
+
+// returnRetentions advances the current return, or starts one for those of roots that are due.
+//
+// Every read and write of a subtree waits until the region has confirmed its loss, so that confirmation must need no client.
+// The replica therefore stops subleasing, and the entry gives each key that is still cached a lease of its own.
+// Keys past the limit are recalled before the entry is proposed, while nothing waits for that. Safety rests on the loss alone.
+func (replica *Replica) returnRetentions(roots []volume.InodeID, now time.Time) {
+	state := &replica.retention
+	if len(state.returning) == 0 {
+		if replica.isHealthy(now) {
+			roots = state.policy.PlanReturns(roots, now)
+		}
+		for _, root := range roots {
+			state.returning[root] = true
+		}
+	}
+	if len(state.returning) == 0 || state.isReturnProposed {
+		return
+	}
+	limit := maxKeptKeyCount
+	if replica.RetentionMode == volume.RetentionChurn {
+		limit = maxChurnKeptKeyCount
+	}
+	subleased, recalled := replica.findReturningKeys()
+	if len(subleased)+len(recalled) <= limit {
+		replica.proposeReturn(slices.Concat(subleased, recalled), now)
+	} else if len(subleased) > limit {
+		replica.subleases.Recall(subleased[limit:], lease.Cause{}, now)
+	}
+}
+
+// isReturning reports whether the current return ends the region's hold on key. chain is that of key.Inode.
+func (replica *Replica) isReturning(key volume.Key, chain shardstate.Chain) bool {
+	if len(replica.retention.returning) == 0 {
+		return false
+	}
+	isReturned := func(root volume.InodeID) bool { return replica.retention.returning[root] }
+	return slices.ContainsFunc(chain, isReturned) && !replica.state.IsHeldWithout(replica.Region, key, chain, isReturned)
+}
+
+// findReturningKeys returns the keys that a client may cache and on which the current return ends the region's hold.
+func (replica *Replica) findReturningKeys() (subleased, recalled []volume.Key) {
+	isMatch := func(key volume.Key) bool {
+		chain, _ := replica.state.GetChain(replica.store, key.Inode)
+		return replica.isReturning(key, chain)
+	}
+	subleased = replica.subleases.FindKeys(func(scope volume.InodeID) bool {
+		chain, _ := replica.state.GetChain(replica.store, scope)
+		return slices.ContainsFunc(chain, func(root volume.InodeID) bool { return replica.retention.returning[root] })
+	}, isMatch)
+	// A root's own attributes are in the scope of its parent.
+	for _, root := range replica.listReturningRoots() {
+		if key := volume.InodeKey(root); replica.subleases.IsLeased(key) && isMatch(key) && !slices.Contains(subleased, key) {
+			subleased = append(subleased, key)
+		}
+	}
+	return subleased, replica.subleases.FindRecalledKeys(isMatch)
+}
+
+func (replica *Replica) listReturningRoots() []volume.InodeID {
+	return slices.Sorted(maps.Keys(replica.retention.returning))
+}
+
+func (replica *Replica) proposeReturn(keptKeys []volume.Key, now time.Time) {
+	state, relinquish, roots := &replica.retention, &metapb.Relinquish{}, replica.listReturningRoots()
+	for _, root := range roots {
+		relinquish.Keys = append(relinquish.Keys, metapb.EncodeKey(volume.SubtreeKey(root)))
+	}
+	for _, key := range keptKeys {
+		relinquish.KeptKeys = append(relinquish.KeptKeys, metapb.EncodeKey(key))
+	}
+	state.isReturnProposed = true
+	replica.propose(&metapb.LogEntry{Kind: &metapb.LogEntry_Relinquish{Relinquish: relinquish}}, &proposal{onApplied: func(applied *appliedEntry) {
+		for _, root := range roots {
+			state.policy.SetRetained(root, false, applied.now)
+		}
+		replica.Metrics.returnedSubtrees.Add(float64(len(applied.Losses)))
+		state.isReturnProposed = false
+		clear(state.returning)
+	}}, now)
+}
