@@ -36,6 +36,24 @@ type ownerReport struct {
 	Reason          string             `json:"reason"`
 	ChangedAt       time.Time          `json:"changed_at,omitzero"`
 	WritesPerSecond map[string]float64 `json:"writes_per_second"`
+	// Retentions has an element for each region that retains a lease on the path.
+	Retentions []retentionReport `json:"retained_by"`
+}
+
+// retentionReport is a lease that its region keeps through other regions' writes.
+type retentionReport struct {
+	Region string `json:"region"`
+	// Path is the root of the retained subtree. `kivo top` leaves it out.
+	Path       string    `json:"path,omitempty"`
+	Reason     string    `json:"reason"`
+	RetainedAt time.Time `json:"retained_at"`
+}
+
+var retentionReasons = map[metapb.RetentionReason]string{
+	metapb.RetentionReason_RETENTION_REASON_READS:            "its reads outweigh the delay that it adds to writes",
+	metapb.RetentionReason_RETENTION_REASON_READS_AND_WRITES: "it reads and writes here, and its reads outweigh the delay that it adds to writes",
+	metapb.RetentionReason_RETENTION_REASON_PARENT:           "it came here from a directory that it retains",
+	metapb.RetentionReason_RETENTION_REASON_CHURN:            "its node has lease_retention: churn",
 }
 
 var ownerReasons = map[metapb.Reason]string{
@@ -47,17 +65,28 @@ var ownerReasons = map[metapb.Reason]string{
 	metapb.Reason_REASON_OPERATOR: "set by an operator",
 }
 
-func newOwnerReport(location *metapb.Location, recordPath []byte, regions []string) ownerReport {
+func newOwnerReport(owner *metapb.Owner, regions []string) ownerReport {
+	location := owner.GetLocation()
 	record := location.GetRecord()
 	report := ownerReport{
 		Home: regions[record.GetAssignedRegion()], OwnerRegion: regions[location.GetOwnerRegion()], Epoch: record.GetEpoch(), IsPinned: record.GetIsPinned(),
-		RecordPath: escapeText(recordPath), Reason: ownerReasons[record.GetReason()], WritesPerSecond: map[string]float64{},
+		RecordPath: escapeText(owner.GetRecordPath()), Reason: ownerReasons[record.GetReason()], WritesPerSecond: map[string]float64{},
+		Retentions: []retentionReport{},
 	}
 	if changed := record.GetChangedUnixNanoseconds(); changed != 0 {
 		report.ChangedAt = time.Unix(0, changed).UTC().Truncate(time.Millisecond)
 	}
 	for region, rate := range location.GetWriteRates() {
 		report.WritesPerSecond[regions[region]] = rate
+	}
+	for _, retention := range location.GetRetentions() {
+		report.Retentions = append(report.Retentions, retentionReport{
+			Region: regions[retention.Region], Reason: retentionReasons[retention.Reason],
+			RetainedAt: time.Unix(0, retention.UnixNanoseconds).UTC().Truncate(time.Millisecond),
+		})
+	}
+	for index, path := range owner.GetRetentionPaths() {
+		report.Retentions[index].Path = escapeText(path)
 	}
 	return report
 }
@@ -83,6 +112,7 @@ func newOwnerCommand(global *globalOptions) *cobra.Command {
 		Use:   "owner PATH",
 		Short: "Show which region owns a path, and why",
 		Long: `Show which region owns a path, the recent writes of each region, and the reason for the last move.
+A region that retains a lease on the path reads it locally, and confirms each write as the owner does.
 PATH is a path inside a mount, or else a path from the root of the volume that --config names.
 The owner differs from the assigned region (Home) while that region is down.`,
 		Example: "  kivo owner /mnt/kivo/uploads\n  kivo owner /uploads/2027 --config admin.yaml --json",
@@ -138,7 +168,7 @@ func runOwner(ctx context.Context, global *globalOptions, arguments []string, ch
 	if err != nil {
 		return ownerReport{}, nil, fmt.Errorf("%q: %w", arguments[0], err)
 	}
-	return newOwnerReport(owner.Location, owner.RecordPath, endpoint.Cluster.Regions), endpoint.Cluster.Regions, nil
+	return newOwnerReport(owner, endpoint.Cluster.Regions), endpoint.Cluster.Regions, nil
 }
 
 // resolveOwnerPath returns the inode of path and the configuration to ask about it with.
@@ -176,6 +206,9 @@ func printOwner(command *cobra.Command, report ownerReport, regions []string) er
 		fmt.Fprintf(table, "Record:\t%s, set at %s\n", report.RecordPath, report.ChangedAt.Format(time.RFC3339))
 	}
 	fmt.Fprintf(table, "Reason:\t%s\nWrites/s:\t%s\n", report.Reason, formatWriteRates(report, regions))
+	for _, retention := range report.Retentions {
+		fmt.Fprintf(table, "Retained:\t%s, at %s since %s: %s\n", retention.Region, retention.Path, retention.RetainedAt.Format(time.RFC3339), retention.Reason)
+	}
 	return table.Flush()
 }
 

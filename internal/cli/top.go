@@ -89,7 +89,7 @@ func collectTop(ctx context.Context, endpoint transport.Endpoint) (*topReport, e
 
 func (report *topReport) add(node string, activity *metapb.Activity, regions []string) {
 	for _, subtree := range activity.GetBusySubtrees() {
-		row := topSubtree{Path: escapeText(subtree.Path), ownerReport: newOwnerReport(subtree.Location, nil, regions)}
+		row := topSubtree{Path: escapeText(subtree.Path), ownerReport: newOwnerReport(&metapb.Owner{Location: subtree.Location}, regions)}
 		for _, rate := range row.WritesPerSecond {
 			row.totalRate += rate
 		}
