@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -32,11 +34,13 @@ const noFaults = "none"
 type verifyOptions struct {
 	directory, outputDirectory, runID, host string
 	mounts, workloads, faults               []string
-	workersPerMount                         int
+	workersPerMount, minReturnCount         int
 	duration, maxFaultDuration              time.Duration
 	maxExtension, clockUncertainty          time.Duration
 	seed                                    uint64
 	isJSON                                  bool
+	// retentions is set once a run on a dev cluster has been recorded.
+	retentions *check.RetentionCounts
 }
 
 func newVerifyCommand(*globalOptions) *cobra.Command {
@@ -65,6 +69,7 @@ On separate machines, run "verify record" and then "verify audit" on each, and "
 	flags.StringSliceVar(&options.faults, "faults", nil, "`kinds` of fault, or none (default: all)")
 	flags.DurationVar(&options.maxFaultDuration, "max-fault-duration", 36*time.Second, "longest time for which one fault is held")
 	flags.DurationVar(&options.maxExtension, "max-extension", 0, "run up to this much longer, until every kind of fault was injected and every check has evidence")
+	flags.IntVar(&options.minReturnCount, "min-lease-returns", 0, "inconclusive unless this many retained leases were returned; see kivo dev up --lease-retention churn")
 	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
 	command.AddCommand(options.newRecordCommand(), options.newAuditCommand(), options.newCheckCommand(), options.newCompareCommand(), &cobra.Command{
 		Use: "worker", Hidden: true, Args: cobra.NoArgs,
@@ -208,6 +213,9 @@ func (options *verifyOptions) runAllSteps(command *cobra.Command) (err error) {
 	} else if len(options.faults) > 0 && !isFaultless {
 		return usageError{errors.New("--faults needs a dev cluster, so it cannot be combined with --mount")}
 	}
+	if layout == nil && options.minReturnCount > 0 {
+		return usageError{errors.New("--min-lease-returns needs a dev cluster, so it cannot be combined with --mount")}
+	}
 	recorder, err := options.newRecorder(layout)
 	if err != nil {
 		return err
@@ -219,7 +227,12 @@ func (options *verifyOptions) runAllSteps(command *cobra.Command) (err error) {
 		}
 	}
 	slog.Info("recording", "seed", options.seed, "duration", options.duration, "history", options.outputDirectory)
-	err = recorder.Record(ctx, options.duration, injector)
+	record := func() { err = recorder.Record(ctx, options.duration, injector) }
+	if layout == nil {
+		record()
+	} else {
+		options.retentions = verify.CountRetentions(ctx, slices.Collect(maps.Values(getMetricsURLs(layout))), record)
+	}
 	if ctx.Err() == nil && !errors.Is(err, verify.ErrNotStarted) {
 		slog.Info("reading the final state")
 		return options.checkHistory(command, []string{options.outputDirectory}, errors.Join(err, recorder.Audit(ctx)))
@@ -227,11 +240,19 @@ func (options *verifyOptions) runAllSteps(command *cobra.Command) (err error) {
 	return errors.Join(err, ctx.Err())
 }
 
+// getMetricsURLs returns the metrics endpoint of each node, by name.
+func getMetricsURLs(layout *devcluster.Layout) map[string]string {
+	urls := make(map[string]string)
+	for _, node := range layout.Nodes {
+		urls[node.Name] = "http://" + node.HTTPAddress + "/metrics"
+	}
+	return urls
+}
+
 func (options *verifyOptions) newInjector(layout *devcluster.Layout, recorder *verify.Recorder) (*fault.Injector, error) {
-	targets, dataDirectories, metricsURLs := fault.Topology{Regions: layout.Regions, Hub: layout.RoundTrips.FindHub()}, make(map[string]string), make(map[string]string)
+	targets, dataDirectories := fault.Topology{Regions: layout.Regions, Hub: layout.RoundTrips.FindHub()}, make(map[string]string)
 	for _, node := range layout.Nodes {
 		targets.Nodes, dataDirectories[node.Name] = append(targets.Nodes, node.Name), node.Path
-		metricsURLs[node.Name] = "http://" + node.HTTPAddress + "/metrics"
 	}
 	for _, mount := range layout.Mounts {
 		targets.Mounts = append(targets.Mounts, mount.Name)
@@ -247,7 +268,7 @@ func (options *verifyOptions) newInjector(layout *devcluster.Layout, recorder *v
 	schedule, err := fault.NewSchedule(targets, options.faults, options.seed, options.maxFaultDuration)
 	return &fault.Injector{
 		Schedule: schedule, Executable: recorder.WorkerCommand[0], Directory: layout.Directory, AdminConfigPath: layout.AdminConfig,
-		DataDirectories: dataDirectories, MetricsURLs: metricsURLs,
+		DataDirectories: dataDirectories, MetricsURLs: getMetricsURLs(layout),
 		FillerDirectory: filepath.Join(recorder.Mounts[0].Path, recorder.Template.RunDirectory, "filler"),
 	}, err
 }
@@ -258,6 +279,7 @@ func (options *verifyOptions) checkHistory(command *cobra.Command, directories [
 	if err != nil {
 		return errors.Join(recordingError, err)
 	}
+	report.SetRetentions(options.retentions, options.minReturnCount)
 	if recordingError != nil {
 		report.AddInconclusiveReason(recordingError.Error())
 	}

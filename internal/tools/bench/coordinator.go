@@ -122,7 +122,7 @@ func (c *coordinator) runLoad(ctx context.Context, slots []*processSlot) error {
 	group.Go(func() error { return startErr })
 	for _, url := range c.config.MetricsURLs {
 		group.Go(func() error {
-			growth, err := measureNodeCounters(running, url, c.window.RunStart.Add(c.config.Warmup), c.window.End)
+			growth, err := MeasureNodeCounters(running, url, c.window.RunStart.Add(c.config.Warmup), c.window.End)
 			c.updateResult(func(result *Result) { result.NodeCounters.add(growth) })
 			c.addFailure(metricsLabel, err)
 			return nil

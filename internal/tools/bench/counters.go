@@ -34,9 +34,9 @@ func (c Counters) keepMaximum(other Counters) {
 	}
 }
 
-// measureNodeCounters returns how much the counters of the node at url grew between start and end.
+// MeasureNodeCounters returns how much the counters of the node at url grew between start and end.
 // It scrapes repeatedly, so that a node which fails or restarts during the run still counts.
-func measureNodeCounters(ctx context.Context, url string, start, end time.Time) (Counters, error) {
+func MeasureNodeCounters(ctx context.Context, url string, start, end time.Time) (Counters, error) {
 	growth := make(Counters)
 	var previous Counters
 	for next := start; sleepUntil(ctx, next); {

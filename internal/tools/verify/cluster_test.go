@@ -14,11 +14,15 @@ import (
 )
 
 func TestDevClusterKeepsEveryPromiseUnderFaults(t *testing.T) {
-	requireVerifyPasses(t, []string{"partition-region", "kill-region", "pause-mount", "handoff"}, "--duration", "45s")
+	requireVerifyPasses(t, "auto", []string{"partition-region", "kill-region", "pause-mount", "handoff"}, "--duration", "45s")
 }
 
 func TestDevClusterServesNothingStaleAfterLateReplies(t *testing.T) {
-	requireVerifyPasses(t, []string{"late-reply-region", "late-reply-mount"}, "--duration", "10s", "--workloads", "overwrite,attributes,heartbeat")
+	requireVerifyPasses(t, "auto", []string{"late-reply-region", "late-reply-mount"}, "--duration", "10s", "--workloads", "overwrite,attributes,heartbeat")
+}
+
+func TestDevClusterKeepsEveryPromiseWhileRetainedLeasesChurn(t *testing.T) {
+	requireVerifyPasses(t, "churn", []string{"handoff"}, "--duration", "15s", "--min-lease-returns", "20")
 }
 
 // A failure prints a shortened program and the command that replays it.
@@ -28,8 +32,8 @@ func TestRandomProgramsOnMountsMatchALocalDirectory(t *testing.T) {
 }
 
 // requireVerifyPasses runs kivo verify until every one of kinds has been injected and every check has its evidence.
-func requireVerifyPasses(t *testing.T, kinds []string, flags ...string) {
-	cluster := devtest.Start(t, "--shards", "4")
+func requireVerifyPasses(t *testing.T, leaseRetention string, kinds []string, flags ...string) {
+	cluster := devtest.Start(t, "--shards", "4", "--lease-retention", leaseRetention)
 	historyDirectory, err := os.MkdirTemp("", "kivo-verify-") //nolint:usetesting // The history of a failed run must outlive the test.
 	require.NoError(t, err)
 	command := exec.CommandContext(t.Context(), cluster.Executable, "verify", "--json", "--dir", cluster.Directory, "--output", historyDirectory,

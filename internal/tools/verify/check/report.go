@@ -19,6 +19,12 @@ type FaultSummary struct {
 	LongestStallSeconds float64 `json:"longest_stall_seconds"`
 }
 
+// RetentionCounts is the number of subtree leases that the regions began to retain, and that they returned, during a run.
+type RetentionCounts struct {
+	RetainedCount int `json:"retained_count"`
+	ReturnedCount int `json:"returned_count"`
+}
+
 // Report is the result of all checks on one history.
 type Report struct {
 	Verdict         Verdict                 `json:"verdict"`
@@ -28,6 +34,8 @@ type Report struct {
 	FaultCount      int                     `json:"fault_count"`
 	Faults          map[string]FaultSummary `json:"faults"`
 	Findings        []Finding               `json:"checks"`
+	// Retentions is nil unless the run was on a dev cluster.
+	Retentions *RetentionCounts `json:"retained_leases,omitempty"`
 	// InconclusiveReasons say why the run as a whole is inconclusive.
 	InconclusiveReasons []string `json:"doubts,omitempty"`
 }
@@ -73,6 +81,13 @@ func (r *Report) AddInconclusiveReason(reason string) {
 	r.decideVerdict()
 }
 
+// SetRetentions adds counts, which may be nil. A run that has no violation is inconclusive with fewer than minReturnedCount returns.
+func (r *Report) SetRetentions(counts *RetentionCounts, minReturnedCount int) {
+	if r.Retentions = counts; counts != nil && counts.ReturnedCount < minReturnedCount {
+		r.AddInconclusiveReason(fmt.Sprintf("only %d retained leases were returned: expected at least %d", counts.ReturnedCount, minReturnedCount))
+	}
+}
+
 func (r *Report) decideVerdict() {
 	hasVerdict := func(verdict Verdict) bool {
 		return slices.ContainsFunc(r.Findings, func(finding Finding) bool { return finding.Verdict == verdict })
@@ -116,6 +131,9 @@ func (r *Report) String() string {
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	_, _ = fmt.Fprintln(table, strings.Join(rows, "\n")) // A strings.Builder returns no errors.
 	_ = table.Flush()
+	if r.Retentions != nil {
+		fmt.Fprintf(&text, "\nSubtree leases: %d retained, %d returned\n", r.Retentions.RetainedCount, r.Retentions.ReturnedCount)
+	}
 	fmt.Fprintf(&text, "\n%s: %d operations (%d with unknown outcome), %d faults, %v\n", r.Verdict, r.OperationCount,
 		r.UnknownCount, r.FaultCount, time.Duration(r.DurationSeconds)*time.Second)
 	for _, reason := range r.InconclusiveReasons {
