@@ -81,6 +81,7 @@ func TestUnprivilegedUserChangesOnlyWhatItMay(t *testing.T) {
 		for _, path := range []string{"/protected", "/sticky"} {
 			expected := f.summarizeVolume(path)
 			require.ErrorContains(t, f.copyPaths(unprivileged, "kivo:/source/.", "kivo:"+path), "2 paths")
+			require.Equal(t, []string{"large", "small"}, f.listVolume(path), "a refused replacement leaves no temporary file")
 			require.ErrorContains(t, f.removePaths(unprivileged, "kivo:"+path), "2 paths")
 			actual := f.summarizeVolume(path)
 			actual[""] = expected[""]
