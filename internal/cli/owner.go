@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -185,13 +184,7 @@ func resolveOwnerPath(ctx context.Context, global *globalOptions, path string, i
 	case mountErr == nil:
 		return configPath, location.Inode, nil
 	}
-	clientConfig, err := config.LoadClient(configPath)
-	if err != nil {
-		return "", 0, err
-	}
-	// An administrator has no region. A client moves on by itself if the first one is down.
-	region := cmp.Or(clientConfig.Region, clientConfig.Cluster.Regions[0])
-	connection, err := client.Connect(ctx, client.Options{ConfigPath: configPath, Region: region, Name: "kivo owner"})
+	connection, err := connectInRegion(ctx, configPath, "", "kivo owner")
 	if err != nil {
 		return "", 0, err
 	}
