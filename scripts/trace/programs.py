@@ -162,12 +162,15 @@ def run_wordpress_database(environment: Environment) -> Iterator[None]:
 
 def prepare_wordpress_upload(environment: Environment, directory: str) -> CommandFactory:
     """Adds a photo to the media library, which also saves four smaller sizes. The code is on a local disk."""
+    # WordPress fails an upload whose mkdir loses a race for this directory.
+    os.makedirs(time.strftime(f"{directory}/%Y/%m", time.gmtime()))
     return make_php_factory(
         f"""$site = "{environment.local_directory}/site";"""
         """require "$site/wp-load.php"; require "$site/wp-admin/includes/admin.php";
         [, $directory, $name] = $argv; add_filter("pre_option_upload_path", fn() => $directory);
         copy("$site/photo.jpg", $received = tempnam($site, "received"));
-        is_int(media_handle_sideload(["name" => "$name.jpg", "tmp_name" => $received])) or exit(1);"""
+        $result = media_handle_sideload(["name" => "$name.jpg", "tmp_name" => $received]);
+        if (is_wp_error($result)) { error_log($result->get_error_message()); exit(1); }"""
     )
 
 
