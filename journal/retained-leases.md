@@ -8,13 +8,13 @@ spool, and needed a round trip per file for `ls -l`.
 
 ## Decision
 
-A region may *retain* a subtree lease: writes no longer revoke it, and the region confirms each one. The release rule, the clients, write
+A region may *retain* a lease on a subtree or on one directory's entries: writes no longer revoke it, and the region confirms each one. The release rule, the clients, write
 rights and lock delegations are unchanged. It is a trade-off, so both paths remain, and `internal/shard/shardstate/retention` chooses per subtree.
 
 ## Measured
 
 A dev cluster on a shared 32-core host with a load average of 70 to 190, so times are a few ms high and tails are noisy. Counts are exact.
-One run of 15 s after 8 s of warm-up, the same build with `lease_retention: off` and `auto`, before the last two changes of the policy
+One run of 15 s after 8 s of warm-up, the same build with `lease_retention: off` and `auto`, before the last changes of the policy
 below. Triples are east / west / europe in ms. *Ordered* counts the reads that went through the log in all 23 s.
 
 | Case | Off | Auto | Ordered, off | Auto |
@@ -58,6 +58,7 @@ are read. The alternative, two decaying sums, needs the write history of every d
 | A trial that starts with the whole threshold, doubled up to 4 times | One reader against 50 writers retained 48 times in 10 simulated minutes | A trial starts at 16, with 7 doublings: at most 12 times, for under 0.5% of the time |
 | A retained read counted double | In one run west retained europe's directory, at twice the cost of what it saved | It counts once, unless the region also writes there |
 | An ancestor counted one read per change of subdirectory | A cold walk of packages that had just been written paid 9 trips for each | It counts all reads for a second after such a change |
+| Every retention covered a subtree | Lookups in a directory delayed the owners of its subdirectories in the same shard. For the volume's root, those are unrelated top-level directories | Reads of one directory retain its listing, extended to the inodes of its entries. Only walks retain a subtree |
 | The lag was the lower of two consecutive samples at any tick | A holder that lags by 600 ms is level with the others whenever the writer waits for it, so the lag read 0 | Only samples in which the replica was behind count |
 
 A region that also writes counts its reads four times. By total time alone, `mkstemp` and `rename` would stay unretained (661 ms against 826

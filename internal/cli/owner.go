@@ -42,10 +42,12 @@ type ownerReport struct {
 // retentionReport is a lease that its region keeps through other regions' writes.
 type retentionReport struct {
 	Region string `json:"region"`
-	// Path is the root of the retained subtree. `kivo top` leaves it out.
-	Path       string    `json:"path,omitempty"`
-	Reason     string    `json:"reason"`
-	RetainedAt time.Time `json:"retained_at"`
+	// Path is the retained directory. `kivo top` leaves it out.
+	Path string `json:"path,omitempty"`
+	// IsRecursive means that the lease covers the subtree of Path, and not only its entries.
+	IsRecursive bool      `json:"recursive"`
+	Reason      string    `json:"reason"`
+	RetainedAt  time.Time `json:"retained_at"`
 }
 
 var retentionReasons = map[metapb.RetentionReason]string{
@@ -80,7 +82,7 @@ func newOwnerReport(owner *metapb.Owner, regions []string) ownerReport {
 	}
 	for _, retention := range location.GetRetentions() {
 		report.Retentions = append(report.Retentions, retentionReport{
-			Region: regions[retention.Region], Reason: retentionReasons[retention.Reason],
+			Region: regions[retention.Region], IsRecursive: retention.IsRecursive, Reason: retentionReasons[retention.Reason],
 			RetainedAt: time.Unix(0, retention.UnixNanoseconds).UTC().Truncate(time.Millisecond),
 		})
 	}
@@ -200,7 +202,11 @@ func printOwner(command *cobra.Command, report ownerReport, regions []string) er
 	}
 	fmt.Fprintf(table, "Reason:\t%s\nWrites/s:\t%s\n", report.Reason, formatWriteRates(report, regions))
 	for _, retention := range report.Retentions {
-		fmt.Fprintf(table, "Retained:\t%s, at %s since %s: %s\n", retention.Region, retention.Path, retention.RetainedAt.Format(time.RFC3339), retention.Reason)
+		extent := "the entries of"
+		if retention.IsRecursive {
+			extent = "everything below"
+		}
+		fmt.Fprintf(table, "Retained:\t%s, for %s %s since %s: %s\n", retention.Region, extent, retention.Path, retention.RetainedAt.Format(time.RFC3339), retention.Reason)
 	}
 	return table.Flush()
 }

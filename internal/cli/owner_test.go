@@ -22,11 +22,11 @@ func TestOwnerShowsWhichRegionsRetainAPath(t *testing.T) {
 	command := &cobra.Command{}
 	command.SetOut(&output)
 	require.NoError(t, printOwner(command, report, regions))
-	require.Regexp(t, `Retained: +europe, at /site since 2027-01-08T08:30:00Z: its reads outweigh`, output.String())
+	require.Regexp(t, `Retained: +europe, for the entries of /site since 2027-01-08T08:30:00Z: its reads outweigh`, output.String())
 
 	encoded, err := json.Marshal(report)
 	require.NoError(t, err)
-	require.Contains(t, string(encoded), `"retained_by":[{"region":"europe","path":"/site","reason":"its reads outweigh`)
+	require.Contains(t, string(encoded), `"retained_by":[{"region":"europe","path":"/site","recursive":false,"reason":"its reads outweigh`)
 	encoded, err = json.Marshal(newOwnerReport(&metapb.Owner{}, regions))
 	require.NoError(t, err)
 	require.Contains(t, string(encoded), `"retained_by":[]`)

@@ -39,6 +39,7 @@ type Attachment struct {
 	isDetached   bool
 	// waiting holds the calls that wait for admission to the log, in order.
 	waiting fairqueue.Flow[waitingCall]
+	scan    directoryScan
 }
 
 func (attachment *Attachment) isAbandoned() bool { return attachment.isDetached }

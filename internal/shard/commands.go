@@ -6,6 +6,7 @@ import (
 
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/shard/shardstate/lease"
+	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
 	"github.com/kivane/kivo/internal/storage/raftgroup"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -53,6 +54,9 @@ func (replica *Replica) Locate(inode volume.InodeID) *metapb.Location {
 	parent, _ := replica.state.GetParent(replica.store, inode)
 	recordInode, record := replica.state.Records.Find(chain)
 	location := &metapb.Location{Parent: uint64(parent), RecordInode: uint64(recordInode), Record: record, OwnerRegion: uint32(replica.state.GetOwner(chain))}
+	if attributes, _ := namespace.GetAttributes(replica.store, inode); !isDirectory(attributes) {
+		chain = chain[1:]
+	}
 	for region := range volume.AllRegions.All() {
 		if retention := replica.state.Leases.FindRetention(chain, region); retention != nil {
 			location.Retentions = append(location.Retentions, retention)

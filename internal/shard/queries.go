@@ -30,7 +30,9 @@ func (attempt *readAttempt) execute() syscall.Errno {
 	case *metapb.Request_GetXattrs:
 		return attempt.getXattrs(volume.InodeID(kind.GetXattrs.Inode))
 	case *metapb.Request_ReadDirectory:
-		return attempt.readDirectory(kind.ReadDirectory)
+		errno := attempt.readDirectory(kind.ReadDirectory)
+		attempt.startScan(kind.ReadDirectory)
+		return errno
 	case *metapb.Request_GetUsage:
 		attempt.response.Usage = namespace.GetUsage(attempt.replica.store)
 	}
@@ -57,12 +59,17 @@ func (attempt *readAttempt) lookup(request *metapb.Lookup) syscall.Errno {
 	}
 	attempt.addName(key, entry, isLeaseUseful && (inode != 0 || !request.IsAbsenceUncached))
 	attempt.addQuietEntryCount(key.Inode)
+	if entry.GetType() == syscall.S_IFDIR {
+		attempt.extendRetention(key.Inode, inode)
+	}
 	if inode != 0 && inode.Shard() == replica.id {
-		return attempt.getInode(inode, 0, firstExtentCount, firstInlineSize)
+		if errno = attempt.getInode(inode, 0, firstExtentCount, firstInlineSize); errno == 0 {
+			attempt.readAhead(key)
+		}
+		return errno
 	}
 	if entry.Type == syscall.S_IFDIR {
 		attempt.prefetchSiblings(key.Inode)
-		attempt.extendRetention(key.Inode, inode)
 	}
 	return 0
 }

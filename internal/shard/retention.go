@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shard/shardstate"
 	"github.com/kivane/kivo/internal/shard/shardstate/retention"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -17,15 +18,15 @@ type retentionState struct {
 	lag    retention.LagMeter
 	// lagTime is when the lag last was excessive.
 	lagTime time.Time
-	// isAcquiring holds the roots of the retentions in flight that no read waits for.
-	isAcquiring map[volume.InodeID]bool
-	// returning holds the roots of the current return. No key is subleased that only these leases cover.
-	returning        map[volume.InodeID]bool
+	// isAcquiring holds the keys of the retentions in flight that no read waits for.
+	isAcquiring map[volume.Key]bool
+	// returning holds the keys of the current return. No key is subleased that only these leases cover.
+	returning        map[volume.Key]bool
 	isReturnProposed bool
 }
 
 func newRetentionState(region volume.Region, mode volume.RetentionMode) retentionState {
-	return retentionState{policy: retention.NewPolicy(region, mode), isAcquiring: map[volume.InodeID]bool{}, returning: map[volume.InodeID]bool{}}
+	return retentionState{policy: retention.NewPolicy(region, mode), isAcquiring: map[volume.Key]bool{}, returning: map[volume.Key]bool{}}
 }
 
 // isHealthy reports whether this region can be expected to confirm writes promptly.
@@ -38,6 +39,14 @@ func (replica *Replica) mayRetain(now time.Time) bool {
 	return replica.isHealthy(now) && replica.state.Leases.CanRetain(replica.Region)
 }
 
+// getDirectoryChain returns the chain of the directory that has key as an entry. chain is that of key.Inode.
+func getDirectoryChain(key volume.Key, chain shardstate.Chain) shardstate.Chain {
+	if key.Kind == volume.KindInode && len(chain) > 0 {
+		return chain[1:]
+	}
+	return chain
+}
+
 // countRead reports the read to the policy, once, if key sends it through the log or would do so without a retained lease.
 // It adds a retention that has become due to the read's entry, or else proposes one.
 func (attempt *readAttempt) countRead(key volume.Key, isHeld bool) {
@@ -46,22 +55,20 @@ func (attempt *readAttempt) countRead(key volume.Key, isHeld bool) {
 	if attempt.read.isCounted || !isFound {
 		return
 	}
-	isRetained := func(root volume.InodeID) bool { return leases.GetRetention(root, replica.Region) != nil }
+	directoryChain := getDirectoryChain(key, chain)
+	isRetained := func(leased volume.Key) bool { return leases.IsRetained(leased, replica.Region) }
 	// A key that another client caches would have a logged lease of its own.
-	if isHeld && (leases.FindRetention(chain, replica.Region) == nil || replica.subleases.IsLeased(key) ||
+	if isHeld && (leases.FindRetention(directoryChain, replica.Region) == nil || replica.subleases.IsLeased(key) ||
 		replica.state.IsHeldWithout(replica.Region, key, chain, isRetained)) {
 		return
 	}
-	if key.Kind == volume.KindInode {
-		chain = chain[1:]
-	}
 	// A quiet subtree takes one read to lease, and that lease delays only the first write.
-	_, isQuiet := replica.leasePolicy.FindQuietSubtree(chain, attempt.now)
+	_, isQuiet := replica.leasePolicy.FindQuietSubtree(directoryChain, attempt.now)
 	if !isHeld && (isQuiet || !replica.hasLease(attempt.now)) {
 		return
 	}
 	attempt.read.isCounted = true
-	switch due := replica.retention.policy.RecordRead(chain, attempt.now); {
+	switch due := replica.retention.policy.RecordRead(directoryChain, attempt.now); {
 	case due == nil || isQuiet || !replica.mayRetain(attempt.now):
 	case isHeld:
 		replica.proposeRetention(due, attempt.now)
@@ -71,25 +78,31 @@ func (attempt *readAttempt) countRead(key volume.Key, isHeld bool) {
 }
 
 func (replica *Replica) proposeRetention(due *metapb.Retention, now time.Time) {
-	root, isAcquiring := volume.InodeID(due.Root), replica.retention.isAcquiring
-	if isAcquiring[root] || replica.proposals.isFull() {
+	key, isAcquiring := due.GetKey(), replica.retention.isAcquiring
+	if isAcquiring[key] || replica.proposals.isFull() {
 		return
 	}
-	isAcquiring[root] = true
+	isAcquiring[key] = true
 	entry := &metapb.LogEntry{Kind: &metapb.LogEntry_Acquire{Acquire: &metapb.Acquire{Retentions: []*metapb.Retention{due}}}}
-	replica.propose(entry, &proposal{onApplied: func(*appliedEntry) { delete(isAcquiring, root) }}, now)
+	replica.propose(entry, &proposal{onApplied: func(*appliedEntry) { delete(isAcquiring, key) }}, now)
 }
 
-// extendRetention runs when a lookup in directory leads to a subdirectory in another shard, where this shard's leases end.
-// If directory is retained, that shard can retain the subdirectory while the client's first read of it is in the log.
+// extendRetention runs when a lookup in directory leads to a subdirectory. If directory is retained,
+// the subdirectory can be retained while the client's first read of it is in the log.
 func (attempt *readAttempt) extendRetention(directory, subdirectory volume.InodeID) {
 	replica := attempt.replica
-	if chain, _ := attempt.getChain(directory); attempt.acquire == nil && replica.state.Leases.FindRetention(chain, replica.Region) != nil {
-		replica.SendPrefetch(&metapb.PrefetchRequest{Shard: uint32(subdirectory.Shard()), Directories: []uint64{uint64(subdirectory)}, IsParentRetained: true})
-		// Otherwise a directory of packages would be returned, because its own lookups are few.
-		const expectedReadCount = 4
-		replica.retention.policy.RecordSavedReads(chain, expectedReadCount, attempt.now)
+	chain, _ := attempt.getChain(directory)
+	if attempt.isParked || replica.state.Leases.FindRetention(chain, replica.Region) == nil {
+		return
 	}
+	if subdirectory.Shard() == replica.id {
+		replica.retainSubdirectory(subdirectory, attempt.now)
+	} else {
+		replica.SendPrefetch(&metapb.PrefetchRequest{Shard: uint32(subdirectory.Shard()), Directories: []uint64{uint64(subdirectory)}, IsParentRetained: true})
+	}
+	// Otherwise a directory of packages would be returned, because its own lookups are few.
+	const expectedReadCount = 4
+	replica.retention.policy.RecordSavedReads(chain, expectedReadCount, attempt.now)
 }
 
 // retainSubdirectory serves the request of extendRetention.
@@ -98,7 +111,7 @@ func (replica *Replica) retainSubdirectory(root volume.InodeID, now time.Time) {
 		return
 	}
 	chain, isFound := replica.state.GetChain(replica.store, root)
-	if !isFound || !replica.mayRetain(now) || replica.state.GetHolders(volume.SubtreeKey(root), chain).Has(replica.Region) {
+	if !isFound || !replica.mayRetain(now) || replica.state.GetHolders(volume.ListingKey(root), chain).Has(replica.Region) {
 		return
 	}
 	if _, isQuiet := replica.leasePolicy.FindQuietSubtree(chain, now); isQuiet {
@@ -113,8 +126,8 @@ func (replica *Replica) retainSubdirectory(root volume.InodeID, now time.Time) {
 func (replica *Replica) observeRetention(entry *appliedEntry) {
 	state, origin := &replica.retention, volume.Region(entry.Region)
 	for _, requested := range entry.GetAcquire().GetRetentions() {
-		root := volume.InodeID(requested.Root)
-		if origin == replica.Region && replica.state.Leases.GetRetention(root, origin) != nil && state.policy.SetRetained(root, true, entry.now) {
+		key := requested.GetKey()
+		if origin == replica.Region && replica.state.Leases.IsRetained(key, origin) && state.policy.SetRetained(key, true, entry.now) {
 			replica.Metrics.retainedSubtrees.Inc()
 		}
 	}
@@ -125,7 +138,8 @@ func (replica *Replica) observeRetention(entry *appliedEntry) {
 		// The owner confirms a write with or without a lease.
 		if replica.state.GetOwner(change.Chain) != replica.Region {
 			state.policy.RecordWrite(retention.Write{
-				Chain: change.Chain, Region: origin, Session: volume.SessionID(entry.GetOperation().Session), OtherHolders: change.Holders.Without(replica.Region),
+				Chain: getDirectoryChain(change.Key, change.Chain), Region: origin,
+				Session: volume.SessionID(entry.GetOperation().Session), OtherHolders: change.Holders.Without(replica.Region),
 			}, state.lag.GetLag(), entry.now)
 		}
 	}
@@ -169,11 +183,11 @@ func (replica *Replica) maintainRetentions(now time.Time) {
 	if tickCount%ticksPerPlan != 0 {
 		return
 	}
-	roots := replica.state.Leases.ListRetainedRoots(replica.Region)
+	keys := replica.state.Leases.ListRetainedKeys(replica.Region)
 	if tickCount%ticksPerPrune == 0 {
-		state.policy.Prune(roots, now)
+		state.policy.Prune(keys, now)
 	}
 	if replica.hasLease(now) {
-		replica.returnRetentions(roots, now)
+		replica.returnRetentions(keys, now)
 	}
 }

@@ -14,19 +14,19 @@ import (
 // A return keeps at most maxKeptKeyCount keys. The limit of volume.RetentionChurn is low, so that many returns recall some.
 const maxKeptKeyCount, maxChurnKeptKeyCount = maxAcquireKeyCount, 8
 
-// returnRetentions advances the current return, or starts one for those of roots that are due.
+// returnRetentions advances the current return, or starts one for those of keys that are due.
 //
 // Every read and write of a subtree waits until the region has confirmed its loss, so that confirmation must need no client.
 // The replica therefore stops subleasing, and the entry gives each key that is still cached a lease of its own.
 // Keys past the limit are recalled before the entry is proposed, while nothing waits for that. Safety rests on the loss alone.
-func (replica *Replica) returnRetentions(roots []volume.InodeID, now time.Time) {
+func (replica *Replica) returnRetentions(keys []volume.Key, now time.Time) {
 	state := &replica.retention
 	if len(state.returning) == 0 {
 		if replica.isHealthy(now) {
-			roots = state.policy.PlanReturns(roots, now)
+			keys = state.policy.PlanReturns(keys, now)
 		}
-		for _, root := range roots {
-			state.returning[root] = true
+		for _, key := range keys {
+			state.returning[key] = true
 		}
 	}
 	if len(state.returning) == 0 || state.isReturnProposed {
@@ -49,8 +49,12 @@ func (replica *Replica) isReturning(key volume.Key, chain shardstate.Chain) bool
 	if len(replica.retention.returning) == 0 {
 		return false
 	}
-	isReturned := func(root volume.InodeID) bool { return replica.retention.returning[root] }
-	return slices.ContainsFunc(chain, isReturned) && !replica.state.IsHeldWithout(replica.Region, key, chain, isReturned)
+	isReturned := func(leased volume.Key) bool { return replica.retention.returning[leased] }
+	return slices.ContainsFunc(chain, replica.isReturningRoot) && !replica.state.IsHeldWithout(replica.Region, key, chain, isReturned)
+}
+
+func (replica *Replica) isReturningRoot(root volume.InodeID) bool {
+	return replica.retention.returning[volume.ListingKey(root)] || replica.retention.returning[volume.SubtreeKey(root)]
 }
 
 // findReturningKeys returns the keys that a client may cache and on which the current return ends the region's hold.
@@ -61,33 +65,33 @@ func (replica *Replica) findReturningKeys() (subleased, recalled []volume.Key) {
 	}
 	subleased = replica.subleases.FindKeys(func(scope volume.InodeID) bool {
 		chain, _ := replica.state.GetChain(replica.store, scope)
-		return slices.ContainsFunc(chain, func(root volume.InodeID) bool { return replica.retention.returning[root] })
+		return slices.ContainsFunc(chain, replica.isReturningRoot)
 	}, isMatch)
 	// A root's own attributes are in the scope of its parent.
-	for _, root := range replica.listReturningRoots() {
-		if key := volume.InodeKey(root); replica.subleases.IsLeased(key) && isMatch(key) && !slices.Contains(subleased, key) {
+	for _, returned := range replica.listReturningLeases() {
+		if key := volume.InodeKey(returned.Inode); replica.subleases.IsLeased(key) && isMatch(key) && !slices.Contains(subleased, key) {
 			subleased = append(subleased, key)
 		}
 	}
 	return subleased, replica.subleases.FindRecalledKeys(isMatch)
 }
 
-func (replica *Replica) listReturningRoots() []volume.InodeID {
-	return slices.Sorted(maps.Keys(replica.retention.returning))
+func (replica *Replica) listReturningLeases() []volume.Key {
+	return slices.SortedFunc(maps.Keys(replica.retention.returning), volume.CompareKeys)
 }
 
 func (replica *Replica) proposeReturn(keptKeys []volume.Key, now time.Time) {
-	state, relinquish, roots := &replica.retention, &metapb.Relinquish{}, replica.listReturningRoots()
-	for _, root := range roots {
-		relinquish.Keys = append(relinquish.Keys, metapb.EncodeKey(volume.SubtreeKey(root)))
+	state, relinquish, returned := &replica.retention, &metapb.Relinquish{}, replica.listReturningLeases()
+	for _, key := range returned {
+		relinquish.Keys = append(relinquish.Keys, metapb.EncodeKey(key))
 	}
 	for _, key := range keptKeys {
 		relinquish.KeptKeys = append(relinquish.KeptKeys, metapb.EncodeKey(key))
 	}
 	state.isReturnProposed = true
 	replica.propose(&metapb.LogEntry{Kind: &metapb.LogEntry_Relinquish{Relinquish: relinquish}}, &proposal{onApplied: func(applied *appliedEntry) {
-		for _, root := range roots {
-			state.policy.SetRetained(root, false, applied.now)
+		for _, key := range returned {
+			state.policy.SetRetained(key, false, applied.now)
 		}
 		replica.Metrics.returnedSubtrees.Add(float64(len(applied.Losses)))
 		state.isReturnProposed = false

@@ -39,7 +39,7 @@ func runWithRetention(t *testing.T, test func(t *testing.T, f *retainedDirectory
 
 func (f *retainedDirectory) isRetained() bool {
 	state, _ := f.loadState()
-	return state.Leases.GetRetainers(volume.InodeID(f.directory)).Has(europe)
+	return state.Leases.FindRetention([]volume.InodeID{volume.InodeID(f.directory)}, europe) != nil
 }
 
 func (f *retainedDirectory) lookUpNewName(client *modelClient) time.Duration {
@@ -60,6 +60,17 @@ func (f *retainedDirectory) retain() {
 			f.lookUpNewName(f.reader)
 		}
 		return f.isRetained()
+	})
+}
+
+// retainSubtree walks new subdirectories until the lease covers them all.
+func (f *retainedDirectory) retainSubtree() {
+	f.t.Helper()
+	f.waitUntil("europe retains the subtree", func() bool {
+		f.nameCount++
+		f.reader.execute(newLookup(f.writer.makeDirectory(f.directory, fmt.Sprint("walked-", f.nameCount)), "a"))
+		state, _ := f.loadState()
+		return state.Leases.IsRetained(volume.SubtreeKey(volume.InodeID(f.directory)), europe)
 	})
 }
 
@@ -87,6 +98,24 @@ func TestRetainerReadsLocallyAndConfirmsEachWrite(t *testing.T) {
 	})
 }
 
+func TestRetainedDirectoryDelaysNoWriterOfASubdirectory(t *testing.T) {
+	runWithRetention(t, func(t *testing.T, f *retainedDirectory) {
+		file := f.writer.createFile(f.writer.makeDirectory(f.directory, "subdirectory"), "a")
+		f.nodes[europe].isApplyPaused = true
+		require.Less(t, f.writer.execute(newAppend(file)).duration, maxUndelayedDuration)
+	})
+}
+
+func TestLookupInARetainedDirectoryRetainsANewSubdirectory(t *testing.T) {
+	runWithRetention(t, func(t *testing.T, f *retainedDirectory) {
+		subdirectory := f.writer.makeDirectory(f.directory, "package")
+		f.writer.createFile(subdirectory, "a")
+		f.reader.execute(newLookup(f.directory, "package"))
+		f.reader.execute(newLookup(subdirectory, "a"))
+		require.Zero(t, f.reader.execute(newLookup(subdirectory, "b")).duration)
+	})
+}
+
 func TestRetainerWaitsForTheConfirmationOfAThirdRegion(t *testing.T) {
 	runWithRetention(t, func(t *testing.T, f *retainedDirectory) {
 		f.connectSlowClient(west).cacheInode(f.file)
@@ -105,6 +134,7 @@ func TestWriteOfWhatLeftARetainedSubtreeWaitsForTheRetainer(t *testing.T) {
 				if fileType == syscall.S_IFDIR {
 					moved := f.writer.makeDirectory(f.directory, "moved")
 					file, move = f.writer.createFile(moved, "a"), newMove(f.directory, root, "moved", moved, fileType)
+					f.retainSubtree()
 				}
 				f.reader.cacheInode(file)
 				f.nodes[europe].isApplyPaused = true

@@ -28,7 +28,7 @@ const (
 	RetentionReason_RETENTION_REASON_READS RetentionReason = 0
 	// The same, and the region also writes the subtree.
 	RetentionReason_RETENTION_REASON_READS_AND_WRITES RetentionReason = 1
-	// The region reached the subtree from a retained directory in another shard.
+	// The region reached the subtree from a retained directory.
 	RetentionReason_RETENTION_REASON_PARENT RetentionReason = 2
 	// The node is configured to retain and return leases constantly.
 	RetentionReason_RETENTION_REASON_CHURN RetentionReason = 3
@@ -810,15 +810,17 @@ func (x *Acquire) GetRetentions() []*Retention {
 	return nil
 }
 
-// Retention is a subtree lease that other regions' writes do not revoke. Its region confirms each of them.
+// Retention is a lease on a directory that other regions' writes do not revoke. Its region confirms each of them.
 type Retention struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Root            uint64                 `protobuf:"fixed64,1,opt,name=root,proto3" json:"root,omitempty"`
 	Reason          RetentionReason        `protobuf:"varint,2,opt,name=reason,proto3,enum=kivo.meta.RetentionReason" json:"reason,omitempty"`
 	Region          uint32                 `protobuf:"varint,3,opt,name=region,proto3" json:"region,omitempty"`
 	UnixNanoseconds int64                  `protobuf:"fixed64,4,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The lease is on the subtree. Otherwise it is on the listing, and also covers the inodes whose parent is root.
+	IsRecursive   bool `protobuf:"varint,5,opt,name=is_recursive,json=isRecursive,proto3" json:"is_recursive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Retention) Reset() {
@@ -877,6 +879,13 @@ func (x *Retention) GetUnixNanoseconds() int64 {
 		return x.UnixNanoseconds
 	}
 	return 0
+}
+
+func (x *Retention) GetIsRecursive() bool {
+	if x != nil {
+		return x.IsRecursive
+	}
+	return false
 }
 
 // RetentionList is stored in the lease row of a retained subtree, in order of region.
@@ -2471,12 +2480,13 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"is_barrier\x18\x03 \x01(\bR\tisBarrier\x124\n" +
 	"\n" +
 	"retentions\x18\x04 \x03(\v2\x14.kivo.meta.RetentionR\n" +
-	"retentions\"\x96\x01\n" +
+	"retentions\"\xb9\x01\n" +
 	"\tRetention\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\x06R\x04root\x122\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x1a.kivo.meta.RetentionReasonR\x06reason\x12\x16\n" +
 	"\x06region\x18\x03 \x01(\rR\x06region\x12)\n" +
-	"\x10unix_nanoseconds\x18\x04 \x01(\x10R\x0funixNanoseconds\"E\n" +
+	"\x10unix_nanoseconds\x18\x04 \x01(\x10R\x0funixNanoseconds\x12!\n" +
+	"\fis_recursive\x18\x05 \x01(\bR\visRecursive\"E\n" +
 	"\rRetentionList\x124\n" +
 	"\n" +
 	"retentions\x18\x01 \x03(\v2\x14.kivo.meta.RetentionR\n" +

@@ -324,6 +324,7 @@ func (m *Retention) CloneVT() *Retention {
 	r.Reason = m.Reason
 	r.Region = m.Region
 	r.UnixNanoseconds = m.UnixNanoseconds
+	r.IsRecursive = m.IsRecursive
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1689,6 +1690,16 @@ func (m *Retention) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRecursive {
+		i--
+		if m.IsRecursive {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.UnixNanoseconds != 0 {
 		i -= 8
@@ -3502,6 +3513,9 @@ func (m *Retention) SizeVT() (n int) {
 	}
 	if m.UnixNanoseconds != 0 {
 		n += 9
+	}
+	if m.IsRecursive {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5636,6 +5650,26 @@ func (m *Retention) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.UnixNanoseconds = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRecursive", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRecursive = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

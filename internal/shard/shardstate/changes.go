@@ -4,6 +4,7 @@ import (
 	"syscall"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shard/shardstate/lease"
 	"github.com/kivane/kivo/internal/shard/shardstate/lock"
 	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
 	"github.com/kivane/kivo/internal/volume"
@@ -49,7 +50,7 @@ func (apply *application) BeforeChange(key volume.Key) {
 	case key.Kind == volume.KindSubtree:
 		apply.addLoss(key, change.Holders)
 	case key.Kind == volume.KindListing:
-		change.Revoked = apply.Leases.Revoke(apply.store, key, others)
+		change.Revoked = apply.Leases.Revoke(apply.store, key, others&^apply.Leases.GetRetainers(key))
 		apply.addLoss(key, change.Revoked)
 	case apply.isFileWrite():
 		change.Revoked = apply.Leases.Revoke(apply.store, key, others)
@@ -59,7 +60,7 @@ func (apply *application) BeforeChange(key volume.Key) {
 	}
 	for _, inode := range chain {
 		subtree := volume.SubtreeKey(inode)
-		apply.addLoss(subtree, apply.Leases.Revoke(apply.store, subtree, others&^apply.Leases.GetRetainers(inode)))
+		apply.addLoss(subtree, apply.Leases.Revoke(apply.store, subtree, others&^apply.Leases.GetRetainers(subtree)))
 	}
 	apply.Changes = append(apply.Changes, change)
 }
@@ -75,7 +76,9 @@ func (apply *application) AfterRemove(inode volume.InodeID) {
 	apply.Records.Remove(apply.store, inode)
 	apply.writeRights.Remove(apply.store, inode)
 	// No region holds the keys of an inode that does not exist, so this is no loss.
-	apply.Leases.Revoke(apply.store, volume.SubtreeKey(inode), apply.Leases.GetRetainers(inode))
+	for key := range lease.GetRetainableKeys(Chain{inode}) {
+		apply.Leases.Revoke(apply.store, key, apply.Leases.GetRetainers(key))
+	}
 	lock.RemoveInode(apply.store, inode)
 }
 
@@ -147,7 +150,12 @@ func (apply *application) grant(key volume.Key) {
 func (apply *application) applyRelinquish(relinquish *metapb.Relinquish) {
 	for _, encoded := range relinquish.Keys {
 		key := encoded.Decode()
+		isRetained := apply.Leases.IsRetained(key, apply.origin)
 		regions := apply.Leases.Revoke(apply.store, key, volume.RegionSet(0).With(apply.origin))
+		if isRetained {
+			// A retained listing also covers inodes, which depend on losses of subtrees only.
+			key = volume.SubtreeKey(key.Inode)
+		}
 		if key.Kind == volume.KindListing || key.Kind == volume.KindSubtree {
 			apply.addLoss(key, regions)
 		}

@@ -89,7 +89,9 @@ func (g *generator) newEntry() *metapb.LogEntry {
 	case kind < 92:
 		entry.Kind = &metapb.LogEntry_Acquire{Acquire: &metapb.Acquire{
 			Keys: makeList(g, 4, g.newKey), IfPresent: pickValue(g, nil, []*metapb.Lookup{{Directory: g.pickInode(syscall.S_IFDIR), Name: g.pickName()}}),
-			Retentions: makeList(g, 2, func() *metapb.Retention { return &metapb.Retention{Root: g.pickInode(syscall.S_IFDIR)} }),
+			Retentions: makeList(g, 2, func() *metapb.Retention {
+				return &metapb.Retention{Root: g.pickInode(syscall.S_IFDIR), IsRecursive: g.IntN(2) == 0}
+			}),
 		}}
 	case kind < 94:
 		entry.Kind = &metapb.LogEntry_Relinquish{Relinquish: &metapb.Relinquish{Keys: makeList(g, 8, g.newKey), KeptKeys: makeList(g, 2, g.newKey)}}

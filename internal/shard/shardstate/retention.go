@@ -1,11 +1,13 @@
 package shardstate
 
 import (
+	"slices"
+
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// retain gives the proposer's region a retained lease. The subtree gets a row of its own
+// retain gives the proposer's region a retained lease. Its key gets a row of its own
 // even below a wider lease of that region, because the next write may revoke the wider one.
 func (apply *application) retain(request *metapb.Retention) {
 	root := volume.InodeID(request.GetRoot())
@@ -14,7 +16,8 @@ func (apply *application) retain(request *metapb.Retention) {
 	}
 	if _, isFound := apply.GetParent(apply.store, root); isFound {
 		apply.Leases.Retain(apply.store, &metapb.Retention{
-			Root: request.Root, Reason: request.Reason, Region: uint32(apply.origin), UnixNanoseconds: apply.entry.UnixNanoseconds,
+			Root: request.Root, IsRecursive: request.IsRecursive, Reason: request.Reason,
+			Region: uint32(apply.origin), UnixNanoseconds: apply.entry.UnixNanoseconds,
 		})
 	}
 }
@@ -26,19 +29,18 @@ func (apply *application) applyExpire(expire *metapb.Expire) (isAccepted bool) {
 	if !apply.Regions.Expire(apply.store, region, expire.LastRenewalIndex, volume.Region(expire.Successor)) {
 		return false
 	}
-	for _, root := range apply.Leases.ListRetainedRoots(region) {
-		apply.Leases.Revoke(apply.store, volume.SubtreeKey(root), volume.RegionSet(0).With(region))
+	for _, key := range apply.Leases.ListRetainedKeys(region) {
+		apply.Leases.Revoke(apply.store, key, volume.RegionSet(0).With(region))
 	}
 	return true
 }
 
-// IsHeldWithout reports whether region would hold key without its leases on the subtrees that satisfy isExcluded.
-// chain is that of key.Inode.
-func (state *State) IsHeldWithout(region volume.Region, key volume.Key, chain Chain, isExcluded func(root volume.InodeID) bool) bool {
-	for _, root := range chain {
-		if state.Leases.Get(volume.SubtreeKey(root)).Has(region) && !isExcluded(root) {
-			return true
-		}
+// IsHeldWithout reports whether region would hold key without its leases that satisfy isExcluded. chain is that of key.Inode.
+func (state *State) IsHeldWithout(region volume.Region, key volume.Key, chain Chain, isExcluded func(leased volume.Key) bool) bool {
+	isLeased := func(leased volume.Key) bool { return state.Leases.Get(leased).Has(region) && !isExcluded(leased) }
+	if listing, holders := state.getEntryHolders(key, chain); holders.Has(region) && !isExcluded(listing) {
+		return true
 	}
-	return state.getKeyHolders(key, chain).Has(region)
+	return isLeased(key) || state.GetOwner(chain) == region ||
+		slices.ContainsFunc(chain, func(root volume.InodeID) bool { return isLeased(volume.SubtreeKey(root)) })
 }

@@ -18,8 +18,10 @@ import (
 // retainer is a region that owns nothing in these tests. Region 0 writes.
 const retainer volume.Region = 2
 
+// newRetention returns an entry that retains both the listing and the subtree of root.
 func newRetention(root uint64) *metapb.LogEntry {
-	return &metapb.LogEntry{Region: uint32(retainer), Kind: &metapb.LogEntry_Acquire{Acquire: &metapb.Acquire{Retentions: []*metapb.Retention{{Root: root}}}}}
+	acquire := &metapb.Acquire{Retentions: []*metapb.Retention{{Root: root}, {Root: root, IsRecursive: true}}}
+	return &metapb.LogEntry{Region: uint32(retainer), Kind: &metapb.LogEntry_Acquire{Acquire: acquire}}
 }
 
 func (f *fixture) makeDirectory(name string) (inode uint64) {
@@ -54,9 +56,12 @@ func TestReturnLeasesOnlyTheKeptKeys(t *testing.T) {
 	subtree := volume.SubtreeKey(volume.InodeID(directory))
 	f.apply(newRetention(directory))
 	outcome := f.apply(&metapb.LogEntry{Region: uint32(retainer), Kind: &metapb.LogEntry_Relinquish{Relinquish: &metapb.Relinquish{
-		Keys: []*metapb.Key{metapb.EncodeKey(subtree)}, KeptKeys: []*metapb.Key{metapb.EncodeKey(volume.NameKey(subtree.Inode, "a"))},
+		Keys:     []*metapb.Key{metapb.EncodeKey(subtree), metapb.EncodeKey(volume.ListingKey(subtree.Inode))},
+		KeptKeys: []*metapb.Key{metapb.EncodeKey(volume.NameKey(subtree.Inode, "a"))},
 	}}})
-	require.Equal(t, []shardstate.Loss{{Key: subtree, Regions: volume.RegionSet(0).With(retainer)}}, outcome.Losses)
+	loss := shardstate.Loss{Key: subtree, Regions: volume.RegionSet(0).With(retainer)}
+	require.Equal(t, []shardstate.Loss{loss, loss}, outcome.Losses)
+	require.Empty(t, outcome.Changes, "a return recalled a key that it may keep")
 	require.Empty(t, outcome.Transfers, "a return moved a write right")
 	require.False(t, f.createFile(directory, "b"))
 	require.True(t, f.createFile(directory, "a"))
@@ -92,13 +97,13 @@ func TestRetentionsOfARegionAreLimited(t *testing.T) {
 	for root := range uint64(lease.MaxRetentionCount + 1) {
 		table.Retain(store, &metapb.Retention{Root: root + 1, Region: uint32(retainer)})
 	}
-	require.Len(t, lease.LoadTable(store).ListRetainedRoots(retainer), lease.MaxRetentionCount)
+	require.Len(t, lease.LoadTable(store).ListRetainedKeys(retainer), lease.MaxRetentionCount)
 }
 
 func TestRetentionIsNoCandidateForEviction(t *testing.T) {
 	f := newFixture(t)
 	f.apply(newRetention(f.makeDirectory("directory")))
-	require.Equal(t, 1, f.state.Leases.Count(retainer))
+	require.Equal(t, 2, f.state.Leases.Count(retainer))
 	require.Empty(t, slices.Collect(f.state.Leases.GetKeys(retainer)))
 }
 

@@ -131,16 +131,22 @@ func (state *State) GetOwner(chain Chain) volume.Region {
 
 // GetHolders returns the active regions that may read and sublease key. chain is that of key.Inode.
 func (state *State) GetHolders(key volume.Key, chain Chain) volume.RegionSet {
-	return (state.getKeyHolders(key, chain) | state.getSubtreeHolders(chain)) & state.Regions.GetActive()
+	holders := state.Leases.Get(key).With(state.GetOwner(chain))
+	_, entryHolders := state.getEntryHolders(key, chain)
+	return (holders | entryHolders | state.getSubtreeHolders(chain)) & state.Regions.GetActive()
 }
 
-// getKeyHolders returns the regions that need no subtree lease to hold key.
-func (state *State) getKeyHolders(key volume.Key, chain Chain) volume.RegionSet {
-	holders := state.Leases.Get(key).With(state.GetOwner(chain))
-	if key.Kind == volume.KindName {
-		holders |= state.Leases.Get(volume.ListingKey(key.Inode))
+// getEntryHolders returns the listing that key is an entry of, and the regions whose lease on that covers key.
+func (state *State) getEntryHolders(key volume.Key, chain Chain) (listing volume.Key, holders volume.RegionSet) {
+	switch {
+	case key.Kind == volume.KindName:
+		listing = volume.ListingKey(key.Inode)
+		holders = state.Leases.Get(listing)
+	case key.Kind == volume.KindInode && len(chain) > 1:
+		listing = volume.ListingKey(chain[1])
+		holders = state.Leases.GetRetainers(listing)
 	}
-	return holders
+	return listing, holders
 }
 
 // getSubtreeHolders returns the regions that lease a subtree on chain.

@@ -150,7 +150,7 @@ func (generator *entryGenerator) drawEntry() *metapb.LogEntry {
 	case choice < 20:
 		entry.Kind = &metapb.LogEntry_Acquire{Acquire: &metapb.Acquire{Keys: keys}}
 		if choice < 13 {
-			entry.GetAcquire().Retentions = []*metapb.Retention{{Root: pickRandom(random, generator.directories)}}
+			entry.GetAcquire().Retentions = []*metapb.Retention{{Root: pickRandom(random, generator.directories), IsRecursive: choice == 10}}
 		}
 	case choice < 22:
 		entry.Kind = &metapb.LogEntry_Relinquish{Relinquish: &metapb.Relinquish{Keys: keys[:1+choice%2], KeptKeys: keys[1+choice%2:]}}

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"iter"
 	"maps"
 	"slices"
 
@@ -9,16 +10,30 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// MaxRetentionCount is the number of subtrees per shard at which a region retains no more.
+// MaxRetentionCount is the number of leases per shard at which a region retains no more.
 const MaxRetentionCount = 4096
 
-// Retain leases the subtree of retention.Root to retention.Region, so that writes do not revoke the lease. It does nothing
-// if the region retains that subtree or is at a limit. The mark is part of the lease's row, so Revoke ends both.
+// GetRetainableKeys iterates over the keys whose retention covers the entries of the directory that chain starts with, narrowest first.
+func GetRetainableKeys(chain []volume.InodeID) iter.Seq[volume.Key] {
+	return func(yield func(volume.Key) bool) {
+		if len(chain) == 0 || !yield(volume.ListingKey(chain[0])) {
+			return
+		}
+		for _, root := range chain {
+			if !yield(volume.SubtreeKey(root)) {
+				return
+			}
+		}
+	}
+}
+
+// Retain leases the key of retention to its region, so that writes do not revoke the lease. It does nothing
+// if the region retains that key or is at a limit. The mark is part of the lease's row, so Revoke ends both.
 func (table *Table) Retain(store kv.Writer, retention *metapb.Retention) {
-	root, region := volume.InodeID(retention.Root), volume.Region(retention.Region)
-	if table.GetRetention(root, region) == nil && table.CanRetain(region) {
-		table.retentions[region][root] = retention
-		table.save(store, volume.SubtreeKey(root), table.subtrees[root].With(region))
+	key, region := retention.GetKey(), volume.Region(retention.Region)
+	if !table.IsRetained(key, region) && table.CanRetain(region) {
+		table.retentions[region][key] = retention
+		table.save(store, key, table.Get(key).With(region))
 	}
 }
 
@@ -27,44 +42,48 @@ func (table *Table) CanRetain(region volume.Region) bool {
 	return len(table.retentions[region]) < MaxRetentionCount && table.counts[region] < MaxRegionLeaseCount
 }
 
-// GetRetention returns the retention of exactly the subtree of root by region, or nil. The caller must not modify it.
-func (table *Table) GetRetention(root volume.InodeID, region volume.Region) *metapb.Retention {
-	return table.retentions[region][root]
+// IsRetained reports whether region retains exactly key.
+func (table *Table) IsRetained(key volume.Key, region volume.Region) bool {
+	return table.retentions[region][key] != nil
 }
 
-// FindRetention returns the narrowest retention by region of a subtree on chain, or nil.
+// FindRetention returns the first retention by region of GetRetainableKeys(chain), or nil. The caller must not modify it.
 func (table *Table) FindRetention(chain []volume.InodeID, region volume.Region) *metapb.Retention {
-	for _, root := range chain {
-		if retention := table.retentions[region][root]; retention != nil {
+	if len(table.retentions[region]) == 0 {
+		return nil
+	}
+	for key := range GetRetainableKeys(chain) {
+		if retention := table.retentions[region][key]; retention != nil {
 			return retention
 		}
 	}
 	return nil
 }
 
-// GetRetainers returns the regions that retain exactly the subtree of root.
-func (table *Table) GetRetainers(root volume.InodeID) (regions volume.RegionSet) {
-	for region, retentions := range table.retentions {
-		if retentions[root] != nil {
-			regions = regions.With(volume.Region(region))
+// GetRetainers returns the regions that retain exactly key.
+func (table *Table) GetRetainers(key volume.Key) (regions volume.RegionSet) {
+	for region := range volume.Region(volume.RegionCount) {
+		if table.IsRetained(key, region) {
+			regions = regions.With(region)
 		}
 	}
 	return regions
 }
 
-// ListRetainedRoots returns the roots of the subtrees that region retains, in ascending order.
-func (table *Table) ListRetainedRoots(region volume.Region) []volume.InodeID {
-	return slices.Sorted(maps.Keys(table.retentions[region]))
+// ListRetainedKeys returns the keys that region retains, in the order of volume.CompareKeys.
+func (table *Table) ListRetainedKeys(region volume.Region) []volume.Key {
+	return slices.SortedFunc(maps.Keys(table.retentions[region]), volume.CompareKeys)
 }
 
 // appendRetentions completes the row of key. It adds nothing for a lease that no region retains.
 func (table *Table) appendRetentions(row []byte, key volume.Key) []byte {
-	if key.Kind != volume.KindSubtree {
+	retainers := table.GetRetainers(key)
+	if retainers == 0 {
 		return row
 	}
 	list := &metapb.RetentionList{}
-	for region := range table.GetRetainers(key.Inode).All() {
-		list.Retentions = append(list.Retentions, table.retentions[region][key.Inode])
+	for region := range retainers.All() {
+		list.Retentions = append(list.Retentions, table.retentions[region][key])
 	}
 	// Encoding fails only for a message that holds invalid unknown fields.
 	encoded, _ := list.MarshalVT()
@@ -78,6 +97,6 @@ func (table *Table) loadRetentions(rowKey, encoded []byte) {
 	list := &metapb.RetentionList{}
 	kv.Decode(rowKey, encoded, list)
 	for _, retention := range list.Retentions {
-		table.retentions[retention.Region][volume.InodeID(retention.Root)] = retention
+		table.retentions[retention.Region][retention.GetKey()] = retention
 	}
 }

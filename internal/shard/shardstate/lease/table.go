@@ -30,15 +30,15 @@ type Table struct {
 	// subtrees repeats the few subtree leases, which every request looks up for each ancestor.
 	subtrees map[volume.InodeID]volume.RegionSet
 	counts   [volume.RegionCount]int
-	// retentions holds the subtree leases of each region that are retained.
-	retentions [volume.RegionCount]map[volume.InodeID]*metapb.Retention
+	// retentions holds the leases of each region that are retained.
+	retentions [volume.RegionCount]map[volume.Key]*metapb.Retention
 }
 
 // LoadTable reads all leases from store.
 func LoadTable(store kv.Reader) *Table {
 	table := &Table{holders: map[volume.Key]volume.RegionSet{}, subtrees: map[volume.InodeID]volume.RegionSet{}}
 	for region := range table.retentions {
-		table.retentions[region] = map[volume.InodeID]*metapb.Retention{}
+		table.retentions[region] = map[volume.Key]*metapb.Retention{}
 	}
 	store.Scan([]byte{tablePrefix}, []byte{tablePrefix + 1}, func(key, value []byte) bool {
 		table.update(volume.Key{
@@ -74,10 +74,8 @@ func (table *Table) Grant(store kv.Writer, key volume.Key, region volume.Region)
 func (table *Table) Revoke(store kv.Writer, key volume.Key, regions volume.RegionSet) volume.RegionSet {
 	holders := table.Get(key)
 	if holders&regions != 0 {
-		if key.Kind == volume.KindSubtree {
-			for region := range regions.All() {
-				delete(table.retentions[region], key.Inode)
-			}
+		for region := range regions.All() {
+			delete(table.retentions[region], key)
 		}
 		table.save(store, key, holders&^regions)
 	}
@@ -88,8 +86,7 @@ func (table *Table) Revoke(store kv.Writer, key volume.Key, regions volume.Regio
 func (table *Table) GetKeys(region volume.Region) iter.Seq[volume.Key] {
 	return func(yield func(volume.Key) bool) {
 		for key, holders := range table.holders {
-			isRetained := key.Kind == volume.KindSubtree && table.retentions[region][key.Inode] != nil
-			if holders.Has(region) && !isRetained && !yield(key) {
+			if holders.Has(region) && !table.IsRetained(key, region) && !yield(key) {
 				return
 			}
 		}

@@ -10,7 +10,7 @@ import (
 type trips float64
 
 const (
-	// baseThreshold is the balance at which a subtree is retained.
+	// baseThreshold is the balance at which a lease is retained.
 	baseThreshold trips = 16
 	// maxBackoffCount bounds its doublings, of which each retention that did not pay adds one.
 	maxBackoffCount = 7
@@ -24,8 +24,8 @@ const (
 	maxWriterCount = 1024
 )
 
-// account weighs the reads that a lease on one subtree saves against the delay that it adds to writes.
-// The subtree is retained when the balance reaches the threshold, and returned when a write finds it at 0.
+// account weighs the reads that one lease saves against the delay that it adds to writes.
+// It is retained when the balance reaches the threshold, and returned when a write finds it at 0.
 type account struct {
 	balance    trips
 	updateTime time.Time
@@ -35,7 +35,7 @@ type account struct {
 	// backoffTime is the last return, or the last decrease of backoffCount.
 	backoffTime time.Time
 	isExhausted bool
-	// retainTime is zero unless the subtree is retained.
+	// retainTime is zero unless the lease is retained.
 	retainTime time.Time
 	// useTime is the last read, and ownWriteTime the last write from this region.
 	useTime, ownWriteTime time.Time
@@ -73,7 +73,7 @@ func (account *account) observeChild(child volume.InodeID, now time.Time) (isWal
 
 // getUnchargedDelay returns the part of a write's delay that does not overlap that of the session's earlier writes.
 //
-// Until the subtree is retained, all sessions count as one. The rate of ordered reads says little about the demand,
+// Until the lease is retained, all sessions count as one. The rate of ordered reads says little about the demand,
 // since each takes a round trip, so a reader that never stops waiting must be able to outweigh any number of writers.
 func (account *account) getUnchargedDelay(session volume.SessionID, delay time.Duration, now time.Time) time.Duration {
 	if !account.isRetained() {

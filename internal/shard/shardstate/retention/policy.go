@@ -1,4 +1,4 @@
-// Package retention decides which subtree leases a region retains through other
+// Package retention decides which leases a region retains through other
 // regions' writes. Its answers affect speed only. It has no I/O, clock or goroutines of its own.
 package retention
 
@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shard/shardstate/lease"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -35,70 +36,74 @@ const (
 	maxChurnDuration = time.Second
 )
 
-// Policy keeps an account for each subtree that one replica reads and its region does not own.
+// Policy keeps an account for each listing and subtree that one replica reads and its region does not own.
 type Policy struct {
 	Topology Topology
 	region   volume.Region
 	mode     volume.RetentionMode
-	accounts map[volume.InodeID]*account
+	accounts map[volume.Key]*account
 }
 
 // NewPolicy returns the policy of a replica in region, which has seen no reads.
 func NewPolicy(region volume.Region, mode volume.RetentionMode) *Policy {
-	return &Policy{region: region, mode: cmp.Or(mode, volume.RetentionAuto), accounts: map[volume.InodeID]*account{}}
+	return &Policy{region: region, mode: cmp.Or(mode, volume.RetentionAuto), accounts: map[volume.Key]*account{}}
 }
 
 // RecordRead counts a read that is ordered in the log, or would be without a retained lease. chain starts with
-// its directory. It returns the subtree that has become worth retaining, or nil.
+// its directory. It returns the lease that has become worth retaining, or nil.
 //
-// An ancestor counts reads only while they move between its subdirectories, and nothing above a retained subtree
-// counts any. So the narrowest subtrees that cover the reads are retained, and the writers of their siblings are not delayed.
+// The read counts for the directory's own entries. It counts for an ancestor's subtree only while reads move between that one's
+// subdirectories, and for nothing above a retained lease. So no writer is delayed outside the directories that are read.
 func (policy *Policy) RecordRead(chain []volume.InodeID, now time.Time) (due *metapb.Retention) {
-	isWalking := true
-	for depth, root := range chain {
-		current := policy.accounts[root]
+	isWalking, child := true, volume.InodeID(0)
+	for key := range lease.GetRetainableKeys(chain) {
+		current := policy.accounts[key]
 		if current != nil && current.isRetained() {
 			policy.credit(current, now)
 			break
 		}
-		// Every walk passes through the volume's root, and every top-level directory of its shard is below it.
-		if !isWalking || depth > 0 && root == volume.RootInode {
-			continue
-		}
-		if current = policy.openAccount(root, now); current == nil {
-			continue
-		}
-		if depth > 0 {
-			if isWalking = current.observeChild(chain[depth-1], now); !isWalking {
+		previous := child
+		if key.Kind == volume.KindSubtree {
+			// Every walk passes through the volume's root, and every top-level directory of its shard is below it.
+			if child = key.Inode; previous == 0 || !isWalking || key.Inode == volume.RootInode {
 				continue
 			}
 		}
-		if reason := policy.credit(current, now); current.balance >= current.getThreshold() || reason == metapb.RetentionReason_RETENTION_REASON_CHURN {
-			due = &metapb.Retention{Root: uint64(root), Reason: reason}
+		if current = policy.openAccount(key, now); current == nil {
+			continue
+		}
+		if previous != 0 {
+			if isWalking = current.observeChild(previous, now); !isWalking {
+				continue
+			}
+		}
+		if reason := policy.credit(current, now); current.balance >= current.getThreshold() || policy.mode == volume.RetentionChurn {
+			due = metapb.NewRetention(key, reason)
 		}
 	}
 	return due
 }
 
-// RecordSavedReads credits the narrowest retained subtree on chain with count reads that it has made unnecessary.
+// RecordSavedReads credits the narrowest retained lease on chain with count reads that it has made unnecessary.
 func (policy *Policy) RecordSavedReads(chain []volume.InodeID, count int, now time.Time) {
-	for _, root := range chain {
-		if current := policy.accounts[root]; current != nil && current.isRetained() {
+	for key := range lease.GetRetainableKeys(chain) {
+		if current := policy.accounts[key]; current != nil && current.isRetained() {
 			current.add(retainedReadCredit*trips(count), now)
 			return
 		}
 	}
 }
 
-// RecordEntry notes that a lookup in a retained directory has led to the subdirectory root in another shard. It returns
+// RecordEntry notes that a lookup in a retained directory has led to the subdirectory root, which the lease does not cover. It returns
 // the retention to try, or nil. That starts with the credit of one read, so it ends at once if writes follow and reads do not.
 func (policy *Policy) RecordEntry(root volume.InodeID, now time.Time) *metapb.Retention {
-	current := policy.openAccount(root, now)
+	key := volume.SubtreeKey(root)
+	current := policy.openAccount(key, now)
 	if current == nil || current.isRetained() || current.backoffCount > 0 {
 		return nil
 	}
 	policy.credit(current, now)
-	return &metapb.Retention{Root: uint64(root), Reason: metapb.RetentionReason_RETENTION_REASON_PARENT}
+	return metapb.NewRetention(key, metapb.RetentionReason_RETENTION_REASON_PARENT)
 }
 
 // ExpectReads notes that keyCount keys of directory may be read one by one: a client has listed them, or has just lost
@@ -109,7 +114,7 @@ func (policy *Policy) ExpectReads(directory volume.InodeID, keyCount int, now ti
 
 // ContinueScan is ExpectReads for a client that is reading the keys in order. A long scan outweighs any earlier retention.
 func (policy *Policy) ContinueScan(directory volume.InodeID, keyCount int, now time.Time) {
-	if current := policy.openAccount(directory, now); current != nil && !current.isRetained() {
+	if current := policy.openAccount(volume.ListingKey(directory), now); current != nil && !current.isRetained() {
 		current.add(0, now)
 		current.balance, current.useTime = max(current.balance, min(readCredit*trips(keyCount), current.getThreshold()-readCredit/2)), now
 	}
@@ -117,7 +122,7 @@ func (policy *Policy) ContinueScan(directory volume.InodeID, keyCount int, now t
 
 // Write is a change of one key.
 type Write struct {
-	// Chain is that of the key's inode.
+	// Chain is that of the directory that has the key as an entry.
 	Chain   []volume.InodeID
 	Region  volume.Region
 	Session volume.SessionID
@@ -125,11 +130,11 @@ type Write struct {
 	OtherHolders volume.RegionSet
 }
 
-// RecordWrite charges the subtrees above write with the delay that this region adds, or would add, if its replica is lag behind the others.
+// RecordWrite charges the leases that cover write with the delay that this region adds, or would add, if its replica is lag behind the others.
 func (policy *Policy) RecordWrite(write Write, lag time.Duration, now time.Time) {
 	readDelay := policy.Topology.GetCommitDelay(policy.region)
-	for _, root := range write.Chain {
-		switch current := policy.accounts[root]; {
+	for key := range lease.GetRetainableKeys(write.Chain) {
+		switch current := policy.accounts[key]; {
 		case current == nil || readDelay == 0:
 		case write.Region == policy.region:
 			current.ownWriteTime = now
@@ -142,13 +147,13 @@ func (policy *Policy) RecordWrite(write Write, lag time.Duration, now time.Time)
 	}
 }
 
-// SetRetained states whether the log has this region's retention of root, and reports whether that is new.
-func (policy *Policy) SetRetained(root volume.InodeID, isRetained bool, now time.Time) (isChanged bool) {
-	current := policy.accounts[root]
+// SetRetained states whether the log has this region's retention of key, and reports whether that is new.
+func (policy *Policy) SetRetained(key volume.Key, isRetained bool, now time.Time) (isChanged bool) {
+	current := policy.accounts[key]
 	switch {
 	case isRetained && current == nil:
-		policy.accounts[root] = &account{updateTime: now}
-		policy.accounts[root].startRetention(now)
+		policy.accounts[key] = &account{updateTime: now}
+		policy.accounts[key].startRetention(now)
 	case current == nil || current.isRetained() == isRetained:
 		return false
 	case isRetained:
@@ -162,11 +167,11 @@ func (policy *Policy) SetRetained(root volume.InodeID, isRetained bool, now time
 // IsIdle reports whether RecordWrite has nothing to charge.
 func (policy *Policy) IsIdle() bool { return len(policy.accounts) == 0 }
 
-// PlanReturns takes the roots that the log says this region retains, in ascending order, and returns those that it should give up.
-func (policy *Policy) PlanReturns(roots []volume.InodeID, now time.Time) (due []volume.InodeID) {
-	for _, root := range roots {
-		policy.SetRetained(root, true, now)
-		current := policy.accounts[root]
+// PlanReturns takes the keys that the log says this region retains, in ascending order, and returns those that it should give up.
+func (policy *Policy) PlanReturns(keys []volume.Key, now time.Time) (due []volume.Key) {
+	for _, key := range keys {
+		policy.SetRetained(key, true, now)
+		current := policy.accounts[key]
 		isDue := current.isExhausted || now.Sub(current.useTime) >= idleTimeout || policy.mode == volume.RetentionOff
 		if policy.mode == volume.RetentionChurn {
 			// The digits of the start time vary the duration, with no source of randomness.
@@ -174,31 +179,31 @@ func (policy *Policy) PlanReturns(roots []volume.InodeID, now time.Time) (due []
 			isDue = now.Sub(current.retainTime) >= time.Duration(current.retainTime.UnixMicro()%1e6*primeFactor)*time.Microsecond%maxChurnDuration
 		}
 		if isDue {
-			due = append(due, root)
+			due = append(due, key)
 		}
 	}
 	return due
 }
 
-// Prune forgets the accounts that no longer affect any answer. It takes the same roots as PlanReturns, to
+// Prune forgets the accounts that no longer affect any answer. It takes the same keys as PlanReturns, to
 // notice the retentions that ended without a return: by an expiry, a removal or an entry that a snapshot covers.
-func (policy *Policy) Prune(roots []volume.InodeID, now time.Time) {
-	maps.DeleteFunc(policy.accounts, func(root volume.InodeID, current *account) bool {
-		_, isRetained := slices.BinarySearch(roots, root)
-		policy.SetRetained(root, isRetained, now)
+func (policy *Policy) Prune(keys []volume.Key, now time.Time) {
+	maps.DeleteFunc(policy.accounts, func(key volume.Key, current *account) bool {
+		_, isRetained := slices.BinarySearchFunc(keys, key, volume.CompareKeys)
+		policy.SetRetained(key, isRetained, now)
 		return current.age(now)
 	})
 }
 
-// openAccount returns nil if root cannot become a candidate.
-func (policy *Policy) openAccount(root volume.InodeID, now time.Time) *account {
+// openAccount returns nil if key cannot become a candidate.
+func (policy *Policy) openAccount(key volume.Key, now time.Time) *account {
 	if policy.mode == volume.RetentionOff || policy.Topology.GetCommitDelay(policy.region) == 0 {
 		return nil
 	}
-	if policy.accounts[root] == nil && len(policy.accounts) < maxAccountCount {
-		policy.accounts[root] = &account{updateTime: now, useTime: now}
+	if policy.accounts[key] == nil && len(policy.accounts) < maxAccountCount {
+		policy.accounts[key] = &account{updateTime: now, useTime: now}
 	}
-	return policy.accounts[root]
+	return policy.accounts[key]
 }
 
 // credit adds one read to current, and returns the reason that a retention would have now.

@@ -61,21 +61,23 @@ func TestAddedDelayFollowsTheRoundTrips(t *testing.T) {
 type replica struct {
 	*retention.Policy
 	now         time.Time
-	retained    map[volume.InodeID]metapb.RetentionReason
+	retained    map[volume.Key]metapb.RetentionReason
 	switchCount int
 }
 
 func newReplica(region volume.Region, mode volume.RetentionMode) *replica {
 	policy := retention.NewPolicy(region, mode)
 	policy.Topology = newTopology(time.Millisecond, 0)
-	return &replica{Policy: policy, now: time.Unix(1e9, 0), retained: map[volume.InodeID]metapb.RetentionReason{}}
+	return &replica{Policy: policy, now: time.Unix(1e9, 0), retained: map[volume.Key]metapb.RetentionReason{}}
 }
 
-func (r *replica) listRoots() []volume.InodeID { return slices.Sorted(maps.Keys(r.retained)) }
+func (r *replica) listKeys() []volume.Key {
+	return slices.SortedFunc(maps.Keys(r.retained), volume.CompareKeys)
+}
 
 func (r *replica) retain(due *metapb.Retention) {
-	if due != nil && r.SetRetained(volume.InodeID(due.Root), true, r.now) {
-		r.retained[volume.InodeID(due.Root)] = due.Reason
+	if due != nil && r.SetRetained(due.GetKey(), true, r.now) {
+		r.retained[due.GetKey()] = due.Reason
 		r.switchCount++
 	}
 }
@@ -96,11 +98,11 @@ func (r *replica) run(duration time.Duration, step func(stepIndex int)) {
 	for stepIndex := range int(duration / interval) {
 		step(stepIndex)
 		r.now = r.now.Add(interval)
-		for _, root := range r.PlanReturns(r.listRoots(), r.now) {
-			r.SetRetained(root, false, r.now)
-			delete(r.retained, root)
+		for _, key := range r.PlanReturns(r.listKeys(), r.now) {
+			r.SetRetained(key, false, r.now)
+			delete(r.retained, key)
 		}
-		r.Prune(r.listRoots(), r.now)
+		r.Prune(r.listKeys(), r.now)
 	}
 }
 
@@ -135,8 +137,8 @@ func TestSteadyLoadsSelectOnePath(t *testing.T) {
 				}
 			})
 			if load.isRetained {
-				require.Equal(t, []volume.InodeID{directory}, r.listRoots())
-				require.Equal(t, load.isWriting, r.retained[directory] == metapb.RetentionReason_RETENTION_REASON_READS_AND_WRITES)
+				require.Equal(t, []volume.Key{volume.ListingKey(directory)}, r.listKeys())
+				require.Equal(t, load.isWriting, r.retained[volume.ListingKey(directory)] == metapb.RetentionReason_RETENTION_REASON_READS_AND_WRITES)
 				require.Equal(t, 1, r.switchCount)
 			} else {
 				require.Zero(t, r.switchCount)
@@ -209,14 +211,14 @@ func TestParentIsRetainedOnlyForReadsAcrossItsSubdirectories(t *testing.T) {
 		r.read([]volume.InodeID{100 + index, parent, volume.RootInode}, 2)
 		r.read([]volume.InodeID{200 + index, volume.RootInode}, 1)
 	}
-	require.Equal(t, []volume.InodeID{parent}, r.listRoots())
+	require.Equal(t, []volume.Key{volume.SubtreeKey(parent)}, r.listKeys())
 
 	// The reads then settle in one subdirectory, and another region writes its sibling.
 	r.run(time.Minute, func(int) {
 		r.read(directoryChain, 1)
 		r.write(siblingChain, hub, 1)
 	})
-	require.Equal(t, []volume.InodeID{directory}, r.listRoots())
+	require.Equal(t, []volume.Key{volume.ListingKey(directory)}, r.listKeys())
 }
 
 func TestSubdirectoryThatIsNotReadIsTriedOnce(t *testing.T) {
