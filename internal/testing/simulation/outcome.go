@@ -10,7 +10,7 @@ type Outcome struct {
 	// TraceHash covers every step of the scheduler, every byte on the network and every result of an operation.
 	TraceHash  uint64
 	Violations []string
-	// Counts holds the number of faults and operations of each kind.
+	// Counts holds the number of faults and operations of each kind, and the shards' counters.
 	Counts      map[string]int
 	VirtualTime time.Duration
 }

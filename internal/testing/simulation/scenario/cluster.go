@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/cluster/config"
@@ -77,7 +76,8 @@ func (run *scenario) startCluster() {
 			run.network.roundTrips[first][second], run.network.roundTrips[second][first] = roundTrip, roundTrip
 		}
 	}
-	run.trace("round trips %v, jitter %v", &run.network.roundTrips, run.network.jitter)
+	run.retentionMode = pickRandom(random, volume.RetentionAuto, volume.RetentionAuto, volume.RetentionChurn, volume.RetentionChurn, volume.RetentionOff)
+	run.trace("round trips %v, jitter %v, lease retention %s", &run.network.roundTrips, run.network.jitter, run.retentionMode)
 	for _, region := range netsim.Regions() {
 		added := &nodeMachine{machine: machine{host: run.network.addHost(getNodeName(region), region)}}
 		added.disk = &disk{MemFS: vfs.NewCrashableMem(), syncLatency: pickRandom(random, 100*time.Microsecond, time.Millisecond, 10*time.Millisecond)}
@@ -115,20 +115,23 @@ func (run *scenario) startProcess(target *machine, main func() error) {
 	})
 }
 
-// stallProbabilities are the chances that a task is descheduled before it starts, and before it takes a mutex.
-type stallProbabilities struct{ start, lock float64 }
+// stallSettings holds the chances that a task is descheduled before it starts, and before it takes a mutex.
+type stallSettings struct {
+	startProbability, lockProbability float64
+	minDuration                       time.Duration
+}
 
-// pickStall returns 0, or a duration of any order of magnitude from a millisecond to seconds.
+// pickStall returns 0, or minDuration plus a duration of any order of magnitude from a millisecond to seconds.
 func (run *scenario) pickStall(isStarting bool) time.Duration {
 	const maxExponent = 12
-	probability := run.stalls.lock
+	probability := run.stalls.lockProbability
 	if isStarting {
-		probability = run.stalls.start
+		probability = run.stalls.startProbability
 	}
 	if probability == 0 || rand.Float64() >= probability {
 		return 0
 	}
-	stall := rand.N(time.Millisecond << max(rand.IntN(maxExponent+1), rand.IntN(maxExponent+1)))
+	stall := run.stalls.minDuration + rand.N(time.Millisecond<<rand.IntN(maxExponent+1))
 	run.trace("a task stalls for %v", stall)
 	return stall
 }
@@ -139,13 +142,14 @@ func (run *scenario) startNode(target *nodeMachine) {
 		if err != nil {
 			return err
 		}
+		settings.LeaseRetention = run.retentionMode
 		endpoint, err := transport.NewEndpoint(settings.Connection)
 		if err != nil {
 			return err
 		}
 		endpoint.Dial = target.dial
 		node, err := server.Start(server.Options{
-			Config: settings, Endpoint: endpoint, Listener: target.listen(), FS: target.disk, Logger: slog.Default(), Metrics: discardingRegisterer{},
+			Config: settings, Endpoint: endpoint, Listener: target.listen(), FS: target.disk, Logger: slog.Default(), Metrics: run.newRegistry(),
 		})
 		if err != nil {
 			return err
@@ -195,12 +199,3 @@ func waitUntil(timeout time.Duration, condition func() bool) bool {
 	}
 	return true
 }
-
-// discardingRegisterer stands in for a registry, which would call collectors on goroutines outside the scheduler.
-type discardingRegisterer struct{}
-
-func (discardingRegisterer) Register(prometheus.Collector) error { return nil }
-
-func (discardingRegisterer) MustRegister(...prometheus.Collector) {}
-
-func (discardingRegisterer) Unregister(prometheus.Collector) bool { return true }

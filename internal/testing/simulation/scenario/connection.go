@@ -61,7 +61,7 @@ func (local *connection) deliverSegments() {
 			return
 		}
 		if local.outbound.isBlocked() {
-			if now-next.arrivalTime > userTimeout {
+			if now-next.arrivalTime > userTimeout && !local.outbound.hasProxy() {
 				local.abort(syscall.ETIMEDOUT)
 			}
 			virtual.Schedule(retransmissionTimeout, local.deliverSegments)

@@ -170,7 +170,7 @@ func (injected *fault) wipeNode() {
 		injected.begin("%s", target.name)
 		// The disk will hold the only copy of the last chunks that the node received.
 		isReplication := func(path route) bool {
-			return selectOutbound(target.host, chunkMarker)(path) && path.to.region != target.region
+			return path.from == target.host && path.service == chunkMarker && path.to.region != target.region
 		}
 		injected.applyLinkFault(&linkFault{isAffected: isReplication, isBlocked: true}, pickDuration(injected.random, 0, volume.LeaseTerm))
 		target.disk = &disk{MemFS: vfs.NewCrashableMem(), syncLatency: target.disk.syncLatency}
@@ -209,15 +209,10 @@ func (injected *fault) pauseProcess() {
 }
 
 func (injected *fault) stallTasks() {
-	stalls := pickRandom(injected.random, stallProbabilities{lock: 0.0002}, stallProbabilities{lock: 0.002}, stallProbabilities{start: 0.1})
-	injected.begin("with probabilities %+v", stalls)
-	injected.applyStalls(stalls, injected.duration)
-}
-
-func (injected *fault) applyStalls(stalls stallProbabilities, duration time.Duration) {
-	injected.stalls = stalls
-	time.Sleep(duration)
-	injected.stalls = stallProbabilities{}
+	injected.stalls = pickRandom(injected.random, stallSettings{lockProbability: 0.0002}, stallSettings{lockProbability: 0.002}, stallSettings{startProbability: 0.1})
+	injected.begin("%+v", injected.stalls)
+	time.Sleep(injected.duration)
+	injected.stalls = stallSettings{}
 }
 
 func (injected *fault) handOffDirectory() {

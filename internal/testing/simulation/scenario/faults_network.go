@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"syscall"
@@ -82,18 +83,30 @@ func (injected *fault) resetConnections() {
 	}
 }
 
-// expireSession blocks the renewals of a client, while its operations stay in flight and the nodes are slow to fence it.
+// expireSession holds all that a client sends until its session has expired, while the nodes are slow to fence it. It prefers a
+// client that has just appended under a lock, and delivers that append as soon as the next holder has read the file.
 func (injected *fault) expireSession() {
-	const lastSecondsDuration = 3 * time.Second
-	target, delay := pickRandom(injected.random, injected.clients...).host, pickDuration(injected.random, time.Second, volume.LeaseTerm)
-	injected.duration = volume.SessionTerm + lastSecondsDuration
-	injected.begin("%s, whose last operations take %v", target.name, delay)
-	defer injected.network.addFault(&linkFault{isAffected: selectOutbound(target, callMarker), isBlocked: true})()
-	time.Sleep(volume.SessionTerm - lastSecondsDuration)
-	defer injected.network.addFault(&linkFault{isAffected: selectOutbound(target, metadataMarker), delay: delay})()
-	injected.applyStalls(stallProbabilities{start: 0.3}, 2*lastSecondsDuration)
-}
-
-func selectOutbound(source *host, service string) func(route) bool {
-	return func(path route) bool { return path.from == source && path.service == service }
+	if injected.onLockedAppend != nil {
+		return
+	}
+	var target *host
+	hasNextHolder := false
+	injected.onLockedAppend = func(holder *host) {
+		target = cmp.Or(target, holder)
+		hasNextHolder = holder != target
+	}
+	defer func() { injected.onLockedAppend = nil }()
+	defer injected.network.addFault(&linkFault{isAffected: func(path route) bool { return path.from == target }, isBlocked: true, isProxy: true})()
+	if !waitUntil(volume.LeaseTerm, func() bool { return target != nil }) {
+		target = pickRandom(injected.random, injected.clients...).host
+	}
+	const expiryRange = volume.SessionTerm / 5
+	injected.duration = volume.SessionTerm + 2*expiryRange
+	injected.begin("%s", target.name)
+	time.Sleep(volume.SessionTerm - expiryRange)
+	injected.stalls = stallSettings{startProbability: 0.5, minDuration: time.Second}
+	if waitUntil(3*expiryRange, func() bool { return hasNextHolder }) {
+		injected.outcome.Counts["lock taken from an expired session"]++
+	}
+	injected.stalls = stallSettings{}
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/kivane/kivo/internal/testing/simulation"
 	"github.com/kivane/kivo/internal/testing/simulation/virtual"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 const (
@@ -38,13 +39,17 @@ type scenario struct {
 	isTraced bool
 	outcome  simulation.Outcome
 
-	network     *network
-	nodes       []*nodeMachine
-	clients     []*clientMachine
-	admin       *adminMachine
-	directories []directory
-	workloads   []*workload
-	stalls      stallProbabilities
+	retentionMode volume.RetentionMode
+	network       *network
+	nodes         []*nodeMachine
+	clients       []*clientMachine
+	admin         *adminMachine
+	registries    []counterRegistry
+	directories   []directory
+	workloads     []*workload
+	stalls        stallSettings
+	// onLockedAppend, if set, is called when a client has buffered an append under a lock.
+	onLockedAppend func(holder *host)
 	// mayFail is set by the first fault. Until then, no call may return EIO.
 	mayFail   bool
 	isStopped bool
@@ -79,6 +84,7 @@ func main() {
 			run.reportViolation("%s: %v", checked.name, err)
 		}
 	}
+	run.addCounters()
 	run.outcome.TraceHash, run.outcome.VirtualTime = virtual.GetTraceHash(), virtual.GetElapsed()
 	if err := json.NewEncoder(os.Stdout).Encode(run.outcome); err != nil {
 		log.Fatal(err)

@@ -46,14 +46,16 @@ type flow struct {
 
 // serviceMarkers tell the kinds of connections apart by their first message: calls over HTTP/2, such as the renewals of
 // sessions, and the dedicated streams of metadata, of chunks and between nodes.
-var serviceMarkers = []string{callMarker, metadataMarker, chunkMarker, "kivo.mesh"}
+var serviceMarkers = []string{"HTTP/2", "kivo.meta", chunkMarker, "kivo.mesh"}
 
-const callMarker, metadataMarker, chunkMarker = "HTTP/2", "kivo.meta", "kivo.chunk"
+const chunkMarker = "kivo.chunk"
 
 // linkFault changes the routes for which isAffected reports true.
 type linkFault struct {
-	isAffected      func(route) bool
-	isBlocked       bool
+	isAffected func(route) bool
+	isBlocked  bool
+	// isProxy means that something on the route acknowledges the blocked segments, so their connection does not time out.
+	isProxy         bool
 	delay           time.Duration
 	lossProbability float64
 }
@@ -86,6 +88,10 @@ func (path route) reverse() route { return route{path.to, path.from, path.flow} 
 func (path route) isBlocked() bool {
 	return path.from.isPoweredOff || path.to.isPoweredOff ||
 		slices.ContainsFunc(path.from.network.faults, func(fault *linkFault) bool { return fault.isBlocked && fault.isAffected(path) })
+}
+
+func (path route) hasProxy() bool {
+	return slices.ContainsFunc(path.from.network.faults, func(fault *linkFault) bool { return fault.isProxy && fault.isAffected(path) })
 }
 
 // pickDelay returns the time that the next segment takes.

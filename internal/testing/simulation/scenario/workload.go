@@ -36,6 +36,8 @@ type workload struct {
 	checkHistory func(history []*operation) error
 	// isBuffered limits a client to one actor, since a client reads its own unsaved writes, which other clients cannot.
 	isBuffered bool
+	// changeProbabilities are the choices for the share of changes among an actor's operations.
+	changeProbabilities []float64
 	// quietDuration is the time without changes after each busyDuration.
 	quietDuration      time.Duration
 	history            []*operation
@@ -53,13 +55,13 @@ type actor struct {
 
 // workloadConstructors create the files of a workload through creator. All their names start with prefix. The workload is never nil.
 var workloadConstructors = []func(ctx context.Context, run *scenario, creator *client.Client, prefix string) (*workload, error){
-	newNameWorkload, newNameWorkload, newAttributeWorkload, newOverwriteWorkload, newAppendWorkload, newLockWorkload,
+	newNameWorkload, newNameWorkload, newAttributeWorkload, newOverwriteWorkload, newAppendWorkload, newLockWorkload, newLockWorkload,
 }
 
 func (run *scenario) createWorkloads() error {
-	for index := range directoryCount {
-		// A name that looks like a date leaves the root's shard, and the first few others stay there.
-		creator, path := pickRandom(run.random, run.clients...), fmt.Sprint(pickRandom(run.random, "200", "directory-"), index)
+	// A name that looks like a date leaves the root's shard, and the first few others stay there.
+	for _, path := range [directoryCount]string{"first", pickRandom(run.random, "second", "2001"), "2002"} {
+		creator := pickRandom(run.random, run.clients...)
 		if err := creator.call(recoveryTimeout, func(ctx context.Context) error {
 			entry, err := creator.client.Inodes().MakeDirectory(ctx, client.RootInode, path, client.NewInode{Mode: 0o755})
 			run.directories = append(run.directories, directory{path, entry.Inode})
@@ -75,6 +77,7 @@ func (run *scenario) createWorkloads() error {
 		creator, construct := pickRandom(run.random, run.clients...), pickRandom(run.random, workloadConstructors...)
 		if err := creator.call(recoveryTimeout, func(ctx context.Context) error {
 			created, err := construct(ctx, run, creator.client, fmt.Sprint("workload-", index, "-"))
+			created.changeProbabilities = pickRandom(run.random, []float64{0, 0.02, 0.1}, []float64{0, 0.1, 0.6}, []float64{0, 0.6, 0.9, 0.9})
 			created.quietDuration, run.workloads = quietDuration, append(run.workloads, created)
 			return err
 		}); err != nil {
@@ -97,7 +100,7 @@ func (run *scenario) startActors(target *clientMachine) {
 			actorCount += run.random.IntN(2)
 		}
 		for index := range actorCount {
-			changeProbability := pickRandom(run.random, 0, 0, 0.02, 0.1, 0.6)
+			changeProbability := pickRandom(run.random, shared.changeProbabilities...)
 			maxDelay := pickRandom(run.random, 100*time.Millisecond, 200*time.Millisecond, time.Second)
 			target.actorCount++
 			target.process.Go(func() {

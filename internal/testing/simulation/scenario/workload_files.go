@@ -109,7 +109,9 @@ func newAppendWorkload(ctx context.Context, run *scenario, creator *client.Clien
 // newLockWorkload reads a log and appends to it under a lock on another file. A record shows what its
 // writer read, so one that lands under a lost lock is found even if its writer never learns the outcome.
 func newLockWorkload(ctx context.Context, run *scenario, creator *client.Client, prefix string) (*workload, error) {
-	filePath, lockPath := logFile(run.pickPath(prefix+"guarded")), run.pickPath(prefix+"lock")
+	// The first and the last directory are in different shards.
+	parents := pickRandom(run.random, [2]int{0, directoryCount - 1}, [2]int{directoryCount - 1, 0}, [2]int{1, 1})
+	filePath, lockPath := logFile(run.directories[parents[0]].path+"/"+prefix+"guarded"), run.directories[parents[1]].path+"/"+prefix+"lock"
 	kind := pickRandom(run.random, client.LockKindFlock, client.LockKindRecord)
 	created := &workload{name: prefix + "lock", read: filePath.read, checkHistory: checkLog, isBuffered: true}
 	created.change = func(ctx context.Context, caller *actor) error {
@@ -132,6 +134,9 @@ func newLockWorkload(ctx context.Context, run *scenario, creator *client.Client,
 		}
 		// An unlock must hand over what is still buffered in other files. Otherwise the close of lockFile unlocks.
 		return filePath.appendRecord(ctx, caller, len(records)+1, func() error {
+			if run.onLockedAppend != nil {
+				run.onLockedAppend(run.network.hosts[virtual.GetProcess().Name])
+			}
 			if rand.IntN(2) == 0 {
 				return nil
 			}
