@@ -127,6 +127,9 @@ func (connection *connection) Write(data []byte) (int, error) {
 	if len(data) == 0 {
 		return 0, nil
 	}
+	if connection.host.isClosed.Load() {
+		return 0, net.ErrClosed
+	}
 	if err := connection.outgoing.write(data); err != nil {
 		return 0, err
 	}

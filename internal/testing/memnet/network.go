@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -39,6 +40,8 @@ type Host struct {
 
 	// Guarded by network.mu.
 	connections map[*connection]bool // nil after Close.
+	// isClosed fails all writes at once, so that the process cannot react to the end of one connection on another.
+	isClosed atomic.Bool
 }
 
 // NewHost adds a process in one of netsim.Regions. A restarted process is a new Host with the same name.
@@ -50,6 +53,7 @@ func (network *Network) NewHost(name, region string) *Host {
 // Close closes the host's connections and refuses new ones, as the kernel does
 // for a killed process. Its listeners block until their owners close them.
 func (host *Host) Close() {
+	host.isClosed.Store(true)
 	host.network.mu.Lock()
 	connections := host.connections
 	host.connections = nil
