@@ -2,7 +2,7 @@
  * One chunk that is uploaded concurrently with the entry that refers to it, and the
  * recovery of that entry when its uploader does not confirm it.
  *
- * Properties: an upload whose close has returned is never rolled back, and a
+ * Properties: an upload whose close has returned, or that was read, is never rolled back, and a
  * confirmed chunk survives the loss of any one disk.
  *
  * One store may lose its disk. It then imports the refusals of both others
@@ -153,6 +153,8 @@ end:
   :: d_step { HAS_TWO(second_refusals) -> log_outcome(ROLLED_BACK) }
 #endif
   :: d_step { entry == CONFIRMED -> was_read = true }
+  /* An irrevocable confirmation lets reads pass before it is logged. */
+  :: d_step { entry != ABSENT && is_uploaded -> was_read = true }
   :: d_step {
        assert(entry != ROLLED_BACK || !has_close_returned && !was_read);
        assert(entry != CONFIRMED && !has_close_returned || copies != 0) }

@@ -94,6 +94,7 @@ func (replica *Replica) pruneTables(now time.Time) {
 	tickCount := replica.schedule.tickCount
 	replica.release.prune(replica.getLogView())
 	replica.pruneRights()
+	replica.irrevocableWrites.prune(now)
 	replica.readBarriers.prune(replica.appliedIndex, replica.appliedTerm)
 	if tickCount%ticksPerPrune == 0 {
 		replica.leasePolicy.Prune(now)

@@ -14,6 +14,9 @@ func (replica *Replica) ReceiveProgress(progress *metapb.Progress, now time.Time
 	if progress.Region < volume.RegionCount {
 		replica.progress.peers.merge(progress, now)
 		replica.schedule.add(triggerConfirmation)
+		if progress.IrrevocableWrites != nil {
+			replica.scheduleParkedReads()
+		}
 	}
 }
 
@@ -62,6 +65,7 @@ func (replica *Replica) finishReleased() {
 func (replica *Replica) sendDueProgress(now time.Time) {
 	if replica.progress.takeDue(now) && replica.holdsGeneration() {
 		report := replica.getProgress()
+		report.IrrevocableWrites = replica.irrevocableWrites.encode()
 		replica.progress.markSent(report, now)
 		replica.SendProgress(report)
 	}

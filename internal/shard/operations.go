@@ -23,6 +23,7 @@ type blockedOperation struct {
 
 func (replica *Replica) startOperation(current *call, now time.Time) {
 	current.GetOperation().Session = uint64(current.attachment.connection.GetSession())
+	replica.observeIrrevocableWrite(current.GetOperation(), now)
 	if operation := current.GetOperation(); operation.GetNamespace().GetConfirmUpload() != nil && operation.Predecessor == 0 {
 		replica.startUploadConfirmation(current)
 		return

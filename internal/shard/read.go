@@ -90,7 +90,7 @@ func (replica *Replica) isUndecided(current *read, key volume.Key) bool {
 	index, isBlocked := namespace.GetBlockingIndex(replica.store, key)
 	// Intents on different names can overlap without end, and those that follow the read cannot have been acknowledged before it.
 	isLater := key.Kind == volume.KindListing && current.freshIndex != 0 && index > current.freshIndex
-	return isBlocked && !isLater
+	return isBlocked && !isLater && !replica.hasIrrevocableUploads(key)
 }
 
 // require makes the answer depend on the current value of key. If isLeaseUseful,

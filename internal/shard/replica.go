@@ -91,6 +91,7 @@ type Replica struct {
 	leasePolicy         *lease.Policy
 	retention           retentionState
 	attachments         map[volume.SessionID][]*Attachment
+	irrevocableWrites   irrevocableWrites
 	revalidations       []*revalidation
 	queues              queueListings
 	// migration is nil unless the replica led at the last round of the ownership policy.

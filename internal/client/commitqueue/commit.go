@@ -78,6 +78,8 @@ type attempt struct {
 	// isRevocable is set if the commit or an unfinished earlier one had unconfirmed chunks.
 	isRevocable     bool
 	hasFailedUpload bool
+	// isAnswerLate lets the confirmation precede the answer, and isConfirmed is set once it has.
+	isAnswerLate, isConfirmed bool
 }
 
 // Item is a pointer to a type that embeds Commit.
@@ -128,6 +130,14 @@ func (commit *Commit) EndSubmit(sequence uint64, err error) {
 func (commit *Commit) IsAwaitingAnswer(sequence uint64) bool {
 	return commit.state == Submitted && commit.attempt.sequence == sequence
 }
+
+// IsStoredBeforeAnswer reports whether the chunks that the Write left unconfirmed are stored, and the Write is unanswered.
+func (commit *Commit) IsStoredBeforeAnswer() bool {
+	return commit.state == Submitted && commit.attempt.hasUnconfirmedChunks && len(commit.uploads) == 0 && !commit.attempt.hasFailedUpload
+}
+
+// MarkAnswerLate lets the confirmation of the current submission precede its answer. That affects only speed.
+func (commit *Commit) MarkAnswerLate() { commit.attempt.isAnswerLate = true }
 
 // EndRecovery reports the outcome of an AwaitRecovery action.
 func (commit *Commit) EndRecovery(err error) { commit.endRequest(Recovering, Recovered, err) }

@@ -60,6 +60,8 @@ type simulation struct {
 	results    map[uint64]*metapb.NamespaceResult
 	applyTimes map[uint64]time.Time
 	chunks     []*modelChunk
+	// irrevocableSequences holds the Writes that readers may have seen before their confirmation.
+	irrevocableSequences map[uint64]bool
 
 	addedCount, finishedCount byte
 	// lossLimit is the number of the last commit that was queued at the latest loss.
@@ -106,6 +108,7 @@ func (s *simulation) startUpload(owner *modelCommit) {
 		s.schedule(func() {
 			if chunk.isUploading = false; owner.chunk == chunk && owner.State() != commitqueue.Finished {
 				owner.EndUpload(testUpload, err)
+				s.schedule(owner.MarkAnswerLate)
 			}
 		})
 	})
@@ -153,6 +156,7 @@ func (s *simulation) recoverUpload() bool {
 	if item := items[s.random.IntN(len(items))]; s.now.Sub(s.applyTimes[item.Sequence]) >= volume.RecoveryAge {
 		chunk := s.chunks[item.Chunks[0].Counter]
 		chunk.isRefused = !chunk.isStored
+		require.False(s.t, chunk.isRefused && s.irrevocableSequences[item.Sequence], "recovery rolls back an irrevocable Write")
 		command := &metapb.NamespaceCommand{UploadDecisions: []*metapb.UploadDecision{{Upload: item, IsConfirmed: chunk.isStored}}}
 		s.schedule(func() { _, _ = s.shard.Execute(s.t.Context(), 0, command) })
 	}
@@ -174,6 +178,12 @@ func (s *simulation) performAction(action commitqueue.Action[*modelCommit]) {
 	case commitqueue.Confirm:
 		s.send(namespacetest.WrapConfirmation(testInode, owner.Sequence()), 0, func(_ uint64, err error) {
 			owner.EndConfirmation(errors.Is(err, syscall.EIO), err)
+		})
+	case commitqueue.ConfirmIrrevocably:
+		sequence := owner.Sequence()
+		s.irrevocableSequences[sequence] = true
+		s.send(namespacetest.WrapConfirmation(testInode, sequence), action.Predecessor, func(_ uint64, err error) {
+			require.Equal(s.t, s.results[sequence].GetError(), err, "outcome of the irrevocable confirmation of commit %d", owner.number)
 		})
 	case commitqueue.Repeat:
 		require.False(s.t, owner.IsSingleUse, "commit %d was exposed to a rollback", owner.number)
@@ -235,12 +245,13 @@ func TestFileHoldsExactlyTheCommitsThatSucceeded(t *testing.T) {
 			s := &simulation{
 				t: t, random: rand.New(rand.NewPCG(seed, 0)), shard: namespacetest.NewVolume(t, 1), version: volume.ClusterVersion(1 + seed%2),
 				results: map[uint64]*metapb.NamespaceResult{}, applyTimes: map[uint64]time.Time{}, actionCounts: actionCounts,
+				irrevocableSequences: map[uint64]bool{},
 			}
 			s.run()
 		})
 		require.True(t, isPassed)
 	}
-	for _, kind := range []commitqueue.ActionKind{commitqueue.AwaitRecovery, commitqueue.Confirm, commitqueue.Repeat} {
+	for _, kind := range []commitqueue.ActionKind{commitqueue.AwaitRecovery, commitqueue.Confirm, commitqueue.ConfirmIrrevocably, commitqueue.Repeat} {
 		require.Greater(t, actionCounts[kind], simulationCount/10, "actions of kind %d", kind)
 	}
 }

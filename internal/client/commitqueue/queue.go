@@ -36,6 +36,9 @@ const (
 	AwaitRecovery
 	// Confirm sends a ConfirmUpload. See EndConfirmation.
 	Confirm
+	// ConfirmIrrevocably sends a ConfirmUpload that cannot meet a rollback. Its outcome is not reported:
+	// recovery finds the chunks if it is lost.
+	ConfirmIrrevocably
 	// Repeat abandons the uploads of the commit and stores all its data again, as new chunks.
 	Repeat
 	// Relocate seals all commits, abandons their uploads and stores their data in another shard. See EndRelocation.
@@ -48,7 +51,7 @@ const (
 type Action[T Item] struct {
 	Kind   ActionKind
 	Commit T
-	// Predecessor is the sequence to which a Submit is chained, or 0.
+	// Predecessor is the sequence to which a Submit or a ConfirmIrrevocably is chained, or 0.
 	Predecessor uint64
 	// Err is the outcome in a Finish.
 	Err error
@@ -134,17 +137,23 @@ func (queue *Queue[T]) decideFirst(now time.Time) Action[T] {
 		first.state = next
 		return Action[T]{Kind: kind, Commit: queue.items[0]}
 	}
+	isRollbackFree := now.Sub(first.attempt.time) < volume.RollbackFreeTime
 	switch first.state {
+	case Submitted:
+		// Readers wait for the confirmation, so it overlaps the release of the Write.
+		if first.attempt.isAnswerLate && !first.attempt.isConfirmed && first.IsStoredBeforeAnswer() && isRollbackFree {
+			first.attempt.isConfirmed = true
+			return Action[T]{Kind: ConfirmIrrevocably, Commit: queue.items[0], Predecessor: first.attempt.sequence}
+		}
 	case Applied:
 		switch {
 		case len(first.uploads) > 0:
-		case !first.attempt.hasUnconfirmedChunks:
+		case !first.attempt.hasUnconfirmedChunks || first.attempt.isConfirmed:
 			return queue.finishFirst(nil)
 		case first.attempt.hasFailedUpload:
 			return startAction(AwaitRecovery, Recovering)
-		case now.Sub(first.attempt.time) < volume.RollbackFreeTime:
-			// Recovery finds the chunks if the confirmation is lost.
-			return startAction(Confirm, Durable)
+		case isRollbackFree:
+			return startAction(ConfirmIrrevocably, Durable)
 		default:
 			return startAction(Confirm, Confirming)
 		}

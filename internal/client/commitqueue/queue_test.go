@@ -74,7 +74,8 @@ func (s *script) requireActions(expected ...string) {
 	s.t.Helper()
 	verbs := map[commitqueue.ActionKind]string{
 		commitqueue.Submit: "submit", commitqueue.AwaitRecovery: "await recovery", commitqueue.Confirm: "confirm",
-		commitqueue.Repeat: "repeat", commitqueue.Relocate: "relocate", commitqueue.Finish: "finish",
+		commitqueue.ConfirmIrrevocably: "irrevocably confirm",
+		commitqueue.Repeat:             "repeat", commitqueue.Relocate: "relocate", commitqueue.Finish: "finish",
 	}
 	var actual []string
 	for action := s.queue.Next(s.now); action.Kind != commitqueue.None; action = s.queue.Next(s.now) {
@@ -114,7 +115,25 @@ func TestConfirmation(t *testing.T) {
 			s.requireActions()
 			s.now = s.now.Add(volume.RollbackFreeTime - 1)
 			saved.EndUpload(testUpload, nil)
-			s.requireActions("confirm a", "finish a")
+			s.requireActions("irrevocably confirm a", "finish a")
+		},
+		"the confirmation precedes a late answer, once": func(s *script) {
+			saved := s.startUnconfirmed()
+			saved.EndUpload(testUpload, nil)
+			s.requireActions()
+			saved.MarkAnswerLate()
+			s.requireActions("irrevocably confirm a after a")
+			s.now = s.now.Add(time.Minute)
+			s.answer("a", nil)
+			s.requireActions("finish a")
+		},
+		"from RollbackFreeTime on, no confirmation precedes the answer": func(s *script) {
+			saved := s.startUnconfirmed()
+			saved.MarkAnswerLate()
+			s.requireActions()
+			s.now = s.now.Add(volume.RollbackFreeTime)
+			saved.EndUpload(testUpload, nil)
+			s.requireActions()
 		},
 		"from RollbackFreeTime on, a save waits for its confirmation": func(s *script) {
 			saved := s.startUnconfirmed()

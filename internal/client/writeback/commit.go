@@ -25,7 +25,7 @@ type commit struct {
 	isOverwriting bool
 	// startTime is the time of the first change.
 	startTime time.Time
-	// timer seals the commit. It is nil for one that was never unsealed.
+	// timer, which may be nil, seals the commit. After the submission it reports a late answer.
 	timer *time.Timer
 	// reservedSize is the part of the budget that the commit holds, and unsealedSize its share of Table.unsealedSize.
 	reservedSize, unsealedSize int64
@@ -94,8 +94,8 @@ func (file *File) advanceLocked() {
 			action.Commit.EndSubmit(file.submitLocked(action.Commit, action.Predecessor))
 		case commitqueue.AwaitRecovery:
 			file.awaitRecoveryLocked(action.Commit)
-		case commitqueue.Confirm:
-			file.confirmLocked(action.Commit)
+		case commitqueue.Confirm, commitqueue.ConfirmIrrevocably:
+			file.confirmLocked(action)
 		case commitqueue.Repeat:
 			file.repeatLocked(action.Commit)
 		case commitqueue.Relocate:

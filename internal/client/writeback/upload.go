@@ -57,7 +57,9 @@ func (file *File) handleUploadEnd(owner *commit, ended *upload, err error) {
 			file.splitCreateLocked(owner)
 		}
 	}
-	owner.EndUpload(ended.Upload, err)
+	if owner.EndUpload(ended.Upload, err); owner.IsStoredBeforeAnswer() {
+		file.watchAnswerLocked(owner)
+	}
 	file.advanceLocked()
 }
 

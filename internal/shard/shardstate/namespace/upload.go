@@ -147,3 +147,18 @@ func (m *mutation) applyUploadDecision(decision *metapb.UploadDecision) {
 		m.savePendingWrites(file, file.PendingWrites[:position])
 	}
 }
+
+// ListUnconfirmedWrites returns the session and the sequences of the Writes whose unconfirmed chunks block inode.
+// No intent holds an inode that has any.
+func ListUnconfirmedWrites(store kv.Reader, inode volume.InodeID) (uploader volume.SessionID, sequences []uint64) {
+	file := loadInode(store, inode)
+	if file == nil {
+		return 0, nil
+	}
+	for _, pending := range file.PendingWrites {
+		if pending.HasUnconfirmedChunks {
+			sequences = append(sequences, pending.Sequence)
+		}
+	}
+	return volume.SessionID(file.Uploader), sequences
+}
