@@ -140,7 +140,7 @@ func (file *File) finishLocked(finished *commit, err error) {
 	finished.cancelUploads()
 	file.endCreateLocked(finished)
 	finished.setLease(nil)
-	file.table.budget.Release(finished.reservedSize)
+	file.table.budget.release(finished.reservedSize)
 	if file.getFirstLocked() == nil {
 		file.table.setDirty(file, false)
 	}

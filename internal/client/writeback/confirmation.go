@@ -46,7 +46,7 @@ func (file *File) confirmLocked(action commitqueue.Action[*commit]) {
 	// The request may outlive the commit. It retains the commit's share of the budget, which bounds the number of requests.
 	borrowedSize := min(confirmed.reservedSize, file.table.commitOverhead)
 	err := file.submitRequest(confirmed, operation, func(err error) {
-		file.table.budget.Release(borrowedSize)
+		file.table.budget.release(borrowedSize)
 		reportOutcome(err)
 	})
 	if err != nil {

@@ -81,12 +81,12 @@ func (table *Table) Create(ctx context.Context, create *metapb.Create, options C
 		return nil, nil, err
 	}
 	defer lease.Release()
-	if err := table.reserve(ctx, table.commitOverhead); err != nil {
+	if err := table.reserve(ctx, file, table.commitOverhead); err != nil {
 		return nil, nil, err
 	}
 	descriptor, attributes, err := file.bufferCreate(session, lease, create, options)
 	if err != nil {
-		table.budget.Release(table.commitOverhead)
+		table.budget.release(table.commitOverhead)
 	}
 	return descriptor, attributes, err
 }

@@ -140,11 +140,11 @@ func (file *File) tryLeasedChange(ctx context.Context, requested change) (change
 		defer lease.Release()
 	}
 	reservedSize := int64(requested.size) + segmentOverhead + file.table.commitOverhead
-	if err := file.table.reserve(ctx, reservedSize); err != nil {
+	if err := file.table.reserve(ctx, file, reservedSize); err != nil {
 		return nil, err
 	}
 	changed, usedSize, err := file.tryChange(requested, lease)
-	file.table.budget.Release(reservedSize - usedSize)
+	file.table.budget.release(reservedSize - usedSize)
 	return changed, err
 }
 
@@ -199,6 +199,16 @@ func (file *File) tryChange(requested change, lease *writelease.Lease) (changed 
 		file.startSyncLocked()
 	}
 	return changed, usedSize, nil
+}
+
+// getReservedSize returns the part of the budget that the file's commits hold.
+func (file *File) getReservedSize() (size int64) {
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	for _, unfinished := range file.queue.Commits() {
+		size += unfinished.reservedSize
+	}
+	return size
 }
 
 // chargeLocked adds size to the budget that the unsealed commit holds.

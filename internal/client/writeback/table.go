@@ -20,7 +20,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/kivane/kivo/internal/chunk/chunkclient"
 	"github.com/kivane/kivo/internal/client/datacache"
@@ -67,10 +66,9 @@ type Config struct {
 
 // Table holds the Files of one client.
 type Table struct {
-	config  Config
-	metrics *metrics
-	// budget counts buffered bytes. Writers wait on it.
-	budget         *semaphore.Weighted
+	config         Config
+	metrics        *metrics
+	budget         *budget
 	commitOverhead int64
 	// unsealedSize is the part of the budget that nothing but sealing will release.
 	unsealedSize atomic.Int64
@@ -97,7 +95,7 @@ func NewTable(config Config) *Table {
 		config:         config,
 		startTime:      suspend.Now(),
 		metrics:        newMetrics(config.Registerer),
-		budget:         semaphore.NewWeighted(config.BufferSize),
+		budget:         newBudget(config.BufferSize),
 		commitOverhead: max(minCommitOverhead, config.BufferSize/maxCommitCount),
 		files:          make(map[volume.InodeID]*File),
 		dirtyFiles:     make(map[*File]struct{}),
@@ -191,9 +189,7 @@ func (table *Table) SyncAll(ctx context.Context) error {
 		failures = append(failures, started.wait(ctx))
 	}
 	// Confirmations hold a part of the budget until they are answered.
-	if table.budget.Acquire(ctx, table.config.BufferSize) == nil {
-		table.budget.Release(table.config.BufferSize)
-	}
+	table.budget.waitUntilEmpty(ctx)
 	return errors.Join(failures...)
 }
 
@@ -214,9 +210,9 @@ func startAll[T any](files []*File, start func(*File) T) []T {
 	return started
 }
 
-// reserve takes size bytes of the budget. If it must wait while most of the budget is unsealed, it seals all files.
-func (table *Table) reserve(ctx context.Context, size int64) error {
-	if table.budget.TryAcquire(size) {
+// reserve takes size bytes of the budget for target. If it must wait while most of the budget is unsealed, it seals all files.
+func (table *Table) reserve(ctx context.Context, target *File, size int64) error {
+	if table.budget.tryAcquire(size, target.getReservedSize) {
 		return nil
 	}
 	table.metrics.stalls.Inc()
@@ -225,7 +221,7 @@ func (table *Table) reserve(ctx context.Context, size int64) error {
 			file.seal()
 		}
 	}
-	return table.budget.Acquire(ctx, size)
+	return table.budget.acquire(ctx, size)
 }
 
 func (table *Table) listFiles() []*File {

@@ -95,7 +95,7 @@ func (file *File) dropStoredPacksLocked(owner *commit, stored *writebuffer.Pack)
 	for _, pack := range append(owner.retainedPacks, stored) {
 		pack.Data = nil
 		owner.reservedSize -= volume.MaxChunkSize
-		file.table.budget.Release(volume.MaxChunkSize)
+		file.table.budget.release(volume.MaxChunkSize)
 	}
 	owner.retainedPacks, owner.IsSingleUse = nil, true
 }
