@@ -83,5 +83,6 @@ func (replica *Replica) getProgress() *metapb.Progress {
 		BlockedIndexes: replica.subleases.GetBlockedIndexes(),
 
 		WriteBlockedIndexes: replica.getWriteBlockedIndexes(),
+		ReservedNames:       replica.encodeReservedNames(),
 	}
 }

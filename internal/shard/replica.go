@@ -123,7 +123,7 @@ func NewReplica(id volume.ShardID, incarnation uint64, environment Environment) 
 		attachments:  map[volume.SessionID][]*Attachment{},
 	}
 	replica.release = releaseTable{self: self, subleases: subleases, peers: &replica.progress.peers}
-	replica.writeLeases = lease.NewWriteLeases(subleases, replica.isTransferConfirmed)
+	replica.writeLeases = lease.NewWriteLeases(subleases, replica.isTransferConfirmed, replica.isReservedElsewhere)
 	replica.Logger = environment.Logger.With("shard", id)
 	return replica
 }

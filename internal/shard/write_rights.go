@@ -160,6 +160,32 @@ func (replica *Replica) isTransferConfirmed(requirement lease.Requirement) bool 
 		progress.GetGeneration() == regionLease.Generation && requirement.IsWriteMetBy(progress)
 }
 
+// isReservedElsewhere reports whether a client of another region may still have a lease on key, although the right has moved.
+// Each report that lets isTransferConfirmed pass lists such names, and so do all later ones.
+func (replica *Replica) isReservedElsewhere(key volume.Key) bool {
+	isKey := func(reserved *metapb.Key) bool { return reserved.Decode() == key }
+	for region := range volume.AllRegions.Without(replica.Region).All() {
+		progress := replica.progress.peers.reports[region]
+		if !slices.ContainsFunc(progress.GetReservedNames(), isKey) {
+			continue
+		}
+		if replica.state == nil {
+			return true
+		}
+		if regionLease := replica.state.Regions.Get(region); regionLease.IsActive && progress.Generation == regionLease.Generation {
+			return true
+		}
+	}
+	return false
+}
+
+func (replica *Replica) encodeReservedNames() (encoded []*metapb.Key) {
+	for _, name := range replica.writeLeases.ListReservedNames() {
+		encoded = append(encoded, metapb.EncodeKey(name))
+	}
+	return encoded
+}
+
 // observeUnblockedTransfers makes a report due if this region has just confirmed a transfer.
 func (replica *Replica) observeUnblockedTransfers() {
 	previousCount := len(replica.rights.withoutBarrier)

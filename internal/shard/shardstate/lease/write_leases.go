@@ -73,19 +73,22 @@ func (lease *WriteLease) conflictsWith(other *WriteLease) bool {
 //
 // Leases only keep commits from failing. It is the token that keeps a late commit from undoing a later change.
 type WriteLeases struct {
-	subleases *Subleases
-	isMet     func(Requirement) bool
+	subleases           *Subleases
+	isMet               func(Requirement) bool
+	isReservedElsewhere func(volume.Key) bool
 	// queues holds the leases of each key in the order of their tokens. The granted ones come first.
 	queues   map[volume.Key][]*WriteLease
 	byHolder map[*Holder]*holderLeases
 	// names holds the leases of names by directory.
 	names map[volume.InodeID][]*WriteLease
-	// unconfirmed holds the first waiting lease of each queue, if its condition is not met.
+	// unconfirmed holds the first waiting lease of each queue, if it waits for another region.
 	unconfirmed []*WriteLease
 	recalled    map[*WriteLease]struct{}
 	// blockCounts counts the leases that each entry waits for.
 	blockCounts map[uint64]int
-	// isUnblocked is set when an entry stops waiting.
+	// reserving holds the leases whose names are reserved.
+	reserving []*WriteLease
+	// isUnblocked is set when an entry stops waiting, or a reservation ends.
 	isUnblocked bool
 	lastToken   uint64
 }
@@ -96,10 +99,11 @@ type holderLeases struct {
 	epoch uint64
 }
 
-// NewWriteLeases returns an empty table whose leases end with the subleases of their holders. isMet evaluates conditions.
-func NewWriteLeases(subleases *Subleases, isMet func(Requirement) bool) *WriteLeases {
+// NewWriteLeases returns an empty table whose leases end with the subleases of their holders.
+// isMet evaluates conditions, and isReservedElsewhere reports whether another region has reserved a key.
+func NewWriteLeases(subleases *Subleases, isMet func(Requirement) bool, isReservedElsewhere func(volume.Key) bool) *WriteLeases {
 	return &WriteLeases{
-		subleases: subleases, isMet: isMet,
+		subleases: subleases, isMet: isMet, isReservedElsewhere: isReservedElsewhere,
 		queues: map[volume.Key][]*WriteLease{}, byHolder: map[*Holder]*holderLeases{}, names: map[volume.InodeID][]*WriteLease{},
 		recalled: map[*WriteLease]struct{}{}, blockCounts: map[uint64]int{},
 	}
@@ -128,7 +132,7 @@ func (table *WriteLeases) Add(request WriteRequest, appliedIndex uint64, now tim
 // IsGrantable reports whether Add would grant request at once, and recall nothing.
 func (table *WriteLeases) IsGrantable(request WriteRequest) bool {
 	return len(table.queues[request.Key]) == 0 && !slices.ContainsFunc(request.Condition, func(requirement Requirement) bool { return !table.isMet(requirement) }) &&
-		(table.byHolder[request.Holder] == nil || len(table.byHolder[request.Holder].byID) < MaxHolderWriteLeaseCount)
+		!table.isReservedElsewhere(request.Key) && (table.byHolder[request.Holder] == nil || len(table.byHolder[request.Holder].byID) < MaxHolderWriteLeaseCount)
 }
 
 // Find returns the leases of a file, or of the names in a directory.
@@ -182,12 +186,13 @@ func (table *WriteLeases) FollowCreate(name volume.Key, session volume.SessionID
 	}
 }
 
-// Recall makes the entry at index wait until lease has ended.
+// Recall makes the entry at index wait until lease has ended, unless its name can be reserved instead.
 func (table *WriteLeases) Recall(lease *WriteLease, index uint64, now time.Time) {
 	if !slices.Contains(lease.blockedIndexes, index) {
 		lease.blockedIndexes = append(lease.blockedIndexes, index)
 		table.blockCounts[index]++
 	}
+	table.reserveName(lease)
 	table.RecallLease(lease, now)
 }
 
@@ -199,7 +204,7 @@ func (table *WriteLeases) GetBlockedIndexes() []uint64 {
 	return slices.Sorted(maps.Keys(table.blockCounts))
 }
 
-// TakeUnblocked reports whether an entry has stopped waiting since the last call.
+// TakeUnblocked reports whether an entry has stopped waiting, or a reservation has ended, since the last call.
 func (table *WriteLeases) TakeUnblocked() (isUnblocked bool) {
 	isUnblocked, table.isUnblocked = table.isUnblocked, false
 	return isUnblocked
@@ -237,18 +242,20 @@ func (table *WriteLeases) Expire(now time.Time) (revoked []*WriteLease) {
 	}
 	var expiredLeases []*WriteLease
 	for lease := range table.recalled {
-		if lease.IsGranted && lease.HasEpochEnded() && lease.Key.Kind == volume.KindInode {
+		if lease.IsGranted && lease.HasEpochEnded() {
 			expiredLeases = append(expiredLeases, lease)
 		}
 	}
 	for _, lease := range sortLeases(expiredLeases) {
-		table.unblockTransfers(lease)
+		if lease.Key.Kind == volume.KindInode || table.reserveName(lease) {
+			table.unblockTransfers(lease)
+		}
 	}
 	return revoked
 }
 
 // unblockTransfers lets rights move past an expired lease with locks, since one transfer may cover a whole subtree.
-// The lease stays queued, which is enough to exclude other locks: no other replica grants any on its file.
+// The lease stays queued, which is enough to exclude other locks: no other replica grants any on its file or name.
 func (table *WriteLeases) unblockTransfers(expired *WriteLease) {
 	table.unblock(expired)
 	table.cancel(slices.DeleteFunc(slices.Clone(table.queues[expired.Key]), func(lease *WriteLease) bool {
@@ -323,7 +330,7 @@ func (table *WriteLeases) advance(key volume.Key, now time.Time) {
 		if hasConflict {
 			return
 		}
-		if next.Condition = slices.DeleteFunc(next.Condition, table.isMet); len(next.Condition) > 0 {
+		if next.Condition = slices.DeleteFunc(next.Condition, table.isMet); len(next.Condition) > 0 || table.isReservedElsewhere(key) {
 			if !slices.Contains(table.unconfirmed, next) {
 				table.unconfirmed = append(table.unconfirmed, next)
 			}
@@ -377,5 +384,6 @@ func (table *WriteLeases) dequeue(lease *WriteLease) {
 	removeFromIndex(table.queues, lease.Key, lease)
 	if lease.Key.Kind == volume.KindName {
 		removeFromIndex(table.names, lease.Key.Inode, lease)
+		table.endReservation(lease)
 	}
 }

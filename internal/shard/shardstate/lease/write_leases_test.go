@@ -18,6 +18,8 @@ type writeFixture struct {
 	subleases      *lease.Subleases
 	table          *lease.WriteLeases
 	confirmedIndex uint64
+	// reservedName is reserved by another region.
+	reservedName volume.Key
 }
 
 // writeOutcome is what the client of one request has received.
@@ -29,7 +31,8 @@ type writeOutcome struct {
 
 func newWriteFixture() *writeFixture {
 	f := &writeFixture{subleases: lease.NewSubleases()}
-	f.table = lease.NewWriteLeases(f.subleases, func(requirement lease.Requirement) bool { return requirement.Index <= f.confirmedIndex })
+	isMet := func(requirement lease.Requirement) bool { return requirement.Index <= f.confirmedIndex }
+	f.table = lease.NewWriteLeases(f.subleases, isMet, func(key volume.Key) bool { return key == f.reservedName })
 	return f
 }
 

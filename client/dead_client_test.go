@@ -1,0 +1,74 @@
+package client_test
+
+import (
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kivane/kivo/internal/testing/testcluster"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// runWithEachFailure calls test once with a function that kills a client, and once with one that cuts it off silently.
+func runWithEachFailure(t *testing.T, test func(t *testing.T, cluster *testcluster.Cluster, failClient func(*testClient))) {
+	t.Parallel()
+	t.Run("killed", func(t *testing.T) {
+		runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+			test(t, cluster, func(failed *testClient) { failed.host.Disconnect() })
+		})
+	})
+	t.Run("cut off", func(t *testing.T) {
+		runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+			test(t, cluster, func(failed *testClient) { cluster.Partition(failed.host.Name) })
+		})
+	})
+}
+
+func TestPendingCreateOfADeadClientDelaysOnlyItsName(t *testing.T) {
+	runWithEachFailure(t, func(t *testing.T, cluster *testcluster.Cluster, failClient func(*testClient)) {
+		holder, other := connectEnrolled(t, cluster), connectClient(t, cluster, "east")
+		// After these changes the holder has no read lease that a create would recall.
+		other.save("first", nil)
+		holder.save("west/c", nil)
+		holder.save("west/d", nil)
+		// The lease of this create covers locks.
+		holder.open("west/pending", os.O_RDWR|os.O_CREATE)
+		failClient(holder)
+		failureTime := time.Now()
+
+		// The lookup, the right to add names, and the commit.
+		require.LessOrEqual(t, countTrips(westRoundTrip, func() { other.save("west/another", nil) }), 3)
+		require.NoError(t, other.Symlink(t.Context(), "target", "west/pending"))
+		require.Greater(t, time.Since(failureTime), volume.SessionTerm/2, "the name was taken while its creator could still hold a lock")
+		require.Error(t, holder.Close(t.Context()))
+	})
+}
+
+func TestPendingCreateKeepsItsNameAfterTheDirectoryHasMoved(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		holder, other := connectEnrolled(t, cluster), connectClient(t, cluster, "east")
+		directory := other.stat("west").Inode
+		holder.save("west/c", nil)
+		file, _ := holder.openLocked("west/pending")
+		writeAll(t, file, []byte("kept"))
+		cluster.Partition(holder.host.Name)
+		failureTime := time.Now()
+		require.NoError(t, assignRegion(t, cluster, directory, 0))
+		other.save("west/b", []byte("another file"))
+		require.Less(t, time.Since(failureTime), volume.SessionTerm/2)
+
+		result := make(chan error, 1)
+		go func() {
+			_, err := other.OpenFile(t.Context(), "west/pending", os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+			result <- err
+		}()
+		time.Sleep(time.Second)
+		cluster.Heal("all")
+		require.NoError(t, file.Close())
+		require.ErrorIs(t, <-result, syscall.EEXIST)
+		other.requireContent("west/pending", []byte("kept"))
+	})
+}
