@@ -51,3 +51,12 @@ Three runs of 90 s each. Three nodes, three mounts and the load shared two CPUs 
 Most of the gain in *other* shards is that of the heartbeats. The window protects the shard itself. In virtual time, with 80 writes of 100 ms each queued by one
 client, another client's write waited for all that remained without it, and waits for fewer than ten with it. Without the window, one run above also
 transferred the leadership four times. The gains of the resend rule and of ownership by the client's region were not measured.
+
+## The writer's own mount
+
+Shares are per client, and a shard takes one client's operations in order. The mount submitted every sealed commit at once, and about 700 waited at the
+replica, so a save by another process of that mount waited behind them. A file now has at most 4,000 unanswered extents. A limit of a few *commits* was
+rejected, because concurrent `fsync` calls on one file need many small ones in flight.
+
+In three runs of 40 s as above, the slowest save in the writers' own directory fell from 3.8, 10.1 and 5.3 s to 1.8, 2.4 and 3.0 s. The writers kept their
+rate, 15,500 to 17,500 per second. The median was 0.3 to 0.9 s before and 0.5 to 0.8 s after.

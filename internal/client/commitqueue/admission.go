@@ -12,13 +12,17 @@ const (
 	maxUnconfirmedSize = 4 * volume.MaxChunkSize
 	// maxRevocableCount bounds the commits from an unconfirmed one on, below the shard's limit.
 	maxRevocableCount = volume.MaxPendingWriteCount / 2
+	// maxUnansweredExtentCount covers what a shard applies in a round trip. A shard takes a client's
+	// operations in order, so a longer backlog of one file would delay the client's other files.
+	maxUnansweredExtentCount = 4000
 )
 
 // pipeline sums up the submitted commits that precede the next one.
 type pipeline struct {
 	// predecessor is the sequence of the last commit if that is unanswered, and otherwise 0.
-	predecessor   uint64
-	hasUnanswered bool
+	predecessor           uint64
+	hasUnanswered         bool
+	unansweredExtentCount int
 	// revocableCount counts the commits from the first unconfirmed one on.
 	revocableCount int
 	uploadingSize  int
@@ -28,6 +32,7 @@ func (earlier *pipeline) add(submitted *Commit) {
 	earlier.predecessor = 0
 	if submitted.state == Submitted {
 		earlier.predecessor, earlier.hasUnanswered = submitted.attempt.sequence, true
+		earlier.unansweredExtentCount += submitted.ExtentCount
 	}
 	if earlier.revocableCount > 0 || submitted.attempt.hasUnconfirmedChunks {
 		earlier.revocableCount++
@@ -39,6 +44,9 @@ func (earlier *pipeline) add(submitted *Commit) {
 func (earlier *pipeline) admits(next *Commit) bool {
 	// A Write can be chained only to an unanswered one, and passes an unconfirmed Write only through an unbroken chain.
 	if earlier.predecessor == 0 && (earlier.hasUnanswered || earlier.revocableCount > 0) {
+		return false
+	}
+	if earlier.unansweredExtentCount >= maxUnansweredExtentCount {
 		return false
 	}
 	if earlier.revocableCount == 0 && len(next.uploads) == 0 {

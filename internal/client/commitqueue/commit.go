@@ -56,6 +56,8 @@ type Commit struct {
 	// IsSingleUse is set if the commit must never be rolled back, because its data is
 	// no longer in memory or applying it twice differs from applying it once.
 	IsSingleUse bool
+	// ExtentCount is the number of extents of the Write. The caller sets it when it submits the commit.
+	ExtentCount int
 
 	state State
 	// err is the cause of Rejected or Failed.

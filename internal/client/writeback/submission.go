@@ -24,7 +24,7 @@ func (file *File) getInode() volume.InodeID {
 // submitLocked sends the Write of submitted. First submissions, repetitions and relocations all pass through it.
 func (file *File) submitLocked(submitted *commit, predecessor uint64) (sequence uint64, err error) {
 	write := submitted.batch.Encode()
-	write.Inode = uint64(file.getInode())
+	write.Inode, submitted.ExtentCount = uint64(file.getInode()), len(write.Extents)+len(write.Appends)
 	if submitted.create != nil && file.binding.Load() == nil {
 		write.Create, write.Attributes = submitted.create, addInitialTimes(write.Attributes, file.initial)
 	}
