@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/kivane/kivo/client"
@@ -12,6 +13,7 @@ import (
 	"github.com/kivane/kivo/internal/node/health"
 	"github.com/kivane/kivo/internal/node/membership"
 	"github.com/kivane/kivo/internal/node/provision"
+	"github.com/kivane/kivo/internal/pb/membershippb"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/storage/raftgroup"
 	"github.com/kivane/kivo/internal/tools/netsim"
@@ -30,6 +32,8 @@ type adminMachine struct {
 	machine
 	endpoint  transport.Endpoint
 	collector *health.Collector
+	// replacement counts the task of startReplacement.
+	replacement sync.WaitGroup
 }
 
 func (run *scenario) startAdmin() *adminMachine {
@@ -59,9 +63,43 @@ func (admin *adminMachine) handOff(node volume.NodeID, directory client.Inode, r
 	})
 }
 
-// checkCluster fails unless the cluster becomes healthy, the replicas of each group are equal and fsck finds no problem.
+// startReplacement adds spareMember, calls startSpare and drains the first node of its region. It repeats each step until it succeeds.
+func (admin *adminMachine) startReplacement(startSpare func()) {
+	const attemptTimeout = 5 * time.Second
+	repeatStep := func(step func(context.Context, *membership.Client) error) {
+		for isDone := false; !isDone; time.Sleep(pollInterval) {
+			ctx, cancel := context.WithTimeout(context.Background(), attemptTimeout)
+			if members, err := membership.Connect(ctx, admin.endpoint); err == nil {
+				isDone = step(ctx, members) == nil
+				members.Close()
+			}
+			cancel()
+		}
+	}
+	admin.replacement.Add(1)
+	admin.process.Go(func() {
+		defer admin.replacement.Done()
+		repeatStep(func(ctx context.Context, members *membership.Client) error {
+			if _, err := members.FindNode(spareMember.Name); err == nil {
+				return nil
+			}
+			return members.AddNode(ctx, members.NewNode(0, spareMember.Name, spareMember.Address))
+		})
+		startSpare()
+		repeatStep(func(ctx context.Context, members *membership.Client) error {
+			replaced, err := members.FindNode(getNodeName(spareMember.Region))
+			if err != nil {
+				return err
+			}
+			return members.DrainNode(ctx, replaced, func(*membershippb.DrainProgress) {})
+		})
+	})
+}
+
+// checkCluster fails unless a replacement finishes, the cluster becomes healthy, the replicas of each group are equal and fsck finds no problem.
 func (admin *adminMachine) checkCluster() error {
 	return admin.call(2*healthTimeout, func(ctx context.Context) error {
+		admin.replacement.Wait()
 		ctx, cancel := context.WithTimeout(ctx, healthTimeout)
 		defer cancel()
 		if _, err := admin.collector.WaitUntilHealthy(ctx); err != nil {

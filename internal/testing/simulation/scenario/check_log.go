@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -10,6 +11,20 @@ type record struct {
 	Value uint32
 	// LockedLength is 1 plus the number of records that the writer read under the lock, or 0 if it took none.
 	LockedLength uint32
+}
+
+// checkLogs applies checkLog to the operations of each name.
+func checkLogs(history []*operation) error {
+	histories := map[int][]*operation{}
+	for _, current := range history {
+		histories[current.name] = append(histories[current.name], current)
+	}
+	for _, name := range slices.Sorted(maps.Keys(histories)) {
+		if err := checkLog(histories[name]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkLog fails unless the appends and reads of history are linearizable, and each locked append follows exactly what its writer had read.

@@ -38,9 +38,17 @@ func provisionCluster(directory string) error {
 	for _, region := range settings.Regions {
 		provision.AddInitialMember(settings, region, getNodeName(region)+":7400")
 	}
-	_, err := provision.Create(directory, settings, config.Node{DataDirectory: "/data", CacheSize: nodeCacheSize})
-	return err
+	node := config.Node{DataDirectory: "/data", CacheSize: nodeCacheSize}
+	created, err := provision.Create(directory, settings, node)
+	if err != nil {
+		return err
+	}
+	node.Member = spareMember
+	return created.WriteNode(node)
 }
+
+// spareMember is a node that is not in the cluster until it replaces the first of its region.
+var spareMember = config.Member{ID: volume.RegionCount + 1, Name: "east-node-1", Region: "east", Address: "east-node-1:7400"}
 
 func getNodeName(region string) string { return region + "-node-0" }
 
@@ -65,6 +73,8 @@ type clientMachine struct {
 	client *client.Client
 	// actorCount is the number of actors that run in the process.
 	actorCount int
+	// isStopping ends the actors.
+	isStopping bool
 }
 
 func (run *scenario) startCluster() {
@@ -79,10 +89,7 @@ func (run *scenario) startCluster() {
 	run.retentionMode = pickRandom(random, volume.RetentionAuto, volume.RetentionAuto, volume.RetentionChurn, volume.RetentionChurn, volume.RetentionOff)
 	run.trace("round trips %v, jitter %v, lease retention %s", &run.network.roundTrips, run.network.jitter, run.retentionMode)
 	for _, region := range netsim.Regions() {
-		added := &nodeMachine{machine: machine{host: run.network.addHost(getNodeName(region), region)}}
-		added.disk = &disk{MemFS: vfs.NewCrashableMem(), syncLatency: pickRandom(random, 100*time.Microsecond, time.Millisecond, 10*time.Millisecond)}
-		run.nodes = append(run.nodes, added)
-		run.startNode(added)
+		run.addNode(getNodeName(region), region)
 	}
 	for _, started := range run.nodes {
 		waitUntil(runTimeout, func() bool { return started.node != nil })
@@ -136,6 +143,13 @@ func (run *scenario) pickStall(isStarting bool) time.Duration {
 	return stall
 }
 
+func (run *scenario) addNode(name, region string) {
+	added := &nodeMachine{machine: machine{host: run.network.addHost(name, region)}}
+	added.disk = &disk{MemFS: vfs.NewCrashableMem(), syncLatency: pickRandom(run.random, 100*time.Microsecond, time.Millisecond, 10*time.Millisecond)}
+	run.nodes = append(run.nodes, added)
+	run.startNode(added)
+}
+
 func (run *scenario) startNode(target *nodeMachine) {
 	run.startProcess(&target.machine, func() error {
 		settings, err := config.LoadNode(provision.GetNodePath(run.directory, target.name))
@@ -163,13 +177,23 @@ func (run *scenario) startNode(target *nodeMachine) {
 }
 
 func (run *scenario) startClient(target *clientMachine) {
-	target.client, target.actorCount = nil, 0
+	target.client, target.actorCount, target.isStopping = nil, 0, false
 	options := client.Options{ConfigPath: provision.GetClientPath(run.directory, target.region), Name: target.name, Dial: target.dial}
+	if maxDelay := pickRandom(run.random, 0, 0, 10*time.Millisecond, 500*time.Millisecond); maxDelay > 0 {
+		options.Observer = slowObserver{maxDelay}
+	}
 	run.startProcess(&target.machine, func() (err error) {
 		target.client, err = client.Connect(context.Background(), options)
 		return err
 	})
 }
+
+// slowObserver delays a client's acknowledgements, as a kernel does that is slow to drop its cached keys.
+type slowObserver struct{ maxDelay time.Duration }
+
+func (observer slowObserver) Invalidate(client.Invalidation) { time.Sleep(rand.N(observer.maxDelay)) }
+
+func (slowObserver) ExpireLeases(func(client.Inode) bool) {}
 
 // crash ends the process at once. With isPowerLoss, no peer hears of that before the next process starts.
 func (target *machine) crash(isPowerLoss bool) {

@@ -43,6 +43,8 @@ var faultKinds = []faultKind{
 	{"wipe-node", (*fault).wipeNode},
 	{"slow-disk", (*fault).slowDisk},
 	{"crash-client", (*fault).crashClient},
+	{"stop-client", (*fault).stopClient},
+	{"replace-node", (*fault).replaceNode},
 	{"pause", (*fault).pauseProcess},
 	{"stall", (*fault).stallTasks},
 	{"handoff", (*fault).handOffDirectory},
@@ -195,6 +197,30 @@ func (injected *fault) crashClient() {
 		time.Sleep(injected.duration)
 		injected.startClient(target)
 		injected.startActors(target)
+	}
+}
+
+// stopClient closes a client, which returns its leases at once, and starts another.
+func (injected *fault) stopClient() {
+	target := pickRandom(injected.random, injected.clients...)
+	if target.client == nil || !target.reserve() {
+		return
+	}
+	defer target.release()
+	injected.begin("%s", target.name)
+	if target.isStopping = true; waitUntil(injected.duration, func() bool { return target.actorCount == 0 }) {
+		_ = target.call(injected.duration, target.client.Close) // Another fault can delay it.
+	}
+	target.crash(false)
+	injected.startClient(target)
+	injected.startActors(target)
+}
+
+// replaceNode moves all replicas and chunks of a region to a new node, while other faults go on. It acts once in a run.
+func (injected *fault) replaceNode() {
+	if injected.outcome.Counts["fault "+injected.name] == 0 {
+		injected.begin("%s", spareMember.Name)
+		injected.admin.startReplacement(func() { injected.addNode(spareMember.Name, spareMember.Region) })
 	}
 }
 

@@ -51,8 +51,7 @@ type scenario struct {
 	// onLockedAppend, if set, is called when a client has buffered an append under a lock.
 	onLockedAppend func(holder *host)
 	// mayFail is set by the first fault. Until then, no call may return EIO.
-	mayFail   bool
-	isStopped bool
+	mayFail bool
 }
 
 func main() {
@@ -101,7 +100,6 @@ func (run *scenario) runPhases() {
 		run.startActors(machine)
 	}
 	run.injectFaults()
-	run.isStopped = true
 	run.trace("all faults have ended")
 	if err := cmp.Or(run.checkProgress(), run.admin.checkCluster()); err != nil {
 		run.reportViolation("after the faults: %v", err)

@@ -111,6 +111,9 @@ func (path route) pickDelay() time.Duration {
 
 func (source *host) dial(ctx context.Context, address string) (net.Conn, error) {
 	name, _, _ := net.SplitHostPort(address)
+	if source.network.hosts[name] == nil {
+		return nil, fmt.Errorf("dial %s: %w", address, syscall.EHOSTUNREACH)
+	}
 	outbound := route{from: source, to: source.network.hosts[name], flow: &flow{id: rand.Uint64()}}
 	for _, path := range []route{outbound, outbound.reverse()} {
 		for delay, isDelivered := path.pickDelay(), false; !isDelivered; delay, isDelivered = retransmissionTimeout, !path.isBlocked() {

@@ -55,7 +55,7 @@ type actor struct {
 
 // workloadConstructors create the files of a workload through creator. All their names start with prefix. The workload is never nil.
 var workloadConstructors = []func(ctx context.Context, run *scenario, creator *client.Client, prefix string) (*workload, error){
-	newNameWorkload, newNameWorkload, newAttributeWorkload, newOverwriteWorkload, newAppendWorkload, newLockWorkload, newLockWorkload,
+	newNameWorkload, newNameWorkload, newAttributeWorkload, newOverwriteWorkload, newAppendWorkload, newCreateWorkload, newLockWorkload, newLockWorkload,
 }
 
 func (run *scenario) createWorkloads() error {
@@ -92,7 +92,7 @@ func (run *scenario) pickPath(name string) string {
 	return pickRandom(run.random, run.directories...).path + "/" + name
 }
 
-// startActors runs every workload on target until the scenario stops. Some actors only read, so that their caches stay leased.
+// startActors runs every workload on target until it is stopping. Some actors only read, so that their caches stay leased.
 func (run *scenario) startActors(target *clientMachine) {
 	for _, shared := range run.workloads {
 		actorCount := 1
@@ -106,7 +106,7 @@ func (run *scenario) startActors(target *clientMachine) {
 			target.process.Go(func() {
 				waitUntil(runTimeout, func() bool { return target.client != nil })
 				caller := &actor{Client: target.client, run: run, workload: shared, name: fmt.Sprint(target.name, "/", index)}
-				caller.runUntilStopped(changeProbability, maxDelay)
+				caller.runUntilStopped(target, changeProbability, maxDelay)
 				target.actorCount--
 			})
 		}
@@ -114,8 +114,8 @@ func (run *scenario) startActors(target *clientMachine) {
 }
 
 // runUntilStopped reads after each failure, so that an ended session does not use up maxPendingChangeCount.
-func (caller *actor) runUntilStopped(changeProbability float64, maxDelay time.Duration) {
-	for shared, hasSucceeded := caller.workload, true; !caller.run.isStopped; time.Sleep(rand.N(maxDelay)) {
+func (caller *actor) runUntilStopped(target *clientMachine, changeProbability float64, maxDelay time.Duration) {
+	for shared, hasSucceeded := caller.workload, true; !target.isStopping; time.Sleep(rand.N(maxDelay)) {
 		isQuiet := virtual.GetElapsed()%(shared.quietDuration+busyDuration) < shared.quietDuration
 		if !hasSucceeded || isQuiet || rand.Float64() >= changeProbability || shared.pendingChangeCount == maxPendingChangeCount {
 			hasSucceeded = caller.runOperation(shared.read)
@@ -167,6 +167,9 @@ func (caller *actor) record(current *operation, perform func() error) error {
 // checkProgress fails unless, within recoveryTimeout, all calls return and every client changes and reads every workload.
 func (run *scenario) checkProgress() error {
 	deadline := time.Now().Add(recoveryTimeout)
+	for _, target := range run.clients {
+		target.isStopping = true
+	}
 	for _, target := range run.clients {
 		if !waitUntil(time.Until(deadline), func() bool { return target.actorCount == 0 }) {
 			return fmt.Errorf("%d calls on %s have not returned after %v", target.actorCount, target.name, recoveryTimeout)

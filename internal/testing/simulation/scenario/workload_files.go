@@ -5,9 +5,11 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"syscall"
 	"time"
 
 	"github.com/kivane/kivo/client"
@@ -58,18 +60,25 @@ func newOverwriteWorkload(ctx context.Context, run *scenario, creator *client.Cl
 }
 
 // logFile is a file of records.
-type logFile string
+type logFile struct {
+	path string
+	// index tells the files of one workload apart. With isCreatedByOpen, the file starts absent, which reads as empty.
+	index           int
+	isCreatedByOpen bool
+}
 
-func (filePath logFile) readRecords(ctx context.Context, caller *actor) (records []record, err error) {
-	current := &operation{kind: kindRead}
+func (log logFile) readRecords(ctx context.Context, caller *actor) (records []record, err error) {
+	current := &operation{kind: kindRead, name: log.index}
 	err = caller.record(current, func() error {
-		content, err := caller.ReadFile(ctx, string(filePath))
-		if err != nil {
+		content, err := caller.ReadFile(ctx, log.path)
+		if errors.Is(err, syscall.ENOENT) && log.isCreatedByOpen {
+			return nil
+		} else if err != nil {
 			return err
 		}
 		recordSize := binary.Size(record{})
 		if len(content)%recordSize != 0 {
-			return fmt.Errorf("the %d bytes of %s end inside a record", len(content), filePath)
+			return fmt.Errorf("the %d bytes of %s end inside a record", len(content), log.path)
 		}
 		current.records, current.value = make([]record, len(content)/recordSize), uint32(len(content)/recordSize)
 		return binary.Read(bytes.NewReader(content), binary.BigEndian, current.records)
@@ -77,18 +86,22 @@ func (filePath logFile) readRecords(ctx context.Context, caller *actor) (records
 	return current.records, err
 }
 
-func (filePath logFile) read(ctx context.Context, caller *actor) error {
-	_, err := filePath.readRecords(ctx, caller)
+func (log logFile) read(ctx context.Context, caller *actor) error {
+	_, err := log.readRecords(ctx, caller)
 	return err
 }
 
 // appendRecord calls beforeClose while the record is buffered.
-func (filePath logFile) appendRecord(ctx context.Context, caller *actor, lockedLength int, beforeClose func() error) error {
-	file, err := caller.OpenFile(ctx, string(filePath), os.O_WRONLY|os.O_APPEND, 0)
+func (log logFile) appendRecord(ctx context.Context, caller *actor, lockedLength int, beforeClose func() error) error {
+	flags := os.O_WRONLY | os.O_APPEND
+	if log.isCreatedByOpen {
+		flags |= os.O_CREATE
+	}
+	file, err := caller.OpenFile(ctx, log.path, flags, 0o644)
 	if err != nil {
 		return err
 	}
-	current := &operation{kind: kindAppend, value: caller.newValue()}
+	current := &operation{kind: kindAppend, name: log.index, value: caller.newValue()}
 	return caller.record(current, func() error {
 		err := binary.Write(file, binary.BigEndian, record{Value: current.value, LockedLength: uint32(lockedLength)})
 		holdOpen()
@@ -98,12 +111,29 @@ func (filePath logFile) appendRecord(ctx context.Context, caller *actor, lockedL
 
 // newAppendWorkload appends to one file from all clients.
 func newAppendWorkload(ctx context.Context, run *scenario, creator *client.Client, prefix string) (*workload, error) {
-	filePath := logFile(run.pickPath(prefix + "append"))
-	created := &workload{name: prefix + "append", read: filePath.read, checkHistory: checkLog, isBuffered: true}
+	log := logFile{path: run.pickPath(prefix + "append")}
+	created := &workload{name: prefix + "append", read: log.read, checkHistory: checkLog, isBuffered: true}
 	created.change = func(ctx context.Context, caller *actor) error {
-		return filePath.appendRecord(ctx, caller, 0, func() error { return nil })
+		return log.appendRecord(ctx, caller, 0, func() error { return nil })
 	}
-	return created, creator.WriteFile(ctx, string(filePath), nil, 0o644)
+	return created, creator.WriteFile(ctx, log.path, nil, 0o644)
+}
+
+// newCreateWorkload starts a new log every second, which its first appenders race to create without O_EXCL.
+func newCreateWorkload(_ context.Context, run *scenario, _ *client.Client, prefix string) (*workload, error) {
+	pathPrefix := run.pickPath(prefix + "log-")
+	getLog := func(age int) logFile {
+		index := max(0, int(virtual.GetElapsed()/time.Second)-age)
+		return logFile{path: fmt.Sprint(pathPrefix, index), index: index, isCreatedByOpen: true}
+	}
+	created := &workload{name: prefix + "create", checkHistory: checkLogs, isBuffered: true}
+	created.read = func(ctx context.Context, caller *actor) error {
+		return getLog(pickRandom(virtual.GetRandom(), 0, 0, 1, rand.IntN(int(faultDuration/time.Second)))).read(ctx, caller)
+	}
+	created.change = func(ctx context.Context, caller *actor) error {
+		return getLog(0).appendRecord(ctx, caller, 0, func() error { return nil })
+	}
+	return created, nil
 }
 
 // newLockWorkload reads a log and appends to it under a lock on another file. A record shows what its
@@ -111,9 +141,9 @@ func newAppendWorkload(ctx context.Context, run *scenario, creator *client.Clien
 func newLockWorkload(ctx context.Context, run *scenario, creator *client.Client, prefix string) (*workload, error) {
 	// The first and the last directory are in different shards.
 	parents := pickRandom(run.random, [2]int{0, directoryCount - 1}, [2]int{directoryCount - 1, 0}, [2]int{1, 1})
-	filePath, lockPath := logFile(run.directories[parents[0]].path+"/"+prefix+"guarded"), run.directories[parents[1]].path+"/"+prefix+"lock"
+	log, lockPath := logFile{path: run.directories[parents[0]].path + "/" + prefix + "guarded"}, run.directories[parents[1]].path+"/"+prefix+"lock"
 	kind := pickRandom(run.random, client.LockKindFlock, client.LockKindRecord)
-	created := &workload{name: prefix + "lock", read: filePath.read, checkHistory: checkLog, isBuffered: true}
+	created := &workload{name: prefix + "lock", read: log.read, checkHistory: checkLog, isBuffered: true}
 	created.change = func(ctx context.Context, caller *actor) error {
 		lockFile, err := caller.OpenFile(ctx, lockPath, os.O_RDWR, 0)
 		if err != nil {
@@ -128,12 +158,12 @@ func newLockWorkload(ctx context.Context, run *scenario, creator *client.Client,
 		}
 		run.trace("%s: %s has the lock", created.name, caller.name)
 		run.outcome.Counts["lock"]++
-		records, err := filePath.readRecords(ctx, caller)
+		records, err := log.readRecords(ctx, caller)
 		if err != nil {
 			return err
 		}
 		// An unlock must hand over what is still buffered in other files. Otherwise the close of lockFile unlocks.
-		return filePath.appendRecord(ctx, caller, len(records)+1, func() error {
+		return log.appendRecord(ctx, caller, len(records)+1, func() error {
 			if run.onLockedAppend != nil {
 				run.onLockedAppend(run.network.hosts[virtual.GetProcess().Name])
 			}
@@ -143,5 +173,5 @@ func newLockWorkload(ctx context.Context, run *scenario, creator *client.Client,
 			return setLock(client.LockModeUnlock)
 		})
 	}
-	return created, cmp.Or(creator.WriteFile(ctx, string(filePath), nil, 0o644), creator.WriteFile(ctx, lockPath, nil, 0o644))
+	return created, cmp.Or(creator.WriteFile(ctx, log.path, nil, 0o644), creator.WriteFile(ctx, lockPath, nil, 0o644))
 }
