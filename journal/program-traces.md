@@ -37,6 +37,7 @@ directory covers both. A file that loses its two known links and has a third sti
 | A lock in a directory where several regions lock | one commit, and a handover if another region used the file last | Exclusion between regions needs the log. Delegating single files would help sticky sessions; not built. |
 | `stat` of a shared directory or file | the rest of a change that is in flight | The release rule. |
 | The lookup of a new name in a quiet shared Maildir's `tmp` | one trip outside the hub | One read in a few seconds does not pay for a retention. |
+| `flock` in an owned directory, now and then | 1 to 2 trips, in about 1 run of 30 with two programs on the mount, and up to half of east's with thirteen | Not explained. It may meet the return of the previous lock, which first commits the mount's other files. |
 
 A `mkdir` across shards returns when both intents are durable, and reads wait for the resolution. Answering the creator's reads from the intent was
 considered and not built. The new directory has no owner until the resolution applies, and recovery may propose that from another region, so the
