@@ -237,4 +237,20 @@ Each waited for Linux's mutex of renames between directories, which the workload
 before the slow disks. With all disks at 150 operations/s, the longest took 19.8 s, and in the second run 29.6 s. There, none of them
 returned for 13 s, until the disks recovered. So a single call can still pass 30 s under this load.
 
+## Runs with followers, hung disks and retained leases
+
+The same VMs, with the actual time of each fault. Twelve more mounts appended to, truncated and followed logs, updated locked counters, and saved
+files in twelve directories that every region read. No run lost a saved write, served stale data or granted a lock twice, and none was repeated to get a pass.
+
+| Commit | Faults | Operations | `kivo verify` | Reads of followers |
+|---|---|---|---|---|
+| `6202a39` | 13 | 2.49 million | the two renames above | 1 with zeros and 11 `EINTR` in 0.69 million, before the [fix](truncated-logs.md) |
+| `e441e6d` | 13 | 3.06 million | renames of 44 s, behind a [call to a hung disk](hung-disks.md#calls-between-nodes) | 2 with zeros and 12 `EINTR` in 0.91 million, before the fix |
+| `40438e7` | 13 | 2.36 million | 7 saves failed: their mounts stayed on a node with 1.5 s of delay until their write leases lapsed | 2.43 million, all intact |
+| `bf0836b` | 13 | 2.92 million | inconclusive: `names` timed out | 1 in 3.53 million changed to another record at a page boundary, probably across a truncation and an append |
+| `110418f`, with 17,600 returns of retained leases | 9 | 1.80 million | passed | 12 in 2.04 million failed with `EIO` when another region's partition healed, probably by [moved appends](../docs/write-leases.md#reading-unsaved-appends) |
+
+Filling a node's whole file system also refuses creates, which `full-volume` does not expect, so `e441e6d` failed that check too. Refused creates have unknown outcomes, and made the search
+on `bf0836b` time out. It passes if they count as having no effect. With retained leases, the slowest save after each of five losses of a region took 3.1 to 3.3 s.
+
 Several bugs of earlier runs showed only once in millions of operations, so rarer ones may remain.
