@@ -43,7 +43,8 @@ func (operation operation) needsSession() bool {
 	return operation.class != classLocal && operation.class != classRelease
 }
 
-// operations is indexed by opcode. The gaps are operations that the mount does not support.
+// operations is indexed by opcode. The gaps are operations that the mount does not support. A worker answers
+// those without leaving another one to read the device, so every method of [handler] needs an entry.
 var operations = [...]operation{
 	opcodeLookup:      {"lookup", classQuery},
 	2:                 {"forget", classLocal},
@@ -79,8 +80,10 @@ var operations = [...]operation{
 	opcodeCreate:      {"create", classMutation},
 	opcodeInterrupt:   {"interrupt", classLocal},
 	42:                {"batch_forget", classLocal},
+	43:                {"fallocate", classMutation},
 	opcodeReadDirPlus: {"readdirplus", classQuery},
 	45:                {"rename2", classMutation},
+	46:                {"lseek", classQuery},
 	opcodeSyncFS:      {"syncfs", classMutation},
 }
 
