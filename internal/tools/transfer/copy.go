@@ -84,6 +84,8 @@ func (t *transfer) resolveSources(ctx context.Context, paths []string) ([]operan
 			err = syscall.ENOENT
 		case source.entry.IsDirectory() && !t.IsRecursive:
 			err = errNotRecursive
+		case source.entry.isSpecial() && !t.IsRecursive:
+			err = errors.New("is a special file, whose data is not copied; --recursive copies the node")
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%q: %w", source.path, err)
@@ -163,9 +165,28 @@ func (t *transfer) checkCopies(ctx context.Context, sources []operand, items []i
 			err = errors.New("only one of the two is a directory")
 		case existing != nil && existing.IsDirectory() && t.DeletesExtras:
 			err = t.checkDeletion(ctx, sources[index], destination)
+		case existing != nil && existing.getType() != source.getType():
+			err = t.checkTypeChange(ctx, sources[index], existing, destination)
 		}
 		if err != nil {
 			return fmt.Errorf("%q to %q: %w", sources[index].path, parent.getPath(current.name), err)
+		}
+	}
+	return nil
+}
+
+// checkTypeChange precedes the replacement of the non-directory existing by one of another type.
+// It refuses what cp would write through, as for /dev/null and /dev/stdout.
+func (t *transfer) checkTypeChange(ctx context.Context, source operand, existing *entry, destination operand) error {
+	switch {
+	case existing.isSpecial():
+		return errors.New("the destination is a special file, which would be replaced and not written to")
+	case existing.getType() == syscall.S_IFLNK && existing == destination.entry && t.command == commandCopy && !t.IsExactDestination:
+		return errors.New("the destination is a symbolic link: name its target, or add -T to replace the link")
+	case source.entry.getType() == syscall.S_IFLNK:
+		// A link that cannot be followed does not lead to existing.
+		if followed, _ := t.followSymlinks(ctx, source); followed != nil && followed.id == existing.id {
+			return errors.New("the source is a symbolic link to the destination, whose data would be lost")
 		}
 	}
 	return nil

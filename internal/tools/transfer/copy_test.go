@@ -79,6 +79,8 @@ func TestCopyPlacesOperandsAsCpDoes(t *testing.T) {
 		require.NoError(t, f.copyPaths(recursive, f.getPath("tree"), "kivo:/site/renamed/"))
 		require.NoError(t, f.copyPaths(transfer.Options{}, f.getPath("symlink"), "kivo:/site/content/"))
 		require.NoError(t, f.copyPaths(transfer.Options{}, "kivo:/site/symlink", "kivo:/site/followed"))
+		require.NoError(t, f.writer.Symlink(t.Context(), "content", "/site/replaced"))
+		require.NoError(t, f.copyPaths(transfer.Options{IsExactDestination: true}, f.getPath("file"), "kivo:/site/replaced"))
 		types := map[string]uint32{}
 		for path, summary := range f.summarizeVolume("/site") {
 			types[path] = summary.Mode & syscall.S_IFMT
@@ -86,7 +88,7 @@ func TestCopyPlacesOperandsAsCpDoes(t *testing.T) {
 		require.Equal(t, map[string]uint32{
 			"": syscall.S_IFDIR, "/tree": syscall.S_IFDIR, "/tree/inner": syscall.S_IFREG, "/file": syscall.S_IFREG, "/symlink": syscall.S_IFLNK,
 			"/alias": syscall.S_IFLNK, "/content": syscall.S_IFDIR, "/content/inner": syscall.S_IFREG, "/content/symlink": syscall.S_IFREG,
-			"/renamed": syscall.S_IFDIR, "/renamed/inner": syscall.S_IFREG, "/followed": syscall.S_IFREG,
+			"/renamed": syscall.S_IFDIR, "/renamed/inner": syscall.S_IFREG, "/followed": syscall.S_IFREG, "/replaced": syscall.S_IFREG,
 		}, types)
 	})
 }
@@ -132,6 +134,9 @@ func TestBadOperandsChangeNothing(t *testing.T) {
 		f.writeFile("site/file", 1)
 		require.NoError(t, f.copyPaths(recursive, f.getPath("site"), "kivo:/"))
 		require.NoError(t, f.writer.Symlink(t.Context(), "/site/plugin", "/alias"))
+		require.NoError(t, f.writer.Symlink(t.Context(), "site/file", "/file-alias"))
+		require.NoError(t, syscall.Mkfifo(f.getPath("fifo"), 0o600))
+		require.NoError(t, os.Symlink("fifo", f.getPath("stdout")))
 		volumeBefore, localBefore := f.summarizeVolume("/"), f.summarizeSource()
 
 		for commandLine, expected := range map[string]string{
@@ -145,6 +150,12 @@ func TestBadOperandsChangeNothing(t *testing.T) {
 			"cp -r @/site kivo:/site/file":             "only one of the two is a directory",
 			"cp -r @/site @/new":                       "not in a Kivo mount",
 			"cp kivo:/site/file kivo:/site":            "the same file",
+			"cp -r kivo:/file-alias kivo:/site/file":   "link to the destination",
+			"sync kivo:/file-alias kivo:/site/file":    "link to the destination",
+			"cp kivo:/site/file @/fifo":                "is a special file",
+			"sync kivo:/site/file @/fifo":              "is a special file",
+			"cp @/fifo kivo:/site/file":                "is a special file",
+			"cp kivo:/site/file @/stdout":              "is a symbolic link",
 			"cp -r kivo:/site kivo:/alias/new":         "into itself",
 			"cp -r kivo:/ kivo:/new":                   "into itself",
 			"sync kivo:/site kivo:/site/plugin/..":     "the same file",

@@ -105,8 +105,9 @@ func (t *transfer) enterOperand(ctx context.Context, current *operand, access op
 	}
 	_, isLocal := current.parent.(*localDirectory)
 	hasSlash, isSymlink := strings.HasSuffix(current.path, "/"), current.entry.getType() == syscall.S_IFLNK
+	isFollowed := access == accessWrite && !t.IsExactDestination || access != accessRemove && hasSlash
 	switch {
-	case current.entry.IsDirectory() && isLocal, isSymlink && (access == accessWrite || access == accessRead && hasSlash):
+	case current.entry.IsDirectory() && isLocal, isSymlink && isFollowed:
 		opened, err := t.openPath(ctx, current.path, access != accessRead)
 		if isSymlink && !hasSlash && (isAbsent(err) || errors.Is(err, syscall.ENOTDIR)) {
 			return nil // The link itself is replaced.

@@ -25,6 +25,8 @@ type ConnectFunc func(ctx context.Context, location *mount.Location) (*client.Cl
 
 var errNoVolume = errors.New("not in a Kivo mount; write " + VolumePrefix + "/PATH for a path from the root of the configured volume")
 
+var errNoConnection = errors.New("cannot connect to the volume")
+
 func isInVolume(opened directory) bool {
 	local, isLocal := opened.(*localDirectory)
 	return !isLocal || local.isInVolume
@@ -55,7 +57,7 @@ func (t *transfer) newVolumeAccess(connection *client.Client) *volumeAccess {
 func (t *transfer) openVolumePath(ctx context.Context, path string) (*volumeDirectory, error) {
 	connection, err := t.Connect(ctx, nil)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", errNoConnection, err)
 	}
 	found, err := connection.Resolve(ctx, "/"+strings.TrimPrefix(path, VolumePrefix))
 	if err == nil && !found.IsDirectory() {

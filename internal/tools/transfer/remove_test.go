@@ -1,16 +1,28 @@
 package transfer_test
 
 import (
+	"context"
 	"io/fs"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount"
 	"github.com/kivane/kivo/internal/tools/transfer"
 )
 
 func (f *fixture) removePaths(options transfer.Options, paths ...string) error {
 	return transfer.Remove(f.t.Context(), paths, f.getOptions(options), &transfer.Progress{})
+}
+
+func TestForcedRemoveFailsWithoutItsConfigurationFile(t *testing.T) {
+	options := transfer.Options{IsRecursive: true, IgnoresMissing: true, Parallelism: 1}
+	options.Connect = func(context.Context, *mount.Location) (*client.Client, error) {
+		return nil, &fs.PathError{Op: "open", Path: "client.yaml", Err: syscall.ENOENT}
+	}
+	require.ErrorContains(t, transfer.Remove(t.Context(), []string{"kivo:/cache"}, options, &transfer.Progress{}), "client.yaml")
 }
 
 func TestRemoveDeletesExactlyItsOperands(t *testing.T) {

@@ -35,6 +35,11 @@ func (e *entry) getPath() string    { return e.parent.getPath(e.name) }
 func (e *entry) getType() uint32    { return e.Mode & syscall.S_IFMT }
 func (e *entry) isHardLinked() bool { return e.LinkCount > 1 && !e.IsDirectory() }
 
+// isSpecial reports whether the inode is a device node, a FIFO or a socket.
+func (e *entry) isSpecial() bool {
+	return !e.IsDirectory() && e.getType() != syscall.S_IFREG && e.getType() != syscall.S_IFLNK
+}
+
 func (e *entry) getDirectoryEntry() client.DirectoryEntry {
 	return client.DirectoryEntry{Name: e.name, Inode: e.Inode, Type: e.getType()}
 }
@@ -123,9 +128,9 @@ func (path displayPath) wrapError(operation, name string, err error) error {
 	return &fs.PathError{Op: operation, Path: path.getPath(name), Err: err}
 }
 
-// isAbsent reports whether err means that a name or an inode no longer exists.
+// isAbsent reports whether err means that a name or an inode no longer exists. A missing configuration file says nothing about that.
 func isAbsent(err error) bool {
-	return errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ESTALE)
+	return (errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ESTALE)) && !errors.Is(err, errNoConnection)
 }
 
 // describeSourceError returns errUnstable if the source has vanished.
