@@ -22,6 +22,9 @@ func (replica *Replica) observeWrites(entry *appliedEntry) {
 		}
 		switch change.Key.Kind {
 		case volume.KindListing:
+			if isFileAddition(entry.GetOperation().GetNamespace(), change.Key.Inode) {
+				replica.leasePolicy.RecordFileAddition(change.Key.Inode, entry.now)
+			}
 			replica.leasePolicy.RecordEntryChange(change.Key.Inode, volume.SessionID(entry.GetOperation().GetSession()), entry.now)
 			replica.leasePolicy.RecordWrite(change.Chain, entry.now)
 		case volume.KindInode:
@@ -52,6 +55,13 @@ func (replica *Replica) observeWrites(entry *appliedEntry) {
 			replica.leasePolicy.RecordWrite([]volume.InodeID{volume.InodeID(attributes.Inode)}, entry.now)
 		}
 	}
+}
+
+// isFileAddition reports whether operation, which changes the entries of directory, names a regular file there.
+func isFileAddition(operation *metapb.NamespaceOperation, directory volume.InodeID) bool {
+	return operation.GetWrite().GetCreate() != nil || slices.ContainsFunc(operation.GetTransaction().GetEntries(), func(step *metapb.EntryStep) bool {
+		return volume.InodeID(step.GetDirectory()) == directory && step.GetInode() != 0 && step.GetType() == syscall.S_IFREG
+	})
 }
 
 func (reply *responseBuilder) isSettled(attributes *metapb.Attributes) bool {

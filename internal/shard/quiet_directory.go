@@ -13,7 +13,7 @@ const maxListedInlineSize = 256 << 10
 // addQuietEntryCount lets the client decide whether to fetch all of directory, instead of more single names.
 func (attempt *readAttempt) addQuietEntryCount(directory volume.InodeID) {
 	replica := attempt.replica
-	if _, isQuiet := replica.leasePolicy.FindQuietSubtree([]volume.InodeID{directory}, attempt.now); !isQuiet {
+	if _, isQuiet := replica.leasePolicy.FindQuietSubtree([]volume.InodeID{directory}, attempt.now); !isQuiet || replica.leasePolicy.IsVolatile(directory, attempt.now) {
 		return
 	}
 	if count := namespace.GetEntryCount(replica.store, directory); count <= maxPageSizeWithInodes {

@@ -102,10 +102,14 @@ func (reply *responseBuilder) addInode(attributes *metapb.Attributes) *metapb.In
 	return fact
 }
 
-// offerListing subleases the listing of directory, unless the next write would recall it at once.
+// offerListing subleases the listing of directory, unless a write is likely to recall it. Every new name
+// waits for all holders, and for a whole term if one is dead. Only a client that uses the directory often is worth that.
 func (reply *responseBuilder) offerListing(directory volume.InodeID, isLeased *bool) bool {
-	key := volume.ListingKey(directory)
-	if reply.replica.leasePolicy.IsBusy(directory, reply.now) || namespace.IsBlocked(reply.replica.store, key) || !reply.offerLease(key, isLeased) {
+	key, leasePolicy := volume.ListingKey(directory), reply.replica.leasePolicy
+	if leasePolicy.IsBusy(directory, reply.now) || leasePolicy.IsVolatile(directory, reply.now) && !reply.IsDirectoryHot {
+		return false
+	}
+	if namespace.IsBlocked(reply.replica.store, key) || !reply.offerLease(key, isLeased) {
 		return false
 	}
 	reply.addListingDependencies(directory)

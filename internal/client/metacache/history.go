@@ -3,6 +3,7 @@ package metacache
 import (
 	"time"
 
+	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -15,6 +16,10 @@ const (
 	maxPauseDuration        = volume.SessionTerm
 	// changeDuration is how long after a change of a directory's entries the client expects to make another.
 	changeDuration = time.Minute
+	// requestCost is about the number of uncached permission checks that cost as much as one request.
+	requestCost = 8
+	// A directory is hot once the lack of its listing's lease has cost hotCost such checks since its entries last changed.
+	hotCost = 8 * requestCost
 )
 
 // directoryHistory is what the client has recently seen of a directory. It affects speed only, so recalls leave it alone.
@@ -32,6 +37,9 @@ type directoryHistory struct {
 	outdatedUseCount int
 	// refreshTime is when that count last reached its limit.
 	refreshTime time.Time
+	// unleasedCost is what the lack of the listing's lease has cost since a fact first had contentVersion.
+	unleasedCost   int
+	contentVersion uint64
 }
 
 // isBusy reports whether the kernel should cache no name of the directory. While this client changes an entry, its kernel
@@ -61,6 +69,15 @@ func (cache *Cache) useHistoryLocked(directory volume.InodeID) *directoryHistory
 	return cached.history
 }
 
+// observeDirectoryLocked makes each lease on a listing be earned anew, and between two changes of the entries.
+func (cache *Cache) observeDirectoryLocked(fact *metapb.InodeState) {
+	attributes := fact.GetAttributes()
+	cached, isCached := cache.entries.Peek(getHistoryKey(volume.InodeID(attributes.GetInode())))
+	if isCached && (fact.GetIsListingLeased() || cached.history.contentVersion != attributes.GetContentVersion()) {
+		cached.history.contentVersion, cached.history.unleasedCost = attributes.GetContentVersion(), 0
+	}
+}
+
 // RecordChange notes that this client changes an entry of directory.
 func (cache *Cache) RecordChange(directory volume.InodeID) {
 	cache.mu.Lock()
@@ -87,16 +104,27 @@ func (cache *Cache) RecordMiss(directory volume.InodeID, limit int) (isAtLimit b
 	return countUpTo(&cache.useHistoryLocked(directory).missCount, limit)
 }
 
-// RecordOutdatedUse is RecordMiss for a use of the directory's attributes without current times.
-// It counts none for busyDuration after it has reported true.
-func (cache *Cache) RecordOutdatedUse(directory volume.InodeID, limit int) (isAtLimit bool) {
+// RecordUnleasedRequest notes a request that a lease on the listing of directory would
+// have saved. It reports whether the directory is hot; see Request.is_directory_hot.
+func (cache *Cache) RecordUnleasedRequest(directory volume.InodeID) (isHot bool) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	history := cache.useHistoryLocked(directory)
-	if isAtLimit = time.Since(history.refreshTime) >= busyDuration && countUpTo(&history.outdatedUseCount, limit); isAtLimit {
-		history.refreshTime = time.Now()
+	history.unleasedCost += requestCost
+	return history.unleasedCost >= hotCost
+}
+
+// RecordOutdatedUse notes a use of the directory's attributes without current times. It reports
+// true once such uses have cost as much as a request, and then counts none of them for busyDuration.
+func (cache *Cache) RecordOutdatedUse(directory volume.InodeID) (isRefreshDue bool) {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	history, now := cache.useHistoryLocked(directory), time.Now()
+	history.unleasedCost++
+	if isRefreshDue = now.Sub(history.refreshTime) >= busyDuration && countUpTo(&history.outdatedUseCount, requestCost); isRefreshDue {
+		history.refreshTime = now
 	}
-	return isAtLimit
+	return isRefreshDue
 }
 
 func countUpTo(count *int, limit int) (isAtLimit bool) {

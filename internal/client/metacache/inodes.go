@@ -162,6 +162,9 @@ func (cache *Cache) installInodeLocked(fact *metapb.InodeState, origin Origin) {
 		}
 		installed.recallCount = cached.recallCount
 	}
+	if installed.inode.IsDirectory() {
+		cache.observeDirectoryLocked(fact)
+	}
 	if fact.GetIsBusy() {
 		cache.useHistoryLocked(key.Inode).recordBusy(time.Now())
 	}

@@ -18,7 +18,11 @@ type Page struct{ replies chan router.Reply }
 func (reader *Reader) StartPage(request *metapb.ReadDirectory) *Page {
 	reader.misses.Inc()
 	page, stamp := &Page{make(chan router.Reply, 1)}, reader.cache.NewStamp()
-	reader.send(newPageRequest(request), func(reply router.Reply) {
+	message := newPageRequest(request)
+	if len(request.GetAfterName()) == 0 {
+		message.IsDirectoryHot = reader.cache.RecordUnleasedRequest(volume.InodeID(request.GetDirectory()))
+	}
+	reader.send(message, func(reply router.Reply) {
 		reader.installPage(reply, stamp)
 		page.replies <- reply
 	})

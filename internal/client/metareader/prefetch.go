@@ -14,8 +14,6 @@ const (
 	// times and once for each entriesPerMiss entries, which bounds the leases that go unused.
 	minMissCount   = 2
 	entriesPerMiss = 16
-	// outdatedUsesPerRefresh is about the number of uncached permission checks that cost as much as one request.
-	outdatedUsesPerRefresh = 8
 )
 
 // PrefetchInode requests inode without waiting, unless it is cached with a grant.
@@ -28,8 +26,10 @@ func (reader *Reader) PrefetchInode(inode volume.InodeID) {
 // RecordOutdatedUse follows a use of a directory's attributes without current times, which no
 // kernel may cache. It asks for a lease on those of a directory in frequent use, without waiting.
 func (reader *Reader) RecordOutdatedUse(directory volume.InodeID) {
-	if reader.cache.RecordOutdatedUse(directory, outdatedUsesPerRefresh) {
-		reader.prefetch(volume.InodeKey(directory), (&Query{Inode: directory}).newRequest(), reader.install)
+	if reader.cache.RecordOutdatedUse(directory) {
+		request := (&Query{Inode: directory}).newRequest()
+		request.IsDirectoryHot = reader.cache.RecordUnleasedRequest(directory)
+		reader.prefetch(volume.InodeKey(directory), request, reader.install)
 	}
 }
 

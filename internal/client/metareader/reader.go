@@ -174,7 +174,11 @@ func (reader *Reader) GetInode(ctx context.Context, query Query) (view metacache
 }
 
 func (reader *Reader) fetchInode(ctx context.Context, query Query) (metacache.InodeView, error) {
-	response, stamp, err := reader.fetch(ctx, query.Inode, query.newRequest())
+	request := query.newRequest()
+	if cached, _ := reader.cache.GetInode(query.Inode); query.NeedsTimes && cached.LacksTimes() {
+		request.IsDirectoryHot = reader.cache.RecordUnleasedRequest(query.Inode)
+	}
+	response, stamp, err := reader.fetch(ctx, query.Inode, request)
 	if err != nil {
 		return metacache.InodeView{}, err
 	}

@@ -14,12 +14,14 @@ const (
 	quietPeriod = 3 * time.Second
 	// busyPeriod is the time within which two changes of a directory's entries make it busy.
 	busyPeriod = 2 * time.Second
+	// A directory is volatile while volatileBurstCount bursts of new files have begun within volatilePeriod.
+	volatileBurstCount, volatilePeriod = 3, 2 * time.Minute
 	// A directory is a queue after queueRemovalCount removals of names, until none follows for queuePeriod.
 	queueRemovalCount = 32
 	queuePeriod       = 5 * time.Second
 	// prefetchPeriod is the least time between two prefetches of one directory's subdirectories.
 	prefetchPeriod = 10 * time.Second
-	// historySize bounds the recalled keys that are remembered.
+	// historySize bounds the recalled keys, and the directories with bursts, that are remembered.
 	historySize = 16 << 10
 )
 
@@ -52,6 +54,9 @@ type entryChanges struct {
 	otherSessionTime time.Time
 }
 
+// burstTimes holds when the last bursts of new files in a directory began, oldest first. A burst begins with a file that finds it not busy.
+type burstTimes [volatileBurstCount]time.Time
+
 // removals is the current run of removals from one directory.
 type removals struct {
 	count    int
@@ -66,13 +71,16 @@ type Policy struct {
 	removals          map[volume.InodeID]removals
 	prefetchTimes     map[volume.InodeID]time.Time
 	cooldowns         *simplelru.LRU[volume.Key, cooldown]
+	bursts            *simplelru.LRU[volume.InodeID, burstTimes]
 }
 
 // NewPolicy returns a policy that has seen no writes.
 func NewPolicy() *Policy {
 	// NewLRU fails only for a size below 1.
 	cooldowns, _ := simplelru.NewLRU[volume.Key, cooldown](historySize, nil)
+	bursts, _ := simplelru.NewLRU[volume.InodeID, burstTimes](historySize, nil)
 	return &Policy{
+		bursts:            bursts,
 		subtreeWriteTimes: map[volume.InodeID]time.Time{},
 		entryChanges:      map[volume.InodeID]entryChanges{},
 		removals:          map[volume.InodeID]removals{},
@@ -96,6 +104,23 @@ func (policy *Policy) RecordEntryChange(directory volume.InodeID, session volume
 	}
 	changes.lastTime, changes.previousTime = now, changes.lastTime
 	policy.entryChanges[directory] = changes
+}
+
+// RecordFileAddition notes that a file gets a name in directory. It precedes the RecordEntryChange of that change.
+func (policy *Policy) RecordFileAddition(directory volume.InodeID, now time.Time) {
+	if policy.IsBusy(directory, now) {
+		return
+	}
+	// The second file of a burst does not find the directory busy either.
+	if times, _ := policy.bursts.Peek(directory); now.Sub(times[volatileBurstCount-1]) >= busyPeriod {
+		policy.bursts.Add(directory, burstTimes(append(times[1:], now)))
+	}
+}
+
+// IsVolatile reports whether files are added to directory again and again after pauses, as in a directory of uploads.
+func (policy *Policy) IsVolatile(directory volume.InodeID, now time.Time) bool {
+	times, _ := policy.bursts.Peek(directory)
+	return now.Sub(times[0]) < volatilePeriod
 }
 
 // RecordRemoval notes that a name of directory was unlinked or renamed away.

@@ -54,3 +54,17 @@ func TestDirectoryIsBusyAfterTwoRecentChanges(t *testing.T) {
 	require.True(t, policy.IsChangedByOthers(1, 8, startTime))
 	require.False(t, policy.IsBusy(1, startTime.Add(time.Minute)))
 }
+
+func TestDirectoryIsVolatileWhileChangesRecurAfterPauses(t *testing.T) {
+	for interval, expected := range map[time.Duration]bool{time.Millisecond: false, 1500 * time.Millisecond: true, 30 * time.Second: true, 5 * time.Minute: false} {
+		policy, now := lease.NewPolicy(), startTime
+		for range 10_000 {
+			now = now.Add(interval)
+			policy.Prune(now)
+			policy.RecordFileAddition(1, now)
+			policy.RecordEntryChange(1, 7, now)
+		}
+		require.Equal(t, expected, policy.IsVolatile(1, now.Add(10*time.Second)), "a change every %v", interval)
+		require.False(t, policy.IsVolatile(1, now.Add(2*time.Minute)), "a change every %v", interval)
+	}
+}
