@@ -41,6 +41,8 @@ type directoryScan struct {
 	startIndex uint64
 	// nextPage is requested ahead once the caller has read beyond the first page.
 	nextPage *metareader.Page
+	// remainder holds all entries after the page, if a difference has yielded the whole listing.
+	remainder []metacache.ListingEntry
 }
 
 // OpenDirectory starts a listing. It never waits.
@@ -127,33 +129,41 @@ func (listing *Listing) startScan(ctx context.Context, afterName string) error {
 // loadNextPage prefers a cached listing. A lease proves that one current, so it may follow any page.
 func (listing *Listing) loadNextPage(ctx context.Context, withAttributes bool) error {
 	scan := listing.scan
+	if len(scan.remainder) > 0 {
+		scan.remainder = scan.setFirstPageOf(scan.remainder)
+		return nil
+	}
 	cached, isCached := listing.inodes.cache.GetListing(listing.directory, withAttributes)
 	if !isCached || scan.nextPage != nil {
 		return listing.fetchPage(ctx, withAttributes)
 	}
-	cached = cached[sort.Search(len(cached), func(index int) bool { return cached[index].Name > scan.lastName }):]
-	count := min(len(cached), firstPageEntryCount)
-	scan.setPage(cached[:count], count == len(cached))
+	scan.setFirstPageOf(cached[sort.Search(len(cached), func(index int) bool { return cached[index].Name > scan.lastName }):])
 	return nil
 }
 
-// requestPage asks for the page after the current one.
-func (listing *Listing) requestPage(withAttributes bool) *metareader.Page {
+// requestPage asks for the page after the current one, or for the difference from base.
+func (listing *Listing) requestPage(base metacache.ListingBase, withAttributes bool) *metareader.Page {
 	scan := listing.scan
 	return listing.inodes.metadata.StartPage(&metapb.ReadDirectory{
-		Directory:  uint64(listing.directory),
-		AfterName:  []byte(scan.lastName),
-		Limit:      uint32(min(scan.pageStart+uint64(len(scan.page))+firstPageEntryCount, maxPageEntryCount)),
-		StartIndex: scan.startIndex,
-		WithInodes: withAttributes,
+		Directory:    uint64(listing.directory),
+		AfterName:    []byte(scan.lastName),
+		Limit:        uint32(min(scan.pageStart+uint64(len(scan.page))+firstPageEntryCount, maxPageEntryCount)),
+		StartIndex:   scan.startIndex,
+		WithInodes:   withAttributes,
+		BaseIndex:    base.Index,
+		IsBaseLeased: base.IsLeased,
 	})
 }
 
 func (listing *Listing) fetchPage(ctx context.Context, withAttributes bool) error {
 	scan, cache := listing.scan, listing.inodes.cache
+	var base metacache.ListingBase
+	if scan.lastName == "" {
+		base = cache.GetListingBase(listing.directory, withAttributes)
+	}
 	requested := scan.nextPage
 	if requested == nil {
-		requested = listing.requestPage(withAttributes)
+		requested = listing.requestPage(base, withAttributes)
 	}
 	scan.nextPage = nil
 	response, err := requested.Wait(ctx)
@@ -167,16 +177,30 @@ func (listing *Listing) fetchPage(ctx context.Context, withAttributes bool) erro
 			listing.inodes.metadata.PrefetchInode(inode)
 		}
 	}
+	if response.GetIsDifference() {
+		entries = base.Apply(entries)
+	}
 	cache.StoreListingPage(listing.directory, metacache.ListingPage{
-		ContentVersion: metacache.GetListedVersion(response, listing.directory),
-		AfterName:      scan.lastName, Entries: entries, IsEnd: response.GetIsEndOfDirectory(), HasInodes: withAttributes,
+		ContentVersion: metacache.GetListedVersion(response, listing.directory), Index: response.GetIndex(),
+		AfterName: scan.lastName, Entries: entries, IsEnd: response.GetIsEndOfDirectory(), HasInodes: withAttributes,
 	})
 	scan.startIndex = cmp.Or(scan.startIndex, response.GetIndex())
+	if response.GetIsDifference() {
+		scan.remainder = scan.setFirstPageOf(entries)
+		return nil
+	}
 	scan.setPage(entries, response.GetIsEndOfDirectory())
 	if scan.pageStart > 0 && !scan.isEnd {
-		scan.nextPage = listing.requestPage(withAttributes)
+		scan.nextPage = listing.requestPage(metacache.ListingBase{}, withAttributes)
 	}
 	return nil
+}
+
+// setFirstPageOf takes the next page from entries, which reach the end of the directory, and returns the others.
+func (scan *directoryScan) setFirstPageOf(entries []metacache.ListingEntry) (remainder []metacache.ListingEntry) {
+	count := min(len(entries), firstPageEntryCount)
+	scan.setPage(entries[:count], count == len(entries))
+	return entries[count:]
 }
 
 func (scan *directoryScan) setPage(entries []metacache.ListingEntry, isEnd bool) {

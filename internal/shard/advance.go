@@ -100,6 +100,7 @@ func (replica *Replica) pruneTables(now time.Time) {
 		replica.leasePolicy.Prune(now)
 		replica.report.prune(now)
 		replica.queues.prune(replica.leasePolicy)
+		replica.listingHistories.prune(now)
 	}
 	if tickCount%ticksPerRelinquish == 0 {
 		replica.relinquishExcessLeases(now)

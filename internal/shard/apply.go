@@ -98,7 +98,7 @@ func (replica *Replica) processOutcome(entry *appliedEntry) {
 		replica.recallChanges(entry)
 		replica.release.trackChanges(entry)
 		replica.observeWrites(entry)
-		replica.queues.recordChanges(entry.Changes)
+		replica.listingHistories.recordChanges(entry.Changes, entry.index)
 	}
 	if len(entry.Changes) > 0 && replica.migration != nil {
 		replica.migration.countWrite(replica.state, entry)

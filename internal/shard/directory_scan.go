@@ -25,6 +25,9 @@ type directoryScan struct {
 // startScan follows the client's lookups if the page that answers request was to carry attributes, and lacks many.
 func (attempt *readAttempt) startScan(request *metapb.ReadDirectory) {
 	directory, missingCount := volume.InodeID(request.Directory), len(attempt.response.Names)-len(attempt.response.Inodes)
+	if attempt.response.IsDifference && !request.IsBaseLeased {
+		missingCount = int(min(namespace.GetEntryCount(attempt.replica.store, directory), maxPageSizeWithInodes))
+	}
 	if !request.WithInodes || missingCount < maxUnsettledCount || attempt.replica.leasePolicy.IsQueue(directory) {
 		return
 	}

@@ -35,22 +35,16 @@ func (attempt *readAttempt) readDirectory(request *metapb.ReadDirectory) syscall
 	if !isFound {
 		return syscall.ESTALE
 	}
-	limit := maxPageSize
-	if isLeasingEntries {
-		limit = maxPageSizeWithInodes
+	var history *listingHistory
+	if isBusy || isQueue || replica.leasePolicy.IsVolatile(directory, attempt.now) {
+		history = replica.listingHistories.use(directory, replica.appliedIndex, attempt.now)
 	}
-	if request.Limit != 0 {
-		limit = min(limit, int(request.Limit))
+	// A difference leases only the changed entries. Full pages of a busy directory would add few others.
+	if isLeasingEntries && !isBusy && !request.IsBaseLeased || !attempt.addDifference(request, history) {
+		if errno := attempt.addPage(request, history, isLeasingEntries); errno != 0 {
+			return errno
+		}
 	}
-	readPage := replica.readPage
-	if isQueue {
-		readPage = replica.readQueuePage
-	}
-	names, isEnd, errno := readPage(directory, string(request.AfterName), limit)
-	if errno != 0 {
-		return errno
-	}
-	attempt.response.Names, attempt.response.IsEndOfDirectory = names, isEnd
 	if fact := attempt.addInode(attributes); namespace.IsBlocked(replica.store, volume.InodeKey(directory)) {
 		// Only a later page gets here without waiting for the intent.
 		fact.IsLeased = false
@@ -64,6 +58,49 @@ func (attempt *readAttempt) readDirectory(request *metapb.ReadDirectory) syscall
 	return 0
 }
 
+func (attempt *readAttempt) addPage(request *metapb.ReadDirectory, history *listingHistory, isLeasingEntries bool) (errno syscall.Errno) {
+	replica, response := attempt.replica, attempt.response
+	directory, afterName, limit := volume.InodeID(request.Directory), string(request.AfterName), maxPageSize
+	if isLeasingEntries {
+		limit = maxPageSizeWithInodes
+	}
+	if request.Limit != 0 {
+		limit = min(limit, int(request.Limit))
+	}
+	if replica.leasePolicy.IsQueue(directory) {
+		response.Names, response.IsEndOfDirectory, errno = replica.readQueuePage(directory, history, afterName, limit)
+	} else {
+		response.Names, response.IsEndOfDirectory, errno = replica.readPage(directory, afterName, limit)
+	}
+	return errno
+}
+
+// addDifference answers with the names that have changed since the client's last listing, and reports whether it could.
+// The answer depends on the same keys as a first page, and is the whole listing of one state.
+func (attempt *readAttempt) addDifference(request *metapb.ReadDirectory, history *listingHistory) bool {
+	replica, directory := attempt.replica, volume.InodeID(request.Directory)
+	// A base from another replica may be ahead of this one.
+	if request.BaseIndex == 0 || request.BaseIndex > replica.appliedIndex || len(request.AfterName) > 0 {
+		return false
+	}
+	names, isKnown := history.listChangedNames(request.BaseIndex)
+	if !isKnown || uint64(len(names)) >= min(maxPageSize, namespace.GetEntryCount(replica.store, directory)) {
+		return false
+	}
+	attempt.response.Names, attempt.response.IsDifference, attempt.response.IsEndOfDirectory = replica.readNames(directory, names), true, true
+	return true
+}
+
+// readNames returns the state of each valid one of names, present or absent.
+func (replica *Replica) readNames(directory volume.InodeID, names []string) (facts []*metapb.NameState) {
+	for _, name := range names {
+		if entry, errno := namespace.Lookup(replica.store, directory, name); errno == 0 {
+			facts = append(facts, &metapb.NameState{Directory: uint64(directory), Entry: entry})
+		}
+	}
+	return facts
+}
+
 // leaseListedEntries leases the names and inodes of a page, so that the stat calls of `ls -l` need no request.
 // The new files of a busy directory are left out. Each lease would make a claim wait for every mount that listed them.
 func (attempt *readAttempt) leaseListedEntries(isBusy bool) {
@@ -71,6 +108,9 @@ func (attempt *readAttempt) leaseListedEntries(isBusy bool) {
 	hasBlockedKeys, unsettledCount := namespace.HasBlockedKeys(store), 0
 	for _, fact := range attempt.response.Names {
 		inode := volume.InodeID(fact.Entry.Inode)
+		if inode == 0 {
+			continue
+		}
 		nameKey := volume.NameKey(volume.InodeID(fact.Directory), string(fact.Entry.Name))
 		attributes, isLocal := namespace.GetAttributes(store, inode)
 		if isBusy && (!isLocal || !attempt.isSettled(attributes)) {

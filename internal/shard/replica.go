@@ -93,6 +93,7 @@ type Replica struct {
 	attachments         map[volume.SessionID][]*Attachment
 	irrevocableWrites   irrevocableWrites
 	revalidations       []*revalidation
+	listingHistories    listingHistories
 	queues              queueListings
 	// migration is nil unless the replica led at the last round of the ownership policy.
 	migration *migrationPlanner
@@ -133,7 +134,7 @@ func (replica *Replica) Restore(state *shardstate.State, store *kv.Cache, applie
 	replica.now = now
 	replica.release.restore(replica.appliedIndex, appliedIndex)
 	replica.state, replica.store, replica.appliedIndex = state, store, appliedIndex
-	replica.queues = queueListings{}
+	replica.queues, replica.listingHistories = queueListings{}, newListingHistories()
 	replica.refreshResidentRanges()
 	replica.regionLease.restartTimers(now)
 	// The snapshot does not say which keys changed.

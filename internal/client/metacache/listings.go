@@ -42,10 +42,16 @@ type ListingEntry struct {
 // Size returns the memory of the entry, in bytes.
 func (entry ListingEntry) Size() int64 { return listingEntryOverhead + int64(len(entry.Name)) }
 
+func compareNames(left, right ListingEntry) int { return strings.Compare(left.Name, right.Name) }
+
 type listing struct {
 	contentVersion uint64
-	entries        []ListingEntry
-	hasInodes      bool
+	// isMixed is set if the pages are of several versions. No lease then proves the entries current.
+	isMixed bool
+	// index is the log index of the oldest page. Each name that has not changed since is as in entries.
+	index     uint64
+	entries   []ListingEntry
+	hasInodes bool
 	// Until isComplete, entries are the pages so far, and size is their memory.
 	isComplete bool
 	size       int64
@@ -57,26 +63,29 @@ func (cache *Cache) MaxListingSize() int64 { return cache.capacity / 8 }
 // ListingPage is the entries that follow AfterName in one version of a directory.
 type ListingPage struct {
 	ContentVersion uint64
-	AfterName      string
-	Entries        []ListingEntry
-	IsEnd          bool
+	// Index is the log index that the page reflects.
+	Index     uint64
+	AfterName string
+	Entries   []ListingEntry
+	IsEnd     bool
 	// HasInodes says that the inodes of the entries were fetched with them.
 	HasInodes bool
 }
 
-// StoreListingPage collects the pages of directory, as long as they are consecutive and of one version.
+// StoreListingPage collects the pages of directory, as long as they are consecutive.
 // An unfinished listing is part of the cache, so all scans of a directory share one and the capacity bounds them.
 func (cache *Cache) StoreListingPage(directory volume.InodeID, page ListingPage) {
 	key := volume.ListingKey(directory)
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	collected := &listing{contentVersion: page.ContentVersion, hasInodes: page.HasInodes}
+	collected := &listing{contentVersion: page.ContentVersion, index: page.Index, hasInodes: page.HasInodes}
 	if page.AfterName != "" {
 		cached, isCached := cache.entries.Peek(key)
 		if !isCached || !cached.listing.isContinuedBy(page) {
 			return
 		}
 		collected = cached.listing
+		collected.index, collected.isMixed = min(collected.index, page.Index), collected.isMixed || collected.contentVersion != page.ContentVersion
 	}
 	for _, listed := range page.Entries {
 		collected.size += listed.Size()
@@ -91,7 +100,7 @@ func (cache *Cache) StoreListingPage(directory volume.InodeID, page ListingPage)
 
 func (collected *listing) isContinuedBy(page ListingPage) bool {
 	count := len(collected.entries)
-	return !collected.isComplete && collected.contentVersion == page.ContentVersion && count > 0 && collected.entries[count-1].Name == page.AfterName
+	return !collected.isComplete && count > 0 && collected.entries[count-1].Name == page.AfterName
 }
 
 // GetListing returns the immutable entries of directory if a lease proves them current. With needsInodes
@@ -106,13 +115,43 @@ func (cache *Cache) GetListing(directory volume.InodeID, needsInodes bool) ([]Li
 	return current.entries, true
 }
 
+// ListingBase is an earlier listing, to which a replica can send the difference.
+type ListingBase struct {
+	// Index is 0 if there is none.
+	Index uint64
+	// IsLeased is set if each name has a lease.
+	IsLeased bool
+	entries  []ListingEntry
+}
+
+// GetListingBase returns the last complete listing of directory, however old. needsInodes is as in GetListing.
+func (cache *Cache) GetListingBase(directory volume.InodeID, needsInodes bool) ListingBase {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	cached, isCached := cache.entries.Get(volume.ListingKey(directory))
+	if !isCached || !cached.listing.isComplete || needsInodes && !cached.listing.hasInodes {
+		return ListingBase{}
+	}
+	isUnleased := func(listed ListingEntry) bool {
+		name, isCached := cache.entries.Peek(volume.NameKey(directory, listed.Name))
+		return !isCached || name.origin.Lease == nil || name.origin.Lease.IsVoid()
+	}
+	entries := cached.listing.entries
+	return ListingBase{Index: cached.listing.index, IsLeased: needsInodes && !slices.ContainsFunc(entries, isUnleased), entries: entries}
+}
+
+// Apply returns all entries of the directory, given the difference from base.
+func (base ListingBase) Apply(difference []ListingEntry) []ListingEntry {
+	return metapb.ApplyDifference(base.entries, difference, compareNames, func(listed ListingEntry) bool { return listed.Inode != 0 })
+}
+
 func (cache *Cache) getLeasedListingLocked(directory volume.InodeID) *listing {
 	inode, isCached := cache.entries.Get(volume.InodeKey(directory))
 	if !isCached || getExpiry(inode.listingLease).IsZero() {
 		return nil
 	}
 	cached, isCached := cache.entries.Get(volume.ListingKey(directory))
-	if !isCached || !cached.listing.isComplete || cached.listing.contentVersion != inode.inode.Attributes.GetContentVersion() {
+	if !isCached || !cached.listing.isComplete || cached.listing.isMixed || cached.listing.contentVersion != inode.inode.Attributes.GetContentVersion() {
 		return nil
 	}
 	return cached.listing
@@ -127,9 +166,7 @@ func (cache *Cache) ProveAbsence(key volume.Key) (previousTime time.Time, isAbse
 	if current == nil {
 		return time.Time{}, false
 	}
-	if _, isListed := slices.BinarySearchFunc(current.entries, key.Name, func(listed ListingEntry, name string) int {
-		return strings.Compare(listed.Name, name)
-	}); isListed {
+	if _, isListed := slices.BinarySearchFunc(current.entries, ListingEntry{Name: key.Name}, compareNames); isListed {
 		return time.Time{}, false
 	}
 	cached, isCached := cache.entries.Peek(key)

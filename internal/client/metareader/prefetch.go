@@ -43,7 +43,8 @@ func (reader *Reader) recordMiss(directory volume.InodeID, entryCount int) {
 		reader.installPage(reply, stamp)
 		if page := reply.Response; page.GetIsEndOfDirectory() {
 			reader.cache.StoreListingPage(directory, metacache.ListingPage{
-				ContentVersion: metacache.GetListedVersion(page, directory), Entries: metacache.NewListingEntries(page), IsEnd: true, HasInodes: true,
+				ContentVersion: metacache.GetListedVersion(page, directory), Index: page.GetIndex(),
+				Entries: metacache.NewListingEntries(page), IsEnd: true, HasInodes: true,
 			})
 		}
 	})
