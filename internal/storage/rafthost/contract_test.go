@@ -86,6 +86,30 @@ func TestReplicaCampaignsWhileItAppliesABacklog(t *testing.T) {
 	})
 }
 
+// A transfer that waits for a sender slot must end when a later one supersedes it, and the later one must catch the follower up.
+func TestFollowerCatchesUpAfterASupersededSnapshotTransfer(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
+		cluster.fallBehind()
+		host := cluster.getHost(east)
+		for range maxSnapshotSenderCount {
+			host.snapshotSenders <- struct{}{}
+			cluster.getHost(west).snapshotSenders <- struct{}{}
+		}
+		getStartedCount := func() float64 { return testutil.ToFloat64(host.metrics.startedSnapshots) }
+		cluster.heal()
+		cluster.waitUntil("the first transfer starts", func() bool { return getStartedCount() == 1 })
+		// East is in the hub, so it leads again.
+		cluster.sendTimeoutNow(east, west)
+		cluster.waitUntil("the second transfer starts", func() bool { return getStartedCount() >= 2 })
+		time.Sleep(5 * time.Second)
+		require.EqualValues(t, 2, getStartedCount())
+		cluster.runOnLoop(east, func() { assert.Len(t, host.transfers, 1) })
+		<-host.snapshotSenders
+		cluster.verifyReplicas()
+		require.EqualValues(t, 1, testutil.ToFloat64(host.metrics.sentSnapshots))
+	})
+}
+
 // A restarted follower applies its log again from its last flush, which may be below the start of the leader's log.
 func TestFollowerThatReplaysItsLogGetsNoSnapshot(t *testing.T) {
 	keepStateUnflushed := func(config *Config) {
