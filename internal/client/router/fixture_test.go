@@ -26,6 +26,9 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
+// grantedDuration is the lease from a replica without a stall.
+const grantedDuration = 2700 * time.Millisecond
+
 type fault int
 
 const (
@@ -68,6 +71,10 @@ type fakeNode struct {
 	epoch uint64
 	// holdsResponses leaves requests unanswered while heartbeats continue.
 	holdsResponses bool
+	// delay precedes the reply to each frame.
+	delay time.Duration
+	// leaseEnd is the end of the region lease of a stalled replica.
+	leaseEnd time.Time
 	// prefix precedes the next response.
 	prefix          []*metapb.ServerMessage
 	operations      []*metapb.Operation
@@ -130,7 +137,7 @@ func (f *fixture) locked(action func()) {
 func (f *fixture) setFault(fault fault, regions ...int) {
 	f.locked(func() {
 		for _, region := range regions {
-			f.nodes[region].fault = fault
+			f.nodes[region].fault, f.nodes[region].leaseEnd = fault, time.Now().Add(minHealthyLease)
 		}
 	})
 }
@@ -153,6 +160,14 @@ func (f *fixture) OnLeaseRenewed(*Lease)               {}
 func (f *fixture) OnLeaseVoided(lease *Lease)          { f.record("void shard %d", lease.Shard()) }
 func (f *fixture) OnLockEvent(event *metapb.LockEvent) { f.record("lock event %d", event.GetInode()) }
 func (f *fixture) OnSessionEnded(session *Session)     { f.record("end %d", session.ID()) }
+
+func (f *fixture) setDelay(delay time.Duration, regions ...int) {
+	f.locked(func() {
+		for _, region := range regions {
+			f.nodes[region].delay = delay
+		}
+	})
+}
 
 // read returns the region that answered, and the lease of its answer.
 func (f *fixture) read() (region int, lease *Lease) {
@@ -227,7 +242,11 @@ func (node *fakeNode) Attach(stream metapb.Metadata_AttachServer) error {
 		}
 		session = max(session, frame.GetAttach().GetSession())
 		reply := &metapb.ServerFrame{}
-		node.fixture.locked(func() { reply.Messages = node.answerFrame(session, frame) })
+		var delay time.Duration
+		node.fixture.locked(func() { reply.Messages, delay = node.answerFrame(session, frame), node.delay })
+		if err := wait.Sleep(stream.Context(), delay); err != nil {
+			return err
+		}
 		if err := stream.Send(reply); err != nil {
 			return err
 		}
@@ -256,7 +275,11 @@ func (node *fakeNode) answerFrame(session uint64, frame *metapb.ClientFrame) (me
 		node.hasSeenDetach = heartbeat.GetIsDetaching()
 		reply := &metapb.HeartbeatReply{Id: heartbeat.GetId()}
 		if node.fault != faultNoReplica {
-			reply.Leases = []*metapb.ShardLease{{Epoch: node.epoch, DurationNanoseconds: int64(2 * time.Second), IsStalled: node.fault == faultStalled}}
+			duration := grantedDuration
+			if node.fault == faultStalled {
+				duration = max(0, time.Until(node.leaseEnd))
+			}
+			reply.Leases = []*metapb.ShardLease{{Epoch: node.epoch, DurationNanoseconds: int64(duration), IsStalled: node.fault == faultStalled}}
 		}
 		messages = append(messages, &metapb.ServerMessage{Kind: &metapb.ServerMessage_HeartbeatReply{HeartbeatReply: reply}})
 	}

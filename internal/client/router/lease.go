@@ -22,6 +22,8 @@ type Lease struct {
 	origin time.Time
 	// expiry is in nanoseconds after origin. Writers hold the session's mutex.
 	expiry atomic.Int64
+	// writeLeaseCount counts the write leases that end with this lease and have not been returned.
+	writeLeaseCount atomic.Int64
 }
 
 // NewLease returns a Lease of shard that is valid for duration from now.
@@ -51,6 +53,16 @@ func (lease *Lease) IsValid() bool { return lease.Remaining() > 0 }
 
 // IsVoid reports whether the lease has ended permanently.
 func (lease *Lease) IsVoid() bool { return lease == nil || lease.expiry.Load() == voidExpiry }
+
+// AddWriteLeases adds delta to the number of write leases that end with lease, which may be nil.
+// While there are any, the shard leaves a failing replica before the lease ends.
+func (lease *Lease) AddWriteLeases(delta int64) {
+	if lease != nil {
+		lease.writeLeaseCount.Add(delta)
+	}
+}
+
+func (lease *Lease) hasWriteLeases() bool { return lease != nil && lease.writeLeaseCount.Load() > 0 }
 
 func (lease *Lease) extend(expiry time.Time) {
 	if offset := int64(expiry.Sub(lease.origin)); offset > lease.expiry.Load() {

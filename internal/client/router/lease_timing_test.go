@@ -12,7 +12,7 @@ import (
 func TestLeaseIsCountedFromTheSendTimeOfItsHeartbeat(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		// The reply arrives between two ticks. A simultaneous tick could send the next heartbeat, which renews the lease too.
-		const grantedDuration, replyDelay = 2 * time.Second, 2*tickInterval + tickInterval/4
+		const replyDelay = 2*tickInterval + tickInterval/4
 		_, lease := f.read()
 		time.Sleep(time.Second)
 		f.setFault(faultSilent, 0)

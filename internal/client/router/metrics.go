@@ -9,6 +9,7 @@ type metrics struct {
 	sessionsOpened prometheus.Counter
 	requests       prometheus.Counter
 	resends        prometheus.Counter
+	moves          prometheus.Counter
 	remoteShards   prometheus.Gauge
 }
 
@@ -23,6 +24,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}),
 		resends: factory.NewCounter(prometheus.CounterOpts{
 			Name: "kivo_client_metadata_resends_total", Help: "Requests sent again after a refusal or a change of replica.",
+		}),
+		moves: factory.NewCounter(prometheus.CounterOpts{
+			Name: "kivo_client_shard_moves_total", Help: "Times that a shard changed to another node's replica.",
 		}),
 		remoteShards: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "kivo_client_remote_shards", Help: "Shards that this client reaches through another region's replica.",

@@ -17,9 +17,10 @@ func TestSlowOrRefusingReplicaKeepsItsClients(t *testing.T) {
 		duration       time.Duration
 		maxResendCount float64
 	}{
-		"silent": {faultSilent, (minFailureTickCount - 1) * tickInterval, 0},
+		"silent":  {faultSilent, grantedDuration, 0},
+		"stalled": {faultStalled, minHealthyLease - tickInterval, 0},
 		// Without backoff there would be one resend per tick.
-		"refusing": {faultRefusing, (refusalTickCount - 2) * tickInterval, refusalTickCount - 8},
+		"refusing": {faultRefusing, time.Minute, float64(time.Minute / tickInterval / 2)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
@@ -27,11 +28,60 @@ func TestSlowOrRefusingReplicaKeepsItsClients(t *testing.T) {
 				synctest.Wait()
 				f.setFault(test.fault, 0)
 				time.AfterFunc(test.duration, func() { f.setFault(faultNone, 0) })
+				if test.fault == faultStalled {
+					time.Sleep(volume.SessionTerm)
+				}
 				region, _ := f.read()
 				require.Zero(t, region)
 				require.False(t, lease.IsVoid())
 				require.LessOrEqual(t, testutil.ToFloat64(f.router.metrics.resends), test.maxResendCount)
 			})
+		})
+	}
+}
+
+func TestLateHeartbeatsMoveAShardOnlyIfItsLeaseEnds(t *testing.T) {
+	for name, test := range map[string]struct {
+		delay          time.Duration
+		regions        []int
+		isMoveExpected bool
+	}{
+		"the lease lasts":    {time.Second, []int{0}, false},
+		"the lease ends":     {2 * time.Second, []int{0}, true},
+		"all nodes are late": {1500 * time.Millisecond, []int{0, 1, 2}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				_, lease := f.read()
+				synctest.Wait()
+				f.setDelay(test.delay, test.regions...)
+				time.Sleep(time.Minute)
+				require.Equal(t, test.isMoveExpected, lease.IsVoid())
+				require.LessOrEqual(t, testutil.ToFloat64(f.router.metrics.moves), 1.0, "the shard does not return to a late node")
+			})
+		})
+	}
+}
+
+func TestShardWithWriteLeasesMovesBeforeItsLeaseEnds(t *testing.T) {
+	for name, injectFault := range map[string]func(f *fixture){
+		"silent":  func(f *fixture) { f.setFault(faultSilent, 0) },
+		"stalled": func(f *fixture) { f.setFault(faultStalled, 0) },
+		"late":    func(f *fixture) { f.setDelay(1500*time.Millisecond, 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			for phase := range maxHeartbeatTickCount {
+				runWithFixture(t, func(t *testing.T, f *fixture) {
+					_, lease := f.read()
+					lease.AddWriteLeases(1)
+					time.Sleep(time.Duration(phase)*tickInterval + tickInterval/2)
+					injectFault(f)
+					for start := time.Now(); !lease.IsVoid(); time.Sleep(tickInterval) {
+						require.Greater(t, lease.Remaining(), tickInterval)
+						require.Less(t, time.Since(start), volume.SessionTerm)
+					}
+				})
+			}
 		})
 	}
 }

@@ -206,7 +206,6 @@ func (session *Session) matchResponseLocked(stream *stream, response *metapb.Res
 		stream.healthCheckTick = session.mu.tick
 		return nil, Reply{}
 	}
-	route.clearRefusals()
 	session.removeRequestLocked(request)
 	if response.GetStatus() != metapb.Status_STATUS_OK {
 		return request, Reply{Err: fmt.Errorf("%w: %s", ErrInvalidRequest, response.GetMessage())}

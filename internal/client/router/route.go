@@ -1,7 +1,6 @@
 package router
 
 import (
-	"cmp"
 	"container/list"
 	"math/rand/v2"
 	"slices"
@@ -21,6 +20,8 @@ type route struct {
 	// isActive is set by the first request.
 	isActive bool
 	stream   *stream
+	// node is that of the last stream.
+	node *clusterpb.Node
 	// moveTick is when stream was chosen.
 	moveTick uint64
 	// lease belongs to stream.
@@ -33,8 +34,6 @@ type route struct {
 	resendTick         uint64
 	// resendCount counts the resends since the route last had no unanswered request.
 	resendCount int
-	// firstRefusalTick and lastRefusalTick span the refusals since the last answer. Both are 0 if there is none.
-	firstRefusalTick, lastRefusalTick uint64
 }
 
 func (route *route) listRequests() []*request {
@@ -47,20 +46,12 @@ func (route *route) listRequests() []*request {
 
 // recordRefusal schedules the resend after a random delay, whose limit doubles with each resend.
 func (route *route) recordRefusal(tick uint64) {
-	route.firstRefusalTick, route.lastRefusalTick = cmp.Or(route.firstRefusalTick, tick), tick
 	if !route.hasRefusedRequests {
 		route.hasRefusedRequests = true
 		route.resendTick = tick + 1 + rand.Uint64N(1<<min(route.resendCount, maxResendExponent))
 		route.resendCount++
 	}
 }
-
-// isRefused reports whether the replica has refused every request for too long.
-func (route *route) isRefused() bool {
-	return route.lastRefusalTick-route.firstRefusalTick >= refusalTickCount
-}
-
-func (route *route) clearRefusals() { route.firstRefusalTick, route.lastRefusalTick = 0, 0 }
 
 // isWaiting reports whether a request has been unanswered for a whole tick.
 func (route *route) isWaiting(tick uint64) bool {
@@ -95,14 +86,13 @@ func (session *Session) handleTick() {
 	remoteShardCount := 0
 	for _, route := range session.routes {
 		if route.requests.Len() == 0 {
-			route.clearRefusals()
 			route.resendCount = 0
 		}
 		session.updateRouteLocked(route)
 		if route.hasRefusedRequests && route.stream != nil && session.mu.tick >= route.resendTick {
 			session.transmitWaitingLocked(route)
 		}
-		if route.stream != nil && route.stream.node.GetRegion() != uint32(session.router.config.Region) {
+		if route.stream != nil && route.stream.isRemote() {
 			remoteShardCount++
 		}
 	}
@@ -113,61 +103,6 @@ func (session *Session) updateRoutesLocked() {
 	for _, route := range session.routes {
 		session.updateRouteLocked(route)
 	}
-}
-
-// updateRouteLocked prefers the replica in the client's region. It leaves a
-// replica only for one that is known to be healthy, so an election, which
-// stalls all replicas alike, moves nothing and costs no cached fact.
-func (session *Session) updateRouteLocked(route *route) {
-	if !route.isActive || session.mu.isStopping {
-		return
-	}
-	nodeIDs := session.router.ClusterMap().GetShards()[route.shard].GetNodes()
-	local := session.useStreamLocked(volume.NodeID(nodeIDs[session.router.config.Region]))
-	if route.stream == nil && local != nil {
-		session.moveRouteLocked(route, local)
-	}
-	current := route.stream
-	if current != nil {
-		current.lastUseTick = session.mu.tick
-		if current.isUsable(route.shard) && !route.isRefused() {
-			if current != local && local.isHealthy(route.shard) &&
-				session.mu.tick >= max(route.moveTick, local.replicas[route.shard].healthyTick)+session.failbackTickCount {
-				session.moveRouteLocked(route, local)
-			} else if current.silentTickCount >= suspicionTickCount {
-				// The other replicas are then known when the silence counts as a failure.
-				session.probeReplicasLocked(route, nodeIDs)
-			}
-			return
-		}
-	}
-
-	best := session.probeReplicasLocked(route, nodeIDs)
-	if best == nil {
-		return
-	}
-	// A stall counts only if it was reported after the other replica was seen healthy.
-	isStallOutdated := current != nil && current.hasReplied && !current.isSilent() && !route.isRefused() &&
-		current.reportTick <= best.replicas[route.shard].healthyTick
-	if !isStallOutdated {
-		session.moveRouteLocked(route, best)
-	}
-}
-
-// probeReplicasLocked keeps frequent heartbeats on the streams to nodeIDs,
-// and returns the nearest healthy one other than the route's, or nil.
-func (session *Session) probeReplicasLocked(route *route, nodeIDs []uint32) (best *stream) {
-	for _, nodeID := range nodeIDs {
-		candidate := session.useStreamLocked(volume.NodeID(nodeID))
-		if candidate == nil {
-			continue
-		}
-		candidate.healthCheckTick = session.mu.tick
-		if candidate != route.stream && candidate.isHealthy(route.shard) && (best == nil || candidate.roundTrip < best.roundTrip) {
-			best = candidate
-		}
-	}
-	return best
 }
 
 // useStreamLocked returns the stream to a node and keeps it open. It returns nil between attempts to connect.
@@ -191,13 +126,16 @@ func (session *Session) useStreamLocked(nodeID volume.NodeID) *stream {
 
 // moveRouteLocked resends all unanswered requests, in order, on target, which may be nil.
 func (session *Session) moveRouteLocked(route *route, target *stream) {
-	if route.stream != nil && target != nil {
-		session.router.config.Logger.Debug("shard moves to another replica",
-			"shard", route.shard, "from_node", route.stream.node.GetName(), "to_node", target.node.GetName())
+	if target != nil {
+		if route.node != nil && route.node.GetId() != target.node.GetId() {
+			session.router.metrics.moves.Inc()
+			session.router.config.Logger.Debug("shard moves to another replica",
+				"shard", route.shard, "from_node", route.node.GetName(), "to_node", target.node.GetName())
+		}
+		route.node = target.node
 	}
 	session.voidLeaseLocked(route)
 	route.stream, route.moveTick, route.resendCount = target, session.mu.tick, 0
-	route.clearRefusals()
 	for _, request := range route.listRequests() {
 		request.isInFlight = false
 	}

@@ -22,7 +22,7 @@ func submitOperation(t *testing.T, session *Session, predecessor uint64, replies
 
 func TestFailoverResendsInOrderAndReturns(t *testing.T) {
 	for name, fault := range map[string]fault{
-		"dead": faultDead, "silent": faultSilent, "stalled": faultStalled, "no replica": faultNoReplica, "refusing": faultRefusing,
+		"dead": faultDead, "silent": faultSilent, "stalled": faultStalled, "no replica": faultNoReplica,
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
@@ -82,7 +82,7 @@ func TestLeaseFollowsHeartbeatsAndEpochs(t *testing.T) {
 		require.True(t, first.IsValid())
 
 		f.setFault(faultSilent, 0, 1, 2)
-		time.Sleep(2500 * time.Millisecond)
+		time.Sleep(grantedDuration)
 		require.False(t, first.IsValid())
 		require.False(t, first.IsVoid())
 		f.setFault(faultNone, 0)

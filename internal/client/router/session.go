@@ -41,7 +41,7 @@ type Session struct {
 	deadline atomic.Int64
 
 	// These are random, so that the clients of a node do not all move at the same instant.
-	failureTickCount  int
+	graceTickCount    uint64
 	failbackTickCount uint64
 
 	inodes   inodeAllocator
@@ -68,7 +68,7 @@ func startSession(router *Router, opened *controlpb.OpenSessionResponse, sendTim
 	session.followsEviction = opened.GetWasPreviousEvicted()
 	session.ctx, session.end = context.WithCancelCause(context.Background())
 	session.deadline.Store(int64(volume.SessionTerm))
-	session.failureTickCount = minFailureTickCount + rand.IntN(jitterTickCount)
+	session.graceTickCount = minGraceTickCount + rand.Uint64N(jitterTickCount)
 	session.failbackTickCount = minFailbackTickCount + rand.Uint64N(jitterTickCount)
 	session.inodes.currentRange = opened.GetInodeRange()
 	session.moveLock.semaphore = make(chan struct{}, 1)

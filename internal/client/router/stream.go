@@ -20,9 +20,11 @@ const (
 // replicaReport is what the last heartbeat reply said about one shard.
 type replicaReport struct {
 	// epoch is 0 if the node has no usable replica.
-	epoch     uint64
-	expiry    time.Time
-	isHealthy bool
+	epoch  uint64
+	expiry time.Time
+	// expiryTick is when the replica must have renewed the lease.
+	expiryTick uint64
+	isHealthy  bool
 	// healthyTick is when the replica last became healthy.
 	healthyTick uint64
 }
@@ -57,6 +59,10 @@ type stream struct {
 	// reportTick is when the heartbeat that replicas reflects was sent.
 	reportTick uint64
 	roundTrip  time.Duration
+	// roundTripTickCount is roundTrip without the pauses of this process.
+	roundTripTickCount uint64
+	// lateTick is the last tick at which isLate was true.
+	lateTick uint64
 	// firstExpiry is the end of the shortest lease in replicas, and zero if there is none.
 	firstExpiry time.Time
 	// replicas is indexed by shard.
@@ -83,23 +89,40 @@ func (session *Session) startStreamLocked(node *clusterpb.Node, isReconnect bool
 	return stream
 }
 
+func (stream *stream) isRemote() bool {
+	return stream.node.GetRegion() != uint32(stream.session.router.config.Region)
+}
+
 func (stream *stream) isSilent() bool {
-	return stream.silentTickCount >= stream.session.failureTickCount
+	return stream.silentTickCount >= failureTickCount
 }
 
 func (stream *stream) isHealthy(shard volume.ShardID) bool {
 	return stream != nil && !stream.isSilent() && stream.replicas[shard].isHealthy
 }
 
-// isUsable also accepts a first stream that is still connecting.
-func (stream *stream) isUsable(shard volume.ShardID) bool {
-	return stream.isHealthy(shard) || (!stream.hasReplied && !stream.isReconnect && !stream.isSilent())
+// isConnecting reports whether stream, which may be nil, is the first to its node and may still reply in time.
+func (stream *stream) isConnecting() bool {
+	return stream != nil && !stream.hasReplied && !stream.isReconnect && !stream.isSilent()
 }
+
+// getDelayTickCount returns the round trip of the last heartbeat, or the age of the outstanding one if that is greater.
+func (stream *stream) getDelayTickCount() uint64 {
+	if !stream.isHeartbeatOutstanding {
+		return stream.roundTripTickCount
+	}
+	return max(stream.roundTripTickCount, stream.session.mu.tick-stream.heartbeatTick)
+}
+
+func (stream *stream) isLate() bool { return stream.getDelayTickCount() >= lateTickCount }
 
 func (stream *stream) handleTickLocked() {
 	tick := stream.session.mu.tick
 	if stream.isHeartbeatOutstanding {
 		stream.silentTickCount++
+	}
+	if stream.hasReplied && stream.isLate() {
+		stream.lateTick = tick
 	}
 	unusedTickCount := tick - stream.lastUseTick
 	switch {
@@ -279,6 +302,7 @@ func (stream *stream) applyHeartbeatReplyLocked(reply *metapb.HeartbeatReply) (r
 	}
 	stream.isHeartbeatOutstanding, stream.hasReplied = false, true
 	stream.reportTick, stream.roundTrip = stream.heartbeatTick, time.Since(stream.heartbeatSendTime)
+	stream.roundTripTickCount = session.mu.tick - stream.heartbeatTick
 
 	previous := stream.replicas
 	stream.replicas, stream.firstExpiry = make([]replicaReport, len(previous)), time.Time{}
@@ -291,6 +315,13 @@ func (stream *stream) applyHeartbeatReplyLocked(reply *metapb.HeartbeatReply) (r
 		report := replicaReport{
 			epoch: grant.GetEpoch(), expiry: stream.heartbeatSendTime.Add(duration),
 			isHealthy: !grant.GetIsStalled(), healthyTick: session.mu.tick,
+		}
+		if report.isHealthy {
+			// A shorter lease is due to a recall that this client has not acknowledged.
+			duration = max(duration, minHealthyLease)
+		}
+		if report.expiryTick = previous[shard].expiryTick; duration > 0 {
+			report.expiryTick = stream.heartbeatTick + uint64(duration/tickInterval)
 		}
 		if previous[shard].isHealthy {
 			report.healthyTick = previous[shard].healthyTick

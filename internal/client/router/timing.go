@@ -17,17 +17,24 @@ const (
 	maxHeartbeatTickCount = 5
 	// minRemainingLease leaves time for a whole kernel timeout until the next reply.
 	minRemainingLease = 1600 * time.Millisecond
+	// minHealthyLease is the least that remains of the region lease of a replica that reports no stall.
+	minHealthyLease = volume.LeaseTerm / 2
 )
 
 // A move to another replica voids the shard's cache and adds load there, so it must not follow mere overload.
 // Nor is it urgent: the subtrees of a failed replica stay unwritable for a lease term.
 const (
-	// suspicionTickCount is how long a node may be silent before the other replicas are probed.
-	suspicionTickCount = 4
-	// minFailureTickCount is how long a node may be silent before it is avoided.
-	minFailureTickCount = 7
-	// refusalTickCount is how long a replica that reports itself healthy may refuse every request.
-	refusalTickCount = 25
+	// commitTickCount is how long before the end of its lease a shard with write leases moves.
+	// Their buffered changes then commit before another client can be granted the files.
+	commitTickCount = 2
+	// minGraceTickCount is how long after the end of its lease any other shard moves.
+	minGraceTickCount = 2
+	// probeTickCount is how long before a move the other replicas are probed.
+	probeTickCount = 3
+	// lateTickCount is the round trip of a heartbeat at which no shard returns to the node.
+	lateTickCount = 3
+	// failureTickCount is how long a node may be silent before no shard moves to it.
+	failureTickCount = 8
 	// minFailbackTickCount is how long the local replica must be healthy before a shard returns to it. The remote
 	// subleases then run out before the region gets its subtrees back, which would otherwise recall them one by one.
 	minFailbackTickCount = 5

@@ -76,6 +76,7 @@ func (lease *Lease) returnIfUnusedLocked() {
 		return
 	}
 	delete(manager.granted, lease.id)
+	lease.term.AddWriteLeases(-1)
 	if lease.IsRecalled() {
 		lease.id.stream.Acknowledge(lease.id.number)
 	} else {

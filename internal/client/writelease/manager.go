@@ -203,6 +203,7 @@ func (manager *Manager) addLeaseLocked(session *router.Session, reply router.Rep
 	granted := &Lease{manager: manager, grant: grant, session: session, term: reply.Lease, id: leaseID{reply.Stream, grant.GetId()}}
 	if grant.GetId() != 0 {
 		manager.granted[granted.id] = granted
+		granted.term.AddWriteLeases(1)
 		granted.isRecalled.Store(granted.term.IsVoid())
 	}
 	return granted

@@ -61,7 +61,7 @@ func (pipe *pipe) write(data []byte) error {
 		if len(pipe.segments) == 0 {
 			pipe.wakeReader()
 		}
-		pipe.segments = append(pipe.segments, segment{bytes.Clone(data), time.Now().Add(pipe.delay)})
+		pipe.segments = append(pipe.segments, segment{bytes.Clone(data), time.Now().Add(pipe.delay + pipe.partitions.GetDelay(pipe.from, pipe.to))})
 	}
 	return nil
 }
