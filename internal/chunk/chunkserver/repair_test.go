@@ -96,13 +96,15 @@ func TestRefillIsThrottledAndReportsItsBacklog(t *testing.T) {
 		node := cluster.nodes[west]
 		cluster.newClient(east).uploadChunks(count, size)
 		node.restartOn(vfs.NewCrashableMem())
-		node.config.RepairRate = rate
+		start := time.Now()
 		node.repairLimiter.SetLimit(rate)
 		time.Sleep(6 * time.Second)
 		status := node.getStatus()
 		require.Equal(t, status.AssignedGroupCount, status.RefillingGroupCount)
 		require.Equal(t, (count-status.ChunkCount)*size, status.BacklogBytes)
+		require.LessOrEqual(t, float64(status.ChunkCount*size), volume.MaxChunkSize+time.Since(start).Seconds()*rate)
 		require.InEpsilon(t, float64(status.BacklogBytes)/rate, status.RepairEstimate.Seconds(), 0.5)
+		require.GreaterOrEqual(t, status.RepairEstimate.Seconds(), float64(status.BacklogBytes)/rate, "the estimate assumes more than the limit")
 	})
 }
 

@@ -108,8 +108,10 @@ func (replica *replica) getStatusLocked(currentSince time.Time) Status {
 			status.BacklogBytes += max(largestSize-summary.DataBytes, 0)
 		}
 	}
+	// The limiter's initial burst raises the average above the limit, which bounds the rest of the repair.
 	// Below 1% of the limit, repair has only just started or is blocked.
-	if repairRate := replica.repairer.rate.getRate(); repairRate*100 > float64(replica.config.RepairRate) {
+	rateLimit := float64(replica.repairLimiter.Limit())
+	if repairRate := min(replica.repairer.rate.getRate(), rateLimit); repairRate*100 > rateLimit {
 		status.RepairEstimate = time.Duration(float64(status.BacklogBytes) / repairRate * float64(time.Second))
 	}
 	return status
