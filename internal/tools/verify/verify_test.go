@@ -85,12 +85,17 @@ func TestLocalDirectoryPasses(t *testing.T) {
 // Three unrelated directories are a file system that never replicates.
 func TestSeparateDirectoriesFail(t *testing.T) {
 	t.Parallel()
+	// These checks find violations during the recording. The other three may need the audit.
+	onlineChecks := []string{
+		"overwrite", "ranges", "replace", "attributes", "permissions", "names", "spool", "exclusive-create",
+		"lock-exclusion", "locked-updates", "ordering", "publish", "fencing", "directory-times",
+	}
 	report := recordUntil(t, [3]string{t.TempDir(), t.TempDir(), t.TempDir()}, workload.ListWorkloads(), func(report *check.Report) bool {
-		return report.DurationSeconds > 3 && findCheck(report, "edits").EvidenceCount > 0 && findCheck(report, "permissions").ViolationCount > 0 &&
-			findCheck(report, "lock-exclusion").ViolationCount > 0 &&
-			findCheck(report, "names").ViolationCount > 0
+		return report.DurationSeconds > 3 && findCheck(report, "saved-files").EvidenceCount > 0 && findCheck(report, "edits").EvidenceCount > 0 &&
+			findCheck(report, "append").Verdict != check.NotApplicable &&
+			!slices.ContainsFunc(onlineChecks, func(name string) bool { return findCheck(report, name).ViolationCount == 0 })
 	})
-	for _, name := range []string{"saved-files", "edits", "overwrite", "ranges", "replace", "attributes", "permissions", "names", "spool", "exclusive-create", "append", "lock-exclusion", "locked-updates", "ordering", "publish", "fencing", "directory-times"} {
+	for _, name := range append(onlineChecks, "saved-files", "edits", "append") {
 		require.Equal(t, check.Violated, findCheck(report, name).Verdict, name)
 	}
 }
