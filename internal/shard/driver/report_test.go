@@ -8,11 +8,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/shard"
 	"github.com/kivane/kivo/internal/shard/driver"
 	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/storage/raftgroup"
 	"github.com/kivane/kivo/internal/testing/poll"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 // leaderlessGroup is a log that accepts no proposal.
@@ -23,7 +25,10 @@ func (leaderlessGroup) Propose([]byte) error  { return raftgroup.ErrNoLeader }
 
 // GetReport would deadlock if it waited for the replica.
 func TestBusyReplicaReturnsItsLastReport(t *testing.T) {
-	environment := shard.Environment{Logger: slog.New(slog.DiscardHandler), Metrics: shard.NewMetrics(prometheus.NewRegistry())}
+	environment := shard.Environment{
+		Logger: slog.New(slog.DiscardHandler), Metrics: shard.NewMetrics(prometheus.NewRegistry()),
+		SendProgress: func(*metapb.Progress) {}, GetRoundTrips: func() volume.RoundTrips { return volume.RoundTrips{} },
+	}
 	replica := driver.New(leaderlessGroup{}, environment, func(err error) { t.Error(err) })
 	defer replica.Close()
 	_, err := replica.GetReport()
