@@ -106,7 +106,10 @@ func (reply *responseBuilder) addInode(attributes *metapb.Attributes) *metapb.In
 // waits for all holders, and for a whole term if one is dead. Only a client that uses the directory often is worth that.
 func (reply *responseBuilder) offerListing(directory volume.InodeID, isLeased *bool) bool {
 	key, leasePolicy := volume.ListingKey(directory), reply.replica.leasePolicy
-	if leasePolicy.IsBusy(directory, reply.now) || leasePolicy.IsVolatile(directory, reply.now) && !reply.IsDirectoryHot {
+	// Without the lease the kernel asks for the permissions in every path walk. That costs a directory of packages more
+	// than a recall per deployment, and a client asks again at most once a second.
+	isWalked := reply.GetGetInode() != nil && !reply.GetGetInode().NeedsTimes && !leasePolicy.IsReceivingFiles(directory, reply.now)
+	if leasePolicy.IsBusy(directory, reply.now) && !isWalked || leasePolicy.IsVolatile(directory, reply.now) && !reply.IsDirectoryHot {
 		return false
 	}
 	if namespace.IsBlocked(reply.replica.store, key) || !reply.offerLease(key, isLeased) {

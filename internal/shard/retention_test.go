@@ -116,6 +116,18 @@ func TestLookupInARetainedDirectoryRetainsANewSubdirectory(t *testing.T) {
 	})
 }
 
+func TestBusyDirectoryIsLeasedForPathWalksUnlessItReceivesFiles(t *testing.T) {
+	runWithRetention(t, func(t *testing.T, f *retainedDirectory) {
+		f.advanceTime(quietPeriod)
+		isLeased := func() bool { return f.reader.execute(newGetInode(f.directory)).response.Inodes[0].IsListingLeased }
+		f.writer.makeDirectory(f.directory, "first")
+		f.writer.makeDirectory(f.directory, "second")
+		require.True(t, isLeased())
+		f.writer.createFile(f.directory, "b")
+		require.False(t, isLeased())
+	})
+}
+
 func TestRetainerWaitsForTheConfirmationOfAThirdRegion(t *testing.T) {
 	runWithRetention(t, func(t *testing.T, f *retainedDirectory) {
 		f.connectSlowClient(west).cacheInode(f.file)

@@ -52,6 +52,8 @@ type entryChanges struct {
 	lastSession            volume.SessionID
 	// otherSessionTime is the last change by a session other than lastSession.
 	otherSessionTime time.Time
+	// fileTime is the last addition of a regular file.
+	fileTime time.Time
 }
 
 // burstTimes holds when the last bursts of new files in a directory began, oldest first. A burst begins with a file that finds it not busy.
@@ -108,6 +110,9 @@ func (policy *Policy) RecordEntryChange(directory volume.InodeID, session volume
 
 // RecordFileAddition notes that a file gets a name in directory. It precedes the RecordEntryChange of that change.
 func (policy *Policy) RecordFileAddition(directory volume.InodeID, now time.Time) {
+	changes := policy.entryChanges[directory]
+	changes.fileTime = now
+	policy.entryChanges[directory] = changes
 	if policy.IsBusy(directory, now) {
 		return
 	}
@@ -115,6 +120,11 @@ func (policy *Policy) RecordFileAddition(directory volume.InodeID, now time.Time
 	if times, _ := policy.bursts.Peek(directory); now.Sub(times[volatileBurstCount-1]) >= busyPeriod {
 		policy.bursts.Add(directory, burstTimes(append(times[1:], now)))
 	}
+}
+
+// IsReceivingFiles reports whether the changes that can make directory busy include a new regular file, or the consumption of a queue.
+func (policy *Policy) IsReceivingFiles(directory volume.InodeID, now time.Time) bool {
+	return now.Sub(policy.entryChanges[directory].fileTime) < busyPeriod || policy.IsQueue(directory)
 }
 
 // IsVolatile reports whether files are added to directory again and again after pauses, as in a directory of uploads.
