@@ -58,6 +58,9 @@ func (injected *fault) delayRoutes() {
 // delayThenPartition makes the last renewal of a lease a slow one.
 func (injected *fault) delayThenPartition() {
 	isAffected, description := injected.pickRoutes()
+	if target := injected.pickMachine().host; injected.random.IntN(3) > 0 {
+		isAffected, description = func(path route) bool { return (path.from == target) != (path.to == target) }, target.name
+	}
 	delay := pickDuration(injected.random, volume.LeaseMargin, volume.LeaseTerm/2)
 	delayDuration := pickDuration(injected.random, delay, 4*delay)
 	injected.duration += volume.LeaseTerm

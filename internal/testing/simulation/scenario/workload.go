@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ const (
 	// recoveryTimeout is the time of promise 5. It bounds how long after the last fault a call may wait or fail.
 	recoveryTimeout = 30 * time.Second
 	directoryCount  = 3
+	readTimeout     = 200 * time.Millisecond
 	busyDuration    = 2 * time.Second
 	// maxPendingChangeCount bounds the changes of one workload that are running or have failed. The linearizability check is exponential in them.
 	maxPendingChangeCount = 8
@@ -51,6 +53,8 @@ type actor struct {
 	run      *scenario
 	workload *workload
 	name     string
+	// timeout, if not 0, interrupts each operation.
+	timeout time.Duration
 }
 
 // workloadConstructors create the files of a workload through creator. All their names start with prefix. The workload is never nil.
@@ -102,10 +106,15 @@ func (run *scenario) startActors(target *clientMachine) {
 		for index := range actorCount {
 			changeProbability := pickRandom(run.random, shared.changeProbabilities...)
 			maxDelay := pickRandom(run.random, 100*time.Millisecond, 200*time.Millisecond, time.Second)
+			var timeout time.Duration
+			if changeProbability == 0 {
+				// A reader that is not stuck in a miss keeps using its cache until the last moment of a lease.
+				timeout = pickRandom(run.random, 0, readTimeout, readTimeout)
+			}
 			target.actorCount++
 			target.process.Go(func() {
 				waitUntil(runTimeout, func() bool { return target.client != nil })
-				caller := &actor{Client: target.client, run: run, workload: shared, name: fmt.Sprint(target.name, "/", index)}
+				caller := &actor{Client: target.client, run: run, workload: shared, name: fmt.Sprint(target.name, "/", index), timeout: timeout}
 				caller.runUntilStopped(target, changeProbability, maxDelay)
 				target.actorCount--
 			})
@@ -128,10 +137,14 @@ func (caller *actor) runUntilStopped(target *clientMachine, changeProbability fl
 	}
 }
 
-// runOperation reports whether perform succeeded. The only error that it accepts is EIO, after a fault.
+// runOperation reports whether perform succeeded. It accepts only EINTR after the timeout, and EIO after a fault.
 func (caller *actor) runOperation(perform func(context.Context, *actor) error) bool {
-	err := perform(context.Background(), caller)
-	if err != nil {
+	ctx, cancel := context.WithTimeout(context.Background(), cmp.Or(caller.timeout, runTimeout))
+	defer cancel()
+	err := perform(ctx, caller)
+	if ctx.Err() != nil && errors.Is(err, syscall.EINTR) {
+		caller.run.outcome.Counts["interrupted read"]++
+	} else if err != nil {
 		caller.run.outcome.Counts["failed operation"]++
 		caller.run.trace("%s: an operation of %s failed: %v", caller.workload.name, caller.name, err)
 		if errno, _ := errors.AsType[syscall.Errno](err); errno != syscall.EIO || !caller.run.mayFail {
