@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -128,9 +129,12 @@ func (replica *Replica) processTransfers(entry *appliedEntry) {
 		if !transfer.Regions.Has(replica.Region) {
 			continue
 		}
-		candidates := replica.writeLeases.All()
+		// Only the rare transfer of a subtree may visit every lease.
+		var candidates iter.Seq[*lease.WriteLease]
 		if transfer.Key.Kind == volume.KindInode {
 			candidates = slices.Values(replica.writeLeases.Find(transfer.Key.Inode))
+		} else {
+			candidates = replica.writeLeases.All()
 		}
 		for candidate := range candidates {
 			if !replica.isCovered(candidate) {

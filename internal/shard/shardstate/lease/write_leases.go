@@ -142,11 +142,19 @@ func (table *WriteLeases) Find(inode volume.InodeID) []*WriteLease {
 
 // All iterates over the leases in the order of their tokens.
 func (table *WriteLeases) All() iter.Seq[*WriteLease] {
-	var all []*WriteLease
+	return slices.Values(table.Select(func(*WriteLease) bool { return true }))
+}
+
+// Select returns the leases that satisfy isMatch, in the order of their tokens. It visits all, in any order.
+func (table *WriteLeases) Select(isMatch func(*WriteLease) bool) (selected []*WriteLease) {
 	for _, leases := range table.byHolder {
-		all = slices.AppendSeq(all, maps.Values(leases.byID))
+		for _, lease := range leases.byID {
+			if isMatch(lease) {
+				selected = append(selected, lease)
+			}
+		}
 	}
-	return slices.Values(sortLeases(all))
+	return sortLeases(selected)
 }
 
 // Return ends the granted lease of holder with this ID, if there is one.
@@ -158,7 +166,7 @@ func (table *WriteLeases) Return(holder *Holder, id uint64, now time.Time) {
 
 // EndIf ends the granted leases that satisfy isObsolete.
 func (table *WriteLeases) EndIf(isObsolete func(*WriteLease) bool, now time.Time) {
-	table.end(slices.DeleteFunc(slices.Collect(table.All()), func(lease *WriteLease) bool { return !lease.IsGranted || !isObsolete(lease) }), now)
+	table.end(table.Select(func(lease *WriteLease) bool { return lease.IsGranted && isObsolete(lease) }), now)
 }
 
 // FollowCreate moves the lease with this token from name to the file that has just been created under it.
