@@ -44,6 +44,14 @@ Each was switched off alone, in two runs. The case is `ls -l` from europe of 1,0
 | Without the credit for a listing's unleased entries | 1,104, 1,178 | 11, 12 |
 
 Of the six trips, two resolve the path, two read the directory's times, one lists it and one retains it.
+Leasing the busy directory's listing to the scanning mount once, to spare its permission checks, changed neither the time nor the number of `GETATTR` calls, and was dropped.
+
+On an idle machine the scan of packages had a p50 of 68 to 118 ms, against 6 to 26 in version 1 (one run had 2,477 in europe). Retention was not the cause: for 2 s after each deployment the top directory
+was busy, so its listing was not leased and the kernel asked for its permissions in each of the 150 walks. A mount that walks such a directory now gets the listing, unless
+regular files are being added, whose saves must not wait for a dead mount. On the busy host the p50 went from 36 / 35 / 37 to 14 / 13 / 10, and europe's `GETATTR` calls from 10,558 to 3,558.
+
+Retaining a new subdirectory on the lookup that leads to it reduces a new package from 9 trips to 1, as a trace of single `stat` calls and `TestLookupInARetainedDirectoryRetainsANewSubdirectory` show.
+Switching it off changed nothing in runs whose packages were in the shard of a retained subtree. It was not timed by itself otherwise.
 
 ## The policy
 
