@@ -35,9 +35,10 @@ reports a stall *after* another was seen healthy. Silence is counted in ticks in
 that was paused does not find every node dead when it resumes.
 
 The first limits were 600 ms of silence or refusals. An overloaded node reaches those, and its mounts then voided their caches and moved
-their load to the other regions. The haste bought nothing, since a failed replica's subtrees stay unwritable for 3 s. The limits are now
+their load to the other regions. The haste bought nothing, since a failed replica's subtrees stay unwritable for 3 s. The next limits were
 1.4 to 1.8 s of silence, with the other replicas probed from 0.8 s on, and 5 s of refusals. A closed connection still moves at once.
 Refused requests back off with jitter. The first version of that counted the waiting time as refusal, and so moved after the overload had ended.
+[The end of the lease](failover-routing.md) has since replaced both limits.
 
 ## Heartbeats
 
@@ -56,5 +57,5 @@ mapped pages would be dropped, and mounts at peak load are not idle.
 | west | 3,152 | 130 | 304 |
 
 That is a lookup at the nearest region (30) and a commit through it (30 + 80 or 30 + 70). Real mounts paid another 30 ms for the directory's
-attributes, which [they no longer need](client-cache.md#permissions-of-a-busy-directory). Clients return after 1.0 to 1.4 s instead of 2 s, so that their remote
+attributes, which [they no longer need](client-cache.md#permissions-of-a-busy-directory). Clients then returned after 1.0 to 1.4 s instead of 2 s, so that their remote
 subleases have run out before the failback would recall them (reasoned; in virtual time the slowest saves did not improve).

@@ -86,6 +86,47 @@ func TestShardWithWriteLeasesMovesBeforeItsLeaseEnds(t *testing.T) {
 	}
 }
 
+func TestHalfOfTheSessionsSpillOverFromAnOverloadedSurvivor(t *testing.T) {
+	const nearDelay, farDelay, overloadDelay = 30 * time.Millisecond, 70 * time.Millisecond, 900 * time.Millisecond
+	for sessionID, expectedRegion := range map[volume.SessionID]int{1: 2, 2: 1} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			if sessionID == 2 {
+				f.router.Session().end(errFenced)
+				synctest.Wait()
+			}
+			require.Equal(t, sessionID, f.router.Session().ID())
+			requireRegionAfter := func(duration time.Duration, expected int, message string) {
+				region, _ := f.read()
+				for start := time.Now(); time.Since(start) < duration; time.Sleep(tickInterval) {
+					region, _ = f.read()
+				}
+				require.Equal(t, expected, region, message)
+			}
+			f.setDelay(nearDelay, 1)
+			f.setDelay(farDelay, 2)
+			f.setFault(faultDead, 0)
+			requireRegionAfter(0, 1, "the nearest survivor is the first choice")
+
+			f.setDelay(overloadDelay, 1)
+			requireRegionAfter(time.Second, 1, "a short overload moves nothing")
+			f.setDelay(nearDelay, 1)
+			requireRegionAfter(volume.SessionTerm, 1, "nor does it afterwards")
+			f.setDelay(overloadDelay, 1, 2)
+			requireRegionAfter(2*volume.SessionTerm, 1, "both survivors are overloaded")
+
+			f.setDelay(farDelay, 2)
+			requireRegionAfter(volume.SessionTerm, expectedRegion, "a lasting overload")
+			_, lease := f.read()
+			time.Sleep(4 * minSpilloverTickCount * tickInterval)
+			require.False(t, lease.IsVoid(), "the shard stays while the overload lasts")
+			f.setDelay(nearDelay, 1)
+			requireRegionAfter(3*minSpilloverTickCount*tickInterval, 1, "the overload has ended")
+			f.setFault(faultNone, 0)
+			requireRegionAfter(volume.SessionTerm, 0, "the local node has returned")
+		})
+	}
+}
+
 func TestUnansweredRequestIsNotResentWhileHeartbeatsAreAnswered(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		_, lease := f.read()

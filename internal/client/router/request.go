@@ -200,6 +200,7 @@ func (session *Session) matchResponseLocked(stream *stream, response *metapb.Res
 		return nil, Reply{}
 	}
 	route := request.route
+	stream.lateResponses.record(request.startTick, session.mu.tick)
 	if response.GetStatus() == metapb.Status_STATUS_UNAVAILABLE {
 		request.isInFlight = false
 		route.recordRefusal(session.mu.tick)

@@ -24,6 +24,8 @@ type route struct {
 	node *clusterpb.Node
 	// moveTick is when stream was chosen.
 	moveTick uint64
+	// isSpillover is set if stream was chosen because a nearer remote node was overloaded.
+	isSpillover bool
 	// lease belongs to stream.
 	lease         atomic.Pointer[Lease]
 	lowWatermarks lowWatermarkTracker
@@ -135,7 +137,7 @@ func (session *Session) moveRouteLocked(route *route, target *stream) {
 		route.node = target.node
 	}
 	session.voidLeaseLocked(route)
-	route.stream, route.moveTick, route.resendCount = target, session.mu.tick, 0
+	route.stream, route.moveTick, route.resendCount, route.isSpillover = target, session.mu.tick, 0, false
 	for _, request := range route.listRequests() {
 		request.isInFlight = false
 	}

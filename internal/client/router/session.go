@@ -41,8 +41,9 @@ type Session struct {
 	deadline atomic.Int64
 
 	// These are random, so that the clients of a node do not all move at the same instant.
-	graceTickCount    uint64
-	failbackTickCount uint64
+	graceTickCount     uint64
+	failbackTickCount  uint64
+	spilloverTickCount uint64
 
 	inodes   inodeAllocator
 	moveLock moveLock
@@ -68,8 +69,9 @@ func startSession(router *Router, opened *controlpb.OpenSessionResponse, sendTim
 	session.followsEviction = opened.GetWasPreviousEvicted()
 	session.ctx, session.end = context.WithCancelCause(context.Background())
 	session.deadline.Store(int64(volume.SessionTerm))
-	session.graceTickCount = minGraceTickCount + rand.Uint64N(jitterTickCount)
-	session.failbackTickCount = minFailbackTickCount + rand.Uint64N(jitterTickCount)
+	session.graceTickCount = minGraceTickCount + rand.Uint64N(graceJitterTickCount)
+	session.failbackTickCount = minFailbackTickCount + rand.Uint64N(failbackJitterTickCount)
+	session.spilloverTickCount = minSpilloverTickCount + rand.Uint64N(minSpilloverTickCount)
 	session.inodes.currentRange = opened.GetInodeRange()
 	session.moveLock.semaphore = make(chan struct{}, 1)
 	session.mu.requests = make(map[uint64]*request)

@@ -62,7 +62,8 @@ type stream struct {
 	// roundTripTickCount is roundTrip without the pauses of this process.
 	roundTripTickCount uint64
 	// lateTick is the last tick at which isLate was true.
-	lateTick uint64
+	lateTick      uint64
+	lateResponses lateResponseRun
 	// firstExpiry is the end of the shortest lease in replicas, and zero if there is none.
 	firstExpiry time.Time
 	// replicas is indexed by shard.

@@ -31,15 +31,19 @@ const (
 	minGraceTickCount = 2
 	// probeTickCount is how long before a move the other replicas are probed.
 	probeTickCount = 3
-	// lateTickCount is the round trip of a heartbeat at which no shard returns to the node.
+	// lateTickCount is the round trip of a heartbeat or request that counts as late. No shard returns to a late node.
 	lateTickCount = 3
 	// failureTickCount is how long a node may be silent before no shard moves to it.
 	failureTickCount = 8
 	// minFailbackTickCount is how long the local replica must be healthy before a shard returns to it. The remote
 	// subleases then run out before the region gets its subtrees back, which would otherwise recall them one by one.
 	minFailbackTickCount = 5
-	// jitterTickCount bounds what a session adds to the two minimums.
-	jitterTickCount = 3
+	// These bound what a session adds to the two minimums.
+	graceJitterTickCount, failbackJitterTickCount = 3, 8
+	// A remote node is overloaded once overloadResponseCount responses in a row were late, over overloadTickCount ticks.
+	overloadTickCount, overloadResponseCount = 10, 8
+	// minSpilloverTickCount is the shortest interval at which such a shard probes the nearer region again. The longest is twice that.
+	minSpilloverTickCount = 150
 	// maxResendExponent bounds the delay of a refused request at 2 to this power, in ticks.
 	maxResendExponent = 3
 )
