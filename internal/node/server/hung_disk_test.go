@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -24,29 +23,35 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// East leads every group and west follows. The test runs in real time, because a goroutine that waits for the disk can hold a mutex.
-func TestServiceContinuesWithAHungMetadataDisk(t *testing.T) {
-	t.Parallel()
-	var runs sync.WaitGroup
-	for _, region := range []string{"east", "west"} {
-		for name, isSelected := range map[string]func(errorfs.Op) bool{
-			"log writes": func(operation errorfs.Op) bool {
-				return strings.Contains(operation.Path, "/metadata/log/") && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite
-			},
-			"state reads": func(operation errorfs.Op) bool {
-				return strings.Contains(operation.Path, "/metadata/state/") && operation.Kind.ReadOrWrite() == errorfs.OpIsRead
-			},
-		} {
-			// The cases mostly sleep, so they do not queue behind the limit of t.Parallel.
-			runs.Go(func() {
-				t.Run(name+" in "+region, func(t *testing.T) { requireServiceWithHungDisk(t, region, isSelected) })
-			})
-		}
-	}
-	runs.Wait()
+// East leads every group and west follows. Each case is a top-level test, so that scripts/test-race.sh
+// gives it a process: under the race detector, four clusters would saturate that process's one thread.
+func TestServiceContinuesWithHungLogWritesOnTheLeader(t *testing.T) {
+	requireServiceWithHungDisk(t, "east", isLogWrite)
 }
 
+func TestServiceContinuesWithHungLogWritesOnAFollower(t *testing.T) {
+	requireServiceWithHungDisk(t, "west", isLogWrite)
+}
+
+func TestServiceContinuesWithHungStateReadsOnTheLeader(t *testing.T) {
+	requireServiceWithHungDisk(t, "east", isStateRead)
+}
+
+func TestServiceContinuesWithHungStateReadsOnAFollower(t *testing.T) {
+	requireServiceWithHungDisk(t, "west", isStateRead)
+}
+
+func isLogWrite(operation errorfs.Op) bool {
+	return strings.Contains(operation.Path, "/metadata/log/") && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite
+}
+
+func isStateRead(operation errorfs.Op) bool {
+	return strings.Contains(operation.Path, "/metadata/state/") && operation.Kind.ReadOrWrite() == errorfs.OpIsRead
+}
+
+// requireServiceWithHungDisk runs in real time, because a goroutine that waits for the disk can hold a mutex.
 func requireServiceWithHungDisk(t *testing.T, region string, isSelected func(errorfs.Op) bool) {
+	t.Parallel()
 	const directoryCount = 16
 	var isHung atomic.Bool
 	defer isHung.Store(false)
