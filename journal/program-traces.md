@@ -29,6 +29,18 @@ that, but a more distant or overloaded region would never have owned anything. A
 object. Making each new link the parent would have had the same fault for a backup made of hard links, once the backup is removed. One more stored
 directory covers both. A file that loses its two known links and has a third still falls to the hub.
 
+On an idle 32-core machine, `kivo bench` alternated `74f75df`, which has neither the second parent nor retention, with `00d8bd9`. Times are p50 in ms, the worst of three runs.
+
+| Request | Before | After |
+|---|---|---|
+| `maildir`, owned | 181 / 215 / 453 | 171 / 172 / 375 |
+| `maildir`, shared | 188 / 404 / 1,529 | 375 / 537 / 649 |
+| `wordpress-upload`, shared | 259 / 613 / 1,276 | 525 / 544 / 521 |
+| `rsync-file`, shared | 176 / 238 / 587 | 369 / 474 / 474 |
+| `tempnam`, shared | 141 / 207 / 550 | 296 / 382 / 378 |
+
+Retention evens the regions out. For programs with more commits than lookups, such as the last two, it doubles the time of east and west to gain europe a fifth or a third.
+
 ## What is left
 
 | Wait | Cost | Why it stays |
