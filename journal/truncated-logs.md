@@ -60,3 +60,17 @@ The causes were inferred from the offsets of the zeros, except the first, which 
 
 Rejected without a trial: a second kernel inode for appenders (`ESTALE` at `open`), which shows open files as deleted; a reserved name in the root
 to reach an inode, whose lookup waits for the root's lock; and replies with `ERESTARTSYS`, which the kernel refuses.
+
+## Beside fallocate
+
+The kernel ignores a lowering while a `FALLOCATE` is in progress, and its reply waited for the lowering. After 1 s the fill gave up and served its padding.
+The load was `sendfile` and a one-byte `fallocate` on one mount, with appends and remote truncations, on a busy host.
+
+| State | Reads with zeros | Other results |
+|---|---|---|
+| `FALLOCATE` ran on the only reader of the device | | The mount hung |
+| Each waits for the other | 50 of 269 | Calls stalled for up to 17 s |
+| The lowering yields without a bound | | Deadlock with a reload that waited for the fill |
+| It yields until its deadline, unless a reload is in progress | 14 of 3,917 | All 14 in loads with `fstat` and remote appends only |
+
+The remaining cycle: a reload has stored its size and waits for a fill, another truncation makes that fill need a second reload, and the allocation waits for the first.

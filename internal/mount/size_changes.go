@@ -23,6 +23,8 @@ type sizeState struct {
 	fills []byteRange
 	// reloadSizes holds the sizes that the reloads in progress are to store.
 	reloadSizes []uint64
+	// isAllocating is set while a FALLOCATE waits to be admitted as an extension. Its caller holds the inode's lock.
+	isAllocating bool
 }
 
 func (state *sizeState) wakeWaiters() {
@@ -71,6 +73,19 @@ func (handler *handler) admitExtension(file *openFile, written byteRange, holdsP
 	defer cache.mu.Unlock()
 	file.node.size.noteExtension(&handler.reply, written, time.Now())
 	file.node.size.endRaise()
+}
+
+// admitAllocation is admitExtension for a FALLOCATE. The kernel ignores lowerings until its reply, so they yield to it.
+func (handler *handler) admitAllocation(file *openFile, allocated byteRange) {
+	setAllocating := func(isAllocating bool) {
+		handler.cache.mu.Lock()
+		defer handler.cache.mu.Unlock()
+		file.node.size.isAllocating = isAllocating
+		file.node.size.wakeWaiters()
+	}
+	setAllocating(true)
+	defer setAllocating(false)
+	handler.admitExtension(file, allocated, false)
 }
 
 func (state *sizeState) endRaise() {

@@ -48,6 +48,9 @@ func (handler *handler) readWithinSize(file *openFile, requested byteRange, read
 		}
 		cache.sizes.addPadding(file.node, end)
 		err = cache.sizes.lowerSize(target, file.node, end)
+		if errors.Is(err, supervisor.ErrLargerSize) && cache.sizes.yieldToAllocation(file.node, requested.roundToPages(), end, &deadline) {
+			continue
+		}
 		// The kernel also ignores a lowering during this mount's truncation, which waits for no fill before it sets the size.
 		if !errors.Is(err, supervisor.ErrLargerSize) || time.Now().After(deadline) && !cache.sizes.isTruncating(file.node) {
 			if err != nil {
@@ -71,14 +74,49 @@ func (cache *sizeCache) admitShortFill(node *node, end uint64) bool {
 
 // beginLowering returns when no raise is in progress, for a caller that has locked pages and seen the size end. endLowering follows.
 func (cache *sizeCache) beginLowering(node *node, pages byteRange, end uint64) {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	cache.beginLoweringLocked(node, pages, end)
+}
+
+func (cache *sizeCache) beginLoweringLocked(node *node, pages byteRange, end uint64) {
+	node.size.beginLowering(end)
+	cache.blockFillLocked(node, pages, func() bool { return node.size.raiseCount == 0 })
+}
+
+// blockFillLocked is waitForSizeLocked for a fill of pages that reads again afterwards.
+func (cache *sizeCache) blockFillLocked(node *node, pages byteRange, isReady func() bool) {
+	state := &node.size
+	state.blockedFills = append(state.blockedFills, pages)
+	node.pages.mapping.announceWaiterLocked()
+	cache.waitForSizeLocked(state, isReady)
+	state.blockedFills = removeOne(state.blockedFills, pages)
+}
+
+// yieldToAllocation suspends the caller's lowering until admitAllocation has returned, which renews deadline, or until deadline.
+// It reports whether it did. A reload in progress prevents that, because it excludes the allocation and may wait for the fill.
+func (cache *sizeCache) yieldToAllocation(node *node, pages byteRange, end uint64, deadline *time.Time) bool {
 	state := &node.size
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	state.beginLowering(end)
-	state.blockedFills = append(state.blockedFills, pages)
-	node.pages.mapping.announceWaiterLocked()
-	cache.waitForSizeLocked(state, func() bool { return state.raiseCount == 0 })
-	state.blockedFills = removeOne(state.blockedFills, pages)
+	isExpired := !time.Now().Before(*deadline)
+	if !state.isAllocating || len(state.reloadSizes) > 0 || isExpired {
+		return false
+	}
+	defer time.AfterFunc(time.Until(*deadline), func() {
+		cache.mu.Lock()
+		defer cache.mu.Unlock()
+		isExpired = true
+		state.wakeWaiters()
+	}).Stop()
+	state.loweringCount--
+	state.wakeWaiters()
+	cache.blockFillLocked(node, pages, func() bool { return !state.isAllocating || isExpired })
+	if !isExpired {
+		*deadline = time.Now().Add(maxLoweringTime)
+	}
+	cache.beginLoweringLocked(node, pages, end)
+	return true
 }
 
 func (cache *sizeCache) endLowering(node *node) {

@@ -38,7 +38,7 @@ func (handler *handler) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fu
 	// The kernel extends its size as it does after a write.
 	cache.pages.endWrite(file, &writeRequest{offset: input.Offset + input.Length}, err == nil && !allocation.KeepsSize)
 	if !allocation.KeepsSize {
-		handler.admitExtension(file, byteRange{input.Offset, input.Offset + input.Length}, false)
+		handler.admitAllocation(file, byteRange{input.Offset, input.Offset + input.Length})
 	}
 	return getStatus(err)
 }
