@@ -64,6 +64,11 @@ now follows the same record.
 Listing 3,000 names again after a few deliveries took 2 requests and 156,548 bytes, and takes 1 request and 227 to 437 bytes.
 The client still copies the backlog once per listing, and the kernel reads all of it.
 
+**Failure at the peak.** With 336 mounts on one overloaded spool, a profile of its replica showed mostly full pages. One cause was reproduced in virtual time:
+each first page restarted the client's collection, so overlapping scans never completed a base. A collection now yields only after 5 s without a page.
+Fifty overlapping scans of 4,000 names fell from 10.3 to 1.7 MB. The record per directory was doubled too, because it could cover as little as 2.3 s
+at 880 changes per second (reasoned). The peak was not run again. A mount that lists such a spool less often than every 4.6 s still gets full pages.
+
 ## Small saves queued behind a stream
 
 Links, memory and disk writers on the nodes were already separate by size. The client's write buffer was not: a stream keeps it full, and a small

@@ -14,7 +14,7 @@ const (
 	// maxHistoryCount bounds the directories with a history. The others are listed in full.
 	maxHistoryCount = 1024
 	// A history forgets its older half once it has maxHistoryChangeCount changes, or all have maxTotalChangeCount together.
-	maxHistoryChangeCount, maxTotalChangeCount = 4096, 64 << 10
+	maxHistoryChangeCount, maxTotalChangeCount = 8192, 64 << 10
 	// historyIdleTime is the time without a listing after which a history is dropped.
 	historyIdleTime = time.Minute
 )

@@ -12,6 +12,9 @@ import (
 // listingEntryOverhead is the size of a ListingEntry apart from its name, in bytes.
 const listingEntryOverhead = 40
 
+// collectionTimeout is how long after its last page a listing is not replaced by the first page of another version.
+const collectionTimeout = 5 * time.Second
+
 // NewListingEntries returns the names of a page.
 func NewListingEntries(page *metapb.Response) []ListingEntry {
 	entries := make([]ListingEntry, len(page.GetNames()))
@@ -55,6 +58,8 @@ type listing struct {
 	// Until isComplete, entries are the pages so far, and size is their memory.
 	isComplete bool
 	size       int64
+	// storeTime is when the last page was added.
+	storeTime time.Time
 }
 
 // MaxListingSize returns the size in bytes above which a listing is not cached.
@@ -79,11 +84,15 @@ func (cache *Cache) StoreListingPage(directory volume.InodeID, page ListingPage)
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	collected := &listing{contentVersion: page.ContentVersion, index: page.Index, hasInodes: page.HasInodes}
-	if page.AfterName != "" {
-		cached, isCached := cache.entries.Peek(key)
-		if !isCached || !cached.listing.isContinuedBy(page) {
+	switch cached, isCached := cache.entries.Peek(key); {
+	case page.AfterName == "":
+		// Overlapping scans of a changing directory would otherwise restart the collection without end, and never get a base.
+		if isCached && !page.IsEnd && cached.listing.contentVersion != page.ContentVersion && time.Since(cached.listing.storeTime) < collectionTimeout {
 			return
 		}
+	case !isCached || !cached.listing.isContinuedBy(page):
+		return
+	default:
 		collected = cached.listing
 		collected.index, collected.isMixed = min(collected.index, page.Index), collected.isMixed || collected.contentVersion != page.ContentVersion
 	}
@@ -94,7 +103,7 @@ func (cache *Cache) StoreListingPage(directory volume.InodeID, page ListingPage)
 		cache.entries.Remove(key)
 		return
 	}
-	collected.entries, collected.isComplete = append(collected.entries, page.Entries...), page.IsEnd
+	collected.entries, collected.isComplete, collected.storeTime = append(collected.entries, page.Entries...), page.IsEnd, time.Now()
 	cache.storeLocked(key, &entry{listing: collected}, collected.size)
 }
 
