@@ -26,8 +26,11 @@ The goal was to see rates of 1 in 500. Only the cheapest tests ran that often; t
 | `TestLeaseIsCountedFromTheSendTimeOfItsHeartbeat` | 3 of 414 | Test. The late reply tied with a tick, which then sent the next heartbeat. | The reply falls between ticks: 0 of 3,025. With the lease counted from the reply, 20 of 20 fail. |
 | `TestSmallAppendsAreMerged` | 13 of 58 | Product. Two merges of one batch shared an extent, and apply ignored the second. Under a backlog, 0.9 to 1.2 MB of a 2 MB file stayed inline for good. | Disjoint runs: 0 of 69, half of them with a backlog. |
 | `TestWatchdogGivesUpOnUnreadRequests` | 2 of 144 | Product. A refused split was retried once, after 200 ms, and the next level could wait 200 ms again. | A retry every 10 ms. The report came at 400 ms in 2 of 795 runs before, and before 220 ms in all 714 after. |
+| `TestServiceContinuesWithAHungMetadataDisk` | once, with the race detector at load 200 | Test. Its four real-time clusters shared one thread. They used 83% of it and lost 16 links to ping timeouts even at raised priority. Under load, sessions expired during the setup. | One top-level test, and so one process, per case: 33 to 36% of a core each, and no ping timeout. |
+| `TestRefillIsThrottledAndReportsItsBacklog` | none, but an error of 0.444 against 0.5 | Product. The limiter's initial burst raised the average rate above the limit, so the estimate was too short. | The estimate assumes at most the limit, which the test now asserts: 0 of 100. |
+| `TestSeparateDirectoriesFail` | none | Test. It stopped recording on violations of three checks and asserted seventeen. `fencing` still had none after 1.9 s. | It records until each check that needs no audit has a violation: 0 of 20. |
+| `TestBusyReplicaReturnsItsLastReport` | nearly every run | Two concurrent changes. One made each tick call `GetRoundTrips`, and the other added a test that left it nil. | The test sets it: 0 of 200. |
 
-Two bounds are close but never failed. `TestWritersShiftAwayFromASlowNodeAndReturn` is 4.4 standard deviations from its bound (80 runs).
-`TestRefillIsThrottledAndReportsItsBacklog` allows an error of 0.5, and its largest was 0.444 in each of four samples (205 runs).
+One bound is close but never failed: `TestWritersShiftAwayFromASlowNodeAndReturn` is 4.4 standard deviations from it (80 runs).
 
 A test in virtual time should change state between the product's ticks, or call `synctest.Wait` first.
