@@ -98,6 +98,8 @@ With `lease_retention: churn`, `kivo verify` passed 887,677 operations in 6 minu
 
 ## What remains
 
+- The p99 of the scan of packages misses its goal of 150 ms: 129 / 162 / 186 on an idle machine. The scan that meets a new package pays one trip, and
+  for 2 s the mount caches neither the names of a busy directory nor the attributes of one that receives files. `ls -l` pays the same two `FUSE` requests per file, and took 0.7 to 1.1 s.
 - A listing waits for every unreleased change of its directory, up to 70 / 60 / 20 ms. In the spool at 4 jobs/s its p50 is 49 / 26 / 4.
 - Linux serializes the renames between directories of one mount, so a delivery can wait for a claim: its p99 is two commits.
 - A file whose inode is in another shard than its directory, after a rename, is outside the retained subtree.
