@@ -72,5 +72,10 @@ The load was `sendfile` and a one-byte `fallocate` on one mount, with appends an
 | Each waits for the other | 50 of 269 | Calls stalled for up to 17 s |
 | The lowering yields without a bound | | Deadlock with a reload that waited for the fill |
 | It yields until its deadline, unless a reload is in progress | 14 of 3,917 | All 14 in loads with `fstat` and remote appends only |
+| The allocation does not wait for reloads, and a read that cannot lower the size fails instead | 0 of 1,946 | No error, and no call over 0.9 s |
 
-The remaining cycle: a reload has stored its size and waits for a fill, another truncation makes that fill need a second reload, and the allocation waits for the first.
+The last cycle: a reload has stored its size and waits for a fill, another truncation makes that fill need a second reload, and the allocation waits for the first.
+
+One `sendfile` of 5,395 also returned zeros with a writable mapping and truncations to 100 bytes on the reader's own mount. The same load on ext4 did so in 1 of 11,039,
+since a truncation erases the rest of a page that is already in the pipe. That this was also the cause here is inferred. With such a mapping and truncations on two mounts,
+single calls still stall for up to 5 s.

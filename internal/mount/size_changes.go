@@ -27,6 +27,11 @@ type sizeState struct {
 	isAllocating bool
 }
 
+// admitsRaise ignores the reloads during an allocation. The kernel discards new ones until its reply, and an older one may wait for a fill that needs them.
+func (state *sizeState) admitsRaise() bool {
+	return state.loweringCount == 0 || state.isAllocating && state.loweringCount == len(state.reloadSizes)
+}
+
 func (state *sizeState) wakeWaiters() {
 	if state.changed != nil {
 		close(state.changed)
@@ -53,7 +58,7 @@ func (cache *sizeCache) beginRaise(inode client.Inode, node *node, size uint64, 
 	state := &node.size
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	cache.waitForSizeLocked(state, func() bool { return holdsPageLocks || state.loweringCount == 0 })
+	cache.waitForSizeLocked(state, func() bool { return holdsPageLocks || state.admitsRaise() })
 	state.raiseCount++
 	state.noteSize(size)
 	if padded := state.getPaddedBytes(size); !holdsPageLocks && !padded.isEmpty() {

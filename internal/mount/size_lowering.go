@@ -14,8 +14,8 @@ import (
 	"github.com/kivane/kivo/internal/process/wait"
 )
 
-// maxLoweringTime bounds the attempts of one lowering. The kernel ignores them during a write through the
-// page cache that extends the file. That write can wait for the fill, whose padding is then a real hole.
+// maxLoweringTime bounds the attempts of one lowering. The kernel ignores them during an allocation,
+// and during a write through the page cache that extends the file. Either can wait for the fill.
 const maxLoweringTime = time.Second
 
 // maxReloadCount bounds the reloads before one reply.
@@ -52,7 +52,12 @@ func (handler *handler) readWithinSize(file *openFile, requested byteRange, read
 			continue
 		}
 		// The kernel also ignores a lowering during this mount's truncation, which waits for no fill before it sets the size.
-		if !errors.Is(err, supervisor.ErrLargerSize) || time.Now().After(deadline) && !cache.sizes.isTruncating(file.node) {
+		isExpired := time.Now().After(deadline) && !cache.sizes.isTruncating(file.node)
+		if isExpired && errors.Is(err, supervisor.ErrLargerSize) && readSystemCall(target.ThreadID).mayBeRead() {
+			// A page fault is answered instead: a mapping shows the padding anyway, and an error would be SIGBUS.
+			return 0, syscall.EINTR
+		}
+		if isExpired || !errors.Is(err, supervisor.ErrLargerSize) {
 			if err != nil {
 				// The READ itself then lowers the size, unless something overlaps it.
 				handler.logger.Debug("cannot lower the kernel's size", "inode", file.inode, "size", end, "error", err)
@@ -94,13 +99,13 @@ func (cache *sizeCache) blockFillLocked(node *node, pages byteRange, isReady fun
 }
 
 // yieldToAllocation suspends the caller's lowering until admitAllocation has returned, which renews deadline, or until deadline.
-// It reports whether it did. A reload in progress prevents that, because it excludes the allocation and may wait for the fill.
+// It reports whether it did.
 func (cache *sizeCache) yieldToAllocation(node *node, pages byteRange, end uint64, deadline *time.Time) bool {
 	state := &node.size
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	isExpired := !time.Now().Before(*deadline)
-	if !state.isAllocating || len(state.reloadSizes) > 0 || isExpired {
+	if !state.isAllocating || isExpired {
 		return false
 	}
 	defer time.AfterFunc(time.Until(*deadline), func() {

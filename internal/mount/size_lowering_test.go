@@ -22,10 +22,6 @@ func TestLoweringYieldsToAnAllocation(t *testing.T) {
 		go (&handler{fileSystem: &fileSystem{cache: cache}}).admitAllocation(file, byteRange{0, 1})
 		synctest.Wait()
 
-		state.reloadSizes = []uint64{end}
-		require.False(t, yield(), "the reload may wait for the fill")
-		state.reloadSizes = nil
-
 		// A second lowering keeps the allocation waiting.
 		cache.sizes.beginLowering(file.node, byteRange{}, end)
 		require.True(t, yield())
@@ -34,10 +30,13 @@ func TestLoweringYieldsToAnAllocation(t *testing.T) {
 		cache.sizes.endLowering(file.node)
 		require.Nil(t, state.extension)
 
+		// A reload does not, because it may wait for the fill.
+		state.beginLowering(end)
+		state.reloadSizes = []uint64{end}
 		deadline = time.Now().Add(time.Millisecond)
 		require.True(t, yield())
 		require.NotNil(t, state.extension)
 		require.Equal(t, time.Now().Add(maxLoweringTime), deadline)
-		require.Equal(t, 1, state.loweringCount)
+		require.Equal(t, 2, state.loweringCount)
 	})
 }

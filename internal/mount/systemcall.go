@@ -72,6 +72,13 @@ func (call systemCall) isXattrRemoval() bool {
 	return call.isKnown && slices.Contains([]int{unix.SYS_REMOVEXATTR, unix.SYS_LREMOVEXATTR, unix.SYS_FREMOVEXATTR}, call.number)
 }
 
+// mayBeRead reports whether the call is unknown, or one that copies from a file.
+func (call systemCall) mayBeRead() bool {
+	return !call.isKnown || slices.Contains([]int{
+		unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2, unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE,
+	}, call.number)
+}
+
 // isCreate reports whether the call is known to be an openat with O_CREAT.
 func (call systemCall) isCreate() bool {
 	return call.isKnown && call.number == unix.SYS_OPENAT && call.arguments[2]&unix.O_CREAT != 0
