@@ -79,7 +79,7 @@ func (g *generator) newEntry() *metapb.LogEntry {
 	switch kind := g.IntN(100); {
 	case kind < 68:
 		entry.Kind = &metapb.LogEntry_Operation{Operation: g.newOperation()}
-		entry.IsWriteRightIdle = g.IntN(4) == 0
+		entry.IsWriteRightIdle, entry.ClientRegion = g.IntN(4) == 0, pickRarely(g, 4, new(g.Uint32N(4)), nil)
 	case kind < 71:
 		entry.Kind = &metapb.LogEntry_AcquireWriteRight{AcquireWriteRight: &metapb.AcquireWriteRight{Inode: g.pickInode(0), Mode: metapb.WriteMode(g.IntN(4))}}
 	case kind < 72:
@@ -235,7 +235,7 @@ func (g *generator) newWrite() *metapb.Write {
 	} else if last != nil && g.IntN(2) == 0 {
 		write.Inode = last.Inode
 	}
-	g.lastWrites[g.session] = &metapb.ConfirmUpload{Inode: write.Inode, Sequence: g.sequences[g.session]}
+	g.lastWrites[g.session] = &metapb.ConfirmUpload{Inode: write.Inode, Sequence: g.sequences[g.session], IsIrrevocable: g.IntN(2) == 0}
 	isUnconfirmed := g.IntN(3) == 0
 	newExtent := func() *metapb.Extent {
 		extent := &metapb.Extent{Offset: pickRarely(g, 100, volume.MaxFileSize, g.Uint64N(40_000)), Length: pickRarely(g, 100, 0, 1+g.Uint32N(4096))}
