@@ -88,3 +88,25 @@ reproduces it). A slow attempt now continues for 5 s beside the next. One more r
 - That the control log would suffer from 1,000 renewing and churning sessions. It never appeared in a profile; the sessions were lost
   on the client's side. Neither it nor the lock tables were changed.
 - That a small rehearsal finds the collapses. None of them showed with fewer than several hundred mounts.
+
+## Ten minutes at the peak, with killed mounts
+
+24 cores per region and 1,008 mounts, after retained leases and the new admission. The churn now kills a tenth of the departing mounts. Each row is one run.
+
+| Commit | Planned | Result |
+|---|---|---|
+| `cc04e6b` | 180 s | Every request started. The median second had a save p99 of 0.2 to 0.6 s until the last 30 s, in which 54,635 requests were shed and it rose to 19 s in west |
+| `f41b79c` | 600 s | Collapsed after 1 to 2 minutes, with 810,918 requests shed. Stopped after 6 minutes |
+| `aa169df` | 600 s | Nothing shed, but a backlog formed after 1 to 3 minutes, and 3.3 million requests never started. The disks filled in the last minute |
+
+- In the second run, 28% of one replica's time went into copying and sorting all write leases for each transfer of a file's right, and the result was discarded.
+  The sort had been added to make the order of events repeatable. `aa169df` removes it from that path; shedding ended, and the backlog remained.
+- In the third, a spool's replica served 370 listings/s, and spent 5.2 of 8 s computing the size of their names, two thirds of it under the shard's mutex.
+  Overlapping listings on one mount restarted each other's collection of a base, so they got whole pages instead of differences. That was fixed afterwards
+  (50 overlapping scans: 10.3 to 1.7 MB), and **not run again at this scale**.
+- Deliveries and listings had a p99 of minutes while their medians stayed near 0.3 s. Probably the renames that queue on a mount take all 256 of its load process's
+  slots, which then delays its other requests too. That was not confirmed.
+
+The next steps are a rerun with the listing fix on larger disks, and the size of a shared page computed once.
+
+**Wrong guess:** that the short runs had shown the cost per request. They ended before a spool had a backlog or a replica had thousands of leases.
