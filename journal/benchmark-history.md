@@ -64,3 +64,11 @@ two cuts with `--cached-files`.
 | Node goroutines; descriptors | 571; 167 | 563; 160 | 552; 157 | 549; 165 | 545; 164 | 563; 167 |
 | Mount heap; resident size, MiB | 14; 53 | 15; 55 | 15; 62 | 16; 59 | 17; 59 | 18; 68 |
 | Mount goroutines; descriptors | 85; 25 | 90; 26 | 85; 25 | 66; 21 | 75; 23 | 85; 25 |
+
+## Local locks, and the split of the large types
+
+At `8e18ec4`, `flock` of a file used 2 s earlier took 0.65 / 0.68 / 0.61 ms, and up to 1.1 in two runs with CPU steal; of a new file, 0.09 / 0.08 / 0.08.
+
+The split of the shard, the Raft host, the chunk replica and the mount's cache was timed against its parent (`e258263` and `8618998`; idle 32-core machine, three
+alternating runs). The nodes' CPU time for the publisher mix had medians of 76.7 and 76.8 s. A save's p50 in east was 34.8–35.1 and 33.6–34.3 ms.
+An append and a read of it went from 0.14–0.20 to 0.22–0.25 ms; that range of commits also has the ordering of the kernel's size. At `294cec6` it took 0.15–0.26.
