@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -112,19 +111,18 @@ func Start(t testing.TB, flags ...string) *Cluster {
 func (cluster *Cluster) Up(flags ...string) {
 	cluster.t.Helper()
 	command := exec.Command(cluster.Executable, append([]string{"dev", "up", "--json", "--dir", cluster.Directory}, flags...)...)
-	// The cluster stops if the test binary times out or is killed.
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	var errorOutput bytes.Buffer
 	command.Stderr = &errorOutput
 	output, err := command.StdoutPipe()
 	require.NoError(cluster.t, err)
-	require.NoError(cluster.t, command.Start())
+	// The cluster stops if the test binary times out or is killed.
+	exited, err := startChild(command)
+	require.NoError(cluster.t, err)
 	layout := &devcluster.Layout{}
 	if json.NewDecoder(output).Decode(layout) != nil {
-		err := command.Wait()
+		err := <-exited
 		require.FailNow(cluster.t, "kivo dev up failed", "%v\n%s", err, &errorOutput)
 	}
-	go command.Wait() //nolint:errcheck // Tests may kill the controller.
 	cluster.Layout = layout
 }
 
