@@ -30,6 +30,7 @@ The goal was to see rates of 1 in 500. Only the cheapest tests ran that often; t
 | `TestRefillIsThrottledAndReportsItsBacklog` | none, but an error of 0.444 against 0.5 | Product. The limiter's initial burst raised the average rate above the limit, so the estimate was too short. | The estimate assumes at most the limit, which the test now asserts: 0 of 100. |
 | `TestSeparateDirectoriesFail` | none | Test. It stopped recording on violations of three checks and asserted seventeen. `fencing` still had none after 1.9 s. | It records until each check that needs no audit has a violation: 0 of 20. |
 | `TestBusyReplicaReturnsItsLastReport` | nearly every run | Two concurrent changes. One made each tick call `GetRoundTrips`, and the other added a test that left it nil. | The test sets it: 0 of 200. |
+| `TestLateReplyStartsNoAttributeTimeout` | three times with `EIO`, at load 90 and 270 | Harness, inferred. The parent-death signal follows the forking thread, and the test's calls end their threads. In 1 of 60 runs a call had that thread. A `SIGTERM` sent to the controller during the first call gave the same `EIO` in 20 of 20. The failure itself did not recur in 120 runs. | The forking thread is reserved until the controller exits. Without that, `TestChildOutlivesTheThreadOfItsCaller` fails 19 of 20; with it, 0 of 300. |
 
 One bound is close but never failed: `TestWritersShiftAwayFromASlowNodeAndReturn` is 4.4 standard deviations from it (80 runs).
 

@@ -28,7 +28,7 @@ Two tests stop the daemon with `ptrace` at the entry of that write, stop the sup
 then run only the write. With a plain write `fstat` returned the old mode in both of two runs.
 
 In two of its first 18 runs, at a load average of about 90, the attribute test's call failed with `EIO`. The one log with details showed
-a request that met a closed client. That did not recur in over 150 further runs, and is unexplained.
+a request that met a closed client. The likely cause is that the test stopped its own cluster: see [flaky-tests.md](flaky-tests.md).
 
 ## What remains
 
