@@ -79,3 +79,11 @@ The last cycle: a reload has stored its size and waits for a fill, another trunc
 One `sendfile` of 5,395 also returned zeros with a writable mapping and truncations to 100 bytes on the reader's own mount. The same load on ext4 did so in 1 of 11,039,
 since a truncation erases the rest of a page that is already in the pipe. That this was also the cause here is inferred. With such a mapping and truncations on two mounts,
 single calls still stall for up to 5 s.
+
+## On separate machines
+
+An independent load found zeros in 1 of 9.6 million reads: one record of padding, after a read that had needed a lowering. The inferred cause is that the end of the lowering
+releases the waiting append just as the reader wakes, and that the reader keeps its page through the drop. A raise now also waits until such a reader has run.
+Doing that for every short fill was rejected without a trial, because a follower that never sleeps would delay each append by 30 ms.
+
+One read also failed with `EINTR`, because a slow region had used up the lowering's second. Only the waits between attempts count now.

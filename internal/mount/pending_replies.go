@@ -88,15 +88,20 @@ func (cache *cacheCore) waitForPendingReply(threadID uint32, last *pendingReply)
 	if first.isHidden {
 		time.Sleep(time.Until(transitEnd))
 	}
-	backoff := wait.Backoff{Min: firstRetryDelay, Max: time.Millisecond}
-	for state := first; state.isRunnable && state.cpuTicks-first.cpuTicks < replyTickCount && isPending(); {
-		time.Sleep(backoff.Next())
-		state = cache.readScheduling(threadID)
-	}
+	cache.waitWhileRunnable(threadID, first, isPending)
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	if cache.pendingReplies[threadID] == last {
 		delete(cache.pendingReplies, threadID)
 	}
 	return first.isRunnable
+}
+
+// waitWhileRunnable returns when a thread that was in the state first has slept, exited or used enough CPU time, or isPending reports false.
+func (cache *cacheCore) waitWhileRunnable(threadID uint32, first schedulingState, isPending func() bool) {
+	backoff := wait.Backoff{Min: firstRetryDelay, Max: time.Millisecond}
+	for state := first; state.isRunnable && state.cpuTicks-first.cpuTicks < replyTickCount && isPending(); {
+		time.Sleep(backoff.Next())
+		state = cache.readScheduling(threadID)
+	}
 }

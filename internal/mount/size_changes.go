@@ -23,8 +23,43 @@ type sizeState struct {
 	fills []byteRange
 	// reloadSizes holds the sizes that the reloads in progress are to store.
 	reloadSizes []uint64
+	// paddedReaders holds the callers of the fills that needed a lowering, until they have read the size. It is replaced, never modified.
+	paddedReaders []paddedReader
 	// isAllocating is set while a FALLOCATE waits to be admitted as an extension. Its caller holds the inode's lock.
 	isAllocating bool
+}
+
+// paddedReader is the caller of a short fill. It keeps the page through a drop, and reads the size only when it next runs.
+type paddedReader struct {
+	threadID uint32
+	deadline time.Time
+}
+
+// notePaddedReader precedes the end of a fill's lowering, when the raises that waited for it compete with its caller for a processor.
+func (cache *sizeCache) notePaddedReader(node *node, threadID uint32) {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	now := time.Now()
+	readers := append(slices.Clone(node.size.paddedReaders), paddedReader{threadID, now.Add(retentionTime)})
+	node.size.paddedReaders = slices.DeleteFunc(readers, func(reader paddedReader) bool { return now.After(reader.deadline) })
+}
+
+// waitForPaddedReadersLocked follows the drop of their pages, which has woken them. It releases the mutex meanwhile.
+func (cache *sizeCache) waitForPaddedReadersLocked(state *sizeState) {
+	readers := state.paddedReaders
+	if len(readers) == 0 {
+		return
+	}
+	cache.mu.Unlock()
+	for _, reader := range readers {
+		first := cache.readScheduling(reader.threadID)
+		if first.isHidden {
+			time.Sleep(invisibleThreadDelay)
+		}
+		cache.waitWhileRunnable(reader.threadID, first, func() bool { return time.Now().Before(reader.deadline) })
+	}
+	cache.mu.Lock()
+	state.paddedReaders = slices.DeleteFunc(slices.Clone(state.paddedReaders), func(reader paddedReader) bool { return slices.Contains(readers, reader) })
 }
 
 // admitsRaise ignores the reloads during an allocation. The kernel discards new ones until its reply, and an older one may wait for a fill that needs them.
@@ -67,6 +102,9 @@ func (cache *sizeCache) beginRaise(inode client.Inode, node *node, size uint64, 
 		cache.dropRange(inode, node, padded)
 		cache.mu.Lock()
 		state.endDrop(dropSequence)
+	}
+	if !holdsPageLocks {
+		cache.waitForPaddedReadersLocked(state)
 	}
 }
 

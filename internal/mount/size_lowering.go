@@ -24,7 +24,7 @@ const maxReloadCount = 16
 // readWithinSize repeats read until it fills all of requested, or the kernel's size is within its end.
 func (handler *handler) readWithinSize(file *openFile, requested byteRange, read func() (int, error)) (int, error) {
 	cache := handler.cache
-	var deadline time.Time
+	isLowering, remainingTime := false, maxLoweringTime
 	for backoff := (wait.Backoff{Min: firstRetryDelay, Max: replySlack}); ; {
 		size, err := read()
 		end := requested.start + uint64(size)
@@ -34,11 +34,12 @@ func (handler *handler) readWithinSize(file *openFile, requested byteRange, read
 		if err != nil || end == requested.end || cache.sizes.admitShortFill(file.node, end) {
 			return size, err
 		}
-		if deadline.IsZero() {
+		if !isLowering {
 			// The file may only have grown since the read.
 			cache.sizes.beginLowering(file.node, requested.roundToPages(), end)
 			defer cache.sizes.endLowering(file.node)
-			deadline = time.Now().Add(maxLoweringTime)
+			defer cache.sizes.notePaddedReader(file.node, handler.reply.threadID)
+			isLowering = true
 			continue
 		}
 		target := supervisor.Target{NodeID: cache.getNodeID(file.inode), ThreadID: handler.reply.threadID}
@@ -48,11 +49,14 @@ func (handler *handler) readWithinSize(file *openFile, requested byteRange, read
 		}
 		cache.sizes.addPadding(file.node, end)
 		err = cache.sizes.lowerSize(target, file.node, end)
+		// Only the waits between attempts count. A read or a reload may wait for another region, and then be outdated.
+		deadline := time.Now().Add(remainingTime)
 		if errors.Is(err, supervisor.ErrLargerSize) && cache.sizes.yieldToAllocation(file.node, requested.roundToPages(), end, &deadline) {
+			remainingTime = time.Until(deadline)
 			continue
 		}
 		// The kernel also ignores a lowering during this mount's truncation, which waits for no fill before it sets the size.
-		isExpired := time.Now().After(deadline) && !cache.sizes.isTruncating(file.node)
+		isExpired := remainingTime <= 0 && !cache.sizes.isTruncating(file.node)
 		if isExpired && errors.Is(err, supervisor.ErrLargerSize) && readSystemCall(target.ThreadID).mayBeRead() {
 			// A page fault is answered instead: a mapping shows the padding anyway, and an error would be SIGBUS.
 			return 0, syscall.EINTR
@@ -67,6 +71,7 @@ func (handler *handler) readWithinSize(file *openFile, requested byteRange, read
 		if err := wait.Sleep(handler.ctx, backoff.Next()); err != nil {
 			return 0, syscall.EINTR
 		}
+		remainingTime = time.Until(deadline)
 	}
 }
 

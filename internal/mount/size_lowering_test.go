@@ -1,11 +1,15 @@
 package mount
 
 import (
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
 // The kernel ignores a lowering until a FALLOCATE is answered. If each waited for the other, the fill would time out and serve its padding.
@@ -39,4 +43,46 @@ func TestLoweringYieldsToAnAllocation(t *testing.T) {
 		require.Equal(t, time.Now().Add(maxLoweringTime), deadline)
 		require.Equal(t, 2, state.loweringCount)
 	})
+}
+
+func TestRaiseWaitsForAPaddedReaderThatGetsNoProcessor(t *testing.T) {
+	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+		scheduleTime, padded := fixture.starveThreads(), &node{}
+		fixture.sizes.notePaddedReader(padded, 1)
+		fixture.sizes.beginRaise(testInode, padded, 100, false)
+		require.WithinRange(t, time.Now(), scheduleTime, scheduleTime.Add(replySlack))
+		require.Empty(t, padded.size.paddedReaders)
+	})
+}
+
+// sizeKernel keeps a larger size until it has been checked checkCount times.
+type sizeKernel struct {
+	*fakeKernel
+	checkCount atomic.Int64
+}
+
+func (kernel *sizeKernel) CheckSize(supervisor.Target, uint64) error {
+	if kernel.checkCount.Add(-1) >= 0 {
+		return supervisor.ErrLargerSize
+	}
+	return nil
+}
+
+func TestShortFillFailsOnlyIfTheKernelKeepsALargerSize(t *testing.T) {
+	for checkCount, expected := range map[int64]error{10: nil, 1 << 30: syscall.EINTR} {
+		runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+			kernel := &sizeKernel{fakeKernel: fixture.kernel}
+			kernel.checkCount.Store(checkCount)
+			fixture.cacheCore.kernel = kernel
+			file := &openFile{inode: testInode, node: &node{}}
+			file.node.size.noteSize(500)
+			reader := &handler{fileSystem: &fileSystem{cache: fixture.kernelCache}}
+			reader.ctx = t.Context()
+			_, err := reader.readWithinSize(file, byteRange{0, pageSize}, func() (int, error) {
+				time.Sleep(2 * maxLoweringTime)
+				return 100, nil
+			})
+			require.Equal(t, expected, err)
+		})
+	}
 }
