@@ -86,4 +86,20 @@ An independent load found zeros in 1 of 9.6 million reads: one record of padding
 releases the waiting append just as the reader wakes, and that the reader keeps its page through the drop. A raise now also waits until such a reader has run.
 Doing that for every short fill was rejected without a trial, because a follower that never sleeps would delay each append by 30 ms.
 
+Lowering the size to the start of its page before a reply, and raising it again, was wrong: a mapping of the remaining bytes got `SIGBUS` in between, in 95 of 13,810 accesses.
+It also ended a `sendfile` inside a record.
+
+| Instead, with `sendfile` on every mount | Truncations | Reads with zeros |
+|---|---|---|
+| The supervisor stores the exact size before the reply | 408 on the mount with `sendfile` | 4 |
+| It also drops the last page, and fills end at that size meanwhile | 3,471 | 11 |
+| Ordinary replies lower the size themselves | 3,050 | 9 |
+| Ordinary replies are discarded | 3,038 | 40 |
+| **Ordinary replies lower it, and a reload is discarded instead of limited to the lowest padding** | 2,532 | 0 |
+
+So the second cause above was a wrong guess. The recorded padding is only a bound, and its page may have been filled again. A reload to that size erased
+data that `sendfile` had in its pipe. More reloads gave more zeros, which pointed to it.
+
+The kernel's size can also count an append that is then lost to a full volume, and lie inside another mount's record. The next fill now raises it, as after a truncation.
+
 One read also failed with `EINTR`, because a slow region had used up the lowering's second. Only the waits between attempts count now.

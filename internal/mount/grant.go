@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"slices"
 	"time"
 
 	"github.com/kivane/kivo/client"
@@ -50,11 +49,6 @@ type reply struct {
 	pendingReply *pendingReply
 	// extension is nil for other replies.
 	extension *extension
-}
-
-// hasAttributes reports whether the reply passes the attributes of an existing file to the kernel.
-func (reply *reply) hasAttributes() bool {
-	return slices.Contains([]uint32{opcodeLookup, opcodeGetAttr, opcodeSetAttr, opcodeLink, opcodeReadDirPlus}, reply.opcode)
 }
 
 func (reply *reply) clearGrants() {

@@ -121,6 +121,7 @@ func (cache *pageCache) discardPages(inode client.Inode) <-chan struct{} {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	node := cache.nodes.useNode(inode, time.Now())
+	node.size.noteLostAppends()
 	cache.startDropLocked(inode, node)
 	return node.pages.dropped
 }

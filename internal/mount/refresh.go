@@ -33,11 +33,6 @@ func (handler *handler) refreshPagesFor(reply *reply, inode client.Inode, attrib
 			return syscall.EINTR
 		}
 	}
-	if reply.hasAttributes() {
-		if err := handler.lowerBeforeReply(inode, attributes.Size); err != nil {
-			return err
-		}
-	}
 	handler.cache.sizes.raiseSize(inode, attributes.Size, fetchTime, false)
 	return nil
 }

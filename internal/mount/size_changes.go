@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
 // sizeCache keeps the kernel's sizes of regular files within what their pages hold. [sizeOrder] makes its decisions.
@@ -23,6 +24,8 @@ type sizeState struct {
 	fills []byteRange
 	// reloadSizes holds the sizes that the reloads in progress are to store.
 	reloadSizes []uint64
+	// reloadTarget is that of the latest one.
+	reloadTarget supervisor.Target
 	// paddedReaders holds the callers of the fills that needed a lowering, until they have read the size. It is replaced, never modified.
 	paddedReaders []paddedReader
 	// isAllocating is set while a FALLOCATE waits to be admitted as an extension. Its caller holds the inode's lock.

@@ -18,9 +18,6 @@ import (
 // and during a write through the page cache that extends the file. Either can wait for the fill.
 const maxLoweringTime = time.Second
 
-// maxReloadCount bounds the reloads before one reply.
-const maxReloadCount = 16
-
 // readWithinSize repeats read until it fills all of requested, or the kernel's size is within its end.
 func (handler *handler) readWithinSize(file *openFile, requested byteRange, read func() (int, error)) (int, error) {
 	cache := handler.cache
@@ -228,7 +225,7 @@ func (cache *sizeCache) startReload(target supervisor.Target, node *node, size u
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	state.beginLowering(size)
-	state.reloadSizes = append(state.reloadSizes, size)
+	state.reloadSizes, state.reloadTarget = append(state.reloadSizes, size), target
 	go func() {
 		err := cache.kernel.ReloadAttributes(target)
 		cache.mu.Lock()
@@ -239,40 +236,6 @@ func (cache *sizeCache) startReload(target supervisor.Target, node *node, size u
 		result <- err
 	}()
 	return result
-}
-
-// lowerBeforeReply keeps a reply from lowering the kernel's size to size, in the middle of a page. Its caller would erase
-// the rest of that page at an unknown time, possibly after appends. The size is lowered to the start of the page instead, and raiseSize follows.
-func (handler *handler) lowerBeforeReply(inode client.Inode, size uint64) error {
-	cache := handler.cache
-	node := cache.sizes.findNodeAbove(inode, size)
-	if node == nil || size%pageSize == 0 {
-		return nil
-	}
-	cache.sizes.beginLowering(node, byteRange{}, size)
-	defer cache.sizes.endLowering(node)
-	target := supervisor.Target{NodeID: cache.getNodeID(inode), ThreadID: handler.reply.threadID}
-	for range maxReloadCount {
-		// The file may only have grown since size was read.
-		current, err := handler.inodes.GetRecentAttributes(handler.ctx, handler.aliases.getInode(inode))
-		if err != nil || cache.sizes.findNodeAbove(inode, current.Size) == nil {
-			return err
-		}
-		if !errors.Is(cache.sizes.checkSize(target, node, current.Size), supervisor.ErrLargerSize) || <-cache.sizes.startReload(target, node, size/pageSize*pageSize) != nil {
-			break
-		}
-	}
-	return nil
-}
-
-// findNodeAbove returns nil unless inode has readers that use the page cache, and the kernel's size may exceed size.
-func (cache *sizeCache) findNodeAbove(inode client.Inode, size uint64) *node {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	if node := cache.nodes.active[inode]; node != nil && node.pages.cachedReaderCount > 0 && node.size.upperBound > size {
-		return node
-	}
-	return nil
 }
 
 func (cache *sizeCache) addPadding(node *node, end uint64) {
@@ -290,18 +253,19 @@ func (cache *sizeCache) isTruncating(node *node) bool {
 // getReloadSize returns the size for a GETATTR of startReload. It reports false for other requests.
 func (cache *sizeCache) getReloadSize(inode client.Inode, threadID uint32) (uint64, bool) {
 	cache.mu.Lock()
-	defer cache.mu.Unlock()
 	node := cache.nodes.active[inode]
 	if node == nil || len(node.size.reloadSizes) == 0 || !isSupervisorThread(threadID) {
+		cache.mu.Unlock()
 		return 0, false
 	}
-	size := slices.Min(node.size.reloadSizes)
-	// The size may already be lower, for another fill.
-	if padded := node.size.getPaddedBytes(size); !padded.isEmpty() {
-		size = padded.start
-	}
+	size, target := slices.Min(node.size.reloadSizes), node.size.reloadTarget
 	node.size.noteSize(size)
 	node.pages.knownSize = min(node.pages.knownSize, size)
+	cache.mu.Unlock()
+	// The size may already be lower, for another fill, and this reply would raise it. A later change makes the kernel discard the reply.
+	if cache.kernel.CheckSize(target, size) == nil {
+		_ = cache.kernel.InvalidateAttributes(target.NodeID)
+	}
 	return size, true
 }
 

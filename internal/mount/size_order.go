@@ -75,6 +75,11 @@ func (order *sizeOrder) noteExtension(reply *reply, written byteRange, now time.
 	reply.extension = order.extension
 }
 
+// noteLostAppends notes that the kernel's size may count appends that never reach the file.
+func (order *sizeOrder) noteLostAppends() {
+	order.excessEnds = order.excessEnds.extendTo(byteRange{0, min(order.upperBound, wholeFile.end) + 1})
+}
+
 // getExtensionBeyond returns the extension that may have yet to raise the size beyond end, or nil.
 func (order *sizeOrder) getExtensionBeyond(end uint64, now time.Time) *extension {
 	if latest := order.extension; latest != nil && latest.written.end > end && now.Sub(latest.replyTime) < retentionTime {

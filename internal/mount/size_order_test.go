@@ -55,3 +55,10 @@ func TestCheckLowersTheUpperBoundOnlyIfNothingCanRaiseTheSize(t *testing.T) {
 		assert.Equal(t, test.isAdmitted, order.admitShortFill(100), name)
 	}
 }
+
+func TestAnySizeMayBeExcessAfterLostAppends(t *testing.T) {
+	var order sizeOrder
+	order.noteSize(500)
+	order.noteLostAppends()
+	assert.Equal(t, byteRange{0, 501}, order.excessEnds)
+}

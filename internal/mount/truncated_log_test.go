@@ -64,3 +64,24 @@ func followTruncatedLog(t *testing.T, cluster *testCluster, recordSize int) {
 		require.NoError(t, errors.Join(truncater.Truncate(int64(round%2*recordSize)), truncater.Sync()))
 	}
 }
+
+func TestMappingOfTheRemainingBytesSurvivesRemoteTruncations(t *testing.T) {
+	runOnCluster(t, func(cluster *testCluster) {
+		const truncatedSize, extendedSize = 735, 900
+		writeFile(t, cluster.east+"/file", generateData(1, truncatedSize))
+		reader, writer := openFile(t, cluster.east+"/file", os.O_RDONLY), openFile(t, cluster.west+"/file", os.O_WRONLY)
+		mapping := mapFile(t, reader, truncatedSize, unix.PROT_READ)
+		defer repeatInBackground(t, func(int) error {
+			_, err := readMapping(mapping)
+			return err
+		})()
+		defer repeatInBackground(t, func(int) error { return unix.Fstat(int(reader.Fd()), &unix.Stat_t{}) })()
+		for range 50 {
+			_, err := writer.WriteAt(generateData(1, extendedSize), 0)
+			require.NoError(t, errors.Join(err, writer.Sync()))
+			getStatus(t, reader.Name())
+			require.NoError(t, errors.Join(writer.Truncate(truncatedSize), writer.Sync()))
+			getStatus(t, reader.Name())
+		}
+	})
+}

@@ -145,6 +145,10 @@ func (cache *pageCache) endWrite(file *openFile, request *writeRequest, isSucces
 		lease.limitValidityLocked()
 	}
 	file.node.permissions.noteDiscard(time.Now())
+	if !isSuccessful && request.isAppend {
+		// The error may report that earlier appends were lost.
+		file.node.size.noteLostAppends()
+	}
 	if isSuccessful && !request.isAppend {
 		pages.knownSize = max(pages.knownSize, request.getBytes().end)
 	}
