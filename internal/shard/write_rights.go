@@ -61,7 +61,7 @@ func (replica *Replica) offerIdleRight(entry *metapb.LogEntry, pending *proposal
 	operation := entry.GetOperation()
 	inode, onApplied := volume.InodeID(operation.GetLock().GetInode()), pending.onApplied
 	if len(operation.GetLock().GetDowngrades()) == 0 || operation.Predecessor != 0 || replica.rights.offered[inode] || !replica.hasInode(inode) ||
-		len(replica.writeLeases.Find(inode)) > 0 || replica.writeLeases.IsBlocking(lease.AllIndexes) {
+		replica.rights.isAcquiring(inode) || len(replica.writeLeases.Find(inode)) > 0 || replica.writeLeases.IsBlocking(lease.AllIndexes) {
 		return
 	}
 	entry.IsWriteRightIdle, replica.rights.offered[inode] = true, true

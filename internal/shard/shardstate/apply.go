@@ -121,7 +121,8 @@ func (apply *application) applyOperation(operation *metapb.Operation) Dispositio
 		return Refused
 	}
 	// The oldest unanswered operation is exempt from the limit, so that the low watermark can always rise.
-	isOverLimit := len(stored.sequences) >= maxResultCount && operation.Sequence > stored.sequences[0]
+	// So is the offer of an idle right, which must not take effect with a later copy of its entry.
+	isOverLimit := len(stored.sequences) >= maxResultCount && operation.Sequence > stored.sequences[0] && !apply.entry.IsWriteRightIdle
 	if isOverLimit || (operation.Predecessor != 0 && predecessor == nil) {
 		return Blocked
 	}
