@@ -249,6 +249,12 @@ files in twelve directories that every region read. No run lost a saved write, s
 | `40438e7` | 13 | 2.36 million | 7 saves failed: their mounts stayed on a node with 1.5 s of delay until their write leases lapsed | 2.43 million, all intact |
 | `bf0836b` | 13 | 2.92 million | inconclusive: `names` timed out | 1 in 3.53 million changed to another record at a page boundary, probably across a truncation and an append |
 | `110418f`, with 17,600 returns of retained leases | 9 | 1.80 million | passed | 12 in 2.04 million failed with `EIO` when another region's partition healed, probably by [moved appends](../docs/write-leases.md#reading-unsaved-appends) |
+| `299b037`, with retained leases in churn | 6 | 1.81 million | passed | 1 with zeros and 1 `EINTR` in 1.64 million |
+| `294cec6` | 15 | 3.19 million | `sendfile` ended inside a record twice, on a full volume | 1 `EINTR` in 3.22 million |
+| `21eb2a3`, after [those fixes](truncated-logs.md#on-separate-machines) | 15 | 3.21 million | passed | no zeros or `EINTR` in 3.15 million; 2 concurrent reads changed to another record at offset 4,096 |
+
+Those two reads took 0.4 s and probably overlapped a truncation and later appends; truncations were not recorded. On ext4, with one process that appends and
+truncates, 22 of 7.5 million reads changed records at a page boundary too.
 
 Filling a node's whole file system also refuses creates, which `full-volume` does not expect, so `e441e6d` failed that check too. Refused creates have unknown outcomes, and made the search
 on `bf0836b` time out. It passes if they count as having no effect. With retained leases, the slowest save after each of five losses of a region took 3.1 to 3.3 s.
