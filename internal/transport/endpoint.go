@@ -14,7 +14,7 @@ import (
 
 const (
 	// ProtocolVersion is sent with every call. A server refuses any other version.
-	ProtocolVersion = "2"
+	ProtocolVersion = "3"
 	// MaxMessageSize is the largest encoded gRPC message, in bytes.
 	MaxMessageSize = 16 << 20
 

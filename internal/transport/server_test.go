@@ -72,7 +72,7 @@ func TestMismatchedCallersGetTheCause(t *testing.T) {
 
 		for expected, pool := range map[string]*Pool{
 			`protocol version "1"`:                  olderProtocol,
-			`protocol version "3"`:                  newerProtocol,
+			`protocol version "4"`:                  newerProtocol,
 			"cluster file":                          nodes.newPool(editedFile),
 			"not node-2." + otherCluster.Cluster.ID: nodes.newPool(otherCluster),
 			"signed by unknown authority":           nodes.newPool(otherAuthority),

@@ -218,7 +218,7 @@ func TestClientIsConfinedToItsOwnSession(t *testing.T) {
 		_, err := service.OpenSession(t.Context(), &controlpb.OpenSessionRequest{ProtocolVersion: controlpb.ProtocolVersion, Nonce: 1, Previous: previous})
 		require.Equal(t, codes.Unauthenticated, status.Code(err))
 		_, err = service.OpenSession(t.Context(), &controlpb.OpenSessionRequest{ProtocolVersion: 1})
-		require.ErrorContains(t, err, "protocol version 1, expected 2")
+		require.ErrorContains(t, err, "protocol version 1, expected 3")
 		_, err = controlpb.NewSessionAdminClient(connection).EvictSession(t.Context(), &controlpb.EvictSessionRequest{Session: uint64(other.ID())})
 		require.Equal(t, codes.PermissionDenied, status.Code(err))
 		_, err = controlpb.NewControlPeerClient(connection).Execute(t.Context(), &controlpb.Command{})

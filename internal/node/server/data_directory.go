@@ -17,7 +17,7 @@ import (
 
 const (
 	// A directory of an older format is raised to dataFormatVersion before any store is opened, so that older builds refuse it.
-	dataFormatVersion     = 2
+	dataFormatVersion     = 3
 	identityFileName      = "identity.json"
 	temporaryIdentityName = identityFileName + ".tmp"
 	lockFileName          = "LOCK"

@@ -55,5 +55,5 @@ func TestClaimDirectoryRaisesAnOlderFormat(t *testing.T) {
 	require.ErrorContains(t, claimAndCrash(foreign), "belongs to node")
 	require.NoError(t, claimAndCrash(older), "a refused directory keeps its format")
 	require.NoError(t, claimAndCrash(newer))
-	require.ErrorContains(t, claimAndCrash(older), "has format version 2")
+	require.ErrorContains(t, claimAndCrash(older), "has format version 3")
 }

@@ -3,7 +3,7 @@ package controlpb
 
 const (
 	// ProtocolVersion is the version of the session protocol.
-	ProtocolVersion = 2
+	ProtocolVersion = 3
 	// MaxNameSize bounds the host name and the mount name of a ClientIdentity, in bytes.
 	MaxNameSize = 255
 	// MaxReportedInodeCount bounds one OpenInodeReport, so that it cannot delay the renewal that carries it.
