@@ -53,7 +53,7 @@ func TestMismatchedCallersGetTheCause(t *testing.T) {
 		olderProtocol := nodes.newPool(nodes.loadAdminEndpoint())
 		olderProtocol.headers[protocolHeader] = "1"
 		newerProtocol := nodes.newPool(nodes.loadAdminEndpoint())
-		newerProtocol.headers[protocolHeader] = "3"
+		newerProtocol.headers[protocolHeader] = "4"
 
 		editedFile := nodes.loadAdminEndpoint()
 		editedFile.Cluster.ShardCount++
