@@ -64,7 +64,7 @@ func (handler *handler) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *f
 }
 
 func (handler *handler) fillCurrentAttributes(inode client.Inode, input *fuse.GetAttrIn, out *fuse.AttrOut) error {
-	threadID, hasWaited := input.Pid, false
+	threadID, hasWaited, reloadCount := input.Pid, false, 0
 	for ; ; handler.reply.fetchTime = time.Now() {
 		attributes, err := handler.getRequestedAttributes(inode, input)
 		if err != nil {
@@ -81,6 +81,10 @@ func (handler *handler) fillCurrentAttributes(inode client.Inode, input *fuse.Ge
 		if attributes.Mode&syscall.S_IFMT == syscall.S_IFREG && !isForRead(input) {
 			handler.cache.sizes.raiseSizeForStat(inode, attributes.Size, handler.reply.fetchTime)
 		}
+		if isForRead(input) && reloadCount < maxSeekReloadCount && handler.reloadSizeForSeek(input, attributes.Size) {
+			reloadCount++
+			continue
+		}
 		// The notification can make the kernel discard this reply, which reloadPermissions must know.
 		handler.finishRecall(inode)
 		if handler.fillAttributes(inode, &attributes, out) {
@@ -93,6 +97,9 @@ func (handler *handler) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *f
 	inode := handler.cache.getIdentity(input.NodeId)
 	handler.cache.sizes.noteLockHolder(inode)
 	if input.Valid&fuse.FATTR_SIZE != 0 {
+		if err := handler.removeSizeRollback(input); err != nil {
+			return getStatus(err)
+		}
 		handler.cache.mappings.evictOtherIdentity(handler.aliases.getInode(inode), inode)
 		handler.cache.sizes.beginTruncation(&handler.reply, inode, input.Pid)
 	}

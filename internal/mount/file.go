@@ -51,6 +51,11 @@ func (handler *handler) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Op
 		if err := handler.checkWritable(); err != nil {
 			return getStatus(err)
 		}
+		if flags&syscall.O_ACCMODE == syscall.O_RDONLY {
+			if err := retryAfterRelease(func() error { return handler.cache.pages.checkNotExecuting(inode) }); err != nil {
+				return getStatus(err)
+			}
+		}
 		// OpenIn.Mode is open_flags of struct fuse_open_in.
 		if input.Mode&fuse.OPEN_KILL_SUIDGID != 0 {
 			if err := handler.clearPrivileges(inode); err != nil {
@@ -66,7 +71,7 @@ func (handler *handler) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Op
 	}); err != nil {
 		return getStatus(err)
 	}
-	return handler.registerFile(handle, inode, &attributes, flags, false, out)
+	return handler.registerFile(handle, inode, &attributes, flags|int(input.Flags)&executeFlag, false, out)
 }
 
 func (handler *handler) registerFile(handle *client.Handle, inode client.Inode, attributes *client.Attributes, flags int, isCreated bool, out *fuse.OpenOut) fuse.Status {

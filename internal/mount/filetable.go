@@ -73,7 +73,7 @@ func (file *openFile) getHandle(ctx context.Context, fileSystem *fileSystem) (*c
 	if file.isLost {
 		return nil, errStateLost
 	}
-	handle, _, err := fileSystem.inodes.Open(ctx, fileSystem.aliases.getInode(file.inode), file.flags&^syscall.O_TRUNC)
+	handle, _, err := fileSystem.inodes.Open(ctx, fileSystem.aliases.getInode(file.inode), file.flags&openFlagsMask&^syscall.O_TRUNC)
 	if errors.Is(err, syscall.ESTALE) {
 		return nil, fmt.Errorf("inode %d was deleted while the mount daemon was restarted: %w", file.inode, syscall.EIO)
 	} else if err != nil {

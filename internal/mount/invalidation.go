@@ -25,7 +25,7 @@ func (cache *kernelCache) Invalidate(invalidation client.Invalidation) {
 	for _, inode := range invalidation.Inodes {
 		if node := cache.nodes.active[inode]; node != nil {
 			names = append(names, node.names...)
-			if node.pages.readerCount > 0 {
+			if node.pages.sizeUserCount > 0 {
 				cache.pages.unleasedFiles[inode] = struct{}{}
 			}
 		}

@@ -62,11 +62,16 @@ type mappingLease struct {
 	end context.CancelFunc
 	// fills counts the READ requests in progress.
 	fills sync.WaitGroup
+	// sizeCheck guards isSizeRaised. It is never taken under the cache's mutex.
+	sizeCheck    sync.Mutex
+	isSizeRaised bool
 
 	// The cache's mutex guards the other fields.
 	isEvicting bool
 	hasStores  bool
 	validity   pageValidity
+	// hasMappableFill is set by a READ on a file that allows a shared writable mapping.
+	hasMappableFill bool
 	// checkedSize is a size that the file has had under the lease.
 	checkedSize uint64
 }
@@ -88,9 +93,9 @@ func (lease *mappingLease) finishFill() {
 }
 
 // coversAllPagesLocked reports whether the pages reflect every commit, because only this mount can have made one.
-// A store proves that the open which drops the pages from before the lease has returned. It accepts nil.
+// A store or a fill on a mappable file proves that the open which drops the pages from before the lease has returned. It accepts nil.
 func (lease *mappingLease) coversAllPagesLocked() bool {
-	return lease != nil && lease.hasStores && lease.pin.IsValid()
+	return lease != nil && (lease.hasStores || lease.hasMappableFill) && lease.pin.IsValid()
 }
 
 func (lease *mappingLease) startEvictionLocked() {
@@ -144,6 +149,31 @@ func (fileSystem *fileSystem) enterMappingLease(ctx context.Context, file *openF
 		}
 	}
 	return waiter.lease, waiter.err
+}
+
+// raiseSizeForLease precedes each fill under lease, which may be nil. Write-back ends at the kernel's size and zeroes the rest of
+// that page, so no page may become dirty while that size is too small. Only this mount changes the size until the lease ends.
+func (handler *handler) raiseSizeForLease(file *openFile, lease *mappingLease) error {
+	if lease == nil {
+		return nil
+	}
+	cache := handler.cache
+	cache.mu.Lock()
+	lease.hasMappableFill = lease.hasMappableFill || cache.pages.isMappable(file)
+	cache.mu.Unlock()
+	lease.sizeCheck.Lock()
+	defer lease.sizeCheck.Unlock()
+	if lease.isSizeRaised {
+		return nil
+	}
+	fetchTime := time.Now()
+	attributes, err := handler.getAttributes(handler.ctx, file.inode)
+	if err != nil {
+		return err
+	}
+	cache.sizes.raiseSize(file.inode, attributes.Size, fetchTime, true)
+	lease.isSizeRaised = true
+	return nil
 }
 
 // runMappingLeases acquires, holds and returns the lease for as long as requests wait for it.

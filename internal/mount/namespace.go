@@ -25,8 +25,8 @@ func (handler *handler) fillEntry(identity client.Inode, entry *client.Entry, ou
 func (handler *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	key, directory := handler.getName(header.NodeId, name), handler.getInode(header.NodeId)
 	entry, err := handler.inodes.LookupName(handler.ctx, directory, name)
-	// The reply sets the size that open files read with, and the owner that some calls check.
-	if err == nil && (entry.ValidUntil.IsZero() && handler.cache.pages.hasReaders(entry.Inode) || entry.IsOutdated && mayCheckCachedOwner(header)) {
+	// The reply sets the size that open files read and seek with, and the owner that some calls check.
+	if err == nil && (entry.ValidUntil.IsZero() && handler.cache.pages.isOpen(entry.Inode) || entry.IsOutdated && mayCheckCachedOwner(header)) {
 		entry, err = handler.inodes.LookupPermissions(handler.ctx, directory, name)
 	}
 	if errors.Is(err, syscall.ENOENT) {

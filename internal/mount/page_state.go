@@ -23,6 +23,8 @@ type pageState struct {
 	// readerCount counts the files that can fill pages, cachedReaderCount those of them
 	// that have done so or are not opened for direct I/O.
 	readerCount, cachedReaderCount int
+	// sizeUserCount counts the files for which usesKernelSize holds.
+	sizeUserCount int
 	// appenderCount counts the files that are opened with O_APPEND.
 	appenderCount int
 	// sizeSequence counts the appends that left the kernel's size unchecked, for lack of

@@ -19,7 +19,7 @@ const quietTime = time.Second
 // pageCache keeps the kernel's pages of regular files current. [pageState] makes its decisions.
 type pageCache struct {
 	*cacheCore
-	// unleasedFiles holds the inodes that are open for reading, and whose pages or size may be outdated.
+	// unleasedFiles holds the inodes that are open other than only for appending, and whose pages or size may be outdated.
 	unleasedFiles map[client.Inode]struct{}
 }
 
@@ -197,7 +197,7 @@ func (cache *pageCache) openFile(reply *reply, file *openFile, attributes *clien
 		flags |= fuse.FOPEN_DIRECT_IO
 		file.isDirect, file.refreshesReads = true, !isWriteOnly && (!isChanging || isCreated)
 	}
-	if file.isReadable() && !cache.recalls.willRecall(reply, file.inode, attributes) {
+	if file.usesKernelSize() && !cache.recalls.willRecall(reply, file.inode, attributes) {
 		cache.unleasedFiles[file.inode] = struct{}{}
 	}
 	cache.addFileLocked(node, file)
@@ -227,7 +227,8 @@ func (cache *pageCache) adoptFile(file *openFile) {
 		node.size.noteSize(unknownSize)
 		cache.startDropLocked(file.inode, node)
 	}
-	if file.isReadable() {
+	node.size.rollback.maySkipProbe = true
+	if file.usesKernelSize() {
 		cache.unleasedFiles[file.inode] = struct{}{}
 	}
 	cache.addFileLocked(node, file)
@@ -256,7 +257,13 @@ func (cache *pageCache) countFileLocked(file *openFile, change int) {
 	if file.isAppender() {
 		pages.appenderCount += change
 	}
+	if file.usesKernelSize() {
+		pages.sizeUserCount += change
+	}
 }
+
+// usesKernelSize reports whether the kernel's size can limit a read of file, or become the offset of a write, without a request.
+func (file *openFile) usesKernelSize() bool { return file.isReadable() || !file.isAppender() }
 
 func (cache *pageCache) closeFile(file *openFile) {
 	cache.mu.Lock()
@@ -270,7 +277,7 @@ func (cache *pageCache) closeFile(file *openFile) {
 	pages.files[file.nodeIndex] = pages.files[last]
 	pages.files[file.nodeIndex].nodeIndex = file.nodeIndex
 	pages.files = slices.Delete(pages.files, last, last+1)
-	if cache.countFileLocked(file, -1); pages.readerCount == 0 {
+	if cache.countFileLocked(file, -1); pages.sizeUserCount == 0 {
 		delete(cache.unleasedFiles, file.inode)
 	}
 	file.node.lastUse = time.Now()
@@ -352,4 +359,17 @@ func (cache *pageCache) getExpiringFiles(limit time.Time) []client.Inode {
 		}
 	}
 	return inodes
+}
+
+// executeFlag is __FMODE_EXEC, which the kernel adds to the open flags of a program that it runs.
+const executeFlag = 0x20
+
+// checkNotExecuting precedes the truncation for O_RDONLY | O_TRUNC, which the kernel checks only after the OPEN request.
+func (cache *pageCache) checkNotExecuting(inode client.Inode) error {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	if node := cache.nodes.active[inode]; node != nil && slices.ContainsFunc(node.pages.files, func(file *openFile) bool { return file.flags&executeFlag != 0 }) {
+		return syscall.ETXTBSY
+	}
+	return nil
 }

@@ -83,6 +83,9 @@ func (handler *handler) fillPages(file *openFile, handle *client.Handle, buffer 
 		return 0, err
 	}
 	defer writeLease.finishFill()
+	if err := handler.raiseSizeForLease(file, writeLease); err != nil {
+		return 0, err
+	}
 	if err := handler.refreshBeforeFill(file); err != nil {
 		return 0, err
 	}

@@ -185,7 +185,7 @@ func (handler *handler) refreshAfterLock() {
 	_ = group.Wait()
 }
 
-// getUnleasedFiles returns the files that are open for reading, and that a lock must refresh. Logs that are also open
+// getUnleasedFiles returns the open files that a lock must refresh. Logs that are also open
 // for appending are included although that commits them: sendfile at the old end would send no request.
 func (cache *pageCache) getUnleasedFiles() []client.Inode {
 	cache.mu.Lock()
@@ -226,10 +226,10 @@ func (cache *pageCache) addCachedReader(file *openFile) (sizeSequence uint64, is
 	return pages.sizeSequence, pages.sizeSequence != pages.checkedSizeSequence
 }
 
-// hasReaders reports whether inode is open for reading.
-func (cache *pageCache) hasReaders(inode client.Inode) bool {
+// isOpen reports whether inode is open in any mode.
+func (cache *pageCache) isOpen(inode client.Inode) bool {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	node := cache.nodes.active[inode]
-	return node != nil && node.pages.readerCount > 0
+	return node != nil && len(node.pages.files) > 0
 }

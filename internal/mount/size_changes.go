@@ -16,6 +16,7 @@ type sizeCache struct {
 // sizeState is a node's [sizeOrder], with the requests that wait for it. The cache's mutex guards it.
 type sizeState struct {
 	sizeOrder
+	rollback rollbackDetector
 	// changed is nil, or is closed when a count has decreased.
 	changed chan struct{}
 	// blockedFills holds the pages of the fills that wait for raises. Drops skip them.
@@ -164,12 +165,12 @@ func removeOne[Value comparable](values []Value, removed Value) []Value {
 	return slices.Delete(values, index, index+1)
 }
 
-// raiseSize makes the kernel's size at least size, which the file had at some time after fetchTime, if the file has
-// readers. The kernel may discard the reply with that size, and neither sendfile nor a mapping asks again.
+// raiseSize makes the kernel's size at least size, which the file had at some time after fetchTime, if the file is
+// open. The kernel may discard the reply with that size, and lseek, sendfile and mappings do not ask again.
 func (cache *sizeCache) raiseSize(inode client.Inode, size uint64, fetchTime time.Time, holdsPageLocks bool) {
 	cache.mu.Lock()
 	node := cache.nodes.active[inode]
-	isNeeded := node != nil && node.pages.readerCount > 0 && node.pages.knownSize < size
+	isNeeded := node != nil && len(node.pages.files) > 0 && node.pages.knownSize < size
 	cache.mu.Unlock()
 	if isNeeded {
 		cache.notifySize(inode, node, size, fetchTime, holdsPageLocks)

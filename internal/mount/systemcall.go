@@ -19,7 +19,7 @@ type systemCall struct {
 	// isKnown is false if the daemon cannot see or may not trace the thread.
 	isKnown   bool
 	number    int
-	arguments [5]uint64
+	arguments [6]uint64
 }
 
 func readSystemCall(threadID uint32) systemCall {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
 )
@@ -34,11 +35,18 @@ func (handler *handler) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byt
 			data:   data,
 			// As for READ, only direct writes name a lock owner.
 			isDirect: input.WriteFlags&fuse.WRITE_LOCKOWNER != 0,
-			isAppend: input.Flags&syscall.O_APPEND != 0,
+			isAppend: isAppendRequest(input),
 		})
+		// RWF_DSYNC and RWF_SYNC arrive as O_DSYNC, and no FSYNC follows a direct write.
+		if err == nil && input.Flags&syscall.O_DSYNC != 0 && file.flags&syscall.O_DSYNC == 0 {
+			err = handler.saveFile(file, handle.Sync)
+		}
 	}
 	if err == nil {
 		return uint32(len(data)), fuse.OK
+	}
+	if !isWriteBack && file != nil {
+		handler.cache.sizes.noteFailedWrite(file)
 	}
 	if isWriteBack && file != nil {
 		// The stores have succeeded already, and the kernel does not write their pages again.
@@ -46,6 +54,16 @@ func (handler *handler) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byt
 		handler.refuseMapping(file, err)
 	}
 	return 0, getStatus(err)
+}
+
+// isAppendRequest applies RWF_APPEND and RWF_NOAPPEND, which fuse_write_flags omits, if /proc shows them in the caller's pwritev2.
+func isAppendRequest(input *fuse.WriteIn) bool {
+	if call := readSystemCall(input.Pid); call.isKnown && call.number == unix.SYS_PWRITEV2 {
+		if flags := call.arguments[5]; flags&(unix.RWF_APPEND|unix.RWF_NOAPPEND) != 0 {
+			return flags&unix.RWF_APPEND != 0
+		}
+	}
+	return input.Flags&syscall.O_APPEND != 0
 }
 
 // writeRequest is a WRITE that a system call waits for.
@@ -140,6 +158,7 @@ func (cache *pageCache) endWrite(file *openFile, request *writeRequest, isSucces
 	defer cache.mu.Unlock()
 	pages := &file.node.pages
 	pages.transferCount--
+	file.node.size.rollback.maySkipProbe = file.node.size.rollback.maySkipProbe || !request.isDirect
 	pages.mapping.overwritten = byteRange{}
 	if lease := pages.mapping.lease; lease != nil {
 		lease.limitValidityLocked()

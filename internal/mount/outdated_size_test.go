@@ -1,0 +1,190 @@
+package mount_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"testing"
+	"unsafe"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// In each test the western kernel has a size or a page from just before the east's save.
+func TestOutdatedKernelSizeDestroysNothing(t *testing.T) {
+	runOnCluster(t, func(cluster *testCluster) {
+		cluster.runInDirectory(t, "append_flags", testAppendFlags)
+		clusters := map[string]*testCluster{"visible_": cluster}
+		if os.Geteuid() == 0 {
+			clusters["hidden_"] = &testCluster{cluster.Cluster, cluster.east, cluster.addMountInPIDNamespace(t, "west"), cluster.europe}
+		}
+		for prefix, cluster := range clusters {
+			cluster.runInDirectory(t, prefix+"stores", testStoresAfterRemoteAppend)
+			cluster.runInDirectory(t, prefix+"seek_end", testSeekEndAfterRemoteResize)
+			cluster.runInDirectory(t, prefix+"append_flag_under_lock", testAppendFlagUnderLock)
+			cluster.runInDirectory(t, prefix+"failed_async_write", testFailedAsynchronousWrite)
+			cluster.runInDirectory(t, prefix+"read_into_mapping", testReadIntoMapping)
+			cluster.runInDirectory(t, prefix+"running_program", testTruncatingOpenOfRunningProgram)
+			cluster.runInDirectory(t, prefix+"sync_flag", testSynchronousWriteFlag)
+		}
+	})
+}
+
+func appendAndClose(t *testing.T, path string, data []byte) {
+	t.Helper()
+	file := openFile(t, path, os.O_WRONLY|os.O_APPEND)
+	_, err := file.Write(data)
+	require.NoError(t, errors.Join(err, file.Close()))
+}
+
+func writeWithFlags(file *os.File, text string, flags int) error {
+	_, err := unix.Pwritev2(int(file.Fd()), [][]byte{[]byte(text)}, 0, flags)
+	return err
+}
+
+// The opcodes of struct iocb.
+const (
+	asynchronousRead = iota
+	asynchronousWrite
+)
+
+// runAsynchronousIO runs one Linux AIO operation, and returns its count or negative errno.
+func runAsynchronousIO(t *testing.T, opcode uint16, file *os.File, buffer []byte, offset int64) int64 {
+	t.Helper()
+	var contextID uintptr
+	_, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&contextID)), 0)
+	require.Zero(t, errno)
+	defer func() { _, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, contextID, 0, 0) }()
+	request := &struct {
+		_            [2]uint64
+		opcode, _    uint16
+		descriptor   uint32
+		buffer       *byte
+		size, offset int64
+		_            [2]uint64
+	}{opcode: opcode, descriptor: uint32(file.Fd()), buffer: unsafe.SliceData(buffer), size: int64(len(buffer)), offset: offset}
+	var pinner runtime.Pinner
+	pinner.Pin(request)
+	defer pinner.Unpin()
+	_, _, errno = unix.Syscall(unix.SYS_IO_SUBMIT, contextID, 1, uintptr(unsafe.Pointer(&request)))
+	require.Zero(t, errno)
+	var event struct{ _, _, result, _ int64 }
+	for errno = unix.EINTR; errno == unix.EINTR; {
+		_, _, errno = unix.Syscall6(unix.SYS_IO_GETEVENTS, contextID, 1, 1, uintptr(unsafe.Pointer(&event)), 0, 0)
+	}
+	require.Zero(t, errno)
+	return event.result
+}
+
+func testAppendFlags(t *testing.T, cluster *testCluster) {
+	writeFile(t, cluster.west+"/log", []byte("head "))
+	writer := openFile(t, cluster.west+"/log", os.O_WRONLY)
+	appendAndClose(t, cluster.east+"/log", []byte("east "))
+	require.NoError(t, errors.Join(writeWithFlags(writer, "west", unix.RWF_APPEND), writer.Close()))
+	requireContent(t, cluster.europe+"/log", []byte("head east west"))
+
+	appender := openFile(t, cluster.west+"/log", os.O_WRONLY|os.O_APPEND)
+	// Linux has RWF_NOAPPEND since 6.9.
+	if err := writeWithFlags(appender, "HEAD", unix.RWF_NOAPPEND); !errors.Is(err, unix.EOPNOTSUPP) {
+		require.NoError(t, errors.Join(err, appender.Close()))
+		requireContent(t, cluster.europe+"/log", []byte("HEAD east west"))
+	}
+}
+
+func testAppendFlagUnderLock(t *testing.T, cluster *testCluster) {
+	writeFile(t, cluster.west+"/log", []byte("head "))
+	writer := openFile(t, cluster.west+"/log", os.O_WRONLY)
+	appendAndClose(t, cluster.east+"/log", []byte("east "))
+	require.NoError(t, errors.Join(unix.Flock(int(writer.Fd()), unix.LOCK_EX), writeWithFlags(writer, "west", unix.RWF_APPEND), writer.Close()))
+	requireContent(t, cluster.europe+"/log", []byte("head east west"))
+}
+
+func testStoresAfterRemoteAppend(t *testing.T, cluster *testCluster) {
+	header, records := bytes.Repeat([]byte("h"), 100), bytes.Repeat([]byte("r"), 8000)
+	writeFile(t, cluster.west+"/log", header)
+	mapping := openMapping(t, cluster.west+"/log", testPageSize)
+	appendAndClose(t, cluster.east+"/log", records)
+	expected := slices.Concat(header, records)
+	for _, offset := range []int{150, 0} {
+		expected[offset] = 'S'
+		require.NoError(t, errors.Join(mapping.storeData([]byte("S"), offset), mapping.syncPages()))
+		getStatus(t, mapping.file.Name())
+	}
+	requireContent(t, cluster.europe+"/log", expected)
+}
+
+// The drop of the cached page makes the kernel discard the reply for lseek.
+func testSeekEndAfterRemoteResize(t *testing.T, cluster *testCluster) {
+	writeFile(t, cluster.east+"/file", generateData(1, 10))
+	writer, reader := openFile(t, cluster.west+"/file", os.O_WRONLY), openFile(t, cluster.west+"/file", os.O_RDONLY)
+	memory := mapFile(t, reader, 10, unix.PROT_READ)
+	for round := range int64(24) {
+		_, err := readMapping(memory)
+		require.NoError(t, err)
+		expected := 100 + round + round%2*1000
+		require.NoError(t, os.Truncate(cluster.east+"/file", expected))
+		actual, err := writer.Seek(0, io.SeekEnd)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual, "round %d", round)
+	}
+}
+
+func testFailedAsynchronousWrite(t *testing.T, cluster *testCluster) {
+	unreadable, err := unix.Mmap(-1, 0, testPageSize, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, unix.Munmap(unreadable)) }()
+	writeFile(t, cluster.east+"/log", []byte("head "))
+	writer := openFile(t, cluster.west+"/log", os.O_WRONLY|unix.O_DIRECT)
+	appendAndClose(t, cluster.east+"/log", []byte("one "))
+	require.Equal(t, -int64(unix.EFAULT), runAsynchronousIO(t, asynchronousWrite, writer, unreadable, 0))
+	appendAndClose(t, cluster.east+"/log", []byte("two"))
+	require.Equal(t, -int64(unix.EFBIG), runAsynchronousIO(t, asynchronousWrite, writer, []byte("x"), volume.MaxFileSize))
+	require.NoError(t, writer.Sync())
+	requireContent(t, cluster.europe+"/log", []byte("head one two"))
+
+	require.ErrorIs(t, writeAt(writer, []byte("x"), volume.MaxFileSize), unix.EFBIG)
+	require.NoError(t, errors.Join(writer.Truncate(5), writer.Close()), "ftruncate to the kernel's size after a failed write")
+	requireContent(t, cluster.europe+"/log", []byte("head "))
+}
+
+func testReadIntoMapping(t *testing.T, cluster *testCluster) {
+	const blockSize = 2 * testPageSize
+	writeFile(t, cluster.west+"/file", generateData(1, 2*blockSize))
+	mapping, block := openMapping(t, cluster.west+"/file", 2*blockSize), generateData(2, blockSize)
+	requireMapping(t, mapping.memory, generateData(1, 2*blockSize))
+	require.NoError(t, errors.Join(writeAt(mapping.file, block, 0), mapping.file.Sync()))
+	_, err := mapping.file.ReadAt(mapping.memory[blockSize:], 0)
+	require.NoError(t, errors.Join(err, mapping.syncPages()))
+	requireContent(t, cluster.east+"/file", slices.Concat(block, block))
+}
+
+func testTruncatingOpenOfRunningProgram(t *testing.T, cluster *testCluster) {
+	source, err := exec.LookPath("sleep")
+	require.NoError(t, err)
+	program, err := os.ReadFile(source)
+	require.NoError(t, errors.Join(err, os.WriteFile(cluster.east+"/sleep", program, 0o755)))
+	command := exec.Command(cluster.west+"/sleep", "600")
+	require.NoError(t, command.Start())
+	_, err = os.OpenFile(command.Path, os.O_RDONLY|os.O_TRUNC, 0)
+	require.NoError(t, command.Process.Kill())
+	require.Error(t, command.Wait())
+	require.ErrorIs(t, err, unix.ETXTBSY)
+	require.NoError(t, openFile(t, command.Path, os.O_RDONLY).Sync())
+	requireContent(t, cluster.east+"/sleep", program)
+}
+
+func testSynchronousWriteFlag(t *testing.T, cluster *testCluster) {
+	writeFile(t, cluster.west+"/file", []byte("old"))
+	writer := openFile(t, cluster.west+"/file", os.O_WRONLY)
+	for text, flag := range map[string]int{"one": unix.RWF_SYNC, "two": unix.RWF_DSYNC} {
+		require.NoError(t, writeWithFlags(writer, text, flag))
+		requireContent(t, cluster.east+"/file", []byte(text))
+	}
+}
