@@ -21,6 +21,10 @@ const (
 	signalPollInterval = 50 * time.Millisecond
 )
 
+// errCallerKilled ends the waits of a killed caller, but not a change that was already sent, as client.ErrAbandoned would.
+// The process exits and its locks are released after the reply, so the change must be decided before it.
+var errCallerKilled = errors.New("the caller was killed")
+
 // signalSet has bit n-1 set for signal n, as in /proc/PID/status.
 type signalSet uint64
 
@@ -78,7 +82,7 @@ func (call *interruptibleCall) handleInterrupt() {
 func getInterruptCause(class operationClass, caller threadStatus, age time.Duration) error {
 	switch pending, err := caller.getPendingSignals(); {
 	case pending&killSignals != 0:
-		return client.ErrAbandoned
+		return errCallerKilled
 	case err != nil && class == classQuery && age >= hiddenCallerTimeout:
 		// The caller is in a PID namespace that the daemon cannot see, and may have been killed.
 		return context.Canceled
@@ -89,12 +93,12 @@ func getInterruptCause(class operationClass, caller threadStatus, age time.Durat
 
 // getFinalStatus keeps an abandoned call from claiming that it had no effect, and a failed LOOKUP from detaching mounts.
 func (call *interruptibleCall) getFinalStatus(status fuse.Status) fuse.Status {
-	isLookup := call.opcode == opcodeLookup
+	isLookup, cause := call.opcode == opcodeLookup, context.Cause(call.ctx)
 	switch {
 	case isLookup && status == fuse.EIO && !strings.Contains(readThreadFile(call.threadID, "stack"), " fuse_lookup+"):
 		// Unless the kernel is in its first lookup of the name, it has an entry.
 		return fuse.Status(supervisor.ErrRevalidation)
-	case !isLookup && status == fuse.EINTR && errors.Is(context.Cause(call.ctx), client.ErrAbandoned):
+	case !isLookup && status == fuse.EINTR && (errors.Is(cause, client.ErrAbandoned) || errors.Is(cause, errCallerKilled)):
 		return fuse.EIO
 	default:
 		return status

@@ -18,7 +18,8 @@ func TestInterruptCause(t *testing.T) {
 		for signal := unix.SIGHUP; signal <= 64; signal++ {
 			caller := threadStatus(fmt.Sprintf("Name:\tx\nSigPnd:\t%x\nShdPnd:\t0\nSigBlk:\t0\n", uint64(1)<<(signal-1)))
 			if signal == unix.SIGKILL {
-				assert.Equal(t, client.ErrAbandoned, getInterruptCause(class, caller, 0))
+				assert.Equal(t, errCallerKilled, getInterruptCause(class, caller, 0))
+				assert.NotErrorIs(t, getInterruptCause(class, caller, 0), client.ErrAbandoned, "a sent change must be decided")
 			} else {
 				assert.NoError(t, getInterruptCause(class, caller, time.Hour), signal)
 			}
