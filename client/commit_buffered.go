@@ -6,7 +6,11 @@ import (
 )
 
 // CommitBuffered returns when every change that was buffered before the call, in any file, is committed or lost.
-// The descriptors report a loss.
+// The descriptors report a loss. It fails while the client refuses changes, as under a lost lock.
 func (inodes *InodeClient) CommitBuffered(ctx context.Context) error {
-	return convertError(inodes.writes.CommitBefore(ctx, time.Now()))
+	err := inodes.writes.CommitBefore(ctx, time.Now())
+	if err == nil {
+		_, err = inodes.getWritableSession()
+	}
+	return convertError(err)
 }

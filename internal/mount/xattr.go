@@ -70,7 +70,10 @@ func (handler *handler) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name 
 		options := &handler.options.Client
 		value, err = json.Marshal(Location{ConfigPath: options.ConfigPath, Region: options.Region, ClusterID: handler.inodes.ClusterID(), Inode: inode})
 	case name == commitAttribute:
-		err = handler.inodes.CommitBuffered(handler.ctx)
+		// The caller is about to use a session of its own, which must not escape this mount's lost locks.
+		if err = handler.checkWritable(); err == nil {
+			err = handler.inodes.CommitBuffered(handler.ctx)
+		}
 	case strings.HasPrefix(name, systemPrefix):
 		return 0, fuse.ENOTSUP
 	default:

@@ -36,11 +36,13 @@ func (t *transfer) getExpected(source *entry) *client.Description {
 	return expected
 }
 
-// filterXattrs returns the extended attributes that the run copies and removes. A security label belongs to the destination's host.
+// filterXattrs returns the extended attributes that the run copies and removes. A security label belongs to the destination's host,
+// and a marker of the CSI driver to the directory that it provisioned.
 func (t *transfer) filterXattrs(xattrs map[string][]byte) map[string][]byte {
 	xattrs = maps.Clone(xattrs)
 	maps.DeleteFunc(xattrs, func(name string, _ []byte) bool {
-		return t.User != nil && !strings.HasPrefix(name, "user.") || t.command != commandImport && name == "security.selinux"
+		return t.User != nil && !strings.HasPrefix(name, "user.") || t.command != commandImport && name == "security.selinux" ||
+			strings.HasPrefix(name, "trusted.kivo.csi.")
 	})
 	return xattrs
 }
@@ -100,7 +102,7 @@ func (t *transfer) copyAttributes(ctx context.Context, source, current *entry) e
 	for name, value := range expected.Xattrs {
 		if currentValue, isPresent := current.Xattrs[name]; !isPresent || !bytes.Equal(currentValue, value) {
 			if err := current.parent.setXattr(ctx, current, name, value); err != nil {
-				return err
+				return fmt.Errorf("%w %q: %w", errXattrRefused, name, err)
 			}
 		}
 	}

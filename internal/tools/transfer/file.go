@@ -61,7 +61,7 @@ func (t *transfer) copyFile(ctx context.Context, current item) {
 // finishFile records the outcome of a non-directory, exactly once.
 func (t *transfer) finishFile(ctx context.Context, current item, copied *entry, err error) {
 	if group := current.links; group != nil {
-		group.copied, group.err = copied, err
+		group.source, group.copied, group.err = current.source, copied, err
 		close(group.done)
 	}
 	if err == nil {
@@ -90,6 +90,11 @@ func (t *transfer) copyAlone(ctx context.Context, current item) {
 		if source == nil || source.getType() != current.source.getType() {
 			break
 		}
+		// The other names of a link group must not become links to the copy of a different inode.
+		if current.links != nil && source.id != current.source.id {
+			err = errUnstable
+			break
+		}
 		current.source = source
 	}
 	if err == nil {
@@ -103,7 +108,7 @@ func (t *transfer) copyAlone(ctx context.Context, current item) {
 	t.finishFile(ctx, current, copied, err)
 }
 
-// createCopy creates the copy under name, without its final attributes. acceptsGrowth is that of checkUnchanged.
+// createCopy creates the copy under name, without its final attributes. If acceptsGrowth, the source may be appended to meanwhile.
 func (t *transfer) createCopy(ctx context.Context, current item, name string, acceptsGrowth bool) (_ *entry, err error) {
 	source, initial := current.source, t.describeNewInode(current.source, 0o600)
 	if source.getType() != syscall.S_IFREG {
@@ -125,17 +130,19 @@ func (t *transfer) createCopy(ctx context.Context, current item, name string, ac
 		return nil, err
 	}
 	defer writer.close()
-	if err := t.copyContent(ctx, reader, writer, int64(source.Size)); err != nil {
-		return nil, err
+	if acceptsGrowth {
+		err = t.copyStablePrefix(ctx, reader, writer, source)
+	} else if err = t.copyContent(ctx, reader, writer, int64(source.Size)); err == nil {
+		err = checkUnchanged(ctx, reader, source, false)
 	}
-	if err := checkUnchanged(ctx, reader, source, acceptsGrowth); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	return created, writer.finish(ctx, int64(source.Size))
 }
 
 // copyContent keeps holes.
-func (t *transfer) copyContent(ctx context.Context, reader fileReader, writer fileWriter, size int64) error {
+func (t *transfer) copyContent(ctx context.Context, reader fileReader, writer rangeWriter, size int64) error {
 	bufferSize := min(blockSize, size)
 	if err := t.memory.Acquire(ctx, bufferSize); err != nil {
 		return err
@@ -178,7 +185,7 @@ func findData(ctx context.Context, reader fileReader, offset, size int64) (start
 }
 
 // checkUnchanged returns errUnstable unless reader has read source as it was described.
-// If acceptsGrowth, it takes a larger file for a log, whose earlier content is the described one.
+// If acceptsGrowth, it accepts any larger file, and the caller checks the content.
 func checkUnchanged(ctx context.Context, reader fileReader, source *entry, acceptsGrowth bool) error {
 	current, err := reader.getAttributes(ctx)
 	if err != nil {

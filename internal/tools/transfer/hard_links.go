@@ -8,8 +8,9 @@ import (
 
 // linkGroup is a source inode with several names. The first name that the run reaches copies it.
 type linkGroup struct {
-	// copied and err are set before done is closed. copied is nil in a dry run, unless the destination's inode is reused.
+	// source, copied and err are set before done is closed. copied is nil in a dry run, unless the destination's inode is reused.
 	done   chan struct{}
+	source *entry
 	copied *entry
 	err    error
 	// nameCount is guarded by hardLinkTable.mu.
@@ -54,6 +55,10 @@ func (t *transfer) linkFile(ctx context.Context, current item) error {
 	group := current.links
 	if <-group.done; group.err != nil {
 		return fmt.Errorf("another name of the file failed: %w", group.err)
+	}
+	// Only the volume never reuses an inode number. Elsewhere a different ctime may mean a different file.
+	if !isInVolume(current.source.parent) && !current.source.ChangeTime.Equal(group.source.ChangeTime) {
+		return errUnstable
 	}
 	if current.existing != nil && group.copied != nil && current.existing.id == group.copied.id {
 		t.progress.Unchanged.Add(1)

@@ -105,7 +105,8 @@ func (t *transfer) enterOperand(ctx context.Context, current *operand, access op
 	}
 	_, isLocal := current.parent.(*localDirectory)
 	hasSlash, isSymlink := strings.HasSuffix(current.path, "/"), current.entry.getType() == syscall.S_IFLNK
-	isFollowed := access == accessWrite && !t.IsExactDestination || access != accessRemove && hasSlash
+	isFollowed := access == accessWrite && !t.IsExactDestination || access != accessRemove && hasSlash ||
+		access == accessRead && t.command == commandSync
 	switch {
 	case current.entry.IsDirectory() && isLocal, isSymlink && isFollowed:
 		opened, err := t.openPath(ctx, current.path, access != accessRead)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount"
+	"github.com/kivane/kivo/internal/mount/supervisor"
 	"github.com/kivane/kivo/internal/posix"
 )
 
@@ -114,7 +115,7 @@ func (t *transfer) bypassMount(ctx context.Context, local *localDirectory) (open
 	if clusterID := connection.Inodes().ClusterID(); clusterID != location.ClusterID {
 		return nil, false, fmt.Errorf("the configuration is of cluster %s, and the mount of cluster %s", clusterID, location.ClusterID)
 	}
-	// Programs expect to see the unsaved changes of their own mount.
+	// Programs expect to see the unsaved changes of their own mount. A mount that has lost a lock fails this, and is not bypassed.
 	if err := mount.CommitBuffered(local.getProcPath()); err != nil {
 		return nil, false, err
 	}
@@ -137,6 +138,10 @@ func inspectMount(local *localDirectory) (isReadOnly bool, _ error) {
 	index := slices.IndexFunc(mounts, func(info *mountinfo.Info) bool { return uint64(info.ID) == local.mountID })
 	if index < 0 {
 		return false, errors.New("the mount is not in this mount namespace")
+	}
+	// A stacked file system, such as fuse-overlayfs, passes the location of its lower layer through.
+	if fileSystemType := mounts[index].FSType; fileSystemType != supervisor.FileSystemType {
+		return false, fmt.Errorf("the mount has file system type %s", fileSystemType)
 	}
 	options := strings.Split(mounts[index].Options+","+mounts[index].VFSOptions, ",")
 	if slices.Contains(options, "idmapped") || !slices.Equal(strings.Fields(string(userMap)), []string{"0", "0", "4294967295"}) {

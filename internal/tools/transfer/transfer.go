@@ -215,11 +215,14 @@ func (t *transfer) reportFailure(ctx context.Context, path string, err error) {
 	}
 }
 
-var errDestinationFull = errors.New("the destination is full")
+var (
+	errDestinationFull = errors.New("the destination is full")
+	errXattrRefused    = errors.New("cannot set the extended attribute")
+)
 
 // describeWriteError tells a full destination apart from an inode's limit on extended attributes, which has the same errno.
 func describeWriteError(err error) error {
-	if errors.Is(err, syscall.ENOSPC) {
+	if errors.Is(err, syscall.ENOSPC) && !errors.Is(err, errXattrRefused) {
 		return errDestinationFull
 	}
 	return err
