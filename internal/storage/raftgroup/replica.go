@@ -235,7 +235,9 @@ func (replica *replica) handleReady(ready raft.Ready) {
 	isRecordChanged := false
 	previousTerm := replica.record.Term
 	if state := ready.HardState; !raft.IsEmptyHardState(state) {
-		isRecordChanged = state.GetTerm() != previousTerm || state.GetVote() != replica.record.Vote
+		// A restart restores the configuration at the stored commit index, so that index must cover each committed change.
+		mayCommitChange := replica.record.CommitIndex < min(replica.lastChangeIndex, state.GetCommit())
+		isRecordChanged = state.GetTerm() != previousTerm || state.GetVote() != replica.record.Vote || mayCommitChange
 		replica.record.Term, replica.record.Vote, replica.record.CommitIndex = state.GetTerm(), state.GetVote(), state.GetCommit()
 	}
 	if ready.SoftState != nil {

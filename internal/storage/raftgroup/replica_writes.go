@@ -13,8 +13,8 @@ import (
 // are delivered once it and all earlier writes of the group are durable.
 //
 // A new commit index alone is not written, because the leader repeats it after
-// a restart. It is written with a configuration change, so that a restarted
-// replica cannot campaign with a configuration that is two changes old.
+// a restart. It is written when a configuration change is appended and when it
+// commits, so that a restarted replica does not campaign with an older configuration.
 func (replica *replica) submitAppend(message *raftpb.Message, isRecordChanged bool) {
 	if !raft.IsEmptySnap(message.Snapshot) {
 		replica.beginSnapshotInstall(message)
