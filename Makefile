@@ -1,5 +1,6 @@
 PREFIX ?= /usr/local
 GOLANGCI_LINT ?= golangci-lint
+PYFLAKES ?= pyflakes3
 VERSION ?= $(shell git describe --match 'v*' --always --dirty 2>/dev/null || echo unknown)
 BUILD = CGO_ENABLED=0 go build -trimpath
 LDFLAGS = -X github.com/kivane/kivo/internal/process/version.linked=$(VERSION)
@@ -7,9 +8,11 @@ LDFLAGS = -X github.com/kivane/kivo/internal/process/version.linked=$(VERSION)
 TEST = go test -count=1 -timeout 30m
 # Each guest and its cluster keep about three cores busy.
 GUEST_COUNT ?= $(shell echo $$((($$(nproc) + 3) / 4)))
+# Each script runs a cluster that holds leases in real time.
+REGRESSION_JOB_COUNT ?= $(shell echo $$((($$(nproc) + 1) / 2)))
 SEEDS ?= 0-2999
 
-.PHONY: build test simulate test-short test-race test-race-mount test-guest demo install lint generate dist clean
+.PHONY: build test simulate test-short test-race test-race-mount test-guest test-regression demo install lint generate dist clean
 
 build:
 	$(BUILD) -ldflags='$(LDFLAGS)' -o bin/kivo ./cmd/kivo
@@ -40,6 +43,10 @@ test-guest:
 	GUEST_SCRIPT=$(CURDIR)/scripts/guest/run.sh $(TEST) -timeout 80m -parallel $(GUEST_COUNT) -run '$(RUN)' $(FLAGS) \
 		./internal/mount ./internal/client/lockclient ./internal/csi
 
+# Runs the script of each fixed or open bug. Requires root. See regression/README.md.
+test-regression: build
+	regression/run.py --jobs $(REGRESSION_JOB_COUNT)
+
 demo: build
 	bin/kivo dev demo
 
@@ -54,6 +61,7 @@ endif
 lint:
 	go vet ./...
 	$(GOLANGCI_LINT) run
+	$(PYFLAKES) regression
 
 # Requires protoc.
 generate:

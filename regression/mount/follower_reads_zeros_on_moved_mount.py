@@ -1,0 +1,90 @@
+"""sendfile returns zeros that were never written, on a fully privileged mount whose path has changed.
+
+Trigger: a mount runs in its own PID namespace, the parent of its mount point is renamed, and west truncates a log that is
+appended to and read there. Expected: only bytes of records. Actual: zeros beyond the new end, because the supervisor opens
+inodes through the old path, and the daemon answers the short read after that has failed. --control omits the rename.
+"""
+
+import contextlib
+import os
+import subprocess
+import threading
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from devcluster import KIVO, DevCluster, PromiseBroken, run_script
+
+DURATION = 40
+RECORD = b"r" * 99 + b"\n"
+READ_SIZE = 32 << 10
+
+
+@contextlib.contextmanager
+def mount_in_pid_namespace(cluster: DevCluster, *wrapper: str) -> Iterator[Path]:
+    """Mounts the volume in east from a new PID namespace, as a container does. wrapper precedes the command."""
+    mount_point, state_path = cluster.scratch / "parent" / "mount", cluster.scratch / "mount.state"
+    mount_point.mkdir(parents=True)
+    configuration_path = cluster.directory / "clients" / "east" / "client.yaml"
+    arguments = [KIVO, "mount", "--config", configuration_path, "--state-file", state_path, mount_point]
+    process = subprocess.Popen(["unshare", "--pid", "--kill-child=TERM", *wrapper, *arguments], stderr=subprocess.DEVNULL)
+    try:
+        while not state_path.exists():
+            if process.poll() is not None:
+                raise RuntimeError(f"kivo mount exited with status {process.returncode}")
+            time.sleep(0.1)
+        yield mount_point
+    finally:
+        for parent in cluster.scratch.glob("parent*"):
+            cluster.run_command("umount", "--lazy", parent / "mount", check=False)
+        process.kill()
+
+
+def append_records(path: Path, deadline: float) -> None:
+    with open(path, "ab", buffering=0) as log:
+        while time.monotonic() < deadline:
+            log.write(RECORD)
+            time.sleep(0.002)
+
+
+def truncate_repeatedly(path: Path, deadline: float) -> None:
+    while time.monotonic() < deadline:
+        with open(path, "ab") as log:
+            log.write(200 * RECORD)
+        time.sleep(0.2)
+        os.truncate(path, len(RECORD))
+        time.sleep(0.2)
+
+
+def check_reads(cluster: DevCluster, mount: Path) -> None:
+    (cluster.west / "log").write_bytes(RECORD)
+    time.sleep(2)
+    read_end, write_end = os.pipe()
+    read_count = wrong_count = 0
+    with open(mount / "log", "rb") as reader:
+        deadline = time.monotonic() + DURATION
+        threads = [
+            threading.Thread(target=append_records, args=[mount / "log", deadline]),
+            threading.Thread(target=truncate_repeatedly, args=[cluster.west / "log", deadline]),
+        ]
+        for thread in threads:
+            thread.start()
+        while time.monotonic() < deadline:
+            size = os.sendfile(write_end, reader.fileno(), 0, READ_SIZE)
+            read_count += 1
+            wrong_count += size > 0 and 0 in os.read(read_end, size)
+            time.sleep(0.001)
+        for thread in threads:
+            thread.join()
+    if wrong_count:
+        raise PromiseBroken("no zero byte", f"zeros in {wrong_count} of {read_count} calls")
+
+
+def check(is_control: bool) -> None:
+    with DevCluster("--shards", "4") as cluster, mount_in_pid_namespace(cluster) as mount:
+        if not is_control:
+            mount = mount.parent.rename(cluster.scratch / "parent-renamed") / mount.name
+        check_reads(cluster, mount)
+
+
+run_script(check)
