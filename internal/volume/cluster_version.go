@@ -14,7 +14,7 @@ const (
 	ClusterVersion1 ClusterVersion = 1
 	// ClusterVersion2 adds write leases and the checks that docs/formats.md lists.
 	ClusterVersion2 ClusterVersion = 2
-	// ClusterVersion3 adds the fences and preconditions that docs/formats.md lists.
+	// ClusterVersion3 has the rules that docs/formats.md lists.
 	ClusterVersion3 ClusterVersion = 3
 	// LatestClusterVersion is the highest version that this build can apply. Proposers always name it, which is
 	// safe because nodes exchange Raft messages only if they have the same one.
