@@ -21,7 +21,7 @@ func newAppendEnvelope() *raftgrouppb.Envelope {
 func TestDecodeEnvelopeNamesTheCause(t *testing.T) {
 	for expectedMessage, damage := range map[string]func(*raftgrouppb.Envelope){
 		"version 1":           func(envelope *raftgrouppb.Envelope) { envelope.Version = 1 },
-		"version 3":           func(envelope *raftgrouppb.Envelope) { envelope.Version = 3 },
+		"version 4":           func(envelope *raftgrouppb.Envelope) { envelope.Version = 4 },
 		"invalid for node 1":  func(envelope *raftgrouppb.Envelope) { envelope.Messages[0].From = getInitialReplicaID(europe) },
 		"group 200":           func(envelope *raftgrouppb.Envelope) { envelope.Messages[0].Group = 200 },
 		"type 7 is not":       func(envelope *raftgrouppb.Envelope) { envelope.Messages[0].Type = int32(raftpb.MsgSnap) },
