@@ -1631,7 +1631,12 @@ type Transaction struct {
 	Caller       *Caller        `protobuf:"bytes,5,opt,name=caller,proto3" json:"caller,omitempty"`
 	// If not 0, the shard of new_inode was chosen for a parent with fewer subdirectories than this,
 	// undecided ones included. Otherwise the transaction fails with EXDEV, and the client chooses again.
-	SiblingLimit  uint32 `protobuf:"varint,6,opt,name=sibling_limit,json=siblingLimit,proto3" json:"sibling_limit,omitempty"`
+	SiblingLimit uint32 `protobuf:"varint,6,opt,name=sibling_limit,json=siblingLimit,proto3" json:"sibling_limit,omitempty"`
+	// The entries that lead to what the transaction changes. It fails with ENOENT
+	// unless each holds its inode, and with EACCES unless caller may search each directory.
+	PathChecks []*PathCheck `protobuf:"bytes,7,rep,name=path_checks,json=pathChecks,proto3" json:"path_checks,omitempty"`
+	// Set in place of entries in the guard of a Batch. Its shard is that of the batch.
+	GuardedInode  uint64 `protobuf:"fixed64,8,opt,name=guarded_inode,json=guardedInode,proto3" json:"guarded_inode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1708,6 +1713,80 @@ func (x *Transaction) GetSiblingLimit() uint32 {
 	return 0
 }
 
+func (x *Transaction) GetPathChecks() []*PathCheck {
+	if x != nil {
+		return x.PathChecks
+	}
+	return nil
+}
+
+func (x *Transaction) GetGuardedInode() uint64 {
+	if x != nil {
+		return x.GuardedInode
+	}
+	return 0
+}
+
+type PathCheck struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Directory     uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Inode         uint64                 `protobuf:"fixed64,3,opt,name=inode,proto3" json:"inode,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PathCheck) Reset() {
+	*x = PathCheck{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PathCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PathCheck) ProtoMessage() {}
+
+func (x *PathCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PathCheck.ProtoReflect.Descriptor instead.
+func (*PathCheck) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *PathCheck) GetDirectory() uint64 {
+	if x != nil {
+		return x.Directory
+	}
+	return 0
+}
+
+func (x *PathCheck) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *PathCheck) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
 type TransactionID struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Session uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -1719,7 +1798,7 @@ type TransactionID struct {
 
 func (x *TransactionID) Reset() {
 	*x = TransactionID{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1810,7 @@ func (x *TransactionID) String() string {
 func (*TransactionID) ProtoMessage() {}
 
 func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1823,7 @@ func (x *TransactionID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
 func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TransactionID) GetSession() uint64 {
@@ -1784,7 +1863,7 @@ type EntryStep struct {
 
 func (x *EntryStep) Reset() {
 	*x = EntryStep{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1875,7 @@ func (x *EntryStep) String() string {
 func (*EntryStep) ProtoMessage() {}
 
 func (x *EntryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1888,7 @@ func (x *EntryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryStep.ProtoReflect.Descriptor instead.
 func (*EntryStep) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EntryStep) GetDirectory() uint64 {
@@ -1871,7 +1950,7 @@ type ParentCheck struct {
 
 func (x *ParentCheck) Reset() {
 	*x = ParentCheck{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +1962,7 @@ func (x *ParentCheck) String() string {
 func (*ParentCheck) ProtoMessage() {}
 
 func (x *ParentCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +1975,7 @@ func (x *ParentCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentCheck.ProtoReflect.Descriptor instead.
 func (*ParentCheck) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ParentCheck) GetDirectory() uint64 {
@@ -1924,7 +2003,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +2015,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2028,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Resolution) GetId() *TransactionID {
@@ -1969,15 +2048,18 @@ func (x *Resolution) GetIsCommitted() bool {
 // Batch applies independent operations in order, each atomically. One that is
 // blocked fails with EAGAIN. Batches do not nest and have no unconfirmed chunks.
 type Batch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Operations    []*NamespaceOperation  `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Operations []*NamespaceOperation  `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
+	// If set, the batch applies only if this transaction applies or prepares in the same
+	// entry, and fails with its errno otherwise. Its caller must be allowed to make the creates.
+	Guard         *Transaction `protobuf:"bytes,2,opt,name=guard,proto3" json:"guard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2071,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,12 +2084,19 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Batch) GetOperations() []*NamespaceOperation {
 	if x != nil {
 		return x.Operations
+	}
+	return nil
+}
+
+func (x *Batch) GetGuard() *Transaction {
+	if x != nil {
+		return x.Guard
 	}
 	return nil
 }
@@ -2026,7 +2115,7 @@ type ObservedEntry struct {
 
 func (x *ObservedEntry) Reset() {
 	*x = ObservedEntry{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2038,7 +2127,7 @@ func (x *ObservedEntry) String() string {
 func (*ObservedEntry) ProtoMessage() {}
 
 func (x *ObservedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2051,7 +2140,7 @@ func (x *ObservedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObservedEntry.ProtoReflect.Descriptor instead.
 func (*ObservedEntry) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ObservedEntry) GetDirectory() uint64 {
@@ -2100,7 +2189,7 @@ type NamespaceResult struct {
 
 func (x *NamespaceResult) Reset() {
 	*x = NamespaceResult{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2201,7 @@ func (x *NamespaceResult) String() string {
 func (*NamespaceResult) ProtoMessage() {}
 
 func (x *NamespaceResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2214,7 @@ func (x *NamespaceResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceResult.ProtoReflect.Descriptor instead.
 func (*NamespaceResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NamespaceResult) GetErrno() uint32 {
@@ -2187,7 +2276,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2288,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2301,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DescribeResponse) GetDescriptions() []*EntryDescription {
@@ -2233,7 +2322,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2334,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2347,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{25}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DescribeRequest) GetDirectory() uint64 {
@@ -2291,7 +2380,7 @@ type EntryDescription struct {
 
 func (x *EntryDescription) Reset() {
 	*x = EntryDescription{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2303,7 +2392,7 @@ func (x *EntryDescription) String() string {
 func (*EntryDescription) ProtoMessage() {}
 
 func (x *EntryDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2316,7 +2405,7 @@ func (x *EntryDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryDescription.ProtoReflect.Descriptor instead.
 func (*EntryDescription) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{26}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *EntryDescription) GetIsAbsent() bool {
@@ -2375,7 +2464,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2476,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2489,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{27}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Usage) GetInodeCount() uint64 {
@@ -2464,7 +2553,7 @@ type QueueItem struct {
 
 func (x *QueueItem) Reset() {
 	*x = QueueItem{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2565,7 @@ func (x *QueueItem) String() string {
 func (*QueueItem) ProtoMessage() {}
 
 func (x *QueueItem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2578,7 @@ func (x *QueueItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueItem.ProtoReflect.Descriptor instead.
 func (*QueueItem) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{28}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *QueueItem) GetQueue() Queue {
@@ -2567,7 +2656,7 @@ type LayerRange struct {
 
 func (x *LayerRange) Reset() {
 	*x = LayerRange{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2668,7 @@ func (x *LayerRange) String() string {
 func (*LayerRange) ProtoMessage() {}
 
 func (x *LayerRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +2681,7 @@ func (x *LayerRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayerRange.ProtoReflect.Descriptor instead.
 func (*LayerRange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{29}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LayerRange) GetLayer() uint64 {
@@ -2642,7 +2731,7 @@ type NamespaceCommand struct {
 
 func (x *NamespaceCommand) Reset() {
 	*x = NamespaceCommand{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2654,7 +2743,7 @@ func (x *NamespaceCommand) String() string {
 func (*NamespaceCommand) ProtoMessage() {}
 
 func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2667,7 +2756,7 @@ func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommand.ProtoReflect.Descriptor instead.
 func (*NamespaceCommand) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{30}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *NamespaceCommand) GetQueries() []*TransactionID {
@@ -2752,7 +2841,7 @@ type UploadDecision struct {
 
 func (x *UploadDecision) Reset() {
 	*x = UploadDecision{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +2853,7 @@ func (x *UploadDecision) String() string {
 func (*UploadDecision) ProtoMessage() {}
 
 func (x *UploadDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2777,7 +2866,7 @@ func (x *UploadDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadDecision.ProtoReflect.Descriptor instead.
 func (*UploadDecision) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{31}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *UploadDecision) GetUpload() *QueueItem {
@@ -2808,7 +2897,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2820,7 +2909,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2833,7 +2922,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{32}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Merge) GetInode() uint64 {
@@ -2877,7 +2966,7 @@ type Rewrite struct {
 
 func (x *Rewrite) Reset() {
 	*x = Rewrite{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2889,7 +2978,7 @@ func (x *Rewrite) String() string {
 func (*Rewrite) ProtoMessage() {}
 
 func (x *Rewrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2902,7 +2991,7 @@ func (x *Rewrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewrite.ProtoReflect.Descriptor instead.
 func (*Rewrite) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{33}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Rewrite) GetInode() uint64 {
@@ -2940,7 +3029,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2952,7 +3041,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2965,7 +3054,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{34}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Survey) GetItem() *QueueItem {
@@ -3002,7 +3091,7 @@ type NamespaceCommandResult struct {
 
 func (x *NamespaceCommandResult) Reset() {
 	*x = NamespaceCommandResult{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3014,7 +3103,7 @@ func (x *NamespaceCommandResult) String() string {
 func (*NamespaceCommandResult) ProtoMessage() {}
 
 func (x *NamespaceCommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3027,7 +3116,7 @@ func (x *NamespaceCommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommandResult.ProtoReflect.Descriptor instead.
 func (*NamespaceCommandResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{35}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *NamespaceCommandResult) GetStates() []TransactionState {
@@ -3090,7 +3179,7 @@ type InodeRecord struct {
 
 func (x *InodeRecord) Reset() {
 	*x = InodeRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3102,7 +3191,7 @@ func (x *InodeRecord) String() string {
 func (*InodeRecord) ProtoMessage() {}
 
 func (x *InodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3115,7 +3204,7 @@ func (x *InodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeRecord.ProtoReflect.Descriptor instead.
 func (*InodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{36}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *InodeRecord) GetAttributes() *Attributes {
@@ -3248,7 +3337,7 @@ type PendingWrite struct {
 
 func (x *PendingWrite) Reset() {
 	*x = PendingWrite{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3260,7 +3349,7 @@ func (x *PendingWrite) String() string {
 func (*PendingWrite) ProtoMessage() {}
 
 func (x *PendingWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3273,7 +3362,7 @@ func (x *PendingWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
 func (*PendingWrite) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{37}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PendingWrite) GetIndex() uint64 {
@@ -3315,7 +3404,7 @@ type UndoRecord struct {
 
 func (x *UndoRecord) Reset() {
 	*x = UndoRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3327,7 +3416,7 @@ func (x *UndoRecord) String() string {
 func (*UndoRecord) ProtoMessage() {}
 
 func (x *UndoRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3340,7 +3429,7 @@ func (x *UndoRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoRecord.ProtoReflect.Descriptor instead.
 func (*UndoRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{38}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *UndoRecord) GetSize() uint64 {
@@ -3397,7 +3486,7 @@ type ExtentChange struct {
 
 func (x *ExtentChange) Reset() {
 	*x = ExtentChange{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3409,7 +3498,7 @@ func (x *ExtentChange) String() string {
 func (*ExtentChange) ProtoMessage() {}
 
 func (x *ExtentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3422,7 +3511,7 @@ func (x *ExtentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentChange.ProtoReflect.Descriptor instead.
 func (*ExtentChange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{39}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ExtentChange) GetLayer() uint64 {
@@ -3461,7 +3550,7 @@ type TransactionRecord struct {
 
 func (x *TransactionRecord) Reset() {
 	*x = TransactionRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[40]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3473,7 +3562,7 @@ func (x *TransactionRecord) String() string {
 func (*TransactionRecord) ProtoMessage() {}
 
 func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[40]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3486,7 +3575,7 @@ func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRecord.ProtoReflect.Descriptor instead.
 func (*TransactionRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{40}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *TransactionRecord) GetState() TransactionState {
@@ -3537,7 +3626,7 @@ type KeyClaim struct {
 
 func (x *KeyClaim) Reset() {
 	*x = KeyClaim{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[41]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3549,7 +3638,7 @@ func (x *KeyClaim) String() string {
 func (*KeyClaim) ProtoMessage() {}
 
 func (x *KeyClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[41]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3562,7 +3651,7 @@ func (x *KeyClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyClaim.ProtoReflect.Descriptor instead.
 func (*KeyClaim) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{41}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *KeyClaim) GetInode() uint64 {
@@ -3603,7 +3692,7 @@ type KeyLock struct {
 
 func (x *KeyLock) Reset() {
 	*x = KeyLock{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[42]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3615,7 +3704,7 @@ func (x *KeyLock) String() string {
 func (*KeyLock) ProtoMessage() {}
 
 func (x *KeyLock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[42]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3628,7 +3717,7 @@ func (x *KeyLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyLock.ProtoReflect.Descriptor instead.
 func (*KeyLock) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{42}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *KeyLock) GetHolders() []*KeyHolder {
@@ -3651,7 +3740,7 @@ type KeyHolder struct {
 
 func (x *KeyHolder) Reset() {
 	*x = KeyHolder{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[43]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3663,7 +3752,7 @@ func (x *KeyHolder) String() string {
 func (*KeyHolder) ProtoMessage() {}
 
 func (x *KeyHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[43]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3676,7 +3765,7 @@ func (x *KeyHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHolder.ProtoReflect.Descriptor instead.
 func (*KeyHolder) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{43}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *KeyHolder) GetTransaction() *TransactionID {
@@ -3845,14 +3934,21 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x05flags\x18\x03 \x01(\rR\x05flags\x12\x1d\n" +
 	"\n" +
 	"is_removal\x18\x04 \x01(\bR\tisRemoval\x12)\n" +
-	"\x06caller\x18\x05 \x01(\v2\x11.kivo.meta.CallerR\x06caller\"\xa8\x02\n" +
+	"\x06caller\x18\x05 \x01(\v2\x11.kivo.meta.CallerR\x06caller\"\x84\x03\n" +
 	"\vTransaction\x12(\n" +
 	"\x02id\x18\x01 \x01(\v2\x18.kivo.meta.TransactionIDR\x02id\x12.\n" +
 	"\aentries\x18\x02 \x03(\v2\x14.kivo.meta.EntryStepR\aentries\x122\n" +
 	"\tnew_inode\x18\x03 \x01(\v2\x15.kivo.meta.AttributesR\bnewInode\x12;\n" +
 	"\rparent_checks\x18\x04 \x03(\v2\x16.kivo.meta.ParentCheckR\fparentChecks\x12)\n" +
 	"\x06caller\x18\x05 \x01(\v2\x11.kivo.meta.CallerR\x06caller\x12#\n" +
-	"\rsibling_limit\x18\x06 \x01(\rR\fsiblingLimit\"A\n" +
+	"\rsibling_limit\x18\x06 \x01(\rR\fsiblingLimit\x125\n" +
+	"\vpath_checks\x18\a \x03(\v2\x14.kivo.meta.PathCheckR\n" +
+	"pathChecks\x12#\n" +
+	"\rguarded_inode\x18\b \x01(\x06R\fguardedInode\"S\n" +
+	"\tPathCheck\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\x12\x14\n" +
+	"\x05inode\x18\x03 \x01(\x06R\x05inode\"A\n" +
 	"\rTransactionID\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"\xf4\x01\n" +
@@ -3870,11 +3966,12 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\n" +
 	"Resolution\x12(\n" +
 	"\x02id\x18\x01 \x01(\v2\x18.kivo.meta.TransactionIDR\x02id\x12!\n" +
-	"\fis_committed\x18\x02 \x01(\bR\visCommitted\"F\n" +
+	"\fis_committed\x18\x02 \x01(\bR\visCommitted\"t\n" +
 	"\x05Batch\x12=\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x1d.kivo.meta.NamespaceOperationR\n" +
-	"operations\"\x8d\x01\n" +
+	"operations\x12,\n" +
+	"\x05guard\x18\x02 \x01(\v2\x16.kivo.meta.TransactionR\x05guard\"\x8d\x01\n" +
 	"\rObservedEntry\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12/\n" +
 	"\x05entry\x18\x02 \x01(\v2\x19.kivo.meta.DirectoryEntryR\x05entry\x12-\n" +
@@ -4055,7 +4152,7 @@ func file_internal_pb_metapb_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_metapb_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_pb_metapb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_internal_pb_metapb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_internal_pb_metapb_namespace_proto_goTypes = []any{
 	(EntryOrigin)(0),               // 0: kivo.meta.EntryOrigin
 	(Queue)(0),                     // 1: kivo.meta.Queue
@@ -4077,35 +4174,36 @@ var file_internal_pb_metapb_namespace_proto_goTypes = []any{
 	(*ConfirmUpload)(nil),          // 17: kivo.meta.ConfirmUpload
 	(*SetXattr)(nil),               // 18: kivo.meta.SetXattr
 	(*Transaction)(nil),            // 19: kivo.meta.Transaction
-	(*TransactionID)(nil),          // 20: kivo.meta.TransactionID
-	(*EntryStep)(nil),              // 21: kivo.meta.EntryStep
-	(*ParentCheck)(nil),            // 22: kivo.meta.ParentCheck
-	(*Resolution)(nil),             // 23: kivo.meta.Resolution
-	(*Batch)(nil),                  // 24: kivo.meta.Batch
-	(*ObservedEntry)(nil),          // 25: kivo.meta.ObservedEntry
-	(*NamespaceResult)(nil),        // 26: kivo.meta.NamespaceResult
-	(*DescribeResponse)(nil),       // 27: kivo.meta.DescribeResponse
-	(*DescribeRequest)(nil),        // 28: kivo.meta.DescribeRequest
-	(*EntryDescription)(nil),       // 29: kivo.meta.EntryDescription
-	(*Usage)(nil),                  // 30: kivo.meta.Usage
-	(*QueueItem)(nil),              // 31: kivo.meta.QueueItem
-	(*LayerRange)(nil),             // 32: kivo.meta.LayerRange
-	(*NamespaceCommand)(nil),       // 33: kivo.meta.NamespaceCommand
-	(*UploadDecision)(nil),         // 34: kivo.meta.UploadDecision
-	(*Merge)(nil),                  // 35: kivo.meta.Merge
-	(*Rewrite)(nil),                // 36: kivo.meta.Rewrite
-	(*Survey)(nil),                 // 37: kivo.meta.Survey
-	(*NamespaceCommandResult)(nil), // 38: kivo.meta.NamespaceCommandResult
-	(*InodeRecord)(nil),            // 39: kivo.meta.InodeRecord
-	(*PendingWrite)(nil),           // 40: kivo.meta.PendingWrite
-	(*UndoRecord)(nil),             // 41: kivo.meta.UndoRecord
-	(*ExtentChange)(nil),           // 42: kivo.meta.ExtentChange
-	(*TransactionRecord)(nil),      // 43: kivo.meta.TransactionRecord
-	(*KeyClaim)(nil),               // 44: kivo.meta.KeyClaim
-	(*KeyLock)(nil),                // 45: kivo.meta.KeyLock
-	(*KeyHolder)(nil),              // 46: kivo.meta.KeyHolder
-	(*WriteFence)(nil),             // 47: kivo.meta.WriteFence
-	(*LastWrite)(nil),              // 48: kivo.meta.LastWrite
+	(*PathCheck)(nil),              // 20: kivo.meta.PathCheck
+	(*TransactionID)(nil),          // 21: kivo.meta.TransactionID
+	(*EntryStep)(nil),              // 22: kivo.meta.EntryStep
+	(*ParentCheck)(nil),            // 23: kivo.meta.ParentCheck
+	(*Resolution)(nil),             // 24: kivo.meta.Resolution
+	(*Batch)(nil),                  // 25: kivo.meta.Batch
+	(*ObservedEntry)(nil),          // 26: kivo.meta.ObservedEntry
+	(*NamespaceResult)(nil),        // 27: kivo.meta.NamespaceResult
+	(*DescribeResponse)(nil),       // 28: kivo.meta.DescribeResponse
+	(*DescribeRequest)(nil),        // 29: kivo.meta.DescribeRequest
+	(*EntryDescription)(nil),       // 30: kivo.meta.EntryDescription
+	(*Usage)(nil),                  // 31: kivo.meta.Usage
+	(*QueueItem)(nil),              // 32: kivo.meta.QueueItem
+	(*LayerRange)(nil),             // 33: kivo.meta.LayerRange
+	(*NamespaceCommand)(nil),       // 34: kivo.meta.NamespaceCommand
+	(*UploadDecision)(nil),         // 35: kivo.meta.UploadDecision
+	(*Merge)(nil),                  // 36: kivo.meta.Merge
+	(*Rewrite)(nil),                // 37: kivo.meta.Rewrite
+	(*Survey)(nil),                 // 38: kivo.meta.Survey
+	(*NamespaceCommandResult)(nil), // 39: kivo.meta.NamespaceCommandResult
+	(*InodeRecord)(nil),            // 40: kivo.meta.InodeRecord
+	(*PendingWrite)(nil),           // 41: kivo.meta.PendingWrite
+	(*UndoRecord)(nil),             // 42: kivo.meta.UndoRecord
+	(*ExtentChange)(nil),           // 43: kivo.meta.ExtentChange
+	(*TransactionRecord)(nil),      // 44: kivo.meta.TransactionRecord
+	(*KeyClaim)(nil),               // 45: kivo.meta.KeyClaim
+	(*KeyLock)(nil),                // 46: kivo.meta.KeyLock
+	(*KeyHolder)(nil),              // 47: kivo.meta.KeyHolder
+	(*WriteFence)(nil),             // 48: kivo.meta.WriteFence
+	(*LastWrite)(nil),              // 49: kivo.meta.LastWrite
 }
 var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	4,  // 0: kivo.meta.Attributes.access_time:type_name -> kivo.meta.Timestamp
@@ -4117,8 +4215,8 @@ var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	17, // 6: kivo.meta.NamespaceOperation.confirm_upload:type_name -> kivo.meta.ConfirmUpload
 	18, // 7: kivo.meta.NamespaceOperation.set_xattr:type_name -> kivo.meta.SetXattr
 	19, // 8: kivo.meta.NamespaceOperation.transaction:type_name -> kivo.meta.Transaction
-	23, // 9: kivo.meta.NamespaceOperation.resolution:type_name -> kivo.meta.Resolution
-	24, // 10: kivo.meta.NamespaceOperation.batch:type_name -> kivo.meta.Batch
+	24, // 9: kivo.meta.NamespaceOperation.resolution:type_name -> kivo.meta.Resolution
+	25, // 10: kivo.meta.NamespaceOperation.batch:type_name -> kivo.meta.Batch
 	10, // 11: kivo.meta.NamespaceOperation.no_space:type_name -> kivo.meta.NoSpace
 	13, // 12: kivo.meta.Write.create:type_name -> kivo.meta.Create
 	6,  // 13: kivo.meta.Write.extents:type_name -> kivo.meta.Extent
@@ -4126,71 +4224,73 @@ var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	15, // 15: kivo.meta.Write.attributes:type_name -> kivo.meta.AttributeChange
 	5,  // 16: kivo.meta.Write.unconfirmed_chunks:type_name -> kivo.meta.ChunkReference
 	12, // 17: kivo.meta.Write.allocation:type_name -> kivo.meta.Allocation
-	47, // 18: kivo.meta.Write.fence:type_name -> kivo.meta.WriteFence
+	48, // 18: kivo.meta.Write.fence:type_name -> kivo.meta.WriteFence
 	4,  // 19: kivo.meta.AttributeChange.access_time:type_name -> kivo.meta.Timestamp
 	4,  // 20: kivo.meta.AttributeChange.modify_time:type_name -> kivo.meta.Timestamp
 	4,  // 21: kivo.meta.AttributeChange.change_time:type_name -> kivo.meta.Timestamp
 	16, // 22: kivo.meta.AttributeChange.retaining_groups:type_name -> kivo.meta.GroupSet
 	8,  // 23: kivo.meta.SetXattr.xattr:type_name -> kivo.meta.Xattr
 	14, // 24: kivo.meta.SetXattr.caller:type_name -> kivo.meta.Caller
-	20, // 25: kivo.meta.Transaction.id:type_name -> kivo.meta.TransactionID
-	21, // 26: kivo.meta.Transaction.entries:type_name -> kivo.meta.EntryStep
+	21, // 25: kivo.meta.Transaction.id:type_name -> kivo.meta.TransactionID
+	22, // 26: kivo.meta.Transaction.entries:type_name -> kivo.meta.EntryStep
 	3,  // 27: kivo.meta.Transaction.new_inode:type_name -> kivo.meta.Attributes
-	22, // 28: kivo.meta.Transaction.parent_checks:type_name -> kivo.meta.ParentCheck
+	23, // 28: kivo.meta.Transaction.parent_checks:type_name -> kivo.meta.ParentCheck
 	14, // 29: kivo.meta.Transaction.caller:type_name -> kivo.meta.Caller
-	20, // 30: kivo.meta.Resolution.id:type_name -> kivo.meta.TransactionID
-	9,  // 31: kivo.meta.Batch.operations:type_name -> kivo.meta.NamespaceOperation
-	7,  // 32: kivo.meta.ObservedEntry.entry:type_name -> kivo.meta.DirectoryEntry
-	25, // 33: kivo.meta.NamespaceResult.entries:type_name -> kivo.meta.ObservedEntry
-	3,  // 34: kivo.meta.NamespaceResult.inodes:type_name -> kivo.meta.Attributes
-	26, // 35: kivo.meta.NamespaceResult.results:type_name -> kivo.meta.NamespaceResult
-	29, // 36: kivo.meta.DescribeResponse.descriptions:type_name -> kivo.meta.EntryDescription
-	3,  // 37: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
-	8,  // 38: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
-	6,  // 39: kivo.meta.EntryDescription.extents:type_name -> kivo.meta.Extent
-	1,  // 40: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
-	20, // 41: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
-	5,  // 42: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
-	32, // 43: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
-	20, // 44: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
-	23, // 45: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
-	34, // 46: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
-	31, // 47: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
-	5,  // 48: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
-	35, // 49: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
-	36, // 50: kivo.meta.NamespaceCommand.rewrite:type_name -> kivo.meta.Rewrite
-	37, // 51: kivo.meta.NamespaceCommand.survey:type_name -> kivo.meta.Survey
-	31, // 52: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
-	5,  // 53: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
-	5,  // 54: kivo.meta.Rewrite.chunk:type_name -> kivo.meta.ChunkReference
-	6,  // 55: kivo.meta.Rewrite.sources:type_name -> kivo.meta.Extent
-	31, // 56: kivo.meta.Survey.item:type_name -> kivo.meta.QueueItem
-	31, // 57: kivo.meta.Survey.findings:type_name -> kivo.meta.QueueItem
-	2,  // 58: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
-	3,  // 59: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
-	32, // 60: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
-	40, // 61: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
-	48, // 62: kivo.meta.InodeRecord.last_loss:type_name -> kivo.meta.LastWrite
-	48, // 63: kivo.meta.InodeRecord.last_change:type_name -> kivo.meta.LastWrite
-	48, // 64: kivo.meta.InodeRecord.last_append:type_name -> kivo.meta.LastWrite
-	4,  // 65: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
-	32, // 66: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
-	42, // 67: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
-	32, // 68: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
-	6,  // 69: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
-	2,  // 70: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
-	19, // 71: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
-	4,  // 72: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
-	44, // 73: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
-	46, // 74: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
-	20, // 75: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
-	28, // 76: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
-	27, // 77: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
-	77, // [77:78] is the sub-list for method output_type
-	76, // [76:77] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	20, // 30: kivo.meta.Transaction.path_checks:type_name -> kivo.meta.PathCheck
+	21, // 31: kivo.meta.Resolution.id:type_name -> kivo.meta.TransactionID
+	9,  // 32: kivo.meta.Batch.operations:type_name -> kivo.meta.NamespaceOperation
+	19, // 33: kivo.meta.Batch.guard:type_name -> kivo.meta.Transaction
+	7,  // 34: kivo.meta.ObservedEntry.entry:type_name -> kivo.meta.DirectoryEntry
+	26, // 35: kivo.meta.NamespaceResult.entries:type_name -> kivo.meta.ObservedEntry
+	3,  // 36: kivo.meta.NamespaceResult.inodes:type_name -> kivo.meta.Attributes
+	27, // 37: kivo.meta.NamespaceResult.results:type_name -> kivo.meta.NamespaceResult
+	30, // 38: kivo.meta.DescribeResponse.descriptions:type_name -> kivo.meta.EntryDescription
+	3,  // 39: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
+	8,  // 40: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
+	6,  // 41: kivo.meta.EntryDescription.extents:type_name -> kivo.meta.Extent
+	1,  // 42: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
+	21, // 43: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
+	5,  // 44: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
+	33, // 45: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
+	21, // 46: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
+	24, // 47: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
+	35, // 48: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
+	32, // 49: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
+	5,  // 50: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
+	36, // 51: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
+	37, // 52: kivo.meta.NamespaceCommand.rewrite:type_name -> kivo.meta.Rewrite
+	38, // 53: kivo.meta.NamespaceCommand.survey:type_name -> kivo.meta.Survey
+	32, // 54: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
+	5,  // 55: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
+	5,  // 56: kivo.meta.Rewrite.chunk:type_name -> kivo.meta.ChunkReference
+	6,  // 57: kivo.meta.Rewrite.sources:type_name -> kivo.meta.Extent
+	32, // 58: kivo.meta.Survey.item:type_name -> kivo.meta.QueueItem
+	32, // 59: kivo.meta.Survey.findings:type_name -> kivo.meta.QueueItem
+	2,  // 60: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
+	3,  // 61: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
+	33, // 62: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
+	41, // 63: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
+	49, // 64: kivo.meta.InodeRecord.last_loss:type_name -> kivo.meta.LastWrite
+	49, // 65: kivo.meta.InodeRecord.last_change:type_name -> kivo.meta.LastWrite
+	49, // 66: kivo.meta.InodeRecord.last_append:type_name -> kivo.meta.LastWrite
+	4,  // 67: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
+	33, // 68: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
+	43, // 69: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
+	33, // 70: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
+	6,  // 71: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
+	2,  // 72: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
+	19, // 73: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
+	4,  // 74: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
+	45, // 75: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
+	47, // 76: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
+	21, // 77: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
+	29, // 78: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
+	28, // 79: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
+	79, // [79:80] is the sub-list for method output_type
+	78, // [78:79] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_namespace_proto_init() }
@@ -4216,7 +4316,7 @@ func file_internal_pb_metapb_namespace_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_metapb_namespace_proto_rawDesc), len(file_internal_pb_metapb_namespace_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
