@@ -33,6 +33,7 @@ type Credentials struct {
 	loggedFailure string
 }
 
+// readFunc returns the files that it could read, also with an error.
 type readFunc func() (authorities []byte, pair KeyPair, err error)
 
 type material struct {
@@ -60,7 +61,11 @@ func LoadCredentials(clusterID string, files config.TLS) (*Credentials, error) {
 }
 
 func newCredentials(clusterID string, read readFunc) (*Credentials, error) {
-	current, err := loadMaterial(clusterID, read, nil)
+	authorities, pair, err := read()
+	if err != nil {
+		return nil, err
+	}
+	current, err := loadMaterial(clusterID, authorities, pair, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -68,11 +73,7 @@ func newCredentials(clusterID string, read readFunc) (*Credentials, error) {
 }
 
 // loadMaterial returns previous if the files are unchanged.
-func loadMaterial(clusterID string, read readFunc, previous *material) (*material, error) {
-	authorities, pair, err := read()
-	if err != nil {
-		return nil, err
-	}
+func loadMaterial(clusterID string, authorities []byte, pair KeyPair, previous *material) (_ *material, err error) {
 	if previous != nil && bytes.Equal(authorities, previous.authorityFile) &&
 		bytes.Equal(pair.Certificate, previous.pair.Certificate) && bytes.Equal(pair.Key, previous.pair.Key) {
 		return previous, nil
@@ -97,6 +98,16 @@ func loadMaterial(clusterID string, read readFunc, previous *material) (*materia
 	return loaded, nil
 }
 
+// replaceAuthorities returns a copy that trusts authorityFile, or the receiver if that file is unchanged or has no certificate.
+func (current *material) replaceAuthorities(authorityFile []byte) *material {
+	replaced := *current
+	replaced.authorityFile, replaced.authorities = authorityFile, x509.NewCertPool()
+	if bytes.Equal(authorityFile, current.authorityFile) || !replaced.authorities.AppendCertsFromPEM(authorityFile) {
+		return current
+	}
+	return &replaced
+}
+
 // Identity returns the subject of the certificate. Rotation cannot change its role or node.
 func (credentials *Credentials) Identity() Identity { return credentials.identity }
 
@@ -105,8 +116,8 @@ func (credentials *Credentials) Expiry() time.Time {
 	return credentials.reload().certificate.Leaf.NotAfter
 }
 
-// reload keeps the previous content while the files are invalid, as they are
-// between the replacement of the key and that of the certificate.
+// reload keeps the previous key pair while the files are invalid, as they are between the replacement of the key
+// and that of the certificate. The authorities follow their own file regardless, so that no revocation depends on the pair.
 func (credentials *Credentials) reload() *material {
 	credentials.mu.Lock()
 	defer credentials.mu.Unlock()
@@ -114,13 +125,20 @@ func (credentials *Credentials) reload() *material {
 		return credentials.current
 	}
 	credentials.loadTime = time.Now()
-	loaded, err := loadMaterial(credentials.identity.ClusterID, credentials.read, credentials.current)
+	var loaded *material
+	authorities, pair, err := credentials.read()
+	if err == nil {
+		loaded, err = loadMaterial(credentials.identity.ClusterID, authorities, pair, credentials.current)
+	}
 	if err == nil && (loaded.identity.Role != credentials.identity.Role || loaded.identity.Node != credentials.identity.Node) {
 		err = fmt.Errorf("new certificate is for %s, not for %s", loaded.identity, credentials.identity)
 	}
 	if err == nil {
 		credentials.current, credentials.loggedFailure = loaded, ""
-	} else if err.Error() != credentials.loggedFailure {
+		return loaded
+	}
+	credentials.current = credentials.current.replaceAuthorities(authorities)
+	if err.Error() != credentials.loggedFailure {
 		slog.Warn("credential files are invalid; using the previous certificate", "error", err)
 		credentials.loggedFailure = err.Error()
 	}
