@@ -2,10 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
 	"io/fs"
 	"path"
 	"syscall"
 	"time"
+
+	"github.com/kivane/kivo/internal/posix"
 )
 
 // Resolve returns the attributes of the inode at name, following symbolic links.
@@ -50,13 +53,32 @@ func (client *Client) Chmod(ctx context.Context, name string, mode fs.FileMode) 
 }
 
 // Chown sets the owner and the group. A negative ID leaves its value unchanged.
+// As in Linux, a non-directory loses its set-ID bits and capabilities.
 func (client *Client) Chown(ctx context.Context, name string, uid, gid int) error {
-	return client.setPathAttributes(ctx, "chown", name, true, newOwnerChange(uid, gid))
+	return client.changeOwner(ctx, "chown", name, true, uid, gid)
 }
 
 // Lchown is Chown, but changes a symbolic link itself.
 func (client *Client) Lchown(ctx context.Context, name string, uid, gid int) error {
-	return client.setPathAttributes(ctx, "lchown", name, false, newOwnerChange(uid, gid))
+	return client.changeOwner(ctx, "lchown", name, false, uid, gid)
+}
+
+// changeOwner removes the capabilities and then the set-ID bits of a non-directory, in the order of chown(2).
+func (client *Client) changeOwner(ctx context.Context, operation, name string, followsSymlink bool, uid, gid int) error {
+	return client.runOnInode(ctx, operation, name, followsSymlink, func(attributes Attributes) error {
+		change := newOwnerChange(uid, gid)
+		if change.ClearsPrivileges = !attributes.IsDirectory(); change.ClearsPrivileges {
+			_, err := client.inodes.GetXattr(ctx, attributes.Inode, posix.CapabilityXattr)
+			if err == nil {
+				err = client.inodes.RemoveXattr(ctx, attributes.Inode, posix.CapabilityXattr)
+			}
+			if err != nil && !errors.Is(err, syscall.ENODATA) {
+				return err
+			}
+		}
+		_, err := client.inodes.SetAttributes(ctx, attributes.Inode, change)
+		return err
+	})
 }
 
 func newOwnerChange(uid, gid int) (change AttributeChange) {
