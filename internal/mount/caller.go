@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"slices"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -23,24 +24,43 @@ func (handler *handler) withCaller(header *fuse.InHeader, names ...client.Name) 
 
 // getCaller reports false for a caller that no permission restricts.
 func (handler *handler) getCaller(header *fuse.InHeader, names ...client.Name) (_ client.Caller, isRestricted bool) {
-	if header.Uid == 0 {
+	status := readThreadStatus(header.Pid)
+	capabilities, err := status.getCapabilities()
+	isUnknown, isCapable := err != nil, capabilities&overridingCapabilities != 0
+	if isUnknown && header.Uid == 0 || isCapable && hasOwnIDMaps(header.Pid) {
 		return client.Caller{}, false
 	}
-	status := readThreadStatus(header.Pid)
 	caller := client.Caller{UID: header.Uid, Groups: append(handler.getVolumeGroups(header.Pid, status), header.Gid)}
-	switch capabilities, err := status.getCapabilities(); {
-	case err != nil:
-		// The groups and capabilities are unknown, so the kernel's decision is final for the inodes that it has seen.
-		caller.ApprovedInodes = []client.Inode{handler.getInode(header.NodeId)}
-		for _, name := range names {
-			resolved := handler.names.getInode(name)
-			if alias := handler.aliases.findAlias(name); alias != 0 {
-				resolved = handler.aliases.getInode(alias)
-			}
-			caller.ApprovedInodes = append(caller.ApprovedInodes, handler.aliases.getInode(name.Directory), resolved)
+	if !isUnknown && !isCapable {
+		return caller, true
+	}
+	// If the groups and capabilities are unknown, the kernel's decision is final for the inodes that it has seen.
+	caller.ApprovedInodes = []client.Inode{handler.getInode(header.NodeId)}
+	for _, name := range names {
+		resolved := handler.names.getInode(name)
+		if alias := handler.aliases.findAlias(name); alias != 0 {
+			resolved = handler.aliases.getInode(alias)
 		}
-	case capabilities&overridingCapabilities != 0:
-		return client.Caller{}, false
+		caller.ApprovedInodes = append(caller.ApprovedInodes, handler.aliases.getInode(name.Directory), resolved)
+	}
+	if isCapable {
+		caller.ApprovedInodes = handler.selectMappedInodes(header.Pid, caller.ApprovedInodes)
 	}
 	return caller, true
+}
+
+// selectMappedInodes keeps the inodes whose current owner and group are mapped in the user namespace of threadID.
+// The thread's capabilities apply to no others, as in capable_wrt_inode_uidgid.
+func (handler *handler) selectMappedInodes(threadID uint32, inodes []client.Inode) []client.Inode {
+	users, groups := readIDMap(threadID, "uid_map"), readIDMap(threadID, "gid_map")
+	isMapped := func(mapping idMap, id uint32) bool {
+		return mapping.translate(id) != unknownID || handler.options.AllowsIDMapping && mapping.hasInsideID(id)
+	}
+	return slices.DeleteFunc(inodes, func(inode client.Inode) bool {
+		if inode == 0 {
+			return true
+		}
+		current, err := handler.inodes.GetPermissions(handler.ctx, inode)
+		return err != nil || !isMapped(users, current.UID) || !isMapped(groups, current.GID)
+	})
 }

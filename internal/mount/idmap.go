@@ -38,6 +38,17 @@ func (mapping idMap) translate(id uint32) uint32 {
 	return unknownID
 }
 
+// hasInsideID reports whether id exists inside the namespace.
+func (mapping idMap) hasInsideID(id uint32) bool {
+	for line := range strings.Lines(string(mapping)) {
+		var inside, outside, count uint32
+		if _, err := fmt.Sscan(line, &inside, &outside, &count); err == nil && id >= inside && id-inside < count {
+			return true
+		}
+	}
+	return false
+}
+
 var getOwnIDMaps = sync.OnceValue(func() map[string]string {
 	self := uint32(os.Getpid())
 	return map[string]string{"uid_map": readThreadFile(self, "uid_map"), "gid_map": readThreadFile(self, "gid_map")}
@@ -51,6 +62,11 @@ func readIDMap(threadID uint32, name string) idMap {
 		return identityMap
 	}
 	return idMap(content)
+}
+
+// hasOwnIDMaps reports whether the user namespace of threadID maps the same IDs as the daemon's.
+func hasOwnIDMaps(threadID uint32) bool {
+	return readIDMap(threadID, "uid_map") == identityMap && readIDMap(threadID, "gid_map") == identityMap
 }
 
 // getFileSystemID returns the last ID of the field Uid or Gid.

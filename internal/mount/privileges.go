@@ -33,11 +33,11 @@ func newGroupsCache() *lru.Cache[fuse.Caller, threadGroups] {
 }
 
 // readRetainingGroups returns the groups in whose files the caller's changes keep a set-group-ID bit without group execute
-// permission. It returns nil if they keep it in all files, or if /proc does not show the caller.
+// permission. It returns nil if they keep it in all files. If /proc does not show the caller, only its primary group counts.
 func (handler *handler) readRetainingGroups() *client.GroupSet {
 	header := handler.prefix.Header
 	status := readThreadStatus(header.Pid)
-	if status == "" || status.hasCapability(unix.CAP_FSETID) {
+	if canKeepPrivileges(&header, status) {
 		return nil
 	}
 	if header.Gid == unknownID {
@@ -48,10 +48,14 @@ func (handler *handler) readRetainingGroups() *client.GroupSet {
 
 // keepsPrivileges reports whether the caller has CAP_FSETID, for requests in which the kernel does not say.
 func (handler *handler) keepsPrivileges() bool {
-	if status := readThreadStatus(handler.prefix.Header.Pid); status != "" {
-		return status.hasCapability(unix.CAP_FSETID)
+	return canKeepPrivileges(&handler.prefix.Header, readThreadStatus(handler.prefix.Header.Pid))
+}
+
+func canKeepPrivileges(header *fuse.InHeader, status threadStatus) bool {
+	if status == "" {
+		return header.Uid == 0
 	}
-	return handler.prefix.Header.Uid == 0
+	return status.hasCapability(header.Pid, unix.CAP_FSETID)
 }
 
 func (handler *handler) getRetainingGroups(maxAge time.Duration) *client.GroupSet {

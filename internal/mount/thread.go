@@ -103,7 +103,9 @@ func (status threadStatus) getCapabilities() (uint64, error) {
 	return strconv.ParseUint(status.getField("CapEff"), 16, 64)
 }
 
-func (status threadStatus) hasCapability(capability uint) bool {
+// hasCapability reports whether threadID, which has status, holds capability over every inode.
+// Any user has all capabilities in a user namespace of their own.
+func (status threadStatus) hasCapability(threadID uint32, capability uint) bool {
 	capabilities, _ := status.getCapabilities()
-	return capabilities&(1<<capability) != 0
+	return capabilities&(1<<capability) != 0 && hasOwnIDMaps(threadID)
 }
