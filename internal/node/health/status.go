@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -61,7 +62,12 @@ type Section struct {
 }
 
 func newStatus(clusterID string, clusterMap *clusterpb.ClusterMap, results map[volume.NodeID]*result) *Status {
-	cluster := &Status{ClusterID: clusterID, MapVersion: clusterMap.GetVersion(), Problems: []string{}, Warnings: []string{}}
+	cluster := &Status{ClusterID: clusterID, Problems: []string{}, Warnings: []string{}}
+	// clusterMap may come from an earlier poll of a node that has since discarded its history.
+	for _, outcome := range results {
+		cluster.MapVersion = max(cluster.MapVersion, outcome.report.GetClusterMap().GetVersion())
+	}
+	cluster.MapVersion = cmp.Or(cluster.MapVersion, clusterMap.GetVersion())
 	for _, name := range clusterMap.GetRegions() {
 		cluster.Regions = append(cluster.Regions, Region{Name: name, IsLossSurvivable: true, RoundTripMilliseconds: map[string]float64{}})
 	}

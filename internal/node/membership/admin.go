@@ -107,6 +107,7 @@ func (service *Service) DrainNode(ctx context.Context, request *membershippb.Nod
 
 // getDrainProgress counts what the map assigns to node, and then what the node
 // still holds. For a node that is down, it counts what its successors still lack.
+// A successor without a report may lack everything that is assigned to it.
 func getDrainProgress(clusterMap *clusterpb.ClusterMap, node uint32, reports map[uint32]*membershippb.NodeReport) *membershippb.DrainProgress {
 	progress := &membershippb.DrainProgress{
 		RaftGroupCount:      uint32(clustermap.CountMemberships(clustermap.GetRaftPlacements(clusterMap), volume.NodeID(node))),
@@ -116,6 +117,10 @@ func getDrainProgress(clusterMap *clusterpb.ClusterMap, node uint32, reports map
 	for _, other := range clustermap.GetRegionNodes(clusterMap, volume.Region(clustermap.GetNode(clusterMap, volume.NodeID(node)).Region)) {
 		switch report := reports[other.Id]; {
 		case report == nil:
+			if reports[node] == nil {
+				held.RaftGroupCount += uint32(clustermap.CountMemberships(clustermap.GetRaftPlacements(clusterMap), volume.NodeID(other.Id)))
+				held.PlacementGroupCount += uint32(clustermap.CountMemberships(clusterMap.PlacementGroups, volume.NodeID(other.Id)))
+			}
 		case !report.IsComplete || report.MapVersion < clusterMap.Version:
 			held.RaftGroupCount++
 		case other.Id == node:

@@ -238,7 +238,8 @@ func (plan *planner) movePlacementGroups(region volume.Region) (isChanged bool) 
 	}
 	isRefilled := func(node uint32) bool {
 		report := plan.getCurrentReport(node)
-		return report != nil && report.AssignedPlacementGroupCount == assignedCounts[node] && report.RefillingPlacementGroupCount == 0
+		return report != nil && report.AssignedPlacementGroupCount == assignedCounts[node] &&
+			report.RefillingPlacementGroupCount+report.LaggingPlacementGroupCount == 0
 	}
 	refillCounts := make(map[uint32]int)
 	for _, index := range plan.getCandidates(plan.next.PlacementGroups, region) {

@@ -48,12 +48,13 @@ func (service *Service) hasCurrentReplica() bool {
 	return false
 }
 
-// fetchClusterMap ignores a failure, because the next round asks another peer.
+// fetchClusterMap ignores a failure, because the next round asks another peer. It adopts only a map that
+// removes this node: any other must pass disk validation, since the peer may have another history.
 func (service *Service) fetchClusterMap(ctx context.Context, node volume.NodeID) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	clusterMap, err := membershippb.NewMembershipPeerClient(service.config.Connect(node)).GetClusterMap(ctx, &membershippb.ClusterMapRequest{})
-	if err == nil && clustermap.Validate(clusterMap) == nil {
+	if err == nil && clustermap.Validate(clusterMap) == nil && clustermap.GetNode(clusterMap, service.config.Node).GetState() == removed {
 		service.config.ClusterMap.Update(clusterMap)
 	}
 }

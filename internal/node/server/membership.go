@@ -38,6 +38,7 @@ func (node *Node) getMembershipReport() *membershippb.NodeReport {
 		MapVersion: raftStatus.MapVersion, IsComplete: raftStatus.IsDiskValidated && err == nil,
 		AssignedPlacementGroupCount:  uint32(chunkStatus.AssignedGroupCount),
 		RefillingPlacementGroupCount: uint32(chunkStatus.RefillingGroupCount),
+		LaggingPlacementGroupCount:   uint32(chunkStatus.LaggingGroupCount),
 		LeftoverPlacementGroupCount:  uint32(chunkStatus.LeftoverGroupCount),
 	}
 	for _, group := range raftStatus.Groups {

@@ -109,8 +109,10 @@ type NodeReport struct {
 	LeftoverPlacementGroupCount uint32 `protobuf:"varint,6,opt,name=leftover_placement_group_count,json=leftoverPlacementGroupCount,proto3" json:"leftover_placement_group_count,omitempty"`
 	// The disk completes no writes. The node then counts as down, and the other fields are unset.
 	HasDiskFailed bool `protobuf:"varint,7,opt,name=has_disk_failed,json=hasDiskFailed,proto3" json:"has_disk_failed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Other assigned placement groups that may lack a chunk that another region has.
+	LaggingPlacementGroupCount uint32 `protobuf:"varint,8,opt,name=lagging_placement_group_count,json=laggingPlacementGroupCount,proto3" json:"lagging_placement_group_count,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -190,6 +192,13 @@ func (x *NodeReport) GetHasDiskFailed() bool {
 		return x.HasDiskFailed
 	}
 	return false
+}
+
+func (x *NodeReport) GetLaggingPlacementGroupCount() uint32 {
+	if x != nil {
+		return x.LaggingPlacementGroupCount
+	}
+	return 0
 }
 
 type ReplicaReport struct {
@@ -664,7 +673,7 @@ const file_internal_pb_membershippb_membership_proto_rawDesc = "" +
 	"\n" +
 	")internal/pb/membershippb/membership.proto\x12\x0fkivo.membership\x1a'internal/pb/clusterpb/cluster_map.proto\"\x13\n" +
 	"\x11NodeReportRequest\"\x13\n" +
-	"\x11ClusterMapRequest\"\x83\x03\n" +
+	"\x11ClusterMapRequest\"\xc6\x03\n" +
 	"\n" +
 	"NodeReport\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
@@ -675,7 +684,8 @@ const file_internal_pb_membershippb_membership_proto_rawDesc = "" +
 	"\x1eassigned_placement_group_count\x18\x04 \x01(\rR\x1bassignedPlacementGroupCount\x12E\n" +
 	"\x1frefilling_placement_group_count\x18\x05 \x01(\rR\x1crefillingPlacementGroupCount\x12C\n" +
 	"\x1eleftover_placement_group_count\x18\x06 \x01(\rR\x1bleftoverPlacementGroupCount\x12&\n" +
-	"\x0fhas_disk_failed\x18\a \x01(\bR\rhasDiskFailed\"q\n" +
+	"\x0fhas_disk_failed\x18\a \x01(\bR\rhasDiskFailed\x12A\n" +
+	"\x1dlagging_placement_group_count\x18\b \x01(\rR\x1alaggingPlacementGroupCount\"q\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\fis_caught_up\x18\x02 \x01(\bR\n" +

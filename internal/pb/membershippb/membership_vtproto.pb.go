@@ -62,6 +62,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.RefillingPlacementGroupCount = m.RefillingPlacementGroupCount
 	r.LeftoverPlacementGroupCount = m.LeftoverPlacementGroupCount
 	r.HasDiskFailed = m.HasDiskFailed
+	r.LaggingPlacementGroupCount = m.LaggingPlacementGroupCount
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaReport, len(rhs))
 		for k, v := range rhs {
@@ -352,6 +353,11 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LaggingPlacementGroupCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LaggingPlacementGroupCount))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.HasDiskFailed {
 		i--
@@ -877,6 +883,9 @@ func (m *NodeReport) SizeVT() (n int) {
 	if m.HasDiskFailed {
 		n += 2
 	}
+	if m.LaggingPlacementGroupCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LaggingPlacementGroupCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1328,6 +1337,25 @@ func (m *NodeReport) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.HasDiskFailed = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LaggingPlacementGroupCount", wireType)
+			}
+			m.LaggingPlacementGroupCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LaggingPlacementGroupCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

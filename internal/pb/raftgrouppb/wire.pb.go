@@ -547,8 +547,15 @@ type DiskValidationResponse struct {
 	InitialMapDigest uint64        `protobuf:"fixed64,4,opt,name=initial_map_digest,json=initialMapDigest,proto3" json:"initial_map_digest,omitempty"`
 	// As in WitnessRecord.
 	RelayedPosition *DiskPosition `protobuf:"bytes,5,opt,name=relayed_position,json=relayedPosition,proto3" json:"relayed_position,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The responder's replicas may run.
+	IsValidated bool `protobuf:"varint,6,opt,name=is_validated,json=isValidated,proto3" json:"is_validated,omitempty"`
+	// The nodes whose answers the responder has found in its disk's history, and those whose answers it has not.
+	VerifiedNodes    []uint32 `protobuf:"varint,7,rep,packed,name=verified_nodes,json=verifiedNodes,proto3" json:"verified_nodes,omitempty"`
+	ConflictingNodes []uint32 `protobuf:"varint,8,rep,packed,name=conflicting_nodes,json=conflictingNodes,proto3" json:"conflicting_nodes,omitempty"`
+	// The generation of the responder's own disk.
+	Generation    uint64 `protobuf:"varint,9,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiskValidationResponse) Reset() {
@@ -614,6 +621,34 @@ func (x *DiskValidationResponse) GetRelayedPosition() *DiskPosition {
 		return x.RelayedPosition
 	}
 	return nil
+}
+
+func (x *DiskValidationResponse) GetIsValidated() bool {
+	if x != nil {
+		return x.IsValidated
+	}
+	return false
+}
+
+func (x *DiskValidationResponse) GetVerifiedNodes() []uint32 {
+	if x != nil {
+		return x.VerifiedNodes
+	}
+	return nil
+}
+
+func (x *DiskValidationResponse) GetConflictingNodes() []uint32 {
+	if x != nil {
+		return x.ConflictingNodes
+	}
+	return nil
+}
+
+func (x *DiskValidationResponse) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 // MembershipRequest comes from a replica without a leader. With applied_index
@@ -1081,14 +1116,20 @@ const file_internal_pb_raftgrouppb_wire_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\v2\x1c.kivo.raftgroup.DiskPositionR\bposition\"6\n" +
 	"\x15DiskValidationRequest\x12\x1d\n" +
 	"\n" +
-	"boot_nonce\x18\x01 \x01(\x06R\tbootNonce\"\x8f\x02\n" +
+	"boot_nonce\x18\x01 \x01(\x06R\tbootNonce\"\xa6\x03\n" +
 	"\x16DiskValidationResponse\x12\x1d\n" +
 	"\n" +
 	"boot_nonce\x18\x01 \x01(\x06R\tbootNonce\x12%\n" +
 	"\x0eis_initialized\x18\x02 \x01(\bR\risInitialized\x128\n" +
 	"\bposition\x18\x03 \x01(\v2\x1c.kivo.raftgroup.DiskPositionR\bposition\x12,\n" +
 	"\x12initial_map_digest\x18\x04 \x01(\x06R\x10initialMapDigest\x12G\n" +
-	"\x10relayed_position\x18\x05 \x01(\v2\x1c.kivo.raftgroup.DiskPositionR\x0frelayedPosition\"h\n" +
+	"\x10relayed_position\x18\x05 \x01(\v2\x1c.kivo.raftgroup.DiskPositionR\x0frelayedPosition\x12!\n" +
+	"\fis_validated\x18\x06 \x01(\bR\visValidated\x12%\n" +
+	"\x0everified_nodes\x18\a \x03(\rR\rverifiedNodes\x12+\n" +
+	"\x11conflicting_nodes\x18\b \x03(\rR\x10conflictingNodes\x12\x1e\n" +
+	"\n" +
+	"generation\x18\t \x01(\x04R\n" +
+	"generation\"h\n" +
 	"\x11MembershipRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x06R\areplica\x12#\n" +

@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kivane/kivo/internal/cluster/clustermap"
+	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/raftgrouppb"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -19,7 +21,7 @@ import (
 // for that position, and exchanges no Raft message with the peer until it has
 // found the position in its own history. If it does not, all of its replicas
 // are stale: they never run again, and the node rejoins under new replica IDs.
-// witness.go decides whether it may start without the answers of some peers.
+// witness.go decides whether it may start without the answers of some peers, and conflict.go when it may discard its replicas.
 
 // DiskValidationTimeout is how long a starting node waits for the other peers once one has answered.
 const DiskValidationTimeout = time.Second
@@ -35,9 +37,9 @@ type diskValidator struct {
 	deadline      time.Time
 	// mayBootstrap is set by AllowBootstrap. It is never stored.
 	mayBootstrap bool
-	// awaitedNodes and wasRolledBack are as in Status.
-	awaitedNodes  []volume.NodeID
-	wasRolledBack bool
+	// awaitedNodes, conflictingNodes and wasRolledBack are as in Status.
+	awaitedNodes, conflictingNodes []volume.NodeID
+	wasRolledBack                  bool
 	// recentPositions holds this node's position in the last rounds of recordContacts, oldest first.
 	recentPositions []*raftgrouppb.DiskPosition
 	foreignPeerLog  rate.Sometimes
@@ -50,8 +52,10 @@ func newDiskValidator(shared *sharedState, peers *peerTable, slots []*groupSlot)
 type peerDiskValidation struct {
 	// answer is the peer's last answer to this boot.
 	answer *raftgrouppb.DiskValidationResponse
-	// isVerified is set once answer came from an initialized disk.
-	isVerified bool
+	// answerMap is the cluster map that the peer had then.
+	answerMap *clusterpb.ClusterMap
+	// If answer came from an initialized disk, isVerified means that this disk has its positions, and isConflicting that it lacks one.
+	isVerified, isConflicting bool
 	// position is the peer's own latest position, and durablePosition the stored one. Both are immutable.
 	position, durablePosition *raftgrouppb.DiskPosition
 	// witness is stored, or about to be.
@@ -64,19 +68,35 @@ type peerDiskValidation struct {
 func (validator *diskValidator) admitEnvelope(sender *peer, envelope *raftgrouppb.Envelope) bool {
 	validator.receiveExchange(sender, envelope)
 	// These do not wait for recordPosition, so that an abandoned disk is known before any vote of the sender counts.
-	validator.receiveRelayedPositions(envelope.Heartbeat.GetRelayedPositions())
-	if envelope.Position == nil || !validator.recordPosition(sender, envelope.Position) || !validator.peers.canExchange(sender) {
+	if sender.isTrusted() {
+		validator.receiveRelayedPositions(envelope.Heartbeat.GetRelayedPositions())
+	}
+	if envelope.Position == nil || sender.isConflicting && !sender.isAbandoned() || !validator.recordPosition(sender, envelope.Position) || !validator.peers.canExchange(sender) {
 		return false
 	}
 	sender.hadContact = true
 	return true
 }
 
+// isTrusted reports whether the peer is known to share this disk's history.
+func (peer *peer) isTrusted() bool { return peer.isVerified && !peer.isAbandoned() }
+
 func (validator *diskValidator) sendAnswer(peer *peer, bootNonce uint64) {
 	reply := validator.peers.getEnvelope(&peer.urgent)
-	reply.DiskValidationResponse = &raftgrouppb.DiskValidationResponse{
+	answer := &raftgrouppb.DiskValidationResponse{
 		BootNonce: bootNonce, IsInitialized: validator.shared.disk.record.IsInitialized && !validator.isWritingDisk,
 		Position: peer.position, RelayedPosition: peer.witness.RelayedPosition, InitialMapDigest: validator.shared.disk.record.InitialMapDigest,
+		IsValidated: validator.shared.disk.isValidated, Generation: validator.shared.disk.record.Generation,
+	}
+	for _, other := range validator.peers.getOtherNodes() {
+		if other.isTrusted() {
+			answer.VerifiedNodes = append(answer.VerifiedNodes, uint32(other.id))
+		} else if other.isConflicting || other.isAbandoned() {
+			answer.ConflictingNodes = append(answer.ConflictingNodes, uint32(other.id))
+		}
+	}
+	if reply.DiskValidationResponse = answer; answer.IsValidated {
+		reply.Heartbeat = validator.peers.newHeartbeat() // The peer has ignored the relayed positions of earlier ones.
 	}
 	if validator.shared.clusterMap.Version > 1 {
 		reply.ClusterMap = validator.shared.clusterMap
@@ -86,7 +106,7 @@ func (validator *diskValidator) sendAnswer(peer *peer, bootNonce uint64) {
 func (validator *diskValidator) receiveExchange(sender *peer, envelope *raftgrouppb.Envelope) {
 	if request := envelope.DiskValidationRequest; request != nil {
 		validator.sendAnswer(sender, request.BootNonce)
-		if !sender.isVerified && envelope.DiskValidationResponse == nil {
+		if !sender.isVerified && !sender.isConflicting && envelope.DiskValidationResponse == nil {
 			validator.peers.requestDiskValidation(sender)
 		}
 	}
@@ -94,8 +114,7 @@ func (validator *diskValidator) receiveExchange(sender *peer, envelope *raftgrou
 	if answer == nil || answer.BootNonce != validator.shared.disk.getBootNonce() || validator.isWritingDisk || sender.isAbandoned() {
 		return
 	}
-	// A further answer matters only if it says that this disk has been abandoned.
-	if sender.isVerified && (!answer.IsInitialized || answer.RelayedPosition.GetGeneration() <= validator.shared.disk.record.Generation) {
+	if sender.isVerified && !answer.IsInitialized {
 		return
 	}
 	if answer.InitialMapDigest != validator.shared.disk.record.InitialMapDigest {
@@ -104,8 +123,15 @@ func (validator *diskValidator) receiveExchange(sender *peer, envelope *raftgrou
 		})
 		return
 	}
-	sender.answer, sender.isVerified = answer, answer.IsInitialized
+	record, wasConflicting := validator.shared.disk.record, sender.isConflicting
+	sender.answer, sender.answerMap = answer, cmp.Or(envelope.ClusterMap, validator.shared.InitialMap)
+	sender.isConflicting = answer.IsInitialized && (hasLostState(record, answer.Position) || hasLostState(record, answer.RelayedPosition))
+	sender.isVerified = answer.IsInitialized && !sender.isConflicting
 	validator.advance()
+	if sender.isConflicting && !wasConflicting {
+		validator.shared.Logger.Warn("a peer has seen state that the data directory lacks", "peer_id", sender.id)
+		validator.refreshAnswers()
+	}
 	if validator.peers.canExchange(sender) {
 		validator.peers.getEnvelope(&sender.urgent).Heartbeat = validator.peers.newHeartbeat()
 	}
@@ -118,16 +144,15 @@ func (validator *diskValidator) advance() {
 		return
 	}
 	shared, disk := validator.shared, &validator.shared.disk
-	isLost, hasRemoteWitness, hasAllAnswers, mayBootstrap := false, false, true, validator.mayBootstrap
+	isLost, hasRemoteWitness, hasAllAnswers, mayBootstrap := validator.resolveConflicts(), false, true, validator.mayBootstrap
 	generation := disk.record.Generation
 	var witnessedPosition *raftgrouppb.DiskPosition
 	self := clustermap.GetNode(shared.clusterMap, shared.ID)
 	for _, peer := range validator.peers.getOtherNodes() {
 		hasAllAnswers = hasAllAnswers && peer.answer != nil
-		if peer.isVerified {
+		if peer.isVerified || peer.isConflicting && !peer.isAbandoned() {
 			mayBootstrap = true // The peer's disk descends from the one bootstrap that was allowed.
 			position := getHigherPosition(peer.answer.Position, peer.answer.RelayedPosition)
-			isLost = isLost || hasLostState(disk.record, peer.answer.Position) || hasLostState(disk.record, peer.answer.RelayedPosition)
 			generation = max(generation, position.GetGeneration())
 			if clustermap.GetNode(shared.clusterMap, peer.id).Region != self.GetRegion() {
 				hasRemoteWitness, witnessedPosition = true, getHigherPosition(witnessedPosition, position)
@@ -145,9 +170,11 @@ func (validator *diskValidator) advance() {
 				slot.comparisonTime = shared.now
 			}
 		}
-		validator.wasRolledBack, validator.awaitedNodes = disk.record.IsInitialized, nil
+		validator.wasRolledBack, validator.awaitedNodes, validator.conflictingNodes = disk.record.IsInitialized, nil, nil
 		validator.startGeneration(generation + 1)
-	case isLost || disk.isValidated:
+	case len(validator.conflictingNodes) > 0:
+		validator.wasRolledBack, validator.awaitedNodes = disk.record.IsInitialized, nil
+	case disk.isValidated:
 	case disk.record.IsInitialized && isComplete:
 		validator.finishIfWitnessed(witnessedPosition)
 	case !disk.record.IsInitialized && !isInitialMember && isComplete:
@@ -201,6 +228,10 @@ func (validator *diskValidator) createInitialReplicas() {
 // startGeneration marks every replica on the disk as stale. Their state stays
 // until a snapshot replaces it, which proves that the group has a quorum without them.
 func (validator *diskValidator) startGeneration(generation uint64) {
+	prevailingMap := validator.findPrevailingMap()
+	encodePeers := validator.resetPeers(prevailingMap != nil)
+	// Versions of the map only rise within a process, so returning to a lower one takes a restart.
+	isMapDiscarded := validator.shared.isMapDiscarded(prevailingMap)
 	validator.shared.disk.isValidated = false
 	validator.shared.disk.record.Generation, validator.shared.disk.record.IsInitialized = generation, true
 	for _, slot := range validator.slots {
@@ -208,21 +239,32 @@ func (validator *diskValidator) startGeneration(generation uint64) {
 			slot.stopReplica()
 		}
 	}
-	validator.finishAfterWrite(GetGroupIDs(validator.shared.InitialMap))
+	groups := GetGroupIDs(validator.shared.InitialMap)
+	validator.finishAfterWrite(isMapDiscarded, func(batch LogBatch) {
+		for _, group := range groups {
+			setRecord(batch, getReplicaRecordKey(group), &raftgrouppb.ReplicaRecord{IsStale: true})
+		}
+		encodePeers(batch)
+		if isMapDiscarded {
+			setRecord(batch, []byte{clusterMapTag}, prevailingMap)
+		}
+	})
 }
 
-// finishAfterWrite stores a new generation of the disk, in which the replicas of staleGroups never run.
-func (validator *diskValidator) finishAfterWrite(staleGroups []GroupID) {
+// finishAfterWrite stores a new generation of the disk together with the changes of encode.
+func (validator *diskValidator) finishAfterWrite(needsRestart bool, encode func(LogBatch)) {
 	validator.isWritingDisk = true
 	disk := validator.shared.disk.record.CloneVT()
 	validator.shared.submitWrite(LogWrite{
 		encode: func(batch LogBatch) {
-			for _, group := range staleGroups {
-				setRecord(batch, getReplicaRecordKey(group), &raftgrouppb.ReplicaRecord{IsStale: true})
-			}
+			encode(batch)
 			setRecord(batch, []byte{diskRecordTag}, disk)
 		},
 		onDurable: func() {
+			if needsRestart {
+				validator.shared.output.NeedsRestart = true
+				return
+			}
 			validator.isWritingDisk = false
 			validator.finish()
 		},
@@ -248,6 +290,9 @@ func (validator *diskValidator) recordPosition(sender *peer, position *raftgroup
 	if position.Generation < sender.witness.RelayedPosition.GetGeneration() {
 		validator.sendAnswer(sender, position.BootNonce) // A node that has not restarted does not ask.
 		return false
+	}
+	if sender.isAbandoned() {
+		sender.isConflicting = false // It has discarded the history in which it saw that position.
 	}
 	if !isSameBoot(position, previous) {
 		sender.position = position

@@ -144,6 +144,7 @@ func (node *Node) runMaintenance() {
 	node.peers.maintain()
 	node.validator.recordContacts()
 	node.validator.advance()
+	node.validator.refreshAnswers()
 	isLeader := false
 	for _, slot := range node.slots {
 		if shared.disk.isValidated {
@@ -190,10 +191,15 @@ func (node *Node) SetClusterMap(now time.Time, clusterMap *clusterpb.ClusterMap)
 func (node *Node) Receive(now time.Time, senderID volume.NodeID, envelope *raftgrouppb.Envelope) {
 	node.shared.now = now
 	sender := node.peers.getPeer(senderID)
-	if envelope.ClusterMap != nil {
-		node.receiveClusterMap(sender, envelope.ClusterMap)
+	if envelope.ClusterMap != nil && !node.isValidClusterMap(sender, envelope.ClusterMap) {
+		envelope.ClusterMap = nil
 	}
-	if !node.validator.admitEnvelope(sender, envelope) {
+	isAdmitted := node.validator.admitEnvelope(sender, envelope)
+	// The map of another history may be ahead of this one's control log. An empty disk has no history.
+	if envelope.ClusterMap != nil && (sender.isTrusted() || !node.IsInitialized()) {
+		node.shared.output.ClusterMaps = append(node.shared.output.ClusterMaps, envelope.ClusterMap)
+	}
+	if !isAdmitted {
 		return
 	}
 	node.peers.observeEnvelope(sender, envelope)
@@ -215,13 +221,13 @@ func (node *Node) Receive(now time.Time, senderID volume.NodeID, envelope *raftg
 	}
 }
 
-func (node *Node) receiveClusterMap(sender *peer, clusterMap *clusterpb.ClusterMap) {
+func (node *Node) isValidClusterMap(sender *peer, clusterMap *clusterpb.ClusterMap) bool {
 	shared := node.shared
 	if err := clustermap.Validate(clusterMap); err != nil || len(clusterMap.Shards) != len(shared.InitialMap.Shards) {
 		shared.Logger.Error("invalid cluster map", "peer_id", sender.id, "shard_count", len(clusterMap.Shards), "error", err)
-		return
+		return false
 	}
-	shared.output.ClusterMaps = append(shared.output.ClusterMaps, clusterMap)
+	return true
 }
 
 func (node *Node) receiveMembership(sender *peer, envelope *raftgrouppb.Envelope) {

@@ -22,6 +22,8 @@ type Output struct {
 
 	// ClusterMaps came from peers. One that is newer than the node's needs Node.SetClusterMap.
 	ClusterMaps []*clusterpb.ClusterMap
+	// NeedsRestart means that the stored cluster map has replaced a newer one, and no replica runs before the next boot.
+	NeedsRestart bool
 	// Status is set after a maintenance round.
 	Status *Status
 	Counts Counts

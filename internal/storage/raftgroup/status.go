@@ -13,6 +13,10 @@ type Status struct {
 	IsDiskValidated bool `json:"is_checked_in"`
 	// AwaitedNodes are the unreachable nodes that alone can tell whether the disk is an old copy.
 	AwaitedNodes []volume.NodeID `json:"awaited_nodes,omitempty"`
+	// ConflictingNodes have seen state that the disk lacks, and the third region has not decided which history prevails.
+	ConflictingNodes []volume.NodeID `json:"conflicting_nodes,omitempty"`
+	// PeerGenerations holds the disk generation of each peer that is known to share this node's history.
+	PeerGenerations map[volume.NodeID]uint64 `json:"-"`
 	// WasRolledBack is set once a peer has proved to this run that the disk is an old copy.
 	WasRolledBack bool `json:"was_rolled_back"`
 	// DiskGeneration rises whenever the disk is found empty or rolled back, or an operator overrides its disk validation.
@@ -68,6 +72,12 @@ func (node *Node) publishStatus() {
 	status := &Status{
 		IsDiskValidated: shared.disk.isValidated, AwaitedNodes: node.validator.awaitedNodes, WasRolledBack: node.validator.wasRolledBack,
 		DiskGeneration: shared.disk.record.Generation, MapVersion: shared.clusterMap.Version,
+		ConflictingNodes: node.validator.conflictingNodes, PeerGenerations: make(map[volume.NodeID]uint64),
+	}
+	for _, peer := range node.peers.getOtherNodes() {
+		if peer.isTrusted() && peer.heartbeat != nil {
+			status.PeerGenerations[peer.id] = peer.getHighestPosition().GetGeneration()
+		}
 	}
 	for _, slot := range node.slots {
 		group := GroupStatus{ID: slot.group, IsMember: clustermap.IsMember(shared.getPlacement(slot.group), shared.ID)}

@@ -88,7 +88,9 @@ func (validator *diskValidator) finishIfWitnessed(witnessedPosition *raftgrouppb
 	for _, peer := range validator.peers.getOtherNodes() {
 		contact := peer.witness.ContactPosition
 		switch {
-		case peer.isVerified || contact.GetGeneration() < validator.shared.disk.record.Generation || comparePositions(contact, witnessedPosition) <= 0:
+		// Two nodes of one region are no quorum. A peer that has lost its disk since the contact has no position of this one.
+		case validator.getRegion(peer.id) == validator.getRegion(validator.shared.ID), peer.isVerified && peer.answer.Position != nil:
+		case contact.GetGeneration() < validator.shared.disk.record.Generation || comparePositions(contact, witnessedPosition) <= 0:
 		case peer.isAbandoned():
 			isOverridden = true
 		default:
@@ -103,7 +105,7 @@ func (validator *diskValidator) finishIfWitnessed(witnessedPosition *raftgrouppb
 	case isOverridden:
 		// In a new generation, what the abandoned nodes remember of this disk no longer counts as a loss.
 		validator.shared.disk.record.Generation++
-		validator.finishAfterWrite(nil)
+		validator.finishAfterWrite(false, func(LogBatch) {})
 	default:
 		validator.finish()
 	}
@@ -121,13 +123,17 @@ func (node *Node) TrustDisk(now time.Time, awaitedNodes []volume.NodeID, onDurab
 	}
 	validator.shared.Logger.Warn("an operator trusts this disk; abandoning the replicas of the awaited nodes", "peer_ids", awaitedNodes)
 	for _, id := range awaitedNodes {
-		peer := validator.peers.getPeer(id)
-		peer.witness.RelayedPosition = &raftgrouppb.DiskPosition{Generation: peer.getHighestPosition().GetGeneration() + 1}
-		validator.storeWitnessRecord(peer)
+		validator.abandonPeer(validator.peers.getPeer(id))
 	}
 	validator.advance()
 	validator.shared.submitWrite(LogWrite{onDurable: onDurable})
 	return nil
+}
+
+func (validator *diskValidator) abandonPeer(peer *peer) {
+	generation := max(peer.getHighestPosition().GetGeneration(), peer.answer.GetGeneration())
+	peer.witness.RelayedPosition = &raftgrouppb.DiskPosition{Generation: generation + 1}
+	validator.storeWitnessRecord(peer)
 }
 
 func (validator *diskValidator) checkOverride(awaitedNodes []volume.NodeID) error {

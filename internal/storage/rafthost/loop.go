@@ -2,6 +2,7 @@ package rafthost
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/kivane/kivo/internal/storage/raftgroup"
@@ -75,6 +76,9 @@ func (host *Host) handleOutput(output *raftgroup.Output) {
 	}
 	for _, clusterMap := range output.ClusterMaps {
 		host.config.ClusterMap.Update(clusterMap)
+	}
+	if output.NeedsRestart {
+		host.store.reportFailure(fmt.Errorf("the cluster map belongs to a discarded history: %w", ErrRebuildPending))
 	}
 	if output.Status != nil {
 		host.status.Store(output.Status)

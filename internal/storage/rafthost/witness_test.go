@@ -96,10 +96,15 @@ func TestRelayedPositionConfirmsOrExposesADisk(t *testing.T) {
 		cluster.losePower(0, west, europe)
 		cluster.start(east)
 		cluster.start(europe)
-		cluster.waitUntil("east has validated its disk", func() bool { return cluster.getHost(east).GetStatus().IsDiskValidated })
+		cluster.waitUntil("east has a verdict on its disk", func() bool {
+			status := cluster.getHost(east).GetStatus()
+			return status.IsDiskValidated || status.WasRolledBack
+		})
 		require.Equal(t, isRolledBack, cluster.getHost(east).GetStatus().WasRolledBack)
+		require.Equal(t, !isRolledBack, cluster.getHost(east).GetStatus().IsDiskValidated)
 		cluster.start(west)
 		cluster.verifyReplicas()
+		require.Equal(t, isRolledBack, cluster.getHost(east).GetStatus().DiskGeneration > 0)
 	})
 }
 

@@ -1,0 +1,123 @@
+package raftgroup
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kivane/kivo/internal/cluster/clustermap"
+	"github.com/kivane/kivo/internal/pb/clusterpb"
+	"github.com/kivane/kivo/internal/pb/raftgrouppb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// A peer conflicts with this disk if it has seen a position that the disk lacks. Nothing of such a peer is used.
+// Rebuilding needs both other regions, so a node discards its replicas only once the third region is known to have no
+// conflict with that peer. If it has one too, two regions were restored together. Their history prevails if it has
+// started to run, and the peer is abandoned. Otherwise nothing is discarded, and both wait for an operator.
+
+// conflictVerdict is what the third region's answers imply for a conflict.
+type conflictVerdict uint8
+
+const (
+	conflictUndecided conflictVerdict = iota
+	localDiskStale
+	peerDiskStale
+)
+
+func (validator *diskValidator) getRegion(node volume.NodeID) uint32 {
+	return clustermap.GetNode(validator.shared.clusterMap, node).GetRegion()
+}
+
+func (validator *diskValidator) decideConflict(conflicting *peer) conflictVerdict {
+	disk := &validator.shared.disk
+	if !disk.record.IsInitialized || disk.isAbandonedBy(conflicting.answer) {
+		return localDiskStale
+	}
+	verdict := conflictUndecided
+	for _, third := range validator.peers.getOtherNodes() {
+		switch region := validator.getRegion(third.id); {
+		case region == validator.getRegion(validator.shared.ID) || region == validator.getRegion(conflicting.id):
+		case third.isVerified && slices.Contains(third.answer.ConflictingNodes, uint32(conflicting.id)):
+			if disk.isValidated || third.answer.IsValidated {
+				return peerDiskStale
+			}
+			return conflictUndecided
+		case third.isConflicting || slices.Contains(third.answer.GetVerifiedNodes(), uint32(conflicting.id)):
+			verdict = localDiskStale
+		}
+	}
+	return verdict
+}
+
+// resolveConflicts abandons the peers whose history has lost, and reports whether this disk's has.
+func (validator *diskValidator) resolveConflicts() (isStale bool) {
+	validator.conflictingNodes = nil
+	for _, peer := range validator.peers.getOtherNodes() {
+		if !peer.isConflicting || peer.isAbandoned() {
+			continue
+		}
+		switch validator.decideConflict(peer) {
+		case peerDiskStale:
+			validator.shared.Logger.Warn("two regions were restored without a peer; abandoning its replicas", "peer_id", peer.id)
+			validator.abandonPeer(peer)
+			continue
+		case localDiskStale:
+			isStale = true
+		case conflictUndecided:
+		}
+		validator.conflictingNodes = append(validator.conflictingNodes, peer.id)
+	}
+	return isStale
+}
+
+// refreshAnswers asks all peers again while a conflict is undecided.
+func (validator *diskValidator) refreshAnswers() {
+	if len(validator.conflictingNodes) > 0 {
+		for _, peer := range validator.peers.getOtherNodes() {
+			validator.peers.requestDiskValidation(peer)
+		}
+	}
+}
+
+// isAbandonedBy reports whether answer says that the other regions have continued without this disk's history.
+func (disk *localDisk) isAbandonedBy(answer *raftgrouppb.DiskValidationResponse) bool {
+	relayed := answer.GetRelayedPosition()
+	return relayed.GetBootNonce() == 0 && relayed.GetGeneration() > disk.record.Generation
+}
+
+// findPrevailingMap returns the newest map of the peers that have abandoned this disk, or nil if none has.
+func (validator *diskValidator) findPrevailingMap() (newest *clusterpb.ClusterMap) {
+	for _, peer := range validator.peers.getOtherNodes() {
+		if validator.shared.disk.isAbandonedBy(peer.answer) && peer.answerMap.GetVersion() > newest.GetVersion() {
+			newest = peer.answerMap
+		}
+	}
+	return newest
+}
+
+// isMapDiscarded reports whether prevailing, a result of findPrevailingMap, cannot supersede the node's own map.
+func (shared *sharedState) isMapDiscarded(prevailing *clusterpb.ClusterMap) bool {
+	return prevailing != nil && prevailing.Version <= shared.clusterMap.Version && !proto.Equal(prevailing, shared.clusterMap)
+}
+
+// resetPeers makes this disk, which has lost state, a witness of no peer, and returns the write that stores that.
+// What it has seen can still expose a rollback, unless isAbandoned: positions of a discarded history prove nothing.
+func (validator *diskValidator) resetPeers(isAbandoned bool) func(LogBatch) {
+	others := validator.peers.getOtherNodes()
+	records := make([]*raftgrouppb.WitnessRecord, len(others))
+	for index, peer := range others {
+		witness := &raftgrouppb.WitnessRecord{}
+		if !isAbandoned {
+			witness.RelayedPosition = peer.getHighestPosition()
+		}
+		peer.witness, peer.position, peer.durablePosition, records[index] = witness, nil, nil, witness.CloneVT()
+		peer.isVerified, peer.isConflicting = peer.isVerified || peer.isConflicting, false
+	}
+	return func(batch LogBatch) {
+		for index, peer := range others {
+			batch.Delete(getPeerKey(peerPositionTag, peer.id))
+			setRecord(batch, getPeerKey(witnessRecordTag, peer.id), records[index])
+		}
+	}
+}

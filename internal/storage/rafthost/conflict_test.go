@@ -1,0 +1,78 @@
+package rafthost
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// restoreTwoRegions stops all nodes, and gives east and west older copies of their disks from one moment.
+func restoreTwoRegions(cluster *testCluster) {
+	cluster.write(east, 0, 5, 100)
+	cluster.losePower(0, east, west, europe)
+	eastDisk, westDisk := cluster.copyDisk(east, 100), cluster.copyDisk(west, 100)
+	cluster.startAll()
+	cluster.write(east, 0, 50, 100)
+	time.Sleep(2 * time.Second)
+	cluster.losePower(0, east, west, europe)
+	time.Sleep(time.Second) // No envelope is still in flight.
+	cluster.replaceDisk(east, eastDisk)
+	cluster.replaceDisk(west, westDisk)
+	cluster.history.forgetEntries()
+}
+
+func TestTwoRestoredRegionsPrevailOverALatePeer(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
+		restoreTwoRegions(cluster)
+		cluster.start(east)
+		cluster.start(west)
+		cluster.write(east, 0, 5, 100)
+		cluster.start(europe)
+		cluster.verifyReplicas()
+		require.Zero(t, cluster.getHost(east).GetStatus().DiskGeneration)
+		require.Positive(t, cluster.getHost(europe).GetStatus().DiskGeneration)
+
+		cluster.losePower(0, east, west, europe)
+		cluster.startAll()
+		cluster.verifyReplicas()
+		require.Zero(t, cluster.getHost(west).GetStatus().DiskGeneration, "europe has forgotten the discarded positions")
+	})
+}
+
+func TestTwoRestoredRegionsDiscardNothingBeforeTheyRun(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
+		restoreTwoRegions(cluster)
+		cluster.startAll()
+		time.Sleep(10 * time.Second)
+		require.Equal(t, []volume.NodeID{europe}, cluster.getHost(east).GetStatus().ConflictingNodes)
+		for _, node := range cluster.getNodes() {
+			require.Zero(t, cluster.getHost(node).GetStatus().DiskGeneration)
+		}
+		cluster.losePower(0, europe)
+		cluster.replaceDisk(europe, vfs.NewCrashableMem())
+		cluster.start(europe)
+		cluster.write(east, 0, 5, 100)
+		cluster.verifyReplicas()
+	})
+}
+
+func TestEmptyDiskIsNoWitness(t *testing.T) {
+	runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
+		restartWithoutWitness(t, cluster, true)
+		cluster.losePower(0, west)
+		cluster.replaceDisk(west, vfs.NewCrashableMem())
+		cluster.heal()
+		cluster.start(west)
+		require.ErrorIs(t, cluster.executeWithin(20*time.Second, europe, 0, []byte("x")), context.DeadlineExceeded)
+
+		cluster.history.forgetEntries()
+		require.NoError(t, cluster.getHost(east).TrustDisk(t.Context(), []volume.NodeID{west}))
+		cluster.write(europe, 0, 5, 100)
+		cluster.verifyReplicas()
+	})
+}

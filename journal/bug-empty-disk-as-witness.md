@@ -1,0 +1,8 @@
+# The wrong nodes counted as witnesses
+
+- **Found by** an independent test of consensus.
+- **Symptom.** A node on an old copy stopped waiting when the awaited peer started on an empty disk, and served old data. Conversely, a node waited for a dead peer of its own region.
+- **Cause.** Any initialized peer counted as having confirmed the disk, and any peer as a possible partner in a quorum.
+- **Fix.** A peer confirms a disk only with a position that it received itself since it last lost state. Peers of the same region are not awaited.
+- **Tests.** `TestEmptyDiskIsNoWitness`, `empty_disk_confirms_old_copy`, `node_waits_for_peer_of_own_region`, `returning_node_waits_for_own_region`.
+- **Cost** (reasoned). If the only witness has lost its disk, a current disk needs `trust-disk` too.
