@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kivane/kivo/internal/storage/raftgroup"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -16,6 +17,7 @@ func restoreTwoRegions(cluster *testCluster) {
 	cluster.write(east, 0, 5, 100)
 	cluster.losePower(0, east, west, europe)
 	eastDisk, westDisk := cluster.copyDisk(east, 100), cluster.copyDisk(west, 100)
+	restoredIndex := cluster.history.getLastIndex(0)
 	cluster.startAll()
 	cluster.write(east, 0, 50, 100)
 	time.Sleep(2 * time.Second)
@@ -23,7 +25,21 @@ func restoreTwoRegions(cluster *testCluster) {
 	time.Sleep(time.Second) // No envelope is still in flight.
 	cluster.replaceDisk(east, eastDisk)
 	cluster.replaceDisk(west, westDisk)
-	cluster.history.forgetEntries()
+	cluster.history.discardEntries(0, restoredIndex)
+}
+
+// discardEntries forgets the entries of group after lastIndex. The node that kept them replays them until it is rebuilt.
+func (history *history) discardEntries(group raftgroup.GroupID, lastIndex uint64) {
+	history.mu.Lock()
+	defer history.mu.Unlock()
+	history.discardedChains, history.lastIndexes[group] = make(map[uint64]bool), lastIndex
+	for position, chain := range history.chains {
+		if position.group == group && position.index > lastIndex {
+			history.discardedChains[chain] = true
+			delete(history.chains, position)
+			delete(history.acknowledged, position)
+		}
+	}
 }
 
 func TestTwoRestoredRegionsPrevailOverALatePeer(t *testing.T) {

@@ -28,6 +28,8 @@ type history struct {
 	chains       map[logPosition]uint64
 	lastIndexes  map[raftgroup.GroupID]uint64
 	acknowledged map[logPosition][]byte
+	// discardedChains holds the hashes that only the replicas of a discarded history may reach.
+	discardedChains map[uint64]bool
 }
 
 func newHistory(t testing.TB) *history {
@@ -48,6 +50,9 @@ func (history *history) newValue(size int) []byte {
 func (history *history) recordChain(group raftgroup.GroupID, index, chain uint64) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
+	if history.discardedChains[chain] {
+		return
+	}
 	if expected, isKnown := history.chains[logPosition{group, index}]; isKnown && expected != chain {
 		history.t.Errorf("replicas of %s applied different logs up to index %d", group, index)
 	}
