@@ -5,15 +5,23 @@ import (
 	"context"
 	"fmt"
 	"syscall"
+	"time"
 
 	"github.com/kivane/kivo/internal/client/router"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/posix"
+	"github.com/kivane/kivo/internal/process/wait"
 	"github.com/kivane/kivo/internal/volume"
 )
 
 // maxBatchSize is the encoded size at which a batch is closed. One more item always fits in the operation.
 const maxBatchSize = volume.MaxOperationSize / 4
+
+// The delay before a blocked operation of a batch is repeated doubles between these bounds.
+const (
+	minBlockedBackoff = 4 * time.Millisecond
+	maxBlockedBackoff = 256 * time.Millisecond
+)
 
 // batchItem is the change of one name. All its operations are in one log entry, so no client sees a state between them.
 type batchItem struct {
@@ -53,27 +61,19 @@ func (writer *batchWriter) addItem(ctx context.Context, item batchItem) {
 
 // commitItems sends the added items as one operation, and records their outcomes.
 func (writer *batchWriter) commitItems(ctx context.Context) {
-	items, batch := writer.items, &metapb.Batch{Operations: writer.operations}
+	items, operations := writer.items, writer.operations
 	if writer.items, writer.operations, writer.size = nil, nil, 0; len(items) == 0 {
 		return
 	}
-	keys := []volume.Key{volume.InodeKey(writer.directory)}
+	var keys []volume.Key
 	for _, item := range items {
 		keys = append(keys, item.changed...)
 	}
 	var results []*metapb.NamespaceResult
-	err := runMutation(ctx, func(ctx context.Context) error {
-		stamp := writer.inodes.cache.NewStamp()
-		operation := metapb.NewOperation(&metapb.NamespaceOperation{Kind: &metapb.NamespaceOperation_Batch{Batch: batch}})
-		response, err := writer.session.Execute(ctx, writer.directory.Shard(), operation, func(reply router.Reply) {
-			writer.inodes.metadata.InstallResult(reply, stamp, keys...)
-		})
-		results = response.GetResult().GetNamespace().GetResults()
-		return cmp.Or(err, response.GetResult().GetNamespace().GetError())
+	err := runMutation(ctx, func(ctx context.Context) (err error) {
+		results, err = writer.inodes.executeBatch(ctx, writer.session, writer.directory, operations, keys...)
+		return err
 	})
-	if err == nil && len(results) != len(batch.Operations) {
-		err = convertError(fmt.Errorf("a batch of %d operations returned %d results: %w", len(batch.Operations), len(results), syscall.EIO))
-	}
 	for _, item := range items {
 		if *item.err = err; err != nil {
 			continue
@@ -83,6 +83,50 @@ func (writer *batchWriter) commitItems(ctx context.Context) {
 		}
 		if results = results[len(item.operations):]; item.cleanup != nil {
 			results = results[1:]
+		}
+	}
+}
+
+// executeBatch commits operations, which change inode and changedKeys, under the path and the caller of ctx. It returns a result for each.
+func (inodes *InodeClient) executeBatch(ctx context.Context, session *router.Session, inode volume.InodeID,
+	operations []*metapb.NamespaceOperation, changedKeys ...volume.Key,
+) ([]*metapb.NamespaceResult, error) {
+	changedKeys = append(changedKeys, volume.InodeKey(inode))
+	result, err := inodes.transactions.RunGuarded(ctx, inode, func(guard *metapb.Transaction) (*metapb.NamespaceResult, error) {
+		stamp := inodes.cache.NewStamp()
+		batch := &metapb.NamespaceOperation_Batch{Batch: &metapb.Batch{Operations: operations, Guard: guard}}
+		response, err := session.Execute(ctx, inode.Shard(), metapb.NewOperation(&metapb.NamespaceOperation{Kind: batch}), func(reply router.Reply) {
+			inodes.metadata.InstallResult(reply, stamp, changedKeys...)
+		})
+		return response.GetResult().GetNamespace(), err
+	})
+	if err = cmp.Or(err, result.GetError()); err == nil && len(result.GetResults()) != len(operations) {
+		err = fmt.Errorf("a batch of %d operations returned %d results: %w", len(operations), len(result.GetResults()), syscall.EIO)
+	}
+	return result.GetResults(), err
+}
+
+// executeUnderPath commits operation, which changes only inode, if the path of ctx holds.
+func (inodes *InodeClient) executeUnderPath(ctx context.Context, inode volume.InodeID, operation *metapb.NamespaceOperation) error {
+	if err := inodes.writes.SyncInode(ctx, inode); err != nil {
+		return err
+	}
+	backoff := wait.Backoff{Min: minBlockedBackoff, Max: maxBlockedBackoff}
+	for {
+		session, err := inodes.getWritableSession()
+		if err != nil {
+			return err
+		}
+		results, err := inodes.executeBatch(ctx, session, inode, []*metapb.NamespaceOperation{operation})
+		if err != nil {
+			return err
+		}
+		// A batch does not wait for an intent or an upload on the inode.
+		if syscall.Errno(results[0].GetErrno()) != syscall.EAGAIN {
+			return results[0].GetError()
+		}
+		if wait.Sleep(ctx, backoff.Next()) != nil {
+			return ctx.Err()
 		}
 	}
 }

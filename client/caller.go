@@ -20,7 +20,7 @@ type Caller struct {
 
 // WithCaller returns a context under which changes of entries, modes, owners and extended attributes
 // fail with EACCES or EPERM unless caller may make them when they commit. It closes the window between
-// a file system's own permission check and the commit. It checks no path, open or read.
+// a file system's own permission check and the commit. A path needs search permission when it is resolved. Opens and reads are not checked.
 func WithCaller(ctx context.Context, caller Caller) context.Context {
 	encoded := &metapb.Caller{Uid: caller.UID, Groups: caller.Groups}
 	for _, inode := range caller.ApprovedInodes {

@@ -4,8 +4,13 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 	"strings"
 	"syscall"
+
+	"github.com/kivane/kivo/internal/client/txn"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/posix"
 )
 
 // The limits of Linux on one path resolution.
@@ -62,14 +67,41 @@ func (walker *walker) walk(ctx context.Context, path string) (location, error) {
 			return location{}, err
 		}
 		name = ""
+	} else if name != "" {
+		if err := walker.checkSearch(ctx); err != nil {
+			return location{}, err
+		}
 	}
 	return location{directory: walker.getDirectory(), name: name, mustBeDirectory: len(trimmed) < len(path)}, nil
 }
 
+// checkSearch fails with EACCES unless the caller of ctx, if any, may search the current directory.
+func (walker *walker) checkSearch(ctx context.Context) error {
+	caller := txn.GetCaller(ctx)
+	if posix.IsExempt(caller, uint64(walker.getDirectory())) {
+		return nil
+	}
+	current, err := walker.inodes.GetPermissions(ctx, walker.getDirectory())
+	if err != nil {
+		return err
+	}
+	isGroupMember := slices.Contains(caller.GetGroups(), current.GID)
+	if !posix.HasAccess(&metapb.Attributes{Mode: current.Mode, Uid: current.UID}, caller.GetUid(), isGroupMember, posix.AccessExecute) {
+		return syscall.EACCES
+	}
+	return nil
+}
+
 // enter makes the directory that component leads to the current one.
 func (walker *walker) enter(ctx context.Context, component string) error {
+	if component == "" {
+		return nil
+	}
+	if err := walker.checkSearch(ctx); err != nil {
+		return err
+	}
 	switch component {
-	case "", ".":
+	case ".":
 		return nil
 	case "..":
 		walker.ancestors = walker.ancestors[:max(1, len(walker.ancestors)-1)]

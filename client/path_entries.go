@@ -8,13 +8,8 @@ import (
 	"strings"
 	"syscall"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/kivane/kivo/internal/volume"
 )
-
-// removalConcurrency bounds the unlinks of one RemoveAll that are in flight.
-const removalConcurrency = 256
 
 func (client *Client) newInode(mode fs.FileMode) NewInode {
 	return NewInode{Mode: encodePermissions(mode), UID: client.uid, GID: client.gid}
@@ -139,49 +134,6 @@ func (client *Client) Remove(ctx context.Context, name string) error {
 		}
 		return client.inodes.RemoveDirectory(ctx, found.directory, found.name)
 	})
-}
-
-// RemoveAll removes name and everything below it. An absent name is no error.
-func (client *Client) RemoveAll(ctx context.Context, name string) error {
-	return ignoreAbsent(client.runOnName(ctx, "remove", name, func(found location) error {
-		if found.name == "" {
-			return syscall.EINVAL
-		}
-		entry, err := client.inodes.Lookup(ctx, found.directory, found.name)
-		if err != nil {
-			return err
-		}
-		return client.removeTree(ctx, found.directory, DirectoryEntry{found.name, entry.Inode, entry.Mode & syscall.S_IFMT})
-	}))
-}
-
-func (client *Client) removeTree(ctx context.Context, parent Inode, root DirectoryEntry) error {
-	if root.Type != syscall.S_IFDIR {
-		return ignoreAbsent(client.inodes.Unlink(ctx, parent, root.Name))
-	}
-	var unlinks errgroup.Group
-	unlinks.SetLimit(removalConcurrency)
-	err := client.inodes.OpenDirectory(root.Inode).visitAll(ctx, func(child DirectoryEntry) error {
-		if child.Type == syscall.S_IFDIR {
-			return client.removeTree(ctx, root.Inode, child)
-		}
-		unlinks.Go(func() error { return client.removeTree(ctx, root.Inode, child) })
-		return nil
-	})
-	if unlinkErr := unlinks.Wait(); err == nil {
-		err = unlinkErr
-	}
-	if err != nil {
-		return err
-	}
-	return ignoreAbsent(client.inodes.RemoveDirectory(ctx, parent, root.Name))
-}
-
-func ignoreAbsent(err error) error {
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return err
 }
 
 // ReadDir returns the entries of a directory, sorted by name.

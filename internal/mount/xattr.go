@@ -2,6 +2,7 @@ package mount
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -26,7 +27,9 @@ const (
 	locationAttribute = systemPrefix + "kivo.location"
 	// commitAttribute is empty and not listed. Reading it commits the buffered changes, as syncfs would if the kernel forwarded it.
 	commitAttribute = systemPrefix + "kivo.commit"
-	maxLocationSize = 2 * unix.PathMax
+	// ancestorsAttribute is not listed. It has the inodes from a directory up to the root of the volume, as 64-bit little-endian integers.
+	ancestorsAttribute = systemPrefix + "kivo.ancestors"
+	maxLocationSize    = 2 * unix.PathMax
 )
 
 // Location says to which cluster and inode a path inside a mount belongs.
@@ -50,6 +53,27 @@ func GetLocation(path string) (Location, error) {
 	return location, json.Unmarshal(value[:size], &location)
 }
 
+// ListAncestors returns the directory at path and all above it in its volume, also those above the root of its mount.
+func ListAncestors(path string) ([]client.Inode, error) {
+	inodeSize := binary.Size(client.RootInode)
+	value := make([]byte, inodeSize*posix.MaxDirectoryDepth)
+	size, err := unix.Getxattr(path, ancestorsAttribute, value)
+	if err != nil {
+		return nil, &fs.PathError{Op: "getxattr", Path: path, Err: err}
+	}
+	inodes := make([]client.Inode, size/inodeSize)
+	_, err = binary.Decode(value[:size], binary.LittleEndian, inodes)
+	return inodes, err
+}
+
+func (handler *handler) encodeAncestors(directory client.Inode) ([]byte, error) {
+	inodes, err := handler.inodes.ListAncestors(handler.ctx, directory)
+	if err != nil {
+		return nil, err
+	}
+	return binary.Append(nil, binary.LittleEndian, inodes)
+}
+
 // CommitBuffered returns once the mount that contains path has committed or lost the changes that it has buffered.
 func CommitBuffered(path string) error {
 	if _, err := unix.Getxattr(path, commitAttribute, nil); err != nil {
@@ -69,9 +93,12 @@ func (handler *handler) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name 
 	case name == locationAttribute:
 		options := &handler.options.Client
 		value, err = json.Marshal(Location{ConfigPath: options.ConfigPath, Region: options.Region, ClusterID: handler.inodes.ClusterID(), Inode: inode})
+	case name == ancestorsAttribute:
+		value, err = handler.encodeAncestors(inode)
 	case name == commitAttribute:
 		// The caller is about to use a session of its own, which must not escape this mount's lost locks.
 		if err = handler.checkWritable(); err == nil {
+			handler.WriteBackMappings()
 			err = handler.inodes.CommitBuffered(handler.ctx)
 		}
 	case strings.HasPrefix(name, systemPrefix):

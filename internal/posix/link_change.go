@@ -65,6 +65,12 @@ func GetParticipants(transaction *metapb.Transaction) []volume.ShardID {
 	for _, check := range transaction.ParentChecks {
 		shards = append(shards, volume.InodeID(check.GetDirectory()).Shard())
 	}
+	for _, check := range transaction.PathChecks {
+		shards = append(shards, volume.InodeID(check.GetDirectory()).Shard())
+	}
+	if transaction.GuardedInode != 0 {
+		shards = append(shards, volume.InodeID(transaction.GuardedInode).Shard())
+	}
 	slices.Sort(shards)
 	return slices.Compact(shards)
 }

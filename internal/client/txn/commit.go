@@ -34,14 +34,9 @@ func (c *Coordinator) execute(ctx context.Context, view *view, transaction *meta
 	}
 	participants := posix.GetParticipants(transaction)
 	if len(participants) > 1 {
-		transaction.Id = &metapb.TransactionID{Session: uint64(c.backend.SessionID()), Number: c.lastNumber.Add(1)}
+		transaction.Id = c.newTransactionID()
 	}
-	replies := make(chan vote, len(participants))
-	operation := &metapb.NamespaceOperation{Kind: &metapb.NamespaceOperation_Transaction{Transaction: transaction}}
-	for _, shard := range participants {
-		c.backend.Submit(shard, operation, func(result *metapb.NamespaceResult, err error) { replies <- vote{result, err} })
-	}
-
+	replies := c.submitTransaction(transaction, participants)
 	votes, isComplete := collectVotes(ctx, replies, nil)
 	if !isComplete {
 		c.background.Go(func() {
@@ -53,6 +48,20 @@ func (c *Coordinator) execute(ctx context.Context, view *view, transaction *meta
 	}
 	c.resolve(transaction, participants, votes)
 	return combineVotes(votes)
+}
+
+func (c *Coordinator) newTransactionID() *metapb.TransactionID {
+	return &metapb.TransactionID{Session: uint64(c.backend.SessionID()), Number: c.lastNumber.Add(1)}
+}
+
+// submitTransaction returns a channel that receives the vote of each of shards.
+func (c *Coordinator) submitTransaction(transaction *metapb.Transaction, shards []volume.ShardID) <-chan vote {
+	replies := make(chan vote, len(shards))
+	operation := &metapb.NamespaceOperation{Kind: &metapb.NamespaceOperation_Transaction{Transaction: transaction}}
+	for _, shard := range shards {
+		c.backend.Submit(shard, operation, func(result *metapb.NamespaceResult, err error) { replies <- vote{result, err} })
+	}
+	return replies
 }
 
 // collectVotes appends to votes until it has cap(replies) of them or ctx ends.

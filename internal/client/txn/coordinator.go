@@ -113,6 +113,7 @@ func (c *Coordinator) run(ctx context.Context, makePlan func(*view) (plan, error
 		}
 		var outcome outcome
 		if err == nil {
+			attempt.transaction.PathChecks = GetPath(ctx).listChecks()
 			view.addCaller(attempt.transaction, GetCaller(ctx))
 			outcome, err = c.execute(ctx, view, attempt.transaction)
 		}

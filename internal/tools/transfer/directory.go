@@ -14,6 +14,8 @@ import (
 // target is a directory of the destination.
 type target struct {
 	directory
+	// copied is the source directory whose entries it gets. It is nil for the parent of the operands.
+	copied *item
 	// isChanged is set before any change of its entries, which changes its time.
 	isChanged atomic.Bool
 	// changes has the goroutines that may change its entries, and subtrees those that fill its subdirectories.
@@ -114,12 +116,15 @@ func (t *transfer) fillDirectory(ctx context.Context, current item, isNew bool) 
 	if err != nil {
 		return describeSourceError(err)
 	}
+	if err := t.checkSourcePosition(ctx, &current); err != nil {
+		return err
+	}
 	destination, err := t.openTarget(ctx, current)
 	if err != nil {
 		return err
 	}
 	defer destination.close()
-	defer destination.waitForAll()
+	destination.copied = &current
 	var present []client.DirectoryEntry
 	if !isNew {
 		if present, err = destination.listEntries(ctx, ""); err != nil {
@@ -136,7 +141,8 @@ func (t *transfer) fillDirectory(ctx context.Context, current item, isNew bool) 
 			t.spawn(&destination.changes, func() { t.copyPage(ctx, source, destination, page, isPresent) })
 		}
 	}
-	destination.changes.Wait()
+	// The final mode may deny the search that each change below the directory needs.
+	destination.waitForAll()
 
 	if !isNew {
 		return t.updateAttributes(ctx, current.source, current.existing, !destination.isChanged.Load() && t.hasAttributes(current.existing, current.source))

@@ -65,17 +65,26 @@ func (d *localDirectory) isMountRoot() bool { return d.isRoot }
 func (d *localDirectory) getChildPath(name string) string { return d.getProcPath() + "/" + name }
 
 // listAncestors ends early at a directory that the user cannot search, since no walk from above passes that.
+// ".." leaves a Kivo mount at its root, so the mount reports the directories of the volume above that.
 func (d *localDirectory) listAncestors(ctx context.Context) ([]fileID, error) {
-	parent, err := openLocalDirectory(d, "..", 0)
-	if err != nil {
-		return []fileID{d.id}, nil
+	ancestors := []fileID{d.id}
+	parent, parentErr := openLocalDirectory(d, "..", 0)
+	if parentErr == nil {
+		defer parent.close()
 	}
-	defer parent.close()
-	if parent.id == d.id && parent.mountID == d.mountID {
-		return []fileID{d.id}, nil
+	isTop := parentErr != nil || parent.id == d.id && parent.mountID == d.mountID
+	if d.isInVolume && (d.isRoot || isTop) {
+		inodes, err := mount.ListAncestors(d.getProcPath())
+		if err != nil {
+			return nil, d.wrapError("list the ancestors of", selfName, err)
+		}
+		ancestors = appendFileIDs(ancestors, d.id.fileSystem, inodes)
 	}
-	ancestors, err := parent.listAncestors(ctx)
-	return append(ancestors, d.id), err
+	if isTop {
+		return ancestors, nil
+	}
+	above, err := parent.listAncestors(ctx)
+	return append(above, ancestors...), err
 }
 
 func (d *localDirectory) listEntries(_ context.Context, prefix string) ([]client.DirectoryEntry, error) {
@@ -101,15 +110,25 @@ func (d *localDirectory) describeEntries(_ context.Context, names []string) []lo
 	return results
 }
 
+func (d *localDirectory) statChild(name string) (stat unix.Stat_t, id fileID, err error) {
+	err = unix.Fstatat(int(d.descriptor), name, &stat, unix.AT_SYMLINK_NOFOLLOW)
+	if id = (fileID{d.id.fileSystem, client.Inode(stat.Ino)}); stat.Dev != d.device {
+		id.fileSystem = strconv.FormatUint(stat.Dev, 10)
+	}
+	return stat, id, d.wrapError("stat", name, err)
+}
+
+func (d *localDirectory) getChildID(_ context.Context, name string) (fileID, error) {
+	_, id, err := d.statChild(name)
+	return id, err
+}
+
 func (d *localDirectory) describeChild(name string) (*entry, error) {
-	var stat unix.Stat_t
-	if err := unix.Fstatat(int(d.descriptor), name, &stat, unix.AT_SYMLINK_NOFOLLOW); err != nil {
-		return nil, d.wrapError("stat", name, err)
+	stat, id, err := d.statChild(name)
+	if err != nil {
+		return nil, err
 	}
-	found := &entry{Description: &client.Description{Attributes: decodeStat(&stat)}, parent: d, name: name, id: fileID{d.id.fileSystem, client.Inode(stat.Ino)}}
-	if stat.Dev != d.device {
-		found.id.fileSystem = strconv.FormatUint(stat.Dev, 10)
-	}
+	found := &entry{Description: &client.Description{Attributes: decodeStat(&stat)}, parent: d, name: name, id: id}
 	if err := readXattrs(d.getChildPath(name), found); err != nil {
 		return nil, d.wrapError("read extended attributes of", name, err)
 	}
@@ -207,6 +226,10 @@ func (d *localDirectory) unlinkFiles(_ context.Context, files []client.Directory
 		failures[index] = d.wrapError("remove", file.Name, unix.Unlinkat(int(d.descriptor), file.Name, 0))
 	}
 	return failures
+}
+
+func (d *localDirectory) removeTemporaryFile(_ context.Context, name string) error {
+	return unix.Unlinkat(int(d.descriptor), name, 0)
 }
 
 func (d *localDirectory) removeDirectory(_ context.Context, name string) error {

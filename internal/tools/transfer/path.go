@@ -15,7 +15,6 @@ import (
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount"
 	"github.com/kivane/kivo/internal/mount/supervisor"
-	"github.com/kivane/kivo/internal/posix"
 )
 
 // VolumePrefix starts a path from the root of the configured volume. Any other path is one of this host, and may lead into a mount.
@@ -67,16 +66,7 @@ func (t *transfer) openVolumePath(ctx context.Context, path string) (*volumeDire
 	if err != nil {
 		return nil, displayPath(path).wrapError("open", selfName, err)
 	}
-	opened, err := t.newVolumeAccess(connection).openDirectory(ctx, path, found.Inode)
-	if err != nil || t.User == nil {
-		return opened, err
-	}
-	return opened, opened.visitAncestors(ctx, func(ancestor *client.Attributes) error {
-		if ancestor.Inode == found.Inode {
-			return nil
-		}
-		return opened.checkAccess(ancestor, posix.AccessExecute)
-	})
+	return t.newVolumeAccess(connection).openDirectory(path, found.Inode), nil
 }
 
 // openHostPath bypasses a mount if it can. The kernel has then checked the permission to search path.
@@ -119,9 +109,7 @@ func (t *transfer) bypassMount(ctx context.Context, local *localDirectory) (open
 	if err := mount.CommitBuffered(local.getProcPath()); err != nil {
 		return nil, false, err
 	}
-	if opened, err = t.newVolumeAccess(connection).openDirectory(ctx, string(local.displayPath), location.Inode); err != nil {
-		return nil, false, err
-	}
+	opened = t.newVolumeAccess(connection).openDirectory(string(local.displayPath), location.Inode)
 	opened.isRoot = local.isRoot
 	opened.localAncestors, err = local.listAncestors(ctx)
 	return opened, isReadOnly, err

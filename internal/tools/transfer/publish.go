@@ -66,7 +66,7 @@ func (t *transfer) publishInode(ctx context.Context, current item, isDirect bool
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 		defer cancel()
 		// If this fails too, the next run removes the file.
-		parent.unlinkFiles(ctx, []client.DirectoryEntry{{Name: temporaryName}})
+		_ = parent.removeTemporaryFile(ctx, temporaryName)
 	}
 	return err
 }

@@ -21,6 +21,13 @@ type fileID struct {
 	inode      client.Inode
 }
 
+func appendFileIDs(ids []fileID, fileSystem string, inodes []client.Inode) []fileID {
+	for _, inode := range inodes {
+		ids = append(ids, fileID{fileSystem, inode})
+	}
+	return ids
+}
+
 // entry is an inode as it was when the run reached it. It is usable while parent is open.
 type entry struct {
 	*client.Description
@@ -29,6 +36,8 @@ type entry struct {
 	id     fileID
 	// aclName is set if the inode has an access control list, which the volume cannot enforce.
 	aclName string
+	// isTemporary is set for a regular file of a volume that this run has created under a temporary name.
+	isTemporary bool
 }
 
 func (e *entry) getPath() string    { return e.parent.getPath(e.name) }
@@ -62,6 +71,8 @@ type directory interface {
 	isMountRoot() bool
 	// listAncestors includes the directory itself.
 	listAncestors(ctx context.Context) ([]fileID, error)
+	// getChildID returns the inode that has name now.
+	getChildID(ctx context.Context, name string) (fileID, error)
 	// listEntries returns the entries whose names start with prefix, in byte order.
 	listEntries(ctx context.Context, prefix string) ([]client.DirectoryEntry, error)
 	// describeEntries takes at most pageSize names, and returns a result for each.
@@ -79,6 +90,8 @@ type directory interface {
 	rename(ctx context.Context, oldName, newName string) error
 	// unlinkFiles takes at most pageSize entries, and returns an error or nil for each.
 	unlinkFiles(ctx context.Context, files []client.DirectoryEntry) []error
+	// removeTemporaryFile unlinks a file of this run, wherever the directory is by now.
+	removeTemporaryFile(ctx context.Context, name string) error
 	removeDirectory(ctx context.Context, name string) error
 	setAttributes(ctx context.Context, child *entry, change client.AttributeChange) error
 	setXattr(ctx context.Context, child *entry, name string, value []byte) error

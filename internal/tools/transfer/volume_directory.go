@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/client/txn"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/volume"
@@ -31,12 +33,8 @@ func (access *volumeAccess) checkAccess(inode *client.Attributes, bits uint32) e
 	return syscall.EACCES
 }
 
-func (access *volumeAccess) openDirectory(ctx context.Context, path string, inode client.Inode) (_ *volumeDirectory, err error) {
-	opened := &volumeDirectory{displayPath: displayPath(path), volumeAccess: access, inode: inode, isRoot: inode == client.RootInode}
-	if access.user != nil {
-		opened.permissions, err = access.inodes.GetPermissions(ctx, inode)
-	}
-	return opened, opened.wrapError("open", selfName, err)
+func (access *volumeAccess) openDirectory(path string, inode client.Inode) *volumeDirectory {
+	return &volumeDirectory{displayPath: displayPath(path), volumeAccess: access, inode: inode, isRoot: inode == client.RootInode}
 }
 
 // volumeDirectory is accessed through a client.
@@ -44,9 +42,9 @@ type volumeDirectory struct {
 	displayPath
 	*volumeAccess
 	inode client.Inode
-	// permissions are those at the open. They are set only if there is a user.
-	permissions client.Attributes
-	isRoot      bool
+	// path has the entries from the operand down to the directory.
+	path   *txn.Path
+	isRoot bool
 	// localAncestors lead to the mount through which the directory was found, if any.
 	localAncestors []fileID
 }
@@ -59,33 +57,46 @@ func (d *volumeDirectory) newEntry(name string, description *client.Description)
 	return &entry{Description: description, parent: d, name: name, id: fileID{d.inodes.ClusterID(), description.Inode}}
 }
 
-// visitAncestors calls visit for the directory and each one above it, until that fails.
-func (d *volumeDirectory) visitAncestors(ctx context.Context, visit func(*client.Attributes) error) error {
-	inode := d.inode
-	for range posix.MaxDirectoryDepth {
-		attributes, err := d.inodes.GetPermissions(ctx, inode)
-		if err == nil {
-			err = visit(&attributes)
-		}
-		if err != nil || inode == client.RootInode {
-			return d.wrapError("open", selfName, err)
-		}
-		inode = attributes.Parent
+// checkPermissions returns the current permissions of the directory if there is a user, and fails unless they grant bits.
+func (d *volumeDirectory) checkPermissions(ctx context.Context, bits uint32) (permissions client.Attributes, err error) {
+	if d.user != nil {
+		permissions, err = d.inodes.GetPermissions(ctx, d.inode)
 	}
-	return d.wrapError("open", selfName, syscall.ELOOP)
+	return permissions, cmp.Or(err, d.checkAccess(&permissions, bits))
+}
+
+func (d *volumeDirectory) extendPath(child client.DirectoryEntry) *txn.Path {
+	if child.Name == selfName {
+		return d.path
+	}
+	return d.path.Extend(txn.Name{Directory: volume.InodeID(d.inode), Name: child.Name}, volume.InodeID(child.Inode))
+}
+
+// withPath returns a context whose changes commit only while the directory is where the run found it.
+func (d *volumeDirectory) withPath(ctx context.Context) context.Context {
+	return txn.WithPath(ctx, d.path)
+}
+
+// withChildPath is withPath for a change of child. A temporary file needs none, since its rename checks the path.
+func (d *volumeDirectory) withChildPath(ctx context.Context, child *entry) context.Context {
+	if child.isTemporary {
+		return ctx
+	}
+	return txn.WithPath(ctx, d.extendPath(child.getDirectoryEntry()))
 }
 
 func (d *volumeDirectory) listAncestors(ctx context.Context) ([]fileID, error) {
-	ancestors := slices.Clone(d.localAncestors)
-	err := d.visitAncestors(ctx, func(ancestor *client.Attributes) error {
-		ancestors = append(ancestors, fileID{d.inodes.ClusterID(), ancestor.Inode})
-		return nil
-	})
-	return ancestors, err
+	inodes, err := d.inodes.ListAncestors(ctx, d.inode)
+	return appendFileIDs(slices.Clone(d.localAncestors), d.inodes.ClusterID(), inodes), d.wrapError("open", selfName, err)
+}
+
+func (d *volumeDirectory) getChildID(ctx context.Context, name string) (fileID, error) {
+	found, err := d.inodes.LookupPermissions(ctx, d.inode, name)
+	return fileID{d.inodes.ClusterID(), found.Inode}, d.wrapError("stat", name, err)
 }
 
 func (d *volumeDirectory) listEntries(ctx context.Context, prefix string) (entries []client.DirectoryEntry, err error) {
-	err = d.checkAccess(&d.permissions, posix.AccessRead)
+	_, err = d.checkPermissions(ctx, posix.AccessRead)
 	listing := d.inodes.OpenDirectory(d.inode)
 	for lastName, isEnd := prefix, false; err == nil && !isEnd; {
 		var page []client.DirectoryEntry
@@ -119,7 +130,7 @@ func (d *volumeDirectory) readDescriptions(ctx context.Context, names []string) 
 		description, err := d.inodes.Describe(ctx, d.inode)
 		return []*client.Description{description}, err
 	}
-	if err := d.checkAccess(&d.permissions, posix.AccessExecute); err != nil {
+	if _, err := d.checkPermissions(ctx, posix.AccessExecute); err != nil {
 		return nil, err
 	}
 	if err := d.load.reads.Acquire(ctx, int64(len(names))); err != nil {
@@ -130,13 +141,11 @@ func (d *volumeDirectory) readDescriptions(ctx context.Context, names []string) 
 }
 
 func (d *volumeDirectory) openDirectory(ctx context.Context, child client.DirectoryEntry) (directory, error) {
-	if err := d.checkAccess(&d.permissions, posix.AccessExecute); err != nil && child.Name != selfName {
+	if _, err := d.checkPermissions(ctx, posix.AccessExecute); err != nil && child.Name != selfName {
 		return nil, d.wrapError("open", child.Name, err)
 	}
-	opened, err := d.volumeAccess.openDirectory(ctx, d.getPath(child.Name), child.Inode)
-	if err != nil {
-		return nil, err
-	}
+	opened := d.volumeAccess.openDirectory(d.getPath(child.Name), child.Inode)
+	opened.path = d.extendPath(child)
 	return opened, nil
 }
 
@@ -149,20 +158,24 @@ func (d *volumeDirectory) readLink(ctx context.Context, symlink *entry) (string,
 	return target, d.wrapError("read link", symlink.name, err)
 }
 
-// chooseGroup replaces anyID by the group that Linux gives a new inode.
-func (d *volumeDirectory) chooseGroup(group uint32) uint32 {
+// chooseGroup replaces anyID by the group that Linux gives a new inode in a directory with permissions.
+func (d *volumeDirectory) chooseGroup(permissions *client.Attributes, group uint32) uint32 {
 	switch {
 	case group != anyID || d.user == nil:
 		return group
-	case d.permissions.Mode&syscall.S_ISGID != 0:
-		return d.permissions.GID
+	case permissions.Mode&syscall.S_ISGID != 0:
+		return permissions.GID
 	}
 	return d.user.Groups[0]
 }
 
-func (d *volumeDirectory) createInode(ctx context.Context, name string, initial client.NewInode, symlinkTarget string) (_ *entry, err error) {
+func (d *volumeDirectory) createInode(ctx context.Context, name string, initial client.NewInode, symlinkTarget string) (*entry, error) {
+	permissions, err := d.checkPermissions(ctx, posix.AccessExecute)
+	if err != nil {
+		return nil, d.wrapError("create", name, err)
+	}
 	var created client.Entry
-	initial.GID = d.chooseGroup(initial.GID)
+	ctx, initial.GID = d.withPath(ctx), d.chooseGroup(&permissions, initial.GID)
 	switch fileType := initial.Mode & syscall.S_IFMT; {
 	case fileType == syscall.S_IFDIR:
 		created, err = d.inodes.MakeDirectory(ctx, d.inode, name, initial)
@@ -177,12 +190,15 @@ func (d *volumeDirectory) createInode(ctx context.Context, name string, initial 
 }
 
 func (d *volumeDirectory) createFile(ctx context.Context, name string, initial client.NewInode) (fileWriter, *entry, error) {
-	if err := d.checkAccess(&d.permissions, posix.AccessWrite|posix.AccessExecute); err != nil {
+	permissions, err := d.checkPermissions(ctx, posix.AccessWrite|posix.AccessExecute)
+	if err != nil {
 		return nil, nil, d.wrapError("create a file in", selfName, err)
 	}
-	initial.GID = d.chooseGroup(initial.GID)
+	initial.GID = d.chooseGroup(&permissions, initial.GID)
 	handle, created, err := d.inodes.Create(ctx, d.inode, name, syscall.O_WRONLY, initial)
-	return volumeWriter{handle}, d.newEntry(name, &client.Description{Attributes: created.Attributes}), d.wrapError("create", name, err)
+	file := d.newEntry(name, &client.Description{Attributes: created.Attributes})
+	file.isTemporary = true
+	return volumeWriter{handle}, file, d.wrapError("create", name, err)
 }
 
 func (d *volumeDirectory) getShardLoad() *semaphore.Weighted {
@@ -193,13 +209,14 @@ func (d *volumeDirectory) getShardLoad() *semaphore.Weighted {
 func (d *volumeDirectory) createFiles(ctx context.Context, files []client.NewFile) []lookupResult {
 	results := make([]lookupResult, len(files))
 	var outcomes []client.CreatedFile
+	permissions, err := d.checkPermissions(ctx, posix.AccessWrite|posix.AccessExecute)
 	for index := range files {
-		files[index].GID = d.chooseGroup(files[index].GID)
+		files[index].GID = d.chooseGroup(&permissions, files[index].GID)
 	}
-	if err := d.checkAccess(&d.permissions, posix.AccessWrite|posix.AccessExecute); err != nil {
+	if err != nil {
 		outcomes = slices.Repeat([]client.CreatedFile{{Err: err}}, len(files))
 	} else {
-		outcomes = d.inodes.CreateFiles(ctx, d.inode, files)
+		outcomes = d.inodes.CreateFiles(d.withPath(ctx), d.inode, files)
 	}
 	for index, outcome := range outcomes {
 		description := &client.Description{Attributes: client.Attributes{Inode: outcome.Inode}}
@@ -209,12 +226,12 @@ func (d *volumeDirectory) createFiles(ctx context.Context, files []client.NewFil
 }
 
 func (d *volumeDirectory) link(ctx context.Context, file *entry, name string) error {
-	_, err := d.inodes.Link(ctx, file.Inode, d.inode, name)
+	_, err := d.inodes.Link(d.withPath(ctx), file.Inode, d.inode, name)
 	return d.wrapError("link", name, err)
 }
 
 func (d *volumeDirectory) rename(ctx context.Context, oldName, newName string) error {
-	return d.wrapError("replace", newName, d.inodes.Rename(ctx, d.inode, oldName, d.inode, newName, 0))
+	return d.wrapError("replace", newName, d.inodes.Rename(d.withPath(ctx), d.inode, oldName, d.inode, newName, 0))
 }
 
 func (d *volumeDirectory) unlinkFiles(ctx context.Context, files []client.DirectoryEntry) []error {
@@ -222,26 +239,30 @@ func (d *volumeDirectory) unlinkFiles(ctx context.Context, files []client.Direct
 		return slices.Repeat([]error{err}, len(files))
 	}
 	defer d.getShardLoad().Release(int64(len(files)))
-	failures := d.inodes.UnlinkFiles(ctx, d.inode, files)
+	failures := d.inodes.UnlinkFiles(d.withPath(ctx), d.inode, files)
 	for index, err := range failures {
 		failures[index] = d.wrapError("remove", files[index].Name, err)
 	}
 	return failures
 }
 
+func (d *volumeDirectory) removeTemporaryFile(ctx context.Context, name string) error {
+	return d.inodes.Unlink(ctx, d.inode, name)
+}
+
 func (d *volumeDirectory) removeDirectory(ctx context.Context, name string) error {
-	return d.wrapError("remove", name, d.inodes.RemoveDirectory(ctx, d.inode, name))
+	return d.wrapError("remove", name, d.inodes.RemoveDirectory(d.withPath(ctx), d.inode, name))
 }
 
 func (d *volumeDirectory) setAttributes(ctx context.Context, child *entry, change client.AttributeChange) error {
-	_, err := d.inodes.SetAttributes(ctx, child.Inode, change)
+	_, err := d.inodes.SetAttributes(d.withChildPath(ctx, child), child.Inode, change)
 	return d.wrapError("set attributes of", child.name, err)
 }
 
 func (d *volumeDirectory) setXattr(ctx context.Context, child *entry, name string, value []byte) error {
-	return d.wrapError(fmt.Sprintf("set extended attribute %s of", name), child.name, d.inodes.SetXattr(ctx, child.Inode, name, value, 0))
+	return d.wrapError(fmt.Sprintf("set extended attribute %s of", name), child.name, d.inodes.SetXattr(d.withChildPath(ctx, child), child.Inode, name, value, 0))
 }
 
 func (d *volumeDirectory) removeXattr(ctx context.Context, child *entry, name string) error {
-	return d.wrapError(fmt.Sprintf("remove extended attribute %s of", name), child.name, d.inodes.RemoveXattr(ctx, child.Inode, name))
+	return d.wrapError(fmt.Sprintf("remove extended attribute %s of", name), child.name, d.inodes.RemoveXattr(d.withChildPath(ctx, child), child.Inode, name))
 }

@@ -120,8 +120,14 @@ func (m *mutation) applyBatch(batch *metapb.Batch, result *metapb.NamespaceResul
 			return syscall.EINVAL
 		}
 	}
+	if errno := m.applyGuard(batch.Guard); errno != 0 {
+		return errno
+	}
 	for _, operation := range batch.Operations {
-		operationResult := m.applyOperation(operation)
+		operationResult := &metapb.NamespaceResult{Errno: uint32(m.checkCreatePermission(batch.Guard.GetCaller(), operation.GetWrite().GetCreate()))}
+		if operationResult.Errno == 0 {
+			operationResult = m.applyOperation(operation)
+		}
 		if operationResult.Errno == uint32(errBlocked) {
 			operationResult = &metapb.NamespaceResult{Errno: uint32(syscall.EAGAIN)}
 		}

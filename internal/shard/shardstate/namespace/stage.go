@@ -37,6 +37,9 @@ type stage struct {
 // build checks the preconditions and computes the changes. It writes nothing.
 func (s *stage) build(result *metapb.NamespaceResult) syscall.Errno {
 	s.records = map[volume.InodeID]*inodeRecord{}
+	if errno := s.checkPath(); errno != 0 {
+		return errno
+	}
 	if errno := s.matchEntries(result); errno != 0 {
 		return errno
 	}

@@ -13,8 +13,11 @@ import (
 // checkTransactionFormat checks what does not depend on the state, so all participants agree on it.
 func checkTransactionFormat(transaction *metapb.Transaction) syscall.Errno {
 	steps := transaction.Entries
-	if len(steps) == 0 || len(steps) > posix.MaxEntryStepCount || len(transaction.ParentChecks) > 2*posix.MaxDirectoryDepth {
+	if (len(steps) == 0) == (transaction.GuardedInode == 0) || len(steps) > posix.MaxEntryStepCount || len(transaction.ParentChecks) > 2*posix.MaxDirectoryDepth {
 		return syscall.EINVAL
+	}
+	if errno := checkPathFormat(transaction.PathChecks); errno != 0 {
+		return errno
 	}
 	for _, step := range steps {
 		if errno := checkStepFormat(step); errno != 0 {
