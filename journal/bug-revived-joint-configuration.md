@@ -3,6 +3,6 @@
 - **Found by** an independent test of consensus.
 - **Symptom.** After a disk replacement, a crash and the loss of a region, the two intact regions never elected a leader.
 - **Cause.** A new commit index alone was never stored. A restarted replica restored the configuration at its old commit index, which needs the replaced voter.
-- **Fix.** The commit index is stored whenever it may cover a configuration change. Health and the removal of the old replica do not yet wait until every voter has stored it, so a crash during the swap's last step can still revive it.
-- **Test.** `regression/consensus/restart_revives_joint_configuration.py` and `regression/history/restart_reverts_to_joint_configuration.py`.
-- **Cost** (reasoned, not timed). A few more log writes per configuration change.
+- **Fix.** The commit index is stored whenever it may cover a configuration change. Followers report how far a restart would keep their configuration. The swap is pending, for health, node removal and the deletion of the old replica, until a majority and every connected voter have stored its end. A voter that is down is not awaited, because it may itself need a swap.
+- **Test.** `regression/consensus/restart_revives_joint_configuration.py` and `regression/history/restart_reverts_to_joint_configuration.py`; `TestFinishedSwapSurvivesPowerLossAndLossOfAnotherRegion` and `TestSwapIsPendingUntilEveryVoterHasStoredItsEnd` in `internal/storage/rafthost`.
+- **Cost** (reasoned, not timed). A few more log writes per configuration change, and up to 0.5 s more until a swap is reported.

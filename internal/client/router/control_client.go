@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/controlpb"
+	"github.com/kivane/kivo/internal/process/hedge"
 	"github.com/kivane/kivo/internal/process/suspend"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -27,8 +27,6 @@ const (
 	// controlRetryInterval is the mean delay after every region has failed once.
 	controlRetryInterval = 200 * time.Millisecond
 )
-
-var errNoAnswer = errors.New("no node answered")
 
 // controlClient chooses the node for calls of the Control service. It stays
 // with a node until a call fails there, and then moves to the next region.
@@ -63,80 +61,42 @@ func (client *controlClient) connect(cursor uint64) (service controlpb.ControlCl
 
 type controlMethod[Request, Response any] func(controlpb.ControlClient, context.Context, Request, ...grpc.CallOption) (Response, error)
 
-// controlAttempt is one call to one node.
-type controlAttempt[Response any] struct {
-	number   int
-	cursor   uint64
-	nodeName string
-	sendTime time.Time
-	response Response
-	err      error
-}
-
 // callControl retries method, which must be idempotent, until it succeeds, is refused in every region, or
-// ctx ends. sendTime is when the successful attempt started. A slow attempt continues concurrently with the next
-// one: if the delay is this host's own, cancelling it would let no attempt finish.
+// ctx ends. sendTime is when the successful attempt started.
 func callControl[Request, Response any](
 	ctx context.Context, client *controlClient, method controlMethod[Request, Response], request Request,
 ) (response Response, sendTime time.Time, err error) {
-	var attempts sync.WaitGroup
-	defer attempts.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	finished := make(chan controlAttempt[Response])
-	var latest controlAttempt[Response]
-	startAttempt := func() {
-		latest = controlAttempt[Response]{number: latest.number + 1, cursor: client.cursor.Load(), sendTime: suspend.Now()}
-		var service controlpb.ControlClient
-		service, latest.nodeName, latest.err = client.connect(latest.cursor)
-		attempt := latest
-		attempts.Go(func() {
-			attemptContext, cancel := context.WithTimeout(ctx, controlAttemptTimeout)
-			defer cancel()
-			if attempt.err == nil {
-				attempt.response, attempt.err = method(service, attemptContext, request)
-			}
-			select {
-			case finished <- attempt:
-			case <-ctx.Done():
-			}
-		})
+	type reply struct {
+		response Response
+		sendTime time.Time
 	}
-
-	startAttempt()
-	nextAttempt := time.NewTimer(controlHedgeDelay)
-	defer nextAttempt.Stop()
-	lastError, refusalCount := errNoAnswer, 0
-	for {
-		select {
-		case <-ctx.Done():
-			return response, sendTime, fmt.Errorf("%w after %d attempts; last error: %w", context.Cause(ctx), latest.number, lastError)
-		case <-nextAttempt.C:
-			client.cursor.CompareAndSwap(latest.cursor, latest.cursor+1)
-			startAttempt()
-			nextAttempt.Reset(controlHedgeDelay)
-		case attempt := <-finished:
-			switch status.Code(attempt.err) {
-			case codes.OK:
-				client.cursor.CompareAndSwap(latest.cursor, attempt.cursor)
-				return attempt.response, attempt.sendTime, nil
-			case codes.NotFound:
-				return response, sendTime, fmt.Errorf("%w: %s", ErrSessionEnded, status.Convert(attempt.err).Message())
+	refusalCount := 0
+	policy := hedge.Policy{
+		Cursor: &client.cursor, Delay: controlHedgeDelay, AttemptTimeout: controlAttemptTimeout, GetRetryDelay: getControlRetryDelay,
+		IsFinal: func(err error) bool {
+			switch status.Code(err) {
 			case codes.InvalidArgument, codes.FailedPrecondition, codes.PermissionDenied, codes.Unauthenticated:
-				if refusalCount++; refusalCount == volume.RegionCount {
-					return response, sendTime, attempt.err
-				}
+				refusalCount++
 			default:
 				refusalCount = 0
 			}
-			if ctx.Err() == nil {
-				lastError = fmt.Errorf("node %q: %w", attempt.nodeName, attempt.err)
-			}
-			if attempt.number == latest.number {
-				nextAttempt.Reset(getControlRetryDelay(attempt.number))
-			}
-		}
+			return refusalCount == volume.RegionCount || errors.Is(err, ErrSessionEnded)
+		},
 	}
+	result, err := hedge.Call(ctx, policy, func(ctx context.Context, cursor uint64) (reply, error) {
+		result := reply{sendTime: suspend.Now()}
+		service, nodeName, err := client.connect(cursor)
+		if err == nil {
+			result.response, err = method(service, ctx, request)
+		}
+		if status.Code(err) == codes.NotFound {
+			return result, fmt.Errorf("%w: %s", ErrSessionEnded, status.Convert(err).Message())
+		} else if err != nil {
+			return result, fmt.Errorf("node %q: %w", nodeName, err)
+		}
+		return result, nil
+	})
+	return result.response, result.sendTime, err
 }
 
 // getControlRetryDelay returns the time between the failure of the attempt with this number and the next attempt.

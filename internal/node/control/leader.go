@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -27,13 +28,13 @@ var errNotLeader = errors.New("this node does not lead the control log")
 // leader is the soft state of one term of leadership.
 //
 // A client may assume that its session lives for SessionTerm after it sent an
-// acknowledged renewal. Three rules keep that true. A renewal is acknowledged
-// only after a ReadIndex that began after it arrived, so every later leader
-// is elected after the client sent it. A leader starts each session's timer
-// when it first sees the session. And an expiry applies only in the term of the
-// leader that decided it, which acknowledges no renewal from then on.
+// acknowledged renewal. Three rules keep that true. A leader acknowledges a renewal
+// only once its entry has committed in its own term, and every replica restarts the
+// session's timer when it applies that entry. A leader reads the timers only after
+// it has applied all entries of earlier terms. And an expiry applies only in the term
+// of the leader that decided it, which acknowledges no renewal from then on.
 //
-// The replica's mutex guards timers and collector.
+// The replica's mutex guards isExpired and collector.
 type leader struct {
 	replica    *replica
 	term       uint64
@@ -41,17 +42,12 @@ type leader struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
-	timers    map[volume.SessionID]*sessionTimer
+	isExpired map[volume.SessionID]bool
 	collector collector
 }
 
-type sessionTimer struct {
-	renewalTime time.Time
-	isExpired   bool
-}
-
 func startLeader(replica *replica, term uint64) *leader {
-	started := &leader{replica: replica, term: term, timers: make(map[volume.SessionID]*sessionTimer)}
+	started := &leader{replica: replica, term: term, isExpired: make(map[volume.SessionID]bool)}
 	started.ctx, started.cancel = context.WithCancel(context.Background())
 	started.goroutines.Go(started.expireSessions)
 	started.goroutines.Go(started.removeEndingSessions)
@@ -69,21 +65,25 @@ func (leader *leader) confirmLeadership(ctx context.Context) error {
 	if _, err := leader.replica.group.ReadIndex(ctx); err != nil {
 		return err
 	}
+	return leader.checkRole()
+}
+
+func (leader *leader) checkRole() error {
 	if role := leader.replica.group.GetRole(); !role.IsLeader || role.Term != leader.term {
 		return errNotLeader
 	}
 	return nil
 }
 
-func (leader *leader) getTimerLocked(id volume.SessionID) *sessionTimer {
-	if leader.timers[id] == nil {
-		leader.timers[id] = &sessionTimer{renewalTime: time.Now()}
-	}
-	return leader.timers[id]
-}
-
 func (leader *leader) renewSessions(ctx context.Context, batch *controlpb.RenewalBatch) (*controlpb.RenewalBatchResult, error) {
-	if err := leader.confirmLeadership(ctx); err != nil {
+	command := &controlpb.RenewCommand{}
+	for _, renewal := range batch.GetRenewals() {
+		command.Sessions = append(command.Sessions, renewal.GetSession())
+	}
+	if _, err := leader.replica.commitCommand(ctx, &controlpb.Command{Kind: &controlpb.Command_Renew{Renew: command}}); err != nil {
+		return nil, err
+	}
+	if err := leader.checkRole(); err != nil {
 		return nil, err
 	}
 	leader.replica.mu.Lock()
@@ -91,8 +91,7 @@ func (leader *leader) renewSessions(ctx context.Context, batch *controlpb.Renewa
 	response := &controlpb.RenewalBatchResult{}
 	for _, renewal := range batch.GetRenewals() {
 		id, result := volume.SessionID(renewal.GetSession()), &controlpb.RenewalResult{}
-		if leader.replica.mu.state.isLive(renewal.GetSession()) && !leader.getTimerLocked(id).isExpired {
-			leader.timers[id].renewalTime = time.Now()
+		if leader.replica.mu.state.isLive(renewal.GetSession()) && !leader.isExpired[id] {
 			result.IsRenewed, result.CollectionRound = true, leader.collector.acceptReport(id, renewal.GetReport())
 		}
 		response.Results = append(response.Results, result)
@@ -112,7 +111,7 @@ func (leader *leader) listSessions(ctx context.Context) (*controlpb.ListSessions
 		response.MoveLockHolder = queue[0].GetSession()
 	}
 	for id, record := range state.sessions {
-		idleDuration := time.Since(leader.getTimerLocked(id).renewalTime)
+		idleDuration := leader.replica.mu.timers.getIdleDuration(id)
 		record = record.CloneVT()
 		record.Opening.Nonce = 0 // It would yield the session's token.
 		response.Sessions = append(response.Sessions, &controlpb.SessionStatus{Record: record, IdleNanoseconds: int64(idleDuration)})
@@ -124,6 +123,11 @@ func (leader *leader) listSessions(ctx context.Context) (*controlpb.ListSessions
 }
 
 func (leader *leader) expireSessions() {
+	for leader.confirmLeadership(leader.ctx) != nil {
+		if wait.Sleep(leader.ctx, retryInterval) != nil {
+			return
+		}
+	}
 	for wait.Sleep(leader.ctx, maintenanceInterval) == nil {
 		overdue := leader.markOverdueSessions()
 		if len(overdue) == 0 {
@@ -139,19 +143,14 @@ func (leader *leader) markOverdueSessions() (overdue []uint64) {
 	leader.replica.mu.Lock()
 	defer leader.replica.mu.Unlock()
 	state, service := leader.replica.mu.state, leader.replica.service
-	for id := range leader.timers {
-		if state.sessions[id] == nil {
-			delete(leader.timers, id)
-		}
-	}
+	maps.DeleteFunc(leader.isExpired, func(id volume.SessionID, _ bool) bool { return state.sessions[id] == nil })
 	for id, record := range state.sessions {
-		timer := leader.getTimerLocked(id)
-		if isEnding(record) || time.Since(timer.renewalTime) < expiryDelay {
+		if isEnding(record) || !leader.isExpired[id] && leader.replica.mu.timers.getIdleDuration(id) < expiryDelay {
 			continue
 		}
 		overdue = append(overdue, uint64(id))
-		if !timer.isExpired {
-			timer.isExpired = true
+		if !leader.isExpired[id] {
+			leader.isExpired[id] = true
 			client := record.GetOpening().GetClient()
 			service.metrics.expiries.Inc()
 			service.config.Logger.Warn("session expired", "session", id, "host", string(client.GetHostName()), "mount", string(client.GetMountName()))

@@ -56,7 +56,7 @@ func runWithLeader(t *testing.T, test func(t *testing.T, f *leaderFixture)) {
 }
 
 func (f *leaderFixture) GetRole() raftgroup.Role {
-	return raftgroup.Role{Term: f.term.Load(), IsLeader: true}
+	return raftgroup.Role{Term: f.term.Load(), Leader: 1, IsLeader: true}
 }
 
 func (f *leaderFixture) ReadIndex(context.Context) (uint64, error) { return 0, nil }
@@ -110,24 +110,54 @@ func TestNoShardPurgesBeforeAllHaveFenced(t *testing.T) {
 func TestLeaderThatDecidedAnExpiryRenewsNoMore(t *testing.T) {
 	runWithLeader(t, func(t *testing.T, f *leaderFixture) {
 		f.isLogFull.Store(true)
-		time.Sleep(2 * volume.SessionTerm)
+		time.Sleep(2*volume.SessionTerm + maintenanceInterval/2)
+		f.isLogFull.Store(false)
 		isRenewed, err := f.renewSession(t.Context())
 		require.NoError(t, err)
 		require.False(t, isRenewed)
 	})
 }
 
-func TestOnlyTheCurrentLeaderRenewsAndItGrantsAFullTerm(t *testing.T) {
+func TestOnlyTheCurrentLeaderRenewsAndItsSuccessorHonorsTheRenewal(t *testing.T) {
 	runWithLeader(t, func(t *testing.T, f *leaderFixture) {
 		time.Sleep(volume.SessionTerm - time.Second)
-		f.term.Add(1)
-		_, err := f.renewSession(t.Context())
-		require.ErrorIs(t, err, errNotLeader)
-
-		f.replica.OnRoleChange(f.GetRole())
-		time.Sleep(volume.SessionTerm)
 		isRenewed, err := f.renewSession(t.Context())
 		require.NoError(t, err)
 		require.True(t, isRenewed)
+
+		f.term.Add(1)
+		f.replica.OnRoleChange(f.GetRole())
+		time.Sleep(volume.SessionTerm)
+		isRenewed, err = f.renewSession(t.Context())
+		require.NoError(t, err)
+		require.True(t, isRenewed)
+
+		f.term.Add(1)
+		_, err = f.renewSession(t.Context())
+		require.ErrorIs(t, err, errNotLeader)
+	})
+}
+
+func TestSessionExpiresAcrossChangesOfLeader(t *testing.T) {
+	runWithLeader(t, func(t *testing.T, f *leaderFixture) {
+		for range 4 {
+			f.term.Add(1)
+			f.replica.OnRoleChange(f.GetRole())
+			time.Sleep(volume.SessionTerm / 3)
+		}
+		require.EqualValues(t, testShardCount, f.purgedShardCount.Load())
+	})
+}
+
+func TestTimeWithoutALeaderExpiresNoSession(t *testing.T) {
+	runWithLeader(t, func(t *testing.T, f *leaderFixture) {
+		time.Sleep(volume.SessionTerm / 2)
+		f.replica.OnRoleChange(raftgroup.Role{})
+		time.Sleep(time.Minute)
+		f.replica.OnRoleChange(f.GetRole())
+		time.Sleep(volume.SessionTerm / 2)
+		require.Zero(t, f.fencedShardCount.Load())
+		time.Sleep(volume.SessionTerm / 5)
+		require.EqualValues(t, testShardCount, f.purgedShardCount.Load())
 	})
 }

@@ -2,7 +2,6 @@ package control
 
 import (
 	"context"
-	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -12,7 +11,7 @@ import (
 
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/controlpb"
-	"github.com/kivane/kivo/internal/process/wait"
+	"github.com/kivane/kivo/internal/process/hedge"
 	"github.com/kivane/kivo/internal/shard/shardstate/lock"
 	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/transport"
@@ -23,41 +22,35 @@ import (
 type replicaSelector struct {
 	getNode func(*clusterpb.ClusterMap, volume.Region) volume.NodeID
 	// failureCount modulo RegionCount is the offset of that region from this node's.
-	failureCount atomic.Uint32
+	failureCount atomic.Uint64
 }
 
 type peerMethod[Request, Response any] func(controlpb.ControlPeerClient, context.Context, Request, ...grpc.CallOption) (Response, error)
 
 // callReplica retries method on one replica after another, until it succeeds or ctx ends.
+// An attempt that takes longer than hedgeDelay continues beside the next one.
 func callReplica[Request, Response any](
-	ctx context.Context, service *Service, selector *replicaSelector, attemptTimeout time.Duration, method peerMethod[Request, Response], request Request,
-) (response Response, err error) {
-	for attempt := 1; ; attempt++ {
-		failureCount := selector.failureCount.Load()
-		region := volume.Region((uint32(service.config.Region) + failureCount) % volume.RegionCount)
+	ctx context.Context, service *Service, selector *replicaSelector, hedgeDelay time.Duration, method peerMethod[Request, Response], request Request,
+) (Response, error) {
+	policy := hedge.Policy{Cursor: &selector.failureCount, Delay: hedgeDelay, AttemptTimeout: max(hedgeDelay, peerAttemptTimeout), GetRetryDelay: getRetryDelay}
+	return hedge.Call(ctx, policy, func(ctx context.Context, failureCount uint64) (Response, error) {
+		region := volume.Region((uint64(service.config.Region) + failureCount) % volume.RegionCount)
 		connection := service.config.Connect(selector.getNode(service.config.ClusterMap.Get(), region))
-		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
-		response, err = method(controlpb.NewControlPeerClient(connection), attemptContext, request)
-		cancel()
-		if err == nil {
-			return response, nil
-		}
-		if ctx.Err() == nil {
-			selector.failureCount.CompareAndSwap(failureCount, failureCount+1)
-			if attempt%volume.RegionCount == 0 {
-				_ = wait.Sleep(ctx, retryInterval)
-			}
-		}
-		if ctx.Err() != nil {
-			return response, fmt.Errorf("no replica answered: %w; last attempt: %s", ctx.Err(), status.Convert(err).Message())
-		}
+		return method(controlpb.NewControlPeerClient(connection), ctx, request)
+	})
+}
+
+func getRetryDelay(attemptNumber int) time.Duration {
+	if attemptNumber%volume.RegionCount != 0 {
+		return 0
 	}
+	return retryInterval
 }
 
 func callLeader[Request, Response any](
-	ctx context.Context, service *Service, attemptTimeout time.Duration, method peerMethod[Request, Response], request Request,
+	ctx context.Context, service *Service, hedgeDelay time.Duration, method peerMethod[Request, Response], request Request,
 ) (Response, error) {
-	return callReplica(ctx, service, &service.leaderReplica, attemptTimeout, method, request)
+	return callReplica(ctx, service, &service.leaderReplica, hedgeDelay, method, request)
 }
 
 // executeCommand prefers the replica of this region, where a commit takes one round trip.
@@ -65,7 +58,7 @@ func (service *Service) executeCommand(ctx context.Context, command *controlpb.C
 	if replica := service.replica.Load(); replica != nil && replica.group.GetRole().Leader != 0 {
 		return replica.executeCommand(ctx, command)
 	}
-	return callReplica(ctx, service, &service.anyReplica, peerAttemptTimeout, controlpb.ControlPeerClient.Execute, command)
+	return callReplica(ctx, service, &service.anyReplica, peerHedgeDelay, controlpb.ControlPeerClient.Execute, command)
 }
 
 type peerServer struct {

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/kivane/kivo/internal/pb/controlpb"
@@ -11,11 +12,9 @@ import (
 
 const (
 	// renewalBatchInterval limits the log entries that one node's renewals cause.
-	renewalBatchInterval = 50 * time.Millisecond
+	renewalBatchInterval = 100 * time.Millisecond
 	// maxRenewalBatchSize is the encoded size, in bytes, at which a batch is closed.
 	maxRenewalBatchSize = 1 << 20
-	// renewalBatchTimeout lets a batch try the leader after a replica that does not answer.
-	renewalBatchTimeout = 2 * peerAttemptTimeout
 )
 
 var errRenewalQueueFull = errors.New("the renewal queue is full")
@@ -43,8 +42,10 @@ func (service *Service) renewSession(ctx context.Context, renewal *controlpb.Ren
 	}
 }
 
-// relayRenewals sends the queued renewals to the leader, one batch at a time.
+// relayRenewals sends the queued renewals to the leader. Batches overlap, so that a renewal waits for one commit only.
 func (service *Service) relayRenewals(ctx context.Context) {
+	var batches sync.WaitGroup
+	defer batches.Wait()
 	for {
 		var waiting []*queuedRenewal
 		select {
@@ -57,7 +58,7 @@ func (service *Service) relayRenewals(ctx context.Context) {
 			next := <-service.renewals
 			waiting, size = append(waiting, next), size+next.renewal.SizeVT()
 		}
-		service.relayBatch(ctx, waiting)
+		batches.Go(func() { service.relayBatch(ctx, waiting) })
 		_ = wait.Sleep(ctx, renewalBatchInterval)
 	}
 }
@@ -67,9 +68,9 @@ func (service *Service) relayBatch(ctx context.Context, waiting []*queuedRenewal
 	for _, queued := range waiting {
 		batch.Renewals = append(batch.Renewals, queued.renewal)
 	}
-	ctx, cancel := context.WithTimeout(ctx, renewalBatchTimeout)
+	ctx, cancel := context.WithTimeout(ctx, peerAttemptTimeout)
 	defer cancel()
-	response, err := callLeader(ctx, service, peerAttemptTimeout, controlpb.ControlPeerClient.RenewSessions, batch)
+	response, err := callLeader(ctx, service, peerHedgeDelay, controlpb.ControlPeerClient.RenewSessions, batch)
 	for index, queued := range waiting {
 		if queued.err = err; err == nil {
 			queued.result = response.GetResults()[index]

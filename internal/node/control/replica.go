@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/kivane/kivo/internal/pb/controlpb"
 	"github.com/kivane/kivo/internal/storage/kv"
@@ -18,8 +19,9 @@ type replica struct {
 	mu struct {
 		sync.Mutex
 		// state is nil before the first Restore.
-		state *state
-		// changed is closed and replaced after every command.
+		state  *state
+		timers sessionTimers
+		// changed is closed and replaced after every command but a renewal.
 		changed chan struct{}
 		// leader is set while this replica leads.
 		leader *leader
@@ -38,6 +40,8 @@ func (replica *replica) Restore(store kv.Reader, _ uint64) {
 	replica.mu.Lock()
 	defer replica.mu.Unlock()
 	replica.mu.state = loaded
+	// The state may cover renewals that this replica has not applied.
+	replica.mu.timers.renewalTimes = make(map[volume.SessionID]time.Time)
 	replica.publishLocked()
 	replica.service.replica.Store(replica)
 }
@@ -55,7 +59,12 @@ func (replica *replica) Apply(entries []raftgroup.Entry, batch raftgroup.Batch) 
 			command := &controlpb.Command{}
 			kv.Decode(nil, entry.Data, command)
 			entries[index].Result = replica.mu.state.applyCommand(batch, entry.Term, command)
-			isChanged = true
+			isChanged = isChanged || command.GetRenew() == nil
+			for _, id := range command.GetRenew().GetSessions() {
+				if replica.mu.state.isLive(id) {
+					replica.mu.timers.restart(volume.SessionID(id))
+				}
+			}
 		}
 	}
 	batch.Commit()
@@ -66,6 +75,7 @@ func (replica *replica) Apply(entries []raftgroup.Entry, batch raftgroup.Batch) 
 
 func (replica *replica) publishLocked() {
 	state := replica.mu.state
+	replica.mu.timers.trackSessions(state)
 	replica.service.config.ClusterMap.Update(state.clusterMap)
 	replica.service.tokens.setKey(state.shared.GetTokenKey())
 	replica.service.metrics.sessions.Set(float64(len(state.sessions)))
@@ -74,7 +84,10 @@ func (replica *replica) publishLocked() {
 }
 
 func (replica *replica) OnRoleChange(role raftgroup.Role) {
-	current := replica.getLeader()
+	replica.mu.Lock()
+	replica.mu.timers.setPaused(role.Leader == 0)
+	current := replica.mu.leader
+	replica.mu.Unlock()
 	if current != nil && role.IsLeader && current.term == role.Term {
 		return
 	}

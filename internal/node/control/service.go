@@ -27,8 +27,10 @@ import (
 
 const (
 	retryInterval = 100 * time.Millisecond
-	// peerAttemptTimeout bounds one call to a control replica. It exceeds maxPendingWait by a few commits.
-	peerAttemptTimeout = time.Second
+	// peerHedgeDelay is how long a call to one control replica runs alone. It exceeds maxPendingWait by a few commits.
+	peerHedgeDelay = time.Second
+	// peerAttemptTimeout bounds that call. It is the longest round trip at which successive renewals keep a session alive.
+	peerAttemptTimeout = volume.SessionTerm / 2
 	// maxPendingWait bounds how long a replica holds a command that cannot complete yet.
 	maxPendingWait = 500 * time.Millisecond
 	// shardAttemptTimeout lets a fence wait until a region lease expires.
@@ -129,7 +131,7 @@ func (service *Service) UpdateClusterMap(ctx context.Context, next *clusterpb.Cl
 
 // ListSessions returns every session that is not yet fenced and purged in all shards.
 func (service *Service) ListSessions(ctx context.Context) (*controlpb.ListSessionsResponse, error) {
-	return callLeader(ctx, service, peerAttemptTimeout, controlpb.ControlPeerClient.ListSessions, &controlpb.ListSessionsRequest{})
+	return callLeader(ctx, service, peerHedgeDelay, controlpb.ControlPeerClient.ListSessions, &controlpb.ListSessionsRequest{})
 }
 
 // CollectOpenInodes waits for a collection round that starts after the call. It

@@ -36,7 +36,7 @@ func describeSession(record *controlpb.SessionRecord) string {
 // first call lists the sessions; if that fails, it gives only their numbers.
 func (service *Service) NewSessionNamer(ctx context.Context) func(volume.SessionID) string {
 	listSessions := sync.OnceValues(func() (*controlpb.ListSessionsResponse, error) {
-		ctx, cancel := context.WithTimeout(ctx, peerAttemptTimeout)
+		ctx, cancel := context.WithTimeout(ctx, peerHedgeDelay)
 		defer cancel()
 		return service.ListSessions(ctx)
 	})
@@ -68,7 +68,7 @@ func (service *Service) GetStatus() *statuspb.Section {
 	sessions := leader.replica.mu.state.sessions
 	var lateCount, endingCount int64
 	for _, id := range slices.Sorted(maps.Keys(sessions)) {
-		idleDuration := time.Since(leader.getTimerLocked(id).renewalTime)
+		idleDuration := leader.replica.mu.timers.getIdleDuration(id)
 		if isEnding(sessions[id]) {
 			endingCount++
 		}

@@ -43,7 +43,7 @@ func (node *Node) getMembershipReport() *membershippb.NodeReport {
 	}
 	for _, group := range raftStatus.Groups {
 		report.Replicas = append(report.Replicas, &membershippb.ReplicaReport{
-			Group: uint32(group.ID), IsCaughtUp: group.IsCaughtUp, IsSettledVoter: group.IsVoter && len(group.Voters) == volume.RegionCount,
+			Group: uint32(group.ID), IsCaughtUp: group.IsCaughtUp, IsSettledVoter: group.IsSettledVoter(),
 		})
 	}
 	return report

@@ -90,7 +90,7 @@ func getReplicaProblem(group raftgroup.GroupStatus) string {
 		return "rebuilding from a snapshot"
 	case group.Leader == 0:
 		return "no leader"
-	case !group.IsVoter || len(group.Voters) != volume.RegionCount || !group.IsCaughtUp:
+	case !group.IsSettledVoter() || !group.IsCaughtUp:
 		return "catching up"
 	case group.Comparison.DistinctCount == volume.RegionCount:
 		return "all three replicas have different checksums"

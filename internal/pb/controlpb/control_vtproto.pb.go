@@ -56,15 +56,9 @@ func (m *OpenSessionRequest) CloneVT() *OpenSessionRequest {
 	r := new(OpenSessionRequest)
 	r.ProtocolVersion = m.ProtocolVersion
 	r.Client = m.Client.CloneVT()
+	r.Previous = m.Previous.CloneVT()
 	r.ClusterMapVersion = m.ClusterMapVersion
 	r.Nonce = m.Nonce
-	if rhs := m.Previous; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *metapb.SessionToken }); ok {
-			r.Previous = vtpb.CloneVT()
-		} else {
-			r.Previous = proto.Clone(rhs).(*metapb.SessionToken)
-		}
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -81,22 +75,10 @@ func (m *OpenSessionResponse) CloneVT() *OpenSessionResponse {
 		return (*OpenSessionResponse)(nil)
 	}
 	r := new(OpenSessionResponse)
+	r.Token = m.Token.CloneVT()
 	r.InodeRange = m.InodeRange
+	r.ClusterMap = m.ClusterMap.CloneVT()
 	r.WasPreviousEvicted = m.WasPreviousEvicted
-	if rhs := m.Token; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *metapb.SessionToken }); ok {
-			r.Token = vtpb.CloneVT()
-		} else {
-			r.Token = proto.Clone(rhs).(*metapb.SessionToken)
-		}
-	}
-	if rhs := m.ClusterMap; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.ClusterMap }); ok {
-			r.ClusterMap = vtpb.CloneVT()
-		} else {
-			r.ClusterMap = proto.Clone(rhs).(*clusterpb.ClusterMap)
-		}
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -113,15 +95,9 @@ func (m *RenewSessionRequest) CloneVT() *RenewSessionRequest {
 		return (*RenewSessionRequest)(nil)
 	}
 	r := new(RenewSessionRequest)
+	r.Token = m.Token.CloneVT()
 	r.ClusterMapVersion = m.ClusterMapVersion
 	r.Report = m.Report.CloneVT()
-	if rhs := m.Token; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *metapb.SessionToken }); ok {
-			r.Token = vtpb.CloneVT()
-		} else {
-			r.Token = proto.Clone(rhs).(*metapb.SessionToken)
-		}
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -161,14 +137,8 @@ func (m *RenewSessionResponse) CloneVT() *RenewSessionResponse {
 		return (*RenewSessionResponse)(nil)
 	}
 	r := new(RenewSessionResponse)
+	r.ClusterMap = m.ClusterMap.CloneVT()
 	r.CollectionRound = m.CollectionRound
-	if rhs := m.ClusterMap; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.ClusterMap }); ok {
-			r.ClusterMap = vtpb.CloneVT()
-		} else {
-			r.ClusterMap = proto.Clone(rhs).(*clusterpb.ClusterMap)
-		}
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -185,13 +155,7 @@ func (m *CloseSessionRequest) CloneVT() *CloseSessionRequest {
 		return (*CloseSessionRequest)(nil)
 	}
 	r := new(CloseSessionRequest)
-	if rhs := m.Token; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *metapb.SessionToken }); ok {
-			r.Token = vtpb.CloneVT()
-		} else {
-			r.Token = proto.Clone(rhs).(*metapb.SessionToken)
-		}
-	}
+	r.Token = m.Token.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -224,13 +188,7 @@ func (m *AllocateInodeRangeRequest) CloneVT() *AllocateInodeRangeRequest {
 		return (*AllocateInodeRangeRequest)(nil)
 	}
 	r := new(AllocateInodeRangeRequest)
-	if rhs := m.Token; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *metapb.SessionToken }); ok {
-			r.Token = vtpb.CloneVT()
-		} else {
-			r.Token = proto.Clone(rhs).(*metapb.SessionToken)
-		}
-	}
+	r.Token = m.Token.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -264,14 +222,8 @@ func (m *MoveLockRequest) CloneVT() *MoveLockRequest {
 		return (*MoveLockRequest)(nil)
 	}
 	r := new(MoveLockRequest)
+	r.Token = m.Token.CloneVT()
 	r.Ticket = m.Ticket
-	if rhs := m.Token; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *metapb.SessionToken }); ok {
-			r.Token = vtpb.CloneVT()
-		} else {
-			r.Token = proto.Clone(rhs).(*metapb.SessionToken)
-		}
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -394,24 +346,12 @@ func (m *OpenSessionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x20
 	}
 	if m.Previous != nil {
-		if vtmsg, ok := interface{}(m.Previous).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Previous)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Previous.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -474,24 +414,12 @@ func (m *OpenSessionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x20
 	}
 	if m.ClusterMap != nil {
-		if vtmsg, ok := interface{}(m.ClusterMap).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.ClusterMap)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.ClusterMap.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -501,24 +429,12 @@ func (m *OpenSessionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x10
 	}
 	if m.Token != nil {
-		if vtmsg, ok := interface{}(m.Token).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Token)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Token.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -571,24 +487,12 @@ func (m *RenewSessionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x10
 	}
 	if m.Token != nil {
-		if vtmsg, ok := interface{}(m.Token).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Token)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Token.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -690,24 +594,12 @@ func (m *RenewSessionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		dAtA[i] = 0x11
 	}
 	if m.ClusterMap != nil {
-		if vtmsg, ok := interface{}(m.ClusterMap).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.ClusterMap)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.ClusterMap.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -745,24 +637,12 @@ func (m *CloseSessionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.unknownFields)
 	}
 	if m.Token != nil {
-		if vtmsg, ok := interface{}(m.Token).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Token)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Token.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -833,24 +713,12 @@ func (m *AllocateInodeRangeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, er
 		copy(dAtA[i:], m.unknownFields)
 	}
 	if m.Token != nil {
-		if vtmsg, ok := interface{}(m.Token).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Token)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Token.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -931,24 +799,12 @@ func (m *MoveLockRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x10
 	}
 	if m.Token != nil {
-		if vtmsg, ok := interface{}(m.Token).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Token)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Token.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -1033,13 +889,7 @@ func (m *OpenSessionRequest) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Previous != nil {
-		if size, ok := interface{}(m.Previous).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Previous)
-		}
+		l = m.Previous.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ClusterMapVersion != 0 {
@@ -1059,26 +909,14 @@ func (m *OpenSessionResponse) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Token != nil {
-		if size, ok := interface{}(m.Token).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Token)
-		}
+		l = m.Token.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.InodeRange != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InodeRange))
 	}
 	if m.ClusterMap != nil {
-		if size, ok := interface{}(m.ClusterMap).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.ClusterMap)
-		}
+		l = m.ClusterMap.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.WasPreviousEvicted {
@@ -1095,13 +933,7 @@ func (m *RenewSessionRequest) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Token != nil {
-		if size, ok := interface{}(m.Token).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Token)
-		}
+		l = m.Token.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ClusterMapVersion != 0 {
@@ -1141,13 +973,7 @@ func (m *RenewSessionResponse) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.ClusterMap != nil {
-		if size, ok := interface{}(m.ClusterMap).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.ClusterMap)
-		}
+		l = m.ClusterMap.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.CollectionRound != 0 {
@@ -1164,13 +990,7 @@ func (m *CloseSessionRequest) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Token != nil {
-		if size, ok := interface{}(m.Token).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Token)
-		}
+		l = m.Token.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -1194,13 +1014,7 @@ func (m *AllocateInodeRangeRequest) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Token != nil {
-		if size, ok := interface{}(m.Token).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Token)
-		}
+		l = m.Token.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -1227,13 +1041,7 @@ func (m *MoveLockRequest) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Token != nil {
-		if size, ok := interface{}(m.Token).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Token)
-		}
+		l = m.Token.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Ticket != 0 {
@@ -1526,16 +1334,8 @@ func (m *OpenSessionRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Previous == nil {
 				m.Previous = &metapb.SessionToken{}
 			}
-			if unmarshal, ok := interface{}(m.Previous).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Previous); err != nil {
-					return err
-				}
+			if err := m.Previous.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 4:
@@ -1658,16 +1458,8 @@ func (m *OpenSessionResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Token == nil {
 				m.Token = &metapb.SessionToken{}
 			}
-			if unmarshal, ok := interface{}(m.Token).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Token); err != nil {
-					return err
-				}
+			if err := m.Token.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 2:
@@ -1721,16 +1513,8 @@ func (m *OpenSessionResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.ClusterMap == nil {
 				m.ClusterMap = &clusterpb.ClusterMap{}
 			}
-			if unmarshal, ok := interface{}(m.ClusterMap).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ClusterMap); err != nil {
-					return err
-				}
+			if err := m.ClusterMap.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 4:
@@ -1844,16 +1628,8 @@ func (m *RenewSessionRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Token == nil {
 				m.Token = &metapb.SessionToken{}
 			}
-			if unmarshal, ok := interface{}(m.Token).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Token); err != nil {
-					return err
-				}
+			if err := m.Token.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 2:
@@ -2143,16 +1919,8 @@ func (m *RenewSessionResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.ClusterMap == nil {
 				m.ClusterMap = &clusterpb.ClusterMap{}
 			}
-			if unmarshal, ok := interface{}(m.ClusterMap).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ClusterMap); err != nil {
-					return err
-				}
+			if err := m.ClusterMap.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 2:
@@ -2256,16 +2024,8 @@ func (m *CloseSessionRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Token == nil {
 				m.Token = &metapb.SessionToken{}
 			}
-			if unmarshal, ok := interface{}(m.Token).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Token); err != nil {
-					return err
-				}
+			if err := m.Token.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -2418,16 +2178,8 @@ func (m *AllocateInodeRangeRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) err
 			if m.Token == nil {
 				m.Token = &metapb.SessionToken{}
 			}
-			if unmarshal, ok := interface{}(m.Token).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Token); err != nil {
-					return err
-				}
+			if err := m.Token.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -2599,16 +2351,8 @@ func (m *MoveLockRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Token == nil {
 				m.Token = &metapb.SessionToken{}
 			}
-			if unmarshal, ok := interface{}(m.Token).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Token); err != nil {
-					return err
-				}
+			if err := m.Token.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 2:

@@ -151,6 +151,7 @@ type Command struct {
 	//	*Command_UnlockMoves
 	//	*Command_ClusterMap
 	//	*Command_Forget
+	//	*Command_Renew
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -299,6 +300,15 @@ func (x *Command) GetForget() *ForgetCommand {
 	return nil
 }
 
+func (x *Command) GetRenew() *RenewCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Renew); ok {
+			return x.Renew
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -349,6 +359,10 @@ type Command_Forget struct {
 	Forget *ForgetCommand `protobuf:"bytes,11,opt,name=forget,proto3,oneof"`
 }
 
+type Command_Renew struct {
+	Renew *RenewCommand `protobuf:"bytes,20,opt,name=renew,proto3,oneof"`
+}
+
 func (*Command_InitializeTokenKey) isCommand_Kind() {}
 
 func (*Command_Open) isCommand_Kind() {}
@@ -370,6 +384,8 @@ func (*Command_UnlockMoves) isCommand_Kind() {}
 func (*Command_ClusterMap) isCommand_Kind() {}
 
 func (*Command_Forget) isCommand_Kind() {}
+
+func (*Command_Renew) isCommand_Kind() {}
 
 // OpenCommand opens a session, unless the previous one still exists. That one is then ended.
 type OpenCommand struct {
@@ -902,11 +918,56 @@ func (x *SessionRecord) GetRetiredMoveTicket() uint64 {
 	return 0
 }
 
+// RenewCommand restarts each replica's timers of these sessions, which are not stored.
+type RenewCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sessions      []uint64               `protobuf:"varint,1,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewCommand) Reset() {
+	*x = RenewCommand{}
+	mi := &file_internal_pb_controlpb_log_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewCommand) ProtoMessage() {}
+
+func (x *RenewCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_controlpb_log_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewCommand.ProtoReflect.Descriptor instead.
+func (*RenewCommand) Descriptor() ([]byte, []int) {
+	return file_internal_pb_controlpb_log_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RenewCommand) GetSessions() []uint64 {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
+}
+
 var File_internal_pb_controlpb_log_proto protoreflect.FileDescriptor
 
 const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/pb/controlpb/log.proto\x12\fkivo.control\x1a'internal/pb/clusterpb/cluster_map.proto\x1a#internal/pb/controlpb/control.proto\"\xfd\x04\n" +
+	"\x1finternal/pb/controlpb/log.proto\x12\fkivo.control\x1a'internal/pb/clusterpb/cluster_map.proto\x1a#internal/pb/controlpb/control.proto\"\xb1\x05\n" +
 	"\aCommand\x12'\n" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x122\n" +
 	"\x14initialize_token_key\x18\x01 \x01(\fH\x00R\x12initializeTokenKey\x12/\n" +
@@ -922,7 +983,8 @@ const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\vcluster_map\x18\n" +
 	" \x01(\v2\x18.kivo.cluster.ClusterMapH\x00R\n" +
 	"clusterMap\x125\n" +
-	"\x06forget\x18\v \x01(\v2\x1b.kivo.control.ForgetCommandH\x00R\x06forgetB\x06\n" +
+	"\x06forget\x18\v \x01(\v2\x1b.kivo.control.ForgetCommandH\x00R\x06forget\x122\n" +
+	"\x05renew\x18\x14 \x01(\v2\x1a.kivo.control.RenewCommandH\x00R\x05renewB\x06\n" +
 	"\x04kind\"\x92\x01\n" +
 	"\vOpenCommand\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x124\n" +
@@ -963,7 +1025,9 @@ const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.kivo.control.SessionStateR\x05state\x123\n" +
 	"\aopening\x18\x03 \x01(\v2\x19.kivo.control.OpenCommandR\aopening\x12*\n" +
 	"\x11first_inode_range\x18\x04 \x01(\rR\x0ffirstInodeRange\x12.\n" +
-	"\x13retired_move_ticket\x18\x05 \x01(\x04R\x11retiredMoveTicket*\x84\x01\n" +
+	"\x13retired_move_ticket\x18\x05 \x01(\x04R\x11retiredMoveTicket\"*\n" +
+	"\fRenewCommand\x12\x1a\n" +
+	"\bsessions\x18\x01 \x03(\x04R\bsessions*\x84\x01\n" +
 	"\aOutcome\x12\x10\n" +
 	"\fOUTCOME_DONE\x10\x00\x12\x13\n" +
 	"\x0fOUTCOME_PENDING\x10\x01\x12\x19\n" +
@@ -989,7 +1053,7 @@ func file_internal_pb_controlpb_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_controlpb_log_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_pb_controlpb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_pb_controlpb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_pb_controlpb_log_proto_goTypes = []any{
 	(Outcome)(0),                 // 0: kivo.control.Outcome
 	(SessionState)(0),            // 1: kivo.control.SessionState
@@ -1002,8 +1066,9 @@ var file_internal_pb_controlpb_log_proto_goTypes = []any{
 	(*CommandResult)(nil),        // 8: kivo.control.CommandResult
 	(*ControlState)(nil),         // 9: kivo.control.ControlState
 	(*SessionRecord)(nil),        // 10: kivo.control.SessionRecord
-	(*clusterpb.ClusterMap)(nil), // 11: kivo.cluster.ClusterMap
-	(*ClientIdentity)(nil),       // 12: kivo.control.ClientIdentity
+	(*RenewCommand)(nil),         // 11: kivo.control.RenewCommand
+	(*clusterpb.ClusterMap)(nil), // 12: kivo.cluster.ClusterMap
+	(*ClientIdentity)(nil),       // 13: kivo.control.ClientIdentity
 }
 var file_internal_pb_controlpb_log_proto_depIdxs = []int32{
 	3,  // 0: kivo.control.Command.open:type_name -> kivo.control.OpenCommand
@@ -1011,18 +1076,19 @@ var file_internal_pb_controlpb_log_proto_depIdxs = []int32{
 	5,  // 2: kivo.control.Command.remove:type_name -> kivo.control.RemoveCommand
 	7,  // 3: kivo.control.Command.lock_moves:type_name -> kivo.control.MoveTicket
 	7,  // 4: kivo.control.Command.unlock_moves:type_name -> kivo.control.MoveTicket
-	11, // 5: kivo.control.Command.cluster_map:type_name -> kivo.cluster.ClusterMap
+	12, // 5: kivo.control.Command.cluster_map:type_name -> kivo.cluster.ClusterMap
 	6,  // 6: kivo.control.Command.forget:type_name -> kivo.control.ForgetCommand
-	12, // 7: kivo.control.OpenCommand.client:type_name -> kivo.control.ClientIdentity
-	0,  // 8: kivo.control.CommandResult.outcome:type_name -> kivo.control.Outcome
-	7,  // 9: kivo.control.ControlState.move_queue:type_name -> kivo.control.MoveTicket
-	1,  // 10: kivo.control.SessionRecord.state:type_name -> kivo.control.SessionState
-	3,  // 11: kivo.control.SessionRecord.opening:type_name -> kivo.control.OpenCommand
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	11, // 7: kivo.control.Command.renew:type_name -> kivo.control.RenewCommand
+	13, // 8: kivo.control.OpenCommand.client:type_name -> kivo.control.ClientIdentity
+	0,  // 9: kivo.control.CommandResult.outcome:type_name -> kivo.control.Outcome
+	7,  // 10: kivo.control.ControlState.move_queue:type_name -> kivo.control.MoveTicket
+	1,  // 11: kivo.control.SessionRecord.state:type_name -> kivo.control.SessionState
+	3,  // 12: kivo.control.SessionRecord.opening:type_name -> kivo.control.OpenCommand
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_controlpb_log_proto_init() }
@@ -1043,6 +1109,7 @@ func file_internal_pb_controlpb_log_proto_init() {
 		(*Command_UnlockMoves)(nil),
 		(*Command_ClusterMap)(nil),
 		(*Command_Forget)(nil),
+		(*Command_Renew)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1050,7 +1117,7 @@ func file_internal_pb_controlpb_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_controlpb_log_proto_rawDesc), len(file_internal_pb_controlpb_log_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -38,8 +38,11 @@ type Envelope struct {
 	MembershipRequests     []*MembershipRequest    `protobuf:"bytes,9,rep,name=membership_requests,json=membershipRequests,proto3" json:"membership_requests,omitempty"`
 	RemovalNotices         []*RemovalNotice        `protobuf:"bytes,10,rep,name=removal_notices,json=removalNotices,proto3" json:"removal_notices,omitempty"`
 	Checksums              []*StateChecksum        `protobuf:"bytes,11,rep,name=checksums,proto3" json:"checksums,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The number of a probe that travels with the entries, and of the last one that the sender received.
+	LatencyProbe      uint64 `protobuf:"varint,20,opt,name=latency_probe,json=latencyProbe,proto3" json:"latency_probe,omitempty"`
+	LatencyProbeReply uint64 `protobuf:"varint,21,opt,name=latency_probe_reply,json=latencyProbeReply,proto3" json:"latency_probe_reply,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -149,6 +152,20 @@ func (x *Envelope) GetChecksums() []*StateChecksum {
 	return nil
 }
 
+func (x *Envelope) GetLatencyProbe() uint64 {
+	if x != nil {
+		return x.LatencyProbe
+	}
+	return 0
+}
+
+func (x *Envelope) GetLatencyProbeReply() uint64 {
+	if x != nil {
+		return x.LatencyProbeReply
+	}
+	return 0
+}
+
 // RaftMessage is raftpb.Message with a group, and with generated encoding.
 type RaftMessage struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -169,7 +186,10 @@ type RaftMessage struct {
 	// In a heartbeat: the highest index that every replica has stored.
 	ReplicatedIndex uint64 `protobuf:"varint,14,opt,name=replicated_index,json=replicatedIndex,proto3" json:"replicated_index,omitempty"`
 	// In a heartbeat response: the follower's applied index.
-	AppliedIndex  uint64 `protobuf:"varint,15,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	AppliedIndex uint64 `protobuf:"varint,15,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// An index through which no restart undoes a configuration change: of any voter
+	// in a heartbeat, and of the follower in a heartbeat response.
+	SettledIndex  uint64 `protobuf:"varint,16,opt,name=settled_index,json=settledIndex,proto3" json:"settled_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -309,6 +329,13 @@ func (x *RaftMessage) GetAppliedIndex() uint64 {
 	return 0
 }
 
+func (x *RaftMessage) GetSettledIndex() uint64 {
+	if x != nil {
+		return x.SettledIndex
+	}
+	return 0
+}
+
 // SyncNotice says that the leader of term has synced its log through index.
 type SyncNotice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -378,8 +405,11 @@ type NodeHeartbeat struct {
 	IsStopping  bool     `protobuf:"varint,3,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	// What the sender knows of the nodes that it does not reach directly, or whose disks are abandoned.
 	RelayedPositions []*RelayedPosition `protobuf:"bytes,4,rep,name=relayed_positions,json=relayedPositions,proto3" json:"relayed_positions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Whether the sender's log writes are slow, and the nodes to which its round trips are.
+	IsDiskSlow    bool     `protobuf:"varint,10,opt,name=is_disk_slow,json=isDiskSlow,proto3" json:"is_disk_slow,omitempty"`
+	SlowNodes     []uint32 `protobuf:"varint,11,rep,packed,name=slow_nodes,json=slowNodes,proto3" json:"slow_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeHeartbeat) Reset() {
@@ -436,6 +466,20 @@ func (x *NodeHeartbeat) GetIsStopping() bool {
 func (x *NodeHeartbeat) GetRelayedPositions() []*RelayedPosition {
 	if x != nil {
 		return x.RelayedPositions
+	}
+	return nil
+}
+
+func (x *NodeHeartbeat) GetIsDiskSlow() bool {
+	if x != nil {
+		return x.IsDiskSlow
+	}
+	return false
+}
+
+func (x *NodeHeartbeat) GetSlowNodes() []uint32 {
+	if x != nil {
+		return x.SlowNodes
 	}
 	return nil
 }
@@ -1066,7 +1110,7 @@ var File_internal_pb_raftgrouppb_wire_proto protoreflect.FileDescriptor
 
 const file_internal_pb_raftgrouppb_wire_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/pb/raftgrouppb/wire.proto\x12\x0ekivo.raftgroup\x1a'internal/pb/clusterpb/cluster_map.proto\x1a%internal/pb/raftgrouppb/storage.proto\"\xe8\x05\n" +
+	"\"internal/pb/raftgrouppb/wire.proto\x12\x0ekivo.raftgroup\x1a'internal/pb/clusterpb/cluster_map.proto\x1a%internal/pb/raftgrouppb/storage.proto\"\xbd\x06\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x128\n" +
 	"\bposition\x18\x02 \x01(\v2\x1c.kivo.raftgroup.DiskPositionR\bposition\x127\n" +
@@ -1080,7 +1124,9 @@ const file_internal_pb_raftgrouppb_wire_proto_rawDesc = "" +
 	"\x13membership_requests\x18\t \x03(\v2!.kivo.raftgroup.MembershipRequestR\x12membershipRequests\x12F\n" +
 	"\x0fremoval_notices\x18\n" +
 	" \x03(\v2\x1d.kivo.raftgroup.RemovalNoticeR\x0eremovalNotices\x12;\n" +
-	"\tchecksums\x18\v \x03(\v2\x1d.kivo.raftgroup.StateChecksumR\tchecksums\"\xc0\x03\n" +
+	"\tchecksums\x18\v \x03(\v2\x1d.kivo.raftgroup.StateChecksumR\tchecksums\x12#\n" +
+	"\rlatency_probe\x18\x14 \x01(\x04R\flatencyProbe\x12.\n" +
+	"\x13latency_probe_reply\x18\x15 \x01(\x04R\x11latencyProbeReply\"\xe5\x03\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x0e\n" +
@@ -1098,19 +1144,25 @@ const file_internal_pb_raftgrouppb_wire_proto_rawDesc = "" +
 	"\acontext\x18\f \x01(\fR\acontext\x12.\n" +
 	"\x13leader_commit_index\x18\r \x01(\x04R\x11leaderCommitIndex\x12)\n" +
 	"\x10replicated_index\x18\x0e \x01(\x04R\x0freplicatedIndex\x12#\n" +
-	"\rapplied_index\x18\x0f \x01(\x04R\fappliedIndex\"L\n" +
+	"\rapplied_index\x18\x0f \x01(\x04R\fappliedIndex\x12#\n" +
+	"\rsettled_index\x18\x10 \x01(\x04R\fsettledIndex\"L\n" +
 	"\n" +
 	"SyncNotice\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xc2\x01\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\x83\x02\n" +
 	"\rNodeHeartbeat\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\x12!\n" +
 	"\fdirect_nodes\x18\x02 \x03(\rR\vdirectNodes\x12\x1f\n" +
 	"\vis_stopping\x18\x03 \x01(\bR\n" +
 	"isStopping\x12L\n" +
-	"\x11relayed_positions\x18\x04 \x03(\v2\x1f.kivo.raftgroup.RelayedPositionR\x10relayedPositions\"_\n" +
+	"\x11relayed_positions\x18\x04 \x03(\v2\x1f.kivo.raftgroup.RelayedPositionR\x10relayedPositions\x12 \n" +
+	"\fis_disk_slow\x18\n" +
+	" \x01(\bR\n" +
+	"isDiskSlow\x12\x1d\n" +
+	"\n" +
+	"slow_nodes\x18\v \x03(\rR\tslowNodes\"_\n" +
 	"\x0fRelayedPosition\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x128\n" +
 	"\bposition\x18\x02 \x01(\v2\x1c.kivo.raftgroup.DiskPositionR\bposition\"6\n" +

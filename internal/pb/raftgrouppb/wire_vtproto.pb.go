@@ -31,6 +31,9 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.Heartbeat = m.Heartbeat.CloneVT()
 	r.DiskValidationRequest = m.DiskValidationRequest.CloneVT()
 	r.DiskValidationResponse = m.DiskValidationResponse.CloneVT()
+	r.ClusterMap = m.ClusterMap.CloneVT()
+	r.LatencyProbe = m.LatencyProbe
+	r.LatencyProbeReply = m.LatencyProbeReply
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*RaftMessage, len(rhs))
 		for k, v := range rhs {
@@ -44,13 +47,6 @@ func (m *Envelope) CloneVT() *Envelope {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.SyncNotices = tmpContainer
-	}
-	if rhs := m.ClusterMap; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.ClusterMap }); ok {
-			r.ClusterMap = vtpb.CloneVT()
-		} else {
-			r.ClusterMap = proto.Clone(rhs).(*clusterpb.ClusterMap)
-		}
 	}
 	if rhs := m.MembershipRequests; rhs != nil {
 		tmpContainer := make([]*MembershipRequest, len(rhs))
@@ -102,6 +98,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.LeaderCommitIndex = m.LeaderCommitIndex
 	r.ReplicatedIndex = m.ReplicatedIndex
 	r.AppliedIndex = m.AppliedIndex
+	r.SettledIndex = m.SettledIndex
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*RaftEntry, len(rhs))
 		for k, v := range rhs {
@@ -151,6 +148,7 @@ func (m *NodeHeartbeat) CloneVT() *NodeHeartbeat {
 	r := new(NodeHeartbeat)
 	r.MapVersion = m.MapVersion
 	r.IsStopping = m.IsStopping
+	r.IsDiskSlow = m.IsDiskSlow
 	if rhs := m.DirectNodes; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -162,6 +160,11 @@ func (m *NodeHeartbeat) CloneVT() *NodeHeartbeat {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.RelayedPositions = tmpContainer
+	}
+	if rhs := m.SlowNodes; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SlowNodes = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -407,6 +410,20 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LatencyProbeReply != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatencyProbeReply))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.LatencyProbe != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatencyProbe))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Checksums) > 0 {
 		for iNdEx := len(m.Checksums) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Checksums[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -444,24 +461,12 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 	}
 	if m.ClusterMap != nil {
-		if vtmsg, ok := interface{}(m.ClusterMap).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.ClusterMap)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.ClusterMap.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x42
 	}
@@ -566,6 +571,13 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SettledIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SettledIndex))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.AppliedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedIndex))
@@ -739,6 +751,36 @@ func (m *NodeHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SlowNodes) > 0 {
+		var pksize2 int
+		for _, num := range m.SlowNodes {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.SlowNodes {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x5a
+	}
+	if m.IsDiskSlow {
+		i--
+		if m.IsDiskSlow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.RelayedPositions) > 0 {
 		for iNdEx := len(m.RelayedPositions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.RelayedPositions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -762,22 +804,22 @@ func (m *NodeHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x18
 	}
 	if len(m.DirectNodes) > 0 {
-		var pksize2 int
+		var pksize4 int
 		for _, num := range m.DirectNodes {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize2
-		j1 := i
+		i -= pksize4
+		j3 := i
 		for _, num := range m.DirectNodes {
 			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j1++
+				j3++
 			}
-			dAtA[j1] = uint8(num)
-			j1++
+			dAtA[j3] = uint8(num)
+			j3++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -1394,13 +1436,7 @@ func (m *Envelope) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ClusterMap != nil {
-		if size, ok := interface{}(m.ClusterMap).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.ClusterMap)
-		}
+		l = m.ClusterMap.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.MembershipRequests) > 0 {
@@ -1420,6 +1456,12 @@ func (m *Envelope) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LatencyProbe != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LatencyProbe))
+	}
+	if m.LatencyProbeReply != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LatencyProbeReply))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1480,6 +1522,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	if m.AppliedIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedIndex))
 	}
+	if m.SettledIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SettledIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1527,6 +1572,16 @@ func (m *NodeHeartbeat) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsDiskSlow {
+		n += 2
+	}
+	if len(m.SlowNodes) > 0 {
+		l = 0
+		for _, e := range m.SlowNodes {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2040,16 +2095,8 @@ func (m *Envelope) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.ClusterMap == nil {
 				m.ClusterMap = &clusterpb.ClusterMap{}
 			}
-			if unmarshal, ok := interface{}(m.ClusterMap).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ClusterMap); err != nil {
-					return err
-				}
+			if err := m.ClusterMap.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 9:
@@ -2154,6 +2201,44 @@ func (m *Envelope) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatencyProbe", wireType)
+			}
+			m.LatencyProbe = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatencyProbe |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatencyProbeReply", wireType)
+			}
+			m.LatencyProbeReply = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatencyProbeReply |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2511,6 +2596,25 @@ func (m *RaftMessage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettledIndex", wireType)
+			}
+			m.SettledIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SettledIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2835,6 +2939,102 @@ func (m *NodeHeartbeat) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskSlow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskSlow = bool(v != 0)
+		case 11:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.SlowNodes = append(m.SlowNodes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.SlowNodes) == 0 {
+					m.SlowNodes = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.SlowNodes = append(m.SlowNodes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowNodes", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

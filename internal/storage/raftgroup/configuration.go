@@ -19,7 +19,8 @@ import (
 //  1. The node asks to join under a new replica ID, and the leader adds a learner.
 //  2. The learner gets a snapshot and catches up.
 //  3. Once the map assigns the node, one joint change swaps the learner for its
-//     region's voter. The group can lose any one region throughout.
+//     region's voter. The group can lose any one region throughout, unless the
+//     outgoing voter is lost: then it needs both others until the swap is settled.
 
 // removalQueryDelay is the silence after which a replica asks whether it has been removed.
 const removalQueryDelay = 2 * time.Second
@@ -81,6 +82,9 @@ func (replica *replica) proposeChange(changes ...*raftpb.ConfChangeSingle) {
 func (replica *replica) applyConfigurationChange(entry *raftpb.Entry) *raftgrouppb.Configuration {
 	change := &raftpb.ConfChangeV2{}
 	replica.store.CheckDecoding(proto.Unmarshal(entry.Data, change))
+	if len(replica.configuration.GetOutgoingVoters()) > 0 {
+		replica.swapIndex = entry.GetIndex()
+	}
 	replica.configuration, replica.configurationIndex = toConfiguration(replica.rawNode.ApplyConfChange(change)), entry.GetIndex()
 	replica.slot.endComparison(Comparison{})
 	if replica.leadership != nil {
@@ -88,6 +92,33 @@ func (replica *replica) applyConfigurationChange(entry *raftpb.Entry) *raftgroup
 		replica.logger.Info("configuration changed", "change", raftpb.ConfChangesToString(change.Changes))
 	}
 	return replica.configuration
+}
+
+// getDurableConfigurationIndex returns an index through which a restart of this replica would undo no configuration change.
+func (replica *replica) getDurableConfigurationIndex() uint64 {
+	if replica.durableCommitIndex < replica.configurationIndex {
+		return replica.durableCommitIndex
+	}
+	return replica.dispatchedIndex
+}
+
+// updateSettledIndex runs on the leader. It waits for a majority and for every connected voter. It does not wait
+// for a voter that is down, which may need a swap itself, and which stores the commit index with its next entries.
+func (replica *replica) updateSettledIndex() {
+	index, voterCount := replica.getDurableConfigurationIndex(), 1
+	for _, voter := range replica.configuration.Voters {
+		if follower := replica.leadership.followers[voter]; follower != nil && replica.peers.isConnected(getReplicaNode(voter)) {
+			index, voterCount = min(index, follower.durableConfigurationIndex), voterCount+1
+		}
+	}
+	if voterCount >= quorumSize {
+		replica.settledIndex = max(replica.settledIndex, index)
+	}
+}
+
+// isSwapPending reports whether an election may need an outgoing voter, now or after a crash.
+func (replica *replica) isSwapPending() bool {
+	return len(replica.configuration.GetOutgoingVoters()) > 0 || replica.settledIndex < replica.swapIndex
 }
 
 // receiveMembershipRequest returns a notice if the requester has been removed.
@@ -100,7 +131,7 @@ func (replica *replica) receiveMembershipRequest(request *raftgrouppb.Membership
 	}
 	// The requester was a member at or before its applied index, so a
 	// configuration at that index or later that lacks it has removed it.
-	if replica.dispatchedIndex < request.AppliedIndex || replica.isMember(request.Replica) {
+	if replica.dispatchedIndex < request.AppliedIndex || replica.isMember(request.Replica) || replica.isSwapPending() {
 		return nil
 	}
 	return &raftgrouppb.RemovalNotice{Group: request.Group, Replica: request.Replica}

@@ -22,9 +22,13 @@ const (
 	linkTransferDelay = 500 * time.Millisecond
 	// transferRetryDelay follows a transfer attempt, during which the group drops proposals.
 	transferRetryDelay = 3 * time.Second
+	// forcedTransferDelay is how long a slow leader waits for its successor to acknowledge its last entry.
+	// It is below checkQuorumInterval, after which Raft abandons the transfer and appends again.
+	forcedTransferDelay = 2 * MaintenanceInterval
 	// maxLeaderLag is how long a leader may take to apply a committed entry. A leader with a hung
 	// disk still commits through both followers, but drops all proposals once maxUncommittedSize is unapplied.
 	maxLeaderLag = 2 * time.Second
+	quorumSize   = volume.RegionCount/2 + 1
 )
 
 // leadership is what a leader knows about its followers during one term.
@@ -40,6 +44,8 @@ type leadership struct {
 	snapshotTransfers map[uint64]*SnapshotTransfer
 	// isProbeDue is set when Raft may answer a follower with an empty append that detects lost entries.
 	isProbeDue bool
+	// quorumCheckDelay is the time until Raft gets its first tick.
+	quorumCheckDelay time.Duration
 
 	// lag is the time for which the leader has failed to apply the committed entry at lagIndex.
 	lagIndex uint64
@@ -48,11 +54,15 @@ type leadership struct {
 	transferTarget uint64
 	// transferDuration is how long transferTarget has been the better leader.
 	transferDuration time.Duration
+	// forcedTarget, if set, is told to campaign when forcedDelay has run out.
+	forcedTarget uint64
+	forcedDelay  time.Duration
+
 	nextChecksumTime time.Time
 }
 
 type followerState struct {
-	matchIndex, appliedIndex uint64
+	matchIndex, appliedIndex, durableConfigurationIndex uint64
 	// isCaughtUp holds while the follower is connected and applies entries promptly.
 	isCaughtUp bool
 }
@@ -62,6 +72,7 @@ func newLeadership(replica *replica) *leadership {
 		term: replica.record.Term, followers: make(map[uint64]*followerState), joinRequests: make(map[volume.NodeID]uint64),
 		recentCommitIndexes: [2]uint64{replica.record.CommitIndex, replica.record.CommitIndex},
 		snapshotTransfers:   make(map[uint64]*SnapshotTransfer), isProbeDue: true, nextChecksumTime: replica.shared.getNextChecksumTime(),
+		quorumCheckDelay: replica.election.elapsed,
 	}
 }
 
@@ -73,7 +84,7 @@ func (replica *replica) observeResponse(message *raftgrouppb.RaftMessage) {
 	if follower == nil || !isHeartbeatResponse || message.Term != leadership.term {
 		return
 	}
-	follower.appliedIndex = message.AppliedIndex
+	follower.appliedIndex, follower.durableConfigurationIndex = message.AppliedIndex, message.SettledIndex
 	if !follower.isCaughtUp && message.AppliedIndex >= replica.truncatedIndex && replica.needsSnapshot(message.From) {
 		// What a follower has applied is durable there and matches this log. Saying
 		// so avoids a second snapshot when the acknowledgement of the first was lost.
@@ -103,7 +114,9 @@ func (replica *replica) endLeadership() {
 func (replica *replica) maintainLeadership() {
 	replica.updateFollowers()
 	replica.updateOwnLag()
+	replica.updateSettledIndex()
 	replica.maintainConfiguration()
+	replica.maintainForcedTransfer()
 	replica.maintainLeaderPlacement()
 	if replica.shared.now.After(replica.leadership.nextChecksumTime) && replica.handle.proposeFrame(entryFrame{kind: entryKindChecksum}) == nil {
 		replica.leadership.nextChecksumTime = replica.shared.getNextChecksumTime()
@@ -145,12 +158,14 @@ func (replica *replica) updateFollowers() {
 }
 
 // leaderScore orders the voters of a group by their suitability as leader. Higher is better.
-type leaderScore [3]int
+type leaderScore [4]int
 
 const (
 	// scoreEligible is 0 for a replica whose node is stopping or is being replaced, and for a leader that lags.
 	scoreEligible = iota
-	// scoreConnectivity is the number of voters that the replica reaches without a relay, itself included.
+	// scoreResponsiveness is the number of voters with a fast disk that the replica reaches over a fast link, or 0 if its own disk is slow.
+	scoreResponsiveness
+	// scoreConnectivity is the number of members that the replica reaches without a relay, itself included. Snapshots are not relayed.
 	scoreConnectivity
 	// scoreHub is 1 in the hub. The other regions tie: without the hub, a commit
 	// costs both of them the round trip between them, whichever leads.
@@ -163,8 +178,9 @@ func (replica *replica) getLeaderScore(id uint64) (score leaderScore) {
 	if !isLagging && !replica.peers.isNodeStopping(node) && clustermap.IsAssigned(replica.shared.getPlacement(replica.group), node) {
 		score[scoreEligible] = 1
 	}
-	for _, voter := range replica.configuration.Voters {
-		if replica.peers.hasDirectLink(node, getReplicaNode(voter)) {
+	score[scoreResponsiveness] = replica.peers.countResponsiveVoters(node, replica.configuration.Voters)
+	for _, member := range slices.Concat(replica.configuration.Voters, replica.configuration.Learners) {
+		if replica.peers.hasDirectLink(node, getReplicaNode(member)) {
 			score[scoreConnectivity]++
 		}
 	}
@@ -181,10 +197,10 @@ func (replica *replica) maintainLeaderPlacement() {
 	ownScore := replica.getLeaderScore(replica.id)
 	target, bestScore := uint64(0), ownScore
 	for _, voter := range replica.configuration.Voters {
-		if follower := leadership.followers[voter]; follower == nil || !follower.isCaughtUp {
-			continue
-		}
-		if score := replica.getLeaderScore(voter); slices.Compare(score[:], bestScore[:]) > 0 {
+		follower, score := leadership.followers[voter], replica.getLeaderScore(voter)
+		// No follower may be able to catch up with a leader that lacks a responsive quorum.
+		restoresQuorum := ownScore[scoreResponsiveness] < quorumSize && score[scoreResponsiveness] >= quorumSize
+		if follower != nil && (follower.isCaughtUp || restoresQuorum) && slices.Compare(score[:], bestScore[:]) > 0 {
 			target, bestScore = voter, score
 		}
 	}
@@ -192,8 +208,8 @@ func (replica *replica) maintainLeaderPlacement() {
 		leadership.transferTarget, leadership.transferDuration = target, min(leadership.transferDuration, 0)
 	}
 	leadership.transferDuration += MaintenanceInterval
-	delay := HubTransferDelay
-	if bestScore[scoreEligible] > ownScore[scoreEligible] {
+	delay, isSlow := HubTransferDelay, bestScore[scoreResponsiveness] > ownScore[scoreResponsiveness]
+	if isSlow || bestScore[scoreEligible] > ownScore[scoreEligible] {
 		delay = 0
 	} else if bestScore[scoreConnectivity] > ownScore[scoreConnectivity] {
 		delay = linkTransferDelay
@@ -203,6 +219,22 @@ func (replica *replica) maintainLeaderPlacement() {
 		leadership.transferDuration = -transferRetryDelay
 		replica.rawNode.TransferLeader(target)
 		replica.isDirty = true
+		if isSlow {
+			leadership.forcedTarget, leadership.forcedDelay = target, forcedTransferDelay
+		}
+	}
+}
+
+// maintainForcedTransfer completes a transfer that waits for an acknowledgement over the slow link that caused it.
+// The target campaigns with the log that it has. The usual rule for votes protects every committed entry.
+func (replica *replica) maintainForcedTransfer() {
+	leadership := replica.leadership
+	if leadership.forcedTarget == 0 {
+		return
+	}
+	if leadership.forcedDelay -= MaintenanceInterval; leadership.forcedDelay <= 0 {
+		replica.sendMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &replica.id, To: new(leadership.forcedTarget), Term: &leadership.term})
+		leadership.forcedTarget = 0
 	}
 }
 

@@ -79,6 +79,8 @@ type sharedState struct {
 	disk           localDisk
 	isStopping     bool
 	catchUpLimiter *rate.Limiter
+	// diskLatency rates the log writes.
+	diskLatency latencyMonitor
 
 	output Output
 }

@@ -30,6 +30,8 @@ type peer struct {
 	// messageTick is the tick of the last Raft message to or from the peer.
 	messageTick    uint64
 	urgent, normal outbox
+	// latency rates the round trips of normal packets.
+	latency latencyMonitor
 }
 
 // outbox collects one envelope between two calls of Node.Advance.
@@ -125,6 +127,7 @@ func (peers *peerTable) observeEnvelope(sender *peer, envelope *raftgrouppb.Enve
 	if len(envelope.Messages) > 0 {
 		sender.messageTick = peers.shared.tickCount
 	}
+	peers.receiveLatencyProbes(sender, envelope)
 	if envelope.Heartbeat == nil {
 		return
 	}
@@ -146,12 +149,14 @@ func (peers *peerTable) getOtherNodes() []*peer {
 }
 
 func (peers *peerTable) maintain() {
+	peers.shared.diskLatency.finishRound()
 	heartbeat, others := peers.newHeartbeat(), peers.getOtherNodes()
 	round, idlePeriod := peers.shared.tickCount/uint64(MaintenanceInterval/TickInterval), uint64(len(others)+idleHeartbeatCount-1)/idleHeartbeatCount
 	for position, peer := range others {
 		isDue := peers.shared.tickCount-peer.messageTick < uint64(peerTimeout/TickInterval) || (round+uint64(position))%idlePeriod == 0
 		if isDue && peers.canExchange(peer) {
 			peers.getEnvelope(&peer.urgent).Heartbeat = heartbeat
+			peers.sendLatencyProbe(peer)
 		} else if !peer.isVerified {
 			peers.requestDiskValidation(peer)
 		}
@@ -163,7 +168,11 @@ func (peers *peerTable) maintain() {
 
 func (peers *peerTable) newHeartbeat() *raftgrouppb.NodeHeartbeat {
 	heartbeat := &raftgrouppb.NodeHeartbeat{MapVersion: peers.shared.clusterMap.Version, IsStopping: peers.isNodeStopping(peers.shared.ID)}
+	heartbeat.IsDiskSlow = peers.shared.diskLatency.penalty >= suspectPenalty
 	for _, peer := range peers.getOtherNodes() {
+		if peers.isLinkSuspect(peers.shared.ID, peer.id) {
+			heartbeat.SlowNodes = append(heartbeat.SlowNodes, uint32(peer.id))
+		}
 		isDirect := peers.hasDirectLink(peers.shared.ID, peer.id)
 		if isDirect {
 			heartbeat.DirectNodes = append(heartbeat.DirectNodes, uint32(peer.id))

@@ -55,6 +55,11 @@ type replica struct {
 	configurationIndex uint64
 	// lastChangeIndex is at least the index of every configuration change in the log.
 	lastChangeIndex uint64
+	// durableCommitIndex is a commit index that a restart would find.
+	durableCommitIndex uint64
+	// swapIndex is at least the index of the entry that ended the last voter swap of this run.
+	// No restart undoes the configuration changes through settledIndex: see updateSettledIndex.
+	swapIndex, settledIndex uint64
 	// applyResponses tell Raft that dispatched entries are applied. They are
 	// stepped at the next event of the group, so that applying never has to wake the Node.
 	applyResponses []*raftpb.Message
@@ -84,7 +89,8 @@ func newReplica(slot *groupSlot, log *raftLog, record *raftgrouppb.ReplicaRecord
 		raftLog: log, shared: slot.shared, peers: slot.peers, slot: slot, id: record.Replica, logger: slot.shared.Logger.With("group", log.group.String()),
 		isDirty: true, record: record, submittedIndex: log.lastIndex, dispatchedIndex: applied.Index,
 		configuration: applied.Configuration, configurationIndex: applied.Index, lastChangeIndex: log.lastIndex,
-		election: newElectionTimer(), checksums: make(map[uint64]*raftgrouppb.StateChecksum),
+		durableCommitIndex: record.CommitIndex,
+		election:           newElectionTimer(), checksums: make(map[uint64]*raftgrouppb.StateChecksum),
 	}
 	rawNode, err := raft.NewRawNode(&raft.Config{
 		ID: replica.id, Storage: replica, Applied: applied.Index, Logger: raftLogger{replica.logger},
@@ -180,6 +186,7 @@ func (replica *replica) receiveMessage(wire *raftgrouppb.RaftMessage) {
 				return
 			}
 			replica.leaderCommitIndex, replica.replicatedIndex = wire.LeaderCommitIndex, wire.ReplicatedIndex
+			replica.settledIndex = max(replica.settledIndex, wire.SettledIndex)
 		}
 	}
 	if replica.leadership != nil {
@@ -243,6 +250,10 @@ func (replica *replica) handleReady(ready raft.Ready) {
 	if ready.SoftState != nil {
 		replica.leader = ready.Lead
 	}
+	if replica.record.Term != previousTerm && replica.leader == 0 {
+		replica.election.attemptCount++
+		replica.election.writeDuration = 0
+	}
 	if ready.SoftState != nil || replica.record.Term != previousTerm {
 		replica.handleLeaderChange()
 	}
@@ -254,6 +265,7 @@ func (replica *replica) handleReady(ready raft.Ready) {
 		switch {
 		case message.GetType() == raftpb.MsgVote:
 			voteRequests = append(voteRequests, message)
+			replica.election.observeMessage(raftpb.MsgVote, replica.id)
 		case message.GetTo() == raft.LocalAppendThread:
 			// Raft would let the other two votes elect a candidate whose term is not durable.
 			// After a crash it could win that term again, and reuse its indexes for other entries.
@@ -313,9 +325,9 @@ func (replica *replica) sendMessage(message *raftpb.Message) {
 	}
 	wire := toWireMessage(replica.group, message)
 	if message.GetType() == raftpb.MsgHeartbeat {
-		wire.LeaderCommitIndex, wire.ReplicatedIndex = replica.record.CommitIndex, replica.replicatedIndex
+		wire.LeaderCommitIndex, wire.ReplicatedIndex, wire.SettledIndex = replica.record.CommitIndex, replica.replicatedIndex, replica.settledIndex
 	} else if message.GetType() == raftpb.MsgHeartbeatResp {
-		wire.AppliedIndex = replica.handle.appliedIndex.Load()
+		wire.AppliedIndex, wire.SettledIndex = replica.handle.appliedIndex.Load(), replica.getDurableConfigurationIndex()
 	}
 	replica.peers.sendRaftMessage(wire)
 }

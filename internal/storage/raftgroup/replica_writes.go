@@ -50,6 +50,7 @@ func (replica *replica) submitAppend(message *raftpb.Message, isRecordChanged bo
 		}
 	}, func() {
 		replica.append(entries)
+		replica.durableCommitIndex = max(replica.durableCommitIndex, record.GetCommitIndex())
 		replica.sendSyncNotices()
 		replica.deliverResponses(message.Responses)
 	})

@@ -144,7 +144,7 @@ func (replica *replica) resetLogToSnapshot() {
 		replica.reset(applied.Index, applied.Term)
 		replica.submittedIndex, replica.dispatchedIndex = applied.Index, applied.Index
 		replica.configuration, replica.configurationIndex, replica.lastChangeIndex = applied.Configuration, applied.Index, applied.Index
-		replica.snapshot = nil
+		replica.snapshot, replica.durableCommitIndex, replica.swapIndex = nil, applied.Index, applied.Index
 		replica.election.observeMessage(raftpb.MsgApp, snapshot.header.From)
 		replica.deliverResponses(snapshot.responses)
 		replica.logger.Info("installed snapshot", "index", applied.Index)

@@ -45,11 +45,16 @@ type GroupStatus struct {
 	Comparison Comparison      `json:"comparison"`
 	Voters     []volume.NodeID `json:"voters"`
 	Learners   []volume.NodeID `json:"learners,omitempty"`
+	// IsSwapPending is set while an election may need a replaced voter, now or after a crash.
+	IsSwapPending bool `json:"is_swap_pending,omitempty"`
 	// Failure is set while a panic of the state machine keeps the replica stopped.
 	Failure *Failure `json:"failure,omitempty"`
 	// Followers is set on the leader.
 	Followers []FollowerStatus `json:"followers,omitempty"`
 }
+
+// IsSettledVoter reports whether the replica is a voter, and no crash can make the group depend on a replaced one.
+func (status GroupStatus) IsSettledVoter() bool { return status.IsVoter && !status.IsSwapPending }
 
 // FollowerStatus is a leader's view of another replica.
 type FollowerStatus struct {
@@ -98,7 +103,7 @@ func (replica *replica) fillStatus(status *GroupStatus, previous GroupStatus) {
 	status.CommitIndex = max(replica.record.CommitIndex, replica.leaderCommitIndex)
 	status.AppliedIndex = replica.handle.appliedIndex.Load()
 	status.IsCaughtUp = status.Leader != 0 && previous.Leader != 0 && status.AppliedIndex >= max(previous.CommitIndex, 1)
-	status.LogSize, status.Comparison = replica.size, replica.comparison
+	status.LogSize, status.Comparison, status.IsSwapPending = replica.size, replica.comparison, replica.isSwapPending()
 	for _, voter := range slices.Concat(replica.configuration.GetVoters(), replica.configuration.GetOutgoingVoters()) {
 		status.Voters = append(status.Voters, getReplicaNode(voter))
 	}

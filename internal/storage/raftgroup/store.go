@@ -98,6 +98,7 @@ type LogWrite struct {
 
 func (shared *sharedState) submitWrite(write LogWrite) {
 	shared.output.Writes = append(shared.output.Writes, write)
+	shared.diskLatency.startedCount++
 }
 
 // LogWriter encodes a Node's writes, and counts their syncs. It may run on another goroutine than the Node.
@@ -105,8 +106,8 @@ type LogWriter struct{ syncCount uint64 }
 
 // LogCommit identifies the writes of one batch.
 type LogCommit struct {
-	syncCount uint64
-	callbacks []func()
+	syncCount, writeCount uint64
+	callbacks             []func()
 }
 
 // NewLogWriter must be called once, before Start.
@@ -128,12 +129,13 @@ func (writer *LogWriter) Encode(batch LogBatch, writes []LogWrite) LogCommit {
 		writer.syncCount++
 		batch.Set([]byte{syncCountTag}, binary.BigEndian.AppendUint64(nil, writer.syncCount))
 	}
-	return LogCommit{syncCount: writer.syncCount, callbacks: callbacks}
+	return LogCommit{syncCount: writer.syncCount, writeCount: uint64(len(writes)), callbacks: callbacks}
 }
 
 // FinishWrites reports that the batch of commit is durable. Batches must be reported in order.
 func (node *Node) FinishWrites(now time.Time, commit LogCommit) {
 	node.shared.now, node.shared.disk.syncCount = now, commit.syncCount
+	node.shared.diskLatency.finishedCount += commit.writeCount
 	for _, callback := range commit.callbacks {
 		callback()
 	}

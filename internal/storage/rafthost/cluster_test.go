@@ -285,7 +285,7 @@ func (cluster *testCluster) waitUntilHealthy() {
 			nodes := raftgroup.GetPlacement(clusterMap, group).Nodes
 			for _, node := range nodes {
 				status := cluster.getStatus(volume.NodeID(node), group)
-				if !status.IsVoter || !status.IsCaughtUp || len(status.Voters) != 3 || uint32(status.Leader) != nodes[cluster.hub.Load()] {
+				if !status.IsVoter || !status.IsCaughtUp || status.IsSwapPending || len(status.Voters) != 3 || uint32(status.Leader) != nodes[cluster.hub.Load()] {
 					return false
 				}
 			}

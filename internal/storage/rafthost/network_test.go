@@ -23,6 +23,9 @@ type testLink struct {
 	lastPayload    atomic.Pointer[[]byte]
 	// congestion is a time.Duration that delays normal packets, so that urgent ones overtake them.
 	congestion atomic.Int64
+	// delay is a time.Duration that delays all packets.
+	delay              atomic.Int64
+	dropsNormalPackets atomic.Bool
 	// lossPercent is the share of packets that are dropped.
 	lossPercent, packetCount atomic.Int64
 }
@@ -48,10 +51,10 @@ func (boot *testBoot) getLink(target volume.NodeID) *testLink {
 func (boot *testBoot) Send(node volume.NodeID, payload []byte, isUrgent bool) {
 	link := boot.getLink(node)
 	link.lastPayload.Store(&payload)
-	if boot.isDead.Load() || link.packetCount.Add(1)*37%100 < link.lossPercent.Load() {
+	if boot.isDead.Load() || link.packetCount.Add(1)*37%100 < link.lossPercent.Load() || !isUrgent && link.dropsNormalPackets.Load() {
 		return
 	}
-	packets, delay := link.urgent, testRoundTrips[getTestRegion(boot.node)][getTestRegion(node)]/2
+	packets, delay := link.urgent, testRoundTrips[getTestRegion(boot.node)][getTestRegion(node)]/2+time.Duration(link.delay.Load())
 	if !isUrgent {
 		packets, delay = link.normal, delay+time.Duration(link.congestion.Load())
 	}
@@ -100,6 +103,8 @@ func (cluster *testCluster) heal() {
 	for _, link := range cluster.links {
 		link.isCut.Store(false)
 		link.congestion.Store(0)
+		link.delay.Store(0)
+		link.dropsNormalPackets.Store(false)
 		link.lossPercent.Store(0)
 	}
 	for node := range cluster.syncDelays {
