@@ -26,12 +26,6 @@ func (inodes *InodeClient) SetAttributes(ctx context.Context, inode Inode, chang
 		return Attributes{}, syscall.EFBIG
 	}
 	id := volume.InodeID(inode)
-	if change.ModifyTime != nil {
-		// A later commit of a create would overwrite the time of its directory.
-		if err := inodes.writes.CommitDirectory(ctx, id); err != nil {
-			return Attributes{}, convertError(err)
-		}
-	}
 	err = runMutation(ctx, func(ctx context.Context) (err error) {
 		if err := inodes.applyAttributeChange(ctx, id, change); err != nil {
 			return err

@@ -82,7 +82,7 @@ func TestBusyDirectoryHasCurrentTimesAndLeasedPermissions(t *testing.T) {
 	})
 }
 
-func TestBufferedCreateHidesNoLaterChangeOfItsDirectory(t *testing.T) {
+func TestCreateHidesNoLaterChangeOfItsDirectory(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		east, west := connectClient(t, cluster, "east"), connectClient(t, cluster, "west")
 		file := west.open("buffered", os.O_CREATE|os.O_WRONLY)

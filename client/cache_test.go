@@ -171,6 +171,7 @@ func TestCutOffClientFailsAndRecovers(t *testing.T) {
 		// Both calls need a write lease, and their changes are still buffered at the partition.
 		writeAll(t, writer, generateData("lost", 50_000))
 		created := west.open("created", os.O_WRONLY|os.O_CREATE)
+		writeAll(t, created, []byte("lost"))
 		cluster.Partition(west.host.Name)
 		east.save("read", []byte("new"))
 		require.True(t, hasExpired.Load())
@@ -195,7 +196,7 @@ func TestCutOffClientFailsAndRecovers(t *testing.T) {
 		require.Equal(t, "new", string(buffer))
 		require.NoError(t, reader.Close())
 		west.requireContent("written", []byte("old"))
-		west.requireAbsent("created")
+		west.requireContent("created", nil)
 		west.save("written", []byte("saved"))
 		_, err = writer.Write([]byte("late"))
 		require.ErrorIs(t, err, syscall.EIO)

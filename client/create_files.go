@@ -90,7 +90,7 @@ func (writer *batchWriter) startCreation(ctx context.Context, file *NewFile, cre
 	if errno := posix.CheckXattrs(xattrs); errno != 0 {
 		return errno
 	}
-	name, err := writer.inodes.commitName(ctx, Inode(writer.directory), file.Name)
+	name, err := writer.inodes.prepareName(Inode(writer.directory), file.Name)
 	if err != nil {
 		return err
 	}

@@ -27,27 +27,24 @@ func runWithEachFailure(t *testing.T, test func(t *testing.T, cluster *testclust
 	})
 }
 
-func TestPendingCreateOfADeadClientDelaysOnlyItsName(t *testing.T) {
+func TestCreateOfADeadClientKeepsItsNameAndDelaysNoOther(t *testing.T) {
 	runWithEachFailure(t, func(t *testing.T, cluster *testcluster.Cluster, failClient func(*testClient)) {
 		holder, other := connectEnrolled(t, cluster), connectClient(t, cluster, "east")
 		// After these changes the holder has no read lease that a create would recall.
 		other.save("first", nil)
 		holder.save("west/c", nil)
 		holder.save("west/d", nil)
-		// The lease of this create covers locks.
 		holder.open("west/pending", os.O_RDWR|os.O_CREATE)
 		failClient(holder)
-		failureTime := time.Now()
 
-		// The lookup, the right to add names, and the commit.
-		require.LessOrEqual(t, countTrips(westRoundTrip, func() { other.save("west/another", nil) }), 3)
-		require.NoError(t, other.Symlink(t.Context(), "target", "west/pending"))
-		require.Greater(t, time.Since(failureTime), volume.SessionTerm/2, "the name was taken while its creator could still hold a lock")
-		require.Error(t, holder.Close(t.Context()))
+		// The lookup, the right to add names and the commit wait for the nodes, and none for the dead client.
+		require.LessOrEqual(t, countTrips(westRoundTrip, func() { other.save("west/another", nil) }), 4)
+		require.ErrorIs(t, other.Symlink(t.Context(), "target", "west/pending"), os.ErrExist)
+		_ = holder.Close(t.Context())
 	})
 }
 
-func TestPendingCreateKeepsItsNameAfterTheDirectoryHasMoved(t *testing.T) {
+func TestNewFileKeepsItsNameAfterTheDirectoryHasMoved(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		holder, other := connectEnrolled(t, cluster), connectClient(t, cluster, "east")
 		directory := other.stat("west").Inode

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"strings"
 	"syscall"
 	"time"
@@ -76,7 +75,7 @@ func (inodes *InodeClient) Link(ctx context.Context, inode, directory Inode, nam
 func (inodes *InodeClient) addEntry(ctx context.Context, directory Inode, name string,
 	add func(context.Context, txn.Name) (*metapb.Attributes, error),
 ) (Entry, error) {
-	added, err := inodes.commitName(ctx, directory, name)
+	added, err := inodes.prepareName(directory, name)
 	if err != nil {
 		return Entry{}, err
 	}
@@ -95,7 +94,7 @@ func (inodes *InodeClient) addEntry(ctx context.Context, directory Inode, name s
 
 // Unlink removes the name of a non-directory.
 func (inodes *InodeClient) Unlink(ctx context.Context, directory Inode, name string) error {
-	removed, err := inodes.commitName(ctx, directory, name)
+	removed, err := inodes.prepareName(directory, name)
 	if err != nil {
 		return err
 	}
@@ -107,7 +106,7 @@ func (inodes *InodeClient) Unlink(ctx context.Context, directory Inode, name str
 
 // RemoveDirectory removes an empty directory.
 func (inodes *InodeClient) RemoveDirectory(ctx context.Context, directory Inode, name string) error {
-	removed, err := inodes.commitSubdirectory(ctx, directory, name)
+	removed, err := inodes.prepareName(directory, name)
 	if err != nil {
 		return err
 	}
@@ -120,11 +119,11 @@ func (inodes *InodeClient) RemoveDirectory(ctx context.Context, directory Inode,
 // Rename moves an entry atomically, after making the buffered changes of a moved file durable.
 // Like Link, it fails for a file whose writes were lost, until that is truncated to 0.
 func (inodes *InodeClient) Rename(ctx context.Context, oldDirectory Inode, oldName string, newDirectory Inode, newName string, flags RenameFlags) error {
-	source, err := inodes.commitName(ctx, oldDirectory, oldName)
+	source, err := inodes.prepareName(oldDirectory, oldName)
 	if err != nil {
 		return err
 	}
-	target, err := inodes.commitSubdirectory(ctx, newDirectory, newName)
+	target, err := inodes.prepareName(newDirectory, newName)
 	if err != nil {
 		return err
 	}
@@ -134,38 +133,16 @@ func (inodes *InodeClient) Rename(ctx context.Context, oldDirectory Inode, oldNa
 	})
 }
 
-// SyncDirectory waits for the buffered creates in directory. All other changes of entries are durable already.
-func (inodes *InodeClient) SyncDirectory(ctx context.Context, directory Inode) error {
-	return convertError(inodes.writes.CommitDirectory(ctx, volume.InodeID(directory)))
-}
+// SyncDirectory does nothing, because every change of an entry is durable when its call returns.
+func (inodes *InodeClient) SyncDirectory(context.Context, Inode) error { return nil }
 
-// commitName validates name and commits a buffered create of it, so that the cluster can decide an operation on it.
-func (inodes *InodeClient) commitName(ctx context.Context, directory Inode, name string) (txn.Name, error) {
+// prepareName validates a name that is about to change.
+func (inodes *InodeClient) prepareName(directory Inode, name string) (txn.Name, error) {
 	key, err := newNameKey(directory, name)
 	if err == nil {
 		inodes.cache.RecordChange(key.Inode)
-		err = inodes.writes.CommitName(ctx, key)
 	}
-	return txn.Name{Directory: key.Inode, Name: key.Name}, convertError(err)
-}
-
-// commitSubdirectory is commitName for an operation that needs a directory at name to be empty.
-func (inodes *InodeClient) commitSubdirectory(ctx context.Context, directory Inode, name string) (txn.Name, error) {
-	committed, err := inodes.commitName(ctx, directory, name)
-	if err != nil || !inodes.writes.HasPendingNames() {
-		return committed, err
-	}
-	// A create follows a lookup of its directory, so an outdated fact names that directory too.
-	view, isCached := inodes.cache.GetName(getKey(committed))
-	if !isCached {
-		view, err = inodes.metadata.Lookup(ctx, getKey(committed), inodes.cache.NextTick())
-	}
-	if err == nil {
-		err = inodes.writes.CommitDirectory(ctx, view.Inode)
-	} else if errors.Is(err, syscall.ESTALE) {
-		err = nil
-	}
-	return committed, convertError(err)
+	return txn.Name{Directory: key.Inode, Name: key.Name}, err
 }
 
 func getKey(name txn.Name) volume.Key { return volume.NameKey(name.Directory, name.Name) }

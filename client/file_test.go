@@ -76,13 +76,13 @@ func TestRandomChangesOfOneFileMatchModel(t *testing.T) {
 	})
 }
 
-func TestSaveIsOneCommitAndCleanFlushIsFree(t *testing.T) {
+func TestSaveIsTwoCommitsAndCleanFlushIsFree(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		east := connectClient(t, cluster, "east")
 		file := east.open("file", os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
 		writeAll(t, file, []byte("data"))
 		require.NoError(t, file.Sync())
-		require.EqualValues(t, 1, east.getMetric("kivo_client_commits_total"))
+		require.EqualValues(t, 2, east.getMetric("kivo_client_commits_total"))
 		require.Zero(t, east.countRequests(func() {
 			require.NoError(t, file.Sync())
 			require.NoError(t, file.Close())
@@ -118,7 +118,7 @@ func TestShortRewriteIsAtomic(t *testing.T) {
 	})
 }
 
-func TestPendingCreateIsVisibleToItsClient(t *testing.T) {
+func TestUnsavedFileIsVisibleToItsClient(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		west, ctx := connectClient(t, cluster, "west"), t.Context()
 		checks := map[string]func(directory, name string){
@@ -156,7 +156,7 @@ func TestPendingCreateIsVisibleToItsClient(t *testing.T) {
 	})
 }
 
-// createAfterLookup creates name in the root as a caller does whose lookup found it absent. From west the create is optimistic.
+// createAfterLookup creates name in the root as a caller does whose lookup found it absent.
 func createAfterLookup(t *testing.T, creator *testClient, name string, uid uint32) *client.Handle {
 	t.Helper()
 	handle, _, err := creator.Inodes().Create(t.Context(), client.RootInode, name, os.O_RDWR, client.NewInode{Mode: 0o600, UID: uid, GID: uid})
@@ -177,55 +177,6 @@ func makeDirectoryInOtherShard(t *testing.T, c *testClient) string {
 	}
 	require.FailNow(t, "64 directories stayed in shard 0")
 	return ""
-}
-
-func TestOverwriteIsBoundToAnEmptyFileOfAnotherShard(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
-		west, east, ctx := connectClient(t, cluster, "west"), connectClient(t, cluster, "east"), t.Context()
-		other, data := makeDirectoryInOtherShard(t, east)+"/temporary", generateData("bound", 5<<20)
-		east.save(other, nil)
-		handle := createAfterLookup(t, west, "file", 0)
-		require.NoError(t, handle.WriteAt(ctx, data, 8))
-		require.NoError(t, east.Link(ctx, other, "file"))
-		require.NoError(t, handle.Flush(ctx))
-		require.Equal(t, east.stat(other).Inode, handle.Inode())
-		east.requireContent(other, slices.Concat(make([]byte, 8), data))
-	})
-}
-
-func TestCreateIsBoundToExistingFile(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
-		west, east, ctx := connectClient(t, cluster, "west"), connectClient(t, cluster, "east"), t.Context()
-		for index, directory := range []string{".", makeDirectoryInOtherShard(t, east)} {
-			name, data := fmt.Sprint("file-", index), generateData("bound", 5<<20)
-			other := directory + "/temporary"
-			east.save(other, []byte("existing"))
-			denied := createAfterLookup(t, west, name+"-denied", 12345)
-			require.NoError(t, denied.WriteAt(ctx, []byte("denied"), 0))
-			require.NoError(t, east.Link(ctx, other, name+"-denied"))
-			requireLostCreate(t, denied.Flush(ctx), syscall.EACCES)
-
-			handle := createAfterLookup(t, west, name, 0)
-			alias := handle.Inode()
-			// No order of changes is known across shards, so there only an append can be bound to a file with content.
-			if directory == "." {
-				require.NoError(t, handle.WriteAt(ctx, data, 8))
-			} else {
-				require.NoError(t, handle.Append(ctx, data))
-			}
-			require.NoError(t, east.Link(ctx, other, name))
-			require.NoError(t, handle.Sync(ctx))
-			require.Equal(t, east.stat(name).Inode, handle.Inode())
-			require.NoError(t, handle.Append(ctx, []byte("end")))
-			expected := slices.Concat([]byte("existing"), data, []byte("end"))
-			attributes, err := west.Inodes().GetAttributes(ctx, alias)
-			require.NoError(t, err)
-			require.EqualValues(t, len(expected), attributes.Size)
-			require.NoError(t, handle.Flush(ctx))
-			east.requireContent(name, expected)
-			require.EqualValues(t, 0o644, east.stat(name).Mode&0o777)
-		}
-	})
 }
 
 func TestExclusiveCreateHasOneWinner(t *testing.T) {
@@ -305,7 +256,7 @@ func TestAttributesSetWhileWritingSurviveClose(t *testing.T) {
 			require.NoError(t, err)
 		}
 		require.NoError(t, file.Close())
-		require.EqualValues(t, 1, west.getMetric("kivo_client_commits_total"))
+		require.EqualValues(t, 2, west.getMetric("kivo_client_commits_total"))
 		attributes := europe.stat("file")
 		require.Equal(t, modifyTime, attributes.ModifyTime)
 		require.Equal(t, []uint32{syscall.S_IFREG | 0o4750, 7, 8}, []uint32{attributes.Mode, attributes.UID, attributes.GID})

@@ -2,17 +2,12 @@ package client
 
 import (
 	"context"
-	"errors"
-	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
 
-	"github.com/kivane/kivo/internal/client/metareader"
 	"github.com/kivane/kivo/internal/client/writeback"
 	"github.com/kivane/kivo/internal/client/writelease"
-	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -30,89 +25,6 @@ type Handle struct {
 	mappingOwner atomic.Uint64
 }
 
-// Create creates and opens a regular file, after a lookup found name absent. Without O_EXCL
-// in flags the create is buffered, and if another client takes the name first, the handle is
-// bound to that file. Create fails with EEXIST if flags has O_EXCL and the name exists, or if
-// this client already knows that the name exists; the caller then looks it up again.
-func (inodes *InodeClient) Create(ctx context.Context, directory Inode, name string, flags int, initial NewInode) (*Handle, Entry, error) {
-	if view, _ := inodes.cache.GetName(volume.NameKey(volume.InodeID(directory), name)); view.IsLeased() && view.Inode != 0 && flags&syscall.O_EXCL == 0 {
-		return nil, Entry{}, syscall.EEXIST
-	}
-	handle, entry, err := inodes.createFile(ctx, directory, name, flags, initial)
-	return handle, entry, convertError(err)
-}
-
-// CreateOrBind is Create for a caller that cannot look the name up again. Without O_EXCL
-// it never fails with EEXIST: the handle is bound to a file that has taken the name.
-func (inodes *InodeClient) CreateOrBind(ctx context.Context, directory Inode, name string, flags int, initial NewInode) (*Handle, Entry, error) {
-	for {
-		handle, entry, err := inodes.createFile(ctx, directory, name, flags, initial)
-		if !errors.Is(err, syscall.EEXIST) || flags&syscall.O_EXCL != 0 {
-			return handle, entry, convertError(err)
-		}
-		// The name has a buffered create of this client.
-		if _, err := inodes.commitName(ctx, directory, name); err != nil {
-			return nil, Entry{}, err
-		}
-	}
-}
-
-func (inodes *InodeClient) createFile(ctx context.Context, directory Inode, name string, flags int, initial NewInode) (*Handle, Entry, error) {
-	key, err := newNameKey(directory, name)
-	if err != nil {
-		return nil, Entry{}, err
-	}
-	isExclusive := flags&syscall.O_EXCL != 0
-	if isExclusive {
-		if err := inodes.writes.CommitName(ctx, key); err != nil {
-			return nil, Entry{}, err
-		}
-		if view, _ := inodes.cache.GetName(key); view.IsLeased() && view.Inode != 0 {
-			return nil, Entry{}, syscall.EEXIST
-		}
-	}
-	// The shard decides the group again at apply.
-	parent, err := inodes.metadata.GetInode(ctx, metareader.Query{Inode: key.Inode, AcceptsOutdated: true})
-	if err != nil {
-		return nil, Entry{}, err
-	}
-	if parent.Attributes.GetMode()&syscall.S_IFMT != syscall.S_IFDIR {
-		return nil, Entry{}, syscall.ENOTDIR
-	}
-	group := initial.GID
-	if parent.Attributes.GetMode()&syscall.S_ISGID != 0 {
-		group = parent.Attributes.GetGid()
-	}
-	if err := ctx.Err(); err != nil {
-		return nil, Entry{}, err
-	}
-	inodes.cache.RecordChange(key.Inode)
-	create := &metapb.Create{
-		Directory: uint64(directory), Name: []byte(name), IsExclusive: isExclusive, Access: posix.GetOpenAccess(flags),
-		Mode: initial.Mode & permissionBits, Uid: initial.UID, Gid: initial.GID, Groups: slices.Clone(initial.Groups),
-	}
-	descriptor, attributes, err := inodes.writes.Create(ctx, create, writeback.CreateOptions{
-		Group: group, IsTruncating: flags&syscall.O_TRUNC != 0,
-		ResolveTarget: lostCreate{inodes: inodes, create: create, followsSymlinks: flags&syscall.O_NOFOLLOW == 0}.resolveTarget,
-	})
-	if err != nil {
-		return nil, Entry{}, err
-	}
-	handle := &Handle{inodes: inodes, descriptor: descriptor, flags: flags}
-	entry := Entry{Attributes: decodeAttributes(attributes, time.Time{})}
-	if descriptor.IsCreateBuffered() {
-		return handle, entry, nil
-	}
-	if err := runUninterrupted(ctx, descriptor.WaitForCreate); err != nil {
-		descriptor.Release()
-		return nil, Entry{}, err
-	}
-	if leased, isLeased := inodes.LookupCached(directory, name); isLeased && leased.Inode == entry.Inode {
-		entry = leased
-	}
-	return handle, entry, nil
-}
-
 // Open opens a regular file with the access mode and O_TRUNC, O_SYNC and O_DSYNC in flags.
 // The handle sees at least the state that the last Lookup or GetAttributes of the inode
 // returned; call one first for close-to-open consistency. Open fails with ESTALE if the
@@ -122,7 +34,7 @@ func (inodes *InodeClient) Open(ctx context.Context, inode Inode, flags int) (*H
 	handle := &Handle{inodes: inodes, flags: flags}
 	var attributes Attributes
 	var err error
-	handle.descriptor, err = inodes.writes.Open(ctx, id, handle.isWritable() || isTruncating, func(isOpen bool) (err error) {
+	handle.descriptor, err = inodes.writes.Open(id, handle.isWritable() || isTruncating, func(isOpen bool) (err error) {
 		attributes, err = inodes.validateOpen(ctx, id, isOpen)
 		return err
 	})
@@ -156,9 +68,8 @@ func (inodes *InodeClient) validateOpen(ctx context.Context, inode volume.InodeI
 	return attributes, nil
 }
 
-// Inode returns the file's inode. It changes once if a create was bound to an
-// existing file; the first number stays an alias while the handle is open.
-func (handle *Handle) Inode() Inode { return Inode(handle.descriptor.Inode()) }
+// Inode returns the file's inode.
+func (handle *Handle) Inode() Inode { return Inode(handle.descriptor.ID()) }
 
 // WriteAt buffers a copy of data at offset, whatever O_APPEND says. It waits while the write buffer is full.
 // While the volume is nearly full it waits for the commit, and fails with ENOSPC if data does not fit.
@@ -228,11 +139,6 @@ func (handle *Handle) Release() {
 }
 
 func (handle *Handle) isWritable() bool { return handle.flags&syscall.O_ACCMODE != syscall.O_RDONLY }
-
-// commitCreate commits a buffered create of the file, and returns its final inode.
-func (handle *Handle) commitCreate(ctx context.Context) (volume.InodeID, error) {
-	return handle.inodes.writes.CommitInode(ctx, handle.descriptor.ID())
-}
 
 // discardUnleasedState makes later reads of all files see what other clients saved before now.
 func (inodes *InodeClient) discardUnleasedState() {

@@ -59,9 +59,7 @@ func (listing *Listing) Read(ctx context.Context, index uint64, withAttributes b
 	}
 	defer listing.mu.unlock()
 	if listing.scan == nil || index == 0 || index < listing.scan.pageStart {
-		if err := listing.startScan(ctx, ""); err != nil {
-			return nil, convertError(err)
-		}
+		listing.startScan("")
 	}
 	for scan := listing.scan; ; {
 		if offset := index - scan.pageStart; offset < uint64(len(scan.page)) {
@@ -87,9 +85,7 @@ func (listing *Listing) ReadAfter(ctx context.Context, afterName string, withAtt
 	}
 	defer listing.mu.unlock()
 	if scan := listing.scan; scan == nil || afterName == "" || afterName < scan.afterName || afterName > scan.lastName && !scan.isEnd {
-		if err := listing.startScan(ctx, afterName); err != nil {
-			return nil, false, convertError(err)
-		}
+		listing.startScan(afterName)
 	}
 	for scan := listing.scan; ; {
 		entries = scan.page[sort.Search(len(scan.page), func(index int) bool { return scan.page[index].Name > afterName }):]
@@ -118,12 +114,8 @@ func (listing *Listing) visitAll(ctx context.Context, visit func(DirectoryEntry)
 	}
 }
 
-func (listing *Listing) startScan(ctx context.Context, afterName string) error {
-	if err := listing.inodes.writes.CommitDirectory(ctx, listing.directory); err != nil {
-		return err
-	}
+func (listing *Listing) startScan(afterName string) {
 	listing.scan = &directoryScan{afterName: afterName, lastName: afterName}
-	return nil
 }
 
 // loadNextPage prefers a cached listing. A lease proves that one current, so it may follow any page.

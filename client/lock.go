@@ -11,7 +11,6 @@ import (
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/posix/lockrange"
-	"github.com/kivane/kivo/internal/volume"
 )
 
 // LockKind selects one of a file's two independent sets of locks.
@@ -60,17 +59,8 @@ func (lock Lock) getRange() (lockrange.Range, error) {
 	return bytes, nil
 }
 
-// getLockInode returns the file's inode, or its alias while that has locks. Those were lost when the create bound to another file.
-func (handle *Handle) getLockInode() volume.InodeID {
-	inode, alias := handle.descriptor.Inode(), handle.descriptor.ID()
-	if inode != alias && handle.getLockManager().HasOwners(alias) {
-		return alias
-	}
-	return inode
-}
-
 func (handle *Handle) getLockTarget(kind LockKind) lockclient.Target {
-	return lockclient.Target{Inode: handle.getLockInode(), Kind: metapb.LockKind(kind)}
+	return lockclient.Target{Inode: handle.descriptor.ID(), Kind: metapb.LockKind(kind)}
 }
 
 func (handle *Handle) getLockOwner(lock Lock) lockclient.Owner {
@@ -98,11 +88,6 @@ func (handle *Handle) lockRange(ctx context.Context, lock Lock, bytes lockrange.
 	if !handle.isAccessModeSufficient(lock) {
 		return syscall.EBADF
 	}
-	if !handle.adoptCreateLease(lock.Kind) {
-		if err := handle.commitCreateForLock(ctx, lock, bytes); err != nil {
-			return err
-		}
-	}
 	locks, target := handle.getLockManager(), handle.getLockTarget(lock.Kind)
 	if locks.HoldsMoreThan(target, lock.Owner, bytes) {
 		if err := handle.Sync(ctx); err != nil {
@@ -120,26 +105,10 @@ func (handle *Handle) lockRange(ctx context.Context, lock Lock, bytes lockrange.
 	return handle.acquireLock(ctx, lock, bytes, isBlocking)
 }
 
-// adoptCreateLease reports whether the file is new, and the lease of its create covers its locks.
-func (handle *Handle) adoptCreateLease(kind LockKind) bool {
-	lease, waitForCreate := handle.inodes.writes.RetainCreateLease(handle.descriptor.ID())
-	return lease != nil && handle.getLockManager().AdoptCreateLease(handle.getLockSession(), handle.getLockTarget(kind), lease, waitForCreate)
-}
-
-// commitCreateForLock commits a buffered create, because the shard locks only inodes that exist, and the create may
-// bind to another one. Usually it does not, and a request that follows it without waiting saves a round trip.
-func (handle *Handle) commitCreateForLock(ctx context.Context, lock Lock, bytes lockrange.Range) error {
-	if handle.inodes.writes.StartCreate(handle.descriptor.ID()) {
-		handle.getLockManager().Prefetch(handle.getLockSession(), handle.getLockTarget(lock.Kind), handle.getLockOwner(lock), bytes)
-	}
-	_, err := handle.commitCreate(ctx)
-	return err
-}
-
 func (handle *Handle) acquireLock(ctx context.Context, lock Lock, bytes lockrange.Range, isBlocking bool) error {
 	locks, target := handle.getLockManager(), handle.getLockTarget(lock.Kind)
 	err := locks.Acquire(ctx, handle.getLockSession(), target, handle.getLockOwner(lock), bytes, isBlocking)
-	if errors.Is(err, lockclient.ErrInodeMissing) && handle.getLockInode() != target.Inode {
+	if errors.Is(err, lockclient.ErrInodeMissing) && handle.descriptor.ID() != target.Inode {
 		// The create has bound to another file during the wait.
 		return handle.acquireLock(ctx, lock, bytes, isBlocking)
 	} else if err != nil {
@@ -193,9 +162,6 @@ func (handle *Handle) GetLock(ctx context.Context, lock Lock) (Lock, error) {
 	if err != nil || lock.Mode == LockModeUnlock {
 		return Lock{Kind: lock.Kind}, err
 	}
-	if _, err := handle.commitCreate(ctx); err != nil {
-		return Lock{}, handle.convertLockError(err)
-	}
 	conflict, _, err := handle.getLockManager().FindConflict(ctx, handle.getLockSession(), handle.getLockTarget(lock.Kind), handle.getLockOwner(lock), bytes)
 	found := Lock{Kind: lock.Kind, Mode: LockMode(conflict.Range.Mode), Start: conflict.Range.Start, End: conflict.Range.End, PID: conflict.PID}
 	return found, handle.convertLockError(err)
@@ -209,11 +175,11 @@ func (handle *Handle) ReleaseOwnerLocks(ctx context.Context, owner uint64) error
 
 // HoldsLocks reports whether an owner holds a flock or a record lock that it last set through this handle.
 func (handle *Handle) HoldsLocks() bool {
-	return handle.getLockManager().HasDescriptor(handle.getLockInode(), handle, metapb.LockKind_LOCK_KIND_FLOCK, metapb.LockKind_LOCK_KIND_RECORD)
+	return handle.getLockManager().HasDescriptor(handle.descriptor.ID(), handle, metapb.LockKind_LOCK_KIND_FLOCK, metapb.LockKind_LOCK_KIND_RECORD)
 }
 
 func (handle *Handle) holdsAnyLock() bool {
-	return handle.getLockManager().HasDescriptor(handle.getLockInode(), handle, posix.LockKinds[:]...)
+	return handle.getLockManager().HasDescriptor(handle.descriptor.ID(), handle, posix.LockKinds[:]...)
 }
 
 // ReleaseLocks saves the file's buffered writes, and releases the mapping lock and the owners
@@ -223,7 +189,7 @@ func (handle *Handle) ReleaseLocks(ctx context.Context) error {
 		return nil
 	}
 	err := handle.prepareUnlock(ctx)
-	handle.getLockManager().ReleaseDescriptor(handle.getLockInode(), handle)
+	handle.getLockManager().ReleaseDescriptor(handle.descriptor.ID(), handle)
 	return err
 }
 

@@ -47,9 +47,6 @@ func (inodes *InodeClient) LookupPermissions(ctx context.Context, directory Inod
 // LookupCached returns the entry if name and inode are both leased and have no buffered changes. It never waits.
 func (inodes *InodeClient) LookupCached(directory Inode, name string) (Entry, bool) {
 	key := volume.NameKey(volume.InodeID(directory), name)
-	if inodes.writes.FindPendingName(key) != 0 {
-		return Entry{}, false
-	}
 	nameView, _ := inodes.cache.GetName(key)
 	if !nameView.IsLeased() || nameView.Inode == 0 || inodes.writes.HasChanges(nameView.Inode) || inodes.transactions.HasUnresolved(nameView.Inode) {
 		return Entry{}, false
@@ -61,18 +58,8 @@ func (inodes *InodeClient) LookupCached(directory Inode, name string) (Entry, bo
 	return Entry{Attributes: decodeLeasedAttributes(inodeView.Attributes, inodeView), NameValidUntil: getNameExpiry(nameView)}, true
 }
 
-// lookupKey returns a state that the name in key had after start, with this client's buffered creates.
+// lookupKey returns a state that the name in key had after start.
 func (inodes *InodeClient) lookupKey(ctx context.Context, key volume.Key, start metacache.Tick) (metacache.NameView, error) {
-	if inode := inodes.writes.FindPendingName(key); inode != 0 {
-		stamp := inodes.cache.NewStamp()
-		if view, _ := inodes.cache.GetName(key); view.IsLeased() && view.Inode == 0 {
-			return metacache.NameView{Validity: metacache.Validity{Stamp: stamp}, Inode: inode, Type: syscall.S_IFREG}, nil
-		}
-		// Without a lease on its absence, another client may have saved a file under the name.
-		if err := inodes.writes.CommitName(ctx, key); err != nil {
-			return metacache.NameView{}, err
-		}
-	}
 	view, err := inodes.metadata.Lookup(ctx, key, start)
 	if err == nil && view.Type == syscall.S_IFREG && time.Since(view.GetTrueTime()) > maxUnlinkedAge-stallTime {
 		// The answer is too old to let an open succeed if the file is replaced next; see recentLinks.
@@ -187,10 +174,7 @@ func (inodes *InodeClient) newRecentQuery(inode volume.InodeID) metareader.Query
 
 // getBase returns the committed state that overlay applies to.
 func (inodes *InodeClient) getBase(ctx context.Context, overlay *writeback.Overlay, query metareader.Query) (metacache.InodeView, error) {
-	if overlay.Initial != nil {
-		return metacache.InodeView{Inode: &metacache.Inode{Attributes: overlay.Initial}}, nil
-	}
-	query.Inode, query.MinimumIndex = overlay.Inode, overlay.MinimumIndex
+	query.MinimumIndex = overlay.MinimumIndex
 	return inodes.metadata.GetInode(ctx, query)
 }
 
@@ -218,16 +202,6 @@ func (inodes *InodeClient) readAttributes(ctx context.Context, query metareader.
 	}
 	attributes := decodeLeasedAttributes(overlay.Apply(base.Attributes), base)
 	attributes.HasUnsavedAppends = overlay.PredictedSize != 0
-	if overlay.Inode != query.Inode {
-		attributes.ValidUntil, attributes.PermissionsValidUntil = time.Time{}, time.Time{}
-	}
-	if overlay.EntryChangeTime != nil {
-		attributes.ValidUntil = time.Time{}
-		// A buffered create must not hide a change that has committed since.
-		if createTime := decodeTime(overlay.EntryChangeTime); createTime.After(attributes.ChangeTime) {
-			attributes.ModifyTime, attributes.ChangeTime = createTime, createTime
-		}
-	}
 	return attributes, nil
 }
 

@@ -41,7 +41,7 @@ func (inodes *InodeClient) sendMark(inode volume.InodeID) error {
 		inodes.metadata.InstallResult(reply, stamp, volume.InodeKey(inode))
 	})
 	err = cmp.Or(err, response.GetResult().GetNamespace().GetError())
-	// No file needs the mark if its create was lost too, or if inode is no valid number.
+	// No file needs the mark if it was deleted, or if inode is no valid number.
 	if err == error(syscall.ESTALE) || errors.Is(err, router.ErrInvalidRequest) { //nolint:errorlint // Only the shard's own errno counts.
 		return nil
 	}

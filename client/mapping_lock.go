@@ -36,10 +36,7 @@ func (handle *Handle) LockMapping(ctx context.Context) error {
 		// This fails only if the session has ended or the lock is lost.
 		return convertError(locks.Acquire(ctx, handle.getLockSession(), target, handle.getLockOwner(lock), bytes, false))
 	}
-	err := handle.commitCreateForLock(ctx, lock, bytes)
-	if err == nil {
-		err = handle.acquireLock(ctx, lock, bytes, false)
-	}
+	err := handle.acquireLock(ctx, lock, bytes, false)
 	if errors.Is(err, lockclient.ErrConflict) {
 		return &causeError{syscall.EBUSY, ErrMappedElsewhere}
 	}

@@ -47,7 +47,7 @@ func (handle *Handle) read(ctx context.Context, buffer []byte, offset int64, que
 		if errors.Is(err, chunkclient.ErrNotFound) && version != failedVersion {
 			// The chunk may have been collected after an overwrite. If the extents still name it, it is lost.
 			failedVersion = version
-			handle.inodes.cache.Remove(volume.InodeKey(handle.descriptor.Inode()))
+			handle.inodes.cache.Remove(volume.InodeKey(handle.descriptor.ID()))
 		} else if !errors.Is(err, errVersionChanged) {
 			break
 		}

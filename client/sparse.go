@@ -60,11 +60,8 @@ func (handle *Handle) findBoundary(ctx context.Context, offset uint64, isData bo
 	if err := inodes.writes.SyncInode(ctx, handle.descriptor.ID()); err != nil {
 		return 0, 0, err
 	}
-	overlay, err := inodes.writes.GetBaseOverlay(ctx, handle.descriptor.ID())
-	if err != nil {
-		return 0, 0, err
-	}
-	query := inodes.newRecentQuery(overlay.Inode)
+	overlay := inodes.writes.GetBaseOverlay(handle.descriptor.ID())
+	query := inodes.newRecentQuery(handle.descriptor.ID())
 	query.Part = metareader.PartExtents
 	for {
 		query.Offset = min(offset, volume.MaxFileSize)
@@ -74,7 +71,7 @@ func (handle *Handle) findBoundary(ctx context.Context, offset uint64, isData bo
 		}
 		size = view.Attributes.GetSize()
 		// Any hole may count as data. That saves the scan of a dense file, and covers stores through a mapping.
-		if offset >= size || view.Attributes.GetAllocatedSize() == size || inodes.writeLeases.IsPinned(overlay.Inode) {
+		if offset >= size || view.Attributes.GetAllocatedSize() == size || inodes.writeLeases.IsPinned(handle.descriptor.ID()) {
 			if isData {
 				return offset, size, nil
 			}

@@ -63,7 +63,7 @@ func TestPacketsOfIdleClientAndOfSave(t *testing.T) {
 		t.Logf("%.1f packets per idle second, %.1f per save", idleCount, saveCount)
 		// Each of three nodes gets a heartbeat per second. The rest is for session renewals and keepalives.
 		require.Less(t, idleCount, 12.0)
-		// A lookup and a commit, each with its response.
-		require.Less(t, saveCount, 4.5)
+		// A lookup, the create, a write lease and the commit, each with its response.
+		require.Less(t, saveCount, 8.5)
 	})
 }

@@ -48,7 +48,7 @@ func TestCloseTakesOneTripAfterEarlierChunksAreStored(t *testing.T) {
 	})
 }
 
-func TestLockOfANewFileSharesTheTripOfItsCreate(t *testing.T) {
+func TestLockOfANewFileTakesOneTrip(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		west := connectClient(t, cluster, "west")
 		west.save("first", nil)

@@ -70,9 +70,6 @@ type NewInode struct {
 	Mode uint32
 	UID  uint32
 	GID  uint32
-	// Groups are the creator's supplementary groups. Create needs them only if another
-	// client takes the name first, to check the permission to open that file.
-	Groups []uint32
 	// Device is the device number of a character or block special file.
 	Device uint64
 }

@@ -22,7 +22,7 @@ func (inodes *InodeClient) UnlinkFiles(ctx context.Context, directory Inode, ent
 	session, sessionErr := inodes.getWritableSession()
 	writer := batchWriter{inodes: inodes, session: session, directory: volume.InodeID(directory)}
 	for index, entry := range entries {
-		name, err := inodes.commitName(ctx, directory, entry.Name)
+		name, err := inodes.prepareName(directory, entry.Name)
 		inode := volume.InodeID(entry.Inode)
 		switch {
 		case err != nil:

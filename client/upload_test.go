@@ -64,7 +64,7 @@ func TestCloseWaitsForChunksBesideItsCommit(t *testing.T) {
 			assert.NoError(t, west.WriteFile(t.Context(), "file", data, 0o644))
 			isClosed.Store(true)
 		})
-		waitUntil(t, "the commit is submitted", func() bool { return west.getMetric("kivo_client_commits_total") == 1 })
+		waitUntil(t, "the commit is submitted", func() bool { return west.getMetric("kivo_client_commits_total") == 2 })
 		time.Sleep(200 * time.Millisecond)
 		calls.Go(func() {
 			content, err := europe.ReadFile(t.Context(), "file")

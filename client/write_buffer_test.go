@@ -37,7 +37,7 @@ func TestSmallSaveDoesNotQueueBehindStreamsOfItsClient(t *testing.T) {
 			startTime := time.Now()
 			europe.save(fmt.Sprint("uploads/", index), generateData("small", chunkedSize))
 			t.Log(time.Since(startTime))
-			assert.Less(t, time.Since(startTime), europeRoundTrip*11/10)
+			assert.Less(t, time.Since(startTime), europeRoundTrip*21/10)
 		}
 	})
 }

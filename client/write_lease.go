@@ -16,12 +16,7 @@ type LeasePin struct{ pin *writelease.Pin }
 // another client needs the lease or it has expired. It must write the changes with [Handle.WritePinned] and release the pin.
 // No call on the file waits for the recall meanwhile. A pin that is taken during a recall is recalled at once.
 func (inodes *InodeClient) PinWriteLease(ctx context.Context, inode Inode, onRecall func()) (*LeasePin, error) {
-	// A buffered create could still be bound to an existing file, whose content the caller has not read.
-	committed, err := inodes.writes.CommitInode(ctx, volume.InodeID(inode))
-	if err != nil {
-		return nil, convertError(err)
-	}
-	lease, err := inodes.writes.AcquireLease(ctx, committed, writelease.ModeExclusive)
+	lease, err := inodes.writes.AcquireLease(ctx, volume.InodeID(inode), writelease.ModeExclusive)
 	if err != nil {
 		return nil, convertError(err)
 	}
@@ -29,7 +24,7 @@ func (inodes *InodeClient) PinWriteLease(ctx context.Context, inode Inode, onRec
 	return &LeasePin{lease.Pin(onRecall)}, nil
 }
 
-// Inode returns the pinned file, whose number differs from the requested one if its create was bound.
+// Inode returns the pinned file.
 func (pin *LeasePin) Inode() Inode { return Inode(pin.pin.Lease().Inode()) }
 
 // IsValid reports whether the lease has not expired, so that no other client has changed the file under the pin.

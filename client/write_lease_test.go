@@ -99,8 +99,8 @@ func TestCreateInAnOwnedDirectoryPrecedesLaterCalls(t *testing.T) {
 				writeAll(t, file, []byte("first"))
 				return file.Handle(), parent
 			}
-			first, parent := create(region + "-append")
-			second, _, err := other.Inodes().CreateOrBind(ctx, parent, "file", os.O_WRONLY|os.O_APPEND, client.NewInode{Mode: 0o644})
+			first, _ := create(region + "-append")
+			second, _, err := other.Inodes().Open(ctx, other.stat(region+"-append/file").Inode, os.O_WRONLY|os.O_APPEND)
 			require.NoError(t, err)
 			require.NoError(t, second.Append(ctx, []byte("second")))
 			require.NoError(t, second.Flush(ctx))
@@ -108,14 +108,15 @@ func TestCreateInAnOwnedDirectoryPrecedesLaterCalls(t *testing.T) {
 			require.NoError(t, first.Flush(ctx))
 			other.requireContent(region+"-append/file", []byte("firstsecond"))
 
-			_, parent = create(region + "-symlink")
+			first, parent := create(region + "-symlink")
 			_, err = other.Inodes().Symlink(ctx, parent, "file", "target", client.NewInode{})
 			require.ErrorIs(t, err, syscall.EEXIST)
+			require.NoError(t, first.Flush(ctx))
 		}
 	})
 }
 
-func TestOptimisticCreateUndoesNoLaterCall(t *testing.T) {
+func TestCreateUndoesNoLaterCall(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		europe, east, ctx := connectClient(t, cluster, "europe"), connectClient(t, cluster, "east"), t.Context()
 		create := func(name string) *client.File {
@@ -134,12 +135,11 @@ func TestOptimisticCreateUndoesNoLaterCall(t *testing.T) {
 		require.NoError(t, replaced.Close())
 		europe.requireContent("replaced", []byte("renamed"))
 
-		lost := create("exclusive")
-		winner := east.open("exclusive", os.O_WRONLY|os.O_CREATE|os.O_EXCL)
-		writeAll(t, winner, []byte("winner"))
+		winner := create("exclusive")
+		_, err = east.OpenFile(ctx, "exclusive", os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+		require.ErrorIs(t, err, syscall.EEXIST)
 		require.NoError(t, winner.Close())
-		require.Equal(t, syscall.EIO, client.GetErrno(lost.Close()))
-		east.requireContent("exclusive", []byte("winner"))
+		east.requireContent("exclusive", []byte("early"))
 	})
 }
 
@@ -294,24 +294,21 @@ func TestPinDelaysOtherWritersUntilItIsReleased(t *testing.T) {
 	})
 }
 
-func TestDelayedCreateUndoesNoLaterSave(t *testing.T) {
+func TestDelayedWriteOfANewFileUndoesNoLaterSave(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		europe, east := connectClient(t, cluster, "europe"), connectClient(t, cluster, "east")
-		otherShard := makeDirectoryInOtherShard(t, east)
-		for name, source := range map[string]string{"saved": "saved", "linked": "temporary", "linked-across": otherShard + "/temporary"} {
-			delayed := europe.open(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
-			writeAll(t, delayed, []byte("early"))
-			cluster.Partition(europe.host.Name)
-			time.Sleep(time.Second)
-			east.save(source, []byte("later"))
-			if source != name {
-				require.NoError(t, east.Link(t.Context(), source, name))
-			}
-			cluster.Heal("all")
-			require.Equal(t, syscall.EIO, client.GetErrno(delayed.Close()), name)
-			east.requireContent(name, []byte("later"))
-			time.Sleep(volume.SessionTerm)
+		delayed := europe.open("file", os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+		writeAll(t, delayed, []byte("early"))
+		cluster.Partition(europe.host.Name)
+		time.Sleep(time.Second)
+		for _, source := range []string{"temporary", makeDirectoryInOtherShard(t, east) + "/temporary"} {
+			east.save(source, []byte("linked"))
+			require.ErrorIs(t, east.Link(t.Context(), source, "file"), syscall.EEXIST)
 		}
+		east.save("file", []byte("later"))
+		cluster.Heal("all")
+		require.Equal(t, syscall.EIO, client.GetErrno(delayed.Close()))
+		east.requireContent("file", []byte("later"))
 	})
 }
 

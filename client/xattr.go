@@ -41,10 +41,7 @@ func (inodes *InodeClient) ListXattrs(ctx context.Context, inode Inode) ([]strin
 }
 
 func (inodes *InodeClient) getXattrs(ctx context.Context, inode volume.InodeID, isRecentEnoughForWriter bool) ([]*metapb.Xattr, error) {
-	overlay, err := inodes.writes.GetBaseOverlay(ctx, inode)
-	if err != nil {
-		return nil, err
-	}
+	overlay := inodes.writes.GetBaseOverlay(inode)
 	query := inodes.newCurrentQuery(inode)
 	if isRecentEnoughForWriter && overlay.HasWriter {
 		query = inodes.newRecentQuery(inode)
@@ -84,10 +81,7 @@ func (inodes *InodeClient) changeXattr(ctx context.Context, inode Inode, change 
 			return convertError(err)
 		}
 	}
-	id, err := inodes.writes.CommitInode(ctx, volume.InodeID(inode))
-	if err != nil {
-		return convertError(err)
-	}
+	id := volume.InodeID(inode)
 	change.Inode, change.Caller = uint64(id), txn.GetCaller(ctx)
 	return runMutation(ctx, func(ctx context.Context) error {
 		session, err := inodes.getWritableSession()

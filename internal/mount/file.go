@@ -22,24 +22,6 @@ func (handler *handler) getOpenFile(number uint64) (*openFile, *client.Handle, e
 	return file, handle, err
 }
 
-func (handler *handler) Create(_ <-chan struct{}, input *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
-	flags := int(input.Flags) & openFlagsMask
-	initial := getNewInode(&input.InHeader, input.Mode)
-	if input.Uid != 0 && flags&syscall.O_EXCL == 0 {
-		initial.Groups = handler.getVolumeGroups(input.Pid, readThreadStatus(input.Pid))
-	}
-	var handle *client.Handle
-	var entry client.Entry
-	status := handler.createEntry(&input.InHeader, name, &out.EntryOut, func(directory client.Inode) (_ client.Entry, err error) {
-		handle, entry, err = handler.inodes.CreateOrBind(handler.ctx, directory, name, flags, initial)
-		return entry, err
-	})
-	if !status.Ok() {
-		return status
-	}
-	return handler.registerFile(handle, entry.Inode, &entry.Attributes, flags, true, &out.OpenOut)
-}
-
 func (handler *handler) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	inode := handler.cache.getIdentity(input.NodeId)
 	flags := int(input.Flags) & openFlagsMask &^ syscall.O_EXCL
@@ -80,7 +62,7 @@ func (handler *handler) registerFile(handle *client.Handle, inode client.Inode, 
 		handle.Release()
 		return getStatus(err)
 	}
-	file.slot.IsDirty.Store(isCreated && flags&syscall.O_EXCL == 0 || !isCreated && flags&syscall.O_TRUNC != 0)
+	file.slot.IsDirty.Store(!isCreated && flags&syscall.O_TRUNC != 0)
 	file.hasClearedCapabilities.Store(isCreated)
 	out.Fh = file.number
 	out.OpenFlags = handler.cache.pages.openFile(&handler.reply, file, attributes, isCreated)

@@ -25,7 +25,7 @@ var (
 // openFile is a FUSE file handle. Its number is its index in the handle table plus one.
 type openFile struct {
 	number uint64
-	// inode is the kernel's identity of the file: possibly an alias, or the first number of a bound create.
+	// inode is the kernel's identity of the file, possibly an alias.
 	inode client.Inode
 	flags int
 	slot  *supervisor.Slot

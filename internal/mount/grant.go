@@ -56,8 +56,7 @@ func (reply *reply) clearGrants() {
 	reply.granted.Names, reply.granted.Inodes = reply.granted.Names[:0], reply.granted.Inodes[:0]
 }
 
-// isLeasedAs reports whether invalidations of attributes will name inode. They do
-// not for an alias, or for the first number of a create that was bound to an existing file.
+// isLeasedAs reports whether invalidations of attributes will name inode. They do not for an alias.
 func isLeasedAs(inode client.Inode, attributes *client.Attributes) bool {
 	return attributes.Inode == inode && !attributes.ValidUntil.IsZero()
 }

@@ -108,6 +108,5 @@ func (fileSystem *fileSystem) markInheritedLosses() {
 }
 
 func (fileSystem *fileSystem) isSettled(file *openFile) bool {
-	// The two numbers differ if a create was bound to an existing file.
-	return fileSystem.inodes.IsSettled(file.inode) && fileSystem.inodes.IsSettled(fileSystem.getFileInode(file))
+	return fileSystem.inodes.IsSettled(fileSystem.getFileInode(file))
 }

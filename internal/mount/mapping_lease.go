@@ -230,8 +230,8 @@ func (mapping *mappingState) wakeWaitersLocked(lease *mappingLease, err error) {
 	mapping.waiters = nil
 }
 
-// evictOtherIdentity precedes an access to the content of inode through identity. An alias, and the
-// first number of a bound create, have a page cache of their own, which is treated like another mount's.
+// evictOtherIdentity precedes an access to the content of inode through identity.
+// An alias has a page cache of its own, which is treated like another mount's.
 func (cache *mappingCache) evictOtherIdentity(inode, identity client.Inode) {
 	cache.mu.Lock()
 	lease := cache.leases[inode]

@@ -65,17 +65,13 @@ func (replica *Replica) getLockEnrollment(session volume.SessionID, scope volume
 	return replica.state.Delegations.GetEnrollmentIndex(session, replica.Region)
 }
 
-// coverLocks makes granted cover locks if that is possible now. asked is nil for the lease of a lookup.
+// coverLocks makes granted cover locks if that is possible now. asked has a LockKind.
 func (replica *Replica) coverLocks(granted *lease.WriteLease, asked *metapb.AcquireWriteLease, now time.Time) {
 	// A request may have waited beyond the region lease, and the previous holder may have claimed the file through another replica.
 	if replica.state == nil || !replica.hasLease(now) {
 		return
 	}
-	// No session can lock a file that does not exist, or another one of its name.
-	scope, isUnlocked := granted.Key.Inode, granted.Key.Kind == volume.KindName && granted.Right == lease.ModeExclusive
-	if asked != nil && asked.LockKind != nil {
-		scope, isUnlocked = replica.findUnlockedScope(asked)
-	}
+	scope, isUnlocked := replica.findUnlockedScope(asked)
 	if !isUnlocked {
 		return
 	}
@@ -83,13 +79,11 @@ func (replica *Replica) coverLocks(granted *lease.WriteLease, asked *metapb.Acqu
 		return
 	}
 	granted.LockScope = scope
-	if granted.Key.Kind == volume.KindInode {
-		replica.locks.useTimes[scope] = now
-	}
+	replica.locks.useTimes[scope] = now
 }
 
 // endObsoleteLeases ends the leases of fenced sessions. One with locks lasts as long as its enrollment, and is an
-// ordinary lease afterwards: the client may have got it for a create while the withdrawal was in flight.
+// ordinary lease afterwards: the client may have got it while the withdrawal was in flight.
 func (replica *Replica) endObsoleteLeases(now time.Time) {
 	replica.writeLeases.EndIf(func(granted *lease.WriteLease) bool {
 		if granted.LockEnrollment != replica.state.Delegations.GetEnrollmentIndex(granted.GetSession(), replica.Region) {

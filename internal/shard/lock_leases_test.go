@@ -40,15 +40,15 @@ func (sim *simulation) delegateDirectory(t *testing.T) (directory, file uint64, 
 
 func TestWithdrawalKeepsTheWriteLeaseThatItsClientStillUses(t *testing.T) {
 	runSimulation(t, func(t *testing.T, sim *simulation) {
-		directory, _, creator, other := sim.delegateDirectory(t)
-		held := creator.execute(newWriteLeaseRequest(directory, "new")).response.WriteLease
+		_, file, holder, other := sim.delegateDirectory(t)
+		held := holder.execute(newLockLeaseRequest(file)).response.WriteLease
 		require.NotZero(t, held.LockEnrollment)
-		creator.executeLock(&metapb.LockOperation{IsWithdrawal: true})
+		holder.executeLock(&metapb.LockOperation{IsWithdrawal: true})
 
-		acquired := other.startRequest(newWriteLeaseRequest(directory, "new"))
+		acquired := other.startRequest(newWriteLeaseRequest(file, ""))
 		sim.advanceTime(6 * oneWayDelay)
 		require.Nil(t, acquired.response, "two sessions have the exclusive lease")
-		creator.attachment.Acknowledge([]uint64{held.Id})
+		holder.attachment.Acknowledge([]uint64{held.Id})
 		require.NotZero(t, sim.awaitResponse(acquired).WriteLease.Id)
 	})
 }

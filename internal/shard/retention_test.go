@@ -284,7 +284,7 @@ func TestRetentionLeavesWriteLeasesAndLocksLocal(t *testing.T) {
 			for _, request := range []*metapb.Request{newWriteLeaseRequest(f.directory, "new"), newLockLeaseRequest(locked)} {
 				granted := f.writer.execute(request)
 				require.Zero(t, granted.duration)
-				require.NotZero(t, granted.response.WriteLease.LockEnrollment)
+				require.Equal(t, request.GetAcquireWriteLease().LockKind != nil, granted.response.WriteLease.LockEnrollment != 0)
 				f.writer.attachment.Acknowledge([]uint64{granted.response.WriteLease.Id})
 			}
 			f.advanceTime(oneWayDelay)

@@ -85,12 +85,13 @@ func (replica *Replica) newWriteRequest(current *call, key volume.Key, mode meta
 			if key.Kind == volume.KindName {
 				message.IsNameExclusive, message.IsNamePresent = granted.Right == lease.ModeExclusive, replica.mayHaveName(key)
 			}
-			if !message.IsNamePresent {
+			isForLock := asked != nil && asked.LockKind != nil
+			if isForLock {
 				replica.coverLocks(granted, asked, now)
 				message.LockEnrollment = granted.LockEnrollment
 			}
-			// The create of a present name commits before it returns, and a lock that goes to the log takes its lease afterwards.
-			if message.IsNamePresent || asked != nil && asked.LockKind != nil && granted.LockEnrollment == 0 {
+			// The create of a present name is likely to fail, and a lock that goes to the log takes its lease afterwards.
+			if message.IsNamePresent || isForLock && granted.LockEnrollment == 0 {
 				message.Id, granted.IsTransient = 0, true
 			}
 			deliver(message)
@@ -102,7 +103,7 @@ func (replica *Replica) newWriteRequest(current *call, key volume.Key, mode meta
 	}
 }
 
-// mayHaveName is true while a snapshot is installed, because only the create of an absent name may be buffered.
+// mayHaveName is true while a snapshot is installed, because only the lease of an absent name may pass to a new file.
 func (replica *Replica) mayHaveName(name volume.Key) bool {
 	if replica.state == nil {
 		return true

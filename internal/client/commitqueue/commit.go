@@ -32,10 +32,6 @@ const (
 	Rejected
 	// Retrying was rolled back or rejected, and is about to become Sealed again.
 	Retrying
-	// Conflicted holds a create whose name belongs to a file that its shard cannot bind it to.
-	Conflicted
-	// Relocating waits until the chunks of all commits are copied to the shard of that file.
-	Relocating
 	// Failed will finish with its error.
 	Failed
 	// Finished has left the queue.
@@ -105,7 +101,7 @@ func (commit *Commit) Seal() {
 // StartUpload reports a new chunk. The commit must not be submitted.
 func (commit *Commit) StartUpload(upload Upload) { commit.uploads = append(commit.uploads, upload) }
 
-// EndUpload reports the outcome of an upload that has started since the last Repeat or Relocate.
+// EndUpload reports the outcome of an upload that has started since the last Repeat.
 //
 // A failure does not decide a submitted commit: one store may have the chunk, and recovery then confirms it.
 func (commit *Commit) EndUpload(upload Upload, err error) {

@@ -41,8 +41,6 @@ const (
 	ConfirmIrrevocably
 	// Repeat abandons the uploads of the commit and stores all its data again, as new chunks.
 	Repeat
-	// Relocate seals all commits, abandons their uploads and stores their data in another shard. See EndRelocation.
-	Relocate
 	// Finish reports that the commit has left the queue.
 	Finish
 )
@@ -66,12 +64,6 @@ func (queue *Queue[T]) Commits() []T { return queue.items }
 // Append adds a new commit. No other may be Unsealed.
 func (queue *Queue[T]) Append(added T) { queue.items = append(queue.items, added) }
 
-// Prepend seals a new commit and puts it before all others. None of them may be waiting for the shard.
-func (queue *Queue[T]) Prepend(added T) {
-	added.getCommit().Seal()
-	queue.items = slices.Insert(queue.items, 0, added)
-}
-
 // Await reports that a caller waits for all commits.
 func (queue *Queue[T]) Await() {
 	for _, item := range queue.items {
@@ -90,25 +82,6 @@ func (queue *Queue[T]) Answer(answered T, err error) {
 	for _, item := range queue.items[index:] {
 		if commit := item.getCommit(); commit.state == Submitted {
 			commit.state, commit.err = Rejected, err
-		}
-	}
-}
-
-// AnswerConflict replaces Answer for the first commit if its create must be relocated.
-func (queue *Queue[T]) AnswerConflict() { queue.items[0].getCommit().state = Conflicted }
-
-// EndRelocation reports the outcome of a Relocate action. It has no effect after Abort.
-func (queue *Queue[T]) EndRelocation(first T, err error) {
-	if first.getCommit().state != Relocating {
-		return
-	}
-	if err != nil {
-		queue.Abort(err)
-		return
-	}
-	for _, item := range queue.items {
-		if commit := item.getCommit(); commit.state != Failed {
-			commit.state, commit.err, commit.uploads, commit.attempt = Sealed, nil, nil, attempt{}
 		}
 	}
 }
@@ -161,8 +134,6 @@ func (queue *Queue[T]) decideFirst(now time.Time) Action[T] {
 		return startAction(Confirm, Confirming)
 	case Durable:
 		return queue.finishFirst(nil)
-	case Conflicted:
-		return startAction(Relocate, Relocating)
 	case RolledBack, Rejected, Failed:
 		return queue.handleVoidFirst()
 	default:

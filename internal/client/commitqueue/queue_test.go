@@ -75,7 +75,7 @@ func (s *script) requireActions(expected ...string) {
 	verbs := map[commitqueue.ActionKind]string{
 		commitqueue.Submit: "submit", commitqueue.AwaitRecovery: "await recovery", commitqueue.Confirm: "confirm",
 		commitqueue.ConfirmIrrevocably: "irrevocably confirm",
-		commitqueue.Repeat:             "repeat", commitqueue.Relocate: "relocate", commitqueue.Finish: "finish",
+		commitqueue.Repeat:             "repeat", commitqueue.Finish: "finish",
 	}
 	var actual []string
 	for action := s.queue.Next(s.now); action.Kind != commitqueue.None; action = s.queue.Next(s.now) {
@@ -217,38 +217,6 @@ func TestFailures(t *testing.T) {
 			s.addAtomic("chmod")
 			s.queue.Abort(errEnded)
 			s.requireActions("finish a: ended", "finish chmod: ended")
-		},
-	})
-}
-
-func TestRelocation(t *testing.T) {
-	startRelocation := func(s *script) *namedCommit {
-		first := s.startUnconfirmed()
-		s.addBuffered("b")
-		s.requireActions("submit b after a")
-		s.answer("b", syscall.EEXIST)
-		s.queue.AnswerConflict()
-		s.requireActions("relocate a")
-		return first
-	}
-	runScripts(t, map[string]func(*script){
-		"all commits are submitted again": func(s *script) {
-			s.queue.EndRelocation(startRelocation(s), nil)
-			s.requireActions("submit a", "submit b after a")
-			s.answer("a", nil)
-			s.requireActions("finish a")
-		},
-		"all commits fail without a target": func(s *script) {
-			s.queue.EndRelocation(startRelocation(s), errDenied)
-			s.requireActions("finish a: denied", "finish b: denied")
-		},
-		"its late end does not affect the commits of a later session": func(s *script) {
-			first := startRelocation(s)
-			s.queue.Abort(errEnded)
-			s.requireActions("finish a: ended", "finish b: ended")
-			s.addBuffered("c")
-			s.queue.EndRelocation(first, errEnded)
-			s.requireActions("submit c")
 		},
 	})
 }

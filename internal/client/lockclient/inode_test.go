@@ -40,23 +40,16 @@ func TestMappingLockIsSharedByTheHandlesOfOneClient(t *testing.T) {
 	})
 }
 
-func TestFileWhoseCreateWasLostCannotBeLocked(t *testing.T) {
+func TestCreatorThatWasCutOffMeetsTheLockOnItsFile(t *testing.T) {
 	testcluster.Run(t, testcluster.Options{ShardCount: 1}, func(t *testing.T, cluster *testcluster.Cluster) {
-		loser, winner := connect(t, cluster, "west"), connect(t, cluster, "europe")
-		require.NoError(t, loser.WriteFile(t.Context(), "other", nil, 0o644))
-		lost := loser.open(t, "lock").Handle()
-		cluster.Partition(loser.host.Name)
-		winner.openLocked(t, "lock")
+		creator, holder := connect(t, cluster, "west"), connect(t, cluster, "europe")
+		require.NoError(t, creator.WriteFile(t.Context(), "other", nil, 0o644))
+		created := creator.open(t, "lock").Handle()
+		cluster.Partition(creator.host.Name)
+		require.Equal(t, created.Inode(), holder.openLocked(t, "lock").Handle().Inode())
 		time.Sleep(2 * volume.SessionTerm)
 		cluster.Heal("all")
-		loser.waitForSecondSession(t)
-
-		record := client.Lock{Kind: client.LockKindRecord, Owner: 1, Mode: client.LockModeExclusive, End: client.LockToEnd}
-		for _, lock := range []client.Lock{exclusiveLock, record} {
-			require.Equal(t, syscall.EIO, client.GetErrno(lost.SetLock(t.Context(), lock, true)))
-			_, err := lost.GetLock(t.Context(), lock)
-			require.Equal(t, syscall.EIO, client.GetErrno(err))
-		}
-		require.Equal(t, syscall.EIO, client.GetErrno(lost.LockMapping(t.Context())))
+		creator.waitForSecondSession(t)
+		require.Equal(t, syscall.EAGAIN, client.GetErrno(created.SetLock(t.Context(), exclusiveLock, false)))
 	})
 }

@@ -21,39 +21,9 @@ type localGrant struct {
 	enrollment *enrollment
 	// ownedTime is since when the table has had owners, and endTime since when it grants nothing. Either may be zero.
 	ownedTime, endTime time.Time
-	// isPending is set while the grant cannot end, because its create, its claim or its loss is unfinished.
+	// isPending is set while the grant cannot end, because its claim or its loss is unfinished.
 	isPending    bool
 	isCommitting bool
-}
-
-// AdoptCreateLease lets the manager grant the locks of a new file under one use of the lease of its create, which it
-// takes in any case. waitForCreate reports whether the file got its name. The result is false if the log must grant them.
-func (manager *Manager) AdoptCreateLease(session Session, target Target, lease *writelease.Lease, waitForCreate func() bool) bool {
-	manager.mu.Lock()
-	defer manager.mu.Unlock()
-	if known := manager.mu.tables[target]; known != nil || session != manager.mu.session || session != Session(lease.Session()) {
-		lease.Release()
-		return known != nil && known.grant != nil
-	}
-	table, err := manager.ensureTableLocked(target)
-	if err != nil {
-		lease.Release()
-		return false
-	}
-	defer manager.reconcileLocked(table)
-	if !manager.startGrantLocked(table, lease) {
-		return false
-	}
-	grant := table.grant
-	grant.isPending = true
-	go func() {
-		if waitForCreate() {
-			manager.updateGrant(table, grant, func() { grant.isPending = false })
-		} else {
-			manager.loseGrant(table, grant)
-		}
-	}()
-	return true
 }
 
 // IsLeased reports whether the locks of target come from a valid exclusive lease, so that no other client has buffered changes of the file.

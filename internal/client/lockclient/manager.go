@@ -168,12 +168,6 @@ func (manager *Manager) FindConflict(ctx context.Context, session Session, targe
 	return Conflict{}, false, err
 }
 
-// Prefetch asks the log for the range without waiting, so that a following Acquire may need no round trip.
-func (manager *Manager) Prefetch(session Session, target Target, owner Owner, bytes lockrange.Range) {
-	// Acquire reports the same failure.
-	_, _ = manager.addRequest(session, target, &request{owner: owner, target: bytes, isTest: true})
-}
-
 func (manager *Manager) runRequest(ctx context.Context, session Session, target Target, request *request) (Conflict, error) {
 	table, err := manager.addRequest(session, target, request)
 	if err != nil {
@@ -282,12 +276,6 @@ func (manager *Manager) ReleaseDescriptor(inode volume.InodeID, descriptor any) 
 		}
 		manager.reconcileLocked(table)
 	})
-}
-
-// HasOwners reports whether any process holds or has lost a lock on inode.
-func (manager *Manager) HasOwners(inode volume.InodeID) (isFound bool) {
-	manager.visitTables(inode, func(table *table) { isFound = isFound || len(table.owners) > 0 })
-	return isFound
 }
 
 // HasDescriptor reports whether ReleaseDescriptor would release a lock of one of kinds.

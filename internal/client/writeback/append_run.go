@@ -41,7 +41,7 @@ type appendRun struct {
 
 // isAppendOnly reports whether the commit would also be valid under an append lease.
 func (owner *commit) isAppendOnly() bool {
-	return owner.batch.HasAppends() && !owner.isOverwriting && owner.create == nil
+	return owner.batch.HasAppends() && !owner.isOverwriting
 }
 
 // selectLeaseMode returns the mode to acquire for a change that needs mode.

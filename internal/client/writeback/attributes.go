@@ -80,5 +80,5 @@ func (table *Table) SetRedundantAttributes(ctx context.Context, inode volume.Ino
 
 // isRedundant reports whether owner holds only changes of SetRedundantAttributes.
 func (owner *commit) isRedundant() bool {
-	return !owner.IsBuffered && !owner.isAtomic && owner.create == nil
+	return !owner.IsBuffered && !owner.isAtomic
 }

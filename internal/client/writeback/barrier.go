@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/client/commitqueue"
-	"github.com/kivane/kivo/internal/volume"
 )
 
 // CommitBefore waits, in all files, for the commits whose first change was made no later than cutoff.
@@ -36,10 +35,4 @@ func (file *File) startSyncBefore(cutoff time.Time) *commit {
 		return candidate
 	}
 	return nil
-}
-
-// StartCreate submits a buffered create of inode without waiting. It reports whether the create is unfinished.
-func (table *Table) StartCreate(inode volume.InodeID) bool {
-	file := table.findFile(inode)
-	return file != nil && file.startCreate() != nil
 }

@@ -98,8 +98,6 @@ func (file *File) advanceLocked() {
 			file.confirmLocked(action)
 		case commitqueue.Repeat:
 			file.repeatLocked(action.Commit)
-		case commitqueue.Relocate:
-			file.startRelocationLocked(action.Commit)
 		case commitqueue.Finish:
 			if action.Err != nil && action.Commit.IsBuffered && file.loss.Load() == knownLoss {
 				file.recordLossLocked(action.Commit, action.Err)
@@ -120,9 +118,7 @@ func (file *File) abortSessionLocked(session *router.Session) {
 // repeatLocked prepares a commit that may have been rolled back for another submission.
 func (file *File) repeatLocked(repeated *commit) {
 	file.table.metrics.repeats.Inc()
-	// A rollback keeps the name.
 	file.committedIndex = max(file.committedIndex, repeated.appliedIndex)
-	file.endCreateLocked(repeated)
 	repeated.cancelUploads()
 	packs := repeated.packs
 	repeated.packs, repeated.retainedPacks = nil, nil
@@ -138,7 +134,6 @@ func (file *File) finishLocked(finished *commit, err error) {
 	file.recordAppendsLocked(finished, err)
 	file.endUnsealedLocked(finished)
 	finished.cancelUploads()
-	file.endCreateLocked(finished)
 	finished.setLease(nil)
 	file.table.budget.release(finished.reservedSize)
 	if file.getFirstLocked() == nil {
@@ -147,18 +142,6 @@ func (file *File) finishLocked(finished *commit, err error) {
 	file.table.releaseFile(file)
 	finished.err = err
 	close(finished.done)
-}
-
-// endCreateLocked makes lookups and reads use the committed state, if owner holds the file's create.
-func (file *File) endCreateLocked(owner *commit) {
-	if owner.create != nil {
-		file.table.removePendingName(getNameKey(owner.create), file)
-		file.initial, owner.create = nil, nil
-		if owner.lease != nil && owner.lease.GetLockEnrollment() != 0 {
-			// Such a lease outlives a silent holder, so a file that stays open takes an ordinary one.
-			file.table.config.Leases.Return(file.id)
-		}
-	}
 }
 
 func getNameKey(create *metapb.Create) volume.Key {

@@ -16,7 +16,7 @@ const lateAnswerDelay = 5 * time.Millisecond
 // awaitRecoveryLocked sends an empty Write without a predecessor, which applies only after recovery has
 // decided undecided. A ConfirmUpload that follows it changes nothing, and reports that decision.
 func (file *File) awaitRecoveryLocked(undecided *commit) {
-	operation := newWriteOperation(&metapb.Write{Inode: uint64(file.getInode())})
+	operation := newWriteOperation(&metapb.Write{Inode: uint64(file.id)})
 	if err := file.submitRequest(undecided, operation, undecided.EndRecovery); err != nil {
 		undecided.EndRecovery(err)
 	}
@@ -35,7 +35,7 @@ func (file *File) watchAnswerLocked(stored *commit) {
 func (file *File) confirmLocked(action commitqueue.Action[*commit]) {
 	confirmed, isIrrevocable := action.Commit, action.Kind == commitqueue.ConfirmIrrevocably
 	operation := metapb.NewOperation(&metapb.NamespaceOperation{Kind: &metapb.NamespaceOperation_ConfirmUpload{
-		ConfirmUpload: &metapb.ConfirmUpload{Inode: uint64(file.getInode()), Sequence: confirmed.Sequence(), IsIrrevocable: isIrrevocable},
+		ConfirmUpload: &metapb.ConfirmUpload{Inode: uint64(file.id), Sequence: confirmed.Sequence(), IsIrrevocable: isIrrevocable},
 	}})
 	operation.Predecessor = action.Predecessor
 	reportOutcome := func(err error) {
@@ -60,7 +60,7 @@ func (file *File) confirmLocked(action commitqueue.Action[*commit]) {
 func (file *File) submitRequest(owner *commit, operation *metapb.Operation, reportOutcome func(error)) error {
 	metadata := file.table.config.Metadata
 	stamp := metadata.Cache().NewStamp()
-	_, err := owner.session.Submit(file.getInode().Shard(), operation, func(reply router.Reply) {
+	_, err := owner.session.Submit(file.id.Shard(), operation, func(reply router.Reply) {
 		metadata.InstallResult(reply, stamp)
 		file.mu.Lock()
 		defer file.mu.Unlock()

@@ -14,26 +14,15 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-const (
-	// createDelay and dataDelay bound how long a create and other changes stay unsealed. A save that
-	// exceeds createDelay costs a second commit, so a shorter one adds load just when the host is slow.
-	createDelay = 100 * time.Millisecond
-	dataDelay   = time.Second
-	// optimisticCreateDelay replaces createDelay if other regions may take the name meanwhile. It keeps
-	// the time in which they can do so unnoticed within the round trip of a change in a shared directory.
-	optimisticCreateDelay = 25 * time.Millisecond
-)
+// dataDelay bounds how long changes stay unsealed.
+const dataDelay = time.Second
 
 // File holds the unfinished changes of one inode, of any type.
 type File struct {
 	table *Table
 	id    volume.InodeID
-	// referenceCount counts descriptors, commits, calls in progress and bindings. Table.mu guards it.
+	// referenceCount counts descriptors, commits and calls in progress. Table.mu guards it.
 	referenceCount int
-	// resolveTarget is set if the file was created through this File.
-	resolveTarget TargetResolver
-	// binding is set once, if the create met an existing file. The File then accepts no changes.
-	binding atomic.Pointer[binding]
 	// loss is replaced each time that buffered changes are discarded.
 	loss atomic.Pointer[loss]
 	// sharedChangeCount counts the buffered changes that may stem from any descriptor.
@@ -44,33 +33,13 @@ type File struct {
 	mu sync.Mutex
 	// queue holds the commits, which are of one session. Only the last may be unsealed.
 	queue commitqueue.Queue[*commit]
-	// initial holds the attributes of a file whose create is unanswered.
-	initial *metapb.Attributes
 	// committedIndex is the log index of the last finished commit.
 	committedIndex uint64
-	// conflictingEntry is set once the create has met an entry.
-	conflictingEntry *metapb.DirectoryEntry
-	// relocationToken, if not 0, replaces the token of the relocated commits' lease.
-	relocationToken uint64
 	// openCount counts descriptors whose inode was validated, and writerCount those that may write.
 	openCount, writerCount int
 	run                    appendRun
 	// requiredRunTime, if not 0, replaces minRunTime.
 	requiredRunTime time.Duration
-}
-
-// binding holds a reference to the existing file that a create was bound to.
-type binding struct {
-	target *File
-	// knownLoss is the target's loss at the time of binding.
-	knownLoss *loss
-}
-
-func (binding *binding) getTarget() *File {
-	if binding == nil {
-		return nil
-	}
-	return binding.target
 }
 
 // change describes one call that modifies a File.
@@ -100,41 +69,23 @@ func (requested *change) fits(unsealed *commit, lease *writelease.Lease) bool {
 		(requested.isAccepted == nil || requested.isAccepted(&unsealed.batch))
 }
 
-// resolve returns the File that takes the changes of file's inode number. After a binding, it waits for file's own commits.
-func (file *File) resolve(ctx context.Context) (*File, error) {
-	target := file.binding.Load().getTarget()
-	if target == nil {
-		return file, nil
-	}
-	return target, file.startSync().waitForEnd(ctx)
-}
-
 // applyChange adds requested to the unsealed commit of inode, and returns that commit. It waits while the buffer is full.
 func (table *Table) applyChange(ctx context.Context, inode volume.InodeID, requested change) (*commit, error) {
 	requested.addSideEffects(ctx)
 	file := table.acquireFile(inode)
 	defer table.releaseFile(file)
-	for {
-		target, err := file.resolve(ctx)
-		if err != nil {
-			return nil, err
-		}
-		// A truncation clears the mark of a loss, and so must not overtake it.
-		if err := table.config.Marks.Commit(ctx, target.id); err != nil {
-			return nil, err
-		}
-		if changed, err := target.tryLeasedChange(ctx, requested); changed != nil || err != nil {
-			return changed, err
-		}
+	// A truncation clears the mark of a loss, and so must not overtake it.
+	if err := table.config.Marks.Commit(ctx, inode); err != nil {
+		return nil, err
 	}
+	return file.tryLeasedChange(ctx, requested)
 }
 
 // tryLeasedChange is tryChange with the lease and the budget that requested needs.
 func (file *File) tryLeasedChange(ctx context.Context, requested change) (changed *commit, err error) {
 	lease := requested.pinned
-	// A pin on a create that was bound to another file does not cover that file.
-	if !requested.isLeaseUnneeded && (lease == nil || lease.Inode() != file.id) {
-		if lease, err = file.acquireLease(ctx, file.selectLeaseMode(requested.mode)); lease == nil {
+	if !requested.isLeaseUnneeded && lease == nil {
+		if lease, err = file.table.config.Leases.Acquire(ctx, file.id, file.selectLeaseMode(requested.mode)); err != nil {
 			return nil, err
 		}
 		defer lease.Release()
@@ -148,13 +99,10 @@ func (file *File) tryLeasedChange(ctx context.Context, requested change) (change
 	return changed, err
 }
 
-// tryChange returns no commit and no error if file has just been bound.
+// tryChange adds requested to the unsealed commit, and returns the part of the budget that it used.
 func (file *File) tryChange(requested change, lease *writelease.Lease) (changed *commit, usedSize int64, err error) {
 	file.mu.Lock()
 	defer file.mu.Unlock()
-	if file.binding.Load() != nil {
-		return nil, 0, nil
-	}
 	session, err := file.table.config.GetSession()
 	if err != nil {
 		return nil, 0, err
@@ -175,7 +123,7 @@ func (file *File) tryChange(requested change, lease *writelease.Lease) (changed 
 		}
 	}
 	if changed == nil {
-		changed, usedSize = file.addCommitLocked(session, dataDelay), file.table.commitOverhead
+		changed, usedSize = file.addCommitLocked(session), file.table.commitOverhead
 	}
 	if lease != nil {
 		if changed.lease == nil {
@@ -222,9 +170,9 @@ func (file *File) addUnsealedSizeLocked(unsealed *commit, size int64) {
 	file.table.unsealedSize.Add(size)
 }
 
-func (file *File) addCommitLocked(session *router.Session, delay time.Duration) *commit {
+func (file *File) addCommitLocked(session *router.Session) *commit {
 	added := file.newCommit(session)
-	added.timer = time.AfterFunc(delay, func() { file.handleTimer(added) })
+	added.timer = time.AfterFunc(dataDelay, func() { file.handleTimer(added) })
 	if file.getFirstLocked() == nil {
 		file.table.setDirty(file, true)
 	}
@@ -232,30 +180,13 @@ func (file *File) addCommitLocked(session *router.Session, delay time.Duration) 
 	return added
 }
 
-// handleTimer seals expired. If that holds a create, only the create is committed
-// now, so that a truncate and the data that follows it still commit together.
+// handleTimer seals expired, unless it is sealed already.
 func (file *File) handleTimer(expired *commit) {
 	file.mu.Lock()
 	defer file.mu.Unlock()
-	if expired != file.getUnsealedLocked() {
-		return
-	}
-	if expired.create == nil {
+	if expired == file.getUnsealedLocked() {
 		file.sealLocked()
-		return
 	}
-	file.splitCreateLocked(expired)
-	expired.timer.Reset(dataDelay - createDelay)
-	file.advanceLocked()
-}
-
-// splitCreateLocked moves the create of owner, which is not submitted, to a commit of its own.
-func (file *File) splitCreateLocked(owner *commit) {
-	first := file.newCommit(owner.session)
-	first.create, first.startTime, first.IsBuffered = owner.create, owner.startTime, true
-	first.setLease(owner.lease)
-	owner.create = nil
-	file.queue.Prepend(first)
 }
 
 // getFirstLocked returns the oldest commit, or nil.
@@ -325,20 +256,6 @@ func (file *File) startSyncLocked() *commit {
 	return last
 }
 
-// startCreate returns the sealed commit of an unanswered create, or nil.
-func (file *File) startCreate() *commit {
-	file.mu.Lock()
-	defer file.mu.Unlock()
-	first := file.getFirstLocked()
-	if first == nil || first.create == nil {
-		return nil
-	}
-	if first.State() == commitqueue.Unsealed {
-		file.startSyncLocked()
-	}
-	return first
-}
-
 // pendingSync is a sync that has started.
 type pendingSync struct {
 	file      *File
@@ -361,11 +278,5 @@ func (pending pendingSync) wait(ctx context.Context) error {
 	return pending.file.getLossSince(pending.knownLoss).getError()
 }
 
-// sync waits for the changes made so far, through this inode number and through the one it was bound to.
-func (file *File) sync(ctx context.Context) error {
-	target := file.binding.Load().getTarget()
-	if err := file.newPendingSync().wait(ctx); err != nil || target == nil {
-		return err
-	}
-	return target.newPendingSync().wait(ctx)
-}
+// sync waits for the changes made so far.
+func (file *File) sync(ctx context.Context) error { return file.newPendingSync().wait(ctx) }

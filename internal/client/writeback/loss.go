@@ -1,7 +1,5 @@
 package writeback
 
-import "errors"
-
 // loss is one event in which buffered changes of a file were discarded.
 type loss struct {
 	err error
@@ -18,15 +16,11 @@ func (lost *loss) getError() error {
 
 // recordLossLocked runs before lost finishes, so that whoever waits for that commit finds the loss and its mark.
 func (file *File) recordLossLocked(lost *commit, err error) {
-	table, inode := file.table, file.getInode()
-	file.loss.Store(&loss{err: err, isTransient: isNoSpace(err) && lost.create == nil})
+	table, inode := file.table, file.id
+	file.loss.Store(&loss{err: err, isTransient: isNoSpace(err)})
 	table.metrics.losses.Inc()
 	table.config.Logger.Error("buffered changes of a file were lost; its fsync, close, rename and link fail", "inode", file.id, "error", err)
 	table.config.OnDiverged(file.id)
-	// Such a create was superseded: the name belongs to another file, which has lost nothing.
-	if lost.create != nil && errors.Is(err, errLeaseExpired) {
-		return
-	}
 	table.config.Marks.Add(inode)
 	// Another client's rename waits for the lease, and must then find the mark.
 	if lease := lost.lease; lease != nil {
@@ -47,11 +41,7 @@ func (file *File) getLossSince(known *loss) *loss {
 }
 
 func (descriptor *Descriptor) getLoss() *loss {
-	lost := descriptor.file.getLossSince(descriptor.knownLoss)
-	if binding := descriptor.file.binding.Load(); lost == nil && binding != nil {
-		return binding.target.getLossSince(binding.knownLoss)
-	}
-	return lost
+	return descriptor.file.getLossSince(descriptor.knownLoss)
 }
 
 // Err returns the cause if buffered changes of the file were lost since the open. No call clears it, because
@@ -81,9 +71,5 @@ func (file *File) countChange(made *change) {
 
 // getChangeCount rises with each buffered change that the descriptor may have made.
 func (descriptor *Descriptor) getChangeCount() uint64 {
-	count := descriptor.changeCount.Load() + descriptor.file.sharedChangeCount.Load()
-	if target := descriptor.file.binding.Load().getTarget(); target != nil {
-		count += target.sharedChangeCount.Load()
-	}
-	return count
+	return descriptor.changeCount.Load() + descriptor.file.sharedChangeCount.Load()
 }

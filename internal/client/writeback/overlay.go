@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/kivane/kivo/internal/client/writebuffer"
-	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -16,31 +15,20 @@ import (
 // exclusive lease: apply chooses their offset, so a predicted size could otherwise end inside another client's record.
 type Overlay struct {
 	writebuffer.Summary
-	// Inode is the number under which the cluster knows the inode.
-	Inode volume.InodeID
-	// Initial, if not nil, replaces the committed state, because the create is unanswered.
-	Initial *metapb.Attributes
 	// MinimumIndex is the log index that the committed state must reflect.
 	MinimumIndex uint64
-	// EntryChangeTime is the time of the last unanswered create in a directory, or nil.
-	EntryChangeTime *metapb.Timestamp
 	// PredictedSize is 0 unless the changes are appends. No other client can then have changed the content since MinimumIndex.
 	PredictedSize uint64
 	// HasWriter is set if the file is open for writing.
 	HasWriter bool
 }
 
-// GetBaseOverlay returns an overlay that says where the committed state of inode is, and has no changes.
-func (table *Table) GetBaseOverlay(ctx context.Context, inode volume.InodeID) (Overlay, error) {
-	file := table.findFile(inode)
-	if file == nil {
-		return Overlay{Inode: inode}, nil
+// GetBaseOverlay returns an overlay that says which committed state of inode is current, and has no changes.
+func (table *Table) GetBaseOverlay(inode volume.InodeID) Overlay {
+	if file := table.findFile(inode); file != nil {
+		return file.getBaseOverlay()
 	}
-	file, err := file.resolve(ctx)
-	if err != nil {
-		return Overlay{}, err
-	}
-	return file.getBaseOverlay(), nil
+	return Overlay{}
 }
 
 func (file *File) getBaseOverlay() Overlay {
@@ -50,15 +38,12 @@ func (file *File) getBaseOverlay() Overlay {
 }
 
 func (file *File) getBaseOverlayLocked() Overlay {
-	return Overlay{Inode: file.getInode(), Initial: file.initial, MinimumIndex: file.committedIndex, HasWriter: file.writerCount > 0}
+	return Overlay{MinimumIndex: file.committedIndex, HasWriter: file.writerCount > 0}
 }
 
 // HasChanges reports whether GetOverlay may add anything to the committed state of inode.
 func (table *Table) HasChanges(inode volume.InodeID) bool {
-	table.mu.RLock()
-	hasPendingNames := table.directories[inode] != nil
-	table.mu.RUnlock()
-	return hasPendingNames || table.hasCommit(inode, func(*commit) bool { return true })
+	return table.hasCommit(inode, func(*commit) bool { return true })
 }
 
 // HasChangesBeyondChangeTime reports whether inode has unfinished changes other than those of SetRedundantAttributes.
@@ -79,19 +64,9 @@ func (table *Table) hasCommit(inode volume.InodeID, isMatch func(*commit) bool) 
 // GetOverlay returns the unfinished changes of inode. If read is not nil, it also fills the ranges that they cover.
 // If a change must not be seen before its commit, GetOverlay waits for all changes, and returns an overlay without them.
 func (table *Table) GetOverlay(ctx context.Context, inode volume.InodeID, read *writebuffer.Read) (Overlay, error) {
-	table.mu.RLock()
-	file := table.files[inode]
-	var entryChangeTime *metapb.Timestamp
-	if pending := table.directories[inode]; pending != nil {
-		entryChangeTime = pending.changeTime
-	}
-	table.mu.RUnlock()
+	file := table.findFile(inode)
 	if file == nil {
-		return Overlay{Inode: inode, EntryChangeTime: entryChangeTime}, nil
-	}
-	file, err := file.resolve(ctx)
-	if err != nil {
-		return Overlay{}, err
+		return Overlay{}, nil
 	}
 	overlay, isCaptured := file.captureOverlay(read)
 	if !isCaptured {
@@ -101,14 +76,13 @@ func (table *Table) GetOverlay(ctx context.Context, inode volume.InodeID, read *
 		}
 		overlay = file.getBaseOverlay()
 	}
-	overlay.EntryChangeTime = entryChangeTime
 	return overlay, nil
 }
 
 func (file *File) captureOverlay(read *writebuffer.Read) (overlay Overlay, isCaptured bool) {
 	file.mu.Lock()
 	defer file.mu.Unlock()
-	if file.binding.Load() != nil || slices.ContainsFunc(file.queue.Commits(), func(unfinished *commit) bool { return unfinished.isAtomic }) {
+	if slices.ContainsFunc(file.queue.Commits(), func(unfinished *commit) bool { return unfinished.isAtomic }) {
 		return Overlay{}, false
 	}
 	overlay = file.getBaseOverlayLocked()

@@ -16,7 +16,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -27,7 +26,6 @@ import (
 	"github.com/kivane/kivo/internal/client/metareader"
 	"github.com/kivane/kivo/internal/client/router"
 	"github.com/kivane/kivo/internal/client/writelease"
-	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/process/suspend"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -57,7 +55,7 @@ type Config struct {
 	// RunUninterrupted runs the wait for a change that was already sent, which an interrupt of ctx must not end.
 	RunUninterrupted func(ctx context.Context, wait func(context.Context) error) error
 	// OnDiverged reports that the committed state of inode differs from what the client has
-	// shown, because changes were lost or a create was bound to another file. It must not block.
+	// shown, because changes were lost or appends landed at another offset. It must not block.
 	OnDiverged func(inode volume.InodeID)
 	Logger     *slog.Logger
 	// Registerer may be nil.
@@ -80,13 +78,6 @@ type Table struct {
 	files map[volume.InodeID]*File
 	// dirtyFiles are the files that have commits.
 	dirtyFiles map[*File]struct{}
-	// directories holds the non-exclusive creates that have not been answered.
-	directories map[volume.InodeID]*pendingDirectory
-}
-
-type pendingDirectory struct {
-	files      map[string]*File
-	changeTime *metapb.Timestamp
 }
 
 // NewTable returns an empty table.
@@ -99,7 +90,6 @@ func NewTable(config Config) *Table {
 		commitOverhead: max(minCommitOverhead, config.BufferSize/maxCommitCount),
 		files:          make(map[volume.InodeID]*File),
 		dirtyFiles:     make(map[*File]struct{}),
-		directories:    make(map[volume.InodeID]*pendingDirectory),
 	}
 }
 
@@ -114,61 +104,6 @@ func (table *Table) ListInodes() []volume.InodeID {
 	table.mu.RLock()
 	defer table.mu.RUnlock()
 	return slices.Collect(maps.Keys(table.files))
-}
-
-// FindPendingName returns the inode that an unanswered create gives to the name in key, or 0.
-func (table *Table) FindPendingName(key volume.Key) volume.InodeID {
-	if file := table.findPendingFile(key); file != nil {
-		return file.id
-	}
-	return 0
-}
-
-// HasPendingNames reports whether any create is unanswered.
-func (table *Table) HasPendingNames() bool {
-	table.mu.RLock()
-	defer table.mu.RUnlock()
-	return len(table.directories) > 0
-}
-
-// CommitName waits until the name in key has no unanswered create. It fails only if ctx ends.
-func (table *Table) CommitName(ctx context.Context, key volume.Key) error {
-	if file := table.findPendingFile(key); file != nil {
-		return file.startCreate().waitForEnd(ctx)
-	}
-	return nil
-}
-
-// CommitDirectory is CommitName for all names in directory.
-func (table *Table) CommitDirectory(ctx context.Context, directory volume.InodeID) error {
-	var files []*File
-	table.mu.RLock()
-	if pending := table.directories[directory]; pending != nil {
-		files = slices.Collect(maps.Values(pending.files))
-	}
-	table.mu.RUnlock()
-	for _, started := range startAll(files, (*File).startCreate) {
-		if err := started.waitForEnd(ctx); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// CommitInode commits an unanswered create of inode, and returns the number under which the cluster knows the file.
-func (table *Table) CommitInode(ctx context.Context, inode volume.InodeID) (volume.InodeID, error) {
-	file := table.findFile(inode)
-	if file == nil {
-		return inode, nil
-	}
-	if err := file.startCreate().wait(ctx); err != nil {
-		return 0, err
-	}
-	file, err := file.resolve(ctx)
-	if err != nil {
-		return 0, err
-	}
-	return file.id, nil
 }
 
 // SyncInode makes the buffered changes of inode durable.
@@ -253,15 +188,6 @@ func (table *Table) findFile(inode volume.InodeID) *File {
 	return table.files[inode]
 }
 
-func (table *Table) findPendingFile(key volume.Key) *File {
-	table.mu.RLock()
-	defer table.mu.RUnlock()
-	if pending := table.directories[key.Inode]; pending != nil {
-		return pending.files[key.Name]
-	}
-	return nil
-}
-
 // acquireFile returns the File of inode with one more reference.
 func (table *Table) acquireFile(inode volume.InodeID) *File {
 	table.mu.Lock()
@@ -278,40 +204,8 @@ func (table *Table) acquireFile(inode volume.InodeID) *File {
 func (table *Table) releaseFile(file *File) {
 	table.mu.Lock()
 	defer table.mu.Unlock()
-	for file != nil {
-		file.referenceCount--
-		if file.referenceCount > 0 {
-			return
-		}
+	if file.referenceCount--; file.referenceCount == 0 {
 		delete(table.files, file.id)
 		table.config.Leases.Return(file.id)
-		file = file.binding.Load().getTarget()
-	}
-}
-
-// addPendingName fails with EEXIST if the name has an unanswered create.
-func (table *Table) addPendingName(key volume.Key, file *File, changeTime *metapb.Timestamp) error {
-	table.mu.Lock()
-	defer table.mu.Unlock()
-	pending := table.directories[key.Inode]
-	if pending == nil {
-		pending = &pendingDirectory{files: make(map[string]*File)}
-		table.directories[key.Inode] = pending
-	}
-	if pending.files[key.Name] != nil {
-		return syscall.EEXIST
-	}
-	pending.files[key.Name], pending.changeTime = file, changeTime
-	return nil
-}
-
-func (table *Table) removePendingName(key volume.Key, file *File) {
-	table.mu.Lock()
-	defer table.mu.Unlock()
-	if pending := table.directories[key.Inode]; pending != nil && pending.files[key.Name] == file {
-		delete(pending.files, key.Name)
-		if len(pending.files) == 0 {
-			delete(table.directories, key.Inode)
-		}
 	}
 }

@@ -20,7 +20,7 @@ type upload struct {
 // startUploadLocked stores pack as a new chunk of owner.
 func (file *File) startUploadLocked(owner *commit, pack *writebuffer.Pack) {
 	ctx, cancel := context.WithCancel(owner.session.Context())
-	transfer := file.table.config.Chunks.Upload(ctx, owner.session.Token(), file.getInode(), pack.Data)
+	transfer := file.table.config.Chunks.Upload(ctx, owner.session.Token(), file.id, pack.Data)
 	pack.Chunk = transfer.Reference()
 	started := &upload{Upload: commitqueue.Upload{Size: len(pack.Data), IsDelayed: transfer.IsDelayed()}, pack: pack, cancel: cancel}
 	owner.uploads, owner.packs = append(owner.uploads, started), append(owner.packs, pack)
@@ -52,10 +52,6 @@ func (file *File) handleUploadEnd(owner *commit, ended *upload, err error) {
 		file.handleStoredLocked(owner, ended.pack)
 	} else {
 		err = cmp.Or(owner.session.Err(), err)
-		// The open has succeeded, and the file can exist without the data.
-		if owner.create != nil && owner.Sequence() == 0 {
-			file.splitCreateLocked(owner)
-		}
 	}
 	if owner.EndUpload(ended.Upload, err); owner.IsStoredBeforeAnswer() {
 		file.watchAnswerLocked(owner)

@@ -3,9 +3,7 @@ package writeback
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/kivane/kivo/internal/client/writebuffer"
@@ -51,10 +49,7 @@ func (descriptor *Descriptor) writeData(ctx context.Context, data []byte, reques
 		if err == nil && requested.isAtomic {
 			err = table.config.RunUninterrupted(ctx, changed.wait)
 		}
-		if errors.Is(err, syscall.ESTALE) {
-			// The file is missing if its create was lost.
-			return cmp.Or(descriptor.Err(), err)
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
 		if options.IsSynchronous {

@@ -48,12 +48,6 @@ func (lease *Lease) IsRecalled() bool { return lease.isRecalled.Load() }
 // IsValid reports whether the lease excludes other sessions now.
 func (lease *Lease) IsValid() bool { return lease.term.IsValid() }
 
-// IsNameExclusive reports whether the lease of a create keeps all other sessions from adding the name.
-func (lease *Lease) IsNameExclusive() bool { return lease.grant.GetIsNameExclusive() }
-
-// IsNamePresent reports whether the name of a create existed at the grant.
-func (lease *Lease) IsNamePresent() bool { return lease.grant.GetIsNamePresent() }
-
 // Retain adds a use to a lease that has one.
 func (lease *Lease) Retain() {
 	lease.manager.mu.Lock()

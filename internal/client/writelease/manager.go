@@ -245,11 +245,6 @@ func (manager *Manager) HandleVoid(term *router.Lease) {
 	manager.recallIf(func(granted *Lease) bool { return granted.term == term })
 }
 
-// Recall ends the leases of inode as if its replica had recalled them.
-func (manager *Manager) Recall(inode volume.InodeID) {
-	manager.recallIf(func(granted *Lease) bool { return granted.inode == inode })
-}
-
 func (manager *Manager) recallIf(isMatch func(*Lease) bool) {
 	var matches []*Lease
 	manager.mu.Lock()

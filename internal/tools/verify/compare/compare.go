@@ -183,7 +183,7 @@ func (r *runner) runProgram(ctx context.Context, p program) (failure *Failure, c
 	if err != nil {
 		return nil, 0, err
 	}
-	e := &execution{local: local, unsaved: newUnsavedChanges(), mounts: make(map[int]int), lostInodes: make(map[inode]bool)}
+	e := &execution{local: local, unsaved: newUnsavedChanges(), mounts: make(map[int]int)}
 	var paths []string
 	for _, mount := range r.Mounts {
 		e.mountNames, paths = append(e.mountNames, mount.Name), append(paths, filepath.Join(mount.Path, r.RunDirectory, filepath.Base(localPath)))

@@ -4,9 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -16,9 +14,7 @@ import (
 )
 
 const (
-	// A create that another mount does not see within visibilityTimeout is saved by fsync.
-	visibilityTimeout = time.Second
-	visibilityPeriod  = 10 * time.Millisecond
+	visibilityPeriod = 10 * time.Millisecond
 	// differenceBytes is the length of the data that a mismatch shows.
 	differenceBytes = 16
 )
@@ -30,9 +26,6 @@ type execution struct {
 	unsaved        *unsavedChanges
 	// mounts has the mount of each descriptor.
 	mounts map[int]int
-	// lostInodes were created without O_EXCL, and replaced by another mount before that was saved.
-	// Promise 9 lets calls on their descriptors fail.
-	lostInodes map[inode]bool
 
 	// mu guards the fields below, which are read while a step hangs.
 	mu            sync.Mutex
@@ -97,21 +90,9 @@ func (e *execution) findInodes(s step) (target, newTarget inode) {
 	return inode(status.Ino), inode(newStatus.Ino)
 }
 
-// prepareStep waits for or saves the changes of other mounts without which the effect of s is unspecified.
+// prepareStep saves the changes of other mounts without which the effect of s is unspecified.
 func (e *execution) prepareStep(s step) *mismatch {
 	target, newTarget := e.findInodes(s)
-	for _, c := range slices.Clone(e.unsaved.changes) {
-		if !c.isCreate || c.mount == s.mount || s.path == "" {
-			continue
-		}
-		path := e.getCurrentPath(c.descriptor)
-		isReplaced := c.inode == newTarget && target != newTarget && e.isPlainReplacement(s)
-		if !isReplaced && (isWithin(path, s.path) || isWithin(path, s.newPath) || isWithin(s.path, path) || isWithin(s.newPath, path)) && !e.waitForCreate(s.mount, c, path) {
-			if found := e.saveChange(c); found != nil {
-				return found
-			}
-		}
-	}
 	for {
 		blocker, isFound := e.unsaved.findBlocker(s, []inode{target, newTarget})
 		if !isFound {
@@ -141,49 +122,12 @@ func (e *execution) needsStat(s step) bool {
 		unix.Fstat(int(e.local.files[s.descriptor].Fd()), &status) == nil && s.user == int(status.Uid)
 }
 
-// isPlainReplacement reports whether s is a rename that succeeds whether or not its mount sees a file at newPath.
-func (e *execution) isPlainReplacement(s step) bool {
-	if s.kind != callRename || s.flags != 0 || s.user != 0 {
-		return false
-	}
-	info, err := os.Stat(e.local.getPath(0, s.path))
-	return err == nil && info.Mode().IsRegular()
-}
-
-func isWithin(path, directory string) bool {
-	return path != "" && directory != "" && (directory == "." || strings.HasPrefix(path+"/", directory+"/"))
-}
-
-// getCurrentPath returns the path of a descriptor after any renames, or "" if its name was removed.
-func (e *execution) getCurrentPath(descriptor int) string {
-	root, rootErr := os.Readlink(workload.GetDescriptorPath(e.local.roots[0]))
-	path, err := os.Readlink(workload.GetDescriptorPath(e.local.files[descriptor]))
-	if rootErr != nil || err != nil || strings.HasSuffix(path, " (deleted)") {
-		return ""
-	}
-	return strings.TrimPrefix(path, root+"/")
-}
-
-// waitForCreate reports whether the file that create made at path became visible on mount. Its writes stay unsaved.
-func (e *execution) waitForCreate(mount int, create change, path string) bool {
-	e.addTrace(step{mount: mount}, "wait until %s exists", path)
-	for deadline := time.Now().Add(visibilityTimeout); time.Now().Before(deadline); time.Sleep(visibilityPeriod) {
-		if statPath(e.mounted.getPath(mount, path)).err == nil {
-			for index, c := range e.unsaved.changes {
-				e.unsaved.changes[index].isCreate = c.isCreate && c.index != create.index
-			}
-			return true
-		}
-	}
-	return false
-}
-
 func (e *execution) saveChange(c change) *mismatch {
 	return e.compareStep(step{kind: callFsync, mount: c.mount, descriptor: c.descriptor})
 }
 
 func (e *execution) compareStep(s step) *mismatch {
-	target, newTarget := e.findInodes(s)
+	target, _ := e.findInodes(s)
 	isUnspecified := e.unsaved.isResultUnspecified(s, target)
 	if isUnspecified && s.name == workload.MethodMmap {
 		s.name = workload.MethodRead // The mapping would fault if another mount's truncation landed meanwhile.
@@ -199,8 +143,6 @@ func (e *execution) compareStep(s step) *mismatch {
 		actual = e.mounted.runStep(s)
 	}
 	switch {
-	case s.path == "" && e.lostInodes[target] && (actual.err != nil || s.kind.isAnyOf(callFlock, callLockRange)):
-		e.addTrace(s, "%v -> %v (its create may be lost)", s, actual)
 	case isUnspecified && expected.err == nil && actual.err == nil:
 		e.addTrace(s, "%v -> %v (unspecified)", s, actual)
 	case expected.String() != actual.String():
@@ -213,26 +155,21 @@ func (e *execution) compareStep(s step) *mismatch {
 		e.mu.Unlock()
 	}
 	if expected.err == nil {
-		e.recordSuccess(s, target, newTarget)
+		e.recordSuccess(s, target)
 	} else if s.kind == callFlock && errors.Is(expected.err, unix.EAGAIN) {
 		e.unsaved.recordUnlock(change{step: s, inode: target}) // Linux releases the old lock before it converts it.
 	}
 	return nil
 }
 
-func (e *execution) recordSuccess(s step, target, newTarget inode) {
+func (e *execution) recordSuccess(s step, target inode) {
 	isCreate := s.kind == callOpen && target == 0
 	if s.kind == callOpen {
 		e.mounts[s.descriptor] = s.mount
 		target, _ = e.findInodes(s)
 	}
 	if isCreate { // The local file system reuses inode numbers.
-		delete(e.lostInodes, target)
 		delete(e.unsaved.lastUnlocks, target)
-	}
-	if e.isPlainReplacement(step{kind: s.kind, flags: s.flags, user: s.user, path: s.newPath}) &&
-		slices.ContainsFunc(e.unsaved.listForeign(s.mount, newTarget), func(c change) bool { return c.isCreate }) {
-		e.lostInodes[newTarget] = true
 	}
 	e.unsaved.recordStep(s, target, isCreate)
 }

@@ -16,8 +16,8 @@ type change struct {
 	step
 	inode inode
 	// index is the number of steps that ran before it.
-	index              int
-	isAppend, isCreate bool
+	index    int
+	isAppend bool
 }
 
 func (c change) changesContent() bool {
@@ -65,7 +65,7 @@ func (u *unsavedChanges) recordStep(s step, target inode, isCreate bool) {
 	switch s.kind {
 	case callOpen:
 		u.opens[s.descriptor] = next
-		if next.isCreate = isCreate; s.flags&unix.O_EXCL == 0 && (isCreate || s.flags&unix.O_TRUNC != 0) {
+		if !isCreate && s.flags&unix.O_TRUNC != 0 {
 			u.changes = append(u.changes, next)
 		}
 	case callWrite, callPwrite:

@@ -53,7 +53,7 @@ func (c *client) appendRecord(slot int64) {
 	// With O_DSYNC, a call that the kernel splits into several requests is committed between them.
 	flags := os.O_CREATE | os.O_APPEND | chooseOne(c, 0, 0, unix.O_DSYNC)
 	c.writeFile(operation, operation.Key, flags, func(file *os.File) error {
-		c.sleepUpTo(10 * time.Millisecond) // Others open the file while its create is buffered.
+		c.sleepUpTo(10 * time.Millisecond) // Others open the file while it is still empty.
 		// Go aligns large buffers to pages, and other languages do not.
 		content := append([]byte{0}, generateContent(operation.Value, operation.Size)...)[1:]
 		if c.drawChance(0.8) {

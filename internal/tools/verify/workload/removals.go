@@ -43,8 +43,7 @@ func saveInDirectory(c *client) {
 			return expectErrno(result, err, unix.ENOENT)
 		}
 		err = writeContent(file, generateContent(operation.Value, operation.Size))
-		// A buffered create learns only now that its directory is gone.
-		return expectErrno(result, cmp.Or(err, file.Close()), unix.EIO)
+		return cmp.Or(err, file.Close())
 	})
 }
 
