@@ -63,10 +63,21 @@ func (client *Client) fetchHealth(ctx context.Context, node volume.NodeID) error
 // IsNearlyFull reports whether every group was last known to have a node that asks for no more chunks. It does not block.
 func (client *Client) IsNearlyFull() bool { return client.isNearlyFull.Load() }
 
+// listStorageNodes returns the nodes that have a placement group. No upload can use the space of the others.
+func listStorageNodes(clusterMap *clusterpb.ClusterMap) []*clusterpb.Node {
+	isAssigned := make(map[uint32]bool, len(clusterMap.Nodes))
+	for _, placement := range clusterMap.PlacementGroups {
+		for _, node := range placement.Nodes {
+			isAssigned[node] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(clusterMap.Nodes), func(node *clusterpb.Node) bool { return !isAssigned[node.Id] })
+}
+
 // hasFullRegion reports whether all working nodes of some region are full. Every group has a node in each region.
 func hasFullRegion(clusterMap *clusterpb.ClusterMap, nodes map[volume.NodeID]*chunkpb.NodeHealth) bool {
 	var hasFullNode, hasSpace [volume.RegionCount]bool
-	for _, node := range clusterMap.Nodes {
+	for _, node := range listStorageNodes(clusterMap) {
 		health := nodes[volume.NodeID(node.Id)]
 		if report := health.GetReport(); health.GetIsReachable() && report.GetCapacity() > 0 && !report.GetIsDiskHung() {
 			// A node that has just restarted has no weight either, whatever its free space.
@@ -167,12 +178,10 @@ func (client *Client) Capacity(ctx context.Context) (Capacity, error) {
 	clusterMap := client.config.ClusterMap()
 	client.mu.Lock()
 	defer client.mu.Unlock()
-	for _, node := range clusterMap.Nodes {
-		if node.State == clusterpb.NodeState_NODE_STATE_ACTIVE || node.State == clusterpb.NodeState_NODE_STATE_DRAINING {
-			report := client.mu.health.nodes[volume.NodeID(node.Id)].GetReport()
-			regions[node.Region].TotalBytes += report.GetCapacity()
-			regions[node.Region].FreeBytes += report.GetFree()
-		}
+	for _, node := range listStorageNodes(clusterMap) {
+		report := client.mu.health.nodes[volume.NodeID(node.Id)].GetReport()
+		regions[node.Region].TotalBytes += report.GetCapacity()
+		regions[node.Region].FreeBytes += report.GetFree()
 	}
 	var least Capacity
 	for _, region := range regions {

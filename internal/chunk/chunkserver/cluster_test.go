@@ -41,6 +41,9 @@ const (
 
 // testCluster runs chunk servers without Raft, so that a test sets the cluster map itself.
 type testCluster struct {
+	// isAllReferenced makes the shards contradict every deletion.
+	isAllReferenced atomic.Bool
+
 	t           *testing.T
 	directory   *provision.Directory
 	network     *memnet.Network
@@ -129,6 +132,12 @@ func (node *testNode) start() {
 		ClusterMap: node.clusterMap, Pool: pool, Links: mesh, Logger: logger, Registerer: registry,
 		HasPendingGarbage: func(int64) bool { return node.hasGarbage.Load() },
 		GetDiskVerdict:    func() DiskVerdict { return DiskVerdict(node.diskVerdict.Load()) },
+		ConfirmGarbage: func(_ context.Context, _ volume.ShardID, references []*metapb.ChunkReference) (isGarbage []bool, _ error) {
+			for range references {
+				isGarbage = append(isGarbage, !cluster.isAllReferenced.Load())
+			}
+			return isGarbage, nil
+		},
 		Authorize: func(_ context.Context, token *metapb.SessionToken) error {
 			if string(token.Secret) != testSecret {
 				return chunk.ErrUnauthorized

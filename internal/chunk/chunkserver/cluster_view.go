@@ -103,10 +103,12 @@ func (view *clusterView) saveWritesLocked() {
 }
 
 // resolveCursor returns how far witness has seen this store's log, and notices if the store has gone back since.
+// The witness then starts over, because it may have deleted chunks that a restore has brought back.
 func (view *clusterView) resolveCursor(witness volume.NodeID, message *chunkpb.Cursor) uint64 {
 	sequence, hasLostChanges := view.store.ResolveCursor(parseCursor(message))
 	if hasLostChanges {
 		view.recordLostState(witness)
+		return 0
 	}
 	return sequence
 }

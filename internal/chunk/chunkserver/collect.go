@@ -185,7 +185,7 @@ func (sweep *sweep) flushBatch(shard volume.ShardID) error {
 		if err := sweep.limiter.WaitN(sweep.ctx, len(references)); err != nil {
 			return err
 		}
-		garbage, err := sweep.selectGarbage(shard, references)
+		garbage, _, err := sweep.classifyChunks(sweep.ctx, sweep.findGarbage, shard, references)
 		if err == nil {
 			return sweep.deleteLocally(garbage)
 		}
@@ -196,27 +196,32 @@ func (sweep *sweep) flushBatch(shard volume.ShardID) error {
 	}
 }
 
-func (sweep *sweep) selectGarbage(shard volume.ShardID, references []chunk.Reference) (garbage []chunk.Reference, err error) {
-	if int(shard) >= len(sweep.config.ClusterMap.Get().Shards) {
-		return references, nil // No shard can refer to them.
+// classifyChunks divides references, which all belong to shard, by the verdicts of findGarbage.
+func (server *Server) classifyChunks(
+	ctx context.Context, findGarbage SweepFunc, shard volume.ShardID, references []chunk.Reference,
+) (garbage, referenced []chunk.Reference, err error) {
+	if int(shard) >= len(server.config.ClusterMap.Get().Shards) {
+		return references, nil, nil // No shard can refer to them.
 	}
 	messages := make([]*metapb.ChunkReference, len(references))
 	for index, reference := range references {
 		messages[index] = reference.ToMessage()
 	}
-	ctx, cancel := context.WithTimeout(sweep.ctx, sweepTimeout)
+	ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
 	defer cancel()
-	isGarbage, err := sweep.findGarbage(ctx, shard, messages)
+	isGarbage, err := findGarbage(ctx, shard, messages)
 	if err != nil {
-		return nil, fmt.Errorf("shard %d: %w", shard, err)
+		return nil, nil, fmt.Errorf("shard %d: %w", shard, err)
 	}
 	if len(isGarbage) != len(references) {
-		return nil, fmt.Errorf("shard %d returned %d verdicts for %d chunks", shard, len(isGarbage), len(references))
+		return nil, nil, fmt.Errorf("shard %d returned %d verdicts for %d chunks", shard, len(isGarbage), len(references))
 	}
 	for index, reference := range references {
 		if isGarbage[index] {
 			garbage = append(garbage, reference)
+		} else {
+			referenced = append(referenced, reference)
 		}
 	}
-	return garbage, nil
+	return garbage, referenced, nil
 }

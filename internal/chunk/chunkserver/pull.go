@@ -14,8 +14,8 @@ import (
 )
 
 // Repair follows change logs. For each of its groups a node keeps a cursor in
-// every peer's log, fetches the listed chunks that it lacks and applies the
-// listed deletions. The cursors are stored with the chunks, so one mechanism
+// every peer's log, fetches the listed chunks that it lacks and applies the listed
+// deletions that the shard confirms. The cursors are stored with the chunks, so one mechanism
 // serves a node that was away, one that was wiped or restored, and a new member.
 const (
 	pullInterval = time.Second

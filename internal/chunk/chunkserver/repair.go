@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -47,7 +49,7 @@ type repairer struct {
 
 // applyChanges makes the store reflect changes of peer's log. isRecent means that they reach the log's end.
 func (repairer *repairer) applyChanges(peer *peer, changes []*chunkpb.Change, isRecent bool) error {
-	var missing, deleted []chunk.Reference
+	var missing, disputed []chunk.Reference
 	for _, change := range changes {
 		reference, err := chunk.ParseReference(change.Reference)
 		if err != nil {
@@ -57,14 +59,15 @@ func (repairer *repairer) applyChanges(peer *peer, changes []*chunkpb.Change, is
 		switch state, err := repairer.store.GetState(reference.ID); {
 		case err != nil:
 			return err
-		case change.IsDeletion && (state == chunkstore.StateStored || state == chunkstore.StateDamaged):
-			deleted = append(deleted, reference)
+		case state != chunkstore.StateAbsent && change.IsDeletion != (state == chunkstore.StateDeleted):
+			disputed = append(disputed, reference)
 		case !change.IsDeletion && state == chunkstore.StateAbsent:
 			missing = append(missing, reference)
 		}
 	}
-	if err := repairer.deleteLocally(deleted); err != nil || len(missing) == 0 {
-		return err
+	revived, disputeErr := repairer.resolveDisputes(peer.ctx, disputed)
+	if missing = append(missing, revived...); len(missing) == 0 {
+		return disputeErr
 	}
 	for start := time.Now(); time.Since(start) < repairer.getForwardGrace(isRecent); {
 		if err := wait.Sleep(peer.ctx, minForwardGrace); err != nil {
@@ -77,7 +80,39 @@ func (repairer *repairer) applyChanges(peer *peer, changes []*chunkpb.Change, is
 			break
 		}
 	}
-	return fetches.wait()
+	return errors.Join(fetches.wait(), disputeErr)
+}
+
+// resolveDisputes asks the shards about chunks that only one of this store and a peer has deleted, because a deletion may stem
+// from a history that a restore has discarded. It deletes the garbage, and returns the chunks that are still referenced.
+func (repairer *repairer) resolveDisputes(ctx context.Context, disputed []chunk.Reference) (referenced []chunk.Reference, _ error) {
+	byShard := map[volume.ShardID][]chunk.Reference{}
+	for _, reference := range disputed {
+		byShard[reference.Inode.Shard()] = append(byShard[reference.Inode.Shard()], reference)
+	}
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	var mu sync.Mutex
+	var decisions errgroup.Group
+	for shard, references := range byShard {
+		decisions.Go(func() error {
+			for batch := range slices.Chunk(references, sweepBatchCount) {
+				garbage, live, err := repairer.classifyChunks(ctx, repairer.config.ConfirmGarbage, shard, batch)
+				if err != nil {
+					return err
+				}
+				if err := errors.Join(repairer.deleteLocally(garbage), repairer.store.Revive(live)); err != nil {
+					return err
+				}
+				mu.Lock()
+				referenced = append(referenced, live...)
+				mu.Unlock()
+			}
+			return nil
+		})
+	}
+	err := decisions.Wait()
+	return referenced, err
 }
 
 // getForwardGrace returns how long repair waits for a chunk's forward before it fetches
@@ -187,28 +222,47 @@ func (repairer *repairer) copyChunk(ctx context.Context, reference chunk.Referen
 	return nil
 }
 
-// runDamageRepair replaces damaged chunks with a copy from another node, unless their own can be read again.
+// runDamageRepair finishes one segment before it starts the next, and starts over when space runs out.
+// Only a segment without damage can be compacted, so any other order could use up the reserve without freeing anything.
 func (repairer *repairer) runDamageRepair() {
 	for repairer.ctx.Err() == nil {
-		damageFound := repairer.store.WatchDamage()
-		fetches := newFetchGroup(repairer.ctx)
-		err := repairer.store.VisitDamaged(func(reference chunk.Reference) error {
-			return fetches.start(reference, func(ctx context.Context) error {
-				if repairer.store.Rewrite(reference) == nil {
-					return nil // The read error was transient.
+		damageFound, delay := repairer.store.WatchDamage(), damageRetryInterval
+		err := repairer.store.VisitDamaged(func(references []chunk.Reference) error {
+			fetches := newFetchGroup(repairer.ctx)
+			for _, reference := range references {
+				if fetches.start(reference, func(ctx context.Context) error { return repairer.replaceDamagedChunk(ctx, reference) }) != nil {
+					break
 				}
-				current, err := repairer.view.getReadiness(reference.Group)
-				for _, node := range current.placement.Nodes {
-					if err == nil && node != repairer.config.Node && repairer.fetchChunk(ctx, reference, node) == nil {
-						break
-					}
-				}
-				return nil // The chunk stays marked if no node has a copy now.
-			})
+			}
+			return fetches.wait()
 		})
-		repairer.logFailure("repair damaged chunks", errors.Join(fetches.wait(), err))
-		waitForSignal(repairer.ctx, damageFound, damageRetryInterval)
+		if errors.Is(err, chunkstore.ErrAwaitingCompaction) {
+			delay = exchangeRetryDelay
+		} else {
+			repairer.logFailure("repair damaged chunks", err)
+		}
+		waitForSignal(repairer.ctx, damageFound, delay)
 	}
+}
+
+// replaceDamagedChunk fails only for lack of space. The chunk stays marked if no node has a copy now.
+func (repairer *repairer) replaceDamagedChunk(ctx context.Context, reference chunk.Reference) error {
+	if repairer.store.Rewrite(reference) == nil {
+		return nil // The read error was transient.
+	}
+	current, err := repairer.view.getReadiness(reference.Group)
+	if err != nil {
+		return nil //nolint:nilerr // No node has a chunk of a group that does not exist.
+	}
+	for _, node := range current.placement.Nodes {
+		if node == repairer.config.Node {
+			continue
+		}
+		if err := repairer.fetchChunk(ctx, reference, node); err == nil || errors.Is(err, chunk.ErrNoSpace) || errors.Is(err, chunkstore.ErrAwaitingCompaction) {
+			return err
+		}
+	}
+	return nil
 }
 
 // runScrub verifies all chunks again and again. It resumes at savedPosition, so that restarts do not starve late segments.

@@ -54,6 +54,30 @@ func TestReturningRegionCopiesOnlyWhatItMissed(t *testing.T) {
 	})
 }
 
+func TestDeletionsOfADiscardedHistoryAreUndone(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{0, 3 * minTombstoneAge} {
+		runCluster(t, 3, func(t *testing.T, cluster *testCluster) {
+			references := cluster.newClient(east).uploadChunks(20, 1000)
+			cluster.waitUntilHealthy()
+			eastDisk, europeDisk := chunktest.CloneDisk(cluster.nodes[east].disk, 100, 0), chunktest.CloneDisk(cluster.nodes[europe].disk, 100, 0)
+			require.NoError(t, cluster.nodes[east].DeleteChunks(t.Context(), references))
+			cluster.waitUntilHealthy()
+			time.Sleep(delay)
+
+			for _, node := range cluster.nodes {
+				node.kill()
+			}
+			cluster.isAllReferenced.Store(true)
+			cluster.nodes[east].restartOn(eastDisk)
+			cluster.nodes[europe].restartOn(europeDisk)
+			cluster.nodes[west].start()
+			cluster.waitUntilHealthy()
+			cluster.requireThreeCopies(references...)
+		})
+	}
+}
+
 func TestHealthyStatusIsNeverStale(t *testing.T) {
 	t.Parallel()
 	runCluster(t, 3, func(t *testing.T, cluster *testCluster) {

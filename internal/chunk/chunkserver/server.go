@@ -55,6 +55,8 @@ type Config struct {
 	// HasPendingGarbage reports whether the shards on this node have deleted at least minSize
 	// bytes that they have yet to pass to DeleteChunks. It is called only while serving requests.
 	HasPendingGarbage func(minSize int64) bool
+	// ConfirmGarbage decides chunks that another store has deleted. Its verdicts reflect the shard's current state.
+	ConfirmGarbage SweepFunc
 	// GetDiskVerdict reports what the node knows about the age of the data directory.
 	GetDiskVerdict func() DiskVerdict
 	Logger         *slog.Logger

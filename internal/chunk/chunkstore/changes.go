@@ -87,17 +87,33 @@ func (store *Store) GetGroupSummary(group chunk.GroupID) GroupSummary {
 
 // Delete replaces the chunks with tombstones, even those that the store lacks. It is durable after Sync.
 func (store *Store) Delete(references []chunk.Reference) error {
-	ids := make([]chunk.ID, len(references))
-	for index, reference := range references {
-		ids[index] = reference.ID
-	}
 	defer wait.Notify(store.compactionSignal)
-	return store.updateEntries(ids, func(index int, current entry) entry {
+	return store.updateEntries(listIDs(references), func(index int, current entry) entry {
 		if current.state == StateDeleted {
 			return current
 		}
 		return entry{reference: references[index], state: StateDeleted}
 	})
+}
+
+// Revive undoes deletions of chunks that are still referenced. It removes this store's tombstones,
+// and lists the chunks that it has once more, so that the peers with a tombstone see them.
+func (store *Store) Revive(references []chunk.Reference) error {
+	return store.updateEntries(listIDs(references), func(_ int, current entry) entry {
+		if !current.hasRecord() {
+			return entry{}
+		}
+		current.sequence = 0
+		return current
+	})
+}
+
+func listIDs(references []chunk.Reference) []chunk.ID {
+	ids := make([]chunk.ID, len(references))
+	for index, reference := range references {
+		ids[index] = reference.ID
+	}
+	return ids
 }
 
 // TrimTombstones removes the tombstones of group with sequences up to through.

@@ -86,7 +86,8 @@ func (store *Store) planCompaction() compactionPlan {
 		deadFraction := float64(segment.size-segment.liveBytes) / float64(max(segment.size, 1))
 		quietTime := now.Sub(segment.lastRelease)
 		isSettled := isShort || quietTime >= liveCompactionDelay || quietTime >= compactionDelay && deadFraction >= 0.5
-		if deadFraction > bestFraction && isSettled && now.After(segment.retryTime) {
+		// A damaged record keeps its segment, so copying the others would only consume the space that its repair needs.
+		if deadFraction > bestFraction && segment.damagedCount == 0 && isSettled && now.After(segment.retryTime) {
 			plan.victim, bestFraction = id, deadFraction
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"syscall"
 
 	"golang.org/x/time/rate"
@@ -115,12 +116,36 @@ func (store *Store) reportDamage(damaged entry, cause error) {
 	store.mu.damageSignal = make(chan struct{})
 }
 
-// VisitDamaged calls visit for each damaged chunk until it returns an error.
-func (store *Store) VisitDamaged(visit func(chunk.Reference) error) error {
-	getID := func(key, _ []byte) chunk.ID { return decodeID(key) }
-	return store.visitEntries([]byte{prefixDamaged}, []byte{prefixDamaged + 1}, getID, func(found entry) error {
-		return visit(found.reference)
-	})
+// VisitDamaged calls visit with the damaged chunks of each segment that has any, oldest first, until it returns an error.
+func (store *Store) VisitDamaged(visit func([]chunk.Reference) error) error {
+	for _, id := range store.listDamagedSegments() {
+		var references []chunk.Reference
+		err := store.visitRecords(id, id+1, func(found entry) error {
+			if found.state == StateDamaged {
+				references = append(references, found.reference)
+			}
+			return nil
+		})
+		if err == nil {
+			err = visit(references)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (store *Store) listDamagedSegments() (ids []segmentID) {
+	store.mu.Lock()
+	defer store.mu.Unlock()
+	for id, segment := range store.mu.segments {
+		if segment.damagedCount > 0 {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
 }
 
 // visitRecords calls visit for each live record of the segments in [first, end), in file order.

@@ -57,6 +57,13 @@ func (store *Store) checkIndex() error {
 	if err == nil {
 		err = store.loadIndex()
 	}
+	if err == nil {
+		getID := func(key, _ []byte) chunk.ID { return decodeID(key) }
+		err = store.visitEntries([]byte{prefixDamaged}, []byte{prefixDamaged + 1}, getID, func(found entry) error {
+			store.mu.segments[found.location.segment].damagedCount++
+			return nil
+		})
+	}
 	return classifyIndexError(err)
 }
 

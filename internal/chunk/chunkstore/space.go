@@ -27,6 +27,9 @@ const (
 	toleratedDeadDivisor = 20
 )
 
+// ErrAwaitingCompaction is returned for a write that fits once compaction has caught up.
+var ErrAwaitingCompaction = fmt.Errorf("%w: the space is free only after compaction", chunk.ErrUnavailable)
+
 // spaceAccount is in bytes.
 type spaceAccount struct {
 	capacity      int64
@@ -69,7 +72,7 @@ func (store *Store) reserveSpace(size int64, purpose Purpose) error {
 		return nil
 	case size <= freeBytes+space.getReclaimableBytes():
 		wait.Notify(store.compactionSignal)
-		return fmt.Errorf("%w: %d bytes fit only after compaction", chunk.ErrUnavailable, size)
+		return fmt.Errorf("%w: %d bytes requested", ErrAwaitingCompaction, size)
 	default:
 		return fmt.Errorf("%w: %d bytes requested, %d free", chunk.ErrNoSpace, size, max(freeBytes, 0))
 	}

@@ -13,6 +13,8 @@ import (
 type segment struct {
 	size      int64 // Every record below it is in the index or is dead.
 	liveBytes int64
+	// damagedCount is the number of live records that are marked damaged. It is not stored.
+	damagedCount int64
 	// sealSignal asks the segment's writer to start another. It is nil once nothing is appended any more.
 	sealSignal chan struct{}
 	// lastRelease is when a record last became dead.
@@ -129,10 +131,11 @@ func (update *indexUpdate) countRecord(counted entry, sign int64) {
 	group := update.modifyGroup(counted.reference.Group)
 	group.ChunkCount += sign
 	group.DataBytes += sign * int64(counted.reference.Size)
+	segment := update.modifySegment(counted.location.segment)
 	if counted.state == StateDamaged {
 		group.DamagedCount += sign
+		segment.damagedCount += sign
 	}
-	segment := update.modifySegment(counted.location.segment)
 	segment.liveBytes += sign * getRecordSize(counted.reference)
 	update.store.mu.space.liveBytes += sign * getRecordSize(counted.reference)
 	if sign < 0 {

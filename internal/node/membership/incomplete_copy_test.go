@@ -31,3 +31,33 @@ func TestNoPlacementGroupLeavesALiveNodeWhileARegionLags(t *testing.T) {
 	simulation.run(time.Minute)
 	require.Equal(t, 128, clustermap.CountMemberships(simulation.clusterMap.PlacementGroups, 1))
 }
+
+func TestNoPlacementGroupMovesToANodeWithoutSpace(t *testing.T) {
+	simulation := newSimulation(t, 2)
+	simulation.adjustReport = func(_ uint32, report *membershippb.NodeReport) {
+		report.LiveBytes = uint64(report.AssignedPlacementGroupCount) << 20
+		report.FreeBytes = 200<<20 - report.LiveBytes
+	}
+	simulation.downNodes = []uint32{1}
+	simulation.run(2 * DefaultOutTimeout)
+	require.Equal(t, 180, clustermap.CountMemberships(simulation.clusterMap.PlacementGroups, 4))
+}
+
+func TestFullNodeThatCannotRefillIsRelieved(t *testing.T) {
+	simulation := newSimulation(t, 1)
+	simulation.addNode(0)
+	simulation.adjustReport = func(node uint32, report *membershippb.NodeReport) {
+		if node == 1 && report.AssignedPlacementGroupCount > 128 {
+			report.LiveBytes, report.RefillingPlacementGroupCount = 1<<30, 1
+		}
+	}
+	simulation.run(time.Minute)
+	simulation.requireBalanced()
+}
+
+func TestLostNodesOfTwoRegionsAreBothReplaced(t *testing.T) {
+	simulation := newSimulation(t, 2)
+	simulation.downNodes = []uint32{1, 5}
+	simulation.run(2 * DefaultOutTimeout)
+	require.Zero(t, simulation.countItems(1)+simulation.countItems(5))
+}

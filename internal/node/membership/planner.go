@@ -154,13 +154,13 @@ type balancer struct {
 	counts  map[uint32]int
 }
 
-// chooseTarget returns the node to which one item of source should move, or 0.
-func (balancer *balancer) chooseTarget(source uint32) uint32 {
-	if len(balancer.targets) == 0 {
+// chooseTarget returns the node of candidates to which one item of source should move, or 0.
+func (balancer *balancer) chooseTarget(source uint32, candidates []uint32) uint32 {
+	if len(candidates) == 0 {
 		return 0
 	}
 	compareCounts := func(left, right uint32) int { return cmp.Compare(balancer.counts[left], balancer.counts[right]) }
-	target := slices.MinFunc(balancer.targets, compareCounts)
+	target := slices.MinFunc(candidates, compareCounts)
 	if balancer.plan.getState(source) != active {
 		return target
 	}
@@ -206,7 +206,7 @@ func (plan *planner) startGroupMoves(region volume.Region) (isChanged bool) {
 	}
 	for _, index := range plan.getCandidates(placements, region) {
 		placement, source := placements[index], placements[index].Nodes[region]
-		target := balancer.chooseTarget(source)
+		target := balancer.chooseTarget(source, balancer.targets)
 		if target != 0 && incomingCounts[target] < maxIncomingGroupCount && plan.canMoveGroup(groups[index], source) {
 			placement.IncomingNode, isChanged = target, true
 			balancer.recordMove(source, target)
@@ -226,6 +226,36 @@ func (plan *planner) canMoveGroup(group raftgroup.GroupID, source uint32) bool {
 	})
 }
 
+// estimateGroupSize returns the bytes of a placement group. It takes the least mean of the complete nodes, because their sizes include leftover copies.
+func (plan *planner) estimateGroupSize() uint64 {
+	var sizes []uint64
+	for _, observed := range plan.observations {
+		if report := observed.report; report.GetAssignedPlacementGroupCount() > 0 && report.RefillingPlacementGroupCount+report.LaggingPlacementGroupCount == 0 {
+			sizes = append(sizes, report.LiveBytes/uint64(report.AssignedPlacementGroupCount))
+		}
+	}
+	if len(sizes) == 0 {
+		return 0
+	}
+	return slices.Min(sizes)
+}
+
+// hasSpace reports whether node can hold size bytes in all. A full node fails the uploads of all its
+// groups, so a tenth stays free unless an operator has asked for source to be emptied.
+func (plan *planner) hasSpace(node uint32, size uint64, source uint32) bool {
+	report := plan.observations[node].report
+	capacity := report.GetLiveBytes() + report.GetFreeBytes()
+	if plan.getState(source) != draining {
+		capacity -= capacity / 10
+	}
+	return size <= capacity
+}
+
+func (plan *planner) isFull(node uint32) bool {
+	report := plan.getCurrentReport(node)
+	return report.GetLiveBytes() > 0 && report.FreeBytes == 0
+}
+
 // movePlacementGroups reassigns placement groups at once; their new nodes then refill from the other regions.
 func (plan *planner) movePlacementGroups(region volume.Region) (isChanged bool) {
 	balancer := &balancer{plan: plan, targets: plan.getTargets(region), counts: make(map[uint32]int)}
@@ -241,20 +271,23 @@ func (plan *planner) movePlacementGroups(region volume.Region) (isChanged bool) 
 		return report != nil && report.AssignedPlacementGroupCount == assignedCounts[node] &&
 			report.RefillingPlacementGroupCount+report.LaggingPlacementGroupCount == 0
 	}
-	refillCounts := make(map[uint32]int)
+	refillCounts, groupSize := make(map[uint32]int), plan.estimateGroupSize()
 	for _, index := range plan.getCandidates(plan.next.PlacementGroups, region) {
 		placement := plan.next.PlacementGroups[index]
 		source := placement.Nodes[region]
-		target := balancer.chooseTarget(source)
+		target := balancer.chooseTarget(source, slices.DeleteFunc(slices.Clone(balancer.targets), func(node uint32) bool {
+			return !plan.hasSpace(node, uint64(balancer.counts[node]+1)*groupSize, source)
+		}))
 		if target == 0 || slices.Contains(placement.SinceVersions, plan.next.Version) {
 			continue
 		}
-		// A refill needs both other regions. While the source lives, nothing is
-		// urgent, so the move also waits until every copy is complete.
-		canMove := !slices.ContainsFunc(placement.Nodes, func(node uint32) bool { return node != source && !plan.isReachable(node) })
+		// A refill needs both other regions, unless one of their nodes is being replaced too.
+		canMove := slices.ContainsFunc(placement.Nodes, plan.isReachable) &&
+			!slices.ContainsFunc(placement.Nodes, func(node uint32) bool { return !plan.isReachable(node) && !plan.isLost(node) })
+		// While the source lives, nothing is urgent, so the move waits until every copy is complete. A full source's cannot become so.
 		if !plan.isLost(source) {
 			canMove = refillCounts[target] < maxRefillCount && isRefilled(target) &&
-				!slices.ContainsFunc(placement.Nodes, func(node uint32) bool { return !isRefilled(node) })
+				!slices.ContainsFunc(placement.Nodes, func(node uint32) bool { return !isRefilled(node) && (node != source || !plan.isFull(node)) })
 		}
 		if canMove {
 			plan.assign(placement, target)

@@ -36,6 +36,7 @@ func (node *Node) startChunks() (err error) {
 		NeedsWarmup:       node.Endpoint.NeedsWarmup,
 		Authorize:         node.authorizeUpload,
 		HasPendingGarbage: node.hasPendingGarbage,
+		ConfirmGarbage:    node.confirmGarbage,
 		GetDiskVerdict:    node.getDiskVerdict,
 		Logger:            node.Logger,
 		Registerer:        node.Metrics,

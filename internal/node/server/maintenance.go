@@ -60,6 +60,11 @@ func (node *Node) sweepChunks(ctx context.Context, id volume.ShardID, chunks []*
 	return maintenance.RejectUnreferenced(ctx, maintenanceShards{node.shards}, id, chunks, response.IsChunkReferenced)
 }
 
+// confirmGarbage is like sweepChunks, but asks only the shard's log, because the region's replica may lag.
+func (node *Node) confirmGarbage(ctx context.Context, id volume.ShardID, chunks []*metapb.ChunkReference) (isGarbage []bool, err error) {
+	return maintenance.RejectUnreferenced(ctx, maintenanceShards{node.shards}, id, chunks, make([]bool, len(chunks)))
+}
+
 // maintenanceShards implements maintenance.Shards.
 type maintenanceShards struct{ host *shardserver.Host }
 

@@ -40,6 +40,11 @@ func (node *Node) getMembershipReport() *membershippb.NodeReport {
 		RefillingPlacementGroupCount: uint32(chunkStatus.RefillingGroupCount),
 		LaggingPlacementGroupCount:   uint32(chunkStatus.LaggingGroupCount),
 		LeftoverPlacementGroupCount:  uint32(chunkStatus.LeftoverGroupCount),
+		LiveBytes:                    uint64(chunkStatus.LiveBytes),
+		FreeBytes:                    uint64(chunkStatus.FreeBytes),
+	}
+	for _, awaited := range raftStatus.AwaitedNodes {
+		report.AwaitedNodes = append(report.AwaitedNodes, uint32(awaited))
 	}
 	for _, group := range raftStatus.Groups {
 		report.Replicas = append(report.Replicas, &membershippb.ReplicaReport{

@@ -111,8 +111,13 @@ type NodeReport struct {
 	HasDiskFailed bool `protobuf:"varint,7,opt,name=has_disk_failed,json=hasDiskFailed,proto3" json:"has_disk_failed,omitempty"`
 	// Other assigned placement groups that may lack a chunk that another region has.
 	LaggingPlacementGroupCount uint32 `protobuf:"varint,8,opt,name=lagging_placement_group_count,json=laggingPlacementGroupCount,proto3" json:"lagging_placement_group_count,omitempty"`
-	unknownFields              protoimpl.UnknownFields
-	sizeCache                  protoimpl.SizeCache
+	// The size of the stored chunks, and what uploads may add to it.
+	LiveBytes uint64 `protobuf:"varint,9,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
+	FreeBytes uint64 `protobuf:"varint,10,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	// The node's own disk waits for these nodes to confirm it.
+	AwaitedNodes  []uint32 `protobuf:"varint,11,rep,packed,name=awaited_nodes,json=awaitedNodes,proto3" json:"awaited_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -199,6 +204,27 @@ func (x *NodeReport) GetLaggingPlacementGroupCount() uint32 {
 		return x.LaggingPlacementGroupCount
 	}
 	return 0
+}
+
+func (x *NodeReport) GetLiveBytes() uint64 {
+	if x != nil {
+		return x.LiveBytes
+	}
+	return 0
+}
+
+func (x *NodeReport) GetFreeBytes() uint64 {
+	if x != nil {
+		return x.FreeBytes
+	}
+	return 0
+}
+
+func (x *NodeReport) GetAwaitedNodes() []uint32 {
+	if x != nil {
+		return x.AwaitedNodes
+	}
+	return nil
 }
 
 type ReplicaReport struct {
@@ -673,7 +699,7 @@ const file_internal_pb_membershippb_membership_proto_rawDesc = "" +
 	"\n" +
 	")internal/pb/membershippb/membership.proto\x12\x0fkivo.membership\x1a'internal/pb/clusterpb/cluster_map.proto\"\x13\n" +
 	"\x11NodeReportRequest\"\x13\n" +
-	"\x11ClusterMapRequest\"\xc6\x03\n" +
+	"\x11ClusterMapRequest\"\xa9\x04\n" +
 	"\n" +
 	"NodeReport\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
@@ -685,7 +711,13 @@ const file_internal_pb_membershippb_membership_proto_rawDesc = "" +
 	"\x1frefilling_placement_group_count\x18\x05 \x01(\rR\x1crefillingPlacementGroupCount\x12C\n" +
 	"\x1eleftover_placement_group_count\x18\x06 \x01(\rR\x1bleftoverPlacementGroupCount\x12&\n" +
 	"\x0fhas_disk_failed\x18\a \x01(\bR\rhasDiskFailed\x12A\n" +
-	"\x1dlagging_placement_group_count\x18\b \x01(\rR\x1alaggingPlacementGroupCount\"q\n" +
+	"\x1dlagging_placement_group_count\x18\b \x01(\rR\x1alaggingPlacementGroupCount\x12\x1d\n" +
+	"\n" +
+	"live_bytes\x18\t \x01(\x04R\tliveBytes\x12\x1d\n" +
+	"\n" +
+	"free_bytes\x18\n" +
+	" \x01(\x04R\tfreeBytes\x12#\n" +
+	"\rawaited_nodes\x18\v \x03(\rR\fawaitedNodes\"q\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\fis_caught_up\x18\x02 \x01(\bR\n" +

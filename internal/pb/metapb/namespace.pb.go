@@ -2725,6 +2725,8 @@ type NamespaceCommand struct {
 	Merges            []*Merge `protobuf:"bytes,8,rep,name=merges,proto3" json:"merges,omitempty"`
 	Rewrite           *Rewrite `protobuf:"bytes,9,opt,name=rewrite,proto3" json:"rewrite,omitempty"`
 	Survey            *Survey  `protobuf:"bytes,10,opt,name=survey,proto3" json:"survey,omitempty"`
+	// The reserved counters are above this one.
+	MergeCounterFloor uint64 `protobuf:"varint,20,opt,name=merge_counter_floor,json=mergeCounterFloor,proto3" json:"merge_counter_floor,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -2827,6 +2829,13 @@ func (x *NamespaceCommand) GetSurvey() *Survey {
 		return x.Survey
 	}
 	return nil
+}
+
+func (x *NamespaceCommand) GetMergeCounterFloor() uint64 {
+	if x != nil {
+		return x.MergeCounterFloor
+	}
+	return 0
 }
 
 // UploadDecision confirms the Write of a QUEUE_UPLOADS item if no earlier one of
@@ -4020,7 +4029,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"LayerRange\x12\x14\n" +
 	"\x05layer\x18\x01 \x01(\x04R\x05layer\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x04R\x03end\"\x97\x04\n" +
+	"\x03end\x18\x03 \x01(\x04R\x03end\"\xc7\x04\n" +
 	"\x10NamespaceCommand\x122\n" +
 	"\aqueries\x18\x01 \x03(\v2\x18.kivo.meta.TransactionIDR\aqueries\x127\n" +
 	"\vresolutions\x18\x02 \x03(\v2\x15.kivo.meta.ResolutionR\vresolutions\x12D\n" +
@@ -4032,7 +4041,8 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x06merges\x18\b \x03(\v2\x10.kivo.meta.MergeR\x06merges\x12,\n" +
 	"\arewrite\x18\t \x01(\v2\x12.kivo.meta.RewriteR\arewrite\x12)\n" +
 	"\x06survey\x18\n" +
-	" \x01(\v2\x11.kivo.meta.SurveyR\x06survey\"a\n" +
+	" \x01(\v2\x11.kivo.meta.SurveyR\x06survey\x12.\n" +
+	"\x13merge_counter_floor\x18\x14 \x01(\x04R\x11mergeCounterFloor\"a\n" +
 	"\x0eUploadDecision\x12,\n" +
 	"\x06upload\x18\x01 \x01(\v2\x14.kivo.meta.QueueItemR\x06upload\x12!\n" +
 	"\fis_confirmed\x18\x02 \x01(\bR\visConfirmed\"~\n" +

@@ -900,6 +900,7 @@ func (m *NamespaceCommand) CloneVT() *NamespaceCommand {
 	r.MergeCounterCount = m.MergeCounterCount
 	r.Rewrite = m.Rewrite.CloneVT()
 	r.Survey = m.Survey.CloneVT()
+	r.MergeCounterFloor = m.MergeCounterFloor
 	if rhs := m.Queries; rhs != nil {
 		tmpContainer := make([]*TransactionID, len(rhs))
 		for k, v := range rhs {
@@ -3646,6 +3647,13 @@ func (m *NamespaceCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MergeCounterFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MergeCounterFloor))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Survey != nil {
 		size, err := m.Survey.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5672,6 +5680,9 @@ func (m *NamespaceCommand) SizeVT() (n int) {
 	if m.Survey != nil {
 		l = m.Survey.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MergeCounterFloor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MergeCounterFloor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12115,6 +12126,25 @@ func (m *NamespaceCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MergeCounterFloor", wireType)
+			}
+			m.MergeCounterFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MergeCounterFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

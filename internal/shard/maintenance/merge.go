@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -44,8 +45,13 @@ func (s *service) mergeExtents(ctx context.Context, shard volume.ShardID, items 
 	return s.completeItems(ctx, shard, items)
 }
 
+// reserveChunkCounters starts at the wall clock, because the shard's counter alone would repeat the IDs of a history that a restore has discarded.
+func (s *service) reserveChunkCounters(ctx context.Context, shard volume.ShardID, count int) (*metapb.NamespaceCommandResult, error) {
+	return s.Shards.Execute(ctx, shard, &metapb.NamespaceCommand{MergeCounterCount: uint32(count), MergeCounterFloor: uint64(max(time.Now().UnixMicro(), 0))})
+}
+
 func (s *service) mergeRuns(ctx context.Context, shard volume.ShardID, runs []*inlineRun) error {
-	reserved, err := s.Shards.Execute(ctx, shard, &metapb.NamespaceCommand{MergeCounterCount: uint32(len(runs))})
+	reserved, err := s.reserveChunkCounters(ctx, shard, len(runs))
 	if err != nil {
 		return err
 	}

@@ -194,7 +194,7 @@ func (s *service) rewriteExtents(ctx context.Context, shard volume.ShardID, inod
 	if err := s.limits.bytes.WaitN(ctx, len(data)); err != nil {
 		return err
 	}
-	reserved, err := s.Shards.Execute(ctx, shard, &metapb.NamespaceCommand{MergeCounterCount: 1})
+	reserved, err := s.reserveChunkCounters(ctx, shard, 1)
 	if err != nil {
 		return err
 	}

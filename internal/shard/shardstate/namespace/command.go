@@ -3,6 +3,7 @@ package namespace
 import (
 	"bytes"
 	"crypto/sha256"
+	"math"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/posix"
@@ -50,8 +51,8 @@ func ApplyCommand(ctx *Context, store kv.Writer, command *metapb.NamespaceComman
 		result.IsReferenced = append(result.IsReferenced, m.sweepChunk(chunk))
 	}
 	if count := command.GetMergeCounterCount(); count > 0 {
-		result.FirstMergeCounter = m.usage.MergeCounter + 1
-		m.editUsage().MergeCounter += uint64(count)
+		last := max(m.usage.MergeCounter, min(command.GetMergeCounterFloor(), math.MaxInt64))
+		result.FirstMergeCounter, m.editUsage().MergeCounter = last+1, last+uint64(count)
 	}
 	for _, merge := range command.GetMerges() {
 		m.applyMerge(merge)
