@@ -18,8 +18,12 @@ type alias struct {
 	inode       client.Inode
 	lookupCount uint64
 	slotIndex   int
-	// name is set if lookups of it keep returning this alias.
-	name client.Name
+	name        client.Name
+	// isSingleUse is set if only one lookup returns the alias. Otherwise all lookups of name do.
+	isSingleUse bool
+	fileType    uint32
+	// barrierSequence is that of the lookup of an invisible caller, until a request shows that it was no rename.
+	barrierSequence uint64
 }
 
 // aliasTable holds the aliases that the kernel has not forgotten, and mirrors them in the supervisor's table.
@@ -45,7 +49,7 @@ func newAliasTable(shared *supervisor.HandleTable) *aliasTable {
 	slots := shared.GetAliasSlots()
 	for index := range slots {
 		if identity := client.Inode(slots[index].NodeID.Load()); identity != 0 {
-			table.aliases[identity] = &alias{inode: client.Inode(slots[index].Inode.Load()), lookupCount: 1, slotIndex: index}
+			table.aliases[identity] = &alias{inode: client.Inode(slots[index].Inode.Load()), fileType: slots[index].FileType.Load(), lookupCount: 1, slotIndex: index}
 		} else {
 			table.freeIndexes = append(table.freeIndexes, index)
 		}
@@ -66,9 +70,9 @@ func (table *aliasTable) getInode(identity client.Inode) client.Inode {
 	return 0
 }
 
-// addAlias returns a new identity with one kernel reference. If name is set, reuseAlias finds it.
+// addAlias returns a new identity with one kernel reference.
 // It fails with ENFILE if the kernel holds supervisor.MaxAliasCount aliases.
-func (table *aliasTable) addAlias(inode client.Inode, name client.Name) (client.Inode, error) {
+func (table *aliasTable) addAlias(added alias) (client.Inode, error) {
 	table.mu.Lock()
 	defer table.mu.Unlock()
 	index, err := allocateIndex(&table.freeIndexes, table.shared.AddAliasSlot)
@@ -76,12 +80,12 @@ func (table *aliasTable) addAlias(inode client.Inode, name client.Name) (client.
 		return 0, err
 	}
 	table.last++
-	table.aliases[table.last] = &alias{inode: inode, lookupCount: 1, slotIndex: index, name: name}
-	if name != (client.Name{}) {
-		table.byName[name] = table.last
-	}
+	added.lookupCount, added.slotIndex = 1, index
+	table.aliases[table.last] = &added
+	table.byName[added.name] = table.last
 	slot := &table.shared.GetAliasSlots()[index]
-	slot.Inode.Store(uint64(inode))
+	slot.Inode.Store(uint64(added.inode))
+	slot.FileType.Store(added.fileType)
 	slot.NodeID.Store(uint64(table.last))
 	return table.last, nil
 }
@@ -91,7 +95,7 @@ func (table *aliasTable) reuseAlias(inode client.Inode, name client.Name) client
 	table.mu.Lock()
 	defer table.mu.Unlock()
 	identity := table.byName[name]
-	if alias := table.aliases[identity]; alias != nil && alias.inode == inode {
+	if alias := table.aliases[identity]; alias != nil && alias.inode == inode && !alias.isSingleUse {
 		alias.lookupCount++
 		return identity
 	}
@@ -99,7 +103,49 @@ func (table *aliasTable) reuseAlias(inode client.Inode, name client.Name) client
 	return 0
 }
 
-// findAlias returns the alias that lookups of name return, or 0.
+// findReusedInode returns the inode of the alias that all lookups of name return, or 0.
+func (table *aliasTable) findReusedInode(name client.Name) client.Inode {
+	table.mu.Lock()
+	defer table.mu.Unlock()
+	if alias := table.aliases[table.byName[name]]; alias != nil && !alias.isSingleUse {
+		return alias.inode
+	}
+	return 0
+}
+
+// takeBarrier returns an alias, and clears its barrierSequence.
+func (table *aliasTable) takeBarrier(identity client.Inode) (taken alias) {
+	table.mu.Lock()
+	defer table.mu.Unlock()
+	if known := table.aliases[identity]; known != nil {
+		taken, known.barrierSequence = *known, 0
+	}
+	return taken
+}
+
+func (table *aliasTable) isEmpty() bool {
+	table.mu.Lock()
+	defer table.mu.Unlock()
+	return len(table.aliases) == 0
+}
+
+// retireAlias keeps later lookups from returning identity. It ignores an unknown one.
+func (table *aliasTable) retireAlias(identity client.Inode) {
+	table.mu.Lock()
+	defer table.mu.Unlock()
+	if table.aliases[identity] != nil {
+		table.unlistAliasLocked(identity)
+	}
+}
+
+// unlistName records that name no longer resolves to an alias.
+func (table *aliasTable) unlistName(name client.Name) {
+	table.mu.Lock()
+	defer table.mu.Unlock()
+	delete(table.byName, name)
+}
+
+// findAlias returns the last alias that a lookup of name has returned, or 0.
 func (table *aliasTable) findAlias(name client.Name) client.Inode {
 	table.mu.Lock()
 	defer table.mu.Unlock()
@@ -112,7 +158,7 @@ func (table *aliasTable) moveAlias(identity client.Inode, name client.Name) {
 	defer table.mu.Unlock()
 	if alias := table.aliases[identity]; alias != nil {
 		table.unlistAliasLocked(identity)
-		alias.name, table.byName[name] = name, identity
+		alias.name, alias.barrierSequence, table.byName[name] = name, 0, identity
 	}
 }
 

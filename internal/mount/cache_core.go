@@ -16,6 +16,7 @@ import (
 // kernelNotifier is implemented by [supervisor.Link].
 type kernelNotifier interface {
 	InvalidateAttributes(nodeID uint64) error
+	CheckNode(nodeID uint64) error
 	RaiseSize(nodeID, size uint64) error
 	DropPages(nodeID uint64) error
 	DropRange(nodeID, offset, size uint64, waitsForLocks bool) error
@@ -24,6 +25,7 @@ type kernelNotifier interface {
 	ReloadAttributes(target supervisor.Target) error
 	CheckSize(target supervisor.Target, limit uint64) error
 	WaitForInodeLock(target supervisor.Target) error
+	ProbeSharedLock(nodeID uint64, path string) error
 }
 
 // cacheCore is what the parts of a [kernelCache] share. Their one mutex makes a recall atomic across names, attributes and pages.
@@ -59,7 +61,7 @@ func (cache *cacheCore) getNodeID(inode client.Inode) uint64 {
 }
 
 func (cache *cacheCore) isInKernel(identity client.Inode) bool {
-	return !errors.Is(cache.kernel.InvalidateAttributes(cache.getNodeID(identity)), syscall.ENOENT)
+	return !errors.Is(cache.kernel.CheckNode(cache.getNodeID(identity)), syscall.ENOENT)
 }
 
 // grantTimeoutLocked is [recallLog.grantTimeout], and records the reply as pending.

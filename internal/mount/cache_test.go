@@ -70,6 +70,12 @@ func (kernel *fakeKernel) WaitForInodeLock(target supervisor.Target) error {
 	return kernel.record(true, "lock %d", target.NodeID)
 }
 
+func (kernel *fakeKernel) ProbeSharedLock(nodeID uint64, _ string) error {
+	return kernel.record(false, "probe %d", nodeID)
+}
+
+func (*fakeKernel) CheckNode(uint64) error { return nil }
+
 func (kernel *fakeKernel) DropPages(nodeID uint64) error {
 	return kernel.record(true, "pages %d", nodeID)
 }

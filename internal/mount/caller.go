@@ -37,11 +37,7 @@ func (handler *handler) getCaller(header *fuse.InHeader, names ...client.Name) (
 	// If the groups and capabilities are unknown, the kernel's decision is final for the inodes that it has seen.
 	caller.ApprovedInodes = []client.Inode{handler.getInode(header.NodeId)}
 	for _, name := range names {
-		resolved := handler.names.getInode(name)
-		if alias := handler.aliases.findAlias(name); alias != 0 {
-			resolved = handler.aliases.getInode(alias)
-		}
-		caller.ApprovedInodes = append(caller.ApprovedInodes, handler.aliases.getInode(name.Directory), resolved)
+		caller.ApprovedInodes = append(caller.ApprovedInodes, handler.aliases.getInode(name.Directory), handler.getResolvedInode(name))
 	}
 	if isCapable {
 		caller.ApprovedInodes = handler.selectMappedInodes(header.Pid, caller.ApprovedInodes)

@@ -21,7 +21,8 @@ const (
 )
 
 type openDirectory struct {
-	inode client.Inode
+	// identity is the node through which inode was opened.
+	inode, identity client.Inode
 	// mu serializes the reads, and guards offsets.
 	mu      sync.Mutex
 	offsets offsetTable
@@ -43,17 +44,31 @@ func newDirectoryTable() *directoryTable {
 	return &directoryTable{lastNumber: rand.Uint64() >> 1, directories: make(map[uint64]*openDirectory), listings: listings}
 }
 
-func (table *directoryTable) addLocked(number uint64, inode client.Inode) {
-	table.directories[number] = &openDirectory{inode: inode, offsets: offsetTable{totalMemory: &table.offsetMemory}}
+func (table *directoryTable) addLocked(number uint64, inode, identity client.Inode) {
+	table.directories[number] = &openDirectory{inode: inode, identity: identity, offsets: offsetTable{totalMemory: &table.offsetMemory}}
+}
+
+func (table *directoryTable) isOpenThroughOtherNode(inode, identity client.Inode) bool {
+	table.mu.Lock()
+	defer table.mu.Unlock()
+	for _, directory := range table.directories {
+		if directory.inode == inode && directory.identity != identity {
+			return true
+		}
+	}
+	return false
 }
 
 func (handler *handler) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	table, inode := handler.directories, handler.getInode(input.NodeId)
+	table, inode, identity := handler.directories, handler.getInode(input.NodeId), handler.cache.getIdentity(input.NodeId)
+	if err := handler.checkOtherNodes(inode, identity); err != nil {
+		return getStatus(err)
+	}
 	table.mu.Lock()
 	defer table.mu.Unlock()
 	table.lastNumber++
 	out.Fh = table.lastNumber
-	table.addLocked(out.Fh, inode)
+	table.addLocked(out.Fh, inode, identity)
 	return fuse.OK
 }
 
@@ -81,7 +96,7 @@ func (handler *handler) getOpenDirectory(input *fuse.ReadIn) (*openDirectory, *c
 		if input.Offset != 0 {
 			return nil, nil
 		}
-		table.addLocked(input.Fh, handler.getInode(input.NodeId))
+		table.addLocked(input.Fh, handler.getInode(input.NodeId), handler.cache.getIdentity(input.NodeId))
 	}
 	directory := table.directories[input.Fh]
 	listing, isKept := table.listings.Get(input.Fh)
@@ -126,7 +141,7 @@ func (handler *handler) fillListedEntry(name client.Name, inode client.Inode, ou
 	}
 	handler.fillEntry(inode, &entry, out)
 	out.SetEntryTimeout(timeout)
-	handler.recordName(name, inode, timeout)
+	handler.recordName(name, inode, entry.IsDirectory())
 }
 
 // listDirectory passes the entries from input.Offset on to add, until that reports a full reply or a batch ends.

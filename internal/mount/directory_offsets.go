@@ -2,16 +2,15 @@ package mount
 
 import (
 	"encoding/binary"
-	"math"
 	"strings"
 	"sync/atomic"
 
+	"github.com/kivane/kivo/internal/mount/supervisor"
 	"github.com/kivane/kivo/internal/volume"
 )
 
 const (
-	// endOffset follows the last entry of a listing.
-	endOffset = math.MaxInt64
+	endOffset = supervisor.EndOffset
 	// An offset has, from the lowest bit on: the suffix, the flag of a whole name, and the prefix's number, which starts at 1.
 	offsetSuffixSize = 4
 	wholeNameFlag    = 1 << (8 * offsetSuffixSize)

@@ -118,7 +118,7 @@ func TestKilledDaemonIsRestarted(t *testing.T) {
 		require.NoError(t, unix.FcntlFlock(remoteHolder.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}))
 		require.NoError(t, holder.Close())
 
-		// A directory that another mount moves while it is open gets an alias, which outlives the daemon.
+		// The descriptor of a directory that another mount has moved while it was open outlives the daemon.
 		require.NoError(t, os.MkdirAll(cluster.east+"/parent/moved", 0o755))
 		openFile(t, cluster.west+"/parent/moved", os.O_RDONLY)
 		require.NoError(t, os.Rename(cluster.east+"/parent/moved", cluster.east+"/moved"))

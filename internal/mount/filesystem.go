@@ -40,13 +40,14 @@ type fileSystem struct {
 
 func newFileSystem(kernel kernelNotifier, table *supervisor.HandleTable, options Options) *fileSystem {
 	metrics := newMetrics(options.Client.Registerer)
+	cache := newKernelCache(kernel, table, metrics)
 	return &fileSystem{
 		options:      options,
 		logger:       options.Client.Logger,
 		metrics:      metrics,
 		table:        table,
-		cache:        newKernelCache(kernel, table, metrics),
-		names:        newNameHistory(),
+		cache:        cache,
+		names:        newNameHistory(table.GetCapabilities() != 0, cache.isInKernel),
 		aliases:      newAliasTable(table),
 		tree:         newDirectoryTree(table),
 		files:        newFileTable(table),

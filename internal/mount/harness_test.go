@@ -85,15 +85,17 @@ func (cluster *testCluster) addMountInPIDNamespace(t *testing.T, region string) 
 
 // addMountWithoutFileHandles runs a mount that lacks CAP_DAC_READ_SEARCH.
 func (cluster *testCluster) addMountWithoutFileHandles(t *testing.T, region string) string {
-	return cluster.addForegroundMount(t, region, func(command *exec.Cmd) error {
-		result := make(chan error)
-		go func() {
-			// The thread exits with the goroutine.
-			runtime.LockOSThread()
-			result <- cmp.Or(unix.Prctl(unix.PR_CAPBSET_DROP, unix.CAP_DAC_READ_SEARCH, 0, 0, 0), command.Start())
-		}()
-		return <-result
-	})
+	return cluster.addForegroundMount(t, region, startWithoutFileHandles)
+}
+
+func startWithoutFileHandles(command *exec.Cmd) error {
+	result := make(chan error)
+	go func() {
+		// The thread exits with the goroutine.
+		runtime.LockOSThread()
+		result <- cmp.Or(unix.Prctl(unix.PR_CAPBSET_DROP, unix.CAP_DAC_READ_SEARCH, 0, 0, 0), command.Start())
+	}()
+	return <-result
 }
 
 func (cluster *testCluster) addForegroundMount(t *testing.T, region string, start func(*exec.Cmd) error) string {

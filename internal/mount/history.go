@@ -1,41 +1,125 @@
 package mount
 
 import (
-	"maps"
+	"slices"
 	"sync"
-	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/kivane/kivo/client"
 )
 
-// servedName is a name that the kernel may have resolved to an inode.
+// An evicted record or name becomes unknown, so these bounds cost requests and not correctness.
+const (
+	maxHistoryNodeCount = 1 << 17
+	maxHistoryNameCount = 8
+)
+
+// servedName is a name that the kernel may have resolved to a node.
 type servedName struct {
 	name client.Name
-	// expiry is the last time at which the target lookup of a rename from this name can start.
-	expiry time.Time
+	// replySequence orders the last reply that resolved the name to the node.
+	replySequence uint64
+	// barrierSequence is the last sequence at which no rename to the name is known to have been in progress.
+	barrierSequence uint64
 }
 
-// nameHistory remembers the last two names under which each inode was served recently with its own node ID.
+type nodeNames struct {
+	names []servedName // The latest is last.
+	// unknownSequence is an upper bound of the replySequence of names that are not listed, or 0.
+	unknownSequence uint64
+	// lookupCount is exact unless isInherited is set.
+	lookupCount uint64
+	isInherited bool
+}
+
+func (node *nodeNames) findName(name client.Name) int {
+	return slices.IndexFunc(node.names, func(served servedName) bool { return served.name == name })
+}
+
+// nameHistory records the names under which a rename may hold each node as its source. It has no clock.
+// A name is removed by FORGET or by a local mutation, and a barrier rules it out for one target.
 type nameHistory struct {
-	mu      sync.Mutex
-	byInode map[client.Inode][2]servedName // The latest is first.
-	byName  map[client.Name]client.Inode
+	isInKernel func(client.Inode) bool
+
+	mu       sync.Mutex
+	sequence uint64
+	// isIncomplete is set if the kernel may hold a node that has no record.
+	isIncomplete bool
+	byInode      *simplelru.LRU[client.Inode, *nodeNames]
+	byName       map[client.Name]client.Inode
 }
 
-func newNameHistory() *nameHistory {
-	return &nameHistory{byInode: make(map[client.Inode][2]servedName), byName: make(map[client.Name]client.Inode)}
+func newNameHistory(isRestart bool, isInKernel func(client.Inode) bool) *nameHistory {
+	history := &nameHistory{isInKernel: isInKernel, sequence: 1, isIncomplete: isRestart, byName: make(map[client.Name]client.Inode)}
+	history.byInode, _ = simplelru.NewLRU(maxHistoryNodeCount, func(inode client.Inode, node *nodeNames) { // Fails only for a size below 1.
+		for _, served := range node.names {
+			history.unlistNameLocked(served.name, inode)
+		}
+	})
+	return history
 }
 
-// addName records that a reply resolves name to inode, with an entry timeout.
-func (history *nameHistory) addName(name client.Name, inode client.Inode, timeout time.Duration) {
+func (history *nameHistory) unlistNameLocked(name client.Name, inode client.Inode) {
+	if history.byName[name] == inode {
+		delete(history.byName, name)
+	}
+}
+
+func (history *nameHistory) getNodeLocked(inode client.Inode) *nodeNames {
+	node, isKnown := history.byInode.Get(inode)
+	if isKnown {
+		return node
+	}
+	node = &nodeNames{}
+	if history.isIncomplete && history.isInKernel(inode) {
+		node.unknownSequence, node.isInherited = history.sequence, true
+	}
+	if history.byInode.Add(inode, node) {
+		history.isIncomplete = true
+	}
+	return node
+}
+
+// listNameLocked moves or adds name to the end of node.names.
+func (history *nameHistory) listNameLocked(name client.Name, inode client.Inode, node *nodeNames) *servedName {
+	served := servedName{name: name}
+	if index := node.findName(name); index >= 0 {
+		served = node.names[index]
+		node.names = slices.Delete(node.names, index, index+1)
+	} else if len(node.names) == maxHistoryNameCount {
+		node.unknownSequence = max(node.unknownSequence, node.names[0].replySequence)
+		history.unlistNameLocked(node.names[0].name, inode)
+		node.names = slices.Delete(node.names, 0, 1)
+	}
+	node.names = append(node.names, served)
+	return &node.names[len(node.names)-1]
+}
+
+// addName records that a reply resolves name to inode.
+func (history *nameHistory) addName(name client.Name, inode client.Inode) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
-	names := history.byInode[inode]
-	if names[0].name != name {
-		names[1] = names[0]
-	}
-	names[0] = servedName{name, time.Now().Add(timeout + retentionTime)}
-	history.byInode[inode], history.byName[name] = names, inode
+	node := history.getNodeLocked(inode)
+	node.lookupCount++
+	history.sequence++
+	history.listNameLocked(name, inode, node).replySequence = history.sequence
+	history.byName[name] = inode
+}
+
+func (history *nameHistory) getSequence() uint64 {
+	history.mu.Lock()
+	defer history.mu.Unlock()
+	return history.sequence
+}
+
+// addBarrier records that name resolved to inode, and no rename to name was in progress, at some time after sequence.
+// A later rename cannot take an outdated source from the kernel's cache, because the change has ended its timeout.
+func (history *nameHistory) addBarrier(name client.Name, inode client.Inode, sequence uint64) {
+	history.mu.Lock()
+	defer history.mu.Unlock()
+	served := history.listNameLocked(name, inode, history.getNodeLocked(inode))
+	served.barrierSequence = max(served.barrierSequence, sequence)
 }
 
 // getInode returns the inode that name was last resolved to, or 0.
@@ -56,42 +140,35 @@ func (history *nameHistory) detachName(name client.Name) {
 func (history *nameHistory) removeName(name client.Name) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
-	inode, isKnown := history.byName[name]
-	if !isKnown {
-		return
+	if node, isKnown := history.byInode.Peek(history.byName[name]); isKnown {
+		node.names = slices.DeleteFunc(node.names, func(served servedName) bool { return served.name == name })
 	}
 	delete(history.byName, name)
-	names := history.byInode[inode]
-	for index := range names {
-		if names[index].name == name {
-			names[index].expiry = time.Time{}
-		}
-	}
-	history.byInode[inode] = names
 }
 
-// getOtherNames returns the names of inode that can be the source of a rename whose lookup of name started at startTime.
-func (history *nameHistory) getOtherNames(name client.Name, inode client.Inode, startTime time.Time) (others []client.Name) {
+// getSources returns the names under which a rename to target may hold inode. hasUnknown is set if there may be more.
+func (history *nameHistory) getSources(target client.Name, inode client.Inode) (sources []client.Name, hasUnknown bool) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
-	for _, served := range history.byInode[inode] {
-		if served.name != name && served.expiry.After(startTime) {
-			others = append(others, served.name)
+	node := history.getNodeLocked(inode)
+	var barrierSequence uint64
+	if index := node.findName(target); index >= 0 {
+		barrierSequence = node.names[index].barrierSequence
+	}
+	for _, served := range node.names {
+		if served.name != target && served.replySequence > barrierSequence {
+			sources = append(sources, served.name)
 		}
 	}
-	return others
+	return sources, node.unknownSequence > barrierSequence
 }
 
-// removeExpiredNames keeps what lookups that started at oldestStartTime or later need, and returns its count.
-func (history *nameHistory) removeExpiredNames(oldestStartTime time.Time) int {
+func (history *nameHistory) forgetNode(inode client.Inode, lookupCount uint64) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
-	maps.DeleteFunc(history.byInode, func(_ client.Inode, names [2]servedName) bool {
-		return names[0].expiry.Before(oldestStartTime) && names[1].expiry.Before(oldestStartTime)
-	})
-	maps.DeleteFunc(history.byName, func(name client.Name, inode client.Inode) bool {
-		names := history.byInode[inode]
-		return names[0].name != name && names[1].name != name
-	})
-	return len(history.byInode)
+	if node, isKnown := history.byInode.Peek(inode); isKnown && !node.isInherited {
+		if node.lookupCount -= min(lookupCount, node.lookupCount); node.lookupCount == 0 {
+			history.byInode.Remove(inode)
+		}
+	}
 }

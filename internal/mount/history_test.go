@@ -1,8 +1,8 @@
 package mount
 
 import (
+	"fmt"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -10,21 +10,33 @@ import (
 )
 
 func TestNameHistory(t *testing.T) {
-	history, now := newNameHistory(), time.Now()
-	target := client.Name{Directory: 6, Name: "b"}
-	history.addName(testName, testInode, 0)
-	assert.Empty(t, history.getOtherNames(testName, testInode, now))
-	assert.Empty(t, history.getOtherNames(target, testInode, now.Add(time.Hour)))
-	// Lookups of the target by other threads do not displace the source.
-	for range 3 {
-		history.removeExpiredNames(now)
-		assert.Equal(t, []client.Name{testName}, history.getOtherNames(target, testInode, now))
-		history.addName(target, testInode, 0)
+	isInKernel := func(client.Inode) bool { return true }
+	history := newNameHistory(false, isInKernel)
+	target := client.Name{Directory: testName.Directory, Name: "target"}
+	assertSources := func(expected []client.Name, expectsUnknown bool) {
+		t.Helper()
+		sources, hasUnknown := history.getSources(target, testInode)
+		assert.Equal(t, expected, sources)
+		assert.Equal(t, expectsUnknown, hasUnknown)
 	}
-	history.removeName(testName)
-	assert.Empty(t, history.getOtherNames(target, testInode, now))
+	history.addName(testName, testInode)
+	history.addName(target, testInode)
+	assertSources([]client.Name{testName}, false)
+	history.addBarrier(target, testInode, history.getSequence())
+	assertSources(nil, false)
+	history.addName(testName, testInode)
+	assertSources([]client.Name{testName}, false)
+	history.forgetNode(testInode, 3)
+	assertSources(nil, false)
 
-	history.removeExpiredNames(now.Add(time.Hour))
-	assert.Empty(t, history.byInode)
-	assert.Empty(t, history.byName)
+	for index := range maxHistoryNameCount + 1 {
+		history.addName(client.Name{Directory: testName.Directory, Name: fmt.Sprint(index)}, testInode)
+	}
+	_, hasUnknown := history.getSources(target, testInode)
+	assert.True(t, hasUnknown)
+
+	history = newNameHistory(true, isInKernel)
+	assertSources(nil, true)
+	history.addBarrier(target, testInode, history.getSequence())
+	assertSources(nil, false)
 }

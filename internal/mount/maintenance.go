@@ -37,7 +37,7 @@ func (server *server) runMaintenance(ctx context.Context) {
 		}
 		server.scaler.adjust(now)
 		oldestStartTime := server.getOldestQueryTime()
-		recordCount := fileSystem.cache.removeExpiredRecords(oldestStartTime) + fileSystem.names.removeExpiredNames(oldestStartTime)
+		recordCount := fileSystem.cache.removeExpiredRecords(oldestStartTime)
 		recordCount += fileSystem.files.settleFiles(fileSystem.isSettled)
 		renewer.renewExpiringFiles(ctx)
 		if now.Sub(activeTime) < idleTime {

@@ -86,6 +86,13 @@ func (cache *nameCache) endRefusal(threadID uint32, names []client.Name) {
 	cache.entries.renames.endRefusal(threadID, names)
 }
 
+// noteSpentRetry keeps prepareRename from refusing a call of threadID that the kernel may already have repeated.
+func (cache *nameCache) noteSpentRetry(threadID uint32) {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	cache.entries.renames.spentThreads[threadID] = time.Now().Add(renameRetryTimeout)
+}
+
 // expectInheritedRetries keeps a restarted daemon from refusing a rename that its predecessor has refused. The kernel retries only once.
 func (cache *nameCache) expectInheritedRetries() {
 	cache.mu.Lock()

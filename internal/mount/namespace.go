@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"errors"
 	"syscall"
 
@@ -30,6 +31,7 @@ func (handler *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name st
 		entry, err = handler.inodes.LookupPermissions(handler.ctx, directory, name)
 	}
 	if errors.Is(err, syscall.ENOENT) {
+		handler.recordAbsence(key)
 		// Node ID 0 lets the kernel cache the absence. A create goes on to hold the directory's lock, which would block its recall.
 		if !entry.NameValidUntil.IsZero() && !readSystemCall(header.Pid).isCreate() {
 			out.SetEntryTimeout(handler.cache.names.grantEntry(&handler.reply, key, &entry))
@@ -50,7 +52,7 @@ func (handler *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name st
 	if !isAlias(identity) {
 		out.SetEntryTimeout(handler.cache.names.grantEntry(&handler.reply, key, &entry))
 	}
-	handler.recordName(key, identity, out.EntryTimeout())
+	handler.recordName(key, identity, entry.IsDirectory())
 	handler.reloadOwner(header, identity)
 	return fuse.OK
 }
@@ -61,6 +63,7 @@ func (handler *handler) Forget(nodeID, lookupCount uint64) {
 	if isAlias(identity) {
 		handler.aliases.forgetAlias(identity, lookupCount)
 	} else {
+		handler.names.forgetNode(identity, lookupCount)
 		handler.tree.forgetDirectory(identity, lookupCount)
 	}
 }
@@ -77,6 +80,7 @@ func (handler *handler) changeEntry(header *fuse.InHeader, name string, change f
 	}
 	key := handler.getName(header.NodeId, name)
 	handler.cache.names.beginMutation(&handler.reply, key)
+	defer handler.tree.beginMutation(key.Directory, key.Directory)()
 	if err := change(handler.getInode(header.NodeId)); err != nil {
 		return getStatus(err)
 	}
@@ -88,20 +92,26 @@ func (handler *handler) changeEntry(header *fuse.InHeader, name string, change f
 // createEntry is changeEntry for a new name. The entry timeout is zero, because
 // the invalidation that the mutation itself causes may arrive after the reply.
 func (handler *handler) createEntry(header *fuse.InHeader, name string, out *fuse.EntryOut, create func(directory client.Inode) (client.Entry, error)) fuse.Status {
-	return handler.changeEntry(header, name, func(directory client.Inode) error {
+	key := handler.getName(header.NodeId, name)
+	var identity client.Inode
+	status := handler.changeEntry(header, name, func(directory client.Inode) error {
 		entry, err := create(directory)
 		if err != nil {
 			return err
 		}
-		identity := entry.Inode
-		if entry.IsDirectory() {
-			if identity, err = handler.chooseIdentity(handler.getName(header.NodeId, name), &entry, header.Pid); err != nil {
+		identity = entry.Inode
+		if entry.IsDirectory() && !handler.placeDirectory(entry.Inode, key) {
+			if identity, err = handler.aliases.addAlias(alias{inode: entry.Inode, name: key, fileType: syscall.S_IFDIR, isSingleUse: true}); err != nil {
 				return err
 			}
 		}
 		handler.fillEntry(identity, &entry, out)
 		return nil
 	})
+	if status.Ok() {
+		handler.recordName(key, identity, out.IsDir())
+	}
+	return status
 }
 
 // getNewInode returns the initial attributes for the caller. The kernel has applied the umask to mode.
@@ -146,6 +156,9 @@ func (handler *handler) Unlink(_ <-chan struct{}, header *fuse.InHeader, name st
 
 func (handler *handler) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	return handler.changeEntry(header, name, func(directory client.Inode) error {
-		return handler.inodes.RemoveDirectory(handler.withCaller(header, handler.getName(header.NodeId, name)), directory, name)
+		key := handler.getName(header.NodeId, name)
+		return handler.removeTarget(handler.withCaller(header, key), key, func(ctx context.Context) error {
+			return handler.inodes.RemoveDirectory(ctx, directory, name)
+		})
 	})
 }

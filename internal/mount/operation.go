@@ -6,6 +6,7 @@ const (
 	opcodeGetAttr     = 3
 	opcodeSetAttr     = 4
 	opcodeLink        = 13
+	opcodeOpen        = 14
 	opcodeRead        = 15
 	opcodeWrite       = 16
 	opcodeRelease     = 18
@@ -58,7 +59,7 @@ var operations = [...]operation{
 	11:                {"rmdir", classMutation},
 	12:                {"rename", classMutation},
 	opcodeLink:        {"link", classMutation},
-	14:                {"open", classQuery},
+	opcodeOpen:        {"open", classQuery},
 	opcodeRead:        {"read", classQuery},
 	opcodeWrite:       {"write", classMutation},
 	17:                {"statfs", classQuery},

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"syscall"
 	"time"
 
@@ -27,8 +28,10 @@ func (handler *handler) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName,
 		return getStatus(err)
 	}
 	handler.cache.names.beginMutation(&handler.reply, source, target)
+	defer handler.tree.beginMutation(source.Directory, target.Directory)()
 	expiry, needsRetry := handler.cache.names.prepareRename(input.Pid, movedNames)
 	if needsRetry {
+		handler.tree.noteRefusedRename()
 		return fuse.Status(syscall.ESTALE)
 	}
 	defer handler.cache.names.endRefusal(input.Pid, movedNames)
@@ -39,7 +42,16 @@ func (handler *handler) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName,
 		// The timeouts that the previous daemon granted are unknown.
 		time.Sleep(time.Until(handler.startTime.Add(maxKernelTimeout + replySlack)))
 	}
-	if err := handler.inodes.Rename(ctx, handler.getInode(input.NodeId), oldName, handler.getInode(input.Newdir), newName, flags); err != nil {
+	rename := func(ctx context.Context) error {
+		return handler.inodes.Rename(ctx, handler.getInode(input.NodeId), oldName, handler.getInode(input.Newdir), newName, flags)
+	}
+	var err error
+	if flags == 0 {
+		err = handler.removeTarget(ctx, target, rename)
+	} else {
+		err = rename(ctx)
+	}
+	if err != nil {
 		return getStatus(err)
 	}
 	moveSource(target)

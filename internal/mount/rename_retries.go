@@ -32,6 +32,8 @@ type renameRetries struct {
 	sources map[client.Name]time.Time
 	// calls holds the same deadlines by caller.
 	calls map[renameCall]time.Time
+	// spentThreads holds the same deadlines for threads whose retry a lookup may have used.
+	spentThreads map[uint32]time.Time
 	// inheritedDeadline is the deadline for retries of the renames that previous daemons refused.
 	// Their names are unknown, so no present name gets a timeout until then.
 	inheritedDeadline time.Time
@@ -40,7 +42,7 @@ type renameRetries struct {
 // refuse reports whether a rename of names that have a timeout must fail, which it does unless it is a retry.
 func (retries *renameRetries) refuse(threadID uint32, names []client.Name, now time.Time) bool {
 	call := renameCall{threadID, names[0].Name}
-	if _, isRetry := retries.calls[call]; isRetry {
+	if _, isRetry := retries.calls[call]; isRetry || now.Before(retries.spentThreads[threadID]) {
 		return false
 	}
 	retries.calls[call] = now.Add(renameRetryTimeout)
@@ -68,5 +70,6 @@ func (retries *renameRetries) isSource(name client.Name) bool {
 
 func (retries *renameRetries) removeExpired(now time.Time) {
 	maps.DeleteFunc(retries.sources, func(_ client.Name, deadline time.Time) bool { return now.After(deadline) })
+	maps.DeleteFunc(retries.spentThreads, func(_ uint32, deadline time.Time) bool { return now.After(deadline) })
 	maps.DeleteFunc(retries.calls, func(_ renameCall, deadline time.Time) bool { return now.After(deadline) })
 }

@@ -246,11 +246,15 @@ func (worker *worker) dispatchRequest(header *fuse.InHeader, size int) int {
 	if header.Opcode == opcodeSyncFS {
 		return worker.encodeStatus(header.Unique, worker.syncFileSystem())
 	}
+	if err := worker.redirectAlias(header); err != nil {
+		return worker.encodeStatus(header.Unique, getStatus(err))
+	}
 	resolveCaller(header)
 	replySize, status := worker.protocol.HandleRequest([][]byte{worker.input[:size]}, [][]byte{worker.output})
 	if !status.Ok() {
 		return worker.encodeStatus(header.Unique, status)
 	}
+	worker.revokeAliasedNames()
 	if header.Opcode == opcodeInit {
 		reply := (*fuse.InitOut)(unsafe.Pointer(&worker.output[outHeaderSize]))
 		worker.table.SetCapabilities(reply.Flags64())

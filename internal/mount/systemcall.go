@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"math"
+	"path"
 	"runtime"
 	"slices"
 	"strconv"
@@ -54,6 +56,34 @@ func parseSystemCall(text string) (call systemCall) {
 
 func (call systemCall) mayBeRename() bool {
 	return !call.isKnown || call.number == unix.SYS_RENAMEAT || call.number == unix.SYS_RENAMEAT2 || slices.Contains(renameCalls[runtime.GOARCH], call.number)
+}
+
+// readRenameNames returns the last components of the paths of a rename. isRead is false for another call or unreadable memory.
+func (call systemCall) readRenameNames(threadID uint32) (source, target string, isRead bool) {
+	if !call.isKnown || !call.mayBeRename() {
+		return "", "", false
+	}
+	// The numbers of 32-bit calls collide with native ones, so the first argument tells rename from renameat: page 0 is never mapped.
+	addresses := [2]uint64{call.arguments[0], call.arguments[1]}
+	if first := call.arguments[0]; first < pageSize || int64(first) == unix.AT_FDCWD || first == unix.AT_FDCWD&math.MaxUint32 {
+		addresses = [2]uint64{call.arguments[1], call.arguments[3]}
+	}
+	var names [2]string
+	for index, address := range addresses {
+		buffer := make([]byte, unix.PathMax)
+		local := unix.Iovec{Base: &buffer[0]}
+		local.SetLen(len(buffer))
+		size, err := unix.ProcessVMReadv(int(threadID), []unix.Iovec{local}, []unix.RemoteIovec{{Base: uintptr(address), Len: len(buffer)}}, 0)
+		if err != nil {
+			return "", "", false
+		}
+		text, _, isTerminated := strings.Cut(string(buffer[:size]), "\x00")
+		if !isTerminated {
+			return "", "", false
+		}
+		names[index] = path.Base(text)
+	}
+	return names[0], names[1], true
 }
 
 // isDescriptorChange reports whether the call is known to change attributes through a descriptor.

@@ -149,6 +149,8 @@ func (c *Coordinator) Rmdir(ctx context.Context, name Name) ([]*metapb.Attribute
 			return planResult(syscall.ENOENT, target), nil
 		case !target.isDirectory():
 			return planResult(syscall.ENOTDIR, target), nil
+		case !isExpectedTarget(ctx, target):
+			return planResult(syscall.ESTALE, target), nil
 		}
 		return plan{transaction: &metapb.Transaction{Entries: []*metapb.EntryStep{target.replaceBy(fact{})}}}, nil
 	})

@@ -49,6 +49,8 @@ func planRename(ctx context.Context, v *view, from, to Name, flags uint32) (plan
 		return planResult(syscall.ENOENT, target), nil
 	case flags == RenameNoReplace && target.isPresent():
 		return planResult(syscall.EEXIST, source, target), nil
+	case !isExpectedTarget(ctx, target):
+		return planResult(syscall.ESTALE, source, target), nil
 	case source.inode == target.inode:
 		return planResult(0, source, target), nil
 	}

@@ -48,5 +48,5 @@ func TestUnknownTableVersionIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	table.layout.version++
 	_, err = mapHandleTable(table.file)
-	assert.ErrorContains(t, err, "version 3, expected 2")
+	assert.ErrorContains(t, err, "version 4, expected 3")
 }

@@ -34,7 +34,7 @@ type Target struct {
 // runOnInode passes call an O_PATH descriptor, which is not flushed when a child process closes it.
 func (mount *kernelMount) runOnInode(target Target, call func(descriptor int) error) error {
 	return mount.runWithoutDevice(func() error {
-		handle, _ := binary.Append(nil, binary.NativeEndian, [3]uint32{uint32(target.NodeID >> 32), uint32(target.NodeID)}) // Fails only for types without a fixed size.
+		handle := encodeHandle(target.NodeID)
 		descriptor, err := mount.openByHandle(handle)
 		if err != nil && target.ThreadID != 0 {
 			descriptor, err = mount.openThroughThread(target.ThreadID, handle)
@@ -45,6 +45,11 @@ func (mount *kernelMount) runOnInode(target Target, call func(descriptor int) er
 		defer unix.Close(descriptor)
 		return call(descriptor)
 	})
+}
+
+func encodeHandle(nodeID uint64) []byte {
+	handle, _ := binary.Append(nil, binary.NativeEndian, [3]uint32{uint32(nodeID >> 32), uint32(nodeID)}) // Fails only for types without a fixed size.
+	return handle
 }
 
 func (mount *kernelMount) openByHandle(handle []byte) (int, error) {
@@ -67,17 +72,25 @@ func (mount *kernelMount) openThroughThread(threadID uint32, handle []byte) (int
 		return 0, err
 	}
 	for _, entry := range entries {
-		descriptor, err := unix.Open(directory+entry.Name(), unix.O_PATH|unix.O_CLOEXEC, 0)
-		if err != nil {
-			continue
+		if descriptor, err := mount.openMatchingPath(directory+entry.Name(), handle); err == nil {
+			return descriptor, nil
 		}
-		if mount.containsFile(descriptor) {
-			if actual, _, err := unix.NameToHandleAt(descriptor, "", unix.AT_EMPTY_PATH); err == nil && bytes.Equal(actual.Bytes(), handle) {
-				return descriptor, nil
-			}
-		}
-		_ = unix.Close(descriptor)
 	}
+	return 0, unix.EBADF
+}
+
+// openMatchingPath fails with EBADF if path leads to an inode that does not have handle.
+func (mount *kernelMount) openMatchingPath(path string, handle []byte) (int, error) {
+	descriptor, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, err
+	}
+	if mount.containsFile(descriptor) {
+		if actual, _, err := unix.NameToHandleAt(descriptor, "", unix.AT_EMPTY_PATH); err == nil && bytes.Equal(actual.Bytes(), handle) {
+			return descriptor, nil
+		}
+	}
+	_ = unix.Close(descriptor)
 	return 0, unix.EBADF
 }
 

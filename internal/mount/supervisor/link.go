@@ -78,6 +78,9 @@ func (link *Link) InvalidateAttributes(nodeID uint64) error {
 	return link.notifier.InvalidateAttributes(nodeID)
 }
 
+// CheckNode is [Notifier.CheckNode].
+func (link *Link) CheckNode(nodeID uint64) error { return link.notifier.CheckNode(nodeID) }
+
 // RaiseSize has the supervisor call [Notifier.RaiseSize], and returns once the size is raised.
 func (link *Link) RaiseSize(nodeID, size uint64) error {
 	return link.callSupervisor(messageHeader{Kind: kindRaiseSize, NodeID: nodeID, Size: size}, "")
@@ -135,6 +138,12 @@ func (link *Link) CheckSize(target Target, limit uint64) error {
 // WaitForInodeLock returns when the inode's lock has been free. Writes and truncations hold it until they have set the size.
 func (link *Link) WaitForInodeLock(target Target) error {
 	return link.callOnInode(kindWaitForInodeLock, target, 0)
+}
+
+// ProbeSharedLock returns nil if no thread held the lock of a directory exclusively at some time during the call,
+// and EBUSY instead of waiting for a lock. path leads from the root to the directory, or is "" if unknown.
+func (link *Link) ProbeSharedLock(nodeID uint64, path string) error {
+	return link.callSupervisor(messageHeader{Kind: kindProbeSharedLock, NodeID: nodeID}, path)
 }
 
 func (link *Link) callOnInode(kind messageKind, target Target, size uint64) error {

@@ -41,6 +41,8 @@ const (
 	kindReloadAttributes
 	kindCheckSize
 	kindWaitForInodeLock
+	// The daemon asks whether a directory is locked exclusively. Text is its path.
+	kindProbeSharedLock
 	// The supervisor has completed the notification with the same ID.
 	kindResult
 )

@@ -22,6 +22,8 @@ type AliasSlot struct {
 	// NodeID is 0 in a free slot.
 	NodeID atomic.Uint64
 	Inode  atomic.Uint64
+	// FileType holds the S_IFMT bits of the inode.
+	FileType atomic.Uint32
 }
 
 // GetAliasSlots returns the alias slots that have ever been used.

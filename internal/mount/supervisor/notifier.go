@@ -25,7 +25,7 @@ const (
 // Notifier writes cache notifications to a FUSE device. Its methods fail with
 // ENOENT if the kernel does not hold the node or the name.
 //
-// All but InvalidateAttributes sleep uninterruptibly behind requests in progress.
+// All but InvalidateAttributes and CheckNode sleep uninterruptibly behind requests in progress.
 // A daemon that was killed in that state could never exit, so it sends them through its [Link].
 type Notifier struct {
 	device *os.File
@@ -37,6 +37,11 @@ func NewNotifier(device *os.File) *Notifier { return &Notifier{device: device} }
 // InvalidateAttributes expires the attributes of a node. It never blocks.
 func (notifier *Notifier) InvalidateAttributes(nodeID uint64) error {
 	return notifier.notify(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: nodeID, Off: -1}, unix.Iovec{})
+}
+
+// CheckNode stores no bytes, and so has no effect but its result. It never blocks.
+func (notifier *Notifier) CheckNode(nodeID uint64) error {
+	return notifier.notify(fuse.NOTIFY_STORE_CACHE, fuse.NotifyStoreOut{Nodeid: nodeID}, unix.Iovec{})
 }
 
 // RaiseSize raises the kernel's size of a file to at least size, which is positive, and changes no page.
@@ -55,7 +60,7 @@ func (notifier *Notifier) RaiseSize(nodeID, size uint64, onBlocked func()) error
 	return err
 }
 
-// runWatched runs notify, and calls onBlocked at most once if that waits for a page lock.
+// runWatched runs notify, and calls onBlocked at most once if that waits for a lock in the kernel.
 func runWatched(onBlocked func(), notify func() error) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()

@@ -30,6 +30,7 @@ type daemonProcess struct {
 	sizeReloadSlots chan struct{}
 	sizeCheckSlots  chan struct{}
 	lockSlots       chan struct{}
+	probeSlots      chan struct{}
 	// ready and exited each deliver one value.
 	ready  chan struct{}
 	exited chan error
@@ -76,6 +77,7 @@ func (supervisor *supervisor) startDaemon() (*daemonProcess, error) {
 		sizeReloadSlots: make(chan struct{}, maxBlockedNotifications),
 		sizeCheckSlots:  make(chan struct{}, maxBlockedNotifications),
 		lockSlots:       make(chan struct{}, maxBlockedNotifications),
+		probeSlots:      make(chan struct{}, maxBlockedNotifications),
 		ready:           make(chan struct{}, 1),
 		exited:          make(chan error, 1),
 	}
@@ -120,6 +122,8 @@ func (daemon *daemonProcess) serveMessages() (failure error) {
 			go daemon.runInodeCall(request.messageHeader, daemon.sizeCheckSlots, func(descriptor int) error { return checkSize(descriptor, request.Size) })
 		case kindWaitForInodeLock:
 			go daemon.runInodeCall(request.messageHeader, daemon.lockSlots, waitForInodeLock)
+		case kindProbeSharedLock:
+			go daemon.probeSharedLock(request)
 		default:
 			go daemon.runNotification(request.ID, daemon.entrySlots, func() error {
 				return daemon.supervisor.notifier.InvalidateEntry(request.NodeID, request.text, request.Kind == kindExpireEntry)
@@ -137,6 +141,18 @@ func (daemon *daemonProcess) dropRange(request messageHeader) error {
 		return drop()
 	}
 	return runWatched(func() { daemon.sendResult(request.ID, nil) }, drop)
+}
+
+// probeSharedLock waits for no slot, because the probes that hold them may wait for the lookup that needs this one.
+func (daemon *daemonProcess) probeSharedLock(request message) {
+	reportBusy := func() { daemon.sendResult(request.ID, unix.EBUSY) }
+	select {
+	case daemon.probeSlots <- struct{}{}:
+		daemon.sendResult(request.ID, daemon.supervisor.mount.probeSharedLock(request.NodeID, request.text, reportBusy))
+		<-daemon.probeSlots
+	default:
+		reportBusy()
+	}
 }
 
 func (daemon *daemonProcess) runInodeCall(request messageHeader, slots chan struct{}, call func(descriptor int) error) {

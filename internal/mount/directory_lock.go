@@ -1,0 +1,45 @@
+package mount
+
+import (
+	"time"
+
+	"github.com/kivane/kivo/client"
+)
+
+// LOOKUP does not say which call it serves, but the lock of its directory tells: a rename holds it
+// exclusively from before its first lookup until its reply, another lookup shares it, and a revalidation holds none.
+
+// directoryLockTimeout bounds the wait for the lock of a directory. Its holder may wait for the lookup.
+const directoryLockTimeout = 100 * time.Millisecond
+
+// excludesRenames reports whether no rename was between its lookups in directory at some time during the call.
+// It reports false if the lock is held exclusively or has a waiting writer, unless a request shows who holds it.
+func (fileSystem *fileSystem) excludesRenames(directory client.Inode) bool {
+	cache := fileSystem.cache
+	if fileSystem.tree.isMutating(directory) {
+		return true
+	}
+	path := fileSystem.tree.getPath(directory, client.Inode(cache.root.Load()))
+	return cache.kernel.ProbeSharedLock(cache.getNodeID(directory), path) == nil
+}
+
+// isRevalidation reports whether the lookup of name that is in progress is known to hold no lock.
+func (fileSystem *fileSystem) isRevalidation(name client.Name) bool {
+	return fileSystem.tree.isMutating(name.Directory) || fileSystem.probeEntry(name) || fileSystem.tree.isMutating(name.Directory)
+}
+
+// probeEntry reports whether the kernel has an entry for name, and its directory lock was free during the call.
+func (fileSystem *fileSystem) probeEntry(name client.Name) bool {
+	cache := fileSystem.cache
+	if !cache.names.canExpireEntries() {
+		return false
+	}
+	result := make(chan error, 1)
+	go func() { result <- cache.kernel.InvalidateEntry(cache.getNodeID(name.Directory), name.Name, true) }()
+	select {
+	case err := <-result:
+		return err == nil
+	case <-time.After(directoryLockTimeout):
+		return false
+	}
+}

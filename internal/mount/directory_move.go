@@ -1,0 +1,111 @@
+package mount
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/process/wait"
+)
+
+// chooseDirectoryNode lets the kernel move the directory of entry to name if that is likely to succeed, and returns an alias otherwise.
+// A failed move costs the caller the kernel's one retry.
+func (handler *handler) chooseDirectoryNode(entry *client.Entry, name client.Name, threadID uint32) (client.Inode, error) {
+	tree, directory := handler.tree, entry.Inode
+	if tree.mayBeElsewhere(directory, name) && handler.cache.isInKernel(directory) {
+		tree.addUncertainPosition(directory)
+	}
+	if _, isClaimed := tree.claimPosition(directory, name); isClaimed {
+		return directory, nil
+	}
+	call := readSystemCall(threadID)
+	// This precedes isRevalidation, whose notification can keep waiting for the lock.
+	mayMove := !call.mayBeRename() || !call.isKnown && (isSupervisorThread(threadID) || handler.excludesRenames(name.Directory))
+	if handler.isRevalidation(name) {
+		// A revalidation moves nothing. If the entry has another node, a second lookup follows.
+		tree.countRevalidation(directory)
+		tree.confirmMove(directory, name)
+		return directory, nil
+	}
+	if mayMove && handler.cache.names.canExpireEntries() {
+		tree.waitForRenames(directoryLockTimeout)
+		if tree.beginMove(directory, name, client.Inode(handler.cache.root.Load()), call.mayBeRename()) {
+			if call.mayBeRename() {
+				handler.cache.names.noteSpentRetry(threadID)
+			}
+			go handler.watchMove(directory, name)
+			return directory, nil
+		}
+	}
+	tree.cancelMove(directory)
+	if handler.placeDirectory(directory, name) {
+		return directory, nil
+	}
+	// Callers other than a rename keep their alias, because a change invalidates working directories and mounts in it.
+	return handler.aliases.addAlias(alias{inode: directory, name: name, fileType: syscall.S_IFDIR, isSingleUse: call.isKnown && call.mayBeRename()})
+}
+
+// checkOtherNodes precedes the open of a directory through identity. The kernel keeps the flock of a directory per node and sends no
+// request for it, so the open fails with ESTALE while another node may hold one. The kernel's retry can move that node.
+func (handler *handler) checkOtherNodes(directory, identity client.Inode) error {
+	if handler.aliases.isEmpty() || !handler.directories.isOpenThroughOtherNode(directory, identity) {
+		return nil
+	}
+	// A line of /proc/locks has "MAJOR:MINOR:INODE START". Locks of processes that /proc hides are omitted.
+	locks, _ := os.ReadFile("/proc/locks")
+	if !bytes.Contains(locks, fmt.Appendf(nil, ":%d ", directory)) {
+		return nil
+	}
+	handler.aliases.retireAlias(identity)
+	return syscall.ESTALE
+}
+
+// watchMove confirms the move of directory once the kernel has an entry for name.
+func (fileSystem *fileSystem) watchMove(directory client.Inode, name client.Name) {
+	for delay := time.Millisecond; delay < directoryLockTimeout; delay *= 4 {
+		time.Sleep(delay)
+		if fileSystem.probeEntry(name) {
+			fileSystem.tree.confirmMove(directory, name)
+			return
+		}
+	}
+}
+
+// placeDirectory claims name as the position of directory. It evicts the node from
+// under another parent first, and reports false if that is blocked or the node is in use.
+func (handler *handler) placeDirectory(directory client.Inode, name client.Name) bool {
+	cache := handler.cache
+	old, isClaimed := handler.tree.claimPosition(directory, name)
+	if isClaimed {
+		return true
+	}
+	deadline := time.Now().Add(directoryLockTimeout)
+	evicted := make(chan struct{})
+	go func() {
+		defer close(evicted)
+		// If the old name has another inode, its lookup has already dropped the entry of directory.
+		if handler.names.getInode(old.name) == directory {
+			cache.names.notifyEntry(old.name, entryGrant{}, false)
+		}
+	}()
+	if wait.UntilClosed(evicted, time.Until(deadline)) && !cache.isInKernel(directory) {
+		wait.UntilClosed(old.forgotten, time.Until(deadline))
+	}
+	_, isClaimed = handler.tree.claimPosition(directory, name)
+	return isClaimed
+}
+
+// getDirectoryMove returns a function that records the move of the directory at name, if it is one.
+// The kernel has just looked the name up; see prepareRename.
+func (handler *handler) getDirectoryMove(name client.Name) (moveTo func(client.Name)) {
+	inode := handler.names.getInode(name)
+	handler.tree.invalidatePositions(name, inode)
+	if inode != 0 {
+		return func(target client.Name) { handler.tree.moveDirectory(inode, target) }
+	}
+	identity := handler.aliases.findAlias(name)
+	return func(target client.Name) { handler.aliases.moveAlias(identity, target) }
+}

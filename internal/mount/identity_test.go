@@ -1,0 +1,179 @@
+package mount_test
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// TestNodeIdentity checks that an inode keeps one kernel node while another mount renames it, whatever the daemon knows of its callers.
+func TestNodeIdentity(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("a PID namespace needs root")
+	}
+	runOnCluster(t, func(cluster *testCluster) {
+		for name, west := range map[string]string{
+			"visible":   cluster.west,
+			"invisible": cluster.addMountInPIDNamespace(t, "west"),
+			"invisible_no_handles": cluster.addForegroundMount(t, "west", func(command *exec.Cmd) error {
+				command.SysProcAttr = &unix.SysProcAttr{Cloneflags: unix.CLONE_NEWPID}
+				return startWithoutFileHandles(command)
+			}),
+		} {
+			(&testCluster{cluster.Cluster, cluster.east, west, cluster.europe}).runInDirectory(t, name, func(t *testing.T, cluster *testCluster) {
+				cluster.runInDirectory(t, "renamed_components", testRenamedComponents)
+				cluster.runInDirectory(t, "renamed_endpoints", testRenamedEndpoints)
+				cluster.runInDirectory(t, "renamed_in_busy_directory", testRenamedInBusyDirectory)
+				cluster.runInDirectory(t, "moved_locked_directory", testMovedLockedDirectory)
+				cluster.runInDirectory(t, "replaced_live_directory", testReplacedLiveDirectory)
+			})
+		}
+		cluster.runInDirectory(t, "locked_directory_beside_renames", testLockedDirectoryBesideRenames)
+	})
+}
+
+// TestRacingCallsOfInvisibleCallers is TestRacingCallsByPath on daemons that cannot tell a rename's lookups from others by /proc.
+func TestRacingCallsOfInvisibleCallers(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("a PID namespace needs root")
+	}
+	runOnCluster(t, func(cluster *testCluster) {
+		isolated := &testCluster{cluster.Cluster, cluster.east, cluster.addMountInPIDNamespace(t, "west"), cluster.addMountInPIDNamespace(t, "europe")}
+		isolated.runInDirectory(t, "opposing_moves", testOpposingMoves)
+		isolated.runInDirectory(t, "reused_names", testReusedNames)
+		isolated.runInDirectory(t, "replaced_file", testReplacedFile)
+	})
+}
+
+// requireSameNode compares the handles of two descriptors, which hold their node IDs.
+func requireSameNode(t *testing.T, expected, actual *os.File) {
+	t.Helper()
+	var handles [2][]byte
+	for index, file := range []*os.File{expected, actual} {
+		handle, _, err := unix.NameToHandleAt(int(file.Fd()), "", unix.AT_EMPTY_PATH)
+		require.NoError(t, err)
+		handles[index] = handle.Bytes()
+	}
+	require.Equal(t, handles[0], handles[1], actual.Name())
+}
+
+// testRenamedComponents opens a path of which every component is new. The kernel repeats an open only once.
+func testRenamedComponents(t *testing.T, cluster *testCluster) {
+	require.NoError(t, os.MkdirAll(cluster.east+"/0/0", 0o755))
+	writeFile(t, cluster.east+"/0/0/0", nil)
+	first := openFile(t, cluster.west+"/0/0/0", os.O_RDONLY)
+	for step, flags := range []int{os.O_RDWR, unix.O_PATH, os.O_RDONLY} {
+		directory := cluster.east
+		for range 3 {
+			require.NoError(t, unix.Rename(fmt.Sprint(directory, "/", step), fmt.Sprint(directory, "/", step+1)))
+			directory = fmt.Sprint(directory, "/", step+1)
+		}
+		requireSameNode(t, first, openFile(t, cluster.west+directory[len(cluster.east):], flags))
+	}
+}
+
+func testRenamedEndpoints(t *testing.T, cluster *testCluster) {
+	// The path of a socket has at most 107 bytes.
+	directory := fmt.Sprint("/proc/self/fd/", openFile(t, cluster.west, os.O_RDONLY).Fd())
+	listener, err := net.Listen("unix", directory+"/socket.new")
+	require.NoError(t, err)
+	defer listener.Close()
+	require.NoError(t, unix.Mkfifo(directory+"/fifo.new", 0o644))
+	openFile(t, directory+"/fifo.new", os.O_RDONLY|unix.O_NONBLOCK)
+	for _, name := range []string{"/socket", "/fifo"} {
+		require.NoError(t, unix.Rename(cluster.east+name+".new", cluster.east+name))
+	}
+	connection, err := net.Dial("unix", directory+"/socket")
+	require.NoError(t, err)
+	require.NoError(t, connection.Close())
+	openFile(t, directory+"/fifo", os.O_WRONLY|unix.O_NONBLOCK)
+}
+
+// testRenamedInBusyDirectory keeps writers waiting for the directory lock, so that no probe can get it.
+func testRenamedInBusyDirectory(t *testing.T, cluster *testCluster) {
+	writeFile(t, cluster.east+"/0", nil)
+	first := openFile(t, cluster.west+"/0", os.O_RDONLY)
+	for thread := range 2 {
+		path := fmt.Sprint(cluster.west, "/busy", thread)
+		defer repeatInBackground(t, func(int) error { return errors.Join(unix.Mkdir(path, 0o755), unix.Rmdir(path)) })()
+	}
+	for step := range 10 {
+		require.NoError(t, unix.Rename(fmt.Sprint(cluster.east, "/", step), fmt.Sprint(cluster.east, "/", step+1)))
+		requireSameNode(t, first, openFile(t, fmt.Sprint(cluster.west, "/", step+1), os.O_RDWR))
+	}
+}
+
+func testMovedLockedDirectory(t *testing.T, cluster *testCluster) {
+	require.NoError(t, errors.Join(os.MkdirAll(cluster.east+"/old/job", 0o755), os.Mkdir(cluster.east+"/new", 0o755)))
+	holder := openFile(t, cluster.west+"/old/job", os.O_RDONLY)
+	require.NoError(t, unix.Flock(int(holder.Fd()), unix.LOCK_EX))
+	require.NoError(t, unix.Rename(cluster.east+"/old/job", cluster.east+"/new/job"))
+	second := openFile(t, cluster.west+"/new/job", os.O_RDONLY)
+	require.ErrorIs(t, unix.Flock(int(second.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK)
+	path, err := os.Readlink(fmt.Sprint("/proc/self/fd/", holder.Fd()))
+	require.NoError(t, err)
+	require.Equal(t, second.Name(), path)
+}
+
+// testReplacedLiveDirectory renames over a directory while another mount moves that away. If the move wins, the directory must stay usable.
+func testReplacedLiveDirectory(t *testing.T, cluster *testCluster) {
+	for round := range 12 {
+		prefix := fmt.Sprint("/", round)
+		require.NoError(t, errors.Join(os.Mkdir(cluster.east+prefix+".source", 0o755), os.Mkdir(cluster.east+prefix+".target", 0o755)))
+		target := openFile(t, cluster.west+prefix+".target", os.O_RDONLY)
+		inode := getStatus(t, target.Name()).Ino
+		var mover sync.WaitGroup
+		var moveError error
+		mover.Go(func() {
+			time.Sleep(time.Duration(round) * 300 * time.Microsecond)
+			moveError = unix.Rename(cluster.east+prefix+".target", cluster.east+prefix+".moved")
+		})
+		err := unix.Rename(cluster.west+prefix+".source", cluster.west+prefix+".target")
+		mover.Wait()
+		require.NoError(t, errors.Join(err, moveError))
+		if getStatus(t, cluster.east+prefix+".moved").Ino == inode {
+			require.NoError(t, unix.Mkdirat(int(target.Fd()), "child", 0o755), "round %d", round)
+		}
+	}
+}
+
+// testLockedDirectoryBesideRenames keeps the kernel's rename lock busy, so that the kernel cannot move the locked node.
+func testLockedDirectoryBesideRenames(t *testing.T, cluster *testCluster) {
+	for _, directory := range []string{"/old/job", "/new", "/0", "/1"} {
+		require.NoError(t, os.MkdirAll(cluster.east+directory, 0o755))
+	}
+	holder := openFile(t, cluster.west+"/old/job", os.O_RDONLY)
+	require.NoError(t, unix.Flock(int(holder.Fd()), unix.LOCK_EX))
+	lockNewPath := func() error {
+		descriptor, err := unix.Open(cluster.west+"/new/job", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return err
+		}
+		defer unix.Close(descriptor)
+		return unix.Flock(descriptor, unix.LOCK_EX|unix.LOCK_NB)
+	}
+	func() {
+		for job := range 2 {
+			getPath := func(step int) string { return fmt.Sprint(cluster.west, "/", step%2, "/", job) }
+			writeFile(t, getPath(0), nil)
+			defer repeatInBackground(t, func(step int) error { return unix.Rename(getPath(step), getPath(step+1)) })()
+		}
+		require.NoError(t, unix.Rename(cluster.east+"/old/job", cluster.east+"/new/job"))
+		for range 5 {
+			require.Contains(t, []error{unix.EWOULDBLOCK, unix.ESTALE}, lockNewPath())
+		}
+	}()
+	waitUntil(t, "the locked node has moved", func() bool {
+		err := lockNewPath()
+		require.Error(t, err)
+		return errors.Is(err, unix.EWOULDBLOCK)
+	})
+}

@@ -1,0 +1,97 @@
+package mount
+
+import (
+	"slices"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/kivane/kivo/client"
+)
+
+// guardRenameTarget returns a single-use alias if the lookup may be for the target of a rename that holds entry.Inode as its source.
+// No clock decides that, because nothing bounds the time between the two lookups.
+func (handler *handler) guardRenameTarget(name client.Name, entry *client.Entry, threadID uint32) (client.Inode, error) {
+	inode := entry.Inode
+	sources, hasUnknown := handler.names.getSources(name, inode)
+	if entry.IsDirectory() {
+		// Between two parents, the rename lock keeps the kernel from making source and target one entry.
+		sources = slices.DeleteFunc(sources, func(source client.Name) bool { return source.Directory != name.Directory })
+		hasUnknown = hasUnknown && !handler.tree.isOnlyName(inode, name)
+	}
+	if len(sources) == 0 && !hasUnknown || isSupervisorThread(threadID) {
+		return inode, nil
+	}
+	call := readSystemCall(threadID)
+	sourceName, targetName, isVisible := call.readRenameNames(threadID)
+	if !call.mayBeRename() || isVisible && name.Name != targetName {
+		return inode, nil
+	}
+	if isVisible {
+		sources = slices.DeleteFunc(sources, func(source client.Name) bool { return source.Name != sourceName })
+	}
+	if !hasUnknown && (len(sources) == 0 || handler.areLinks(sources, entry)) {
+		return inode, nil
+	}
+	added := alias{inode: inode, name: name, fileType: entry.Mode & syscall.S_IFMT, isSingleUse: true}
+	if isVisible {
+		return handler.aliases.addAlias(added)
+	}
+
+	added.barrierSequence = handler.names.getSequence()
+	switch {
+	case handler.excludesRenames(name.Directory) || handler.isRevalidation(name):
+		handler.names.addBarrier(name, inode, added.barrierSequence)
+		return inode, nil
+	case added.fileType == syscall.S_IFSOCK && handler.getResolvedInode(name) == 0:
+		// connect repeats only its path walk. Without an entry for the name, this lookup holds the directory lock.
+		handler.names.addBarrier(name, inode, added.barrierSequence)
+		handler.cache.names.noteSpentRetry(threadID)
+		return 0, syscall.ESTALE
+	}
+	return handler.aliases.addAlias(added)
+}
+
+// areLinks reports whether all names held the inode of entry at the time of its lookup. A rename between two links rightly does nothing.
+func (handler *handler) areLinks(names []client.Name, entry *client.Entry) bool {
+	if entry.IsDirectory() || entry.LinkCount <= 1 {
+		return false
+	}
+	for _, name := range names {
+		// Every link, unlink and rename advances the change time.
+		other, err := handler.inodes.LookupName(handler.ctx, handler.aliases.getInode(name.Directory), name.Name)
+		if err != nil || other.Inode != entry.Inode || !other.ChangeTime.Equal(entry.ChangeTime) {
+			return false
+		}
+	}
+	return true
+}
+
+// redirectAlias precedes every request. An OPEN, SETATTR or GETATTR on the alias of an invisible caller shows that no rename was waiting
+// for that lookup as its target. ESTALE makes the kernel repeat the lookup, which then gets the inode's own node.
+//
+// No regular file is ever opened or truncated through an alias, so each has one page cache.
+func (handler *handler) redirectAlias(header *fuse.InHeader) error {
+	identity := client.Inode(header.NodeId)
+	if !isAlias(identity) || header.Opcode != opcodeOpen && header.Opcode != opcodeSetAttr && header.Opcode != opcodeGetAttr {
+		return nil
+	}
+	used := handler.aliases.takeBarrier(identity)
+	if used.barrierSequence != 0 {
+		handler.names.addBarrier(used.name, used.inode, used.barrierSequence)
+	}
+	var isRefused bool
+	switch used.fileType {
+	case syscall.S_IFREG:
+		isRefused = header.Opcode != opcodeGetAttr
+	case syscall.S_IFLNK:
+	default:
+		// The kernel uses these types without an OPEN. The retry of a call on a descriptor has the same node, so only one request fails.
+		isRefused = used.barrierSequence != 0
+	}
+	if !isRefused {
+		return nil
+	}
+	handler.cache.names.noteSpentRetry(header.Pid)
+	return syscall.ESTALE
+}

@@ -1,0 +1,21 @@
+# A directory that another mount moved had two kernel nodes, or a dead one
+
+- Found by: independent tests of leases, of the mount and of real programs.
+- Symptom: two holders of one directory's `flock`, a `..` that stayed at the old parent, a missed change of the same mount, a detached
+  unrelated mount, and a live directory that listed as empty after a racing `rmdir`.
+- Cause: a directory in use got a second node under its new parent. The eviction of the old entry removed whatever the old name held by then.
+  `vfs_rmdir` and `vfs_rename` mark the node that they have looked up as dead, whichever directory the request removes.
+- Fix: the reply has the directory's own node, which `d_splice_alias` moves. A second node is only the fallback; a change through it revokes the
+  other node's entry, and it is not opened while the directory is locked. `rmdir` and `rename` fail with `ESTALE`, which the kernel retries,
+  if their target is no longer the live directory that the kernel has looked up.
+- Tests: `leases/moved_directory_*`, `leases/rmdir_race_hides_live_directory`, `mount/moved_directory_has_two_lock_holders`, `TestNodeIdentity`.
+- Cost (reasoned): the first lookup of a moved directory can take 200 ms. A call that loses two races in a row fails with `ESTALE`, without effect.
+
+## What no daemon can fix
+
+- `getcwd` (fs/d_path.c) and `follow_dotdot` send no request, and no notification moves an entry. They keep the old path until a process looks up
+  the new one. Lookups in the background could shorten that interval, but not remove it, and the daemon does not know which directories are
+  working directories. `programs/getcwd_names_other_directory_after_swap` stays an expected failure.
+- `__d_unalias` only tries the rename lock and the old parent's lock. While local renames keep the former busy, a directory in use gets
+  `ESTALE` or a second node. `fuse_dir_operations` has no `flock`, so two descriptors that were both opened before the first lock, or
+  whose holder `/proc/locks` hides, can each lock their node.
