@@ -43,7 +43,8 @@ func (inodes *InodeClient) applyAttributeChange(ctx context.Context, inode volum
 		RetainingGroups: (*metapb.GroupSet)(change.RetainingGroups),
 	}
 	view, _ := inodes.cache.GetInode(inode)
-	isRedundant := inodes.isRedundant(ctx, inode, view, change)
+	hasPath := txn.GetPath(ctx) != nil
+	isRedundant := !hasPath && inodes.isRedundant(ctx, inode, view, change)
 	var lease *writelease.Lease
 	if isRedundant && view.Attributes.GetMode()&syscall.S_IFMT == syscall.S_IFREG {
 		// Another client may have buffered other values, which this change must follow.
@@ -90,6 +91,10 @@ func (inodes *InodeClient) applyAttributeChange(ctx context.Context, inode volum
 	}
 	if isRedundant {
 		return inodes.writes.SetRedundantAttributes(ctx, inode, encoded, lease)
+	}
+	if hasPath {
+		write := &metapb.Write{Inode: uint64(inode), TruncateSize: change.Size, Attributes: encoded}
+		return inodes.executeUnderPath(ctx, inode, &metapb.NamespaceOperation{Kind: &metapb.NamespaceOperation_Write{Write: write}})
 	}
 	return inodes.writes.SetAttributes(ctx, inode, change.Size, encoded, change.IsBufferable)
 }

@@ -58,7 +58,7 @@ type Options struct {
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
-	// Registerer, if not nil, receives the client's metrics.
+	// Registerer, if not nil, has the client's metrics until Close. Connect fails if it has those of another client.
 	Registerer prometheus.Registerer
 }
 
@@ -85,8 +85,9 @@ func (options *Options) applyDefaults() error {
 type Client struct {
 	inodes *InodeClient
 	// uid and gid own the files that path-based calls create.
-	uid, gid uint32
-	close    sync.Once
+	uid, gid          uint32
+	close             sync.Once
+	unregisterMetrics func()
 }
 
 // Connect opens a session. It retries until it succeeds, the cluster refuses
@@ -114,11 +115,21 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	if options.Dial != nil {
 		endpoint.Dial = options.Dial
 	}
+	// The caller's registerer gets all metrics as one collector, and only while the client is open.
+	registerer, metrics := options.Registerer, prometheus.NewRegistry()
+	options.Registerer = metrics
 	inodes, err := connectInodeClient(ctx, endpoint, region, &options)
 	if err != nil {
 		return nil, err
 	}
-	return &Client{inodes: inodes, uid: uint32(os.Geteuid()), gid: uint32(os.Getegid())}, nil
+	client := &Client{inodes: inodes, uid: uint32(os.Geteuid()), gid: uint32(os.Getegid()), unregisterMetrics: func() {}}
+	if registerer != nil {
+		if err := registerer.Register(metrics); err != nil {
+			return nil, errors.Join(fmt.Errorf("register the client's metrics: %w", err), client.Close(ctx))
+		}
+		client.unregisterMetrics = func() { registerer.Unregister(metrics) }
+	}
+	return client, nil
 }
 
 // Inodes returns the inode-based API of the client.
@@ -127,7 +138,10 @@ func (client *Client) Inodes() *InodeClient { return client.inodes }
 // Close commits buffered changes until ctx ends, returns leases and locks, and ends
 // the session. It fails if a change was not committed. Later calls of Close return nil.
 func (client *Client) Close(ctx context.Context) (err error) {
-	client.close.Do(func() { err = convertError(client.inodes.close(ctx)) })
+	client.close.Do(func() {
+		err = convertError(client.inodes.close(ctx))
+		client.unregisterMetrics()
+	})
 	return err
 }
 

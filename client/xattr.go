@@ -84,13 +84,16 @@ func (inodes *InodeClient) changeXattr(ctx context.Context, inode Inode, change 
 	id := volume.InodeID(inode)
 	change.Inode, change.Caller = uint64(id), txn.GetCaller(ctx)
 	return runMutation(ctx, func(ctx context.Context) error {
+		operation := &metapb.NamespaceOperation{Kind: &metapb.NamespaceOperation_SetXattr{SetXattr: change}}
+		if txn.GetPath(ctx) != nil {
+			return inodes.executeUnderPath(ctx, id, operation)
+		}
 		session, err := inodes.getWritableSession()
 		if err != nil {
 			return err
 		}
-		operation := metapb.NewOperation(&metapb.NamespaceOperation{Kind: &metapb.NamespaceOperation_SetXattr{SetXattr: change}})
 		stamp := inodes.cache.NewStamp()
-		response, err := session.Execute(ctx, id.Shard(), operation, func(reply router.Reply) {
+		response, err := session.Execute(ctx, id.Shard(), metapb.NewOperation(operation), func(reply router.Reply) {
 			inodes.metadata.InstallResult(reply, stamp, volume.InodeKey(id))
 		})
 		return cmp.Or(err, response.GetResult().GetNamespace().GetError())

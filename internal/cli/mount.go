@@ -69,11 +69,12 @@ func (options *daemonOptions) getArguments(global *globalOptions) []string {
 
 type mountOptions struct {
 	daemonOptions
-	mountPoint string
-	stateFile  string
-	logFile    string
-	isReadOnly bool
-	isDetached bool
+	mountPoint      string
+	stateFile       string
+	logFile         string
+	isReadOnly      bool
+	isDetached      bool
+	coversDeadMount bool
 }
 
 func newMountCommand(global *globalOptions) *cobra.Command {
@@ -102,6 +103,7 @@ the daemon if it dies. Unmount with umount, fusermount3 -u, SIGINT or SIGTERM.`,
 	flags.BoolVar(&options.isDetached, "detach", false, "return once the mount is ready, and keep it running in the background")
 	flags.StringVar(&options.logFile, "log-file", "", "with --detach, append logs to `file` (default: in "+rootLogDirectory+", or the user's cache directory)")
 	flags.StringVar(&options.stateFile, "state-file", "", "keep the process IDs in `file` while the mount is ready")
+	flags.BoolVar(&options.coversDeadMount, "cover-dead-mount", false, "mount on top of a dead mount instead of removing it, so that its bind mounts get the new one")
 	return command
 }
 
@@ -121,6 +123,7 @@ func (options *mountOptions) run(ctx context.Context, global *globalOptions, onR
 		MountPoint:      options.mountPoint,
 		Source:          global.configPath,
 		IsReadOnly:      options.isReadOnly,
+		CoversDeadMount: options.coversDeadMount,
 		DaemonArguments: append([]string{mountDaemonCommand}, options.getArguments(global)...),
 		StateFile:       options.stateFile,
 		OnReady:         onReady,
@@ -158,7 +161,8 @@ func (options *mountOptions) startDetached(global *globalOptions) error {
 	}
 	defer logFile.Close()
 	arguments := append([]string{"mount"}, options.getArguments(global)...)
-	arguments = append(arguments, "--state-file="+options.stateFile, "--read-only="+strconv.FormatBool(options.isReadOnly), options.mountPoint)
+	arguments = append(arguments, "--state-file="+options.stateFile, "--read-only="+strconv.FormatBool(options.isReadOnly),
+		"--cover-dead-mount="+strconv.FormatBool(options.coversDeadMount), options.mountPoint)
 	return supervisor.StartDetached(arguments, logFile)
 }
 

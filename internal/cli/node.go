@@ -161,11 +161,16 @@ share of the region's data.`,
 }
 
 // getAddedMembers returns the nodes of clusterMap that are neither initial members nor removed.
+// Those that cluster lists keep the address there, which the operator may have changed.
 func getAddedMembers(cluster *config.Cluster, clusterMap *clusterpb.ClusterMap) (members []config.Member) {
 	for _, node := range clusterMap.Nodes {
 		id := volume.NodeID(node.Id)
 		if !clustermap.IsRemoved(node) && !slices.ContainsFunc(cluster.Nodes, func(initialMember config.Member) bool { return initialMember.ID == id }) {
-			members = append(members, config.Member{ID: id, Name: node.Name, Region: clusterMap.Regions[node.Region], Address: node.Address})
+			member := config.Member{ID: id, Name: node.Name, Region: clusterMap.Regions[node.Region], Address: node.Address}
+			if index := slices.IndexFunc(cluster.AddedNodes, func(added config.Member) bool { return added.ID == id && added.Name == node.Name }); index >= 0 {
+				member.Address = cluster.AddedNodes[index].Address
+			}
+			members = append(members, member)
 		}
 	}
 	return members

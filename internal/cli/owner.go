@@ -184,7 +184,12 @@ func resolveOwnerPath(ctx context.Context, global *globalOptions, path string, i
 	case configErr != nil:
 		return location.ConfigPath, location.Inode, nil
 	case mountErr == nil:
-		return configPath, location.Inode, nil
+		// An inode number means another file in another cluster.
+		configured, err := config.LoadClient(configPath)
+		if err == nil && configured.Cluster.ID != location.ClusterID {
+			err = fmt.Errorf("%q is in a mount of cluster %s, but %s is of cluster %s", path, location.ClusterID, configPath, configured.Cluster.ID)
+		}
+		return configPath, location.Inode, err
 	}
 	connection, err := connectInRegion(ctx, configPath, "", "kivo owner")
 	if err != nil {

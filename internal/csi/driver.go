@@ -87,7 +87,13 @@ func listenUnix(socketPath string) (net.Listener, error) {
 			return nil, err
 		}
 	}
-	return net.Listen("unix", socketPath)
+	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: socketPath})
+	if err != nil {
+		return nil, err
+	}
+	// By the time of the close, the path may hold the socket of a successor.
+	listener.SetUnlinkOnClose(false)
+	return listener, nil
 }
 
 type identityService struct {

@@ -130,21 +130,6 @@ func (pool *Pool) addConnection(key connectionKey) (*pooledConnection, error) {
 	return pool.connections[key], nil
 }
 
-func (pool *Pool) dialNode(ctx context.Context, node volume.NodeID) (net.Conn, error) {
-	// The cluster file is the operator's way to change a node's address.
-	for _, entry := range pool.endpoint.Cluster.ListMembers() {
-		if entry.ID == node {
-			return pool.endpoint.Dial(ctx, entry.Address)
-		}
-	}
-	for _, member := range pool.getMap().GetNodes() {
-		if volume.NodeID(member.GetId()) == node {
-			return pool.endpoint.Dial(ctx, member.GetAddress())
-		}
-	}
-	return nil, fmt.Errorf("node ID %d is not in the cluster map", node)
-}
-
 // failedConnection fails every call with err.
 type failedConnection struct{ err error }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/kivane/kivo/internal/cluster/config"
 	"github.com/kivane/kivo/internal/cluster/pki"
 	"github.com/kivane/kivo/internal/node/provision"
+	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/meshpb"
 	"github.com/kivane/kivo/internal/tools/netsim"
 )
@@ -184,7 +185,7 @@ func TestPoolStopsDialingANodeThatIsNoLongerCalled(t *testing.T) {
 			dialCount.Add(1)
 			return nil, syscall.ECONNREFUSED
 		}
-		pool := NewPool(endpoint, nil)
+		pool := NewPool(endpoint, func() *clusterpb.ClusterMap { return nil })
 		defer pool.Close()
 		_, err = requestIdentity(t.Context(), pool)
 		require.ErrorContains(t, err, "connection refused")

@@ -42,7 +42,11 @@ func writeState(path string, state State) error {
 	return os.Rename(temporaryPath, path)
 }
 
+// removeState leaves the state of a successor, which may have started while this supervisor was exiting.
 func removeState(path string) error {
+	if state, err := ReadState(path); err == nil && state.SupervisorPID != os.Getpid() {
+		return nil
+	}
 	if err := os.Remove(path); path != "" && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
