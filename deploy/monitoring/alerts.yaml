@@ -8,6 +8,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A node is down. Its shards and chunks have two copies until it returns or is replaced.
+      - alert: KivoDiskFailed
+        expr: kivo_disk_failed > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A node's disk hangs or fails. Its shards and chunks have two copies until it recovers or is replaced.
       - alert: KivoLinkDown
         expr: kivo_mesh_links_down > 0
         for: 5m

@@ -131,3 +131,11 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="KivoDiskUnconfirmed", alertstate="firing"})
         eval_time: 70m
         exp_samples: [{labels: '{instance="a"}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'kivo_disk_failed{job="kivo-node",instance="a"}', values: 1x70}
+      - {series: 'kivo_disk_failed{job="kivo-node",instance="b"}', values: 0x70}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="KivoDiskFailed", alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{instance="a"}', value: 1}]

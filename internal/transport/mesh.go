@@ -122,9 +122,19 @@ func (mesh *Mesh) IsDirect(node volume.NodeID) bool {
 
 // IsReachable reports whether node is reachable directly or through a relay.
 // It becomes false within about a second of a failure, or later if the two nodes share no group in a large cluster.
-func (mesh *Mesh) IsReachable(node volume.NodeID) bool {
-	peer := mesh.findPeer(node)
-	return mesh.IsDirect(node) || (peer != nil && peer.urgent.relay.Load() != nil)
+func (mesh *Mesh) IsReachable(node volume.NodeID) bool { return mesh.GetNextHop(node) != 0 }
+
+// GetNextHop returns node if it is direct, otherwise the node that relays to it, or 0.
+func (mesh *Mesh) GetNextHop(node volume.NodeID) volume.NodeID {
+	if mesh.IsDirect(node) {
+		return node
+	}
+	if peer := mesh.findPeer(node); peer != nil {
+		if relay := peer.urgent.relay.Load(); relay != nil {
+			return relay.peer.node
+		}
+	}
+	return 0
 }
 
 // RoundTrip returns the round-trip time of the direct link to node without queueing, if that link works.

@@ -14,11 +14,11 @@ import (
 
 // Penalties of a group, in increasing order of harm to an upload.
 const (
-	penaltyLeavingNode  = 1
-	penaltyRemoteDown   = 4
-	penaltyLocalDown    = 8
-	penaltyFullNode     = 16
-	penaltyTwoNodesDown = 64
+	penaltyLeavingNode = 1
+	penaltyRemoteDown  = 4
+	penaltyLocalDown   = 8
+	penaltyFullNode    = 16
+	penaltyNoQuorum    = 64
 )
 
 // groupChoices holds the groups of clusterMap with the least penalty.
@@ -83,13 +83,17 @@ func (client *Client) listChoicesLocked(clusterMap *clusterpb.ClusterMap) groupC
 
 // rateGroupLocked returns the group's penalty, and the product of the weights of its nodes, which is at least 1.
 func (client *Client) rateGroupLocked(clusterMap *clusterpb.ClusterMap, group chunk.GroupID, placement chunk.Placement) (penalty int, weight uint64) {
-	downCount, weight := 0, uint64(1)
+	upNodes, weight := make([]volume.NodeID, 0, volume.RegionCount), uint64(1)
 	for region, id := range placement.Nodes {
 		node, health := clustermap.GetNode(clusterMap, id), client.mu.health.nodes[id]
 		nodeWeight := min(health.GetReport().GetWeight(), chunk.MaxWeight)
+		isUp := !client.isImpairedLocked(id) && canAcknowledge(health, group, placement.SinceVersions[region])
+		if isUp {
+			upNodes = append(upNodes, id)
+		}
 		switch {
-		case client.isDownLocked(id) || !canAcknowledge(health, group, placement.SinceVersions[region]):
-			downCount, nodeWeight = downCount+1, 1
+		case !isUp:
+			nodeWeight = 1
 			if client.isLocal(node) {
 				penalty += penaltyLocalDown
 			} else {
@@ -102,10 +106,20 @@ func (client *Client) rateGroupLocked(clusterMap *clusterpb.ClusterMap, group ch
 		}
 		weight *= uint64(nodeWeight)
 	}
-	if downCount > 1 {
-		penalty += penaltyTwoNodesDown
+	if !client.hasLinkedPairLocked(upNodes) {
+		penalty += penaltyNoQuorum
 	}
 	return penalty, weight
+}
+
+// hasLinkedPairLocked reports whether one of nodes can forward to another. Chunks are never relayed.
+func (client *Client) hasLinkedPairLocked(nodes []volume.NodeID) bool {
+	return slices.ContainsFunc(nodes, func(source volume.NodeID) bool {
+		unlinkedNodes := client.mu.health.nodes[source].GetReport().GetUnlinkedNodes()
+		return slices.ContainsFunc(nodes, func(target volume.NodeID) bool {
+			return target != source && !slices.Contains(unlinkedNodes, uint32(target))
+		})
+	})
 }
 
 // canAcknowledge reports whether a node is known to acknowledge uploads to group, which it has had since sinceVersion.

@@ -37,7 +37,7 @@ type healthView struct {
 
 // fetchHealth asks node for its view, and adopts it unless a node of the client's region can provide one.
 func (client *Client) fetchHealth(ctx context.Context, node volume.NodeID) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, probeTimeout, errProbeTimeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, client.getProbeTimeout(node), errProbeTimeout)
 	defer cancel()
 	health, err := chunkpb.NewChunksClient(client.config.Pool.Get(node, transport.ClassHeartbeat)).GetHealth(ctx, &chunkpb.HealthRequest{})
 	if err != nil {
@@ -142,7 +142,7 @@ func (client *Client) runHealthRefreshes() {
 	}
 }
 
-// orderNodes returns the node of the client's region, then the others by round-trip time.
+// orderNodes returns the node of the client's region, then the others by round-trip time. Nodes that are slow or down come last.
 func (client *Client) orderNodes(placement chunk.Placement) []volume.NodeID {
 	nodes := placement.Nodes[:]
 	nodes[0], nodes[client.config.Region] = nodes[client.config.Region], nodes[0]
@@ -155,7 +155,19 @@ func (client *Client) orderNodes(placement chunk.Placement) []volume.NodeID {
 		return math.MaxInt64
 	}
 	slices.SortStableFunc(nodes[1:], func(left, right volume.NodeID) int { return cmp.Compare(getRoundTrip(left), getRoundTrip(right)) })
+	sortLast(nodes, client.isImpairedLocked)
 	return nodes
+}
+
+// sortLast moves the nodes for which isLast holds to the end, and keeps the order otherwise.
+func sortLast(nodes []volume.NodeID, isLast func(volume.NodeID) bool) {
+	getRank := func(node volume.NodeID) int {
+		if isLast(node) {
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(nodes, func(left, right volume.NodeID) int { return getRank(left) - getRank(right) })
 }
 
 // Capacity is the size of the volume's file data, counted once rather than per copy.

@@ -20,12 +20,15 @@ import (
 const (
 	// probeInterval is how long calls may go unanswered before their node is probed.
 	probeInterval = 300 * time.Millisecond
-	probeTimeout  = 1500 * time.Millisecond
+	// probeTimeout is the limit of a prompt node. A slow one gets twice the duration of its last probe on top.
+	probeTimeout = 1500 * time.Millisecond
+	// maxProbeTimeout applies to a node that is down. It is the longest round trip at which a session lives.
+	maxProbeTimeout = volume.SessionTerm / 2
 	// streamIdleTimeout is how long an unused stream stays open.
 	streamIdleTimeout = 5 * time.Minute
 )
 
-var errProbeTimeout = fmt.Errorf("no reply within %v", probeTimeout)
+var errProbeTimeout = errors.New("no reply to a probe")
 
 // connections end when their node is declared down, and are replaced when it is up again.
 type connections struct {
@@ -37,20 +40,34 @@ type connections struct {
 // link detects the failure of one node. A slow call proves nothing, because the
 // node may be waiting for a disk or a peer, so the node is probed on another
 // connection. One failed probe cancels all calls to the node, and later calls
-// skip it until a probe succeeds. An idle link sends nothing.
+// skip it until a probe succeeds. A node that answers slowly is used only if
+// no other is left. An idle link to a prompt node sends nothing.
 type link struct {
 	connections
 	callCount int
 	// isSuspect means that a call has failed since the last probe.
-	isSuspect   bool
-	lastReply   time.Time
-	isMonitored bool
-	wakeSignal  chan struct{}
+	isSuspect bool
+	lastReply time.Time
+	// slowProbeDuration is that of the last answered probe if it exceeded probeTimeout, and otherwise 0.
+	slowProbeDuration time.Duration
+	isMonitored       bool
+	wakeSignal        chan struct{}
 }
 
-func (client *Client) isDownLocked(node volume.NodeID) bool {
+// isImpairedLocked reports whether node is down or slow.
+func (client *Client) isImpairedLocked(node volume.NodeID) bool {
 	link := client.mu.links[node]
-	return link != nil && link.ctx.Err() != nil
+	return link != nil && (link.ctx.Err() != nil || link.slowProbeDuration > 0)
+}
+
+func (client *Client) getProbeTimeout(node volume.NodeID) time.Duration {
+	client.mu.Lock()
+	defer client.mu.Unlock()
+	link := client.mu.links[node]
+	if link.ctx.Err() != nil {
+		return maxProbeTimeout
+	}
+	return probeTimeout + 2*link.slowProbeDuration
 }
 
 // useLink runs use unless node is down, and has the node monitored meanwhile.
@@ -128,7 +145,7 @@ func (client *Client) endCall(link *link, err error) {
 	}
 }
 
-// monitorLink runs while the node has calls or is down.
+// monitorLink runs while the node has calls, or is down or slow.
 func (client *Client) monitorLink(node volume.NodeID, link *link) {
 	ticker := time.NewTicker(probeInterval)
 	defer ticker.Stop()
@@ -142,7 +159,7 @@ func (client *Client) monitorLink(node volume.NodeID, link *link) {
 		member := clustermap.GetNode(client.config.ClusterMap(), node)
 		isRemoved := member == nil || clustermap.IsRemoved(member)
 		client.mu.Lock()
-		needsProbe := link.isSuspect || link.ctx.Err() != nil && !isRemoved
+		needsProbe := link.isSuspect || client.isImpairedLocked(node) && !isRemoved
 		isSilent := time.Since(link.lastReply) >= probeInterval/2
 		link.isMonitored = needsProbe || link.callCount > 0
 		isMonitored := link.isMonitored
@@ -159,6 +176,7 @@ func (client *Client) monitorLink(node volume.NodeID, link *link) {
 }
 
 func (client *Client) probeLink(node volume.NodeID, link *link) {
+	start := time.Now()
 	err := client.fetchHealth(client.ctx, node)
 	client.mu.Lock()
 	defer client.mu.Unlock()
@@ -166,7 +184,14 @@ func (client *Client) probeLink(node volume.NodeID, link *link) {
 	if recent := time.Now().Add(-probeTimeout / 2); errors.Is(err, errProbeTimeout) && (link.uploads.HasResultSince(recent) || link.reads.HasResultSince(recent)) {
 		return
 	}
-	link.isSuspect = false
+	wasSlow := link.slowProbeDuration > 0
+	link.isSuspect, link.slowProbeDuration = false, 0
+	if duration := time.Since(start); err == nil && duration > probeTimeout {
+		link.slowProbeDuration = duration
+	}
+	if wasSlow != (link.slowProbeDuration > 0) {
+		client.mu.health.choices = groupChoices{}
+	}
 	switch wasDown := link.ctx.Err() != nil; {
 	case client.ctx.Err() != nil || wasDown == (err != nil):
 		return

@@ -78,13 +78,7 @@ func (client *Client) orderSources(placement chunk.Placement) []volume.NodeID {
 	nodes := client.orderNodes(placement)
 	client.mu.Lock()
 	defer client.mu.Unlock()
-	getRank := func(node volume.NodeID) int {
-		if client.mu.health.nodes[node].GetReport().GetIsDiskHung() {
-			return 1
-		}
-		return 0
-	}
-	slices.SortStableFunc(nodes, func(left, right volume.NodeID) int { return getRank(left) - getRank(right) })
+	sortLast(nodes, func(node volume.NodeID) bool { return client.mu.health.nodes[node].GetReport().GetIsDiskHung() })
 	return nodes
 }
 

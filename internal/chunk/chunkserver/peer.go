@@ -3,6 +3,7 @@ package chunkserver
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/kivane/kivo/internal/chunk"
@@ -78,6 +79,16 @@ func (peers *peerTable) listExpected() (nodes []volume.NodeID) {
 			nodes = append(nodes, node)
 		}
 	}
+	return nodes
+}
+
+func (peers *peerTable) listUnlinked() (nodes []uint32) {
+	for node, peer := range peers.byID {
+		if !peer.isDirect() {
+			nodes = append(nodes, uint32(node))
+		}
+	}
+	slices.Sort(nodes)
 	return nodes
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/chunk/chunkstore"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 const (
@@ -26,6 +27,9 @@ type Status struct {
 	RefillingGroupCount int
 	// LaggingGroupCount counts the other groups that may lack a chunk that another region has.
 	LaggingGroupCount int
+	// RelayedGroupCount counts those lagging groups that lack a direct link to one node and are current with the other.
+	// They lack no acknowledged chunk unless that other node does, because each is in two regions.
+	RelayedGroupCount int
 	// LeftoverGroupCount counts the groups that have moved away and whose chunks are still kept.
 	LeftoverGroupCount int
 	// BacklogBytes estimates what repair has yet to copy, and RepairEstimate how long that takes.
@@ -50,8 +54,8 @@ func (server *Server) GetStatus(ctx context.Context) (Status, error) {
 		for {
 			replica.view.mu.Lock()
 			status, progressSignal := replica.getStatusLocked(start), replica.view.progressSignal
-			isFinal := status.RefillingGroupCount+status.LaggingGroupCount == 0 ||
-				status.BacklogBytes > maxCurrentBacklog || !replica.arePartnersDirectLocked()
+			isFinal := status.RefillingGroupCount+status.LaggingGroupCount == status.RelayedGroupCount ||
+				status.BacklogBytes > maxCurrentBacklog || !replica.canBecomeCurrentLocked()
 			replica.view.mu.Unlock()
 			if isFinal || !waitForSignal(ctx, progressSignal, catchUpTimeout) {
 				// A refill that is reported as finished must stay so after a power loss.
@@ -71,13 +75,24 @@ func (server *Server) GetRecentStatus() (Status, error) {
 	})
 }
 
-func (replica *replica) arePartnersDirectLocked() bool {
-	for node := range replica.view.groups.listPartners() {
-		if peer := replica.view.peers.byID[node]; peer != nil && !peer.isDirect() {
+// canBecomeCurrentLocked is false if a group lacks the direct links that it needs: both to refill, and otherwise one.
+func (replica *replica) canBecomeCurrentLocked() bool {
+	for _, group := range replica.view.groups.byID {
+		sourceCount := len(replica.listDirectSourcesLocked(group))
+		if group.placement.IsAssigned(replica.config.Node) && (sourceCount == 0 || sourceCount == 1 && !group.canDeny) {
 			return false
 		}
 	}
 	return true
+}
+
+func (replica *replica) listDirectSourcesLocked(group *groupState) (sources []volume.NodeID) {
+	for _, node := range group.placement.Nodes {
+		if peer := replica.view.peers.byID[node]; peer != nil && peer.isDirect() {
+			sources = append(sources, node)
+		}
+	}
+	return sources
 }
 
 func (replica *replica) getStatusLocked(currentSince time.Time) Status {
@@ -99,6 +114,9 @@ func (replica *replica) getStatusLocked(currentSince time.Time) Status {
 			status.RefillingGroupCount++
 		} else if !isCurrent {
 			status.LaggingGroupCount++
+			if sources := replica.listDirectSourcesLocked(group); len(sources) == 1 && group.getSource(sources[0]).isDrainedSince(currentSince) {
+				status.RelayedGroupCount++
+			}
 		}
 		var largestSize int64
 		for _, source := range group.sources {

@@ -36,8 +36,8 @@ type Config struct {
 	ClusterMap *clustermap.Holder
 	ControlLog ControlLog
 	Connect    func(volume.NodeID) grpc.ClientConnInterface
-	// IsReachable includes nodes that are reachable only through a relay.
-	IsReachable func(volume.NodeID) bool
+	// GetNextHop returns the node itself, the node that relays to it, or 0 if it is unreachable.
+	GetNextHop func(volume.NodeID) volume.NodeID
 	// GetReport describes this node.
 	GetReport func() *membershippb.NodeReport
 	// CompareReplicas is rafthost.Host.CompareReplicas.
@@ -71,21 +71,25 @@ func NewService(config Config) *Service {
 }
 
 // GetNodeReport implements membershippb.MembershipPeerServer.
-func (service *Service) GetNodeReport(context.Context, *membershippb.NodeReportRequest) (*membershippb.NodeReport, error) {
+func (service *Service) GetNodeReport(ctx context.Context, request *membershippb.NodeReportRequest) (*membershippb.NodeReport, error) {
+	if node := volume.NodeID(request.GetNode()); node != 0 && node != service.config.Node {
+		return membershippb.NewMembershipPeerClient(service.config.Connect(node)).GetNodeReport(ctx, &membershippb.NodeReportRequest{})
+	}
 	return service.config.GetReport(), nil
 }
 
-// fetchReport returns nil if node is down. A node that only a relay reaches is up, with an incomplete report.
+// fetchReport returns nil if node is down. A reachable node that does not answer is up, with an incomplete report.
 func (service *Service) fetchReport(ctx context.Context, node volume.NodeID) *membershippb.NodeReport {
 	if node == service.config.Node {
 		return service.config.GetReport()
 	}
-	if !service.config.IsReachable(node) {
+	nextHop := service.config.GetNextHop(node)
+	if nextHop == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	report, err := membershippb.NewMembershipPeerClient(service.config.Connect(node)).GetNodeReport(ctx, &membershippb.NodeReportRequest{})
+	report, err := membershippb.NewMembershipPeerClient(service.config.Connect(nextHop)).GetNodeReport(ctx, &membershippb.NodeReportRequest{Node: uint32(node)})
 	if err != nil {
 		return &membershippb.NodeReport{}
 	}
@@ -117,6 +121,7 @@ func (service *Service) fetchReports(ctx context.Context, clusterMap *clusterpb.
 
 // Run is the controller. It acts while this node leads the control log, until
 // ctx ends. Two controllers do no harm, because each map is a compare-and-swap.
+// Every node that can become the leader observes, so that a change of leader discards no downtime.
 func (service *Service) Run(ctx context.Context) {
 	ticker := time.NewTicker(planInterval)
 	defer ticker.Stop()
@@ -129,11 +134,15 @@ func (service *Service) Run(ctx context.Context) {
 		}
 		current := service.config.ClusterMap.Get()
 		// With one node per region there is nothing to decide.
-		if !service.config.ControlLog.IsLeader() || len(current.Nodes) == volume.RegionCount {
+		mayLead := service.config.ControlLog.IsLeader() || clustermap.IsMember(current.Control, service.config.Node)
+		if !mayLead || len(current.Nodes) == volume.RegionCount {
 			observations = nil
 			continue
 		}
 		observations = updateObservations(observations, current, service.fetchReports(ctx, current))
+		if !service.config.ControlLog.IsLeader() {
+			continue
+		}
 		if next := planNextMap(current, observations); next != nil {
 			service.commitPlan(ctx, current, next)
 		}

@@ -107,8 +107,11 @@ func (node *Node) getChunkSection(ctx context.Context) *statuspb.Section {
 		},
 	}
 	// A lagging store lacks only chunks that both other regions have, so it makes neither critical.
-	if status.LaggingGroupCount > 0 {
-		section.Problems = append(section.Problems, fmt.Sprintf("%d placement groups may lack recent chunks", status.LaggingGroupCount))
+	if count := status.LaggingGroupCount - status.RelayedGroupCount; count > 0 {
+		section.Problems = append(section.Problems, fmt.Sprintf("%d placement groups may lack recent chunks", count))
+	}
+	if status.RelayedGroupCount > 0 {
+		section.Warnings = append(section.Warnings, fmt.Sprintf("%d placement groups have a direct link to only one other region", status.RelayedGroupCount))
 	}
 	if status.RefillingGroupCount > 0 {
 		section.Problems = append(section.Problems, fmt.Sprintf("%d placement groups are being refilled", status.RefillingGroupCount))

@@ -5,6 +5,9 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/kivane/kivo/internal/cluster/pki"
 	"github.com/kivane/kivo/internal/node/membership"
 	"github.com/kivane/kivo/internal/pb/membershippb"
@@ -15,8 +18,8 @@ import (
 func (node *Node) startMembership() {
 	service := membership.NewService(membership.Config{
 		Node: node.ID, ClusterMap: node.ClusterMap, ControlLog: node.control,
-		Connect:     func(id volume.NodeID) grpc.ClientConnInterface { return node.Pool.Get(id, transport.ClassMetadata) },
-		IsReachable: node.Mesh.IsReachable, GetReport: node.getMembershipReport, CompareReplicas: node.raftHost.CompareReplicas,
+		Connect:    func(id volume.NodeID) grpc.ClientConnInterface { return node.Pool.Get(id, transport.ClassMetadata) },
+		GetNextHop: node.Mesh.GetNextHop, GetReport: node.getMembershipReport, CompareReplicas: node.raftHost.CompareReplicas,
 		Bootstrapper: node.raftHost, Logger: node.Logger, Registerer: node.Metrics,
 	})
 	membershippb.RegisterMembershipPeerServer(node.Services.Allow(pki.RoleNode), service)
@@ -26,10 +29,22 @@ func (node *Node) startMembership() {
 		return nil
 	})
 	node.Go(service.WatchForRemoval)
+	promauto.With(node.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "kivo_disk_failed", Help: "1 while this node counts as down because its disk has hung or failed for 30 s.",
+	}, func() float64 {
+		if node.hasDiskFailed() {
+			return 1
+		}
+		return 0
+	})
+}
+
+func (node *Node) hasDiskFailed() bool {
+	return node.diskProbe.HasFailed() || node.metadataWatchdog.HasFailed() || node.chunks.HasDiskFailed()
 }
 
 func (node *Node) getMembershipReport() *membershippb.NodeReport {
-	if node.diskProbe.HasFailed() || node.metadataWatchdog.HasFailed() || node.chunks.HasDiskFailed() {
+	if node.hasDiskFailed() {
 		return &membershippb.NodeReport{HasDiskFailed: true} // The stores may not answer.
 	}
 	raftStatus := node.raftHost.GetStatus()

@@ -605,7 +605,9 @@ type NodeReport struct {
 	// The share of new chunks that the node asks for, up to chunk.MaxWeight. 0 means that it is full.
 	Weight uint32 `protobuf:"varint,6,opt,name=weight,proto3" json:"weight,omitempty"`
 	// An access to the store's disk does not return.
-	IsDiskHung    bool `protobuf:"varint,7,opt,name=is_disk_hung,json=isDiskHung,proto3" json:"is_disk_hung,omitempty"`
+	IsDiskHung bool `protobuf:"varint,7,opt,name=is_disk_hung,json=isDiskHung,proto3" json:"is_disk_hung,omitempty"`
+	// The nodes to which it has no direct link, and so forwards no chunk, in ascending order.
+	UnlinkedNodes []uint32 `protobuf:"varint,12,rep,packed,name=unlinked_nodes,json=unlinkedNodes,proto3" json:"unlinked_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -687,6 +689,13 @@ func (x *NodeReport) GetIsDiskHung() bool {
 		return x.IsDiskHung
 	}
 	return false
+}
+
+func (x *NodeReport) GetUnlinkedNodes() []uint32 {
+	if x != nil {
+		return x.UnlinkedNodes
+	}
+	return nil
 }
 
 type RefuseRequest struct {
@@ -1435,7 +1444,7 @@ const file_internal_pb_chunkpb_chunk_proto_rawDesc = "" +
 	"\x06report\x18\x04 \x01(\v2\x16.kivo.chunk.NodeReportR\x06report\"P\n" +
 	"\rReportRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12+\n" +
-	"\x11delay_nanoseconds\x18\x02 \x01(\x03R\x10delayNanoseconds\"\xeb\x01\n" +
+	"\x11delay_nanoseconds\x18\x02 \x01(\x03R\x10delayNanoseconds\"\x92\x02\n" +
 	"\n" +
 	"NodeReport\x12\x1a\n" +
 	"\bcapacity\x18\x01 \x01(\x04R\bcapacity\x12\x12\n" +
@@ -1446,7 +1455,8 @@ const file_internal_pb_chunkpb_chunk_proto_rawDesc = "" +
 	"\x11delay_nanoseconds\x18\x05 \x01(\x03R\x10delayNanoseconds\x12\x16\n" +
 	"\x06weight\x18\x06 \x01(\rR\x06weight\x12 \n" +
 	"\fis_disk_hung\x18\a \x01(\bR\n" +
-	"isDiskHung\"u\n" +
+	"isDiskHung\x12%\n" +
+	"\x0eunlinked_nodes\x18\f \x03(\rR\runlinkedNodes\"u\n" +
 	"\rRefuseRequest\x127\n" +
 	"\treference\x18\x01 \x01(\v2\x19.kivo.meta.ChunkReferenceR\treference\x12+\n" +
 	"\x11placement_version\x18\x02 \x01(\x04R\x10placementVersion\"B\n" +

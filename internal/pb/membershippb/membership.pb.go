@@ -23,7 +23,9 @@ const (
 )
 
 type NodeReportRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If this is another node than the receiver, the receiver relays the request once.
+	Node          uint32 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -56,6 +58,13 @@ func (x *NodeReportRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use NodeReportRequest.ProtoReflect.Descriptor instead.
 func (*NodeReportRequest) Descriptor() ([]byte, []int) {
 	return file_internal_pb_membershippb_membership_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *NodeReportRequest) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
 }
 
 type ClusterMapRequest struct {
@@ -697,8 +706,9 @@ var File_internal_pb_membershippb_membership_proto protoreflect.FileDescriptor
 
 const file_internal_pb_membershippb_membership_proto_rawDesc = "" +
 	"\n" +
-	")internal/pb/membershippb/membership.proto\x12\x0fkivo.membership\x1a'internal/pb/clusterpb/cluster_map.proto\"\x13\n" +
-	"\x11NodeReportRequest\"\x13\n" +
+	")internal/pb/membershippb/membership.proto\x12\x0fkivo.membership\x1a'internal/pb/clusterpb/cluster_map.proto\"'\n" +
+	"\x11NodeReportRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\"\x13\n" +
 	"\x11ClusterMapRequest\"\xa9\x04\n" +
 	"\n" +
 	"NodeReport\x12\x1f\n" +

@@ -225,6 +225,51 @@ func (x *DiskPosition) GetSyncCount() uint64 {
 	return 0
 }
 
+// RecentPositions holds a node's own positions in its last rounds of running time, oldest first.
+type RecentPositions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Positions     []*DiskPosition        `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecentPositions) Reset() {
+	*x = RecentPositions{}
+	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecentPositions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecentPositions) ProtoMessage() {}
+
+func (x *RecentPositions) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecentPositions.ProtoReflect.Descriptor instead.
+func (*RecentPositions) Descriptor() ([]byte, []int) {
+	return file_internal_pb_raftgrouppb_storage_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RecentPositions) GetPositions() []*DiskPosition {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
 // WitnessRecord is what a node stores about a peer, apart from the position that the peer itself sent.
 type WitnessRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -239,7 +284,7 @@ type WitnessRecord struct {
 
 func (x *WitnessRecord) Reset() {
 	*x = WitnessRecord{}
-	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[3]
+	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -251,7 +296,7 @@ func (x *WitnessRecord) String() string {
 func (*WitnessRecord) ProtoMessage() {}
 
 func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[3]
+	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -264,7 +309,7 @@ func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRecord.ProtoReflect.Descriptor instead.
 func (*WitnessRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_raftgrouppb_storage_proto_rawDescGZIP(), []int{3}
+	return file_internal_pb_raftgrouppb_storage_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WitnessRecord) GetRelayedPosition() *DiskPosition {
@@ -299,7 +344,7 @@ type ReplicaRecord struct {
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[4]
+	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -311,7 +356,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[4]
+	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -324,7 +369,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_raftgrouppb_storage_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_raftgrouppb_storage_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplicaRecord) GetReplica() uint64 {
@@ -388,7 +433,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[5]
+	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -400,7 +445,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[5]
+	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -413,7 +458,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_internal_pb_raftgrouppb_storage_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_raftgrouppb_storage_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RaftEntry) GetIndex() uint64 {
@@ -458,7 +503,7 @@ type AppliedState struct {
 
 func (x *AppliedState) Reset() {
 	*x = AppliedState{}
-	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[6]
+	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +515,7 @@ func (x *AppliedState) String() string {
 func (*AppliedState) ProtoMessage() {}
 
 func (x *AppliedState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[6]
+	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +528,7 @@ func (x *AppliedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedState.ProtoReflect.Descriptor instead.
 func (*AppliedState) Descriptor() ([]byte, []int) {
-	return file_internal_pb_raftgrouppb_storage_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_raftgrouppb_storage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AppliedState) GetReplica() uint64 {
@@ -527,7 +572,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[7]
+	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +584,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[7]
+	mi := &file_internal_pb_raftgrouppb_storage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +597,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_internal_pb_raftgrouppb_storage_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_raftgrouppb_storage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Configuration) GetVoters() []uint64 {
@@ -608,7 +653,9 @@ const file_internal_pb_raftgrouppb_storage_proto_rawDesc = "" +
 	"\n" +
 	"boot_nonce\x18\x02 \x01(\x06R\tbootNonce\x12\x1d\n" +
 	"\n" +
-	"sync_count\x18\x03 \x01(\x04R\tsyncCount\"\xa1\x01\n" +
+	"sync_count\x18\x03 \x01(\x04R\tsyncCount\"M\n" +
+	"\x0fRecentPositions\x12:\n" +
+	"\tpositions\x18\x01 \x03(\v2\x1c.kivo.raftgroup.DiskPositionR\tpositions\"\xa1\x01\n" +
 	"\rWitnessRecord\x12G\n" +
 	"\x10relayed_position\x18\x01 \x01(\v2\x1c.kivo.raftgroup.DiskPositionR\x0frelayedPosition\x12G\n" +
 	"\x10contact_position\x18\x02 \x01(\v2\x1c.kivo.raftgroup.DiskPositionR\x0fcontactPosition\"\xdf\x01\n" +
@@ -649,27 +696,29 @@ func file_internal_pb_raftgrouppb_storage_proto_rawDescGZIP() []byte {
 	return file_internal_pb_raftgrouppb_storage_proto_rawDescData
 }
 
-var file_internal_pb_raftgrouppb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_pb_raftgrouppb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_pb_raftgrouppb_storage_proto_goTypes = []any{
-	(*DiskRecord)(nil),    // 0: kivo.raftgroup.DiskRecord
-	(*Boot)(nil),          // 1: kivo.raftgroup.Boot
-	(*DiskPosition)(nil),  // 2: kivo.raftgroup.DiskPosition
-	(*WitnessRecord)(nil), // 3: kivo.raftgroup.WitnessRecord
-	(*ReplicaRecord)(nil), // 4: kivo.raftgroup.ReplicaRecord
-	(*RaftEntry)(nil),     // 5: kivo.raftgroup.RaftEntry
-	(*AppliedState)(nil),  // 6: kivo.raftgroup.AppliedState
-	(*Configuration)(nil), // 7: kivo.raftgroup.Configuration
+	(*DiskRecord)(nil),      // 0: kivo.raftgroup.DiskRecord
+	(*Boot)(nil),            // 1: kivo.raftgroup.Boot
+	(*DiskPosition)(nil),    // 2: kivo.raftgroup.DiskPosition
+	(*RecentPositions)(nil), // 3: kivo.raftgroup.RecentPositions
+	(*WitnessRecord)(nil),   // 4: kivo.raftgroup.WitnessRecord
+	(*ReplicaRecord)(nil),   // 5: kivo.raftgroup.ReplicaRecord
+	(*RaftEntry)(nil),       // 6: kivo.raftgroup.RaftEntry
+	(*AppliedState)(nil),    // 7: kivo.raftgroup.AppliedState
+	(*Configuration)(nil),   // 8: kivo.raftgroup.Configuration
 }
 var file_internal_pb_raftgrouppb_storage_proto_depIdxs = []int32{
 	1, // 0: kivo.raftgroup.DiskRecord.boots:type_name -> kivo.raftgroup.Boot
-	2, // 1: kivo.raftgroup.WitnessRecord.relayed_position:type_name -> kivo.raftgroup.DiskPosition
-	2, // 2: kivo.raftgroup.WitnessRecord.contact_position:type_name -> kivo.raftgroup.DiskPosition
-	7, // 3: kivo.raftgroup.AppliedState.configuration:type_name -> kivo.raftgroup.Configuration
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2, // 1: kivo.raftgroup.RecentPositions.positions:type_name -> kivo.raftgroup.DiskPosition
+	2, // 2: kivo.raftgroup.WitnessRecord.relayed_position:type_name -> kivo.raftgroup.DiskPosition
+	2, // 3: kivo.raftgroup.WitnessRecord.contact_position:type_name -> kivo.raftgroup.DiskPosition
+	8, // 4: kivo.raftgroup.AppliedState.configuration:type_name -> kivo.raftgroup.Configuration
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_raftgrouppb_storage_proto_init() }
@@ -683,7 +732,7 @@ func file_internal_pb_raftgrouppb_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_raftgrouppb_storage_proto_rawDesc), len(file_internal_pb_raftgrouppb_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -41,12 +41,17 @@ type diskValidator struct {
 	awaitedNodes, conflictingNodes []volume.NodeID
 	wasRolledBack                  bool
 	// recentPositions holds this node's position in the last rounds of recordContacts, oldest first.
+	// It continues across restarts, because a witness is as far behind after a short run as after a long one.
 	recentPositions []*raftgrouppb.DiskPosition
 	foreignPeerLog  rate.Sometimes
 }
 
 func newDiskValidator(shared *sharedState, peers *peerTable, slots []*groupSlot) *diskValidator {
-	return &diskValidator{shared: shared, peers: peers, slots: slots, foreignPeerLog: rate.Sometimes{Interval: 10 * time.Second}}
+	recent := &raftgrouppb.RecentPositions{}
+	readRecord(shared.Store, []byte{recentPositionsTag}, recent)
+	return &diskValidator{
+		shared: shared, peers: peers, slots: slots, recentPositions: recent.Positions, foreignPeerLog: rate.Sometimes{Interval: 10 * time.Second},
+	}
 }
 
 type peerDiskValidation struct {

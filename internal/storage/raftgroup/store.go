@@ -45,12 +45,13 @@ type LogBatch interface {
 
 // The first byte of a key of the log store.
 const (
-	clusterMapTag    = 'c'
-	diskRecordTag    = 'd'
-	peerPositionTag  = 'p' // followed by the node ID
-	replicaRecordTag = 'r' // followed by the group ID
-	syncCountTag     = 's'
-	witnessRecordTag = 'w' // followed by the node ID
+	clusterMapTag      = 'c'
+	diskRecordTag      = 'd'
+	recentPositionsTag = 'h'
+	peerPositionTag    = 'p' // followed by the node ID
+	replicaRecordTag   = 'r' // followed by the group ID
+	syncCountTag       = 's'
+	witnessRecordTag   = 'w' // followed by the node ID
 	// EntryTag is reserved for the Store's keys of entries, and must stay the highest.
 	EntryTag = 'x'
 )

@@ -13,18 +13,19 @@ import (
 // It must be longer than a snapshot transfer, or the follower needs another snapshot.
 const catchUpLogFactor = 16
 
-// TruncateLog takes the applied state of group that a crash would leave.
-func (node *Node) TruncateLog(now time.Time, group GroupID, durable *raftgrouppb.AppliedState) {
+// TruncateLog takes the applied state of group that a crash would leave, and whether the file system is short of space.
+func (node *Node) TruncateLog(now time.Time, group GroupID, durable *raftgrouppb.AppliedState, isSpaceShort bool) {
 	node.shared.now = now
 	if replica := node.getReplica(uint32(group), durable.Replica); replica != nil {
-		replica.truncateLog(durable.Index)
+		replica.truncateLog(durable.Index, isSpaceShort)
 	}
 }
 
 // truncateLog deletes entries up to durableIndex, which a restart no longer
 // needs. Entries that another replica lacks are kept within the size limit, so
-// that it catches up in time proportional to what it missed.
-func (replica *replica) truncateLog(durableIndex uint64) {
+// that it catches up in time proportional to what it missed. While space is short, they
+// are kept only by a leader and for a connected replica, because a snapshot can replace them.
+func (replica *replica) truncateLog(durableIndex uint64, isSpaceShort bool) {
 	if replica.snapshot != nil {
 		return
 	}
@@ -32,7 +33,7 @@ func (replica *replica) truncateLog(durableIndex uint64) {
 	replica.acknowledgeApplied()
 	index := min(durableIndex, replica.rawNode.BasicStatus().Applied)
 	switch limit := replica.shared.MaxLogSize; {
-	case replica.size <= limit:
+	case replica.size <= limit && !isSpaceShort:
 		index = min(index, replica.replicatedIndex)
 	case replica.size <= catchUpLogFactor*limit && replica.leadership != nil:
 		replica.rawNode.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {

@@ -60,6 +60,8 @@ func (validator *diskValidator) recordContacts() {
 	if len(validator.recentPositions) > 1+int(WitnessTolerance/contactInterval) {
 		validator.recentPositions = validator.recentPositions[1:]
 	}
+	recent := &raftgrouppb.RecentPositions{Positions: slices.Clone(validator.recentPositions)}
+	validator.shared.submitWrite(LogWrite{isBookkeeping: true, encode: encodeRecord([]byte{recentPositionsTag}, recent)})
 	for _, peer := range validator.peers.getOtherNodes() {
 		if peer.hadContact {
 			peer.hadContact, peer.witness.ContactPosition = false, validator.recentPositions[0]

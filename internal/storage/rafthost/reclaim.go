@@ -20,6 +20,10 @@ const (
 func (host *Host) ReclaimSpace(ctx context.Context, space disk.Space) {
 	if space.IsShort() {
 		_ = host.store.runUntilFailure(func() { host.store.flushState(ctx) }) // A failure has been reported.
+		// Pebble deletes the tables of truncated entries only once their tombstones are flushed.
+		if _, err := host.store.log.AsyncFlush(); err != nil {
+			host.config.Logger.Warn("flushing the log store failed", "error", err)
+		}
 	}
 	state := host.store.state
 	tables := state.Metrics().Table

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kivane/kivo/internal/storage/disk"
 	"github.com/kivane/kivo/internal/storage/raftgroup"
 )
 
@@ -27,11 +28,11 @@ func (host *Host) runTruncation(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		unflushedCount := uint64(0)
+		unflushedCount, isSpaceShort := uint64(0), disk.MeasureSpace(host.config.FileSystem, host.config.Directory).IsShort()
 		for _, status := range host.GetStatus().Groups {
 			durable := host.store.readAppliedState(status.ID, true)
 			unflushedCount += status.AppliedIndex - min(durable.Index, status.AppliedIndex)
-			host.events.push(func(now time.Time) { host.node.TruncateLog(now, status.ID, durable) })
+			host.events.push(func(now time.Time) { host.node.TruncateLog(now, status.ID, durable, isSpaceShort) })
 		}
 		if unflushedCount > maxUnflushedEntryCount || time.Since(flushTime) >= host.config.Limits.FlushInterval {
 			host.store.flushState(ctx)
