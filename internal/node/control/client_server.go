@@ -46,7 +46,7 @@ func (server *clientServer) getNewerClusterMap(version uint64) *clusterpb.Cluste
 // executeForSession runs command if token is genuine. A nil token is for a client that has no session yet.
 func (server *clientServer) executeForSession(ctx context.Context, token *metapb.SessionToken, command *controlpb.Command) (*controlpb.CommandResult, error) {
 	if token != nil || command.GetOpen() == nil {
-		if _, err := server.service.Authenticate(ctx, token); err != nil {
+		if _, err := server.service.verifySecret(ctx, token); err != nil {
 			return nil, convertError(err)
 		}
 	}
@@ -56,10 +56,20 @@ func (server *clientServer) executeForSession(ctx context.Context, token *metapb
 		return nil, convertError(err)
 	case result.GetOutcome() == outcomeSessionEnded:
 		return nil, newSessionEndedError(token.GetSession())
+	case result.GetOutcome() == outcomeHistoryDiscarded:
+		return nil, status.Error(codes.FailedPrecondition, ErrHistoryDiscarded.Error())
 	case result.GetOutcome() == outcomeLimitReached:
 		return nil, status.Errorf(codes.ResourceExhausted, "the cluster has %d sessions, or has used all inode ranges", MaxSessionCount)
 	}
 	return result, nil
+}
+
+// copyPosition omits unknown fields, whose size is unchecked.
+func copyPosition(position *metapb.HistoryPosition) *metapb.HistoryPosition {
+	if position == nil {
+		return nil
+	}
+	return &metapb.HistoryPosition{Epoch: position.Epoch, Index: position.Index}
 }
 
 func validateOpenRequest(request *controlpb.OpenSessionRequest) error {
@@ -86,7 +96,7 @@ func (server *clientServer) OpenSession(ctx context.Context, request *controlpb.
 	// Copying the fields keeps unknown ones, whose size is unchecked, out of the log.
 	client := request.GetClient()
 	opening := &controlpb.OpenCommand{
-		Nonce: request.GetNonce(), Previous: request.GetPrevious().GetSession(), UnixTime: time.Now().Unix(),
+		Nonce: request.GetNonce(), Previous: request.GetPrevious().GetSession(), UnixTime: time.Now().Unix(), Position: copyPosition(request.GetPosition()),
 		Client: &controlpb.ClientIdentity{HostName: client.GetHostName(), MountName: client.GetMountName(), Region: client.GetRegion()},
 	}
 	result, err := server.executeForSession(ctx, request.GetPrevious(), &controlpb.Command{Kind: &controlpb.Command_Open{Open: opening}})
@@ -106,6 +116,7 @@ func (server *clientServer) OpenSession(ctx context.Context, request *controlpb.
 	if err != nil {
 		return nil, convertError(err)
 	}
+	token.Position = result.GetPosition()
 	return &controlpb.OpenSessionResponse{
 		Token: token, InodeRange: result.GetInodeRange(), WasPreviousEvicted: result.GetWasPreviousEvicted(),
 		ClusterMap: server.getNewerClusterMap(request.GetClusterMapVersion()),
@@ -113,11 +124,11 @@ func (server *clientServer) OpenSession(ctx context.Context, request *controlpb.
 }
 
 func (server *clientServer) RenewSession(ctx context.Context, request *controlpb.RenewSessionRequest) (*controlpb.RenewSessionResponse, error) {
-	session, err := server.service.Authenticate(ctx, request.GetToken())
+	session, err := server.service.verifySecret(ctx, request.GetToken())
 	if err != nil {
 		return nil, convertError(err)
 	}
-	renewal := &controlpb.Renewal{Session: uint64(session)}
+	renewal := &controlpb.Renewal{Session: uint64(session), Position: copyPosition(request.GetToken().GetPosition())}
 	if report := request.GetReport(); report != nil {
 		if count := len(report.GetInodes()); count > controlpb.MaxReportedInodeCount {
 			return nil, status.Errorf(codes.InvalidArgument, "the report has %d inodes, more than %d", count, controlpb.MaxReportedInodeCount)
@@ -132,7 +143,7 @@ func (server *clientServer) RenewSession(ctx context.Context, request *controlpb
 		return nil, newSessionEndedError(renewal.Session)
 	}
 	return &controlpb.RenewSessionResponse{
-		ClusterMap: server.getNewerClusterMap(request.GetClusterMapVersion()), CollectionRound: result.GetCollectionRound(),
+		ClusterMap: server.getNewerClusterMap(request.GetClusterMapVersion()), CollectionRound: result.GetCollectionRound(), Position: result.GetPosition(),
 	}, nil
 }
 

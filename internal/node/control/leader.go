@@ -80,7 +80,8 @@ func (leader *leader) renewSessions(ctx context.Context, batch *controlpb.Renewa
 	for _, renewal := range batch.GetRenewals() {
 		command.Sessions = append(command.Sessions, renewal.GetSession())
 	}
-	if _, err := leader.replica.commitCommand(ctx, &controlpb.Command{Kind: &controlpb.Command_Renew{Renew: command}}); err != nil {
+	committed, err := leader.replica.commitCommand(ctx, &controlpb.Command{Kind: &controlpb.Command_Renew{Renew: command}})
+	if err != nil {
 		return nil, err
 	}
 	if err := leader.checkRole(); err != nil {
@@ -90,8 +91,8 @@ func (leader *leader) renewSessions(ctx context.Context, batch *controlpb.Renewa
 	defer leader.replica.mu.Unlock()
 	response := &controlpb.RenewalBatchResult{}
 	for _, renewal := range batch.GetRenewals() {
-		id, result := volume.SessionID(renewal.GetSession()), &controlpb.RenewalResult{}
-		if leader.replica.mu.state.isLive(renewal.GetSession()) && !leader.isExpired[id] {
+		id, result := volume.SessionID(renewal.GetSession()), &controlpb.RenewalResult{Position: committed.GetPosition()}
+		if state := leader.replica.mu.state; state.isLive(renewal.GetSession()) && state.hasPosition(renewal.GetPosition()) && !leader.isExpired[id] {
 			result.IsRenewed, result.CollectionRound = true, leader.collector.acceptReport(id, renewal.GetReport())
 		}
 		response.Results = append(response.Results, result)

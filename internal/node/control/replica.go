@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -58,7 +59,9 @@ func (replica *replica) Apply(entries []raftgroup.Entry, batch raftgroup.Batch) 
 			entries[index].IsStarted = true
 			command := &controlpb.Command{}
 			kv.Decode(nil, entry.Data, command)
-			entries[index].Result = replica.mu.state.applyCommand(batch, entry.Term, command)
+			position := replica.mu.state.recordPosition(batch, entry.Term, entry.Index, command.GetEpochId())
+			result := replica.mu.state.applyCommand(batch, entry.Term, command)
+			result.Position, entries[index].Result = position, result
 			isChanged = isChanged || command.GetRenew() == nil
 			for _, id := range command.GetRenew().GetSessions() {
 				if replica.mu.state.isLive(id) {
@@ -133,7 +136,7 @@ func (replica *replica) waitForState(ctx context.Context, isReady func(*state) b
 }
 
 func (replica *replica) commitCommand(ctx context.Context, command *controlpb.Command) (*controlpb.CommandResult, error) {
-	data, err := (&controlpb.Command{ClusterVersion: uint32(volume.LatestClusterVersion), Kind: command.GetKind()}).MarshalVT()
+	data, err := (&controlpb.Command{ClusterVersion: uint32(volume.LatestClusterVersion), EpochId: max(rand.Uint64(), 1), Kind: command.GetKind()}).MarshalVT()
 	if err != nil {
 		return nil, err
 	}

@@ -70,6 +70,7 @@ type Service struct {
 	config  Config
 	metrics metrics
 	tokens  tokenAuthority
+	history historyCache
 	// replica is nil unless this node has a restored replica.
 	replica                   atomic.Pointer[replica]
 	anyReplica, leaderReplica replicaSelector
@@ -90,6 +91,7 @@ func NewService(config Config) *Service {
 		anyReplica:    replicaSelector{getNode: clustermap.GetControlNode},
 		leaderReplica: replicaSelector{getNode: clustermap.GetControlNode},
 		tokens:        tokenAuthority{isReady: make(chan struct{})},
+		history:       historyCache{semaphore: make(chan struct{}, 1)},
 		renewals:      make(chan *queuedRenewal, MaxSessionCount),
 		metrics: metrics{
 			sessions: factory.NewGauge(prometheus.GaugeOpts{Name: "kivo_sessions", Help: "Client sessions in this node's replica of the control log."}),
@@ -162,11 +164,15 @@ func (service *Service) getLeader() (*leader, error) {
 	return nil, errNotLeader
 }
 
-// fetchTokenKey offers a key, and learns the one that was logged first.
-func (service *Service) fetchTokenKey(ctx context.Context) {
+// newTokenKeyCommand offers a key. Its result has the one that was logged first, and the history.
+func newTokenKeyCommand() *controlpb.Command {
 	key := make([]byte, tokenKeySize)
 	_, _ = rand.Read(key) // crypto/rand.Read never fails.
-	command := &controlpb.Command{Kind: &controlpb.Command_InitializeTokenKey{InitializeTokenKey: key}}
+	return &controlpb.Command{Kind: &controlpb.Command_InitializeTokenKey{InitializeTokenKey: key}}
+}
+
+func (service *Service) fetchTokenKey(ctx context.Context) {
+	command := newTokenKeyCommand()
 	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, retryInterval) == nil {
 		if result, err := service.executeCommand(ctx, command); err == nil {
 			service.tokens.setKey(result.GetTokenKey())

@@ -31,6 +31,8 @@ const (
 	clusterMapKey
 	// sessionPrefix, big-endian ID: a SessionRecord.
 	sessionPrefix
+	// pastEpochsKey: a History without the current epoch.
+	pastEpochsKey
 )
 
 const (
@@ -39,17 +41,19 @@ const (
 	stateExpired = controlpb.SessionState_SESSION_STATE_EXPIRED
 	stateClosed  = controlpb.SessionState_SESSION_STATE_CLOSED
 
-	outcomeDone            = controlpb.Outcome_OUTCOME_DONE
-	outcomePending         = controlpb.Outcome_OUTCOME_PENDING
-	outcomeSessionEnded    = controlpb.Outcome_OUTCOME_SESSION_ENDED
-	outcomeLimitReached    = controlpb.Outcome_OUTCOME_LIMIT_REACHED
-	outcomeVersionConflict = controlpb.Outcome_OUTCOME_VERSION_CONFLICT
+	outcomeDone             = controlpb.Outcome_OUTCOME_DONE
+	outcomePending          = controlpb.Outcome_OUTCOME_PENDING
+	outcomeSessionEnded     = controlpb.Outcome_OUTCOME_SESSION_ENDED
+	outcomeLimitReached     = controlpb.Outcome_OUTCOME_LIMIT_REACHED
+	outcomeVersionConflict  = controlpb.Outcome_OUTCOME_VERSION_CONFLICT
+	outcomeHistoryDiscarded = controlpb.Outcome_OUTCOME_HISTORY_DISCARDED
 )
 
 // state is the deterministic state machine of the control log, held in memory and written through to the store.
 type state struct {
 	shared     *controlpb.ControlState
 	clusterMap *clusterpb.ClusterMap
+	pastEpochs *controlpb.History
 	sessions   map[volume.SessionID]*controlpb.SessionRecord
 }
 
@@ -62,6 +66,7 @@ func encodeSessionKey(id uint64) []byte {
 func loadState(store kv.Reader) *state {
 	loaded := &state{
 		clusterMap: &clusterpb.ClusterMap{},
+		pastEpochs: &controlpb.History{},
 		shared:     &controlpb.ControlState{FormatVersion: formatVersion},
 		sessions:   make(map[volume.SessionID]*controlpb.SessionRecord),
 	}
@@ -73,6 +78,7 @@ func loadState(store kv.Reader) *state {
 		panic(err)
 	}
 	kv.GetMessage(store, []byte{clusterMapKey}, loaded.clusterMap)
+	kv.GetMessage(store, []byte{pastEpochsKey}, loaded.pastEpochs)
 	store.Scan([]byte{sessionPrefix}, []byte{sessionPrefix + 1}, func(key, value []byte) bool {
 		record := &controlpb.SessionRecord{}
 		kv.Decode(key, value, record)
@@ -99,7 +105,7 @@ func (state *state) applyCommand(store kv.Writer, term uint64, command *controlp
 		if len(state.shared.TokenKey) == 0 {
 			state.shared.TokenKey = kind.InitializeTokenKey
 		}
-		result.TokenKey = state.shared.TokenKey
+		result.TokenKey, result.History = state.shared.TokenKey, state.copyHistory()
 	case *controlpb.Command_Open:
 		result = state.openSession(store, kind.Open)
 	case *controlpb.Command_CloseSession:
@@ -150,6 +156,9 @@ func (state *state) findSessionByNonce(nonce uint64) *controlpb.SessionRecord {
 }
 
 func (state *state) openSession(store kv.Writer, opening *controlpb.OpenCommand) *controlpb.CommandResult {
+	if !state.hasPosition(opening.GetPosition()) {
+		return &controlpb.CommandResult{Outcome: outcomeHistoryDiscarded}
+	}
 	if previous := opening.GetPrevious(); state.getSession(previous) != nil {
 		state.advanceSession(store, previous, stateExpired)
 		return &controlpb.CommandResult{Outcome: outcomePending}

@@ -49,9 +49,17 @@ func (authority *tokenAuthority) issueToken(ctx context.Context, session uint64)
 	return &metapb.SessionToken{Session: session, Secret: digest.Sum(nil)[:tokenSecretSize]}, nil
 }
 
-// Authenticate returns the session that token was issued to, which may have
-// ended since. It makes no round trip, and waits only until the node has first reached the control log.
+// Authenticate returns the session that token was issued to, which may have ended since. It refuses a client of a discarded history.
 func (service *Service) Authenticate(ctx context.Context, token *metapb.SessionToken) (volume.SessionID, error) {
+	session, err := service.verifySecret(ctx, token)
+	if err != nil {
+		return 0, err
+	}
+	return session, service.checkPosition(ctx, token.GetPosition())
+}
+
+// verifySecret makes no round trip, and waits only until the node has first reached the control log.
+func (service *Service) verifySecret(ctx context.Context, token *metapb.SessionToken) (volume.SessionID, error) {
 	expected, err := service.tokens.issueToken(ctx, token.GetSession())
 	if err != nil {
 		return 0, err

@@ -91,7 +91,9 @@ type OpenSessionRequest struct {
 	Previous          *metapb.SessionToken `protobuf:"bytes,3,opt,name=previous,proto3" json:"previous,omitempty"`
 	ClusterMapVersion uint64               `protobuf:"varint,4,opt,name=cluster_map_version,json=clusterMapVersion,proto3" json:"cluster_map_version,omitempty"`
 	// Random, secret and not 0. Attempts with the same nonce open one session.
-	Nonce         uint64 `protobuf:"fixed64,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Nonce uint64 `protobuf:"fixed64,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The latest position that the client has seen, if any. The call fails with FAILED_PRECONDITION if a restore has discarded it.
+	Position      *metapb.HistoryPosition `protobuf:"bytes,6,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +161,13 @@ func (x *OpenSessionRequest) GetNonce() uint64 {
 		return x.Nonce
 	}
 	return 0
+}
+
+func (x *OpenSessionRequest) GetPosition() *metapb.HistoryPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
 }
 
 // OpenSessionResponse starts a session term, counted from when the request was sent.
@@ -361,7 +370,8 @@ type RenewSessionResponse struct {
 	// Set if it is newer than the client's.
 	ClusterMap *clusterpb.ClusterMap `protobuf:"bytes,1,opt,name=cluster_map,json=clusterMap,proto3" json:"cluster_map,omitempty"`
 	// The collection round that awaits the session's report, or 0.
-	CollectionRound uint64 `protobuf:"fixed64,2,opt,name=collection_round,json=collectionRound,proto3" json:"collection_round,omitempty"`
+	CollectionRound uint64                  `protobuf:"fixed64,2,opt,name=collection_round,json=collectionRound,proto3" json:"collection_round,omitempty"`
+	Position        *metapb.HistoryPosition `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -408,6 +418,13 @@ func (x *RenewSessionResponse) GetCollectionRound() uint64 {
 		return x.CollectionRound
 	}
 	return 0
+}
+
+func (x *RenewSessionResponse) GetPosition() *metapb.HistoryPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
 }
 
 type CloseSessionRequest struct {
@@ -686,13 +703,14 @@ const file_internal_pb_controlpb_control_proto_rawDesc = "" +
 	"\thost_name\x18\x01 \x01(\fR\bhostName\x12\x1d\n" +
 	"\n" +
 	"mount_name\x18\x02 \x01(\fR\tmountName\x12\x16\n" +
-	"\x06region\x18\x03 \x01(\rR\x06region\"\xf0\x01\n" +
+	"\x06region\x18\x03 \x01(\rR\x06region\"\xa8\x02\n" +
 	"\x12OpenSessionRequest\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x124\n" +
 	"\x06client\x18\x02 \x01(\v2\x1c.kivo.control.ClientIdentityR\x06client\x123\n" +
 	"\bprevious\x18\x03 \x01(\v2\x17.kivo.meta.SessionTokenR\bprevious\x12.\n" +
 	"\x13cluster_map_version\x18\x04 \x01(\x04R\x11clusterMapVersion\x12\x14\n" +
-	"\x05nonce\x18\x05 \x01(\x06R\x05nonce\"\xd2\x01\n" +
+	"\x05nonce\x18\x05 \x01(\x06R\x05nonce\x126\n" +
+	"\bposition\x18\x06 \x01(\v2\x1a.kivo.meta.HistoryPositionR\bposition\"\xd2\x01\n" +
 	"\x13OpenSessionResponse\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.kivo.meta.SessionTokenR\x05token\x12\x1f\n" +
 	"\vinode_range\x18\x02 \x01(\rR\n" +
@@ -707,11 +725,12 @@ const file_internal_pb_controlpb_control_proto_rawDesc = "" +
 	"\x0fOpenInodeReport\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x16\n" +
 	"\x06inodes\x18\x02 \x03(\x06R\x06inodes\x12\x19\n" +
-	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"|\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"\xb4\x01\n" +
 	"\x14RenewSessionResponse\x129\n" +
 	"\vcluster_map\x18\x01 \x01(\v2\x18.kivo.cluster.ClusterMapR\n" +
 	"clusterMap\x12)\n" +
-	"\x10collection_round\x18\x02 \x01(\x06R\x0fcollectionRound\"D\n" +
+	"\x10collection_round\x18\x02 \x01(\x06R\x0fcollectionRound\x126\n" +
+	"\bposition\x18\x03 \x01(\v2\x1a.kivo.meta.HistoryPositionR\bposition\"D\n" +
 	"\x13CloseSessionRequest\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.kivo.meta.SessionTokenR\x05token\"\x16\n" +
 	"\x14CloseSessionResponse\"J\n" +
@@ -760,36 +779,39 @@ var file_internal_pb_controlpb_control_proto_goTypes = []any{
 	(*MoveLockRequest)(nil),            // 10: kivo.control.MoveLockRequest
 	(*MoveLockResponse)(nil),           // 11: kivo.control.MoveLockResponse
 	(*metapb.SessionToken)(nil),        // 12: kivo.meta.SessionToken
-	(*clusterpb.ClusterMap)(nil),       // 13: kivo.cluster.ClusterMap
+	(*metapb.HistoryPosition)(nil),     // 13: kivo.meta.HistoryPosition
+	(*clusterpb.ClusterMap)(nil),       // 14: kivo.cluster.ClusterMap
 }
 var file_internal_pb_controlpb_control_proto_depIdxs = []int32{
 	0,  // 0: kivo.control.OpenSessionRequest.client:type_name -> kivo.control.ClientIdentity
 	12, // 1: kivo.control.OpenSessionRequest.previous:type_name -> kivo.meta.SessionToken
-	12, // 2: kivo.control.OpenSessionResponse.token:type_name -> kivo.meta.SessionToken
-	13, // 3: kivo.control.OpenSessionResponse.cluster_map:type_name -> kivo.cluster.ClusterMap
-	12, // 4: kivo.control.RenewSessionRequest.token:type_name -> kivo.meta.SessionToken
-	4,  // 5: kivo.control.RenewSessionRequest.report:type_name -> kivo.control.OpenInodeReport
-	13, // 6: kivo.control.RenewSessionResponse.cluster_map:type_name -> kivo.cluster.ClusterMap
-	12, // 7: kivo.control.CloseSessionRequest.token:type_name -> kivo.meta.SessionToken
-	12, // 8: kivo.control.AllocateInodeRangeRequest.token:type_name -> kivo.meta.SessionToken
-	12, // 9: kivo.control.MoveLockRequest.token:type_name -> kivo.meta.SessionToken
-	1,  // 10: kivo.control.Control.OpenSession:input_type -> kivo.control.OpenSessionRequest
-	3,  // 11: kivo.control.Control.RenewSession:input_type -> kivo.control.RenewSessionRequest
-	6,  // 12: kivo.control.Control.CloseSession:input_type -> kivo.control.CloseSessionRequest
-	8,  // 13: kivo.control.Control.AllocateInodeRange:input_type -> kivo.control.AllocateInodeRangeRequest
-	10, // 14: kivo.control.Control.LockMoves:input_type -> kivo.control.MoveLockRequest
-	10, // 15: kivo.control.Control.UnlockMoves:input_type -> kivo.control.MoveLockRequest
-	2,  // 16: kivo.control.Control.OpenSession:output_type -> kivo.control.OpenSessionResponse
-	5,  // 17: kivo.control.Control.RenewSession:output_type -> kivo.control.RenewSessionResponse
-	7,  // 18: kivo.control.Control.CloseSession:output_type -> kivo.control.CloseSessionResponse
-	9,  // 19: kivo.control.Control.AllocateInodeRange:output_type -> kivo.control.AllocateInodeRangeResponse
-	11, // 20: kivo.control.Control.LockMoves:output_type -> kivo.control.MoveLockResponse
-	11, // 21: kivo.control.Control.UnlockMoves:output_type -> kivo.control.MoveLockResponse
-	16, // [16:22] is the sub-list for method output_type
-	10, // [10:16] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	13, // 2: kivo.control.OpenSessionRequest.position:type_name -> kivo.meta.HistoryPosition
+	12, // 3: kivo.control.OpenSessionResponse.token:type_name -> kivo.meta.SessionToken
+	14, // 4: kivo.control.OpenSessionResponse.cluster_map:type_name -> kivo.cluster.ClusterMap
+	12, // 5: kivo.control.RenewSessionRequest.token:type_name -> kivo.meta.SessionToken
+	4,  // 6: kivo.control.RenewSessionRequest.report:type_name -> kivo.control.OpenInodeReport
+	14, // 7: kivo.control.RenewSessionResponse.cluster_map:type_name -> kivo.cluster.ClusterMap
+	13, // 8: kivo.control.RenewSessionResponse.position:type_name -> kivo.meta.HistoryPosition
+	12, // 9: kivo.control.CloseSessionRequest.token:type_name -> kivo.meta.SessionToken
+	12, // 10: kivo.control.AllocateInodeRangeRequest.token:type_name -> kivo.meta.SessionToken
+	12, // 11: kivo.control.MoveLockRequest.token:type_name -> kivo.meta.SessionToken
+	1,  // 12: kivo.control.Control.OpenSession:input_type -> kivo.control.OpenSessionRequest
+	3,  // 13: kivo.control.Control.RenewSession:input_type -> kivo.control.RenewSessionRequest
+	6,  // 14: kivo.control.Control.CloseSession:input_type -> kivo.control.CloseSessionRequest
+	8,  // 15: kivo.control.Control.AllocateInodeRange:input_type -> kivo.control.AllocateInodeRangeRequest
+	10, // 16: kivo.control.Control.LockMoves:input_type -> kivo.control.MoveLockRequest
+	10, // 17: kivo.control.Control.UnlockMoves:input_type -> kivo.control.MoveLockRequest
+	2,  // 18: kivo.control.Control.OpenSession:output_type -> kivo.control.OpenSessionResponse
+	5,  // 19: kivo.control.Control.RenewSession:output_type -> kivo.control.RenewSessionResponse
+	7,  // 20: kivo.control.Control.CloseSession:output_type -> kivo.control.CloseSessionResponse
+	9,  // 21: kivo.control.Control.AllocateInodeRange:output_type -> kivo.control.AllocateInodeRangeResponse
+	11, // 22: kivo.control.Control.LockMoves:output_type -> kivo.control.MoveLockResponse
+	11, // 23: kivo.control.Control.UnlockMoves:output_type -> kivo.control.MoveLockResponse
+	18, // [18:24] is the sub-list for method output_type
+	12, // [12:18] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_controlpb_control_proto_init() }

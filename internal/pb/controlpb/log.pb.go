@@ -8,6 +8,7 @@ package controlpb
 
 import (
 	clusterpb "github.com/kivane/kivo/internal/pb/clusterpb"
+	metapb "github.com/kivane/kivo/internal/pb/metapb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -27,10 +28,11 @@ type Outcome int32
 const (
 	Outcome_OUTCOME_DONE Outcome = 0
 	// The command waits for the previous session to be removed, or for the directory-move lock.
-	Outcome_OUTCOME_PENDING          Outcome = 1
-	Outcome_OUTCOME_SESSION_ENDED    Outcome = 2
-	Outcome_OUTCOME_LIMIT_REACHED    Outcome = 3
-	Outcome_OUTCOME_VERSION_CONFLICT Outcome = 4
+	Outcome_OUTCOME_PENDING           Outcome = 1
+	Outcome_OUTCOME_SESSION_ENDED     Outcome = 2
+	Outcome_OUTCOME_LIMIT_REACHED     Outcome = 3
+	Outcome_OUTCOME_VERSION_CONFLICT  Outcome = 4
+	Outcome_OUTCOME_HISTORY_DISCARDED Outcome = 5
 )
 
 // Enum value maps for Outcome.
@@ -41,13 +43,15 @@ var (
 		2: "OUTCOME_SESSION_ENDED",
 		3: "OUTCOME_LIMIT_REACHED",
 		4: "OUTCOME_VERSION_CONFLICT",
+		5: "OUTCOME_HISTORY_DISCARDED",
 	}
 	Outcome_value = map[string]int32{
-		"OUTCOME_DONE":             0,
-		"OUTCOME_PENDING":          1,
-		"OUTCOME_SESSION_ENDED":    2,
-		"OUTCOME_LIMIT_REACHED":    3,
-		"OUTCOME_VERSION_CONFLICT": 4,
+		"OUTCOME_DONE":              0,
+		"OUTCOME_PENDING":           1,
+		"OUTCOME_SESSION_ENDED":     2,
+		"OUTCOME_LIMIT_REACHED":     3,
+		"OUTCOME_VERSION_CONFLICT":  4,
+		"OUTCOME_HISTORY_DISCARDED": 5,
 	}
 )
 
@@ -138,6 +142,8 @@ type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The log's volume.ClusterVersion rises to this one before the command applies.
 	ClusterVersion uint32 `protobuf:"varint,15,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// Random. The first command of a Raft term that has one starts an epoch with this ID.
+	EpochId uint64 `protobuf:"fixed64,14,opt,name=epoch_id,json=epochId,proto3" json:"epoch_id,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_InitializeTokenKey
@@ -190,6 +196,13 @@ func (*Command) Descriptor() ([]byte, []int) {
 func (x *Command) GetClusterVersion() uint32 {
 	if x != nil {
 		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *Command) GetEpochId() uint64 {
+	if x != nil {
+		return x.EpochId
 	}
 	return 0
 }
@@ -389,11 +402,12 @@ func (*Command_Renew) isCommand_Kind() {}
 
 // OpenCommand opens a session, unless the previous one still exists. That one is then ended.
 type OpenCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Client        *ClientIdentity        `protobuf:"bytes,2,opt,name=client,proto3" json:"client,omitempty"`
-	Previous      uint64                 `protobuf:"varint,3,opt,name=previous,proto3" json:"previous,omitempty"`
-	UnixTime      int64                  `protobuf:"varint,4,opt,name=unix_time,json=unixTime,proto3" json:"unix_time,omitempty"`
+	state         protoimpl.MessageState  `protogen:"open.v1"`
+	Nonce         uint64                  `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Client        *ClientIdentity         `protobuf:"bytes,2,opt,name=client,proto3" json:"client,omitempty"`
+	Previous      uint64                  `protobuf:"varint,3,opt,name=previous,proto3" json:"previous,omitempty"`
+	UnixTime      int64                   `protobuf:"varint,4,opt,name=unix_time,json=unixTime,proto3" json:"unix_time,omitempty"`
+	Position      *metapb.HistoryPosition `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -454,6 +468,13 @@ func (x *OpenCommand) GetUnixTime() int64 {
 		return x.UnixTime
 	}
 	return 0
+}
+
+func (x *OpenCommand) GetPosition() *metapb.HistoryPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
 }
 
 type ExpireCommand struct {
@@ -659,9 +680,12 @@ type CommandResult struct {
 	InodeRange         uint32                 `protobuf:"varint,4,opt,name=inode_range,json=inodeRange,proto3" json:"inode_range,omitempty"`
 	WasPreviousEvicted bool                   `protobuf:"varint,5,opt,name=was_previous_evicted,json=wasPreviousEvicted,proto3" json:"was_previous_evicted,omitempty"`
 	// An earlier command opened the session, so its term may have started before this one was sent.
-	WasAlreadyOpen bool `protobuf:"varint,6,opt,name=was_already_open,json=wasAlreadyOpen,proto3" json:"was_already_open,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	WasAlreadyOpen bool                    `protobuf:"varint,6,opt,name=was_already_open,json=wasAlreadyOpen,proto3" json:"was_already_open,omitempty"`
+	Position       *metapb.HistoryPosition `protobuf:"bytes,7,opt,name=position,proto3" json:"position,omitempty"`
+	// Accompanies token_key, and ends with the current epoch.
+	History       *History `protobuf:"bytes,8,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommandResult) Reset() {
@@ -736,6 +760,126 @@ func (x *CommandResult) GetWasAlreadyOpen() bool {
 	return false
 }
 
+func (x *CommandResult) GetPosition() *metapb.HistoryPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *CommandResult) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+// Epoch is the commands of one Raft term. A restore makes terms and indexes repeat, but not the ID.
+type Epoch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	LastIndex     uint64                 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Epoch) Reset() {
+	*x = Epoch{}
+	mi := &file_internal_pb_controlpb_log_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Epoch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Epoch) ProtoMessage() {}
+
+func (x *Epoch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_controlpb_log_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
+func (*Epoch) Descriptor() ([]byte, []int) {
+	return file_internal_pb_controlpb_log_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Epoch) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Epoch) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Epoch) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+type History struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first.
+	Epochs        []*Epoch `protobuf:"bytes,1,rep,name=epochs,proto3" json:"epochs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *History) Reset() {
+	*x = History{}
+	mi := &file_internal_pb_controlpb_log_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*History) ProtoMessage() {}
+
+func (x *History) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_controlpb_log_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use History.ProtoReflect.Descriptor instead.
+func (*History) Descriptor() ([]byte, []int) {
+	return file_internal_pb_controlpb_log_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *History) GetEpochs() []*Epoch {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
 // ControlState is the stored state apart from the sessions and the cluster map.
 type ControlState struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -751,13 +895,15 @@ type ControlState struct {
 	ClusterVersion uint32 `protobuf:"varint,7,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// The sessions that expired and were removed, and whose clients may still return with open files. Since cluster version 2.
 	DepartedSessions []uint64 `protobuf:"varint,8,rep,packed,name=departed_sessions,json=departedSessions,proto3" json:"departed_sessions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The current epoch.
+	Epoch         *Epoch `protobuf:"bytes,9,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControlState) Reset() {
 	*x = ControlState{}
-	mi := &file_internal_pb_controlpb_log_proto_msgTypes[7]
+	mi := &file_internal_pb_controlpb_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +915,7 @@ func (x *ControlState) String() string {
 func (*ControlState) ProtoMessage() {}
 
 func (x *ControlState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_log_proto_msgTypes[7]
+	mi := &file_internal_pb_controlpb_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +928,7 @@ func (x *ControlState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlState.ProtoReflect.Descriptor instead.
 func (*ControlState) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_log_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_controlpb_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ControlState) GetFormatVersion() uint32 {
@@ -841,6 +987,13 @@ func (x *ControlState) GetDepartedSessions() []uint64 {
 	return nil
 }
 
+func (x *ControlState) GetEpoch() *Epoch {
+	if x != nil {
+		return x.Epoch
+	}
+	return nil
+}
+
 type SessionRecord struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Id              uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -855,7 +1008,7 @@ type SessionRecord struct {
 
 func (x *SessionRecord) Reset() {
 	*x = SessionRecord{}
-	mi := &file_internal_pb_controlpb_log_proto_msgTypes[8]
+	mi := &file_internal_pb_controlpb_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +1020,7 @@ func (x *SessionRecord) String() string {
 func (*SessionRecord) ProtoMessage() {}
 
 func (x *SessionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_log_proto_msgTypes[8]
+	mi := &file_internal_pb_controlpb_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +1033,7 @@ func (x *SessionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRecord.ProtoReflect.Descriptor instead.
 func (*SessionRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_log_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_controlpb_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SessionRecord) GetId() uint64 {
@@ -928,7 +1081,7 @@ type RenewCommand struct {
 
 func (x *RenewCommand) Reset() {
 	*x = RenewCommand{}
-	mi := &file_internal_pb_controlpb_log_proto_msgTypes[9]
+	mi := &file_internal_pb_controlpb_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1093,7 @@ func (x *RenewCommand) String() string {
 func (*RenewCommand) ProtoMessage() {}
 
 func (x *RenewCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_log_proto_msgTypes[9]
+	mi := &file_internal_pb_controlpb_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1106,7 @@ func (x *RenewCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCommand.ProtoReflect.Descriptor instead.
 func (*RenewCommand) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_log_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_controlpb_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RenewCommand) GetSessions() []uint64 {
@@ -967,9 +1120,10 @@ var File_internal_pb_controlpb_log_proto protoreflect.FileDescriptor
 
 const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/pb/controlpb/log.proto\x12\fkivo.control\x1a'internal/pb/clusterpb/cluster_map.proto\x1a#internal/pb/controlpb/control.proto\"\xb1\x05\n" +
+	"\x1finternal/pb/controlpb/log.proto\x12\fkivo.control\x1a'internal/pb/clusterpb/cluster_map.proto\x1a#internal/pb/controlpb/control.proto\x1a!internal/pb/metapb/metadata.proto\"\xcc\x05\n" +
 	"\aCommand\x12'\n" +
-	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x122\n" +
+	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x12\x19\n" +
+	"\bepoch_id\x18\x0e \x01(\x06R\aepochId\x122\n" +
 	"\x14initialize_token_key\x18\x01 \x01(\fH\x00R\x12initializeTokenKey\x12/\n" +
 	"\x04open\x18\x02 \x01(\v2\x19.kivo.control.OpenCommandH\x00R\x04open\x12%\n" +
 	"\rclose_session\x18\x03 \x01(\x04H\x00R\fcloseSession\x12%\n" +
@@ -985,12 +1139,13 @@ const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"clusterMap\x125\n" +
 	"\x06forget\x18\v \x01(\v2\x1b.kivo.control.ForgetCommandH\x00R\x06forget\x122\n" +
 	"\x05renew\x18\x14 \x01(\v2\x1a.kivo.control.RenewCommandH\x00R\x05renewB\x06\n" +
-	"\x04kind\"\x92\x01\n" +
+	"\x04kind\"\xca\x01\n" +
 	"\vOpenCommand\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x124\n" +
 	"\x06client\x18\x02 \x01(\v2\x1c.kivo.control.ClientIdentityR\x06client\x12\x1a\n" +
 	"\bprevious\x18\x03 \x01(\x04R\bprevious\x12\x1b\n" +
-	"\tunix_time\x18\x04 \x01(\x03R\bunixTime\"?\n" +
+	"\tunix_time\x18\x04 \x01(\x03R\bunixTime\x126\n" +
+	"\bposition\x18\x05 \x01(\v2\x1a.kivo.meta.HistoryPositionR\bposition\"?\n" +
 	"\rExpireCommand\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsessions\x18\x02 \x03(\x04R\bsessions\"+\n" +
@@ -1001,7 +1156,7 @@ const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\n" +
 	"MoveTicket\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
-	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\"\xf4\x01\n" +
+	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\"\xdd\x02\n" +
 	"\rCommandResult\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x15.kivo.control.OutcomeR\aoutcome\x12\x1b\n" +
 	"\ttoken_key\x18\x02 \x01(\fR\btokenKey\x12\x18\n" +
@@ -1009,7 +1164,16 @@ const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\vinode_range\x18\x04 \x01(\rR\n" +
 	"inodeRange\x120\n" +
 	"\x14was_previous_evicted\x18\x05 \x01(\bR\x12wasPreviousEvicted\x12(\n" +
-	"\x10was_already_open\x18\x06 \x01(\bR\x0ewasAlreadyOpen\"\xd9\x02\n" +
+	"\x10was_already_open\x18\x06 \x01(\bR\x0ewasAlreadyOpen\x126\n" +
+	"\bposition\x18\a \x01(\v2\x1a.kivo.meta.HistoryPositionR\bposition\x12/\n" +
+	"\ahistory\x18\b \x01(\v2\x15.kivo.control.HistoryR\ahistory\"J\n" +
+	"\x05Epoch\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\"6\n" +
+	"\aHistory\x12+\n" +
+	"\x06epochs\x18\x01 \x03(\v2\x13.kivo.control.EpochR\x06epochs\"\x84\x03\n" +
 	"\fControlState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1b\n" +
 	"\ttoken_key\x18\x02 \x01(\fR\btokenKey\x12!\n" +
@@ -1019,7 +1183,8 @@ const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"move_queue\x18\x05 \x03(\v2\x18.kivo.control.MoveTicketR\tmoveQueue\x12)\n" +
 	"\x10evicted_sessions\x18\x06 \x03(\x04R\x0fevictedSessions\x12'\n" +
 	"\x0fcluster_version\x18\a \x01(\rR\x0eclusterVersion\x12+\n" +
-	"\x11departed_sessions\x18\b \x03(\x04R\x10departedSessions\"\xe2\x01\n" +
+	"\x11departed_sessions\x18\b \x03(\x04R\x10departedSessions\x12)\n" +
+	"\x05epoch\x18\t \x01(\v2\x13.kivo.control.EpochR\x05epoch\"\xe2\x01\n" +
 	"\rSessionRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.kivo.control.SessionStateR\x05state\x123\n" +
@@ -1027,13 +1192,14 @@ const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\x11first_inode_range\x18\x04 \x01(\rR\x0ffirstInodeRange\x12.\n" +
 	"\x13retired_move_ticket\x18\x05 \x01(\x04R\x11retiredMoveTicket\"*\n" +
 	"\fRenewCommand\x12\x1a\n" +
-	"\bsessions\x18\x01 \x03(\x04R\bsessions*\x84\x01\n" +
+	"\bsessions\x18\x01 \x03(\x04R\bsessions*\xa3\x01\n" +
 	"\aOutcome\x12\x10\n" +
 	"\fOUTCOME_DONE\x10\x00\x12\x13\n" +
 	"\x0fOUTCOME_PENDING\x10\x01\x12\x19\n" +
 	"\x15OUTCOME_SESSION_ENDED\x10\x02\x12\x19\n" +
 	"\x15OUTCOME_LIMIT_REACHED\x10\x03\x12\x1c\n" +
-	"\x18OUTCOME_VERSION_CONFLICT\x10\x04*v\n" +
+	"\x18OUTCOME_VERSION_CONFLICT\x10\x04\x12\x1d\n" +
+	"\x19OUTCOME_HISTORY_DISCARDED\x10\x05*v\n" +
 	"\fSessionState\x12\x16\n" +
 	"\x12SESSION_STATE_LIVE\x10\x00\x12\x19\n" +
 	"\x15SESSION_STATE_EVICTED\x10\x01\x12\x19\n" +
@@ -1053,22 +1219,25 @@ func file_internal_pb_controlpb_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_controlpb_log_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_pb_controlpb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_pb_controlpb_log_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_pb_controlpb_log_proto_goTypes = []any{
-	(Outcome)(0),                 // 0: kivo.control.Outcome
-	(SessionState)(0),            // 1: kivo.control.SessionState
-	(*Command)(nil),              // 2: kivo.control.Command
-	(*OpenCommand)(nil),          // 3: kivo.control.OpenCommand
-	(*ExpireCommand)(nil),        // 4: kivo.control.ExpireCommand
-	(*RemoveCommand)(nil),        // 5: kivo.control.RemoveCommand
-	(*ForgetCommand)(nil),        // 6: kivo.control.ForgetCommand
-	(*MoveTicket)(nil),           // 7: kivo.control.MoveTicket
-	(*CommandResult)(nil),        // 8: kivo.control.CommandResult
-	(*ControlState)(nil),         // 9: kivo.control.ControlState
-	(*SessionRecord)(nil),        // 10: kivo.control.SessionRecord
-	(*RenewCommand)(nil),         // 11: kivo.control.RenewCommand
-	(*clusterpb.ClusterMap)(nil), // 12: kivo.cluster.ClusterMap
-	(*ClientIdentity)(nil),       // 13: kivo.control.ClientIdentity
+	(Outcome)(0),                   // 0: kivo.control.Outcome
+	(SessionState)(0),              // 1: kivo.control.SessionState
+	(*Command)(nil),                // 2: kivo.control.Command
+	(*OpenCommand)(nil),            // 3: kivo.control.OpenCommand
+	(*ExpireCommand)(nil),          // 4: kivo.control.ExpireCommand
+	(*RemoveCommand)(nil),          // 5: kivo.control.RemoveCommand
+	(*ForgetCommand)(nil),          // 6: kivo.control.ForgetCommand
+	(*MoveTicket)(nil),             // 7: kivo.control.MoveTicket
+	(*CommandResult)(nil),          // 8: kivo.control.CommandResult
+	(*Epoch)(nil),                  // 9: kivo.control.Epoch
+	(*History)(nil),                // 10: kivo.control.History
+	(*ControlState)(nil),           // 11: kivo.control.ControlState
+	(*SessionRecord)(nil),          // 12: kivo.control.SessionRecord
+	(*RenewCommand)(nil),           // 13: kivo.control.RenewCommand
+	(*clusterpb.ClusterMap)(nil),   // 14: kivo.cluster.ClusterMap
+	(*ClientIdentity)(nil),         // 15: kivo.control.ClientIdentity
+	(*metapb.HistoryPosition)(nil), // 16: kivo.meta.HistoryPosition
 }
 var file_internal_pb_controlpb_log_proto_depIdxs = []int32{
 	3,  // 0: kivo.control.Command.open:type_name -> kivo.control.OpenCommand
@@ -1076,19 +1245,24 @@ var file_internal_pb_controlpb_log_proto_depIdxs = []int32{
 	5,  // 2: kivo.control.Command.remove:type_name -> kivo.control.RemoveCommand
 	7,  // 3: kivo.control.Command.lock_moves:type_name -> kivo.control.MoveTicket
 	7,  // 4: kivo.control.Command.unlock_moves:type_name -> kivo.control.MoveTicket
-	12, // 5: kivo.control.Command.cluster_map:type_name -> kivo.cluster.ClusterMap
+	14, // 5: kivo.control.Command.cluster_map:type_name -> kivo.cluster.ClusterMap
 	6,  // 6: kivo.control.Command.forget:type_name -> kivo.control.ForgetCommand
-	11, // 7: kivo.control.Command.renew:type_name -> kivo.control.RenewCommand
-	13, // 8: kivo.control.OpenCommand.client:type_name -> kivo.control.ClientIdentity
-	0,  // 9: kivo.control.CommandResult.outcome:type_name -> kivo.control.Outcome
-	7,  // 10: kivo.control.ControlState.move_queue:type_name -> kivo.control.MoveTicket
-	1,  // 11: kivo.control.SessionRecord.state:type_name -> kivo.control.SessionState
-	3,  // 12: kivo.control.SessionRecord.opening:type_name -> kivo.control.OpenCommand
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 7: kivo.control.Command.renew:type_name -> kivo.control.RenewCommand
+	15, // 8: kivo.control.OpenCommand.client:type_name -> kivo.control.ClientIdentity
+	16, // 9: kivo.control.OpenCommand.position:type_name -> kivo.meta.HistoryPosition
+	0,  // 10: kivo.control.CommandResult.outcome:type_name -> kivo.control.Outcome
+	16, // 11: kivo.control.CommandResult.position:type_name -> kivo.meta.HistoryPosition
+	10, // 12: kivo.control.CommandResult.history:type_name -> kivo.control.History
+	9,  // 13: kivo.control.History.epochs:type_name -> kivo.control.Epoch
+	7,  // 14: kivo.control.ControlState.move_queue:type_name -> kivo.control.MoveTicket
+	9,  // 15: kivo.control.ControlState.epoch:type_name -> kivo.control.Epoch
+	1,  // 16: kivo.control.SessionRecord.state:type_name -> kivo.control.SessionState
+	3,  // 17: kivo.control.SessionRecord.opening:type_name -> kivo.control.OpenCommand
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_controlpb_log_proto_init() }
@@ -1117,7 +1291,7 @@ func file_internal_pb_controlpb_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_controlpb_log_proto_rawDesc), len(file_internal_pb_controlpb_log_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,6 +7,7 @@
 package controlpb
 
 import (
+	metapb "github.com/kivane/kivo/internal/pb/metapb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -22,9 +23,10 @@ const (
 )
 
 type Renewal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
-	Report        *OpenInodeReport       `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
+	state         protoimpl.MessageState  `protogen:"open.v1"`
+	Session       uint64                  `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	Report        *OpenInodeReport        `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
+	Position      *metapb.HistoryPosition `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -69,6 +71,13 @@ func (x *Renewal) GetSession() uint64 {
 func (x *Renewal) GetReport() *OpenInodeReport {
 	if x != nil {
 		return x.Report
+	}
+	return nil
+}
+
+func (x *Renewal) GetPosition() *metapb.HistoryPosition {
+	if x != nil {
+		return x.Position
 	}
 	return nil
 }
@@ -118,9 +127,10 @@ func (x *RenewalBatch) GetRenewals() []*Renewal {
 }
 
 type RenewalResult struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	IsRenewed       bool                   `protobuf:"varint,1,opt,name=is_renewed,json=isRenewed,proto3" json:"is_renewed,omitempty"`
-	CollectionRound uint64                 `protobuf:"fixed64,2,opt,name=collection_round,json=collectionRound,proto3" json:"collection_round,omitempty"`
+	state           protoimpl.MessageState  `protogen:"open.v1"`
+	IsRenewed       bool                    `protobuf:"varint,1,opt,name=is_renewed,json=isRenewed,proto3" json:"is_renewed,omitempty"`
+	CollectionRound uint64                  `protobuf:"fixed64,2,opt,name=collection_round,json=collectionRound,proto3" json:"collection_round,omitempty"`
+	Position        *metapb.HistoryPosition `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -167,6 +177,13 @@ func (x *RenewalResult) GetCollectionRound() uint64 {
 		return x.CollectionRound
 	}
 	return 0
+}
+
+func (x *RenewalResult) GetPosition() *metapb.HistoryPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
 }
 
 type RenewalBatchResult struct {
@@ -351,16 +368,18 @@ var File_internal_pb_controlpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_pb_controlpb_peer_proto_rawDesc = "" +
 	"\n" +
-	" internal/pb/controlpb/peer.proto\x12\fkivo.control\x1a!internal/pb/controlpb/admin.proto\x1a#internal/pb/controlpb/control.proto\x1a\x1finternal/pb/controlpb/log.proto\"Z\n" +
+	" internal/pb/controlpb/peer.proto\x12\fkivo.control\x1a!internal/pb/controlpb/admin.proto\x1a#internal/pb/controlpb/control.proto\x1a\x1finternal/pb/controlpb/log.proto\x1a!internal/pb/metapb/metadata.proto\"\x92\x01\n" +
 	"\aRenewal\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x125\n" +
-	"\x06report\x18\x02 \x01(\v2\x1d.kivo.control.OpenInodeReportR\x06report\"A\n" +
+	"\x06report\x18\x02 \x01(\v2\x1d.kivo.control.OpenInodeReportR\x06report\x126\n" +
+	"\bposition\x18\x03 \x01(\v2\x1a.kivo.meta.HistoryPositionR\bposition\"A\n" +
 	"\fRenewalBatch\x121\n" +
-	"\brenewals\x18\x01 \x03(\v2\x15.kivo.control.RenewalR\brenewals\"Y\n" +
+	"\brenewals\x18\x01 \x03(\v2\x15.kivo.control.RenewalR\brenewals\"\x91\x01\n" +
 	"\rRenewalResult\x12\x1d\n" +
 	"\n" +
 	"is_renewed\x18\x01 \x01(\bR\tisRenewed\x12)\n" +
-	"\x10collection_round\x18\x02 \x01(\x06R\x0fcollectionRound\"K\n" +
+	"\x10collection_round\x18\x02 \x01(\x06R\x0fcollectionRound\x126\n" +
+	"\bposition\x18\x03 \x01(\v2\x1a.kivo.meta.HistoryPositionR\bposition\"K\n" +
 	"\x12RenewalBatchResult\x125\n" +
 	"\aresults\x18\x01 \x03(\v2\x1b.kivo.control.RenewalResultR\aresults\"$\n" +
 	"\fShardRequest\x12\x14\n" +
@@ -392,39 +411,42 @@ func file_internal_pb_controlpb_peer_proto_rawDescGZIP() []byte {
 
 var file_internal_pb_controlpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_pb_controlpb_peer_proto_goTypes = []any{
-	(*Renewal)(nil),              // 0: kivo.control.Renewal
-	(*RenewalBatch)(nil),         // 1: kivo.control.RenewalBatch
-	(*RenewalResult)(nil),        // 2: kivo.control.RenewalResult
-	(*RenewalBatchResult)(nil),   // 3: kivo.control.RenewalBatchResult
-	(*ShardRequest)(nil),         // 4: kivo.control.ShardRequest
-	(*CollectRequest)(nil),       // 5: kivo.control.CollectRequest
-	(*CollectResponse)(nil),      // 6: kivo.control.CollectResponse
-	(*OpenInodeReport)(nil),      // 7: kivo.control.OpenInodeReport
-	(*Command)(nil),              // 8: kivo.control.Command
-	(*ListSessionsRequest)(nil),  // 9: kivo.control.ListSessionsRequest
-	(*CommandResult)(nil),        // 10: kivo.control.CommandResult
-	(*ListSessionsResponse)(nil), // 11: kivo.control.ListSessionsResponse
-	(*ListLocksResponse)(nil),    // 12: kivo.control.ListLocksResponse
+	(*Renewal)(nil),                // 0: kivo.control.Renewal
+	(*RenewalBatch)(nil),           // 1: kivo.control.RenewalBatch
+	(*RenewalResult)(nil),          // 2: kivo.control.RenewalResult
+	(*RenewalBatchResult)(nil),     // 3: kivo.control.RenewalBatchResult
+	(*ShardRequest)(nil),           // 4: kivo.control.ShardRequest
+	(*CollectRequest)(nil),         // 5: kivo.control.CollectRequest
+	(*CollectResponse)(nil),        // 6: kivo.control.CollectResponse
+	(*OpenInodeReport)(nil),        // 7: kivo.control.OpenInodeReport
+	(*metapb.HistoryPosition)(nil), // 8: kivo.meta.HistoryPosition
+	(*Command)(nil),                // 9: kivo.control.Command
+	(*ListSessionsRequest)(nil),    // 10: kivo.control.ListSessionsRequest
+	(*CommandResult)(nil),          // 11: kivo.control.CommandResult
+	(*ListSessionsResponse)(nil),   // 12: kivo.control.ListSessionsResponse
+	(*ListLocksResponse)(nil),      // 13: kivo.control.ListLocksResponse
 }
 var file_internal_pb_controlpb_peer_proto_depIdxs = []int32{
 	7,  // 0: kivo.control.Renewal.report:type_name -> kivo.control.OpenInodeReport
-	0,  // 1: kivo.control.RenewalBatch.renewals:type_name -> kivo.control.Renewal
-	2,  // 2: kivo.control.RenewalBatchResult.results:type_name -> kivo.control.RenewalResult
-	8,  // 3: kivo.control.ControlPeer.Execute:input_type -> kivo.control.Command
-	1,  // 4: kivo.control.ControlPeer.RenewSessions:input_type -> kivo.control.RenewalBatch
-	5,  // 5: kivo.control.ControlPeer.CollectOpenInodes:input_type -> kivo.control.CollectRequest
-	9,  // 6: kivo.control.ControlPeer.ListSessions:input_type -> kivo.control.ListSessionsRequest
-	4,  // 7: kivo.control.ControlPeer.ListShardLocks:input_type -> kivo.control.ShardRequest
-	10, // 8: kivo.control.ControlPeer.Execute:output_type -> kivo.control.CommandResult
-	3,  // 9: kivo.control.ControlPeer.RenewSessions:output_type -> kivo.control.RenewalBatchResult
-	6,  // 10: kivo.control.ControlPeer.CollectOpenInodes:output_type -> kivo.control.CollectResponse
-	11, // 11: kivo.control.ControlPeer.ListSessions:output_type -> kivo.control.ListSessionsResponse
-	12, // 12: kivo.control.ControlPeer.ListShardLocks:output_type -> kivo.control.ListLocksResponse
-	8,  // [8:13] is the sub-list for method output_type
-	3,  // [3:8] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	8,  // 1: kivo.control.Renewal.position:type_name -> kivo.meta.HistoryPosition
+	0,  // 2: kivo.control.RenewalBatch.renewals:type_name -> kivo.control.Renewal
+	8,  // 3: kivo.control.RenewalResult.position:type_name -> kivo.meta.HistoryPosition
+	2,  // 4: kivo.control.RenewalBatchResult.results:type_name -> kivo.control.RenewalResult
+	9,  // 5: kivo.control.ControlPeer.Execute:input_type -> kivo.control.Command
+	1,  // 6: kivo.control.ControlPeer.RenewSessions:input_type -> kivo.control.RenewalBatch
+	5,  // 7: kivo.control.ControlPeer.CollectOpenInodes:input_type -> kivo.control.CollectRequest
+	10, // 8: kivo.control.ControlPeer.ListSessions:input_type -> kivo.control.ListSessionsRequest
+	4,  // 9: kivo.control.ControlPeer.ListShardLocks:input_type -> kivo.control.ShardRequest
+	11, // 10: kivo.control.ControlPeer.Execute:output_type -> kivo.control.CommandResult
+	3,  // 11: kivo.control.ControlPeer.RenewSessions:output_type -> kivo.control.RenewalBatchResult
+	6,  // 12: kivo.control.ControlPeer.CollectOpenInodes:output_type -> kivo.control.CollectResponse
+	12, // 13: kivo.control.ControlPeer.ListSessions:output_type -> kivo.control.ListSessionsResponse
+	13, // 14: kivo.control.ControlPeer.ListShardLocks:output_type -> kivo.control.ListLocksResponse
+	10, // [10:15] is the sub-list for method output_type
+	5,  // [5:10] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_controlpb_peer_proto_init() }

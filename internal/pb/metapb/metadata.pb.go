@@ -330,9 +330,11 @@ func (*ServerMessage_LockEvent) isServerMessage_Kind() {}
 func (*ServerMessage_WriteRecall) isServerMessage_Kind() {}
 
 type SessionToken struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
-	Secret        []byte                 `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Session uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	Secret  []byte                 `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
+	// The latest position that the client has seen. A node does not serve a client of another history.
+	Position      *HistoryPosition `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -381,6 +383,66 @@ func (x *SessionToken) GetSecret() []byte {
 	return nil
 }
 
+func (x *SessionToken) GetPosition() *HistoryPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+// HistoryPosition names a committed command of the control log. No other history of the volume has the same position.
+type HistoryPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"fixed64,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryPosition) Reset() {
+	*x = HistoryPosition{}
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryPosition) ProtoMessage() {}
+
+func (x *HistoryPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryPosition.ProtoReflect.Descriptor instead.
+func (*HistoryPosition) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *HistoryPosition) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *HistoryPosition) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type Heartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -393,7 +455,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[4]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +467,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[4]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +480,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Heartbeat) GetId() uint64 {
@@ -446,7 +508,7 @@ type HeartbeatReply struct {
 
 func (x *HeartbeatReply) Reset() {
 	*x = HeartbeatReply{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[5]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +520,7 @@ func (x *HeartbeatReply) String() string {
 func (*HeartbeatReply) ProtoMessage() {}
 
 func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[5]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +533,7 @@ func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatReply.ProtoReflect.Descriptor instead.
 func (*HeartbeatReply) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HeartbeatReply) GetId() uint64 {
@@ -505,7 +567,7 @@ type ShardLease struct {
 
 func (x *ShardLease) Reset() {
 	*x = ShardLease{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[6]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +579,7 @@ func (x *ShardLease) String() string {
 func (*ShardLease) ProtoMessage() {}
 
 func (x *ShardLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[6]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +592,7 @@ func (x *ShardLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLease.ProtoReflect.Descriptor instead.
 func (*ShardLease) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShardLease) GetShard() uint32 {
@@ -573,7 +635,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[7]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +647,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[7]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +660,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Key) GetInode() uint64 {
@@ -636,7 +698,7 @@ type Invalidation struct {
 
 func (x *Invalidation) Reset() {
 	*x = Invalidation{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[8]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +710,7 @@ func (x *Invalidation) String() string {
 func (*Invalidation) ProtoMessage() {}
 
 func (x *Invalidation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[8]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +723,7 @@ func (x *Invalidation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invalidation.ProtoReflect.Descriptor instead.
 func (*Invalidation) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Invalidation) GetId() uint64 {
@@ -711,7 +773,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[9]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +785,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[9]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +798,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Request) GetId() uint64 {
@@ -936,7 +998,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[10]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1010,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[10]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1023,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Operation) GetSession() uint64 {
@@ -1045,7 +1107,7 @@ type OperationResult struct {
 
 func (x *OperationResult) Reset() {
 	*x = OperationResult{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[11]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1119,7 @@ func (x *OperationResult) String() string {
 func (*OperationResult) ProtoMessage() {}
 
 func (x *OperationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[11]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1132,7 @@ func (x *OperationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationResult.ProtoReflect.Descriptor instead.
 func (*OperationResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OperationResult) GetNamespace() *NamespaceResult {
@@ -1107,7 +1169,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[12]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1181,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[12]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1194,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Lookup) GetDirectory() uint64 {
@@ -1168,7 +1230,7 @@ type GetInode struct {
 
 func (x *GetInode) Reset() {
 	*x = GetInode{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[13]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1242,7 @@ func (x *GetInode) String() string {
 func (*GetInode) ProtoMessage() {}
 
 func (x *GetInode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[13]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1255,7 @@ func (x *GetInode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInode.ProtoReflect.Descriptor instead.
 func (*GetInode) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetInode) GetInode() uint64 {
@@ -1235,7 +1297,7 @@ type ReadDirectory struct {
 
 func (x *ReadDirectory) Reset() {
 	*x = ReadDirectory{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[14]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1309,7 @@ func (x *ReadDirectory) String() string {
 func (*ReadDirectory) ProtoMessage() {}
 
 func (x *ReadDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[14]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1322,7 @@ func (x *ReadDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadDirectory.ProtoReflect.Descriptor instead.
 func (*ReadDirectory) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadDirectory) GetDirectory() uint64 {
@@ -1330,7 +1392,7 @@ type GetExtents struct {
 
 func (x *GetExtents) Reset() {
 	*x = GetExtents{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[15]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1404,7 @@ func (x *GetExtents) String() string {
 func (*GetExtents) ProtoMessage() {}
 
 func (x *GetExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[15]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1417,7 @@ func (x *GetExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetExtents.ProtoReflect.Descriptor instead.
 func (*GetExtents) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetExtents) GetInode() uint64 {
@@ -1382,7 +1444,7 @@ type GetXattrs struct {
 
 func (x *GetXattrs) Reset() {
 	*x = GetXattrs{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[16]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1456,7 @@ func (x *GetXattrs) String() string {
 func (*GetXattrs) ProtoMessage() {}
 
 func (x *GetXattrs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[16]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1469,7 @@ func (x *GetXattrs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetXattrs.ProtoReflect.Descriptor instead.
 func (*GetXattrs) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetXattrs) GetInode() uint64 {
@@ -1426,7 +1488,7 @@ type GetUsage struct {
 
 func (x *GetUsage) Reset() {
 	*x = GetUsage{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[17]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1500,7 @@ func (x *GetUsage) String() string {
 func (*GetUsage) ProtoMessage() {}
 
 func (x *GetUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[17]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1513,7 @@ func (x *GetUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsage.ProtoReflect.Descriptor instead.
 func (*GetUsage) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{18}
 }
 
 // Revalidate asks for new grants on cached facts, at most 65536 in all.
@@ -1468,7 +1530,7 @@ type Revalidate struct {
 
 func (x *Revalidate) Reset() {
 	*x = Revalidate{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[18]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1542,7 @@ func (x *Revalidate) String() string {
 func (*Revalidate) ProtoMessage() {}
 
 func (x *Revalidate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[18]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1555,7 @@ func (x *Revalidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revalidate.ProtoReflect.Descriptor instead.
 func (*Revalidate) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Revalidate) GetNames() []*NameState {
@@ -1529,7 +1591,7 @@ type InodeVersion struct {
 
 func (x *InodeVersion) Reset() {
 	*x = InodeVersion{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[19]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1603,7 @@ func (x *InodeVersion) String() string {
 func (*InodeVersion) ProtoMessage() {}
 
 func (x *InodeVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[19]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1616,7 @@ func (x *InodeVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeVersion.ProtoReflect.Descriptor instead.
 func (*InodeVersion) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *InodeVersion) GetInode() uint64 {
@@ -1610,7 +1672,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1684,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1697,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Response) GetId() uint64 {
@@ -1764,7 +1826,7 @@ type NameState struct {
 
 func (x *NameState) Reset() {
 	*x = NameState{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1838,7 @@ func (x *NameState) String() string {
 func (*NameState) ProtoMessage() {}
 
 func (x *NameState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1851,7 @@ func (x *NameState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameState.ProtoReflect.Descriptor instead.
 func (*NameState) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NameState) GetDirectory() uint64 {
@@ -1840,7 +1902,7 @@ type InodeState struct {
 
 func (x *InodeState) Reset() {
 	*x = InodeState{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1914,7 @@ func (x *InodeState) String() string {
 func (*InodeState) ProtoMessage() {}
 
 func (x *InodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +1927,7 @@ func (x *InodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeState.ProtoReflect.Descriptor instead.
 func (*InodeState) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *InodeState) GetAttributes() *Attributes {
@@ -1938,10 +2000,14 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\n" +
 	"lock_event\x18\x04 \x01(\v2\x14.kivo.meta.LockEventH\x00R\tlockEvent\x12;\n" +
 	"\fwrite_recall\x18\x05 \x01(\v2\x16.kivo.meta.WriteRecallH\x00R\vwriteRecallB\x06\n" +
-	"\x04kind\"@\n" +
+	"\x04kind\"x\n" +
 	"\fSessionToken\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
-	"\x06secret\x18\x02 \x01(\fR\x06secret\">\n" +
+	"\x06secret\x18\x02 \x01(\fR\x06secret\x126\n" +
+	"\bposition\x18\x03 \x01(\v2\x1a.kivo.meta.HistoryPositionR\bposition\"=\n" +
+	"\x0fHistoryPosition\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\">\n" +
 	"\tHeartbeat\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fis_detaching\x18\x02 \x01(\bR\visDetaching\"O\n" +
@@ -2092,90 +2158,92 @@ func file_internal_pb_metapb_metadata_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_metapb_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_pb_metapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_pb_metapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_pb_metapb_metadata_proto_goTypes = []any{
 	(Status)(0),                // 0: kivo.meta.Status
 	(*ClientFrame)(nil),        // 1: kivo.meta.ClientFrame
 	(*ServerFrame)(nil),        // 2: kivo.meta.ServerFrame
 	(*ServerMessage)(nil),      // 3: kivo.meta.ServerMessage
 	(*SessionToken)(nil),       // 4: kivo.meta.SessionToken
-	(*Heartbeat)(nil),          // 5: kivo.meta.Heartbeat
-	(*HeartbeatReply)(nil),     // 6: kivo.meta.HeartbeatReply
-	(*ShardLease)(nil),         // 7: kivo.meta.ShardLease
-	(*Key)(nil),                // 8: kivo.meta.Key
-	(*Invalidation)(nil),       // 9: kivo.meta.Invalidation
-	(*Request)(nil),            // 10: kivo.meta.Request
-	(*Operation)(nil),          // 11: kivo.meta.Operation
-	(*OperationResult)(nil),    // 12: kivo.meta.OperationResult
-	(*Lookup)(nil),             // 13: kivo.meta.Lookup
-	(*GetInode)(nil),           // 14: kivo.meta.GetInode
-	(*ReadDirectory)(nil),      // 15: kivo.meta.ReadDirectory
-	(*GetExtents)(nil),         // 16: kivo.meta.GetExtents
-	(*GetXattrs)(nil),          // 17: kivo.meta.GetXattrs
-	(*GetUsage)(nil),           // 18: kivo.meta.GetUsage
-	(*Revalidate)(nil),         // 19: kivo.meta.Revalidate
-	(*InodeVersion)(nil),       // 20: kivo.meta.InodeVersion
-	(*Response)(nil),           // 21: kivo.meta.Response
-	(*NameState)(nil),          // 22: kivo.meta.NameState
-	(*InodeState)(nil),         // 23: kivo.meta.InodeState
-	(*LockEvent)(nil),          // 24: kivo.meta.LockEvent
-	(*WriteRecall)(nil),        // 25: kivo.meta.WriteRecall
-	(*AcquireWriteLease)(nil),  // 26: kivo.meta.AcquireWriteLease
-	(*NamespaceOperation)(nil), // 27: kivo.meta.NamespaceOperation
-	(*LockOperation)(nil),      // 28: kivo.meta.LockOperation
-	(*NamespaceResult)(nil),    // 29: kivo.meta.NamespaceResult
-	(*LockResult)(nil),         // 30: kivo.meta.LockResult
-	(*Xattr)(nil),              // 31: kivo.meta.Xattr
-	(*Usage)(nil),              // 32: kivo.meta.Usage
-	(*WriteLease)(nil),         // 33: kivo.meta.WriteLease
-	(*DirectoryEntry)(nil),     // 34: kivo.meta.DirectoryEntry
-	(*Attributes)(nil),         // 35: kivo.meta.Attributes
-	(*Extent)(nil),             // 36: kivo.meta.Extent
+	(*HistoryPosition)(nil),    // 5: kivo.meta.HistoryPosition
+	(*Heartbeat)(nil),          // 6: kivo.meta.Heartbeat
+	(*HeartbeatReply)(nil),     // 7: kivo.meta.HeartbeatReply
+	(*ShardLease)(nil),         // 8: kivo.meta.ShardLease
+	(*Key)(nil),                // 9: kivo.meta.Key
+	(*Invalidation)(nil),       // 10: kivo.meta.Invalidation
+	(*Request)(nil),            // 11: kivo.meta.Request
+	(*Operation)(nil),          // 12: kivo.meta.Operation
+	(*OperationResult)(nil),    // 13: kivo.meta.OperationResult
+	(*Lookup)(nil),             // 14: kivo.meta.Lookup
+	(*GetInode)(nil),           // 15: kivo.meta.GetInode
+	(*ReadDirectory)(nil),      // 16: kivo.meta.ReadDirectory
+	(*GetExtents)(nil),         // 17: kivo.meta.GetExtents
+	(*GetXattrs)(nil),          // 18: kivo.meta.GetXattrs
+	(*GetUsage)(nil),           // 19: kivo.meta.GetUsage
+	(*Revalidate)(nil),         // 20: kivo.meta.Revalidate
+	(*InodeVersion)(nil),       // 21: kivo.meta.InodeVersion
+	(*Response)(nil),           // 22: kivo.meta.Response
+	(*NameState)(nil),          // 23: kivo.meta.NameState
+	(*InodeState)(nil),         // 24: kivo.meta.InodeState
+	(*LockEvent)(nil),          // 25: kivo.meta.LockEvent
+	(*WriteRecall)(nil),        // 26: kivo.meta.WriteRecall
+	(*AcquireWriteLease)(nil),  // 27: kivo.meta.AcquireWriteLease
+	(*NamespaceOperation)(nil), // 28: kivo.meta.NamespaceOperation
+	(*LockOperation)(nil),      // 29: kivo.meta.LockOperation
+	(*NamespaceResult)(nil),    // 30: kivo.meta.NamespaceResult
+	(*LockResult)(nil),         // 31: kivo.meta.LockResult
+	(*Xattr)(nil),              // 32: kivo.meta.Xattr
+	(*Usage)(nil),              // 33: kivo.meta.Usage
+	(*WriteLease)(nil),         // 34: kivo.meta.WriteLease
+	(*DirectoryEntry)(nil),     // 35: kivo.meta.DirectoryEntry
+	(*Attributes)(nil),         // 36: kivo.meta.Attributes
+	(*Extent)(nil),             // 37: kivo.meta.Extent
 }
 var file_internal_pb_metapb_metadata_proto_depIdxs = []int32{
 	4,  // 0: kivo.meta.ClientFrame.attach:type_name -> kivo.meta.SessionToken
-	10, // 1: kivo.meta.ClientFrame.requests:type_name -> kivo.meta.Request
-	5,  // 2: kivo.meta.ClientFrame.heartbeat:type_name -> kivo.meta.Heartbeat
+	11, // 1: kivo.meta.ClientFrame.requests:type_name -> kivo.meta.Request
+	6,  // 2: kivo.meta.ClientFrame.heartbeat:type_name -> kivo.meta.Heartbeat
 	3,  // 3: kivo.meta.ServerFrame.messages:type_name -> kivo.meta.ServerMessage
-	21, // 4: kivo.meta.ServerMessage.response:type_name -> kivo.meta.Response
-	9,  // 5: kivo.meta.ServerMessage.invalidation:type_name -> kivo.meta.Invalidation
-	6,  // 6: kivo.meta.ServerMessage.heartbeat_reply:type_name -> kivo.meta.HeartbeatReply
-	24, // 7: kivo.meta.ServerMessage.lock_event:type_name -> kivo.meta.LockEvent
-	25, // 8: kivo.meta.ServerMessage.write_recall:type_name -> kivo.meta.WriteRecall
-	7,  // 9: kivo.meta.HeartbeatReply.leases:type_name -> kivo.meta.ShardLease
-	8,  // 10: kivo.meta.Invalidation.keys:type_name -> kivo.meta.Key
-	11, // 11: kivo.meta.Request.operation:type_name -> kivo.meta.Operation
-	13, // 12: kivo.meta.Request.lookup:type_name -> kivo.meta.Lookup
-	14, // 13: kivo.meta.Request.get_inode:type_name -> kivo.meta.GetInode
-	15, // 14: kivo.meta.Request.read_directory:type_name -> kivo.meta.ReadDirectory
-	16, // 15: kivo.meta.Request.get_extents:type_name -> kivo.meta.GetExtents
-	17, // 16: kivo.meta.Request.get_xattrs:type_name -> kivo.meta.GetXattrs
-	19, // 17: kivo.meta.Request.revalidate:type_name -> kivo.meta.Revalidate
-	18, // 18: kivo.meta.Request.get_usage:type_name -> kivo.meta.GetUsage
-	26, // 19: kivo.meta.Request.acquire_write_lease:type_name -> kivo.meta.AcquireWriteLease
-	27, // 20: kivo.meta.Operation.namespace:type_name -> kivo.meta.NamespaceOperation
-	28, // 21: kivo.meta.Operation.lock:type_name -> kivo.meta.LockOperation
-	29, // 22: kivo.meta.OperationResult.namespace:type_name -> kivo.meta.NamespaceResult
-	30, // 23: kivo.meta.OperationResult.lock:type_name -> kivo.meta.LockResult
-	22, // 24: kivo.meta.Revalidate.names:type_name -> kivo.meta.NameState
-	20, // 25: kivo.meta.Revalidate.inodes:type_name -> kivo.meta.InodeVersion
-	0,  // 26: kivo.meta.Response.status:type_name -> kivo.meta.Status
-	22, // 27: kivo.meta.Response.names:type_name -> kivo.meta.NameState
-	23, // 28: kivo.meta.Response.inodes:type_name -> kivo.meta.InodeState
-	12, // 29: kivo.meta.Response.result:type_name -> kivo.meta.OperationResult
-	31, // 30: kivo.meta.Response.xattrs:type_name -> kivo.meta.Xattr
-	32, // 31: kivo.meta.Response.usage:type_name -> kivo.meta.Usage
-	33, // 32: kivo.meta.Response.write_lease:type_name -> kivo.meta.WriteLease
-	34, // 33: kivo.meta.NameState.entry:type_name -> kivo.meta.DirectoryEntry
-	35, // 34: kivo.meta.InodeState.attributes:type_name -> kivo.meta.Attributes
-	36, // 35: kivo.meta.InodeState.extents:type_name -> kivo.meta.Extent
-	1,  // 36: kivo.meta.Metadata.Attach:input_type -> kivo.meta.ClientFrame
-	2,  // 37: kivo.meta.Metadata.Attach:output_type -> kivo.meta.ServerFrame
-	37, // [37:38] is the sub-list for method output_type
-	36, // [36:37] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	22, // 4: kivo.meta.ServerMessage.response:type_name -> kivo.meta.Response
+	10, // 5: kivo.meta.ServerMessage.invalidation:type_name -> kivo.meta.Invalidation
+	7,  // 6: kivo.meta.ServerMessage.heartbeat_reply:type_name -> kivo.meta.HeartbeatReply
+	25, // 7: kivo.meta.ServerMessage.lock_event:type_name -> kivo.meta.LockEvent
+	26, // 8: kivo.meta.ServerMessage.write_recall:type_name -> kivo.meta.WriteRecall
+	5,  // 9: kivo.meta.SessionToken.position:type_name -> kivo.meta.HistoryPosition
+	8,  // 10: kivo.meta.HeartbeatReply.leases:type_name -> kivo.meta.ShardLease
+	9,  // 11: kivo.meta.Invalidation.keys:type_name -> kivo.meta.Key
+	12, // 12: kivo.meta.Request.operation:type_name -> kivo.meta.Operation
+	14, // 13: kivo.meta.Request.lookup:type_name -> kivo.meta.Lookup
+	15, // 14: kivo.meta.Request.get_inode:type_name -> kivo.meta.GetInode
+	16, // 15: kivo.meta.Request.read_directory:type_name -> kivo.meta.ReadDirectory
+	17, // 16: kivo.meta.Request.get_extents:type_name -> kivo.meta.GetExtents
+	18, // 17: kivo.meta.Request.get_xattrs:type_name -> kivo.meta.GetXattrs
+	20, // 18: kivo.meta.Request.revalidate:type_name -> kivo.meta.Revalidate
+	19, // 19: kivo.meta.Request.get_usage:type_name -> kivo.meta.GetUsage
+	27, // 20: kivo.meta.Request.acquire_write_lease:type_name -> kivo.meta.AcquireWriteLease
+	28, // 21: kivo.meta.Operation.namespace:type_name -> kivo.meta.NamespaceOperation
+	29, // 22: kivo.meta.Operation.lock:type_name -> kivo.meta.LockOperation
+	30, // 23: kivo.meta.OperationResult.namespace:type_name -> kivo.meta.NamespaceResult
+	31, // 24: kivo.meta.OperationResult.lock:type_name -> kivo.meta.LockResult
+	23, // 25: kivo.meta.Revalidate.names:type_name -> kivo.meta.NameState
+	21, // 26: kivo.meta.Revalidate.inodes:type_name -> kivo.meta.InodeVersion
+	0,  // 27: kivo.meta.Response.status:type_name -> kivo.meta.Status
+	23, // 28: kivo.meta.Response.names:type_name -> kivo.meta.NameState
+	24, // 29: kivo.meta.Response.inodes:type_name -> kivo.meta.InodeState
+	13, // 30: kivo.meta.Response.result:type_name -> kivo.meta.OperationResult
+	32, // 31: kivo.meta.Response.xattrs:type_name -> kivo.meta.Xattr
+	33, // 32: kivo.meta.Response.usage:type_name -> kivo.meta.Usage
+	34, // 33: kivo.meta.Response.write_lease:type_name -> kivo.meta.WriteLease
+	35, // 34: kivo.meta.NameState.entry:type_name -> kivo.meta.DirectoryEntry
+	36, // 35: kivo.meta.InodeState.attributes:type_name -> kivo.meta.Attributes
+	37, // 36: kivo.meta.InodeState.extents:type_name -> kivo.meta.Extent
+	1,  // 37: kivo.meta.Metadata.Attach:input_type -> kivo.meta.ClientFrame
+	2,  // 38: kivo.meta.Metadata.Attach:output_type -> kivo.meta.ServerFrame
+	38, // [38:39] is the sub-list for method output_type
+	37, // [37:38] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_metadata_proto_init() }
@@ -2194,7 +2262,7 @@ func file_internal_pb_metapb_metadata_proto_init() {
 		(*ServerMessage_LockEvent)(nil),
 		(*ServerMessage_WriteRecall)(nil),
 	}
-	file_internal_pb_metapb_metadata_proto_msgTypes[9].OneofWrappers = []any{
+	file_internal_pb_metapb_metadata_proto_msgTypes[10].OneofWrappers = []any{
 		(*Request_Operation)(nil),
 		(*Request_Lookup)(nil),
 		(*Request_GetInode)(nil),
@@ -2205,7 +2273,7 @@ func file_internal_pb_metapb_metadata_proto_init() {
 		(*Request_GetUsage)(nil),
 		(*Request_AcquireWriteLease)(nil),
 	}
-	file_internal_pb_metapb_metadata_proto_msgTypes[10].OneofWrappers = []any{
+	file_internal_pb_metapb_metadata_proto_msgTypes[11].OneofWrappers = []any{
 		(*Operation_Namespace)(nil),
 		(*Operation_Lock)(nil),
 	}
@@ -2215,7 +2283,7 @@ func file_internal_pb_metapb_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_metapb_metadata_proto_rawDesc), len(file_internal_pb_metapb_metadata_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
