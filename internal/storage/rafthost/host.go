@@ -65,7 +65,7 @@ type Config struct {
 	Metrics    prometheus.Registerer
 	// OnStorageFailure is called once, on any goroutine, at the first I/O error
 	// or corruption, before that goroutine panics. The Host must then be closed.
-	// After corruption, the next Open starts empty and rebuilds from the peers.
+	// After corruption, the next Open drops what is damaged, which is then rebuilt from the peers.
 	OnStorageFailure func(error)
 	// IsDiskHung makes the node give away its leaderships, whose background work may wait for the disk. It must not block.
 	IsDiskHung func() bool

@@ -22,8 +22,6 @@ const (
 	logDirectoryName     = "log"
 	stateDirectoryName   = "state"
 	stagingDirectoryName = "staging"
-	// corruptMarkerName makes the next Open start from empty stores.
-	corruptMarkerName = "CORRUPT"
 	// quarantineDirectoryName holds corrupt stores until every replica is rebuilt.
 	quarantineDirectoryName = "quarantine"
 )
@@ -41,27 +39,33 @@ type storage struct {
 	failed chan struct{}
 }
 
-// openStorage opens both databases. Corrupt ones are replaced by empty ones,
-// and disk validation then treats the node like one with a wiped disk.
+// openStorage opens both databases, and replaces what is corrupt in them.
 func openStorage(config *Config) (*storage, error) {
 	if err := makeSyncedDirectory(config.FileSystem, config.Directory); err != nil {
 		return nil, err
 	}
 	store := &storage{config: config, failed: make(chan struct{}), backgroundErrorLog: rate.Sometimes{Interval: 10 * time.Second}}
-	if _, err := config.FileSystem.Stat(store.getPath(corruptMarkerName)); errors.Is(err, os.ErrNotExist) {
-		// A damaged manifest makes Pebble look for files that it has deleted.
-		if err = store.openDatabases(); !pebble.IsCorruptionError(err) && !errors.Is(err, os.ErrNotExist) {
-			return store, err
+	// Each database may turn out to be corrupt once.
+	for attempt := 0; ; attempt++ {
+		if err := store.quarantineMarkedDatabases(); err != nil {
+			return nil, fmt.Errorf("quarantine corrupt metadata store: %w", err)
+		}
+		err := store.openDatabases()
+		if err == nil {
+			break
+		}
+		if !errors.Is(err, errCorruption) || attempt == 2 {
+			return nil, err
 		}
 		config.Logger.Error("metadata store is corrupt", "error", err)
-		if err := store.writeCorruptMarker(); err != nil {
+		if err := store.markCorruption(err); err != nil {
 			return nil, err
 		}
 	}
-	if err := store.quarantineDatabases(); err != nil {
-		return nil, fmt.Errorf("quarantine corrupt metadata store: %w", err)
+	if err := store.salvageStates(); err != nil {
+		return nil, errors.Join(fmt.Errorf("copy the intact states of the corrupt metadata store: %w", err), store.close())
 	}
-	return store, store.openDatabases()
+	return store, nil
 }
 
 func (store *storage) getPath(names ...string) string {
@@ -71,11 +75,11 @@ func (store *storage) getPath(names ...string) string {
 func (store *storage) openDatabases() (err error) {
 	fileSystem := store.config.FileSystem
 	if store.log, err = pebble.Open(store.getPath(logDirectoryName), store.newLogOptions()); err != nil {
-		return fmt.Errorf("open %s: %w", store.getPath(logDirectoryName), err)
+		return fmt.Errorf("open %s: %w", store.getPath(logDirectoryName), classifyOpenError(err, errCorruption))
 	}
 	store.stateOptions = store.newStateOptions()
 	if store.state, err = pebble.Open(store.getPath(stateDirectoryName), store.stateOptions); err != nil {
-		return errors.Join(fmt.Errorf("open %s: %w", store.getPath(stateDirectoryName), err), store.log.Close())
+		return errors.Join(fmt.Errorf("open %s: %w", store.getPath(stateDirectoryName), classifyOpenError(err, errStateCorruption)), store.log.Close())
 	}
 	staging := store.getPath(stagingDirectoryName)
 	if err := errors.Join(fileSystem.RemoveAll(staging), makeSyncedDirectory(fileSystem, staging)); err != nil {
@@ -84,7 +88,8 @@ func (store *storage) openDatabases() (err error) {
 	return nil
 }
 
-func (store *storage) newOptions() *pebble.Options {
+// newOptions takes the error that marks corruption of the database.
+func (store *storage) newOptions(corruption error) *pebble.Options {
 	return &pebble.Options{
 		FS:                 disk.BufferTables(disk.OrderMarkers(store.config.FileSystem)),
 		FormatMajorVersion: pebble.FormatTableFormatV6,
@@ -99,7 +104,7 @@ func (store *storage) newOptions() *pebble.Options {
 				store.backgroundErrorLog.Do(func() { store.config.Logger.Error("metadata flush or compaction failed", "error", err) })
 			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				store.reportFailure(fmt.Errorf("%w: %s: %w", kv.ErrStorage, info.Path, errors.Join(errCorruption, info.Details)))
+				store.reportFailure(fmt.Errorf("%w: %s: %w", kv.ErrStorage, info.Path, errors.Join(corruption, info.Details)))
 			},
 		},
 	}
@@ -107,7 +112,7 @@ func (store *storage) newOptions() *pebble.Options {
 
 // newLogOptions suits keys that are written in order, rarely read and soon deleted.
 func (store *storage) newLogOptions() *pebble.Options {
-	options := store.newOptions()
+	options := store.newOptions(errCorruption)
 	// The WAL keeps several files of the memtable's size, so a small one saves disk space.
 	options.MemTableSize /= 4
 	options.MemTableStopWritesThreshold *= 2
@@ -128,7 +133,7 @@ func (store *storage) newLogOptions() *pebble.Options {
 
 // newStateOptions suits point reads of small records, many of them for names that do not exist.
 func (store *storage) newStateOptions() *pebble.Options {
-	options := store.newOptions()
+	options := store.newOptions(errStateCorruption)
 	options.DisableWAL = true
 	// Pebble charges memtables to the cache.
 	options.CacheSize = store.config.Limits.CacheSize + 2*int64(options.MemTableSize)
@@ -159,6 +164,9 @@ var ErrRebuildPending = errors.New("the metadata store will be rebuilt from its 
 // errCorruption marks stored data that is readable but wrong.
 var errCorruption = errors.New("corrupt data")
 
+// errStateCorruption is corruption that leaves the log database intact.
+var errStateCorruption = fmt.Errorf("%w in the state database", errCorruption)
+
 // check reports err and panics with an error that wraps kv.ErrStorage, unless err is nil.
 func (store *storage) check(err error) { kv.Keyspace{OnFailure: store.reportFailure}.Check(err) }
 
@@ -173,7 +181,7 @@ func (store *storage) reportFailure(err error) {
 	store.failureOnce.Do(func() {
 		store.config.Logger.Error("metadata store failed", "error", err)
 		if errors.Is(err, errCorruption) || pebble.IsCorruptionError(err) {
-			if markerError := store.writeCorruptMarker(); markerError != nil {
+			if markerError := store.markCorruption(err); markerError != nil {
 				err = errors.Join(err, markerError)
 			} else {
 				err = errors.Join(err, ErrRebuildPending)
@@ -207,36 +215,6 @@ func (store *storage) runUntilFailure(function func()) (err error) {
 	}()
 	function()
 	return nil
-}
-
-func (store *storage) writeCorruptMarker() error {
-	marker, err := store.config.FileSystem.Create(store.getPath(corruptMarkerName), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	return errors.Join(marker.Sync(), marker.Close(), disk.SyncDirectory(store.config.FileSystem, store.config.Directory))
-}
-
-// quarantineDatabases can be repeated after a crash, because it removes the marker last.
-func (store *storage) quarantineDatabases() error {
-	fileSystem := store.config.FileSystem
-	store.config.Logger.Warn("rebuilding the metadata store from its peers", "quarantine", store.getPath(quarantineDirectoryName))
-	if err := makeSyncedDirectory(fileSystem, store.getPath(quarantineDirectoryName)); err != nil {
-		return err
-	}
-	for _, name := range []string{logDirectoryName, stateDirectoryName} {
-		if _, err := fileSystem.Stat(store.getPath(name)); errors.Is(err, os.ErrNotExist) {
-			continue
-		}
-		target := store.getPath(quarantineDirectoryName, name)
-		if err := errors.Join(fileSystem.RemoveAll(target), fileSystem.Rename(store.getPath(name), target)); err != nil {
-			return err
-		}
-	}
-	if err := disk.SyncDirectory(fileSystem, store.config.Directory); err != nil {
-		return err
-	}
-	return errors.Join(fileSystem.Remove(store.getPath(corruptMarkerName)), disk.SyncDirectory(fileSystem, store.config.Directory))
 }
 
 // makeSyncedDirectory creates path and makes every entry on the way to it durable.
