@@ -34,7 +34,7 @@ func (state *state) recordPosition(store kv.Writer, term, index, epochID uint64)
 	}
 	if ended := state.shared.Epoch; ended == nil || ended.Term != term {
 		if ended != nil {
-			epochs := append(state.pastEpochs.Epochs, ended)
+			epochs := slices.Concat(state.pastEpochs.Epochs, []*controlpb.Epoch{ended})
 			state.pastEpochs.Epochs = epochs[max(0, len(epochs)-maxEpochCount):]
 			kv.SetMessage(store, []byte{pastEpochsKey}, state.pastEpochs)
 		}

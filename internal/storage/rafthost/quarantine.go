@@ -95,7 +95,10 @@ func (store *storage) quarantineDatabases(names ...string) error {
 	}
 	for _, name := range names {
 		target := store.getPath(quarantineDirectoryName, name)
-		if err := store.runIfExists(name, func() error { return errors.Join(fileSystem.RemoveAll(target), fileSystem.Rename(store.getPath(name), target)) }); err != nil {
+		err := store.runIfExists(name, func() error {
+			return errors.Join(fileSystem.RemoveAll(target), fileSystem.Rename(store.getPath(name), target))
+		})
+		if err != nil {
 			return err
 		}
 	}
