@@ -136,7 +136,7 @@ func (session *fakeSession) expire() {
 	session.end(router.ErrSessionEnded)
 	session.shard.mu.Lock()
 	defer session.shard.mu.Unlock()
-	lock.PurgeSession(lock.Context{Notify: session.shard.notifyLocked}, session.shard.store, session.id)
+	lock.PurgeSession(lock.Context{Version: volume.LatestClusterVersion, Notify: session.shard.notifyLocked}, session.shard.store, session.id)
 }
 
 func (session *fakeSession) lock(ctx context.Context, ownerID uint64, bytes lockrange.Range) error {

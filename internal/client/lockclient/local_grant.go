@@ -90,7 +90,7 @@ func (manager *Manager) serveGrantLocked(table *table, now time.Time) {
 	if grant.endTime.IsZero() {
 		table.grantRequests(now, func(*request) bool { return true })
 	}
-	table.refuseNonblockingRequests(now)
+	table.refuseNonblockingRequests()
 	isOwned := table.hasOwners()
 	if !isOwned {
 		grant.ownedTime = time.Time{}

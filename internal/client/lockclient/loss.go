@@ -40,9 +40,13 @@ func (manager *Manager) CheckReadable(inode volume.InodeID) error {
 	return nil
 }
 
-// loseOwnersLocked reports whether table had an owner that was not lost yet. recordLoss must then follow.
+// loseOwnersLocked marks the owners whose ranges the log does not hold. It reports whether one of them
+// was not lost yet, and recordLoss must then follow.
 func (manager *Manager) loseOwnersLocked(table *table) (isChanged bool) {
 	for _, owner := range table.owners {
+		if table.log.coversAll(owner.ranges) {
+			continue
+		}
 		if table.isMapping() {
 			// It guards only its own file, and isLostFor refuses that.
 			owner.isLost = true

@@ -154,6 +154,7 @@ func (manager *Manager) returnAllUnusedRanges() (answers chan struct{}, count in
 
 // Acquire gives owner the range, replacing what it holds there. A request that
 // is not blocking fails with ErrConflict. session is the router's current one.
+// A blocking request that ctx has ended keeps its position if it is repeated within restartTimeout.
 func (manager *Manager) Acquire(ctx context.Context, session Session, target Target, owner Owner, bytes lockrange.Range, isBlocking bool) error {
 	_, err := manager.runRequest(ctx, session, target, &request{owner: owner, target: bytes, isBlocking: isBlocking})
 	return err
@@ -185,11 +186,16 @@ func (manager *Manager) runRequest(ctx context.Context, session Session, target 
 	defer manager.mu.Unlock()
 	select {
 	case <-request.done:
+		return request.conflict, request.err
 	default:
-		table.finishRequest(request, Conflict{}, err)
-		manager.reconcileLocked(table)
 	}
-	return request.conflict, request.err
+	if request.isBlocking && session.Err() == nil {
+		request.interruptTime = time.Now()
+	} else {
+		table.finishRequest(request, Conflict{}, err)
+	}
+	manager.reconcileLocked(table)
+	return Conflict{}, err
 }
 
 func (manager *Manager) addRequest(session Session, target Target, request *request) (*table, error) {
@@ -208,13 +214,16 @@ func (manager *Manager) addRequest(session Session, target Target, request *requ
 	if locks.isLostFor(request.owner.ID) {
 		return nil, ErrLockLost
 	}
+	defer manager.reconcileLocked(locks)
+	if locks.resumeRequest(request) {
+		return locks, nil
+	}
 	if len(locks.requests) >= posix.MaxLockWaiterCount || (!request.isTest && locks.countRanges() >= MaxRangeCount) {
 		return nil, fmt.Errorf("%w: the file has %d ranges or %d waiters", ErrLimit, MaxRangeCount, posix.MaxLockWaiterCount)
 	}
 	manager.mu.lastRequestID++
 	request.id, request.arrivalTime, request.done = manager.mu.lastRequestID, time.Now(), make(chan struct{})
 	locks.requests = append(locks.requests, request)
-	manager.reconcileLocked(locks)
 	return locks, nil
 }
 
@@ -324,6 +333,7 @@ func (manager *Manager) HandleEvent(event *metapb.LockEvent) {
 func (manager *Manager) reconcileLocked(table *table) {
 	// The time is read first, so the session was alive at it.
 	now := time.Now()
+	table.dropInterruptedRequests(now)
 	isAlive := manager.mu.session != nil && manager.mu.session.Err() == nil
 	if isAlive && table.grant != nil {
 		manager.serveGrantLocked(table, now)

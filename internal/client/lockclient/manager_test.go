@@ -16,6 +16,7 @@ import (
 	"github.com/kivane/kivo/internal/client/router"
 	"github.com/kivane/kivo/internal/posix/lockrange"
 	"github.com/kivane/kivo/internal/shard/shardstate/lock"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 // runWithClients runs test in virtual time.
@@ -66,11 +67,16 @@ func TestNonblockingRequestGetsLazilyHeldLock(t *testing.T) {
 	})
 }
 
-func TestNonblockingRequestFailsIfHolderNeverAnswers(t *testing.T) {
+func TestNonblockingRequestWaitsForASilentHolder(t *testing.T) {
 	runWithClients(t, func(t *testing.T, _ *fakeShard, holder, other *fakeSession) {
 		holder.ignoresEvents = true
 		require.NoError(t, holder.tryLock(1, exclusive))
-		require.ErrorIs(t, other.tryLock(1, exclusive), ErrConflict)
+		result := make(chan error, 1)
+		go func() { result <- other.tryLock(1, exclusive) }()
+		time.Sleep(volume.SessionTerm)
+		require.Empty(t, result)
+		holder.expire()
+		require.NoError(t, <-result)
 	})
 }
 

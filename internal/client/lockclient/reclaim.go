@@ -38,10 +38,10 @@ func (manager *Manager) AdoptSession(session Session) {
 			hasLostLock = manager.loseOwnersLocked(table) || hasLostLock
 		} else if len(owned) > 0 {
 			reclaims.Add(1)
-			manager.submitLocked(table, &metapb.LockOperation{Reclaims: lockrange.EncodeAll(owned)}, func() {
+			manager.submitLocked(table, &metapb.LockOperation{Reclaims: lockrange.EncodeAll(owned), IsReclaimPartial: true}, func() {
 				defer reclaims.Done()
 				// If this session has ended too, the next one tries again.
-				if session.Err() == nil && !table.log.coversAll(owned) {
+				if session.Err() == nil {
 					hasLostLock = manager.loseOwnersLocked(table) || hasLostLock
 				}
 			})

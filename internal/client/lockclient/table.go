@@ -6,7 +6,6 @@ import (
 
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/posix/lockrange"
-	"github.com/kivane/kivo/internal/volume"
 )
 
 const (
@@ -17,10 +16,10 @@ const (
 	// overtakeDelay is how long a request yields to earlier ones when no holder
 	// blocks it. Yielding forever would deadlock programs that are correct on a local disk.
 	overtakeDelay = time.Second
-	// nonblockingTimeout is how long a non-blocking request waits for a holder that does not answer.
-	nonblockingTimeout = volume.LeaseTerm
-	// maxLazyRangeCount bounds the logged ranges of a table that is never idle.
-	maxLazyRangeCount = 2 * MaxRangeCount
+	// maxLazyRangeCount is the most logged ranges with which a table keeps unused ones. They count against the file's limit.
+	maxLazyRangeCount = 4
+	// restartTimeout is how long an interrupted request keeps its position for a repetition, as after a signal with SA_RESTART.
+	restartTimeout = 100 * time.Millisecond
 )
 
 // table is the client's state of one lock table. It arbitrates among local
@@ -60,8 +59,8 @@ type request struct {
 	isBlocking  bool
 	isTest      bool
 	arrivalTime time.Time
-	// queueTime is when the log first reported the request as waiting.
-	queueTime time.Time
+	// interruptTime is zero unless the caller has stopped waiting. The request cannot be granted then.
+	interruptTime time.Time
 	// hasPriority is set if the request may be granted ahead of other sessions'
 	// waiters: it preceded them, or was waiting when the log granted its range.
 	hasPriority  bool
@@ -127,6 +126,11 @@ func (table *table) findLocalConflict(request *request) (Conflict, bool) {
 	return table.findConflict(request.target, table.owners[request.owner.ID])
 }
 
+func (table *table) hasLocalConflict(request *request) bool {
+	_, isFound := table.findLocalConflict(request)
+	return isFound
+}
+
 // isLostFor reports whether a request of the owner would extend a lost lock.
 func (table *table) isLostFor(ownerID uint64) bool {
 	if table.isMapping() {
@@ -153,6 +157,8 @@ func (table *table) acceptView(view *metapb.LockView) {
 		case index < 0:
 		case refusal.GetIsInodeMissing():
 			table.finishRequest(table.requests[index], Conflict{}, ErrInodeMissing)
+		case refusal.GetIsFree():
+			table.finishRequest(table.requests[index], Conflict{}, nil)
 		case refusal.GetIsDelegated():
 			table.needsLease = true
 		case refusal.GetConflict() == nil:
@@ -164,19 +170,42 @@ func (table *table) acceptView(view *metapb.LockView) {
 	table.log.adoptView(view)
 }
 
+// resumeRequest gives repeated the position of its interrupted predecessor, and reports whether there is one.
+func (table *table) resumeRequest(repeated *request) bool {
+	for index, earlier := range table.requests {
+		if earlier.isInterrupted() && repeated.isBlocking && earlier.owner == repeated.owner && earlier.target == repeated.target {
+			*repeated = *earlier
+			repeated.interruptTime, repeated.done = time.Time{}, make(chan struct{})
+			table.requests[index] = repeated
+			return true
+		}
+	}
+	return false
+}
+
+func (request *request) isInterrupted() bool { return !request.interruptTime.IsZero() }
+
+func (table *table) dropInterruptedRequests(now time.Time) {
+	table.requests = slices.DeleteFunc(table.requests, func(request *request) bool {
+		return request.isInterrupted() && now.Sub(request.interruptTime) >= restartTimeout
+	})
+}
+
+// mayOvertake reports whether request may go ahead of other sessions' waiters. A non-blocking
+// request yields too, or a stream of brief shared locks would starve a writer.
 func (table *table) mayOvertake(request *request, now time.Time) bool {
 	// An owner that holds a lock may be what the earlier requests are waiting for.
-	return !request.isBlocking || table.owners[request.owner.ID] != nil || now.Sub(request.arrivalTime) >= overtakeDelay
+	return request.isTest || table.owners[request.owner.ID] != nil || now.Sub(request.arrivalTime) >= overtakeDelay
 }
 
 // isBlockedLocally reports whether the request at index waits for another process of this client.
 func (table *table) isBlockedLocally(index int, now time.Time) bool {
 	waiting := table.requests[index]
-	if _, isFound := table.findLocalConflict(waiting); isFound {
+	if table.hasLocalConflict(waiting) {
 		return true
 	}
-	return !table.mayOvertake(waiting, now) && slices.ContainsFunc(table.requests[:index], func(earlier *request) bool {
-		return earlier.owner.ID != waiting.owner.ID && earlier.target.ConflictsWith(waiting.target)
+	return waiting.isBlocking && !table.mayOvertake(waiting, now) && slices.ContainsFunc(table.requests[:index], func(earlier *request) bool {
+		return earlier.owner.ID != waiting.owner.ID && !earlier.isTest && earlier.target.ConflictsWith(waiting.target)
 	})
 }
 
@@ -202,14 +231,14 @@ func (table *table) reconcile(now time.Time) *metapb.LockOperation {
 	table.grantRequests(now, func(request *request) bool {
 		return table.mayOvertake(request, now) && table.log.usable.Covers(request.target)
 	})
-	table.refuseNonblockingRequests(now)
+	table.refuseNonblockingRequests()
 	return table.log.buildOperation(table.listLogRequests(now), table.listRefusals(), now)
 }
 
 func (table *table) grantRequests(now time.Time, isEligible func(*request) bool) {
 	for index := 0; index < len(table.requests); index++ {
 		request := table.requests[index]
-		if !isEligible(request) || table.isBlockedLocally(index, now) {
+		if request.isInterrupted() || !isEligible(request) || table.isBlockedLocally(index, now) {
 			continue
 		}
 		table.lastUseTime = now
@@ -243,7 +272,15 @@ func (table *table) returnUnusedRanges(now time.Time) {
 		return
 	}
 	log.mayHaveUnused = false
-	for _, excess := range log.usable.ListExcess(table.mergeOwnedRanges()) {
+	used := table.mergeOwnedRanges()
+	for _, request := range table.requests {
+		if request.isInterrupted() && request.hasPriority && !table.hasLocalConflict(request) {
+			// It is the request's turn, and its repetition may be on the way.
+			used.Raise(request.target)
+			log.mayHaveUnused = true
+		}
+	}
+	for _, excess := range log.usable.ListExcess(used) {
 		log.usable.Lower(excess)
 		log.deferredDowngrades = append(log.deferredDowngrades, excess)
 	}
@@ -253,21 +290,15 @@ func (table *table) returnUnusedRanges(now time.Time) {
 	}
 }
 
-func (table *table) refuseNonblockingRequests(now time.Time) {
+// refuseNonblockingRequests applies the locks of local processes. Against another session, a request
+// waits until that one answers or ends: only its client knows whether a process holds the range.
+func (table *table) refuseNonblockingRequests() {
 	for _, request := range slices.Clone(table.requests) {
 		if request.isBlocking {
 			continue
 		}
-		if request.queueTime.IsZero() && slices.Contains(table.log.getView().GetWaitingRequestIds(), request.id) {
-			request.queueTime = now
-		}
-		// The timeout counts answered polls, so that an election does not cause a refusal.
-		isOverdue := !request.queueTime.IsZero() && len(table.log.inFlight) == 0 && table.log.sendTime.Sub(request.queueTime) >= nonblockingTimeout
 		if conflict, isFound := table.findLocalConflict(request); isFound {
 			table.finishRequest(request, conflict, ErrConflict)
-		} else if isOverdue {
-			unknown := lockrange.Range{Start: request.target.Start, End: request.target.End, Mode: lockrange.Exclusive}
-			table.finishRequest(request, Conflict{Range: unknown}, ErrConflict)
 		}
 	}
 }
@@ -292,6 +323,7 @@ func (table *table) listLogRequests(now time.Time) (requests []*metapb.LockReque
 		if !table.log.usable.Covers(request.target) && !table.isBlockedLocally(index, now) && !isPremature() {
 			requests = append(requests, &metapb.LockRequest{
 				Id: request.id, Range: request.target.Encode(), IsNonblocking: !request.isBlocking, MayOvertake: table.mayOvertake(request, now),
+				IsTest: request.isTest, ConfirmsTakeover: true,
 			})
 		}
 	}

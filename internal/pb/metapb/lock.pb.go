@@ -193,9 +193,14 @@ type LockRequest struct {
 	// The request waits only until each conflicting holder has released the range or has refused.
 	IsNonblocking bool `protobuf:"varint,3,opt,name=is_nonblocking,json=isNonblocking,proto3" json:"is_nonblocking,omitempty"`
 	// The request does not queue behind earlier requests that conflict with it.
-	MayOvertake   bool `protobuf:"varint,4,opt,name=may_overtake,json=mayOvertake,proto3" json:"may_overtake,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MayOvertake bool `protobuf:"varint,4,opt,name=may_overtake,json=mayOvertake,proto3" json:"may_overtake,omitempty"`
+	// The request is a query. It is never granted, and delays no other request. Since cluster version 3.
+	IsTest bool `protobuf:"varint,5,opt,name=is_test,json=isTest,proto3" json:"is_test,omitempty"`
+	// If the grant would keep an ended session's client from reclaiming, it waits for an operation of the
+	// requesting session, which proves that its client is still there. Since cluster version 3.
+	ConfirmsTakeover bool `protobuf:"varint,6,opt,name=confirms_takeover,json=confirmsTakeover,proto3" json:"confirms_takeover,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LockRequest) Reset() {
@@ -252,6 +257,20 @@ func (x *LockRequest) GetIsNonblocking() bool {
 func (x *LockRequest) GetMayOvertake() bool {
 	if x != nil {
 		return x.MayOvertake
+	}
+	return false
+}
+
+func (x *LockRequest) GetIsTest() bool {
+	if x != nil {
+		return x.IsTest
+	}
+	return false
+}
+
+func (x *LockRequest) GetConfirmsTakeover() bool {
+	if x != nil {
+		return x.ConfirmsTakeover
 	}
 	return false
 }
@@ -327,7 +346,9 @@ type LockRefusal struct {
 	// The inode was never created, or has been collected. Since cluster version 2.
 	IsInodeMissing bool `protobuf:"varint,4,opt,name=is_inode_missing,json=isInodeMissing,proto3" json:"is_inode_missing,omitempty"`
 	// The table is empty and its directory is delegated. The client asks for a write lease with locks. Since cluster version 2.
-	IsDelegated   bool `protobuf:"varint,5,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
+	IsDelegated bool `protobuf:"varint,5,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
+	// The request is a query, and no other session holds a conflicting range. Since cluster version 3.
+	IsFree        bool `protobuf:"varint,6,opt,name=is_free,json=isFree,proto3" json:"is_free,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -397,6 +418,13 @@ func (x *LockRefusal) GetIsDelegated() bool {
 	return false
 }
 
+func (x *LockRefusal) GetIsFree() bool {
+	if x != nil {
+		return x.IsFree
+	}
+	return false
+}
+
 // LockOperation changes a session's part of one lock table. Its parts apply in field order.
 type LockOperation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -420,9 +448,11 @@ type LockOperation struct {
 	// The client withdraws when it loses its lease from the replica, so a request may enroll its session.
 	MayEnroll bool `protobuf:"varint,9,opt,name=may_enroll,json=mayEnroll,proto3" json:"may_enroll,omitempty"`
 	// The session has claimed all its locks in the shard, and ends its enrollment. No other field is used.
-	IsWithdrawal  bool `protobuf:"varint,10,opt,name=is_withdrawal,json=isWithdrawal,proto3" json:"is_withdrawal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsWithdrawal bool `protobuf:"varint,10,opt,name=is_withdrawal,json=isWithdrawal,proto3" json:"is_withdrawal,omitempty"`
+	// Each byte of reclaims is granted as far as no other session has locked it since. Since cluster version 3.
+	IsReclaimPartial bool `protobuf:"varint,11,opt,name=is_reclaim_partial,json=isReclaimPartial,proto3" json:"is_reclaim_partial,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LockOperation) Reset() {
@@ -521,6 +551,13 @@ func (x *LockOperation) GetMayEnroll() bool {
 func (x *LockOperation) GetIsWithdrawal() bool {
 	if x != nil {
 		return x.IsWithdrawal
+	}
+	return false
+}
+
+func (x *LockOperation) GetIsReclaimPartial() bool {
+	if x != nil {
+		return x.IsReclaimPartial
 	}
 	return false
 }
@@ -1130,24 +1167,27 @@ const file_internal_pb_metapb_lock_proto_rawDesc = "" +
 	"\tLockRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12'\n" +
-	"\x04mode\x18\x03 \x01(\x0e2\x13.kivo.meta.LockModeR\x04mode\"\x93\x01\n" +
+	"\x04mode\x18\x03 \x01(\x0e2\x13.kivo.meta.LockModeR\x04mode\"\xd9\x01\n" +
 	"\vLockRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x05range\x18\x02 \x01(\v2\x14.kivo.meta.LockRangeR\x05range\x12%\n" +
 	"\x0eis_nonblocking\x18\x03 \x01(\bR\risNonblocking\x12!\n" +
-	"\fmay_overtake\x18\x04 \x01(\bR\vmayOvertake\"p\n" +
+	"\fmay_overtake\x18\x04 \x01(\bR\vmayOvertake\x12\x17\n" +
+	"\ais_test\x18\x05 \x01(\bR\x06isTest\x12+\n" +
+	"\x11confirms_takeover\x18\x06 \x01(\bR\x10confirmsTakeover\"p\n" +
 	"\n" +
 	"LockWaiter\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x120\n" +
 	"\arequest\x18\x02 \x01(\v2\x16.kivo.meta.LockRequestR\arequest\x12\x16\n" +
-	"\x06region\x18\x03 \x01(\rR\x06region\"\xc5\x01\n" +
+	"\x06region\x18\x03 \x01(\rR\x06region\"\xde\x01\n" +
 	"\vLockRefusal\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\x04R\trequestId\x120\n" +
 	"\bconflict\x18\x03 \x01(\v2\x14.kivo.meta.LockRangeR\bconflict\x12(\n" +
 	"\x10is_inode_missing\x18\x04 \x01(\bR\x0eisInodeMissing\x12!\n" +
-	"\fis_delegated\x18\x05 \x01(\bR\visDelegated\"\xaa\x03\n" +
+	"\fis_delegated\x18\x05 \x01(\bR\visDelegated\x12\x17\n" +
+	"\ais_free\x18\x06 \x01(\bR\x06isFree\"\xd8\x03\n" +
 	"\rLockOperation\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12'\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x13.kivo.meta.LockKindR\x04kind\x12\x1b\n" +
@@ -1162,7 +1202,8 @@ const file_internal_pb_metapb_lock_proto_rawDesc = "" +
 	"\n" +
 	"may_enroll\x18\t \x01(\bR\tmayEnroll\x12#\n" +
 	"\ris_withdrawal\x18\n" +
-	" \x01(\bR\fisWithdrawal\"\xe9\x01\n" +
+	" \x01(\bR\fisWithdrawal\x12,\n" +
+	"\x12is_reclaim_partial\x18\v \x01(\bR\x10isReclaimPartial\"\xe9\x01\n" +
 	"\bLockView\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12(\n" +
 	"\x04held\x18\x02 \x03(\v2\x14.kivo.meta.LockRangeR\x04held\x12.\n" +

@@ -48,6 +48,8 @@ func (m *LockRequest) CloneVT() *LockRequest {
 	r.Range = m.Range.CloneVT()
 	r.IsNonblocking = m.IsNonblocking
 	r.MayOvertake = m.MayOvertake
+	r.IsTest = m.IsTest
+	r.ConfirmsTakeover = m.ConfirmsTakeover
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -88,6 +90,7 @@ func (m *LockRefusal) CloneVT() *LockRefusal {
 	r.Conflict = m.Conflict.CloneVT()
 	r.IsInodeMissing = m.IsInodeMissing
 	r.IsDelegated = m.IsDelegated
+	r.IsFree = m.IsFree
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -110,6 +113,7 @@ func (m *LockOperation) CloneVT() *LockOperation {
 	r.Claim = m.Claim
 	r.MayEnroll = m.MayEnroll
 	r.IsWithdrawal = m.IsWithdrawal
+	r.IsReclaimPartial = m.IsReclaimPartial
 	if rhs := m.Reclaims; rhs != nil {
 		tmpContainer := make([]*LockRange, len(rhs))
 		for k, v := range rhs {
@@ -443,6 +447,26 @@ func (m *LockRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConfirmsTakeover {
+		i--
+		if m.ConfirmsTakeover {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.IsTest {
+		i--
+		if m.IsTest {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.MayOvertake {
 		i--
 		if m.MayOvertake {
@@ -564,6 +588,16 @@ func (m *LockRefusal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsFree {
+		i--
+		if m.IsFree {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.IsDelegated {
 		i--
 		if m.IsDelegated {
@@ -636,6 +670,16 @@ func (m *LockOperation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsReclaimPartial {
+		i--
+		if m.IsReclaimPartial {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.IsWithdrawal {
 		i--
@@ -1322,6 +1366,12 @@ func (m *LockRequest) SizeVT() (n int) {
 	if m.MayOvertake {
 		n += 2
 	}
+	if m.IsTest {
+		n += 2
+	}
+	if m.ConfirmsTakeover {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1366,6 +1416,9 @@ func (m *LockRefusal) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsDelegated {
+		n += 2
+	}
+	if m.IsFree {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1418,6 +1471,9 @@ func (m *LockOperation) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsWithdrawal {
+		n += 2
+	}
+	if m.IsReclaimPartial {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1884,6 +1940,46 @@ func (m *LockRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.MayOvertake = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTest", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTest = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmsTakeover", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ConfirmsTakeover = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2190,6 +2286,26 @@ func (m *LockRefusal) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsDelegated = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFree", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFree = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2492,6 +2608,26 @@ func (m *LockOperation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsWithdrawal = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReclaimPartial", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReclaimPartial = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -51,7 +51,7 @@ func Apply(ctx Context, store kv.Writer, session volume.SessionID, operation *me
 	if operation.GetClaim() != lockrange.None && ctx.IsEnrolled {
 		table.claim(actor, lockrange.WholeFile(operation.GetClaim()))
 	}
-	table.reclaim(actor, lockrange.DecodeAll(operation.GetReclaims()))
+	table.reclaim(actor, lockrange.DecodeAll(operation.GetReclaims()), ctx.Version >= volume.ClusterVersion3 && operation.GetIsReclaimPartial())
 	for _, downgrade := range operation.GetDowngrades() {
 		actor.ranges.Lower(lockrange.Decode(downgrade))
 	}
@@ -72,7 +72,7 @@ func Apply(ctx Context, store kv.Writer, session volume.SessionID, operation *me
 		requests = nil
 	}
 	table.replaceRequests(session, ctx.Region, requests)
-	table.grantWaiters(ctx)
+	table.grantWaiters(ctx, session)
 	// Repeating a request repeats the recall, which recovers from a lost event.
 	table.markBlockersChanged(session)
 
@@ -88,7 +88,7 @@ func PurgeSession(ctx Context, store kv.Writer, session volume.SessionID) {
 		table := loadTable(store, id)
 		table.replaceRequests(session, ctx.Region, nil)
 		holder := table.abandonHolder(session)
-		table.grantWaiters(ctx)
+		table.grantWaiters(ctx, session)
 		table.notifyChanged(saveTable(store, table), session, ctx.Notify)
 		if len(holder.ranges) > 0 {
 			trackAbandoned(store, id, session)

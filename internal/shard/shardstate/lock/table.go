@@ -85,7 +85,7 @@ func (table *table) countRanges() int {
 }
 
 // reclaim needs no conflict check: a conflicting grant would have erased the abandoned range.
-func (table *table) reclaim(actor *holder, ranges []lockrange.Range) {
+func (table *table) reclaim(actor *holder, ranges []lockrange.Range, isPartial bool) {
 	if len(ranges) == 0 {
 		return
 	}
@@ -98,11 +98,28 @@ func (table *table) reclaim(actor *holder, ranges []lockrange.Range) {
 			holder.ranges = nil
 		}
 	}
-	if !slices.ContainsFunc(ranges, func(target lockrange.Range) bool { return !abandoned.Covers(target) }) {
-		for _, target := range ranges {
-			table.grantRange(actor, target)
-		}
+	var reclaimed lockrange.Set
+	for _, target := range ranges {
+		reclaimed.Raise(target)
 	}
+	lost := reclaimed.ListExcess(abandoned)
+	if len(lost) > 0 && !isPartial {
+		return
+	}
+	for _, ceiling := range lost {
+		reclaimed.Lower(ceiling)
+	}
+	for _, target := range reclaimed {
+		table.grantRange(actor, target)
+	}
+}
+
+// isTakeover reports whether a grant of target would erase a range that can be reclaimed.
+func (table *table) isTakeover(target lockrange.Range) bool {
+	return slices.ContainsFunc(table.holders, func(holder *holder) bool {
+		_, isFound := holder.ranges.FindConflict(target)
+		return holder.isAbandoned && isFound
+	})
 }
 
 func (table *table) claim(actor *holder, target lockrange.Range) {
@@ -124,11 +141,12 @@ func (table *table) grantRange(grantee *holder, target lockrange.Range) {
 	}
 }
 
-func (table *table) refuseWaiter(waiter *metapb.LockWaiter, conflict *metapb.LockRange) {
+// refuseWaiter returns the refusal, to which the caller may add its reason. Without one, the table is full.
+func (table *table) refuseWaiter(waiter *metapb.LockWaiter) *metapb.LockRefusal {
 	requester := table.ensureHolder(volume.SessionID(waiter.GetSession()))
-	requester.isChanged = true
-	requester.refusals = append(requester.refusals,
-		&metapb.LockRefusal{Session: waiter.GetSession(), RequestId: waiter.GetRequest().GetId(), Conflict: conflict})
+	refusal := &metapb.LockRefusal{Session: waiter.GetSession(), RequestId: waiter.GetRequest().GetId()}
+	requester.isChanged, requester.refusals = true, append(requester.refusals, refusal)
+	return refusal
 }
 
 // refuseNonblocking ignores a refusal unless actor still blocks the request.
@@ -137,7 +155,7 @@ func (table *table) refuseNonblocking(actor *holder, refusal *metapb.LockRefusal
 		return waiter.GetSession() == refusal.GetSession() && waiter.GetRequest().GetId() == refusal.GetRequestId()
 	})
 	if index >= 0 && table.waiters[index].GetRequest().GetIsNonblocking() && actor.blocks(table.waiters[index]) {
-		table.refuseWaiter(table.waiters[index], refusal.GetConflict())
+		table.refuseWaiter(table.waiters[index]).Conflict = refusal.GetConflict()
 		table.waiters = slices.Delete(table.waiters, index, index+1)
 	}
 }
@@ -163,14 +181,17 @@ func (table *table) replaceRequests(session volume.SessionID, region volume.Regi
 		if waiter := (&metapb.LockWaiter{Session: uint64(session), Request: request, Region: uint32(region)}); len(table.waiters) < posix.MaxLockWaiterCount {
 			table.waiters = append(table.waiters, waiter)
 		} else {
-			table.refuseWaiter(waiter, nil)
+			table.refuseWaiter(waiter)
 		}
 	}
 }
 
 // grantWaiters grants, in order of arrival, each request that conflicts with no
 // holder and, unless it may overtake, with no earlier request of another session.
-func (table *table) grantWaiters(ctx Context) {
+// actor is the session whose operation or purge applies.
+func (table *table) grantWaiters(ctx Context, actor volume.SessionID) {
+	hasVersion3 := ctx.Version >= volume.ClusterVersion3
+	isTest := func(waiter *metapb.LockWaiter) bool { return hasVersion3 && waiter.GetRequest().GetIsTest() }
 	var remaining []*metapb.LockWaiter
 	for _, waiter := range table.waiters {
 		if slices.ContainsFunc(table.holders, func(holder *holder) bool { return holder.blocks(waiter) }) {
@@ -179,15 +200,20 @@ func (table *table) grantWaiters(ctx Context) {
 		}
 		grantee, target := table.ensureHolder(volume.SessionID(waiter.GetSession())), getWaiterRange(waiter)
 		isBehind := func(earlier *metapb.LockWaiter) bool {
-			return earlier.GetSession() != waiter.GetSession() && getWaiterRange(earlier).ConflictsWith(target)
+			return earlier.GetSession() != waiter.GetSession() && !isTest(earlier) && getWaiterRange(earlier).ConflictsWith(target)
 		}
 		switch {
+		case isTest(waiter):
+			table.refuseWaiter(waiter).IsFree = true
 		case grantee.ranges.Covers(target):
 			grantee.isChanged = true
+		case hasVersion3 && waiter.GetRequest().GetConfirmsTakeover() && grantee.session != actor && table.isTakeover(target):
+			// The fault that ended the holder's session may have cut off the waiter too.
+			remaining = append(remaining, waiter)
 		case !waiter.GetRequest().GetMayOvertake() && slices.ContainsFunc(remaining, isBehind):
 			remaining = append(remaining, waiter)
 		case table.countRanges() >= posix.MaxLockRangeCount:
-			table.refuseWaiter(waiter, nil)
+			table.refuseWaiter(waiter)
 		default:
 			if table.id.kind == metapb.LockKind_LOCK_KIND_RECORD && len(table.holders) == 1 {
 				// No other session uses the file, so the grantee's next ranges need no round trip.
