@@ -54,6 +54,8 @@ type Options struct {
 	WriteBufferSize int64
 	// Observer, if not nil, is notified when leases end. It may also be a [MappingObserver].
 	Observer CacheObserver
+	// SessionStore, if not nil, orders this client after the one that last used the store.
+	SessionStore SessionStore
 	// Dial, if not nil, opens the connections to nodes.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// Logger defaults to slog.Default.
@@ -181,6 +183,10 @@ func connectInodeClient(ctx context.Context, endpoint transport.Endpoint, region
 	if err != nil {
 		return nil, fmt.Errorf("get the host name: %w", err)
 	}
+	previousSession, err := loadSessionToken(options.SessionStore)
+	if err != nil {
+		return nil, err
+	}
 	// The pool asks for the map before router.Open returns.
 	var opened atomic.Pointer[router.Router]
 	getClusterMap := func() *clusterpb.ClusterMap {
@@ -235,12 +241,16 @@ func connectInodeClient(ctx context.Context, endpoint transport.Endpoint, region
 		Connect: func(node *clusterpb.Node) (grpc.ClientConnInterface, error) {
 			return inodes.pool.Get(volume.NodeID(node.GetId()), transport.ClassMetadata), nil
 		},
-		HostName:       hostName,
-		MountName:      options.Name,
-		Listener:       listener{inodes},
-		OnNameLease:    inodes.writeLeases.HandleOffer,
-		OnWriteRecall:  inodes.writeLeases.HandleRecall,
-		PrepareSession: inodes.prepareSession,
+		HostName:      hostName,
+		MountName:     options.Name,
+		Listener:      listener{inodes},
+		OnNameLease:   inodes.writeLeases.HandleOffer,
+		OnWriteRecall: inodes.writeLeases.HandleRecall,
+		Previous:      previousSession,
+		PrepareSession: func(session *router.Session) {
+			storeSessionToken(options, session)
+			inodes.prepareSession(session)
+		},
 		ListOpenInodes: inodes.listOpenInodes,
 		Logger:         options.Logger,
 		Registerer:     options.Registerer,

@@ -118,7 +118,8 @@ func (publication publication) unpublish(ctx context.Context) error {
 		state, err := supervisor.ReadState(publication.statePath)
 		isRunning = err == nil && syscall.Kill(state.SupervisorPID, 0) == nil
 	}
-	return errors.Join(removeIfExists(publication.target), removeIfExists(publication.statePath), removeIfExists(publication.flagsPath))
+	return errors.Join(removeIfExists(publication.target), removeIfExists(publication.statePath), removeIfExists(publication.flagsPath),
+		removeIfExists(supervisor.GetLockRecordPath(publication.target, publication.statePath)))
 }
 
 func removeIfExists(path string) error {

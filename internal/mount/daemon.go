@@ -36,7 +36,7 @@ const (
 
 // Options configures [Serve].
 type Options struct {
-	// Client configures the connection. Its Logger and Registerer are required, and Serve sets its Observer.
+	// Client configures the connection. Its Logger and Registerer are required, and Serve sets its Observer and SessionStore.
 	Client client.Options
 	// Subdirectory is the path in the volume that becomes the root of the mount.
 	Subdirectory string
@@ -142,6 +142,7 @@ func (fileSystem *fileSystem) connectOnce(ctx context.Context) (*client.Client, 
 	registry := prometheus.NewRegistry()
 	options := fileSystem.options.Client
 	options.Observer, options.Registerer = observer{fileSystem.cache, fileSystem}, registry
+	options.SessionStore = fileSystem.table.Locks
 	connection, err := client.Connect(ctx, options)
 	if err != nil {
 		return nil, err

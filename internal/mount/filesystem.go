@@ -27,9 +27,10 @@ type fileSystem struct {
 	directories  *directoryTable
 	threadGroups *lru.Cache[fuse.Caller, threadGroups]
 	// lockWaiters has one element for each blocking lock request in progress.
-	lockWaiters  chan struct{}
-	mappedWrites mappedWrites
-	startTime    time.Time
+	lockWaiters   chan struct{}
+	lockRefreshes lockRefreshes
+	mappedWrites  mappedWrites
+	startTime     time.Time
 	// isRestart is set if a previous daemon has served the mount.
 	isRestart bool
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/client/lockclient"
 )
 
 // mappingLockTimeout is how long the mapping lock is retried. The previous holder releases it after its close has returned.
@@ -19,10 +20,18 @@ var errMappingRefused = fmt.Errorf("the descriptor's shared mapping has lost sto
 //
 // The stores so far were made under the write lease, and are kept: a program may have acknowledged them
 // without msync. If another mount has the lock, further use of the mapping is refused.
-// The request does not wait, because it may be part of a recall.
+// The request does not wait, because it may be part of a recall. Each write-back repeats it, since the lock can be lost with a session.
 func (fileSystem *fileSystem) startMappingLock(file *openFile, handle *client.Handle) {
 	done := make(chan struct{})
-	if !file.mappingLockDone.CompareAndSwap(nil, &done) {
+	previous := file.mappingLockDone.Load()
+	if previous != nil {
+		select {
+		case <-*previous:
+		default:
+			return
+		}
+	}
+	if !file.mappingLockDone.CompareAndSwap(previous, &done) {
 		return
 	}
 	go func() {
@@ -33,7 +42,7 @@ func (fileSystem *fileSystem) startMappingLock(file *openFile, handle *client.Ha
 			err = handle.LockMapping(context.Background())
 		}
 		// After any other error the write lease still protects the data.
-		if errors.Is(err, client.ErrMappedElsewhere) {
+		if errors.Is(err, client.ErrMappedElsewhere) || errors.Is(err, lockclient.ErrLockLost) {
 			fileSystem.refuseMapping(file, err)
 		}
 	}()

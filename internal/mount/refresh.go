@@ -4,6 +4,8 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -156,10 +158,26 @@ func (handler *handler) refreshBeforeFill(file *openFile) error {
 	return nil
 }
 
+// lockRefreshes orders the calls of refreshAfterLock.
+type lockRefreshes struct {
+	// mu is held during a refresh.
+	mu           sync.Mutex
+	startedCount atomic.Uint64
+}
+
 // refreshAfterLock makes reads see what earlier holders wrote, in any open file, since a lock often guards another one.
 // The kernel refreshes nothing when it gets a lock. If the attributes cannot be fetched, the pages are dropped,
 // and the next read reports the error.
+//
+// One refresh runs at a time, and serves every lock that was granted before it began.
 func (handler *handler) refreshAfterLock() {
+	refreshes := &handler.lockRefreshes
+	startedCount := refreshes.startedCount.Load()
+	refreshes.mu.Lock()
+	defer refreshes.mu.Unlock()
+	if !refreshes.startedCount.CompareAndSwap(startedCount, startedCount+1) {
+		return
+	}
 	// The lock is held, so a signal must not end this. It ends with the session at the latest.
 	handler.ctx = context.WithoutCancel(handler.ctx)
 	refresh := func(inode client.Inode) {

@@ -92,9 +92,18 @@ func newServer(device *device, timer *expiryTimer, fileSystem *fileSystem) *serv
 	}
 }
 
+// start resumes the lock requests that the previous daemon left unanswered, and begins to read.
 func (server *server) start() error {
 	server.mu.Lock()
 	defer server.mu.Unlock()
+	prefixes := server.fileSystem.table.GetRequestPrefixes()
+	for index := range prefixes {
+		if !prefixes[index].IsLockRequest() {
+			server.freePrefixIndexes = append(server.freePrefixIndexes, index)
+		} else if err := server.addWorkerLocked(index, true); err != nil {
+			return err
+		}
+	}
 	return server.addReaderLocked()
 }
 
@@ -108,11 +117,15 @@ func (server *server) addReaderLocked() error {
 	if len(server.workers) == supervisor.MaxRequestCount {
 		return nil
 	}
-	table := server.fileSystem.table
-	prefixIndex, err := allocateIndex(&server.freePrefixIndexes, table.AddRequestPrefix)
+	prefixIndex, err := allocateIndex(&server.freePrefixIndexes, server.fileSystem.table.AddRequestPrefix)
 	if err != nil {
 		return fmt.Errorf("allocate a request prefix: %w", err)
 	}
+	return server.addWorkerLocked(prefixIndex, false)
+}
+
+// addWorkerLocked starts a worker. With hasRequest, it first serves the request in its prefix.
+func (server *server) addWorkerLocked(prefixIndex int, hasRequest bool) error {
 	memory, err := unix.Mmap(-1, 0, 2*bufferSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
 		server.freePrefixIndexes = append(server.freePrefixIndexes, prefixIndex)
@@ -127,19 +140,22 @@ func (server *server) addReaderLocked() error {
 		prefixIndex: prefixIndex,
 		wakeup:      make(chan struct{}, 1),
 	}
-	added.prefix = &table.GetRequestPrefixes()[prefixIndex]
+	added.prefix = &server.fileSystem.table.GetRequestPrefixes()[prefixIndex]
 	server.workers[added] = struct{}{}
 	server.readerCount++
-	go server.runWorker(added)
+	go server.runWorker(added, hasRequest)
 	return nil
 }
 
-func (server *server) runWorker(worker *worker) {
+func (server *server) runWorker(worker *worker, hasRequest bool) {
 	worker.protocol = fuse.NewProtocolServer(&worker.handler, &server.options)
 	prefix := worker.prefix.GetBytes()
 	readRequest := server.device.newReader(prefix, worker.input[len(prefix):])
-	for {
-		size, err := readRequest()
+	for ; ; hasRequest = false {
+		size, err := len(prefix), error(nil)
+		if !hasRequest {
+			size, err = readRequest()
+		}
 		switch {
 		case errors.Is(err, unix.EINTR), errors.Is(err, unix.ENOENT):
 			continue
@@ -274,7 +290,7 @@ func (server *server) sendReply(worker *worker, call *interruptibleCall, message
 	header := (*fuse.OutHeader)(unsafe.Pointer(&message[0]))
 	status := call.getFinalStatus(fuse.Status(-header.Status))
 	header.Status = -int32(status)
-	if call.opcode == opcodeRead {
+	if call.opcode == opcodeRead || worker.prefix.IsLockRequest() {
 		worker.prefix.Clear()
 	}
 	switch reply := &worker.reply; {

@@ -17,6 +17,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/controlpb"
@@ -72,6 +74,8 @@ type Config struct {
 	// HostName and MountName identify the client to operators.
 	HostName, MountName string
 	Listener            Listener
+	// Previous, if set, is the session of a client that this one replaces. It is fenced before the first session opens.
+	Previous *metapb.SessionToken
 	// PrepareSession, if set, runs before a session becomes current. It may use
 	// the session, and returns at the latest when the session ends.
 	PrepareSession func(session *Session)
@@ -109,7 +113,11 @@ func Open(ctx context.Context, config Config) (*Router, error) {
 	router.clusterMap.Store(config.ClusterMap)
 	router.control = newControlClient(router)
 
-	session, err := router.openSession(ctx, nil)
+	session, err := router.openSession(ctx, config.Previous)
+	if config.Previous != nil && status.Code(err) == codes.Unauthenticated {
+		// Another cluster issued the token, so that session has no request in this one.
+		session, err = router.openSession(ctx, nil)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open a session: %w", err)
 	}
@@ -191,7 +199,7 @@ func (router *Router) openSession(ctx context.Context, previous *metapb.SessionT
 		},
 	}
 	// The map of the configuration is never taken for the cluster's own.
-	if previous != nil {
+	if router.Session() != nil {
 		request.ClusterMapVersion = router.ClusterMap().GetVersion()
 	}
 	response, sendTime, err := callControl(ctx, router.control, controlpb.ControlClient.OpenSession, request)

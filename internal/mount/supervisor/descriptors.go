@@ -36,7 +36,7 @@ func (mount *kernelMount) closeDevicesInThread() error {
 	if err := unix.CloseRange(device, device, unix.CLOSE_RANGE_UNSHARE); err != nil {
 		return err
 	}
-	// Each daemon has a clone.
+	// The daemons have a clone.
 	const directory = "/proc/thread-self/fd/"
 	entries, _ := os.ReadDir(directory)
 	for _, entry := range entries {

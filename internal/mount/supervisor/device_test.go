@@ -47,6 +47,6 @@ func TestUnknownTableVersionIsRefused(t *testing.T) {
 	table, err := NewHandleTable()
 	require.NoError(t, err)
 	table.layout.version++
-	_, err = mapHandleTable(table.file)
+	_, err = mapHandleTable(table.file, table.Locks)
 	assert.ErrorContains(t, err, "version 4, expected 3")
 }

@@ -33,7 +33,7 @@ func Attach() (*Link, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the mount daemon must be started by kivo mount: %w", err)
 	}
-	table, err := mapHandleTable(os.NewFile(tableDescriptor, tableName))
+	table, err := mapHandleTable(os.NewFile(tableDescriptor, tableName), &LockRecord{os.NewFile(lockRecordDescriptor, lockRecordName)})
 	if err != nil {
 		return nil, errors.Join(err, socket.Close())
 	}

@@ -15,6 +15,7 @@ const (
 	deviceDescriptor = 3 + iota
 	tableDescriptor
 	socketDescriptor
+	lockRecordDescriptor
 )
 
 // maxMessageSize bounds a message between daemon and supervisor, in bytes. Longer text is truncated.

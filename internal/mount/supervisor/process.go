@@ -49,21 +49,17 @@ func restoreProcessName() {
 }
 
 func (supervisor *supervisor) startDaemon() (*daemonProcess, error) {
-	clone, err := cloneDevice(supervisor.mount.device)
-	if err != nil {
-		return nil, err
-	}
 	socket, remoteSocket, err := newSocketPair()
 	if err != nil {
-		return nil, errors.Join(err, clone.Close())
+		return nil, err
 	}
 	defer remoteSocket.Close()
 	command := newSelfCommand(supervisor.options.DaemonArguments)
 	command.Dir = "/"
 	command.Stderr = os.Stderr
-	command.ExtraFiles = []*os.File{clone, supervisor.table.file, remoteSocket}
+	command.ExtraFiles = []*os.File{supervisor.daemonDevice, supervisor.table.file, remoteSocket, supervisor.table.Locks.file}
 	if err := command.Start(); err != nil {
-		return nil, errors.Join(fmt.Errorf("start the mount daemon: %w", err), socket.Close(), clone.Close())
+		return nil, errors.Join(fmt.Errorf("start the mount daemon: %w", err), socket.Close())
 	}
 	daemon := &daemonProcess{
 		process:         command.Process,
@@ -84,8 +80,7 @@ func (supervisor *supervisor) startDaemon() (*daemonProcess, error) {
 	go func() {
 		failure := daemon.serveMessages()
 		err := command.Wait()
-		supervisor.table.failLookups(clone)
-		_, _ = socket.Close(), clone.Close()
+		_ = socket.Close()
 		if failure == nil && err != nil {
 			failure = fmt.Errorf("mount daemon: %w", err)
 		}

@@ -14,8 +14,11 @@ import (
 const MaxRequestCount = 8192
 
 const (
-	opcodeLookup = 1
-	opcodeRead   = 15
+	opcodeLookup      = 1
+	opcodeRead        = 15
+	opcodeSetLock     = 32
+	opcodeSetLockWait = 33
+	opcodeInterrupt   = 36
 )
 
 // ErrRevalidation fails a LOOKUP of a name that the kernel may have cached. On any other
@@ -23,7 +26,7 @@ const (
 const ErrRevalidation = unix.ENOMEM
 
 type requestLayout struct {
-	// count is the number of prefixes that the current daemon has used.
+	// count is the number of prefixes that daemons have used.
 	count    atomic.Uint32
 	prefixes [MaxRequestCount]RequestPrefix
 }
@@ -38,6 +41,8 @@ type RequestPrefix struct {
 	// The other fields are those of a READ.
 	Offset          uint64
 	Size, ReadFlags uint32
+	// A lock request fits whole, so that the next daemon can serve it.
+	_ [unsafe.Sizeof(fuse.LkIn{}) - unsafe.Sizeof(fuse.InHeader{}) - 24]byte
 }
 
 // GetBytes returns the memory of prefix.
@@ -50,7 +55,14 @@ func (prefix *RequestPrefix) IsPageRead() bool {
 	return atomic.LoadUint32(&prefix.Header.Opcode) == opcodeRead && prefix.ReadFlags&fuse.READ_LOCKOWNER == 0
 }
 
-// Clear hides the request from the supervisor and the next daemon. A READ must be cleared before its reply.
+// IsLockRequest reports whether the request is a SETLK or SETLKW.
+func (prefix *RequestPrefix) IsLockRequest() bool {
+	opcode := atomic.LoadUint32(&prefix.Header.Opcode)
+	return opcode == opcodeSetLock || opcode == opcodeSetLockWait
+}
+
+// Clear hides the kind of the request from the supervisor and the next daemon.
+// A READ and a lock request must be cleared before their reply.
 func (prefix *RequestPrefix) Clear() { atomic.StoreUint32(&prefix.Header.Opcode, 0) }
 
 // Restore undoes Clear.
@@ -58,7 +70,7 @@ func (prefix *RequestPrefix) Restore(opcode uint32) {
 	atomic.StoreUint32(&prefix.Header.Opcode, opcode)
 }
 
-// GetRequestPrefixes returns the prefixes that have been used since ResetRequestPrefixes.
+// GetRequestPrefixes returns the prefixes that have ever been used.
 func (table *HandleTable) GetRequestPrefixes() []RequestPrefix {
 	return table.layout.requests.prefixes[:table.layout.requests.count.Load()]
 }
@@ -68,10 +80,14 @@ func (table *HandleTable) AddRequestPrefix() (int, bool) {
 	return addIndex(&table.layout.requests.count, MaxRequestCount)
 }
 
-// ResetRequestPrefixes discards the prefixes of the previous daemon.
+// ResetRequestPrefixes discards the prefixes of the previous daemon, except its unanswered lock requests.
 func (table *HandleTable) ResetRequestPrefixes() {
-	clear(table.GetRequestPrefixes())
-	table.layout.requests.count.Store(0)
+	prefixes := table.GetRequestPrefixes()
+	for index := range prefixes {
+		if !prefixes[index].IsLockRequest() {
+			prefixes[index] = RequestPrefix{}
+		}
+	}
 }
 
 // getReadRanges returns the pages of a node that the daemon's unanswered READ requests have locked.
@@ -98,15 +114,26 @@ func (table *HandleTable) forgetReads() {
 	}
 }
 
-// failLookups answers the LOOKUP requests that a daemon had read from device when it exited.
-// Closing the device would fail them with ECONNABORTED.
-func (table *HandleTable) failLookups(device *os.File) {
+// failRequests answers the requests that a daemon had read from device when it exited.
+//
+// With keepsLockRequests, those are left to the next daemon. They have no effect that outlives a session, and some
+// programs ignore their failure. EINTR would not restart them: fuse_setlk makes it ERESTARTSYS, which reaches a caller without a signal.
+func (table *HandleTable) failRequests(device *os.File, keepsLockRequests bool) {
 	prefixes := table.GetRequestPrefixes()
 	for index := range prefixes {
-		if header := &prefixes[index].Header; header.Opcode == opcodeLookup {
-			reply := fuse.OutHeader{Status: -int32(ErrRevalidation), Unique: header.Unique}
-			reply.Length = uint32(unsafe.Sizeof(reply))
-			_ = binary.Write(device, binary.NativeEndian, reply) // Fails if the daemon has answered the request.
+		prefix, errno := &prefixes[index], unix.ECONNABORTED
+		switch {
+		case prefix.Header.Unique == 0, prefix.IsLockRequest() && keepsLockRequests:
+			continue
+		case prefix.IsLockRequest():
+			prefix.Clear()
+		case prefix.Header.Opcode == opcodeLookup:
+			errno = ErrRevalidation
+		case prefix.Header.Opcode == opcodeInterrupt:
+			errno = unix.EAGAIN // The kernel repeats the interrupt.
 		}
+		reply := fuse.OutHeader{Status: -int32(errno), Unique: prefix.Header.Unique}
+		reply.Length = uint32(unsafe.Sizeof(reply))
+		_ = binary.Write(device, binary.NativeEndian, reply) // Fails if the daemon has answered the request.
 	}
 }

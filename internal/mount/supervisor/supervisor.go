@@ -1,8 +1,8 @@
 // Package supervisor keeps a FUSE mount alive across failures of its daemon.
 //
 // The supervisor process mounts, holds the FUSE descriptor and runs the daemon
-// as a child. The daemon serves a clone of the descriptor, so when it dies the
-// kernel fails the requests that it had read and keeps the others queued for
+// as a child. When the daemon dies, the supervisor fails the requests that it had
+// read, except lock requests, and the kernel keeps the others queued for
 // its successor. Two channels connect the processes: a [HandleTable] in shared
 // memory, which outlives the daemon, and a socket for notifications that can
 // block in the kernel. The supervisor never opens a regular file on the mount.
@@ -32,6 +32,8 @@ const (
 	maxThreadCount = 1 << 14
 	// killTimeout is how long after an unmount the supervisor kills a daemon that has not exited.
 	killTimeout = ShutdownTimeout + 2*time.Second
+	// lockRequestTimeout is how long lock requests outlast daemons that fail to start. Their callers cannot be killed meanwhile.
+	lockRequestTimeout = 10 * time.Second
 )
 
 // Options configures [Run].
@@ -59,7 +61,11 @@ type supervisor struct {
 	table    *HandleTable
 	notifier *Notifier
 	watchdog *watchdog
-	wasReady bool
+	// daemonDevice is the clone that all daemons serve. A request is answered through the clone from which it was read.
+	daemonDevice *os.File
+	wasReady     bool
+	// readyTime is when a daemon was last known to be ready.
+	readyTime time.Time
 }
 
 // Run mounts and supervises daemons until the mount is unmounted or ctx ends.
@@ -74,6 +80,13 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err != nil {
 		return errors.Join(err, table.Close())
 	}
+	daemonDevice, err := cloneDevice(mount.device)
+	if err != nil {
+		return errors.Join(err, mount.unmount(), mount.device.Close(), table.Close())
+	}
+	if err := table.persistLocks(GetLockRecordPath(options.MountPoint, options.StateFile), mount.deviceNumber); err != nil {
+		options.Logger.Warn("locks are recorded only in memory, so a later mount will not stop their holders from writing", "error", err)
+	}
 	notifier := NewNotifier(mount.device)
 	instance := &supervisor{
 		options:  options,
@@ -81,11 +94,13 @@ func Run(ctx context.Context, options Options) (err error) {
 		table:    table,
 		notifier: notifier,
 		watchdog: startWatchdog(table, maxBlockedDrops, notifier.DropPages),
+
+		daemonDevice: daemonDevice,
 	}
 	defer func() {
 		// Pages cannot be dropped once the unmount has aborted the connection, so it comes after the daemon and the watchdog.
 		instance.watchdog.stop()
-		err = errors.Join(err, mount.unmount(), mount.device.Close(), table.Close(), removeState(options.StateFile))
+		err = errors.Join(err, daemonDevice.Close(), mount.unmount(), mount.device.Close(), table.Close(), removeState(options.StateFile))
 	}()
 	// The deadlines are on a clock that omits a suspend.
 	stopWatch, err := suspend.Watch(instance.watchdog.expireDeadlines)
@@ -102,6 +117,7 @@ func (supervisor *supervisor) restartDaemons(ctx context.Context) error {
 	for {
 		startTime := time.Now()
 		err := supervisor.runDaemon(ctx, unmounted)
+		supervisor.table.failRequests(supervisor.daemonDevice, time.Since(supervisor.readyTime) < lockRequestTimeout)
 		supervisor.watchdog.expirePages()
 		if ctx.Err() != nil || supervisor.mount.isDisconnected() || !supervisor.wasReady {
 			return err
@@ -123,9 +139,16 @@ func (supervisor *supervisor) runDaemon(ctx context.Context, unmounted <-chan st
 	if err != nil {
 		return err
 	}
+	isReady := false
+	defer func() {
+		if isReady {
+			supervisor.readyTime = time.Now()
+		}
+	}()
 	for {
 		select {
 		case <-daemon.ready:
+			isReady = true
 			if err := supervisor.announceReady(daemon.process.Pid); err != nil {
 				return errors.Join(err, daemon.kill())
 			}

@@ -25,6 +25,9 @@ const (
 // when a daemon stops renewing their leases, and tells a new daemon which of its
 // predecessor's descriptors lost state. Only the current daemon allocates slots.
 type HandleTable struct {
+	// Locks complements the slots. It is a separate file, because the next mount reads it too.
+	Locks *LockRecord
+
 	file   *os.File
 	memory []byte
 	layout *tableLayout
@@ -80,20 +83,24 @@ func NewHandleTable() (*HandleTable, error) {
 	if err := errors.Join(err, file.Truncate(int64(unsafe.Sizeof(tableLayout{})))); err != nil {
 		return nil, errors.Join(fmt.Errorf("initialize the handle table: %w", err), file.Close())
 	}
-	return mapHandleTable(file)
+	locks, err := newAnonymousLockRecord()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return mapHandleTable(file, locks)
 }
 
-// mapHandleTable takes ownership of file.
-func mapHandleTable(file *os.File) (*HandleTable, error) {
+// mapHandleTable takes ownership of file and locks.
+func mapHandleTable(file *os.File, locks *LockRecord) (*HandleTable, error) {
 	var reading unix.Timespec
 	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC, &reading); err != nil {
-		return nil, errors.Join(fmt.Errorf("read the monotonic clock: %w", err), file.Close())
+		return nil, errors.Join(fmt.Errorf("read the monotonic clock: %w", err), file.Close(), locks.file.Close())
 	}
-	table := &HandleTable{file: file, originTime: time.Now(), originReading: time.Duration(reading.Nano()), requestScan: func() {}}
+	table := &HandleTable{Locks: locks, file: file, originTime: time.Now(), originReading: time.Duration(reading.Nano()), requestScan: func() {}}
 	var err error
 	table.memory, err = unix.Mmap(int(file.Fd()), 0, int(unsafe.Sizeof(tableLayout{})), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("map the handle table: %w", err), file.Close())
+		return nil, errors.Join(fmt.Errorf("map the handle table: %w", err), file.Close(), locks.file.Close())
 	}
 	table.layout = (*tableLayout)(unsafe.Pointer(unsafe.SliceData(table.memory)))
 	if version := table.layout.version; version != tableVersion {
@@ -104,7 +111,18 @@ func mapHandleTable(file *os.File) (*HandleTable, error) {
 
 // Close unmaps the table. No slot may be used afterwards.
 func (table *HandleTable) Close() error {
-	return errors.Join(unix.Munmap(table.memory), table.file.Close())
+	return errors.Join(unix.Munmap(table.memory), table.file.Close(), table.Locks.file.Close())
+}
+
+// persistLocks replaces the anonymous lock record with one at path. It precedes the first daemon.
+func (table *HandleTable) persistLocks(path string, deviceNumber uint64) error {
+	persistent, err := replaceLockRecord(path, deviceNumber)
+	if err != nil {
+		return err
+	}
+	anonymous := table.Locks
+	table.Locks = persistent
+	return anonymous.file.Close()
 }
 
 // GetSlots returns the slots that have ever been used.
