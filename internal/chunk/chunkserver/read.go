@@ -11,11 +11,17 @@ import (
 	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/chunk/chunklink"
 	"github.com/kivane/kivo/internal/chunk/chunkstore"
+	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/storage/disk"
 )
 
 // readArrivalTimeout is how long a read waits for a chunk that is being stored, rather than go to another region.
 const readArrivalTimeout = 100 * time.Millisecond
+
+// WatchAbsentChunks makes the server call report, which must not block, for each chunk that it denies to a reader.
+func (server *Server) WatchAbsentChunks(report func(*metapb.ChunkReference)) {
+	server.reportAbsence.Store(&report)
+}
 
 // startRead reads in another goroutine, so that one disk access does not hold up the stream.
 func (transfers *transferHandler) startRead(ctx context.Context, incoming *chunklink.Incoming, _ io.Reader) error {
@@ -34,6 +40,9 @@ func (transfers *transferHandler) startRead(ctx context.Context, incoming *chunk
 		defer transfers.readBudget.release(span.Size())
 		content, err := transfers.readSpan(ctx, incoming.Reference, span, incoming.Header.PlacementVersion)
 		if err != nil {
+			if report := transfers.reportAbsence.Load(); report != nil && errors.Is(err, chunk.ErrNotFound) {
+				(*report)(incoming.Reference.ToMessage())
+			}
 			incoming.Answer(err)
 			return
 		}

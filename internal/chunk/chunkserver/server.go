@@ -71,6 +71,7 @@ type Server struct {
 	watchdog      *disk.Watchdog
 	repairLimiter *rate.Limiter
 	sweepFunc     atomic.Pointer[SweepFunc]
+	reportAbsence atomic.Pointer[func(*metapb.ChunkReference)]
 
 	mu struct {
 		sync.Mutex

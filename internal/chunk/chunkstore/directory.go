@@ -125,3 +125,9 @@ func (store *Store) removeSegmentFile(id segmentID) error {
 	}
 	return disk.SyncDirectory(store.config.FS, store.getSegmentsPath())
 }
+
+// Exists reports whether directory is known to hold a store.
+func Exists(fileSystem vfs.FS, directory string) bool {
+	_, err := fileSystem.Stat(fileSystem.PathJoin(directory, formatFileName))
+	return err == nil
+}

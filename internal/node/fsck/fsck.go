@@ -20,7 +20,12 @@ import (
 
 // Source is the volume under check. Its methods are called concurrently.
 type Source interface {
+	ChunkSource
 	ScanShard(ctx context.Context, shard volume.ShardID, visit func(*fsckpb.Findings) error) error
+}
+
+// ChunkSource is the part of Source that a check of chunks needs.
+type ChunkSource interface {
 	Probe(ctx context.Context, request *fsckpb.ProbeRequest) (*fsckpb.ProbeResponse, error)
 	// LocateChunks returns, for each chunk, the regions that have an intact copy.
 	LocateChunks(ctx context.Context, chunks []*metapb.ChunkReference) ([]volume.RegionSet, error)
@@ -118,7 +123,11 @@ func (c *check) forEachShard(ctx context.Context, concurrency int, run func(cont
 }
 
 func (c *check) probe(ctx context.Context, request *fsckpb.ProbeRequest) (*fsckpb.ProbeResponse, error) {
-	response, err := c.source.Probe(ctx, request)
+	return probeSource(ctx, c.source, request)
+}
+
+func probeSource(ctx context.Context, source ChunkSource, request *fsckpb.ProbeRequest) (*fsckpb.ProbeResponse, error) {
+	response, err := source.Probe(ctx, request)
 	if err != nil {
 		return nil, err
 	}

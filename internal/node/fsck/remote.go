@@ -9,10 +9,13 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/kivane/kivo/internal/chunk/chunkclient"
 	"github.com/kivane/kivo/internal/cluster/clustermap"
 	"github.com/kivane/kivo/internal/node/health"
 	"github.com/kivane/kivo/internal/pb/fsckpb"
+	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -20,11 +23,15 @@ import (
 // probeTimeout is how long a replica has to answer before the next region's is asked.
 const probeTimeout = 10 * time.Second
 
+// mapRefreshInterval separates the fetches of the cluster map while chunks lack some of their copies.
+const mapRefreshInterval = 15 * time.Second
+
 // remoteSource reads each shard from the first of regions that answers.
 type remoteSource struct {
 	*chunkclient.Client
-	collector *health.Collector
-	regions   []volume.Region
+	collector    *health.Collector
+	regions      []volume.Region
+	mapRefreshes rate.Sometimes
 }
 
 // CheckCluster runs Check with an administrator's endpoint. It reads the replicas in
@@ -35,7 +42,7 @@ func CheckCluster(ctx context.Context, endpoint transport.Endpoint, regionName s
 		return nil, err
 	}
 	defer collector.Close()
-	source := &remoteSource{collector: collector}
+	source := &remoteSource{collector: collector, mapRefreshes: rate.Sometimes{Interval: mapRefreshInterval}}
 	if regionName != "" {
 		region, err := endpoint.Cluster.FindRegion(regionName)
 		if err != nil {
@@ -55,6 +62,27 @@ func CheckCluster(ctx context.Context, endpoint transport.Endpoint, regionName s
 	source.Client = chunkclient.New(chunkclient.Config{Region: source.regions[0], ClusterMap: collector.ClusterMap.Get, Pool: collector.Pool, Logger: slog.Default()})
 	defer source.Close()
 	return Check(ctx, source, Options{ShardCount: endpoint.Cluster.ShardCount, SkipsChunks: skipsChunks})
+}
+
+// LocateChunks repeats its requests if a copy is missing and the cluster map has changed.
+// A group that has moved since the map was fetched leaves no copy on its former node.
+func (source *remoteSource) LocateChunks(ctx context.Context, chunks []*metapb.ChunkReference) ([]volume.RegionSet, error) {
+	for {
+		clusterMap := source.collector.ClusterMap.Get()
+		copies, err := source.Client.LocateChunks(ctx, chunks)
+		if err != nil || !slices.ContainsFunc(copies, func(regions volume.RegionSet) bool { return regions != volume.AllRegions }) {
+			return copies, err
+		}
+		// A poll waits for every node that is down, so only a suspected loss always takes one.
+		if refreshMap := func() { source.collector.GetStatus(ctx) }; slices.Contains(copies, 0) {
+			refreshMap()
+		} else {
+			source.mapRefreshes.Do(refreshMap)
+		}
+		if source.collector.ClusterMap.Get() == clusterMap {
+			return copies, nil
+		}
+	}
 }
 
 // probeAnyReplica also returns the client of the replica that answered.

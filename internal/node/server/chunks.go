@@ -10,6 +10,7 @@ import (
 
 	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/chunk/chunkserver"
+	"github.com/kivane/kivo/internal/chunk/chunkstore"
 	"github.com/kivane/kivo/internal/node/control"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/pb/statuspb"
@@ -20,9 +21,12 @@ import (
 
 type chunksArea struct {
 	chunks *chunkserver.Server
+	// hadChunkStore is false if this run has created the store.
+	hadChunkStore bool
 }
 
 func (node *Node) startChunks() (err error) {
+	node.hadChunkStore = chunkstore.Exists(node.FS, node.DataPath("chunks"))
 	node.chunks, err = chunkserver.Open(chunkserver.Config{
 		Node:              node.ID,
 		Region:            node.Region,

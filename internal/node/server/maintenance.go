@@ -29,6 +29,7 @@ func (node *Node) startMaintenance() error {
 	fsckpb.RegisterInspectionServer(node.Services.Allow(pki.RoleAdmin, pki.RoleNode), node.inspection)
 	metapb.RegisterBulkReadServer(node.Services.Allow(pki.RoleClient, pki.RoleAdmin), &bulkread.Server{View: node.inspection.ViewCurrent})
 	node.chunks.StartSweep(node.sweepChunks)
+	node.startAudit(shards)
 	node.Go(func(ctx context.Context) error {
 		maintenance.Run(ctx, maintenance.Config{
 			ShardCount: node.Config.Cluster.ShardCount, Shards: shards, Chunks: node.chunks, Logger: node.Logger, Registerer: node.Metrics,
@@ -42,18 +43,22 @@ func (node *Node) startMaintenance() error {
 	return nil
 }
 
+// probeShard asks the replica in this node's region.
+func (node *Node) probeShard(ctx context.Context, request *fsckpb.ProbeRequest) (*fsckpb.ProbeResponse, error) {
+	replicaNode := clustermap.GetShardNode(node.ClusterMap.Get(), volume.ShardID(request.Shard), node.Region)
+	if replicaNode == node.ID {
+		return node.inspection.Probe(ctx, request)
+	}
+	return fsckpb.NewInspectionClient(node.Pool.Get(replicaNode, transport.ClassMetadata)).Probe(ctx, request)
+}
+
 // sweepChunks reports which chunks are garbage. The region's replica of the shard rules out most of them first.
 func (node *Node) sweepChunks(ctx context.Context, id volume.ShardID, chunks []*metapb.ChunkReference) (isGarbage []bool, err error) {
 	if shardCount := node.Config.Cluster.ShardCount; int(id) >= shardCount {
 		return nil, fmt.Errorf("%d chunks belong to shard %d, but the volume has %d shards", len(chunks), id, shardCount)
 	}
 	request := &fsckpb.ProbeRequest{Shard: uint32(id), AllowsStale: true, Chunks: chunks}
-	var response *fsckpb.ProbeResponse
-	if replicaNode := clustermap.GetShardNode(node.ClusterMap.Get(), id, node.Region); replicaNode == node.ID {
-		response, err = node.inspection.Probe(ctx, request)
-	} else {
-		response, err = fsckpb.NewInspectionClient(node.Pool.Get(replicaNode, transport.ClassMetadata)).Probe(ctx, request)
-	}
+	response, err := node.probeShard(ctx, request)
 	if err != nil {
 		return nil, err
 	}

@@ -38,6 +38,8 @@ type checker struct {
 	// tops caches getTop for the directories seen so far.
 	tops   map[volume.InodeID]volume.InodeID
 	inodes inodePage
+	// isUnconfirmed marks the chunks that need not have a copy yet.
+	isUnconfirmed map[chunkID]bool
 	// The sums over all inodes, to compare with the tables' sizes.
 	inodeCount, directoryCount, orphanCount, entryCount, xattrCount, undoCount, uploadLockCount uint64
 }
@@ -46,6 +48,7 @@ type checker struct {
 // meanwhile. It passes its findings to emit in parts, and returns emit's first error.
 func CheckShard(store kv.Reader, shard volume.ShardID, emit func(*fsckpb.Findings) error) error {
 	c := &checker{store: store, shard: shard, emit: emit, part: &fsckpb.Findings{}, tops: map[volume.InodeID]volume.InodeID{}}
+	c.isUnconfirmed = getUnconfirmedChunks(store)
 	usage := GetUsage(store)
 	passCount := usage.InodeCount/maxLinksInMemory + 1
 	for pass := range passCount {

@@ -126,7 +126,7 @@ func (c *checker) checkExtent(tally *fileTally, layer uint64, extent *metapb.Ext
 	}
 	id := getChunkID(extent.Chunk)
 	tally.references[id]++
-	if isVisible && len(tally.file.PendingWrites) == 0 && !tally.isEmitted[id] {
+	if isVisible && !c.isUnconfirmed[id] && !tally.isEmitted[id] {
 		tally.isEmitted[id] = true
 		part := c.addRow()
 		part.Chunks = append(part.Chunks, &fsckpb.FileChunk{Inode: uint64(tally.inode), Chunk: extent.Chunk})

@@ -1,0 +1,42 @@
+package server
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/kivane/kivo/internal/node/fsck"
+	"github.com/kivane/kivo/internal/pb/fsckpb"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/pb/statuspb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+func (node *Node) startAudit(shards fsck.AuditedShards) {
+	audit := &fsck.Audit{}
+	node.chunks.WatchAbsentChunks(audit.AddSuspect)
+	node.Go(func(ctx context.Context) error {
+		audit.Run(ctx, auditSource{node}, shards, node.Config.Cluster.ShardCount, !node.hadChunkStore)
+		return nil
+	})
+	node.AddStatus("files", func(context.Context) *statuspb.Section {
+		lostCount := audit.GetLostCount()
+		section := &statuspb.Section{Summary: "no missing chunk found", Values: map[string]int64{"missing_chunks": int64(lostCount)}}
+		if lostCount > 0 {
+			section.Summary = fmt.Sprintf("%d missing chunks found", lostCount)
+			section.Problems = []string{fmt.Sprintf("at least %d chunks of files have no reachable copy; `kivo fsck` lists them", lostCount)}
+			section.CriticalRegions = uint32(volume.AllRegions)
+		}
+		return section
+	})
+}
+
+// auditSource implements fsck.ChunkSource.
+type auditSource struct{ node *Node }
+
+func (source auditSource) Probe(ctx context.Context, request *fsckpb.ProbeRequest) (*fsckpb.ProbeResponse, error) {
+	return source.node.probeShard(ctx, request)
+}
+
+func (source auditSource) LocateChunks(ctx context.Context, chunks []*metapb.ChunkReference) ([]volume.RegionSet, error) {
+	return source.node.chunks.LocateChunks(ctx, chunks)
+}

@@ -1,0 +1,44 @@
+package namespace
+
+import (
+	"bytes"
+	"math"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/storage/kv"
+)
+
+// getUnconfirmedChunks returns the chunks whose upload is undecided. Every other referenced chunk must have a copy.
+func getUnconfirmedChunks(store kv.Reader) map[chunkID]bool {
+	isUnconfirmed := map[chunkID]bool{}
+	if usage := GetUsage(store); usage.QueueLengths[metapb.Queue_QUEUE_UPLOADS] > 0 {
+		for _, item := range ListQueue(store, metapb.Queue_QUEUE_UPLOADS, 0, usage.Index+1, math.MaxInt) {
+			for _, chunk := range item.Chunks {
+				isUnconfirmed[getChunkID(chunk)] = true
+			}
+		}
+	}
+	return isUnconfirmed
+}
+
+// ListStoredChunks returns the confirmed chunks of up to extentCount extents, from cursor on. A nil cursor
+// starts at the first extent of the shard, and nextCursor is nil after the last.
+func ListStoredChunks(store kv.Reader, cursor []byte, extentCount int) (chunks []*metapb.ChunkReference, nextCursor []byte) {
+	prefix, isSkipped := makeKey(tableExtents), getUnconfirmedChunks(store)
+	if cursor == nil {
+		cursor = prefix
+	}
+	store.Scan(cursor, kv.GetPrefixEnd(prefix), func(key, value []byte) bool {
+		if extentCount--; extentCount < 0 {
+			nextCursor = bytes.Clone(key)
+			return false
+		}
+		extent := &metapb.Extent{}
+		kv.Decode(key, value, extent)
+		if chunk := extent.Chunk; chunk != nil && !isSkipped[getChunkID(chunk)] {
+			chunks, isSkipped[getChunkID(chunk)] = append(chunks, chunk), true
+		}
+		return true
+	})
+	return chunks, nextCursor
+}
