@@ -6,10 +6,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/kivane/kivo/internal/client/metacache"
 	"github.com/kivane/kivo/internal/client/txn"
 	"github.com/kivane/kivo/internal/client/writebuffer"
-	"github.com/kivane/kivo/internal/client/writelease"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/volume"
@@ -19,8 +17,7 @@ import (
 const permissionBits = 0o7777
 
 // SetAttributes applies change, and returns the new attributes. The change is durable on
-// return, unless it is buffered (see AttributeChange.IsBufferable) or alters nothing but the
-// change time, which commits in the background.
+// return, unless it is buffered (see AttributeChange.IsBufferable).
 func (inodes *InodeClient) SetAttributes(ctx context.Context, inode Inode, change AttributeChange) (attributes Attributes, err error) {
 	if change.Size != nil && *change.Size > volume.MaxFileSize {
 		return Attributes{}, syscall.EFBIG
@@ -37,42 +34,20 @@ func (inodes *InodeClient) SetAttributes(ctx context.Context, inode Inode, chang
 }
 
 func (inodes *InodeClient) applyAttributeChange(ctx context.Context, inode volume.InodeID, change AttributeChange) error {
-	now := writebuffer.EncodeTime(time.Now())
 	encoded := &metapb.AttributeChange{
-		ChangeTime: now, ClearsPrivileges: change.ClearsPrivileges, ClearsSetGroupId: change.ClearsSetGroupID,
+		ChangeTime: writebuffer.EncodeTime(time.Now()), ClearsPrivileges: change.ClearsPrivileges, ClearsSetGroupId: change.ClearsSetGroupID,
 		RetainingGroups: (*metapb.GroupSet)(change.RetainingGroups),
-	}
-	view, _ := inodes.cache.GetInode(inode)
-	hasPath := txn.GetPath(ctx) != nil
-	isRedundant := !hasPath && inodes.isRedundant(ctx, inode, view, change)
-	var lease *writelease.Lease
-	if isRedundant && view.Attributes.GetMode()&syscall.S_IFMT == syscall.S_IFREG {
-		// Another client may have buffered other values, which this change must follow.
-		var err error
-		if lease, err = inodes.writes.AcquireLease(ctx, inode, writelease.ModeExclusive); err != nil {
-			return err
-		}
-		view, _ = inodes.cache.GetInode(inode)
-		if isRedundant = inodes.isRedundant(ctx, inode, view, change); isRedundant {
-			defer lease.Release()
-		} else {
-			// The change takes its own lease, which may queue behind a client that waits for this one.
-			lease.Release()
-		}
 	}
 	if caller := txn.GetCaller(ctx); !posix.IsExempt(caller, uint64(inode)) {
 		if change.needsOwnership() {
 			encoded.RequiredOwner = new(caller.GetUid())
 		}
 		// Apply checks only the owner, and too late for a change that returns before its commit.
-		if change.IsTouch || change.setsGroupID() || change.needsOwnership() && (isRedundant || change.IsBufferable) {
+		if change.IsTouch || change.setsGroupID() || change.needsOwnership() && change.IsBufferable {
 			if err := inodes.restrictChange(ctx, inode, caller, &change); err != nil {
 				return err
 			}
 		}
-	}
-	if isRedundant && lease == nil {
-		return inodes.writes.SetRedundantAttributes(ctx, inode, &metapb.AttributeChange{ChangeTime: now}, nil)
 	}
 	if change.Mode != nil {
 		encoded.Mode = new(*change.Mode & permissionBits)
@@ -89,10 +64,7 @@ func (inodes *InodeClient) applyAttributeChange(ctx context.Context, inode volum
 	if change.ModifyTime != nil {
 		encoded.ModifyTime = writebuffer.EncodeTime(*change.ModifyTime)
 	}
-	if isRedundant {
-		return inodes.writes.SetRedundantAttributes(ctx, inode, encoded, lease)
-	}
-	if hasPath {
+	if txn.GetPath(ctx) != nil {
 		write := &metapb.Write{Inode: uint64(inode), TruncateSize: change.Size, Attributes: encoded}
 		return inodes.executeUnderPath(ctx, inode, &metapb.NamespaceOperation{Kind: &metapb.NamespaceOperation_Write{Write: write}})
 	}
@@ -126,23 +98,4 @@ func (inodes *InodeClient) restrictChange(ctx context.Context, inode volume.Inod
 		change.Mode = new(*change.Mode &^ syscall.S_ISGID)
 	}
 	return nil
-}
-
-// isRedundant reports whether a lease proves that inode durably has all values of change.
-func (inodes *InodeClient) isRedundant(ctx context.Context, inode volume.InodeID, view metacache.InodeView, change AttributeChange) bool {
-	if !view.IsLeased() || change.Size != nil || change.ClearsSetGroupID || inodes.writes.HasChangesBeyondChangeTime(inode) {
-		return false
-	}
-	current := decodeAttributes(view.Attributes, view.ValidUntil)
-	if caller := txn.GetCaller(ctx); change.setsGroupID() && !posix.IsExempt(caller, uint64(inode)) && !slices.Contains(caller.GetGroups(), current.GID) {
-		return false // restrictChange may remove that bit.
-	}
-	// The modification time of a directory may lag behind other clients' changes.
-	return (!change.ClearsPrivileges || posix.ClearPrivileges(current.Mode) == current.Mode) &&
-		(current.Mode&syscall.S_ISGID == 0 || !change.RetainingGroups.Excludes(current.GID)) &&
-		(change.Mode == nil || (*change.Mode^current.Mode)&permissionBits == 0) &&
-		(change.UID == nil || *change.UID == current.UID) &&
-		(change.GID == nil || *change.GID == current.GID) &&
-		(change.AccessTime == nil || change.AccessTime.Equal(current.AccessTime)) &&
-		(change.ModifyTime == nil || change.ModifyTime.Equal(current.ModifyTime) && !current.IsDirectory())
 }

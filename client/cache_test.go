@@ -257,26 +257,17 @@ func TestChainedCommitsRunOnceAcrossFailover(t *testing.T) {
 	}
 }
 
-func TestRedundantChmodCommitsInBackground(t *testing.T) {
+func TestChmodToTheCurrentModeIsVisibleOnReturn(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		west, east := connectClient(t, cluster, "west"), connectClient(t, cluster, "east")
 		west.save("file", nil)
 		west.waitUntilWarm(func() { west.stat("file") })
 		before := west.stat("file").ChangeTime
-		// The one request is for the write lease, which the region has.
-		require.Equal(t, 1, west.countRequests(func() {
-			require.Zero(t, countTrips(westRoundTrip, func() { require.NoError(t, west.Chmod(t.Context(), "file", 0o644)) }))
-		}))
-		after := west.stat("file").ChangeTime
+		require.NoError(t, west.Chmod(t.Context(), "file", 0o644))
+		after := east.stat("file").ChangeTime
 		require.True(t, after.After(before))
-
-		// The background commit must not restore the mode that it found.
-		time.Sleep(time.Millisecond)
-		require.NoError(t, east.Chmod(t.Context(), "file", 0o600))
-		waitUntil(t, "the change time is committed", func() bool { return west.getMetric("kivo_client_commits_total") == 2 })
 		require.NoError(t, west.Close(t.Context()))
-		require.EqualValues(t, 0o600, east.stat("file").Mode&0o777)
-		require.True(t, east.stat("file").ChangeTime.After(after))
+		require.Equal(t, after, east.stat("file").ChangeTime)
 	})
 }
 

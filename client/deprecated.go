@@ -17,7 +17,7 @@ func (inodes *InodeClient) IsNameLeased(directory Inode, name string) bool {
 func (inodes *InodeClient) GetLeasedPermissions(directory Inode) (Attributes, bool) {
 	id := volume.InodeID(directory)
 	view, _ := inodes.cache.GetInode(id)
-	if !view.IsLeased() || !view.LacksTimes() || inodes.writes.HasChangesBeyondChangeTime(id) || inodes.transactions.HasUnresolved(id) {
+	if !view.IsLeased() || !view.LacksTimes() || inodes.writes.HasChanges(id) || inodes.transactions.HasUnresolved(id) {
 		return Attributes{}, false
 	}
 	inodes.metadata.RecordOutdatedUse(id)

@@ -3,11 +3,14 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"io/fs"
 	"path"
 	"sync/atomic"
 	"syscall"
+
+	"github.com/kivane/kivo/internal/client/writeback"
 )
 
 // File is an open file or directory, like an [os.File]. Its methods use the context that it was opened with.
@@ -108,9 +111,8 @@ func (file *File) Write(data []byte) (int, error) {
 				return file.handle.Append(file.ctx, data)
 			}
 			err := file.handle.WriteAt(file.ctx, data, file.position)
-			if err == nil {
-				file.position += int64(len(data))
-			}
+			count, _ := getWrittenCount(data, err)
+			file.position += int64(count)
 			return err
 		})
 	}))
@@ -127,7 +129,9 @@ func (file *File) WriteAt(data []byte, offset int64) (int, error) {
 }
 
 func getWrittenCount(data []byte, err error) (int, error) {
-	if err != nil {
+	if partial, isPartial := errors.AsType[*writeback.PartialWriteError](err); isPartial {
+		return partial.WrittenSize, err
+	} else if err != nil {
 		return 0, err
 	}
 	return len(data), nil

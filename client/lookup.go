@@ -180,11 +180,6 @@ func (inodes *InodeClient) getBase(ctx context.Context, overlay *writeback.Overl
 
 // getAttributes returns the answer to query with this client's buffered changes.
 func (inodes *InodeClient) getAttributes(ctx context.Context, query metareader.Query) (Attributes, error) {
-	return inodes.readAttributes(ctx, query, false)
-}
-
-// readAttributes is getAttributes, and GetContentAttributes if isForContent is set.
-func (inodes *InodeClient) readAttributes(ctx context.Context, query metareader.Query, isForContent bool) (Attributes, error) {
 	if inodes.recentLinks.beginCall(query.Inode) {
 		defer inodes.recentLinks.endCall(query.Inode, time.Now())
 	}
@@ -195,14 +190,11 @@ func (inodes *InodeClient) readAttributes(ctx context.Context, query metareader.
 	if err != nil {
 		return Attributes{}, err
 	}
-	query.AcceptsOutdated = query.AcceptsOutdated || isForContent && overlay.PredictedSize != 0
 	base, err := inodes.getBase(ctx, &overlay, query)
 	if err != nil {
 		return Attributes{}, err
 	}
-	attributes := decodeLeasedAttributes(overlay.Apply(base.Attributes), base)
-	attributes.HasUnsavedAppends = overlay.PredictedSize != 0
-	return attributes, nil
+	return decodeLeasedAttributes(overlay.Apply(base.Attributes), base), nil
 }
 
 // decodeLeasedAttributes is decodeAttributes with the leases of view.

@@ -26,7 +26,7 @@ func (inodes *InodeClient) CommitLostWritesMark(ctx context.Context, inode Inode
 
 // IsSettled reports whether every buffered change of inode is either durable or durably marked as lost. It does not block.
 func (inodes *InodeClient) IsSettled(inode Inode) bool {
-	return !inodes.writes.HasChangesBeyondChangeTime(volume.InodeID(inode)) && !inodes.marks.IsPending(volume.InodeID(inode))
+	return !inodes.writes.HasChanges(volume.InodeID(inode)) && !inodes.marks.IsPending(volume.InodeID(inode))
 }
 
 // HasLostWrites reports whether buffered changes of the file were lost since the open. It stays usable after Release.
@@ -50,7 +50,7 @@ func (inodes *InodeClient) sendMark(inode volume.InodeID) error {
 
 // prepareLink implements txn.Backend.PrepareLink. The shard refuses the name after an earlier loss, once it has the mark.
 func (inodes *InodeClient) prepareLink(ctx context.Context, inode volume.InodeID) error {
-	if inodes.writes.HasChangesBeyondChangeTime(inode) {
+	if inodes.writes.HasChanges(inode) {
 		if err := inodes.writes.SyncInode(ctx, inode); err != nil {
 			return err
 		}

@@ -184,13 +184,20 @@ func TestCloseReportsOnlyTheLossOfItsOwnWrites(t *testing.T) {
 	})
 }
 
-func TestOverwriteThatDoesNotFitKeepsTheOldContent(t *testing.T) {
+func TestOverwriteThatDoesNotFitLosesNoAcceptedChange(t *testing.T) {
 	runWithSmallVolume(t, func(t *testing.T, cluster *testcluster.Cluster) {
-		west := connectClient(t, cluster, "west")
+		west, data := connectClient(t, cluster, "west"), generateData("new", volume.MaxChunkSize)
 		west.save("file", []byte("old"))
-		west.fillVolume()
-		require.ErrorIs(t, west.WriteFile(t.Context(), "file", make([]byte, volume.MaxChunkSize), 0o644), syscall.ENOSPC)
-		connectClient(t, cluster, "east").requireContent("file", []byte("old"))
+		deleteFillers := west.fillVolume()
+		file := west.open("file", os.O_WRONLY|os.O_TRUNC)
+		_, err := file.Write(data)
+		require.ErrorIs(t, err, syscall.ENOSPC)
+		connectClient(t, cluster, "east").requireContent("file", nil)
+		deleteFillers()
+		writeAll(t, file, data)
+		require.NoError(t, file.Close())
+		require.NoError(t, west.Rename(t.Context(), "file", "renamed"))
+		west.requireContent("renamed", data)
 	})
 }
 

@@ -7,7 +7,6 @@ import (
 	"os"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -45,13 +44,11 @@ func (log *followedLog) appendAndRead(record string) error {
 	return nil
 }
 
-// countCommits appends and reads records for 3 s, which is between the first two upgrade times.
-func (log *followedLog) countCommits() int {
-	before := log.getMetric("kivo_client_commits_total")
+// followRecords appends and reads records for 3 s.
+func (log *followedLog) followRecords() {
 	for deadline := time.Now().Add(3 * time.Second); time.Now().Before(deadline); time.Sleep(recordInterval) {
 		require.NoError(log.t, log.appendAndRead(fmt.Sprintln("record", len(log.content))))
 	}
-	return int(log.getMetric("kivo_client_commits_total") - before)
 }
 
 func countWriteRecalls(t *testing.T, cluster *testcluster.Cluster) (count int) {
@@ -67,25 +64,6 @@ func countWriteRecalls(t *testing.T, cluster *testcluster.Cluster) (count int) {
 		}
 	}
 	return count
-}
-
-func TestOnlyAppenderReadsItsAppendsWithoutCommits(t *testing.T) {
-	runInAllRegionPairs(t, func(t *testing.T, first, second *testClient, name string) {
-		second.save(name, nil)
-		log := first.followLog(name)
-		log.countCommits()
-		require.LessOrEqual(t, log.countCommits(), 3)
-		require.EqualValues(t, len(log.content), first.stat(name).Size)
-
-		// The other client's append recalls the lease, so it follows the records that were read.
-		require.NoError(t, log.appendAndRead("unsaved\n"))
-		second.appendRecord(name, "other\n")
-		require.Greater(t, log.countCommits(), 10, "the second upgrade takes longer")
-		log.countCommits()
-		require.LessOrEqual(t, log.countCommits(), 3)
-		require.NoError(t, log.writer.Close())
-		second.requireContent(name, []byte(log.content))
-	})
 }
 
 func TestFollowingAppendersRecallNothing(t *testing.T) {
@@ -115,31 +93,21 @@ func TestFollowingAppendersRecallNothing(t *testing.T) {
 	}
 }
 
-func TestAppendsThatWereReadSurviveAnExpiredLease(t *testing.T) {
+func TestLateAppendDisturbsNoFollower(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
-		silent, other := connectClient(t, cluster, "west"), connectClient(t, cluster, "east")
-		logs := map[string]*followedLog{}
-		for _, name := range []string{"moved", "unchanged"} {
-			other.save(name, nil)
-			logs[name] = silent.followLog(name)
-			logs[name].countCommits()
-		}
-		for _, log := range logs {
-			require.NoError(t, log.writer.Sync())
-		}
-		saved := logs["moved"].content
-		for _, log := range logs {
-			require.NoError(t, log.appendAndRead("early\n"))
-		}
+		silent, healthy := connectClient(t, cluster, "west"), connectClient(t, cluster, "east")
+		healthy.save("log", nil)
+		late := silent.open("log", os.O_WRONLY|os.O_APPEND)
+		writeAll(t, late, []byte("late\n"))
 		cluster.Partition(silent.host.Name)
-		other.appendRecord("moved", "a later record\n")
+		log := healthy.followLog("log")
+		log.followRecords()
+		log.followRecords()
 		cluster.Heal("all")
-
-		require.NoError(t, logs["unchanged"].appendAndRead("last\n"))
-		require.Equal(t, syscall.EIO, client.GetErrno(logs["moved"].appendAndRead("last\n")), "the reader is inside the other record")
-		for name, expected := range map[string]string{"moved": saved + "a later record\nearly\nlast\n", "unchanged": logs["unchanged"].content} {
-			require.NoError(t, logs[name].writer.Close())
-			silent.requireContent(name, []byte(expected))
-		}
+		log.followRecords()
+		require.NoError(t, late.Close())
+		require.NoError(t, log.appendAndRead("last\n"))
+		require.Contains(t, log.content, "late\n")
+		silent.requireContent("log", []byte(log.content))
 	})
 }

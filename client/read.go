@@ -56,9 +56,6 @@ func (handle *Handle) read(ctx context.Context, buffer []byte, offset int64, que
 	if err := handle.inodes.CheckReadable(handle.Inode()); err != nil {
 		return 0, err
 	}
-	if err := handle.descriptor.CheckRead(); err != nil {
-		return 0, convertError(err)
-	}
 	return count, convertError(err)
 }
 
@@ -80,11 +77,7 @@ func (attempt *readAttempt) run(ctx context.Context, buffer []byte, offset uint6
 	if attempt.overlay, err = inodes.writes.GetOverlay(ctx, attempt.query.Inode, &attempt.read); err != nil {
 		return 0, err
 	}
-	attempt.query.Offset, attempt.query.AcceptsOutdated = offset, attempt.overlay.PredictedSize != 0
-	if attempt.query.AcceptsOutdated && (len(attempt.read.Gaps) == 0 || attempt.read.Gaps[0].Start >= attempt.overlay.PredictedSize) {
-		// The read needs no committed extent, and a request for one would wait for the commit in flight.
-		attempt.query.Part = metareader.PartNone
-	}
+	attempt.query.Offset = offset
 	view, err := inodes.getBase(ctx, &attempt.overlay, attempt.query)
 	if err != nil {
 		return 0, err

@@ -11,13 +11,6 @@ import (
 func (inodes *InodeClient) GetRecentAttributes(ctx context.Context, inode Inode) (Attributes, error) {
 	query := inodes.newRecentQuery(volume.InodeID(inode))
 	query.AcceptsRecalled = true
-	attributes, err := inodes.readAttributes(ctx, query, true)
-	return attributes, convertError(err)
-}
-
-// GetContentAttributes is GetAttributes for a regular file, but the link count and the change time may be outdated if
-// ValidUntil is zero. It does not wait for the commit of appends that this client has made under an exclusive lease.
-func (inodes *InodeClient) GetContentAttributes(ctx context.Context, inode Inode) (Attributes, error) {
-	attributes, err := inodes.readAttributes(ctx, inodes.newCurrentQuery(volume.InodeID(inode)), true)
+	attributes, err := inodes.getAttributes(ctx, query)
 	return attributes, convertError(err)
 }

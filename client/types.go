@@ -31,8 +31,6 @@ type Attributes struct {
 	// ContentVersion changes with every commit to a file's content or a
 	// directory's entries. It is 0 until the create of a file has committed.
 	ContentVersion uint64
-	// HasUnsavedAppends is set if Size includes appends of this client that ContentVersion may not reflect.
-	HasUnsavedAppends bool
 	// ValidUntil is the end of the lease. Until then the attributes may be
 	// cached, unless [CacheObserver] cancels them. It is zero without a lease.
 	ValidUntil time.Time

@@ -357,7 +357,7 @@ func TestContendedChangesToTheCommittedValueFinish(t *testing.T) {
 			writeAll(t, file, []byte("data"))
 			_, err := writer.Inodes().SetAttributes(ctx, file.Handle().Inode(), client.AttributeChange{Mode: new(uint32(0o777)), IsBufferable: true})
 			require.NoError(t, err)
-			// The first one's lease is recalled at its grant, and its change is then no longer redundant.
+			// The first one's lease is recalled at its grant.
 			var calls sync.WaitGroup
 			for _, changer := range changers {
 				calls.Go(func() { assert.NoError(t, changer.Chmod(ctx, name, 0o644)) })

@@ -76,7 +76,7 @@ func (inodes *InodeClient) changeXattr(ctx context.Context, inode Inode, change 
 		return syscall.ERANGE
 	}
 	// Buffered changes come first: they may set the owner that apply checks, and have an earlier ctime.
-	if inodes.writes.HasChangesBeyondChangeTime(volume.InodeID(inode)) {
+	if inodes.writes.HasChanges(volume.InodeID(inode)) {
 		if err := inodes.writes.SyncInode(ctx, volume.InodeID(inode)); err != nil {
 			return convertError(err)
 		}

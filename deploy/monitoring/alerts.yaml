@@ -50,7 +50,8 @@ groups:
         annotations:
           summary: Damaged chunks have not been repaired from another region.
       - alert: KivoReplicaDiverged
-        expr: increase(kivo_raft_checksum_mismatches_total[1h]) > 0
+        # increase() misses a count from before the first scrape.
+        expr: increase(kivo_raft_checksum_mismatches_total[1h]) > 0 or (kivo_raft_checksum_mismatches_total > 0 unless kivo_raft_checksum_mismatches_total offset 1h)
         labels: {severity: critical}
         annotations:
           summary: The replicas of a shard had different checksums. Check the disks and memory.
@@ -84,7 +85,8 @@ groups:
         annotations:
           summary: A node's certificate expires within 30 days. Run kivo cert renew.
       - alert: KivoCloseFailed
-        expr: increase(kivo_mount_failed_closes_total[15m]) > 0
+        # increase() misses a count from before the first scrape.
+        expr: increase(kivo_mount_failed_closes_total[15m]) > 0 or (kivo_mount_failed_closes_total > 0 unless kivo_mount_failed_closes_total offset 15m)
         labels: {severity: critical}
         annotations:
           summary: A close failed, so a file was not saved. Shells ignore this error; the mount's log names the inode and the process.

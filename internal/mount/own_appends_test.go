@@ -20,18 +20,17 @@ func TestReadersSeeUnsavedAppendsOfTheirMount(t *testing.T) {
 	})
 }
 
-// openPredictedLog returns a reader that uses the page cache, and an appender whose records need no commit to be read.
-func openPredictedLog(t *testing.T, cluster *testCluster) (reader, appender *os.File) {
+// openTruncatedLog returns a reader that uses the page cache, and an appender that has the exclusive lease.
+func openTruncatedLog(t *testing.T, cluster *testCluster) (reader, appender *os.File) {
 	path := cluster.west + "/log"
 	writeFile(t, path, []byte("previous"))
 	waitUntilCached(t, cluster, path)
-	// The truncation takes the exclusive lease.
 	return openFile(t, path, os.O_RDONLY), openFile(t, path, os.O_WRONLY|os.O_APPEND|os.O_TRUNC)
 }
 
 func testEachMethodSeesUnsavedAppends(t *testing.T, cluster *testCluster) {
 	const recordCount = 120
-	cached, appender := openPredictedLog(t, cluster)
+	cached, appender := openTruncatedLog(t, cluster)
 	path := cached.Name()
 	mapping := mapFile(t, cached, 1<<20, unix.PROT_READ)
 	direct := openFile(t, path, os.O_RDONLY)
@@ -44,7 +43,6 @@ func testEachMethodSeesUnsavedAppends(t *testing.T, cluster *testCluster) {
 		func() ([]byte, error) { return readWithSendfile(direct) },
 		func() ([]byte, error) { return os.ReadFile(path) },
 	}
-	commitCount := cluster.sumMetric(t, "kivo_client_commits_total")
 	for round := range recordCount {
 		record := formatRecord(0, round)
 		_, err := appender.Write(record)
@@ -58,14 +56,13 @@ func testEachMethodSeesUnsavedAppends(t *testing.T, cluster *testCluster) {
 		}
 		require.EqualValues(t, len(expected), getStatus(t, path).Size)
 	}
-	assert.Less(t, cluster.sumMetric(t, "kivo_client_commits_total")-commitCount, recordCount)
 	require.NoError(t, appender.Close())
 	requireContent(t, cluster.east+"/log", expected)
 }
 
 func testFollowersOfUnsavedAppends(t *testing.T, cluster *testCluster) {
 	const recordCount = 250
-	cached, appender := openPredictedLog(t, cluster)
+	cached, appender := openTruncatedLog(t, cluster)
 	var expected []byte
 	for sequence := range recordCount {
 		expected = append(expected, formatRecord(0, sequence)...)

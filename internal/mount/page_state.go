@@ -47,11 +47,6 @@ type pageState struct {
 	isWritten bool
 	// oldestVersion is the oldest content version that a page can reflect. latestVersion is the newest one seen.
 	oldestVersion, latestVersion uint64
-	// appendedSize is the last size seen that included unsaved appends, which change no version. lacksAppends is set if a page may be older.
-	appendedSize uint64
-	lacksAppends bool
-	// followedSize is the last appendedSize at which a fill has ended.
-	followedSize uint64
 	// dropped is closed when the latest drop has completed. It is nil if none is in progress.
 	dropped chan struct{}
 	// deadline is when the pages must go unless their version is confirmed again.
@@ -62,7 +57,7 @@ type pageState struct {
 }
 
 func (pages *pageState) isStale() bool {
-	return pages.hasPages && (pages.oldestVersion < pages.latestVersion || pages.lacksAppends)
+	return pages.hasPages && pages.oldestVersion < pages.latestVersion
 }
 
 func (pages *pageState) isReusable() bool {
@@ -75,15 +70,9 @@ func (pages *pageState) isChanging(now time.Time) bool {
 
 // observeVersion notes current attributes, and reports whether readers have older pages. isCurrent says that no page is older.
 func (pages *pageState) observeVersion(attributes *client.Attributes, isCurrent bool) (needsDrop bool) {
-	if attributes.ContentVersion > pages.latestVersion {
-		// After a truncation, appends can reach the same size again.
-		pages.latestVersion, pages.appendedSize = attributes.ContentVersion, 0
-	}
-	if attributes.HasUnsavedAppends && attributes.Size != pages.appendedSize {
-		pages.appendedSize, pages.lacksAppends = attributes.Size, true
-	}
+	pages.latestVersion = max(pages.latestVersion, attributes.ContentVersion)
 	if isCurrent {
-		pages.oldestVersion, pages.lacksAppends = pages.latestVersion, false
+		pages.oldestVersion = pages.latestVersion
 	}
 	return pages.readerCount > 0 && pages.isStale()
 }

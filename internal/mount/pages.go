@@ -331,7 +331,7 @@ func (cache *pageCache) addPagesLocked(node *node, version uint64) {
 		node.pages.oldestVersion = min(node.pages.oldestVersion, version)
 		return
 	}
-	node.pages.hasPages, node.pages.oldestVersion, node.pages.lacksAppends = true, version, false
+	node.pages.hasPages, node.pages.oldestVersion = true, version
 	cache.setPageDeadlineLocked(node, node.pages.deadline)
 }
 

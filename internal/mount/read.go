@@ -54,7 +54,7 @@ func (handler *handler) readDirect(file *openFile, handle *client.Handle, buffer
 		cache.dropRange(file.inode, file.node, newByteRange(offset, len(buffer)))
 	}
 	if file.refreshesReads {
-		if _, err := handler.inodes.GetContentAttributes(handler.ctx, handle.Inode()); err != nil {
+		if _, err := handler.inodes.GetAttributes(handler.ctx, handle.Inode()); err != nil {
 			return 0, err
 		}
 	}
@@ -142,10 +142,6 @@ func (cache *pageCache) finishFill(file *openFile, lease pageLease, read byteRan
 	if isShort {
 		// The kernel takes a short read for the end of the file.
 		pages.knownSize = min(pages.knownSize, read.end)
-		if read.end == pages.appendedSize && read.end != pages.followedSize && pages.mapping.fileCount == 0 {
-			pages.followedSize = read.end
-			time.AfterFunc(fillUseTime, func() { cache.dropFollowedPages(file.inode, file.node, read.end) })
-		}
 	}
 	if writeLease := pages.mapping.lease; writeLease != nil && !read.isEmpty() {
 		writeLease.noteSizeLocked(read.end)
@@ -154,15 +150,6 @@ func (cache *pageCache) finishFill(file *openFile, lease pageLease, read byteRan
 		return pages.deadline
 	}
 	return lease.deadline
-}
-
-// dropFollowedPages lets the next append skip the wait for a drop, after a follower has read the file up to size.
-func (cache *pageCache) dropFollowedPages(inode client.Inode, node *node, size uint64) {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	if pages := &node.pages; pages.appendedSize == size && pages.hasPages && pages.readerCount > 0 && pages.mapping.fileCount == 0 {
-		cache.startDropLocked(inode, node)
-	}
 }
 
 func (cache *pageCache) mayLagRead(node *node, read byteRange) bool {

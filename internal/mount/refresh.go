@@ -55,17 +55,8 @@ func (handler *handler) refreshAfterOpen(file *openFile, size uint64) {
 
 // refreshFile is refreshPages with the current attributes, which it returns.
 func (handler *handler) refreshFile(inode client.Inode) (client.Attributes, error) {
-	return handler.refreshFileWith(inode, handler.inodes.GetAttributes)
-}
-
-// refreshContent is refreshFile for a request that returns no link count or change time to the program.
-func (handler *handler) refreshContent(inode client.Inode) (client.Attributes, error) {
-	return handler.refreshFileWith(inode, handler.inodes.GetContentAttributes)
-}
-
-func (handler *handler) refreshFileWith(inode client.Inode, getAttributes func(context.Context, client.Inode) (client.Attributes, error)) (client.Attributes, error) {
 	fetchTime := time.Now()
-	attributes, err := getAttributes(handler.ctx, handler.aliases.getInode(inode))
+	attributes, err := handler.getAttributes(handler.ctx, inode)
 	if err == nil {
 		err = handler.refreshPages(inode, &attributes, fetchTime)
 	}
@@ -73,7 +64,7 @@ func (handler *handler) refreshFileWith(inode client.Inode, getAttributes func(c
 }
 
 // refreshAfterAppend determines the size after an append if the mount has readers that go through the page cache.
-// That commits the append, unless its lease is exclusive.
+// That commits the append.
 //
 // After the reply the kernel raises its cached size to kernelEnd. If other
 // mounts append too, that lies inside a record, so the size must be beyond it first.
@@ -85,7 +76,7 @@ func (handler *handler) refreshAfterAppend(file *openFile, kernelEnd uint64) {
 		return
 	}
 	fetchTime := time.Now()
-	attributes, err := handler.inodes.GetContentAttributes(handler.ctx, handler.aliases.getInode(file.inode))
+	attributes, err := handler.inodes.GetAttributes(handler.ctx, handler.aliases.getInode(file.inode))
 	if err != nil {
 		return
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/client/writebuffer"
-	"github.com/kivane/kivo/internal/client/writelease"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -40,6 +39,9 @@ func (table *Table) SetAttributes(ctx context.Context, inode volume.InodeID, siz
 	isBuffered := isBufferable && file.writerCount > 0 && unsealed != nil && unsealed.IsBuffered
 	file.mu.Unlock()
 
+	if isBuffered {
+		file.attributeChangeCount.Add(1)
+	}
 	changed, err := table.applyChange(ctx, inode, newAttributeChange(size, attributes, isBuffered))
 	if err != nil || isBuffered {
 		return err
@@ -65,20 +67,4 @@ func (descriptor *Descriptor) Allocate(ctx context.Context, allocation *metapb.A
 		return err
 	}
 	return changed.wait(ctx)
-}
-
-// SetRedundantAttributes sets the ctime of inode, and other attributes to the values that it has, in the background. Its failure
-// is no loss. The values replace those that a client with an expired lease commits first. They need lease, which is otherwise nil.
-func (table *Table) SetRedundantAttributes(ctx context.Context, inode volume.InodeID, attributes *metapb.AttributeChange, lease *writelease.Lease) error {
-	_, err := table.applyChange(ctx, inode, change{isLeaseUnneeded: true, pinned: lease, apply: func(changed *commit) (int, *writebuffer.Pack) {
-		changed.hasRedundantValues = changed.hasRedundantValues || lease != nil
-		changed.batch.SetAttributes(attributes)
-		return 0, nil
-	}})
-	return err
-}
-
-// isRedundant reports whether owner holds only changes of SetRedundantAttributes.
-func (owner *commit) isRedundant() bool {
-	return !owner.IsBuffered && !owner.isAtomic
 }

@@ -19,8 +19,7 @@ type commit struct {
 	session *router.Session
 	batch   writebuffer.Batch
 	create  *metapb.Create
-	// lease is nil if the commit sets only the ctime of an inode that takes no leases.
-	lease *writelease.Lease
+	lease   *writelease.Lease
 	// isOverwriting is set if a change needs an exclusive lease.
 	isOverwriting bool
 	// startTime is the time of the first change.
@@ -35,18 +34,10 @@ type commit struct {
 	packs []*writebuffer.Pack
 	// retainedPacks are the full packs that were stored before the submission and are still in memory.
 	retainedPacks []*writebuffer.Pack
-	// hasData is set once a change has written or appended.
-	hasData bool
 	// isAtomic is set if a change must not be visible before it commits, because its call is still waiting.
 	isAtomic bool
-	// hasRedundantValues is set if a call has returned before these attributes commit. They must undo no later change either.
-	hasRedundantValues bool
 	// appliedIndex is the log index at which the Write last applied, or 0.
 	appliedIndex uint64
-	// appendOffset is where the appends then began. If isPredicted is set, an overlay has shown them at predictedOffset.
-	appendOffset, predictedOffset uint64
-	// isRead is set if that overlay included their data.
-	isPredicted, isRead bool
 
 	done chan struct{}
 	err  error
@@ -56,6 +47,9 @@ func (file *File) newCommit(session *router.Session) *commit {
 	file.table.acquireFile(file.id)
 	return &commit{session: session, startTime: time.Now(), done: make(chan struct{})}
 }
+
+// isAppendOnly reports whether the commit would also be valid under an append lease.
+func (owner *commit) isAppendOnly() bool { return owner.batch.HasAppends() && !owner.isOverwriting }
 
 // waitForEnd waits until owner, which may be nil, has finished or failed. It fails only if ctx ends.
 func (owner *commit) waitForEnd(ctx context.Context) error {
@@ -131,7 +125,6 @@ func (file *File) repeatLocked(repeated *commit) {
 func (file *File) finishLocked(finished *commit, err error) {
 	file.committedIndex = max(file.committedIndex, finished.appliedIndex)
 	file.table.space.recordOutcome(err)
-	file.recordAppendsLocked(finished, err)
 	file.endUnsealedLocked(finished)
 	finished.cancelUploads()
 	finished.setLease(nil)

@@ -13,8 +13,8 @@ type Descriptor struct {
 	file *File
 	// knownLoss is the file's last loss before the open. After any later one, Sync always fails.
 	knownLoss *loss
-	// knownMovedAppendCount is the file's movedAppendCount at the open.
-	knownMovedAppendCount uint64
+	// knownAttributeChangeCount is the file's attributeChangeCount at the open.
+	knownAttributeChangeCount uint64
 	// reportedLoss is the last transient loss that has refused a change.
 	reportedLoss atomic.Pointer[loss]
 	// changeCount counts the descriptor's own buffered changes. savedCount is a result of getChangeCount whose changes are durable.
@@ -26,7 +26,7 @@ type Descriptor struct {
 // round can miss it. isOpen tells validate that the file has other descriptors.
 func (table *Table) Open(inode volume.InodeID, isWriter bool, validate func(isOpen bool) error) (*Descriptor, error) {
 	file := table.acquireFile(inode)
-	descriptor := &Descriptor{file: file, knownLoss: file.loss.Load(), knownMovedAppendCount: file.movedAppendCount.Load(), isWriter: isWriter}
+	descriptor := &Descriptor{file: file, knownLoss: file.loss.Load(), knownAttributeChangeCount: file.attributeChangeCount.Load(), isWriter: isWriter}
 	descriptor.savedCount.Store(descriptor.getChangeCount())
 	file.mu.Lock()
 	isOpen := file.openCount > 0
@@ -73,9 +73,10 @@ func (descriptor *Descriptor) Sync(ctx context.Context) error {
 	return cmp.Or(err, descriptor.file.table.config.Marks.Commit(ctx, descriptor.ID()))
 }
 
-// Flush is Sync for a writer. It reports no loss if the descriptor's own changes are saved, since its caller might repeat them.
+// Flush is Sync for a descriptor that may have changed the file. It reports no loss
+// if the descriptor's own changes are saved, since its caller might repeat them.
 func (descriptor *Descriptor) Flush(ctx context.Context) error {
-	if !descriptor.isWriter {
+	if !descriptor.isWriter && descriptor.file.attributeChangeCount.Load() == descriptor.knownAttributeChangeCount {
 		return nil
 	}
 	isSaved := descriptor.getChangeCount() == descriptor.savedCount.Load()

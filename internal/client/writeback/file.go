@@ -25,10 +25,10 @@ type File struct {
 	referenceCount int
 	// loss is replaced each time that buffered changes are discarded.
 	loss atomic.Pointer[loss]
+	// attributeChangeCount counts the buffered changes of attributes, which may stem from a descriptor that cannot write.
+	attributeChangeCount atomic.Uint64
 	// sharedChangeCount counts the buffered changes that may stem from any descriptor.
 	sharedChangeCount atomic.Uint64
-	// movedAppendCount counts the commits that were read at a predicted offset, and did not land there.
-	movedAppendCount atomic.Uint64
 
 	mu sync.Mutex
 	// queue holds the commits, which are of one session. Only the last may be unsealed.
@@ -37,9 +37,6 @@ type File struct {
 	committedIndex uint64
 	// openCount counts descriptors whose inode was validated, and writerCount those that may write.
 	openCount, writerCount int
-	run                    appendRun
-	// requiredRunTime, if not 0, replaces minRunTime.
-	requiredRunTime time.Duration
 }
 
 // change describes one call that modifies a File.
@@ -54,18 +51,17 @@ type change struct {
 	isAtomic bool
 	// descriptor, if set, makes the change. It is refused after the descriptor has lost writes.
 	descriptor *Descriptor
-	// mode is the write lease that the change needs, unless isLeaseUnneeded is set.
-	mode            metapb.WriteMode
-	isLeaseUnneeded bool
+	// mode is the write lease that the change needs.
+	mode metapb.WriteMode
 	// pinned, if set, is the lease under which the change was produced.
 	pinned *writelease.Lease
 }
 
 // fits reports whether the change, which is made under lease, may join unsealed.
 func (requested *change) fits(unsealed *commit, lease *writelease.Lease) bool {
-	// A write stays with the truncation before it, so that a file keeps its old content if the new one does not fit.
-	isSeparate := requested.isAtomic && unsealed.IsBuffered && (requested.size == 0 || unsealed.hasData)
-	return !isSeparate && (lease == nil || unsealed.lease == nil || lease == unsealed.lease) &&
+	// The refusal of an atomic change must lose no buffered one.
+	isSeparate := requested.isAtomic && unsealed.IsBuffered
+	return !isSeparate && lease == unsealed.lease &&
 		(requested.isAccepted == nil || requested.isAccepted(&unsealed.batch))
 }
 
@@ -84,8 +80,8 @@ func (table *Table) applyChange(ctx context.Context, inode volume.InodeID, reque
 // tryLeasedChange is tryChange with the lease and the budget that requested needs.
 func (file *File) tryLeasedChange(ctx context.Context, requested change) (changed *commit, err error) {
 	lease := requested.pinned
-	if !requested.isLeaseUnneeded && lease == nil {
-		if lease, err = file.table.config.Leases.Acquire(ctx, file.id, file.selectLeaseMode(requested.mode)); err != nil {
+	if lease == nil {
+		if lease, err = file.table.config.Leases.Acquire(ctx, file.id, requested.mode); err != nil {
 			return nil, err
 		}
 		defer lease.Release()
@@ -110,7 +106,7 @@ func (file *File) tryChange(requested change, lease *writelease.Lease) (changed 
 	if first := file.getFirstLocked(); first != nil && first.session != session {
 		file.abortSessionLocked(first.session)
 	}
-	if lease != nil && lease.Session() != session {
+	if lease.Session() != session {
 		return nil, 0, lease.Session().Err()
 	}
 	if changed = file.getUnsealedLocked(); changed != nil && !requested.fits(changed, lease) {
@@ -124,13 +120,9 @@ func (file *File) tryChange(requested change, lease *writelease.Lease) (changed 
 	}
 	if changed == nil {
 		changed, usedSize = file.addCommitLocked(session), file.table.commitOverhead
+		changed.setLease(lease)
 	}
-	if lease != nil {
-		if changed.lease == nil {
-			changed.setLease(lease)
-		}
-		changed.isOverwriting = changed.isOverwriting || requested.mode == writelease.ModeExclusive
-	}
+	changed.isOverwriting = changed.isOverwriting || requested.mode == writelease.ModeExclusive
 	addedSize, filled := requested.apply(changed)
 	file.countChange(&requested)
 	if addedSize > 0 {
@@ -143,7 +135,7 @@ func (file *File) tryChange(requested change, lease *writelease.Lease) (changed 
 	}
 	changed.isAtomic = changed.isAtomic || requested.isAtomic
 	// The recall may have come before this change.
-	if requested.isAtomic || lease != nil && lease.IsRecalled() {
+	if requested.isAtomic || lease.IsRecalled() {
 		file.startSyncLocked()
 	}
 	return changed, usedSize, nil

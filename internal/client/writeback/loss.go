@@ -61,7 +61,7 @@ func (descriptor *Descriptor) checkChange() error {
 // The kernel writes the pages of a mapping through any descriptor.
 func (file *File) countChange(made *change) {
 	switch {
-	case made.isAtomic || made.isLeaseUnneeded:
+	case made.isAtomic:
 	case made.descriptor != nil && made.pinned == nil:
 		made.descriptor.changeCount.Add(1)
 	default:

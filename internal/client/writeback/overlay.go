@@ -11,14 +11,12 @@ import (
 // Overlay is what a client must add to the committed state of an inode to see its own changes.
 //
 // It is taken before that state is fetched. The state may then include some of the changes
-// already, which is harmless because they are idempotent. Appends are overlaid only under an
-// exclusive lease: apply chooses their offset, so a predicted size could otherwise end inside another client's record.
+// already, which is harmless because they are idempotent. Appends are never overlaid: apply chooses their
+// offset, and the late append of a client whose lease has expired can precede them under any lease.
 type Overlay struct {
 	writebuffer.Summary
 	// MinimumIndex is the log index that the committed state must reflect.
 	MinimumIndex uint64
-	// PredictedSize is 0 unless the changes are appends. No other client can then have changed the content since MinimumIndex.
-	PredictedSize uint64
 	// HasWriter is set if the file is open for writing.
 	HasWriter bool
 }
@@ -44,11 +42,6 @@ func (file *File) getBaseOverlayLocked() Overlay {
 // HasChanges reports whether GetOverlay may add anything to the committed state of inode.
 func (table *Table) HasChanges(inode volume.InodeID) bool {
 	return table.hasCommit(inode, func(*commit) bool { return true })
-}
-
-// HasChangesBeyondChangeTime reports whether inode has unfinished changes other than those of SetRedundantAttributes.
-func (table *Table) HasChangesBeyondChangeTime(inode volume.InodeID) bool {
-	return table.hasCommit(inode, func(unfinished *commit) bool { return !unfinished.isRedundant() })
 }
 
 func (table *Table) hasCommit(inode volume.InodeID, isMatch func(*commit) bool) bool {
@@ -79,18 +72,19 @@ func (table *Table) GetOverlay(ctx context.Context, inode volume.InodeID, read *
 	return overlay, nil
 }
 
+// isUnpredictable reports whether only the shard can tell the effect of the commit.
+// After its lease has expired, another client may have saved content that the commit must not hide.
+func (owner *commit) isUnpredictable() bool {
+	return owner.isAtomic || owner.batch.HasAppends() || !owner.lease.IsValid()
+}
+
 func (file *File) captureOverlay(read *writebuffer.Read) (overlay Overlay, isCaptured bool) {
 	file.mu.Lock()
 	defer file.mu.Unlock()
-	if slices.ContainsFunc(file.queue.Commits(), func(unfinished *commit) bool { return unfinished.isAtomic }) {
+	if slices.ContainsFunc(file.queue.Commits(), (*commit).isUnpredictable) {
 		return Overlay{}, false
 	}
 	overlay = file.getBaseOverlayLocked()
-	if slices.ContainsFunc(file.queue.Commits(), func(unfinished *commit) bool { return unfinished.batch.HasAppends() }) {
-		file.run.isFollowed = true
-		isCaptured = file.predictAppendsLocked(&overlay, read)
-		return overlay, isCaptured
-	}
 	for _, unfinished := range file.queue.Commits() {
 		overlay.Add(&unfinished.batch)
 	}

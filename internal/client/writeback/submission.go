@@ -19,7 +19,7 @@ func (file *File) submitLocked(submitted *commit, predecessor uint64) (sequence 
 	write.Inode, submitted.ExtentCount = uint64(file.id), len(write.Extents)+len(write.Appends)
 	write.Create = submitted.create
 	if submitted.lease != nil {
-		write.Fence = submitted.lease.NewFence(submitted.IsBuffered || submitted.hasRedundantValues)
+		write.Fence = submitted.lease.NewFence(submitted.IsBuffered)
 		// Appends survive another client's appends even if their exclusive lease expires.
 		write.Fence.IsAppend = write.Fence.IsAppend || submitted.isAppendOnly()
 	}
@@ -92,7 +92,7 @@ func (file *File) handleReply(answered *commit, operation *metapb.Operation, sta
 	case err != nil:
 		file.queue.Answer(answered, err)
 	default:
-		answered.appliedIndex, answered.appendOffset = result.GetIndex(), result.GetNamespace().GetAppendOffset()
+		answered.appliedIndex = result.GetIndex()
 		file.queue.Answer(answered, nil)
 	}
 	file.advanceLocked()

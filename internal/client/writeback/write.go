@@ -18,6 +18,15 @@ type WriteOptions struct {
 	IsSynchronous bool
 }
 
+// PartialWriteError is the failure of a write whose first WrittenSize bytes were accepted.
+type PartialWriteError struct {
+	WrittenSize int
+	Err         error
+}
+
+func (err *PartialWriteError) Error() string { return err.Err.Error() }
+func (err *PartialWriteError) Unwrap() error { return err.Err }
+
 // addFunc adds data to batch, and returns as writebuffer.Batch.Write does.
 type addFunc func(batch *writebuffer.Batch, data []byte) (int, *writebuffer.Pack)
 
@@ -43,15 +52,18 @@ func (descriptor *Descriptor) writeData(ctx context.Context, data []byte, reques
 	// A pinned write has succeeded already, as a store to a mapping.
 	requested.descriptor, requested.pinned, requested.isAtomic = descriptor, options.Pinned, options.Pinned == nil && table.isSpaceShort()
 	var awaited []*commit
-	partCtx := ctx
+	partCtx, writtenSize := ctx, 0
 	for part := range slices.Chunk(data, writebuffer.MaxChangeSize) {
 		changed, err := descriptor.addPart(partCtx, part, requested, add)
 		if err == nil && requested.isAtomic {
 			err = table.config.RunUninterrupted(ctx, changed.wait)
 		}
-		if err != nil {
+		if err != nil && writtenSize > 0 {
+			return &PartialWriteError{WrittenSize: writtenSize, Err: err}
+		} else if err != nil {
 			return err
 		}
+		writtenSize += len(part)
 		if options.IsSynchronous {
 			awaited = append(awaited, changed)
 		}
@@ -76,7 +88,7 @@ func (descriptor *Descriptor) addPart(ctx context.Context, part []byte, requeste
 	requested.size = len(part)
 	requested.apply = func(changed *commit) (int, *writebuffer.Pack) {
 		// An upload that is likely to fail goes first, since a rollback blocks the file for a second.
-		changed.hasData, changed.IsBuffered, changed.IsSingleUse = true, changed.IsBuffered || !isAtomic, changed.IsSingleUse || isAtomic
+		changed.IsBuffered, changed.IsSingleUse = changed.IsBuffered || !isAtomic, changed.IsSingleUse || isAtomic
 		changed.batch.MarkModified(time.Now())
 		return add(&changed.batch, part)
 	}

@@ -74,9 +74,6 @@ type Batch struct {
 // HasAppends reports whether the batch has data whose offset is not known yet.
 func (batch *Batch) HasAppends() bool { return len(batch.appends) > 0 }
 
-// GetAppendedSize returns the bytes of all appends.
-func (batch *Batch) GetAppendedSize() uint64 { return getEnd(batch.appends) }
-
 // AcceptsAppend reports whether Append may be called.
 func (batch *Batch) AcceptsAppend() bool {
 	return len(batch.writes)+len(batch.appends) < maxSegmentCount

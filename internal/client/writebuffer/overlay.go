@@ -12,7 +12,7 @@ import (
 // Summary is the effect of a sequence of batches on an inode's
 // attributes. It is idempotent, so the base may already include some of the batches.
 type Summary struct {
-	// The size is minimumSize after a truncate or an append, and otherwise at least minimumSize.
+	// The size is minimumSize after a truncate, and otherwise at least minimumSize.
 	minimumSize uint64
 	isTruncated bool
 	writtenSize uint64
@@ -32,13 +32,6 @@ func (summary *Summary) Add(batch *Batch) {
 		summary.change = &metapb.AttributeChange{}
 	}
 	mergeChange(summary.change, &batch.attributes)
-}
-
-// AddAppends is Add for a batch that changes no other content, of a file whose size was offset.
-func (summary *Summary) AddAppends(batch *Batch, offset uint64) {
-	summary.Add(batch)
-	summary.isTruncated, summary.minimumSize = true, offset+batch.GetAppendedSize()
-	summary.writtenSize += batch.GetAppendedSize()
 }
 
 // GetSize returns the size of a file whose committed size is baseSize.
@@ -140,18 +133,6 @@ func NewRead(buffer []byte, offset uint64) Read {
 // GetBuffer returns the part of the buffer that receives [start, end).
 func (read *Read) GetBuffer(start, end uint64) []byte {
 	return read.Buffer[start-read.Offset : end-read.Offset]
-}
-
-// OverlayAppends is Overlay for the appends of batch, which begin at offset. It reports whether the read includes any.
-func (read *Read) OverlayAppends(batch *Batch, offset uint64) bool {
-	var placed Batch
-	for _, appended := range batch.appends {
-		if appended.offset += offset; appended.offset < read.Offset+uint64(len(read.Buffer)) && appended.getEnd() > read.Offset {
-			placed.writes = append(placed.writes, appended)
-		}
-	}
-	read.Overlay(&placed)
-	return len(placed.writes) > 0
 }
 
 // Overlay fills the gaps that batch covers, without its appends.

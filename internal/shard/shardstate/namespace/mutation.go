@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"syscall"
+	"time"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/posix"
@@ -86,15 +87,28 @@ func (m *mutation) createInode(record *inodeRecord) {
 
 // touchInode records a change of the inode key.
 func (m *mutation) touchInode(record *inodeRecord) {
+	record.Attributes.ChangeTime = m.getNextTime(record.Attributes.ChangeTime)
 	record.Attributes.Version = m.Index
-	record.Attributes.ChangeTime = m.now
 }
 
 // touchContent records a change of a file's content or a directory's entries.
 func (m *mutation) touchContent(record *inodeRecord) {
-	record.Attributes.ContentVersion = m.Index
-	record.Attributes.ModifyTime = m.now
-	record.Attributes.ChangeTime = m.now
+	attributes, modifyTime := record.Attributes, m.now
+	// An mtime that is later than the ctime was set explicitly, and so is no earlier reading of a clock.
+	if !isEarlier(attributes.ChangeTime, attributes.ModifyTime) {
+		modifyTime = m.getNextTime(attributes.ModifyTime)
+	}
+	attributes.ContentVersion, attributes.ModifyTime, attributes.ChangeTime = m.Index, modifyTime, m.getNextTime(attributes.ChangeTime)
+}
+
+// getNextTime returns the entry's time, or from cluster version 3 previous plus 1 ns if the entry's time is earlier than previous.
+// An entry has its proposer's time, and the log orders entries by their arrival.
+func (m *mutation) getNextTime(previous *metapb.Timestamp) *metapb.Timestamp {
+	if m.Version < volume.ClusterVersion3 || !isEarlier(m.now, previous) {
+		return m.now
+	}
+	next := time.Unix(previous.GetSeconds(), int64(previous.GetNanoseconds())+1)
+	return &metapb.Timestamp{Seconds: next.Unix(), Nanoseconds: uint32(next.Nanosecond())}
 }
 
 // loadEntry returns an entry with inode 0 if the name is absent.

@@ -63,12 +63,17 @@ func (m *mutation) applyWrite(write *metapb.Write, result *metapb.NamespaceResul
 		result.PendingSequence = file.PendingWrites[count-1].Sequence
 	}
 	m.markLostWrites(file, write)
+	commitTime := file.Attributes.ChangeTime
 	changeAttributes(file.Attributes, write.Attributes)
 	if setsOnlyChangeTime(write) && isEarlier(file.Attributes.ChangeTime, previousChangeTime) {
 		file.Attributes.ChangeTime = previousChangeTime
 	}
 	m.applySideEffects(file, write, previousChangeTime, previousGroup)
 	if !target.isNew {
+		// Other clients have read the previous state since the call that made a buffered change.
+		if m.Version >= volume.ClusterVersion3 && isEarlier(file.Attributes.ChangeTime, commitTime) {
+			file.Attributes.ChangeTime = commitTime
+		}
 		m.saveInode(file)
 		return 0
 	}
@@ -88,7 +93,7 @@ func setsTimes(change *metapb.AttributeChange) bool {
 	return change.AccessTime != nil || change.ModifyTime != nil
 }
 
-// setsOnlyChangeTime identifies a Write that clients commit in the background, perhaps after later changes.
+// setsOnlyChangeTime identifies a Write that older clients committed in the background, perhaps after later changes.
 func setsOnlyChangeTime(write *metapb.Write) bool {
 	change := write.Attributes
 	return write.Create == nil && !changesContent(write) && change.GetChangeTime() != nil &&

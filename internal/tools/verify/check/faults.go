@@ -34,7 +34,7 @@ func checkMinority(finding *Finding, run *history.History) {
 			if o.Start < fault.Injected || o.Start > fault.Healing || !fault.Isolates(o) {
 				continue
 			}
-			isChange := o.Kind.IsMutation() && o.Result.Errno == "" && !mayKeepPermissions(run, o)
+			isChange := o.Kind.IsMutation() && o.Result.Errno == ""
 			isForbidden := isChange || o.Start > fault.Injected.Add(leaseLimit)
 			// Such a close neither saves nor observes anything.
 			if !isForbidden || o.Kind == history.Browse && o.Method == history.MethodCloseSaved {
@@ -47,26 +47,6 @@ func checkMinority(finding *Finding, run *history.History) {
 			}
 		}
 	}
-}
-
-// mayKeepPermissions reports whether o may set permissions to the value that they have. That changes only ctime, which needs no quorum.
-func mayKeepPermissions(run *history.History, o *operation) bool {
-	if o.Workload != history.Permissions {
-		return false
-	}
-	writes := filterOperations(run.Operations, func(other *operation) bool {
-		return other != o && other.Workload == o.Workload && other.Key == o.Key && other.Kind == history.Write
-	})
-	// replacedTime is the latest start of a write of another value that had completed before o.
-	var replacedTime history.Time
-	for _, write := range writes {
-		if write.Value != o.Value && write.IsCompleted() && write.End < o.Start {
-			replacedTime = max(replacedTime, write.Start)
-		}
-	}
-	return (replacedTime == 0 && o.Value == history.InitialPermissions) || slices.ContainsFunc(writes, func(write *operation) bool {
-		return write.Value == o.Value && write.Start < o.End && (!write.IsCompleted() || write.End >= replacedTime)
-	})
 }
 
 // isRefusedByFullVolume reports whether o stores data, and got ENOSPC while the volume was full or shortly after.

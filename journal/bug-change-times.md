@@ -1,0 +1,14 @@
+# Change times
+
+Independent tests of programs, leases and the mount found four ways in which ctime or a mode lagged.
+
+| Symptom | Cause | Fix | Script |
+|---|---|---|---|
+| ctime and a directory's mtime went back by up to 30 ms | An entry has its proposer's time, and the log orders entries by arrival | Apply never lowers them | `change_time_goes_back` |
+| An incremental `tar` never archived a saved write | Its ctime was that of the `write` call, before the backup read the old content | ctime is at least the time of the commit | `incremental_backup_skips_saved_write` |
+| `tar` reported a changed file after a `chmod` had returned | A change to the current values committed in the background | That optimization is deleted | `tar_fails_after_redundant_chmod` |
+| Another mount saw the old mode after `fchmod` and `close` | The change joined a writer's buffer, and a reader's `close` committed nothing | It does after a buffered change of attributes | `fchmod_is_invisible_after_close` |
+
+- **Open (reasoned).** A commit's time is taken when it is proposed. A backup that starts, and reads the file, within the following round trip still misses it.
+  Closing that takes a second commit after every save, which was not tried.
+- **Cost (reasoned).** A `chmod`, `chown` or `utimens` to the current values takes a commit. A client whose clock is far ahead leaves a ctime that later changes raise by only 1 ns.
