@@ -1,8 +1,8 @@
-# After a second power failure, two regions waited for the third
+# A power loss right after a start needed all three regions
 
-- **Found by** an independent test of power loss.
-- **Symptom.** All nodes stopped 0.5 s after they had started. Two regions returned, and waited for the third to confirm a disk.
-- **Cause.** The 2 s by which a witness may be behind came from a list in memory. It was empty after a start, so the tolerance was 0.
-- **Fix.** The list is stored, so the tolerance is 2 s of running time across restarts. Skipping the first 2 s of each run instead would have let many short runs add up.
-- **Test.** `regression/power/second_power_loss_needs_third_region.py`.
-- **Cost** (reasoned). One small record in a log write that takes place twice a second anyway.
+- **Found by** an independent test of power failures.
+- **Symptom.** All nodes stopped half a second after their start. Two returned, and one waited for the third to confirm its disk.
+- **Cause.** A contact is recorded with the position of 2 s earlier. After a start there was none, and the current one was taken, which no witness had stored yet.
+- **Fix.** The position at the start stands in, and no contact is recorded in the first half second.
+- **Test.** `second_power_loss_needs_third_region`. A sweep of the delay in virtual time did not reach the window, and was dropped.
+- **Cost** (reasoned). None; the tolerance of 2 s now also covers the start.

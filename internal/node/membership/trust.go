@@ -29,7 +29,7 @@ func (service *Service) TrustDisk(ctx context.Context, _ *membershippb.TrustDisk
 		for _, node := range raftgroup.GetPlacement(clusterMap, group).Nodes {
 			if slices.Contains(awaitedNodes, volume.NodeID(node)) {
 				isAffected = true
-			} else if volume.NodeID(node) == service.config.Node || isSettledVoter(reports[node], group) {
+			} else if volume.NodeID(node) == service.config.Node || canVote(reports[node], group) {
 				voterCount++
 			}
 		}
@@ -43,9 +43,10 @@ func (service *Service) TrustDisk(ctx context.Context, _ *membershippb.TrustDisk
 	return &membershippb.TrustDiskResponse{AbandonedNodeNames: clustermap.GetNodeNames(clusterMap, awaitedNodes)}, nil
 }
 
-func isSettledVoter(report *membershippb.NodeReport, group raftgroup.GroupID) bool {
+// canVote includes a replica that waits too, because it starts with this call or a further one.
+func canVote(report *membershippb.NodeReport, group raftgroup.GroupID) bool {
 	return slices.ContainsFunc(report.GetReplicas(), func(replica *membershippb.ReplicaReport) bool {
-		return replica.Group == uint32(group) && replica.IsSettledVoter
+		return replica.Group == uint32(group) && (replica.IsSettledVoter || replica.IsUnconfirmed)
 	})
 }
 

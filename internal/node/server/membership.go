@@ -58,12 +58,9 @@ func (node *Node) getMembershipReport() *membershippb.NodeReport {
 		LiveBytes:                    uint64(chunkStatus.LiveBytes),
 		FreeBytes:                    uint64(chunkStatus.FreeBytes),
 	}
-	for _, awaited := range raftStatus.AwaitedNodes {
-		report.AwaitedNodes = append(report.AwaitedNodes, uint32(awaited))
-	}
 	for _, group := range raftStatus.Groups {
 		report.Replicas = append(report.Replicas, &membershippb.ReplicaReport{
-			Group: uint32(group.ID), IsCaughtUp: group.IsCaughtUp, IsSettledVoter: group.IsSettledVoter(),
+			Group: uint32(group.ID), IsCaughtUp: group.IsCaughtUp, IsSettledVoter: group.IsSettledVoter(), IsUnconfirmed: group.IsUnconfirmed,
 		})
 	}
 	return report

@@ -121,10 +121,8 @@ type NodeReport struct {
 	// Other assigned placement groups that may lack a chunk that another region has.
 	LaggingPlacementGroupCount uint32 `protobuf:"varint,8,opt,name=lagging_placement_group_count,json=laggingPlacementGroupCount,proto3" json:"lagging_placement_group_count,omitempty"`
 	// The size of the stored chunks, and what uploads may add to it.
-	LiveBytes uint64 `protobuf:"varint,9,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
-	FreeBytes uint64 `protobuf:"varint,10,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
-	// The node's own disk waits for these nodes to confirm it.
-	AwaitedNodes  []uint32 `protobuf:"varint,11,rep,packed,name=awaited_nodes,json=awaitedNodes,proto3" json:"awaited_nodes,omitempty"`
+	LiveBytes     uint64 `protobuf:"varint,9,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
+	FreeBytes     uint64 `protobuf:"varint,10,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,21 +227,16 @@ func (x *NodeReport) GetFreeBytes() uint64 {
 	return 0
 }
 
-func (x *NodeReport) GetAwaitedNodes() []uint32 {
-	if x != nil {
-		return x.AwaitedNodes
-	}
-	return nil
-}
-
 type ReplicaReport struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Group      uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	IsCaughtUp bool                   `protobuf:"varint,2,opt,name=is_caught_up,json=isCaughtUp,proto3" json:"is_caught_up,omitempty"`
 	// The replica votes, and no other voter is being swapped.
 	IsSettledVoter bool `protobuf:"varint,3,opt,name=is_settled_voter,json=isSettledVoter,proto3" json:"is_settled_voter,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The replica is stored, and waits for another node to confirm its disk.
+	IsUnconfirmed bool `protobuf:"varint,4,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -293,6 +286,13 @@ func (x *ReplicaReport) GetIsCaughtUp() bool {
 func (x *ReplicaReport) GetIsSettledVoter() bool {
 	if x != nil {
 		return x.IsSettledVoter
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
 	}
 	return false
 }
@@ -709,7 +709,7 @@ const file_internal_pb_membershippb_membership_proto_rawDesc = "" +
 	")internal/pb/membershippb/membership.proto\x12\x0fkivo.membership\x1a'internal/pb/clusterpb/cluster_map.proto\"'\n" +
 	"\x11NodeReportRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\"\x13\n" +
-	"\x11ClusterMapRequest\"\xa9\x04\n" +
+	"\x11ClusterMapRequest\"\x84\x04\n" +
 	"\n" +
 	"NodeReport\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
@@ -726,13 +726,13 @@ const file_internal_pb_membershippb_membership_proto_rawDesc = "" +
 	"live_bytes\x18\t \x01(\x04R\tliveBytes\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\n" +
-	" \x01(\x04R\tfreeBytes\x12#\n" +
-	"\rawaited_nodes\x18\v \x03(\rR\fawaitedNodes\"q\n" +
+	" \x01(\x04R\tfreeBytes\"\x98\x01\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\fis_caught_up\x18\x02 \x01(\bR\n" +
 	"isCaughtUp\x12(\n" +
-	"\x10is_settled_voter\x18\x03 \x01(\bR\x0eisSettledVoter\">\n" +
+	"\x10is_settled_voter\x18\x03 \x01(\bR\x0eisSettledVoter\x12%\n" +
+	"\x0eis_unconfirmed\x18\x04 \x01(\bR\risUnconfirmed\">\n" +
 	"\x10BootstrapRequest\x12*\n" +
 	"\x11may_create_volume\x18\x01 \x01(\bR\x0fmayCreateVolume\"7\n" +
 	"\x0eBootstrapState\x12%\n" +

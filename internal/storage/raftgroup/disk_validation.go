@@ -278,6 +278,7 @@ func (validator *diskValidator) finishAfterWrite(needsRestart bool, encode func(
 
 func (validator *diskValidator) finish() {
 	validator.shared.disk.isValidated = true
+	validator.recentPositions = []*raftgrouppb.DiskPosition{validator.shared.disk.getPosition()}
 	for _, slot := range validator.slots {
 		slot.load()
 	}

@@ -1,10 +1,32 @@
 package raftgroup
 
-import "github.com/kivane/kivo/internal/pb/raftgrouppb"
+import (
+	"slices"
+
+	"github.com/kivane/kivo/internal/pb/raftgrouppb"
+	"github.com/kivane/kivo/internal/volume"
+)
 
 // A rollback that no witness could detect lets two replicas elect a leader that lacks entries of the third.
 // Raft never reconciles such logs. The third replica therefore discards its own, as it finds the fork.
 // It keeps its ID, because the rolled-back node rejoins just then and cannot help to replace a voter.
+
+// termJitter is the range of the random part of a skip of terms.
+const termJitter = 1 << 10
+
+// skipTermsIfUnwitnessed raises the stored term of a replica that starts without a word from another replica of its group. If the disk
+// was rolled back, the two have used the next terms already, and Raft takes entries with the same term and index for equal.
+// The wall clock makes the later history prevail, and the jitter keeps the terms apart if the clock is wrong.
+func (slot *groupSlot) skipTermsIfUnwitnessed(record *raftgrouppb.ReplicaRecord) {
+	isSilent := func(node uint32) bool {
+		return volume.NodeID(node) != slot.shared.ID && slot.peers.getPeer(volume.NodeID(node)).answer == nil
+	}
+	if slices.ContainsFunc(slot.shared.getPlacement(slot.group).Nodes, isSilent) {
+		record.Term, record.Vote = max(record.Term+1, uint64(max(slot.shared.now.UnixMilli(), 0)))+slot.shared.Random.Uint64N(termJitter), 0
+		// Votes and acknowledgements in that term wait for later writes.
+		slot.shared.submitWrite(LogWrite{encode: encodeRecord(getReplicaRecordKey(slot.group), record.CloneVT())})
+	}
+}
 
 // contradictsAppliedLog reports whether an append has, at an index that the replica has applied, a later term than any applied entry.
 func (replica *replica) contradictsAppliedLog(wire *raftgrouppb.RaftMessage) bool {

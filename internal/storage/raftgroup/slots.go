@@ -50,6 +50,11 @@ func (slot *groupSlot) startEmptyReplica(record *raftgrouppb.ReplicaRecord) {
 	slot.replica.submitWrite(encodeLogReset(slot.group, record), func() {})
 }
 
+func (slot *groupSlot) hasStoredReplica() bool {
+	record := &raftgrouppb.ReplicaRecord{}
+	return readRecord(slot.shared.Store, getReplicaRecordKey(slot.group), record) && !record.IsStale
+}
+
 // load starts the replica that the stores hold, unless it is stale.
 func (slot *groupSlot) load() {
 	record, applied := &raftgrouppb.ReplicaRecord{}, slot.shared.Store.ReadAppliedState(slot.group)
@@ -78,6 +83,7 @@ func (slot *groupSlot) load() {
 		slot.shared.Store.WriteLog(encodeLogReset(slot.group, record))
 		log.reset(applied.Index, applied.Term)
 	}
+	slot.skipTermsIfUnwitnessed(record)
 	slot.startReplica(log, record, applied)
 }
 

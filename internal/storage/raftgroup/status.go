@@ -15,8 +15,6 @@ type Status struct {
 	AwaitedNodes []volume.NodeID `json:"awaited_nodes,omitempty"`
 	// ConflictingNodes have seen state that the disk lacks, and the third region has not decided which history prevails.
 	ConflictingNodes []volume.NodeID `json:"conflicting_nodes,omitempty"`
-	// PeerGenerations holds the disk generation of each peer that is known to share this node's history.
-	PeerGenerations map[volume.NodeID]uint64 `json:"-"`
 	// WasRolledBack is set once a peer has proved to this run that the disk is an old copy.
 	WasRolledBack bool `json:"was_rolled_back"`
 	// DiskGeneration rises whenever the disk is found empty or rolled back, or an operator overrides its disk validation.
@@ -34,6 +32,8 @@ type GroupStatus struct {
 	IsVoter  bool          `json:"is_voter"`
 	Term     uint64        `json:"term"`
 	Leader   volume.NodeID `json:"leader"`
+	// IsUnconfirmed is set for a stored replica that does not run only because of Status.AwaitedNodes.
+	IsUnconfirmed bool `json:"is_unconfirmed,omitempty"`
 	// CommitIndex is the highest that the replica knows.
 	CommitIndex uint64 `json:"commit_index"`
 	// AppliedIndex is 0 while the replica waits for its first snapshot.
@@ -77,16 +77,11 @@ func (node *Node) publishStatus() {
 	status := &Status{
 		IsDiskValidated: shared.disk.isValidated, AwaitedNodes: node.validator.awaitedNodes, WasRolledBack: node.validator.wasRolledBack,
 		DiskGeneration: shared.disk.record.Generation, MapVersion: shared.clusterMap.Version,
-		ConflictingNodes: node.validator.conflictingNodes, PeerGenerations: make(map[volume.NodeID]uint64),
-	}
-	for _, peer := range node.peers.getOtherNodes() {
-		if peer.isTrusted() && peer.heartbeat != nil {
-			status.PeerGenerations[peer.id] = peer.getHighestPosition().GetGeneration()
-		}
+		ConflictingNodes: node.validator.conflictingNodes,
 	}
 	for _, slot := range node.slots {
 		group := GroupStatus{ID: slot.group, IsMember: clustermap.IsMember(shared.getPlacement(slot.group), shared.ID)}
-		group.Failure = slot.failure
+		group.Failure, group.IsUnconfirmed = slot.failure, len(status.AwaitedNodes) > 0 && slot.hasStoredReplica()
 		if slot.replica != nil {
 			slot.replica.fillStatus(&group, previous.GetGroup(slot.group))
 		}

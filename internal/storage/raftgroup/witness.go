@@ -62,6 +62,10 @@ func (validator *diskValidator) recordContacts() {
 	}
 	recent := &raftgrouppb.RecentPositions{Positions: slices.Clone(validator.recentPositions)}
 	validator.shared.submitWrite(LogWrite{isBookkeeping: true, encode: encodeRecord([]byte{recentPositionsTag}, recent)})
+	// After a start, the first of them needs one more round to reach the disks of the witnesses.
+	if len(validator.recentPositions) <= 2 {
+		return
+	}
 	for _, peer := range validator.peers.getOtherNodes() {
 		if peer.hadContact {
 			peer.hadContact, peer.witness.ContactPosition = false, validator.recentPositions[0]
@@ -143,9 +147,7 @@ func (validator *diskValidator) checkOverride(awaitedNodes []volume.NodeID) erro
 		return fmt.Errorf("the node waits for nodes %v, not for %v", validator.awaitedNodes, awaitedNodes)
 	}
 	for _, slot := range validator.slots {
-		record := &raftgrouppb.ReplicaRecord{}
-		hasReplica := readRecord(validator.shared.Store, getReplicaRecordKey(slot.group), record) && !record.IsStale
-		if !hasReplica && clustermap.IsAssigned(validator.shared.getPlacement(slot.group), validator.shared.ID) {
+		if !slot.hasStoredReplica() && clustermap.IsAssigned(validator.shared.getPlacement(slot.group), validator.shared.ID) {
 			return fmt.Errorf("the node has no replica of %s, which would never have a quorum again", slot.group)
 		}
 	}

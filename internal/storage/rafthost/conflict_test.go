@@ -17,7 +17,10 @@ func restoreTwoRegions(cluster *testCluster) {
 	cluster.write(east, 0, 5, 100)
 	cluster.losePower(0, east, west, europe)
 	eastDisk, westDisk := cluster.copyDisk(east, 100), cluster.copyDisk(west, 100)
-	restoredIndex := cluster.history.getLastIndex(0)
+	restoredIndexes := make(map[raftgroup.GroupID]uint64)
+	for _, group := range raftgroup.GetGroupIDs(cluster.initialMap) {
+		restoredIndexes[group] = cluster.history.getLastIndex(group)
+	}
 	cluster.startAll()
 	cluster.write(east, 0, 50, 100)
 	time.Sleep(2 * time.Second)
@@ -25,16 +28,16 @@ func restoreTwoRegions(cluster *testCluster) {
 	time.Sleep(time.Second) // No envelope is still in flight.
 	cluster.replaceDisk(east, eastDisk)
 	cluster.replaceDisk(west, westDisk)
-	cluster.history.discardEntries(0, restoredIndex)
+	cluster.history.discardEntries(restoredIndexes)
 }
 
-// discardEntries forgets the entries of group after lastIndex. The node that kept them replays them until it is rebuilt.
-func (history *history) discardEntries(group raftgroup.GroupID, lastIndex uint64) {
+// discardEntries forgets the entries after lastIndexes. The node that kept them replays them until it is rebuilt.
+func (history *history) discardEntries(lastIndexes map[raftgroup.GroupID]uint64) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
-	history.discardedChains, history.lastIndexes[group] = make(map[uint64]bool), lastIndex
+	history.discardedChains, history.lastIndexes = make(map[uint64]bool), lastIndexes
 	for position, chain := range history.chains {
-		if position.group == group && position.index > lastIndex {
+		if position.index > lastIndexes[position.group] {
 			history.discardedChains[chain] = true
 			delete(history.chains, position)
 			delete(history.acknowledged, position)
@@ -89,6 +92,31 @@ func TestEmptyDiskIsNoWitness(t *testing.T) {
 		cluster.history.forgetEntries()
 		require.NoError(t, cluster.getHost(east).TrustDisk(t.Context(), []volume.NodeID{west}))
 		cluster.write(europe, 0, 5, 100)
+		cluster.verifyReplicas()
+	})
+}
+
+// East's copy is from the moment at which all nodes lost power, so no witness can expose it.
+func TestHistoriesOfAnUndetectedRollbackShareNoTerm(t *testing.T) {
+	runCluster(t, clusterOptions{shardCount: 1}, func(t *testing.T, cluster *testCluster) {
+		cluster.losePower(0, east, west, europe)
+		disk := cluster.copyDisk(east, 100)
+		cluster.start(east)
+		cluster.start(west)
+		cluster.write(east, 0, 5, 100)
+		time.Sleep(10 * time.Second)
+		discardedTerm := cluster.getStatus(west, 0).Term
+		cluster.isolate(west)
+		cluster.replaceDisk(east, disk)
+		time.Sleep(time.Second) // No envelope is still in flight.
+		cluster.history.forgetEntries()
+
+		cluster.start(east)
+		cluster.start(europe)
+		cluster.write(east, 0, 50, 100)
+		time.Sleep(10 * time.Second)
+		require.Greater(t, cluster.getStatus(europe, 0).Term, discardedTerm)
+		cluster.heal()
 		cluster.verifyReplicas()
 	})
 }
