@@ -15,6 +15,10 @@ import (
 // A failed move costs the caller the kernel's one retry.
 func (handler *handler) chooseDirectoryNode(entry *client.Entry, name client.Name, threadID uint32) (client.Inode, error) {
 	tree, directory := handler.tree, entry.Inode
+	if uint64(directory) == handler.cache.root.Load() {
+		// Another mount has moved the root below one of its former descendants, and fuse_lookup refuses the root's node.
+		return handler.aliases.addAlias(alias{inode: directory, name: name, fileType: syscall.S_IFDIR})
+	}
 	if tree.mayBeElsewhere(directory, name) && handler.cache.isInKernel(directory) {
 		tree.addUncertainPosition(directory)
 	}
@@ -27,18 +31,16 @@ func (handler *handler) chooseDirectoryNode(entry *client.Entry, name client.Nam
 	if handler.isRevalidation(name) {
 		// A revalidation moves nothing. If the entry has another node, a second lookup follows.
 		tree.countRevalidation(directory)
-		tree.confirmMove(directory, name)
+		handler.confirmMove(directory, name)
 		return directory, nil
 	}
-	if mayMove && handler.cache.names.canExpireEntries() {
-		tree.waitForRenames(directoryLockTimeout)
-		if tree.beginMove(directory, name, client.Inode(handler.cache.root.Load()), call.mayBeRename()) {
-			if call.mayBeRename() {
-				handler.cache.names.noteSpentRetry(threadID)
-			}
-			go handler.watchMove(directory, name)
-			return directory, nil
+	request := moveRequest{directory: directory, root: client.Inode(handler.cache.root.Load()), name: name, threadID: threadID, mayBeRename: call.mayBeRename()}
+	if mayMove && handler.cache.names.canExpireEntries() && tree.beginMove(request) {
+		if request.mayBeRename {
+			handler.cache.names.noteSpentRetry(threadID)
 		}
+		go handler.watchMove(directory, name)
+		return directory, nil
 	}
 	tree.cancelMove(directory)
 	if handler.placeDirectory(directory, name) {
@@ -68,9 +70,16 @@ func (fileSystem *fileSystem) watchMove(directory client.Inode, name client.Name
 	for delay := time.Millisecond; delay < directoryLockTimeout; delay *= 4 {
 		time.Sleep(delay)
 		if fileSystem.probeEntry(name) {
-			fileSystem.tree.confirmMove(directory, name)
+			fileSystem.confirmMove(directory, name)
 			return
 		}
+	}
+}
+
+// confirmMove is called when the kernel has an entry for name. After a failed move, that can be from a later lookup with another result.
+func (fileSystem *fileSystem) confirmMove(directory client.Inode, name client.Name) {
+	if fileSystem.names.getInode(name) == directory {
+		fileSystem.tree.confirmMove(directory, name)
 	}
 }
 

@@ -36,6 +36,7 @@ func TestNodeIdentity(t *testing.T) {
 				cluster.runInDirectory(t, "replaced_live_directory", testReplacedLiveDirectory)
 			})
 		}
+		t.Run("root_below_its_child", func(t *testing.T) { testRootBelowItsChild(t, cluster) })
 		cluster.runInDirectory(t, "locked_directory_beside_renames", testLockedDirectoryBesideRenames)
 	})
 }
@@ -112,10 +113,11 @@ func testRenamedInBusyDirectory(t *testing.T, cluster *testCluster) {
 }
 
 func testMovedLockedDirectory(t *testing.T, cluster *testCluster) {
-	require.NoError(t, errors.Join(os.MkdirAll(cluster.east+"/old/job", 0o755), os.Mkdir(cluster.east+"/new", 0o755)))
+	require.NoError(t, errors.Join(os.MkdirAll(cluster.east+"/old/job", 0o755), os.Mkdir(cluster.east+"/old/new", 0o755)))
+	openFile(t, cluster.west+"/old/new", os.O_RDONLY)
 	holder := openFile(t, cluster.west+"/old/job", os.O_RDONLY)
 	require.NoError(t, unix.Flock(int(holder.Fd()), unix.LOCK_EX))
-	require.NoError(t, unix.Rename(cluster.east+"/old/job", cluster.east+"/new/job"))
+	require.NoError(t, errors.Join(unix.Rename(cluster.east+"/old/new", cluster.east+"/new"), unix.Rename(cluster.east+"/old/job", cluster.east+"/new/job")))
 	second := openFile(t, cluster.west+"/new/job", os.O_RDONLY)
 	require.ErrorIs(t, unix.Flock(int(second.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK)
 	path, err := os.Readlink(fmt.Sprint("/proc/self/fd/", holder.Fd()))
@@ -176,4 +178,16 @@ func testLockedDirectoryBesideRenames(t *testing.T, cluster *testCluster) {
 		require.Error(t, err)
 		return errors.Is(err, unix.EWOULDBLOCK)
 	})
+}
+
+func testRootBelowItsChild(t *testing.T, cluster *testCluster) {
+	require.NoError(t, os.MkdirAll(cluster.east+"/root/child", 0o755))
+	writeFile(t, cluster.east+"/root/file", nil)
+	mountPoint, _ := cluster.addMount(t, "--subdir", "/root")
+	child := openFile(t, mountPoint+"/child", os.O_RDONLY)
+	require.NoError(t, unix.Rename(cluster.east+"/root/child", cluster.east+"/child"))
+	require.NoError(t, unix.Rename(cluster.east+"/root", cluster.east+"/child/root"))
+	require.True(t, isPresent(mountPoint+"/file"))
+	require.NoError(t, unix.Unlinkat(int(child.Fd()), "root/file", 0))
+	require.False(t, isPresent(mountPoint+"/file"))
 }

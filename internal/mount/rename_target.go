@@ -19,7 +19,7 @@ func (handler *handler) guardRenameTarget(name client.Name, entry *client.Entry,
 		sources = slices.DeleteFunc(sources, func(source client.Name) bool { return source.Directory != name.Directory })
 		hasUnknown = hasUnknown && !handler.tree.isOnlyName(inode, name)
 	}
-	if len(sources) == 0 && !hasUnknown || isSupervisorThread(threadID) {
+	if len(sources) == 0 && !hasUnknown || handler.reply.opcode != opcodeLookup || isSupervisorThread(threadID) {
 		return inode, nil
 	}
 	call := readSystemCall(threadID)

@@ -28,6 +28,8 @@ type directoryTree struct {
 	byName map[client.Name][]client.Inode
 	// mutationCounts counts the requests in progress that hold the lock of each directory.
 	mutationCounts map[client.Inode]int
+	// attemptTimes holds, by thread, the start of a move that is not known to have succeeded. All threads outside the PID namespace are 0.
+	attemptTimes map[uint32]time.Time
 	// The other fields only predict whether a move succeeds.
 
 	// renameCount counts the requests in progress that hold the kernel's rename lock.
@@ -45,12 +47,14 @@ type position struct {
 	isUncertain bool
 	// isMoving is set while the result of the kernel's move of the node to name is unknown.
 	isMoving bool
+	// moverID is the thread of that move.
+	moverID uint32
 	// forgotten is closed when the position is removed.
 	forgotten chan struct{}
 }
 
 func newDirectoryTree(shared *supervisor.HandleTable) *directoryTree {
-	tree := &directoryTree{shared: shared, byName: make(map[client.Name][]client.Inode), mutationCounts: make(map[client.Inode]int)}
+	tree := &directoryTree{shared: shared, byName: make(map[client.Name][]client.Inode), mutationCounts: make(map[client.Inode]int), attemptTimes: make(map[uint32]time.Time)}
 	onRemove := func(directory client.Inode, removed *position) {
 		tree.setNameLocked(directory, removed, client.Name{})
 		close(removed.forgotten)
@@ -177,99 +181,6 @@ func (tree *directoryTree) getAncestryLocked(directory, root client.Inode) (ance
 		ancestry, directory = append(ancestry, known.name), known.name.Directory
 	}
 	return ancestry, true
-}
-
-// beginMutation counts a request that holds the locks of two directories, which may be equal. end must precede its reply.
-func (tree *directoryTree) beginMutation(first, second client.Inode) (end func()) {
-	addCount := func(delta int) {
-		tree.mu.Lock()
-		defer tree.mu.Unlock()
-		for _, directory := range [...]client.Inode{first, second} {
-			if tree.mutationCounts[directory] += delta; tree.mutationCounts[directory] == 0 {
-				delete(tree.mutationCounts, directory)
-			}
-		}
-		if first != second {
-			tree.renameCount, tree.renameTime = tree.renameCount+delta, time.Now()
-		}
-	}
-	addCount(1)
-	return func() { addCount(-1) }
-}
-
-// isMutating reports whether a request other than a lookup holds the lock of directory.
-func (tree *directoryTree) isMutating(directory client.Inode) bool {
-	tree.mu.Lock()
-	defer tree.mu.Unlock()
-	return tree.mutationCounts[directory] > 0
-}
-
-func (tree *directoryTree) noteRefusedRename() {
-	tree.mu.Lock()
-	defer tree.mu.Unlock()
-	tree.renameTime = time.Now()
-}
-
-// waitForRenames returns when no request holds the kernel's rename lock, or after timeout.
-func (tree *directoryTree) waitForRenames(timeout time.Duration) {
-	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-		tree.mu.Lock()
-		isUseless := tree.renameCount == 0 || time.Since(tree.failureTime) < mutationQuietTime
-		tree.mu.Unlock()
-		if isUseless {
-			return
-		}
-	}
-}
-
-// beginMove counts a reply that makes the kernel move directory to name. It reports false if a move has failed recently, a lock
-// that the move needs is busy, the kernel could see a loop, or the caller may be a rename that the kernel is already repeating.
-func (tree *directoryTree) beginMove(directory client.Inode, name client.Name, root client.Inode, mayBeRename bool) bool {
-	tree.mu.Lock()
-	defer tree.mu.Unlock()
-	known, isKnown := tree.positions.Get(directory)
-	if !isKnown || known.isMoving || tree.renameCount > 0 || tree.mutationCounts[known.name.Directory] > 0 {
-		return false
-	}
-	if time.Since(tree.failureTime) < mutationQuietTime || mayBeRename && time.Since(tree.renameTime) < mutationQuietTime {
-		return false
-	}
-	ancestry, isKnown := tree.getAncestryLocked(name.Directory, root)
-	if !isKnown || slices.ContainsFunc(append(ancestry, name), func(ancestor client.Name) bool { return ancestor.Directory == directory }) {
-		return false
-	}
-	tree.setNameLocked(directory, known, name)
-	known.isMoving, known.isUncertain = true, true
-	known.lookupCount++
-	return true
-}
-
-// countRevalidation counts a reply that references directory and moves nothing.
-func (tree *directoryTree) countRevalidation(directory client.Inode) {
-	tree.mu.Lock()
-	defer tree.mu.Unlock()
-	if known, isKnown := tree.positions.Get(directory); isKnown {
-		known.lookupCount++
-	}
-}
-
-// confirmMove is called when the kernel has an entry for name.
-func (tree *directoryTree) confirmMove(directory client.Inode, name client.Name) {
-	tree.mu.Lock()
-	defer tree.mu.Unlock()
-	if known, isKnown := tree.positions.Get(directory); isKnown && known.isMoving && known.name == name {
-		known.isMoving, known.isUncertain = false, false
-		tree.shared.SetParentHint(uint64(directory), uint64(name.Directory))
-	}
-}
-
-// cancelMove treats an unconfirmed move of directory as failed. Its caller has no retry left for another one.
-func (tree *directoryTree) cancelMove(directory client.Inode) {
-	tree.mu.Lock()
-	defer tree.mu.Unlock()
-	if known, isKnown := tree.positions.Peek(directory); isKnown && known.isMoving {
-		known.isMoving, tree.failureTime = false, time.Now()
-	}
 }
 
 // hashName is nonzero, and equal in all daemons.
