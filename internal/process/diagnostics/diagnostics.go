@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"net/netip"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -51,11 +52,22 @@ func NewHandler(gatherer prometheus.Gatherer, checkReady func(context.Context) e
 		}
 		fmt.Fprintln(response, "ok")
 	})
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	mux.Handle("/debug/pprof/", requireLoopback(pprof.Index))
+	mux.Handle("/debug/pprof/profile", requireLoopback(pprof.Profile))
+	mux.Handle("/debug/pprof/symbol", requireLoopback(pprof.Symbol))
+	mux.Handle("/debug/pprof/trace", requireLoopback(pprof.Trace))
 	return mux
+}
+
+// requireLoopback refuses other hosts, because a profile shows the internals of the process and slows it down.
+func requireLoopback(handle http.HandlerFunc) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		if peer, err := netip.ParseAddrPort(request.RemoteAddr); err != nil || !peer.Addr().IsLoopback() {
+			http.Error(response, "profiles are served only to loopback addresses", http.StatusForbidden)
+			return
+		}
+		handle(response, request)
+	}
 }
 
 // Serve serves NewHandler on address in the background, until stop is called. An empty address serves nothing.
