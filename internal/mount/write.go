@@ -21,10 +21,11 @@ func (handler *handler) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byt
 	if err == nil && input.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		err = handler.clearPrivileges(file.inode)
 	}
-	if err == nil && !file.hasClearedCapabilities.Load() {
+	// As on a local disk, a store keeps the capabilities. Their removal would also queue behind the recall that waits for the write-back.
+	isWriteBack := input.WriteFlags&fuse.WRITE_CACHE != 0
+	if err == nil && !isWriteBack && !file.hasClearedCapabilities.Load() {
 		err = handler.clearCapabilities(file)
 	}
-	isWriteBack := input.WriteFlags&fuse.WRITE_CACHE != 0
 	switch {
 	case err != nil || len(data) == 0:
 	case isWriteBack:
