@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/client/metareader"
+	"github.com/kivane/kivo/internal/client/txn"
 	"github.com/kivane/kivo/internal/client/writebuffer"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/posix"
@@ -40,7 +41,7 @@ func (inodes *InodeClient) createFile(ctx context.Context, directory Inode, name
 	inodes.cache.RecordChange(key.Inode)
 	create := &metapb.Create{
 		Directory: uint64(directory), Name: []byte(name), IsExclusive: flags&syscall.O_EXCL != 0,
-		Mode: initial.Mode & permissionBits, Uid: initial.UID, Gid: initial.GID,
+		Mode: initial.Mode & permissionBits, Uid: initial.UID, Gid: initial.GID, Caller: txn.GetCaller(ctx),
 	}
 	createTime := time.Now()
 	descriptor, err := inodes.writes.Create(ctx, create, createTime)

@@ -28,6 +28,7 @@ func (cache *attributeCache) grantAttributes(reply *reply, inode client.Inode, a
 	}
 	node.mode, node.parent = attributes.Mode, attributes.Parent
 	node.noteContent(attributes, now)
+	isRemoving := node.links.noteReply(reply, attributes, now)
 	// The kernel stores these replies even after a notification. A truncation's also starts the timeout before it sets the size.
 	isForced := reply.opcode == opcodeSetAttr || reply.opcode == opcodeLink || reply.opcode == opcodeCreate
 	if reply.opcode == opcodeSetAttr || reply.opcode == opcodeLink {
@@ -35,7 +36,7 @@ func (cache *attributeCache) grantAttributes(reply *reply, inode client.Inode, a
 	} else {
 		node.size.noteSize(attributes.Size)
 	}
-	if isUnchanged && !state.isPending && !isForced && isLeasedAs(inode, attributes) {
+	if isUnchanged && !state.isPending && !isForced && !isRemoving && isLeasedAs(inode, attributes) {
 		timeout = cache.grantTimeoutLocked(reply, getInodeKey(inode), attributes.ValidUntil, now)
 	}
 	if timeout > 0 {

@@ -85,6 +85,7 @@ func (handler *handler) fillCurrentAttributes(inode client.Inode, input *fuse.Ge
 			reloadCount++
 			continue
 		}
+		handler.prepareLinkCount(inode, input, &attributes)
 		// The notification can make the kernel discard this reply, which reloadPermissions must know.
 		handler.finishRecall(inode)
 		if handler.fillAttributes(inode, &attributes, out) {
@@ -150,7 +151,7 @@ func (handler *handler) changeAttributes(inode client.Inode, input *fuse.SetAttr
 	}
 	// The request names no descriptor, except for a truncation.
 	change.IsBufferable = input.Valid&fuse.FATTR_FH != 0 || handler.cache.pages.hasUnsavedWrites(inode) && readSystemCall(input.Pid).isDescriptorChange()
-	return handler.inodes.SetAttributes(handler.getChangeContext(&input.InHeader, inode), handler.aliases.getInode(inode), change)
+	return handler.inodes.SetAttributes(handler.getChangeContext(input, inode), handler.aliases.getInode(inode), change)
 }
 
 func decodeAttributeChange(input *fuse.SetAttrIn) client.AttributeChange {

@@ -70,7 +70,7 @@ func newKernelCache(kernel kernelNotifier, table *supervisor.HandleTable, metric
 }
 
 func (cache *kernelCache) beginReply(reply *reply, opcode uint32, startTime time.Time) {
-	reply.opcode, reply.startTime = opcode, startTime
+	reply.opcode, reply.startTime, reply.isForStat = opcode, startTime, false
 	reply.startSequence, reply.fetchTime = cache.recalls.sequence.Load(), startTime
 }
 

@@ -16,33 +16,59 @@ const overridingCapabilities = 1<<unix.CAP_CHOWN | 1<<unix.CAP_DAC_OVERRIDE | 1<
 // withCaller returns the context of a mutation of the request's node or of names. The kernel has checked the
 // permissions on the inodes that it looked up; the shards repeat that on those that the mutation meets.
 func (handler *handler) withCaller(header *fuse.InHeader, names ...client.Name) context.Context {
-	if caller, isRestricted := handler.getCaller(header, names...); isRestricted {
-		return client.WithCaller(handler.ctx, caller)
+	caller, class := handler.readCaller(header, names)
+	switch class {
+	case callerUnrestricted:
+		return handler.ctx
+	case callerHidden:
+		inferPrivileges(&caller, handler.listPassedChecks(header, names))
+	case callerRestricted:
 	}
-	return handler.ctx
+	return client.WithCaller(handler.ctx, caller)
 }
 
-// getCaller reports false for a caller that no permission restricts.
-func (handler *handler) getCaller(header *fuse.InHeader, names ...client.Name) (_ client.Caller, isRestricted bool) {
+// getCaller reports false for a caller that no permission restricts. One that /proc hides has only its user and primary group.
+func (handler *handler) getCaller(header *fuse.InHeader) (_ client.Caller, isRestricted bool) {
+	caller, class := handler.readCaller(header, nil)
+	return caller, class != callerUnrestricted
+}
+
+type callerClass int
+
+const (
+	callerRestricted callerClass = iota
+	callerUnrestricted
+	// callerHidden has unknown groups and capabilities, even if it is user 0.
+	callerHidden
+)
+
+func (handler *handler) readCaller(header *fuse.InHeader, names []client.Name) (client.Caller, callerClass) {
 	status := readThreadStatus(header.Pid)
-	capabilities, err := status.getCapabilities()
-	isUnknown, isCapable := err != nil, capabilities&overridingCapabilities != 0
-	if isUnknown && header.Uid == 0 || isCapable && hasOwnIDMaps(header.Pid) {
-		return client.Caller{}, false
-	}
 	caller := client.Caller{UID: header.Uid, Groups: append(handler.getVolumeGroups(header.Pid, status), header.Gid)}
-	if !isUnknown && !isCapable {
-		return caller, true
+	capabilities, err := status.getCapabilities()
+	switch {
+	case err != nil:
+		return caller, callerHidden
+	case capabilities&overridingCapabilities == 0:
+		return caller, callerRestricted
+	case hasOwnIDMaps(header.Pid):
+		return client.Caller{}, callerUnrestricted
 	}
-	// If the groups and capabilities are unknown, the kernel's decision is final for the inodes that it has seen.
-	caller.ApprovedInodes = []client.Inode{handler.getInode(header.NodeId)}
+	seen := []client.Inode{handler.getInode(header.NodeId)}
 	for _, name := range names {
-		caller.ApprovedInodes = append(caller.ApprovedInodes, handler.aliases.getInode(name.Directory), handler.getResolvedInode(name))
+		seen = append(seen, handler.aliases.getInode(name.Directory), handler.getResolvedInode(name))
 	}
-	if isCapable {
-		caller.ApprovedInodes = handler.selectMappedInodes(header.Pid, caller.ApprovedInodes)
+	caller.ApprovedInodes = handler.selectMappedInodes(header.Pid, seen)
+	return caller, callerRestricted
+}
+
+// isUnrestrictedRoot reports whether a thread of user uid is known to pass every permission check.
+func isUnrestrictedRoot(uid, threadID uint32) bool {
+	if uid != 0 {
+		return false
 	}
-	return caller, true
+	capabilities, _ := readThreadStatus(threadID).getCapabilities()
+	return capabilities&overridingCapabilities == overridingCapabilities && hasOwnIDMaps(threadID)
 }
 
 // selectMappedInodes keeps the inodes whose current owner and group are mapped in the user namespace of threadID.

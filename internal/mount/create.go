@@ -29,7 +29,7 @@ func (handler *handler) createFile(input *fuse.CreateIn, name string, out *fuse.
 	var handle *client.Handle
 	var entry client.Entry
 	status := handler.createEntry(&input.InHeader, name, &out.EntryOut, func(directory client.Inode) (_ client.Entry, err error) {
-		handle, entry, err = handler.inodes.Create(handler.ctx, directory, name, flags, getNewInode(&input.InHeader, input.Mode))
+		handle, entry, err = handler.inodes.Create(handler.withCaller(&input.InHeader), directory, name, flags, getNewInode(&input.InHeader, input.Mode))
 		return entry, err
 	})
 	if !status.Ok() {

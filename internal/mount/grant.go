@@ -36,6 +36,8 @@ type reply struct {
 	startSequence uint64
 	// fetchTime is when the daemon began to read the attributes of the reply.
 	fetchTime time.Time
+	// isForStat is set if a program may receive the attributes of the reply although the kernel has not stored them.
+	isForStat bool
 	// firstGrantTime is zero if the reply grants nothing.
 	firstGrantTime time.Time
 	// leaseEnd is the end of the shortest lease behind the grants.

@@ -150,7 +150,9 @@ func (handler *handler) Link(_ <-chan struct{}, input *fuse.LinkIn, name string,
 
 func (handler *handler) Unlink(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	return handler.changeEntry(header, name, func(directory client.Inode) error {
-		return handler.inodes.Unlink(handler.withCaller(header, handler.getName(header.NodeId, name)), directory, name)
+		key := handler.getName(header.NodeId, name)
+		defer handler.beginLinkRemoval(key)()
+		return handler.inodes.Unlink(handler.withCaller(header, key), directory, name)
 	})
 }
 

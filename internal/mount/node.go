@@ -27,6 +27,7 @@ type node struct {
 	// isForgotten is set if the last news of the inode was a FORGET.
 	isForgotten bool
 	permissions permissionState
+	links       linkState
 	// reloads is read-locked by each reload of the permissions. It is never taken under the cache's mutex.
 	reloads sync.RWMutex
 	// sizeCheck serializes refreshBeforeFill. It is never taken under the cache's mutex.
@@ -58,7 +59,7 @@ func (node *node) noteContent(attributes *client.Attributes, now time.Time) {
 func (node *node) isInUse(now time.Time) bool {
 	pages := &node.pages
 	return len(node.names) > 0 || len(pages.files) > 0 || pages.mapping.isLeasing || pages.dropped != nil ||
-		node.size.loweringCount > 0 || node.truncation.isInProgress() || node.attributes.isRetained(now)
+		node.links.isRemoving(now) || node.size.loweringCount > 0 || node.truncation.isInProgress() || node.attributes.isRetained(now)
 }
 
 // addName makes a recall of the inode revoke name too. It reports false if that would be unreliable for the request of reply.

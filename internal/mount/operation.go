@@ -10,6 +10,8 @@ const (
 	opcodeRead        = 15
 	opcodeWrite       = 16
 	opcodeRelease     = 18
+	opcodeSetXattr    = 21
+	opcodeRemoveXattr = 24
 	opcodeInit        = 26
 	opcodeCreate      = 35
 	opcodeInterrupt   = 36
@@ -65,10 +67,10 @@ var operations = [...]operation{
 	17:                {"statfs", classQuery},
 	opcodeRelease:     {"release", classRelease},
 	20:                {"fsync", classMutation},
-	21:                {"setxattr", classMutation},
+	opcodeSetXattr:    {"setxattr", classMutation},
 	22:                {"getxattr", classQuery},
 	23:                {"listxattr", classQuery},
-	24:                {"removexattr", classMutation},
+	opcodeRemoveXattr: {"removexattr", classMutation},
 	25:                {"flush", classMutation},
 	opcodeInit:        {"init", classLocal},
 	27:                {"opendir", classQuery},

@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"slices"
+	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -20,7 +21,7 @@ var refreshingCalls = []int{unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_NEWFSTAT
 
 // mayCheckCachedOwner reports whether the attributes in the reply to a LOOKUP may decide its caller's permission.
 func mayCheckCachedOwner(header *fuse.InHeader) bool {
-	if header.Uid == 0 {
+	if isUnrestrictedRoot(header.Uid, header.Pid) {
 		return false
 	}
 	call := readSystemCall(header.Pid)
@@ -35,15 +36,14 @@ func (handler *handler) reloadOwner(header *fuse.InHeader, identity client.Inode
 	}
 }
 
-// getChangeContext is withCaller for a SETATTR. A caller whose capabilities are unknown
-// has passed the kernel's check as the owner if that is who the kernel takes it for.
-func (handler *handler) getChangeContext(header *fuse.InHeader, identity client.Inode) context.Context {
-	caller, isRestricted := handler.getCaller(header)
-	if !isRestricted {
-		return handler.ctx
+// getChangeContext is withCaller for a SETATTR.
+func (handler *handler) getChangeContext(input *fuse.SetAttrIn, identity client.Inode) context.Context {
+	header := input.InHeader
+	// setattr_prepare removes the set-group-ID bit from the request of a caller outside the inode's group.
+	if mode, hasMode := input.GetMode(); hasMode && mode&syscall.S_ISGID != 0 && readThreadStatus(header.Pid) == "" {
+		if checked, _ := handler.cache.attributes.getPermissions(identity); checked != (permissions{}) {
+			header.Gid = checked.gid
+		}
 	}
-	if latest, _ := handler.cache.attributes.getPermissions(identity); latest.uid == header.Uid {
-		caller.ApprovedInodes = nil
-	}
-	return client.WithCaller(handler.ctx, caller)
+	return handler.withCaller(&header)
 }

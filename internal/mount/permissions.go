@@ -106,10 +106,9 @@ func (cache *attributeCache) reloadPermissions(reply *reply, inode client.Inode,
 	cache.mu.Lock()
 	node := cache.nodes.useNode(inode, time.Now())
 	state := &node.permissions
-	// No permission restricts root.
-	isNeeded, changeTime := state.isOwnerPending || uid != 0 && state.mayDiscard(reply), state.changeTime
+	isOwnerPending, mayDiscard, changeTime := state.isOwnerPending, state.mayDiscard(reply), state.changeTime
 	cache.mu.Unlock()
-	if !isNeeded || cache.mayBeSupervisor(uid, reply.threadID) {
+	if !isOwnerPending && (!mayDiscard || isUnrestrictedRoot(uid, reply.threadID)) || cache.mayBeSupervisor(uid, reply.threadID) {
 		return nil
 	}
 	node.reloads.RLock()
@@ -147,8 +146,8 @@ func (handler *handler) checkOpen(input *fuse.OpenIn, inode client.Inode) error 
 	if !isPending {
 		return nil
 	}
-	caller, isRestricted := handler.getCaller(&input.InHeader)
-	if !isRestricted || len(caller.ApprovedInodes) > 0 {
+	caller, class := handler.readCaller(&input.InHeader, nil)
+	if class != callerRestricted || len(caller.ApprovedInodes) > 0 {
 		return nil
 	}
 	access := posix.GetOpenAccess(int(input.Flags))
@@ -169,5 +168,5 @@ func (cache *attributeCache) getPermissions(inode client.Inode) (latest permissi
 	if node := cache.nodes.active[inode]; node != nil {
 		return node.permissions.latest, node.permissions.isPending
 	}
-	return permissions{}, false
+	return cache.nodes.retired[inode].permissions, false
 }

@@ -37,7 +37,7 @@ func newGroupsCache() *lru.Cache[fuse.Caller, threadGroups] {
 func (handler *handler) readRetainingGroups() *client.GroupSet {
 	header := handler.prefix.Header
 	status := readThreadStatus(header.Pid)
-	if canKeepPrivileges(&header, status) {
+	if hasCallerCapability(&header, status, unix.CAP_FSETID) {
 		return nil
 	}
 	if header.Gid == unknownID {
@@ -48,14 +48,15 @@ func (handler *handler) readRetainingGroups() *client.GroupSet {
 
 // keepsPrivileges reports whether the caller has CAP_FSETID, for requests in which the kernel does not say.
 func (handler *handler) keepsPrivileges() bool {
-	return canKeepPrivileges(&handler.prefix.Header, readThreadStatus(handler.prefix.Header.Pid))
+	return hasCallerCapability(&handler.prefix.Header, readThreadStatus(handler.prefix.Header.Pid), unix.CAP_FSETID)
 }
 
-func canKeepPrivileges(header *fuse.InHeader, status threadStatus) bool {
+// hasCallerCapability takes a caller that /proc hides for capable if it is user 0. No later check could correct a denial.
+func hasCallerCapability(header *fuse.InHeader, status threadStatus, capability uint) bool {
 	if status == "" {
 		return header.Uid == 0
 	}
-	return status.hasCapability(header.Pid, unix.CAP_FSETID)
+	return status.hasCapability(header.Pid, capability)
 }
 
 func (handler *handler) getRetainingGroups(maxAge time.Duration) *client.GroupSet {

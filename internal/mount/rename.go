@@ -47,6 +47,7 @@ func (handler *handler) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName,
 	}
 	var err error
 	if flags == 0 {
+		defer handler.beginLinkRemoval(target)()
 		err = handler.removeTarget(ctx, target, rename)
 	} else {
 		err = rename(ctx)

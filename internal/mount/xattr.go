@@ -122,11 +122,15 @@ func (handler *handler) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, buff
 	}
 	var list []byte
 	for _, name := range names {
-		if header.Uid == 0 || !strings.HasPrefix(name, trustedPrefix) {
+		if !strings.HasPrefix(name, trustedPrefix) || mayListTrustedXattrs(header) {
 			list = append(append(list, name...), 0)
 		}
 	}
 	return copyXattrValue(buffer, list)
+}
+
+func mayListTrustedXattrs(header *fuse.InHeader) bool {
+	return hasCallerCapability(header, readThreadStatus(header.Pid), unix.CAP_SYS_ADMIN)
 }
 
 // copyXattrValue returns the size of value even if buffer is too small, which go-fuse turns into the answer to a size query.

@@ -1144,7 +1144,9 @@ type Create struct {
 	Access uint32 `protobuf:"varint,8,opt,name=access,proto3" json:"access,omitempty"`
 	// The name was absent when the create's write lease was granted. If a rename
 	// has taken it since, a create that is not exclusive makes a file without a link.
-	IsNameAbsent  bool `protobuf:"varint,9,opt,name=is_name_absent,json=isNameAbsent,proto3" json:"is_name_absent,omitempty"`
+	IsNameAbsent bool `protobuf:"varint,9,opt,name=is_name_absent,json=isNameAbsent,proto3" json:"is_name_absent,omitempty"`
+	// If set, the directory must let this user add a name.
+	Caller        *Caller `protobuf:"bytes,10,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1240,6 +1242,13 @@ func (x *Create) GetIsNameAbsent() bool {
 		return x.IsNameAbsent
 	}
 	return false
+}
+
+func (x *Create) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
 }
 
 // Caller is the unprivileged user of an operation. Apply fails the operation
@@ -3897,7 +3906,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\n" +
 	"is_erasing\x18\x03 \x01(\bR\tisErasing\x12\x1d\n" +
 	"\n" +
-	"keeps_size\x18\x04 \x01(\bR\tkeepsSize\"\xeb\x01\n" +
+	"keeps_size\x18\x04 \x01(\bR\tkeepsSize\"\x96\x02\n" +
 	"\x06Create\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -3907,7 +3916,9 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\fis_exclusive\x18\x06 \x01(\bR\visExclusive\x12\x16\n" +
 	"\x06groups\x18\a \x03(\rR\x06groups\x12\x16\n" +
 	"\x06access\x18\b \x01(\rR\x06access\x12$\n" +
-	"\x0eis_name_absent\x18\t \x01(\bR\fisNameAbsent\"[\n" +
+	"\x0eis_name_absent\x18\t \x01(\bR\fisNameAbsent\x12)\n" +
+	"\x06caller\x18\n" +
+	" \x01(\v2\x11.kivo.meta.CallerR\x06caller\"[\n" +
 	"\x06Caller\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\x12'\n" +
@@ -4235,72 +4246,73 @@ var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	5,  // 16: kivo.meta.Write.unconfirmed_chunks:type_name -> kivo.meta.ChunkReference
 	12, // 17: kivo.meta.Write.allocation:type_name -> kivo.meta.Allocation
 	48, // 18: kivo.meta.Write.fence:type_name -> kivo.meta.WriteFence
-	4,  // 19: kivo.meta.AttributeChange.access_time:type_name -> kivo.meta.Timestamp
-	4,  // 20: kivo.meta.AttributeChange.modify_time:type_name -> kivo.meta.Timestamp
-	4,  // 21: kivo.meta.AttributeChange.change_time:type_name -> kivo.meta.Timestamp
-	16, // 22: kivo.meta.AttributeChange.retaining_groups:type_name -> kivo.meta.GroupSet
-	8,  // 23: kivo.meta.SetXattr.xattr:type_name -> kivo.meta.Xattr
-	14, // 24: kivo.meta.SetXattr.caller:type_name -> kivo.meta.Caller
-	21, // 25: kivo.meta.Transaction.id:type_name -> kivo.meta.TransactionID
-	22, // 26: kivo.meta.Transaction.entries:type_name -> kivo.meta.EntryStep
-	3,  // 27: kivo.meta.Transaction.new_inode:type_name -> kivo.meta.Attributes
-	23, // 28: kivo.meta.Transaction.parent_checks:type_name -> kivo.meta.ParentCheck
-	14, // 29: kivo.meta.Transaction.caller:type_name -> kivo.meta.Caller
-	20, // 30: kivo.meta.Transaction.path_checks:type_name -> kivo.meta.PathCheck
-	21, // 31: kivo.meta.Resolution.id:type_name -> kivo.meta.TransactionID
-	9,  // 32: kivo.meta.Batch.operations:type_name -> kivo.meta.NamespaceOperation
-	19, // 33: kivo.meta.Batch.guard:type_name -> kivo.meta.Transaction
-	7,  // 34: kivo.meta.ObservedEntry.entry:type_name -> kivo.meta.DirectoryEntry
-	26, // 35: kivo.meta.NamespaceResult.entries:type_name -> kivo.meta.ObservedEntry
-	3,  // 36: kivo.meta.NamespaceResult.inodes:type_name -> kivo.meta.Attributes
-	27, // 37: kivo.meta.NamespaceResult.results:type_name -> kivo.meta.NamespaceResult
-	30, // 38: kivo.meta.DescribeResponse.descriptions:type_name -> kivo.meta.EntryDescription
-	3,  // 39: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
-	8,  // 40: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
-	6,  // 41: kivo.meta.EntryDescription.extents:type_name -> kivo.meta.Extent
-	1,  // 42: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
-	21, // 43: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
-	5,  // 44: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
-	33, // 45: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
-	21, // 46: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
-	24, // 47: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
-	35, // 48: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
-	32, // 49: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
-	5,  // 50: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
-	36, // 51: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
-	37, // 52: kivo.meta.NamespaceCommand.rewrite:type_name -> kivo.meta.Rewrite
-	38, // 53: kivo.meta.NamespaceCommand.survey:type_name -> kivo.meta.Survey
-	32, // 54: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
-	5,  // 55: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
-	5,  // 56: kivo.meta.Rewrite.chunk:type_name -> kivo.meta.ChunkReference
-	6,  // 57: kivo.meta.Rewrite.sources:type_name -> kivo.meta.Extent
-	32, // 58: kivo.meta.Survey.item:type_name -> kivo.meta.QueueItem
-	32, // 59: kivo.meta.Survey.findings:type_name -> kivo.meta.QueueItem
-	2,  // 60: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
-	3,  // 61: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
-	33, // 62: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
-	41, // 63: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
-	49, // 64: kivo.meta.InodeRecord.last_loss:type_name -> kivo.meta.LastWrite
-	49, // 65: kivo.meta.InodeRecord.last_change:type_name -> kivo.meta.LastWrite
-	49, // 66: kivo.meta.InodeRecord.last_append:type_name -> kivo.meta.LastWrite
-	4,  // 67: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
-	33, // 68: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
-	43, // 69: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
-	33, // 70: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
-	6,  // 71: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
-	2,  // 72: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
-	19, // 73: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
-	4,  // 74: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
-	45, // 75: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
-	47, // 76: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
-	21, // 77: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
-	29, // 78: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
-	28, // 79: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
-	79, // [79:80] is the sub-list for method output_type
-	78, // [78:79] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	14, // 19: kivo.meta.Create.caller:type_name -> kivo.meta.Caller
+	4,  // 20: kivo.meta.AttributeChange.access_time:type_name -> kivo.meta.Timestamp
+	4,  // 21: kivo.meta.AttributeChange.modify_time:type_name -> kivo.meta.Timestamp
+	4,  // 22: kivo.meta.AttributeChange.change_time:type_name -> kivo.meta.Timestamp
+	16, // 23: kivo.meta.AttributeChange.retaining_groups:type_name -> kivo.meta.GroupSet
+	8,  // 24: kivo.meta.SetXattr.xattr:type_name -> kivo.meta.Xattr
+	14, // 25: kivo.meta.SetXattr.caller:type_name -> kivo.meta.Caller
+	21, // 26: kivo.meta.Transaction.id:type_name -> kivo.meta.TransactionID
+	22, // 27: kivo.meta.Transaction.entries:type_name -> kivo.meta.EntryStep
+	3,  // 28: kivo.meta.Transaction.new_inode:type_name -> kivo.meta.Attributes
+	23, // 29: kivo.meta.Transaction.parent_checks:type_name -> kivo.meta.ParentCheck
+	14, // 30: kivo.meta.Transaction.caller:type_name -> kivo.meta.Caller
+	20, // 31: kivo.meta.Transaction.path_checks:type_name -> kivo.meta.PathCheck
+	21, // 32: kivo.meta.Resolution.id:type_name -> kivo.meta.TransactionID
+	9,  // 33: kivo.meta.Batch.operations:type_name -> kivo.meta.NamespaceOperation
+	19, // 34: kivo.meta.Batch.guard:type_name -> kivo.meta.Transaction
+	7,  // 35: kivo.meta.ObservedEntry.entry:type_name -> kivo.meta.DirectoryEntry
+	26, // 36: kivo.meta.NamespaceResult.entries:type_name -> kivo.meta.ObservedEntry
+	3,  // 37: kivo.meta.NamespaceResult.inodes:type_name -> kivo.meta.Attributes
+	27, // 38: kivo.meta.NamespaceResult.results:type_name -> kivo.meta.NamespaceResult
+	30, // 39: kivo.meta.DescribeResponse.descriptions:type_name -> kivo.meta.EntryDescription
+	3,  // 40: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
+	8,  // 41: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
+	6,  // 42: kivo.meta.EntryDescription.extents:type_name -> kivo.meta.Extent
+	1,  // 43: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
+	21, // 44: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
+	5,  // 45: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
+	33, // 46: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
+	21, // 47: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
+	24, // 48: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
+	35, // 49: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
+	32, // 50: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
+	5,  // 51: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
+	36, // 52: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
+	37, // 53: kivo.meta.NamespaceCommand.rewrite:type_name -> kivo.meta.Rewrite
+	38, // 54: kivo.meta.NamespaceCommand.survey:type_name -> kivo.meta.Survey
+	32, // 55: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
+	5,  // 56: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
+	5,  // 57: kivo.meta.Rewrite.chunk:type_name -> kivo.meta.ChunkReference
+	6,  // 58: kivo.meta.Rewrite.sources:type_name -> kivo.meta.Extent
+	32, // 59: kivo.meta.Survey.item:type_name -> kivo.meta.QueueItem
+	32, // 60: kivo.meta.Survey.findings:type_name -> kivo.meta.QueueItem
+	2,  // 61: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
+	3,  // 62: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
+	33, // 63: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
+	41, // 64: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
+	49, // 65: kivo.meta.InodeRecord.last_loss:type_name -> kivo.meta.LastWrite
+	49, // 66: kivo.meta.InodeRecord.last_change:type_name -> kivo.meta.LastWrite
+	49, // 67: kivo.meta.InodeRecord.last_append:type_name -> kivo.meta.LastWrite
+	4,  // 68: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
+	33, // 69: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
+	43, // 70: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
+	33, // 71: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
+	6,  // 72: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
+	2,  // 73: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
+	19, // 74: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
+	4,  // 75: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
+	45, // 76: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
+	47, // 77: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
+	21, // 78: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
+	29, // 79: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
+	28, // 80: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
+	80, // [80:81] is the sub-list for method output_type
+	79, // [79:80] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_namespace_proto_init() }

@@ -11,6 +11,15 @@ import (
 	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
 )
 
+func TestCreateMeetsTheCurrentModeOfItsDirectory(t *testing.T) {
+	f := newFixture(t)
+	create := newCreate(10, "name", "data")
+	create.Create.Caller = &metapb.Caller{Uid: 1000}
+	f.requireErrno(syscall.EACCES, f.write(writer, create))
+	create.Create.Caller.ApprovedInodes = []uint64{create.Create.Directory}
+	f.requireErrno(0, f.write(writer, create))
+}
+
 func TestInodeChangesMeetTheCurrentOwnerAndMode(t *testing.T) {
 	const owner, previousOwner = 2000, 1000
 	f := newFixture(t)

@@ -198,6 +198,9 @@ func (m *mutation) findCreateTarget(write *metapb.Write, result *metapb.Namespac
 	if m.isInodeInUse(volume.InodeID(write.Inode)) {
 		return writeTarget{}, syscall.EINVAL
 	}
+	if errno := m.checkCreatePermission(create.Caller, create); errno != 0 && m.Version >= volume.ClusterVersion3 {
+		return writeTarget{}, errno
+	}
 	file := m.newInode(&metapb.Attributes{Inode: write.Inode, Mode: syscall.S_IFREG | create.Mode&permissionBits, Uid: create.Uid, Gid: create.Gid})
 	posix.InheritGroup(directory.Attributes, file.Attributes)
 	if isReplaced {

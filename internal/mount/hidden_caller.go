@@ -1,0 +1,84 @@
+package mount
+
+import (
+	"cmp"
+	"slices"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/posix"
+)
+
+// A caller that /proc hides gets the fewest privileges that explain why the kernel has let its request pass.
+// So the shards refuse it if another mount takes its access away before the commit.
+
+// passedCheck is a permission check that the kernel has made before it sent a request.
+type passedCheck struct {
+	inode client.Inode
+	// checked is the kernel's copy of the permissions, or the zero value if that is unknown.
+	checked permissions
+	// access holds permission bits, or is 0 for a check of the owner.
+	access uint32
+}
+
+func (check *passedCheck) admits(caller *client.Caller, isGroupMember bool) bool {
+	if check.access == 0 {
+		return caller.UID == check.checked.uid
+	}
+	return posix.HasAccess(&metapb.Attributes{Mode: check.checked.mode, Uid: check.checked.uid}, caller.UID, isGroupMember, check.access)
+}
+
+// listPassedChecks covers the checks that the shards repeat.
+func (handler *handler) listPassedChecks(header *fuse.InHeader, names []client.Name) []passedCheck {
+	const entryAccess = posix.AccessWrite | posix.AccessExecute
+	newCheck := func(identity client.Inode, access uint32) passedCheck {
+		checked, _ := handler.cache.attributes.getPermissions(identity)
+		return passedCheck{handler.aliases.getInode(identity), checked, access}
+	}
+	identity := handler.cache.getIdentity(header.NodeId)
+	switch {
+	case header.Opcode == opcodeSetAttr:
+		return []passedCheck{newCheck(identity, 0)}
+	case header.Opcode == opcodeSetXattr || header.Opcode == opcodeRemoveXattr:
+		return []passedCheck{newCheck(identity, posix.AccessWrite)}
+	case len(names) == 0:
+		return []passedCheck{newCheck(identity, entryAccess)}
+	}
+	var checks []passedCheck
+	for _, name := range names {
+		directory := newCheck(name.Directory, entryAccess)
+		checks = append(checks, directory)
+		resolved := cmp.Or(handler.names.getInode(name), handler.aliases.findAlias(name))
+		if resolved == 0 {
+			continue
+		}
+		if directory.checked.mode&syscall.S_ISVTX != 0 && directory.checked.uid != header.Uid {
+			checks = append(checks, newCheck(resolved, 0))
+		}
+		if moved := newCheck(resolved, posix.AccessWrite); moved.checked.mode&syscall.S_IFMT == syscall.S_IFDIR && names[0].Directory != names[len(names)-1].Directory {
+			checks = append(checks, moved)
+		}
+	}
+	return checks
+}
+
+// inferPrivileges adds the groups that explain checks, and exempts the inodes whose checks only a capability explains.
+func inferPrivileges(caller *client.Caller, checks []passedCheck) {
+	isExplained := func(check *passedCheck) bool {
+		return check.admits(caller, slices.Contains(caller.Groups, check.checked.gid))
+	}
+	for _, check := range checks {
+		if check.checked.mode != unknownMode && !isExplained(&check) && check.admits(caller, true) {
+			caller.Groups = append(caller.Groups, check.checked.gid)
+		}
+	}
+	for _, check := range checks {
+		isUnknown := check.checked == permissions{} || check.checked.mode == unknownMode
+		if isUnknown && caller.UID == 0 || !isUnknown && !isExplained(&check) {
+			caller.ApprovedInodes = append(caller.ApprovedInodes, check.inode)
+		}
+	}
+}
