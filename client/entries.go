@@ -98,6 +98,7 @@ func (inodes *InodeClient) Unlink(ctx context.Context, directory Inode, name str
 	if err != nil {
 		return err
 	}
+	inodes.commitBeforeRemoving(ctx, removed)
 	return runMutation(ctx, func(ctx context.Context) error {
 		_, err := inodes.transactions.Unlink(ctx, removed)
 		return err
@@ -127,6 +128,7 @@ func (inodes *InodeClient) Rename(ctx context.Context, oldDirectory Inode, oldNa
 	if err != nil {
 		return err
 	}
+	inodes.commitBeforeRemoving(ctx, source, target)
 	return runMutation(ctx, func(ctx context.Context) error {
 		_, err := inodes.transactions.Rename(ctx, source, target, uint32(flags))
 		return err

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
+	"time"
 
 	"github.com/kivane/kivo/internal/client/lockclient"
 	"github.com/kivane/kivo/internal/pb/metapb"
@@ -22,6 +24,8 @@ const (
 	// LockKindRecord is a POSIX or open-file-description lock of fcntl(2).
 	LockKindRecord = LockKind(metapb.LockKind_LOCK_KIND_RECORD)
 )
+
+var advisoryLockKinds = []metapb.LockKind{metapb.LockKind_LOCK_KIND_FLOCK, metapb.LockKind_LOCK_KIND_RECORD}
 
 // LockMode is the strength of a lock.
 type LockMode uint8
@@ -70,18 +74,17 @@ func (handle *Handle) getLockOwner(lock Lock) lockclient.Owner {
 // SetLock takes, converts or releases a lock. Unless isBlocking, a conflict fails
 // with EAGAIN. A wait ends with EINTR when ctx does.
 //
-// Before a lock is released or weakened, the file's buffered writes are saved.
-// If that fails, the lock is released all the same, and the error is returned.
-// The buffered changes of other files are committed before the lock passes to another client.
+// Before a lock is released or weakened, the buffered changes of all files are committed, since it may guard any.
+// The call fails if a change or the lock was lost while the owner held it. An unlock releases the lock all the same.
 func (handle *Handle) SetLock(ctx context.Context, lock Lock, isBlocking bool) error {
 	bytes, err := lock.getRange()
 	if err != nil {
 		return err
 	}
 	if lock.Mode == LockModeUnlock {
-		return handle.convertLockError(handle.unlockRange(ctx, lock, bytes))
+		return convertLockError(handle.unlockRange(ctx, lock, bytes))
 	}
-	return handle.convertLockError(handle.lockRange(ctx, lock, bytes, isBlocking))
+	return convertLockError(handle.lockRange(ctx, lock, bytes, isBlocking))
 }
 
 func (handle *Handle) lockRange(ctx context.Context, lock Lock, bytes lockrange.Range, isBlocking bool) error {
@@ -90,7 +93,7 @@ func (handle *Handle) lockRange(ctx context.Context, lock Lock, bytes lockrange.
 	}
 	locks, target := handle.getLockManager(), handle.getLockTarget(lock.Kind)
 	if locks.HoldsMoreThan(target, lock.Owner, bytes) {
-		if err := handle.Sync(ctx); err != nil {
+		if err := handle.prepareUnlock(ctx, lock); err != nil {
 			return err
 		}
 	}
@@ -107,19 +110,16 @@ func (handle *Handle) lockRange(ctx context.Context, lock Lock, bytes lockrange.
 
 func (handle *Handle) acquireLock(ctx context.Context, lock Lock, bytes lockrange.Range, isBlocking bool) error {
 	locks, target := handle.getLockManager(), handle.getLockTarget(lock.Kind)
-	err := locks.Acquire(ctx, handle.getLockSession(), target, handle.getLockOwner(lock), bytes, isBlocking)
-	if errors.Is(err, lockclient.ErrInodeMissing) && handle.descriptor.ID() != target.Inode {
-		// The create has bound to another file during the wait.
-		return handle.acquireLock(ctx, lock, bytes, isBlocking)
-	} else if err != nil {
+	if err := locks.Acquire(ctx, handle.getLockSession(), target, handle.getLockOwner(lock), bytes, isBlocking); err != nil {
 		return err
 	}
 	if !locks.IsLeased(target) {
-		handle.recallWriters(ctx, lock.Mode)
+		// The lock is held, so a signal must not end this.
+		handle.recallWriters(context.WithoutCancel(ctx), lock.Mode)
 	}
 	if handle.isReleased.Load() {
 		// Release ran during the wait, and did not see this lock.
-		locks.ReleaseDescriptor(target.Inode, handle)
+		locks.ReleaseDescriptor(target.Inode, handle, target.Kind)
 		return syscall.EBADF
 	}
 	handle.inodes.discardUnleasedState()
@@ -142,17 +142,15 @@ func (handle *Handle) unlockRange(ctx context.Context, lock Lock, bytes lockrang
 	if !locks.HoldsMoreThan(target, lock.Owner, bytes) {
 		return nil
 	}
-	saveError := handle.prepareUnlock(ctx)
+	saveError := handle.prepareUnlock(ctx, lock)
 	return cmp.Or(locks.Release(target, lock.Owner, bytes.Start, bytes.End), saveError)
 }
 
-// prepareUnlock saves the file. Programs do not retry an unlock, so it is not interruptible; it ends with the session at the latest.
-func (handle *Handle) prepareUnlock(ctx context.Context) error {
-	if handle.getLockManager().CheckWritable() != nil {
-		// The writes fail now. After the release, stores that were made under a lost lock would land.
-		handle.inodes.mappings.writeBack()
-	}
-	return handle.Sync(context.WithoutCancel(ctx))
+// prepareUnlock precedes a release or downgrade. Each loss is reported once to an owner.
+func (handle *Handle) prepareUnlock(ctx context.Context, lock Lock) error {
+	locks, target := handle.getLockManager(), handle.getLockTarget(lock.Kind)
+	err := handle.commitGuardedChanges(ctx)
+	return cmp.Or(err, handle.inodes.checkLossSince(locks.ResetCheckTime(target, lock.Owner, time.Now())))
 }
 
 // GetLock returns a lock that would make SetLock fail, or one with LockModeUnlock
@@ -164,7 +162,7 @@ func (handle *Handle) GetLock(ctx context.Context, lock Lock) (Lock, error) {
 	}
 	conflict, _, err := handle.getLockManager().FindConflict(ctx, handle.getLockSession(), handle.getLockTarget(lock.Kind), handle.getLockOwner(lock), bytes)
 	found := Lock{Kind: lock.Kind, Mode: LockMode(conflict.Range.Mode), Start: conflict.Range.Start, End: conflict.Range.End, PID: conflict.PID}
-	return found, handle.convertLockError(err)
+	return found, convertLockError(err)
 }
 
 // ReleaseOwnerLocks releases all record locks of owner on the file, through
@@ -173,37 +171,71 @@ func (handle *Handle) ReleaseOwnerLocks(ctx context.Context, owner uint64) error
 	return handle.SetLock(ctx, Lock{Kind: LockKindRecord, Owner: owner, End: LockToEnd}, false)
 }
 
-// HoldsLocks reports whether an owner holds a flock or a record lock that it last set through this handle.
-func (handle *Handle) HoldsLocks() bool {
-	return handle.getLockManager().HasDescriptor(handle.descriptor.ID(), handle, metapb.LockKind_LOCK_KIND_FLOCK, metapb.LockKind_LOCK_KIND_RECORD)
+// ListLockRanges returns the ranges of the file that lock.Owner holds, or has lost, of lock.Kind.
+func (handle *Handle) ListLockRanges(lock Lock) (held []Lock) {
+	for _, bytes := range handle.getLockManager().ListRanges(handle.getLockTarget(lock.Kind), lock.Owner) {
+		held = append(held, Lock{Kind: lock.Kind, Owner: lock.Owner, Mode: LockMode(bytes.Mode), Start: bytes.Start, End: bytes.End})
+	}
+	return held
 }
 
-func (handle *Handle) holdsAnyLock() bool {
-	return handle.getLockManager().HasDescriptor(handle.descriptor.ID(), handle, posix.LockKinds[:]...)
+// listHoldings returns the owners of kinds that last locked through this handle.
+func (handle *Handle) listHoldings(kinds ...metapb.LockKind) []lockclient.Holding {
+	return slices.DeleteFunc(handle.getLockManager().ListHoldings(handle.descriptor.ID()), func(holding lockclient.Holding) bool {
+		return holding.Descriptor != handle || !slices.Contains(kinds, holding.Kind)
+	})
 }
 
-// ReleaseLocks saves the file's buffered writes, and releases the mapping lock and the owners
-// that HoldsLocks reports. [Handle.Release] does the same in the background.
-func (handle *Handle) ReleaseLocks(ctx context.Context) error {
-	if !handle.holdsAnyLock() {
+// CommitLockedChanges does what an unlock does first, for the flock and record locks that were last set
+// through this handle, and releases nothing. It is for a close that may be the last.
+func (handle *Handle) CommitLockedChanges(ctx context.Context) error {
+	holdings := handle.listHoldings(advisoryLockKinds...)
+	if len(holdings) == 0 {
 		return nil
 	}
-	err := handle.prepareUnlock(ctx)
-	handle.getLockManager().ReleaseDescriptor(handle.descriptor.ID(), handle)
+	err := handle.commitGuardedChanges(ctx)
+	for _, holding := range holdings {
+		if holding.IsLost {
+			err = cmp.Or(err, lockclient.ErrLockLost)
+		}
+		err = cmp.Or(err, handle.inodes.checkLossSince(holding.CheckTime))
+	}
+	return convertError(err)
+}
+
+// DropLocks releases the locks of CommitLockedChanges without a commit. They pass to another client only after one.
+func (handle *Handle) DropLocks() {
+	if len(handle.listHoldings(advisoryLockKinds...)) == 0 {
+		return
+	}
+	if handle.getLockManager().CheckWritable() != nil {
+		// The writes fail now. After the release, stores that were made under a lost lock would land.
+		handle.inodes.mappings.writeBack()
+	}
+	handle.getLockManager().ReleaseDescriptor(handle.descriptor.ID(), handle, advisoryLockKinds...)
+}
+
+// ReleaseLocks is CommitLockedChanges and DropLocks. It also saves the file and releases its mapping
+// lock, if the handle has that. [Handle.Release] does the same in the background.
+func (handle *Handle) ReleaseLocks(ctx context.Context) error {
+	err := handle.CommitLockedChanges(ctx)
+	handle.DropLocks()
+	if len(handle.listHoldings(metapb.LockKind_LOCK_KIND_MAPPING)) > 0 {
+		err = cmp.Or(err, handle.Sync(context.WithoutCancel(ctx)))
+		handle.getLockManager().ReleaseDescriptor(handle.descriptor.ID(), handle, metapb.LockKind_LOCK_KIND_MAPPING)
+	}
 	return err
 }
 
 // releaseLocks is ReleaseLocks without the wait. A failed save is logged where it fails.
 func (handle *Handle) releaseLocks() {
-	if handle.holdsAnyLock() {
+	if len(handle.listHoldings(posix.LockKinds[:]...)) > 0 {
 		go func() { _ = handle.ReleaseLocks(context.Background()) }()
 	}
 }
 
-func (handle *Handle) convertLockError(err error) error {
+func convertLockError(err error) error {
 	switch {
-	case errors.Is(err, lockclient.ErrInodeMissing) && handle.descriptor.Err() != nil:
-		return &causeError{syscall.EIO, fmt.Errorf("%w: %w", err, handle.descriptor.Err())}
 	case errors.Is(err, lockclient.ErrInodeMissing):
 		return &causeError{syscall.ESTALE, err}
 	case errors.Is(err, lockclient.ErrConflict):

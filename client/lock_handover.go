@@ -1,13 +1,19 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/kivane/kivo/internal/client/router"
+	"github.com/kivane/kivo/internal/client/txn"
 	"github.com/kivane/kivo/internal/volume"
 )
+
+var errGuardedChangesLost = errors.New("buffered changes were lost while the lock was held")
 
 // MappingObserver is a [CacheObserver] whose cache can hold changes, as the kernel's does for shared mappings.
 type MappingObserver interface {
@@ -47,6 +53,39 @@ func (mappings *mappings) writeBack() { mappings.writeBackUntil(time.Now()) }
 // commitChanges implements lockclient.Config.CommitChanges. The wait ends with the session at the latest.
 func (inodes *InodeClient) commitChanges(cutoff time.Time) {
 	_ = inodes.writes.CommitBefore(context.Background(), inodes.mappings.writeBackUntil(cutoff)) // It fails only if its context ends.
+}
+
+// commitGuardedChanges commits the changes that a lock may guard: those of all files, including mapped stores. It fails
+// if the session has ended, because the lock may then have had another holder. Programs do not retry
+// an unlock, so it is not interruptible; it ends with the session at the latest.
+func (handle *Handle) commitGuardedChanges(ctx context.Context) error {
+	session := handle.inodes.router.Session()
+	handle.inodes.commitChanges(time.Now())
+	return cmp.Or(handle.Sync(context.WithoutCancel(ctx)), session.Err())
+}
+
+// checkLossSince fails if buffered changes of any file were lost after startTime.
+func (inodes *InodeClient) checkLossSince(startTime time.Time) error {
+	if inodes.marks.GetLastLossTime().After(startTime) {
+		return errGuardedChangesLost
+	}
+	return nil
+}
+
+// commitBeforeRemoving precedes the removal or replacement of names. For a locked file that is a release:
+// the next holder creates and locks another file under the name, without waiting for this one.
+func (inodes *InodeClient) commitBeforeRemoving(ctx context.Context, names ...txn.Name) {
+	if !inodes.locks.HasTables() {
+		return
+	}
+	for _, name := range names {
+		entry, err := inodes.LookupName(ctx, Inode(name.Directory), name.Name)
+		isUnknown := err != nil && ctx.Err() == nil && !errors.Is(err, syscall.ENOENT)
+		if isUnknown || len(inodes.locks.ListHoldings(volume.InodeID(entry.Inode))) > 0 {
+			inodes.commitChanges(time.Now())
+			return
+		}
+	}
 }
 
 // prepareSession implements router.Config.PrepareSession.

@@ -40,5 +40,5 @@ func (handle *Handle) LockMapping(ctx context.Context) error {
 	if errors.Is(err, lockclient.ErrConflict) {
 		return &causeError{syscall.EBUSY, ErrMappedElsewhere}
 	}
-	return handle.convertLockError(err)
+	return convertLockError(err)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -86,11 +87,14 @@ func (handler *handler) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Statu
 	if file.isLost {
 		err = errStateLost
 	} else if handle != nil {
-		err = cmp.Or(handler.saveFile(file, handle.Flush), handler.releaseOwnerLocks(file, handle, input.LockOwner))
+		err = handler.saveFile(file, handle.Flush)
 	}
-	if handle == nil {
-		err = cmp.Or(err, handler.releaseSiblingLocks(file, input.LockOwner))
+	err = cmp.Or(err, handler.releaseOwnerLocks(file, input.LockOwner))
+	if handle != nil {
+		// No caller waits for the RELEASE, which ends the other locks.
+		err = cmp.Or(err, handle.CommitLockedChanges(handler.ctx))
 	}
+	defer func() { file.flushTime.Store(new(time.Now())) }()
 	if err != nil {
 		// Shells and many programs ignore the result of close, and may have another mount rename the file.
 		_ = handler.inodes.CommitLostWritesMark(handler.ctx, handler.getFileInode(file))
@@ -124,11 +128,9 @@ func (handler *handler) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 		handler.prefix.Clear()
 		return
 	}
-	handler.forgetLostLock(file)
-	file.slot.HoldsLock.Store(false)
+	handler.releaseFileLocks(file)
 	if handle := file.handle.Load(); handle != nil {
 		_ = file.checkMapping(handler.ctx) // A mapping lock must not be granted after the unlock.
-		// Unlocking here, not in the background, keeps the caller's next lock from meeting its old one.
 		if err := handle.ReleaseLocks(handler.ctx); err != nil {
 			handler.logger.Error("writes were lost when a closed file was unlocked", "inode", file.inode, "error", err)
 		}

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,10 +18,7 @@ import (
 // releaseGraceTime is how long a refused call waits for a RELEASE, which can arrive after close has returned.
 const releaseGraceTime = 100 * time.Millisecond
 
-var (
-	errStateLost = fmt.Errorf("the mount daemon was restarted while the file had unsaved writes or a lock: %w", syscall.EIO)
-	errLockLost  = fmt.Errorf("a lock was lost when the mount daemon was restarted, and its descriptor is still open: %w", syscall.EIO)
-)
+var errStateLost = fmt.Errorf("the mount daemon was restarted while the file had unsaved writes or a lock: %w", syscall.EIO)
 
 // openFile is a FUSE file handle. Its number is its index in the handle table plus one.
 type openFile struct {
@@ -44,6 +42,8 @@ type openFile struct {
 	// mappingLockDone is nil until the first write-back, and is closed when the mapping lock is granted or refused.
 	mappingLockDone  atomic.Pointer[chan struct{}]
 	isMappingRefused atomic.Bool
+	// flushTime is nil, or when the last FLUSH was answered.
+	flushTime atomic.Pointer[time.Time]
 
 	// Guarded by kernelCache.mu.
 	node              *node
@@ -117,10 +117,8 @@ func (file *openFile) saveChanges(save func() error) error {
 // fileTable holds the open files, and mirrors them in the supervisor's table.
 type fileTable struct {
 	shared *supervisor.HandleTable
-	// lostLockCount counts the files whose lock died with a previous daemon. The
-	// mount refuses writes until they are closed, since a lock often guards other files.
-	lostLockCount atomic.Int64
-	// inheritedInodes holds the files that previous daemons left open. Until then they cannot be read either.
+	locks  *lockTable
+	// inheritedInodes holds the files that previous daemons left open. They cannot be read while a lock of those daemons is held.
 	inheritedInodes map[client.Inode]bool
 
 	mu          sync.RWMutex
@@ -153,18 +151,16 @@ func newFileTable(shared *supervisor.HandleTable) *fileTable {
 			inode:  client.Inode(nodeID),
 			flags:  int(slot.OpenFlags.Load()),
 			slot:   slot,
-			isLost: slot.IsLost.Load() || isDirty[nodeID] || slot.HoldsLock.Load(),
+			isLost: slot.IsLost.Load() || isDirty[nodeID],
 		}
 		slot.IsLost.Store(file.isLost)
 		if slot.OpenFlags.Load() == releasedFlags {
 			table.releasedFiles = append(table.releasedFiles, file)
 			continue
 		}
-		if slot.HoldsLock.Load() {
-			table.lostLockCount.Add(1)
-		}
 		table.files[index], table.inheritedInodes[file.inode] = file, true
 	}
+	table.locks = loadLockTable(shared.Locks, table.getFile)
 	return table
 }
 
@@ -254,22 +250,10 @@ func (table *fileTable) removeFile(file *openFile) {
 	}
 }
 
-// forgetLostLock is called when the application has given up the locks of file.
-func (table *fileTable) forgetLostLock(file *openFile) {
-	if file.isLost && file.slot.HoldsLock.CompareAndSwap(true, false) {
-		table.lostLockCount.Add(-1)
-	}
-}
-
-func (table *fileTable) checkLocks() error {
-	if table.lostLockCount.Load() > 0 {
-		return errLockLost
-	}
-	return nil
-}
-
 // checkWritable fails while an application believes that it holds a lost lock.
-func (table *fileTable) checkWritable() error { return retryAfterRelease(table.checkLocks) }
+func (table *fileTable) checkWritable() error {
+	return cmp.Or(retryAfterRelease(table.locks.checkLostLocks), table.locks.checkOrphanedLocks())
+}
 
 // retryAfterRelease runs check, and after a failure runs it again when releaseGraceTime has passed.
 func retryAfterRelease(check func() error) error {

@@ -28,7 +28,7 @@ func TestRestartFailsOnlyFilesThatLostState(t *testing.T) {
 		require.NoError(t, saved.saveChanges(succeed))
 		require.NoError(t, dirty.bufferChange(succeed))
 		require.NoError(t, changedDuringSave.saveChanges(func() error { return changedDuringSave.bufferChange(succeed) }))
-		locked.slot.HoldsLock.Store(true)
+		recordTestLock(t, table, locked, client.Lock{})
 		table.removeFile(closed)
 
 		for range 2 {
@@ -41,7 +41,7 @@ func TestRestartFailsOnlyFilesThatLostState(t *testing.T) {
 			require.ErrorIs(t, table.checkWritable(), errLockLost)
 		}
 		assert.Equal(t, closed.number, addFile(3).number)
-		table.forgetLostLock(table.getFile(locked.number))
+		require.NoError(t, table.locks.releaseFile(locked.inode, locked.number))
 		require.NoError(t, table.checkWritable())
 		assert.False(t, newFileTable(shared).getFile(closed.number).isLost, "opened after the loss")
 	})
@@ -50,9 +50,10 @@ func TestRestartFailsOnlyFilesThatLostState(t *testing.T) {
 func TestRestartCompletesReleaseThatWasRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		shared := newTestTable(t)
-		locked, err := newFileTable(shared).addFile(testInode, syscall.O_RDWR, nil)
+		first := newFileTable(shared)
+		locked, err := first.addFile(testInode, syscall.O_RDWR, nil)
 		require.NoError(t, err)
-		locked.slot.HoldsLock.Store(true)
+		recordTestLock(t, first, locked, client.Lock{})
 		restartAfterRequest := func(opcode uint32) *fileTable {
 			index, _ := shared.AddRequestPrefix()
 			request := fuse.ReleaseIn{InHeader: fuse.InHeader{Opcode: opcode}, Fh: locked.number}

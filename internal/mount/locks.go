@@ -1,9 +1,12 @@
 package mount
 
 import (
+	"cmp"
 	"math"
-	"slices"
+	"sync/atomic"
 	"syscall"
+	"time"
+	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -11,8 +14,12 @@ import (
 	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
-// maxLockWaiterCount bounds blocking lock requests, so that workers remain for the unlocks.
-const maxLockWaiterCount = supervisor.MaxRequestCount / 2
+const (
+	// maxLockWaiterCount bounds blocking lock requests, so that workers remain for the unlocks.
+	maxLockWaiterCount  = supervisor.MaxRequestCount / 2
+	releasePollInterval = time.Millisecond
+	opcodeFlush         = 25
+)
 
 func decodeLock(input *fuse.LkIn) client.Lock {
 	lock := client.Lock{Kind: client.LockKindRecord, Owner: input.Owner, Start: input.Lk.Start, End: input.Lk.End, PID: input.Lk.Pid}
@@ -43,10 +50,11 @@ func encodeLock(lock client.Lock) fuse.FileLock {
 }
 
 func (handler *handler) GetLk(_ <-chan struct{}, input *fuse.LkIn, out *fuse.LkOut) fuse.Status {
-	_, handle, err := handler.getOpenFile(input.Fh)
+	file, handle, err := handler.getOpenFile(input.Fh)
 	if err != nil {
 		return getStatus(err)
 	}
+	handler.waitForReleases(file)
 	conflict, err := handle.GetLock(handler.ctx, decodeLock(input))
 	out.Lk = encodeLock(conflict)
 	return getStatus(err)
@@ -71,81 +79,132 @@ func (handler *handler) SetLkw(_ <-chan struct{}, input *fuse.LkIn) fuse.Status 
 }
 
 func (handler *handler) setLock(number uint64, lock client.Lock, isBlocking bool) error {
-	isUnlock := lock.Mode == client.LockModeUnlock
-	file, handle, err := handler.getOpenFile(number)
-	if file != nil && isUnlock && lock.Start == 0 && lock.End >= math.MaxInt64 && file.slot.LockOwner.Load() == encodeLockOwner(lock) {
-		handler.forgetLostLock(file)
+	file := handler.files.getFile(number)
+	if file == nil {
+		return syscall.EBADF
 	}
+	if lock.Mode == client.LockModeUnlock {
+		return handler.unlockRange(file, lock)
+	}
+	handler.waitForReleases(file)
+	inode, owner := handler.getFileInode(file), getLockOwner(lock)
+	if _, isLost := handler.files.locks.findLock(inode, owner); isLost {
+		return errLockLost
+	}
+	handle, err := file.getHandle(handler.ctx, handler.fileSystem)
 	if err != nil {
 		return err
 	}
-	defer handler.recordLocks(file)
-	if err := handle.SetLock(handler.ctx, lock, isBlocking); err != nil || isUnlock {
-		return err
+	if err := handle.SetLock(handler.ctx, lock, isBlocking); err != nil {
+		// A failed upgrade of a flock has released it.
+		return cmp.Or(err, handler.recordLocks(handle, lock, 0))
 	}
-	file.recordLockOwner(lock)
 	handler.refreshAfterLock()
-	return nil
+	// Until this point, the next daemon would repeat the request instead of reporting a lost lock.
+	return handler.recordLocks(handle, lock, file.number)
+}
+
+// unlockRange needs no session if a previous daemon granted the lock. It also serves the close of any
+// descriptor, which drops the POSIX locks of its process, through whichever descriptor they were taken.
+func (handler *handler) unlockRange(file *openFile, unlock client.Lock) error {
+	inode := handler.getFileInode(file)
+	number, isLost := handler.files.locks.findLock(inode, getLockOwner(unlock))
+	if isLost {
+		// The writes fail now. Afterwards, stores that were made under the lost lock would land.
+		handler.WriteBackMappings()
+		return cmp.Or(handler.files.locks.releaseLostRange(inode, unlock), errLockLost)
+	}
+	handle := file.handle.Load()
+	if holder := handler.files.getFile(number); handle == nil && holder != nil {
+		handle = holder.handle.Load()
+	}
+	if handle == nil {
+		return nil
+	}
+	return cmp.Or(handle.SetLock(handler.ctx, unlock, false), handler.recordLocks(handle, unlock, 0))
 }
 
 // releaseOwnerLocks drops the POSIX locks of a process that closes any descriptor of the file.
-func (handler *handler) releaseOwnerLocks(file *openFile, handle *client.Handle, owner uint64) error {
-	defer handler.recordLocks(file)
-	return handle.ReleaseOwnerLocks(handler.ctx, owner)
+func (handler *handler) releaseOwnerLocks(file *openFile, owner uint64) error {
+	return handler.unlockRange(file, client.Lock{Kind: client.LockKindRecord, Owner: owner, End: client.LockToEnd})
 }
 
-// releaseSiblingLocks is releaseOwnerLocks for a file that a previous daemon opened, and that has no handle.
-func (handler *handler) releaseSiblingLocks(file *openFile, owner uint64) error {
-	handler.cache.mu.Lock()
-	siblings := slices.Clone(file.node.pages.files)
-	handler.cache.mu.Unlock()
-	for _, sibling := range siblings {
-		if handle := sibling.handle.Load(); handle != nil && handle.HoldsLocks() {
-			return handle.ReleaseOwnerLocks(handler.ctx, owner)
-		}
+// unlockWithoutSession applies an unlock or a close that a restarted daemon fails for lack of a session. No program repeats those.
+func (handler *handler) unlockWithoutSession(header *fuse.InHeader) {
+	file := handler.files.getFile(handler.prefix.FileHandle)
+	if file == nil {
+		return
 	}
-	return nil
-}
-
-// recordLocks tells the next daemon whether file holds a lock. It precedes the reply that grants one.
-func (handler *handler) recordLocks(file *openFile) {
-	file.mu.Lock()
-	defer file.mu.Unlock()
-	holdsLock := file.handle.Load().HoldsLocks()
-	file.slot.HoldsLock.Store(holdsLock)
-	if !holdsLock {
-		file.slot.LockOwner.Store(0)
+	if header.Opcode == opcodeFlush {
+		_ = handler.releaseOwnerLocks(file, (*fuse.FlushIn)(unsafe.Pointer(header)).LockOwner)
+	} else if lock := decodeLock((*fuse.LkIn)(unsafe.Pointer(header))); handler.prefix.IsLockRequest() && lock.Mode == client.LockModeUnlock {
+		_ = handler.unlockRange(file, lock)
 	}
 }
 
-// severalLockOwners is the Slot.LockOwner of a descriptor whose locks no single unlock releases.
-const severalLockOwners = math.MaxUint64
-
-// encodeLockOwner tells the flock of a descriptor from its OFD locks, which have the same owner. The kernel's owners are hashes.
-func encodeLockOwner(lock client.Lock) uint64 { return lock.Owner ^ uint64(lock.Kind) }
-
-// recordLockOwner tells the next daemon which unlock ends all locks of file.
-func (file *openFile) recordLockOwner(lock client.Lock) {
-	file.mu.Lock()
-	defer file.mu.Unlock()
-	if owner := encodeLockOwner(lock); !file.slot.LockOwner.CompareAndSwap(0, owner) && file.slot.LockOwner.Load() != owner {
-		file.slot.LockOwner.Store(severalLockOwners)
-	}
+func (handler *handler) recordLocks(handle *client.Handle, lock client.Lock, fileNumber uint64) error {
+	return handler.files.locks.recordRanges(handle.Inode(), getLockOwner(lock), fileNumber, func() []client.Lock { return handle.ListLockRanges(lock) })
 }
 
-// forgetLostLock is called when the application releases the locks of file, which a previous daemon may have held.
-func (handler *handler) forgetLostLock(file *openFile) {
-	if file.isLost && file.slot.HoldsLock.Load() {
-		// The writes fail now. Afterwards, stores that were made under the lost lock would land.
+// releaseFileLocks ends the flock and the OFD locks of a file at its RELEASE. Its FLUSH has committed what they guard.
+func (handler *handler) releaseFileLocks(file *openFile) {
+	inode := handler.getFileInode(file)
+	if handler.files.locks.listFiles(inode)[file.number] {
+		// See unlockRange.
 		handler.WriteBackMappings()
 	}
-	handler.files.forgetLostLock(file)
+	if handle := file.handle.Load(); handle != nil {
+		handle.DropLocks()
+	}
+	if err := handler.files.locks.releaseFile(inode, file.number); err != nil {
+		handler.logger.Error("a released lock stays in the lock record", "inode", inode, "error", err)
+	}
+}
+
+// waitForReleases orders a lock request after the closes that have returned. Their RELEASE is asynchronous, so
+// the request could meet a lock that no process holds, or inherit it: the kernel reuses a closed file's owner ID.
+//
+// A FLUSH precedes it, but does not say whether a RELEASE follows.
+func (handler *handler) waitForReleases(file *openFile) {
+	inode, startTime := handler.getFileInode(file), time.Now()
+	for ; ; time.Sleep(releasePollInterval) {
+		others := handler.files.locks.listFiles(inode)
+		delete(others, file.number)
+		if len(others) == 0 || !handler.isReleasing(others) && (time.Since(startTime) >= releaseGraceTime || !handler.wasFlushed(others)) {
+			return
+		}
+	}
+}
+
+// wasFlushed reports whether a key of numbers is a file with a FLUSH within releaseGraceTime.
+func (handler *handler) wasFlushed(numbers map[uint64]bool) bool {
+	for number := range numbers {
+		if file := handler.files.getFile(number); file != nil {
+			if flushTime := file.flushTime.Load(); flushTime != nil && time.Since(*flushTime) < releaseGraceTime {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// isReleasing reports whether a key of numbers is a file whose RELEASE a worker has read.
+func (handler *handler) isReleasing(numbers map[uint64]bool) bool {
+	prefixes := handler.table.GetRequestPrefixes()
+	for index := range prefixes {
+		if atomic.LoadUint32(&prefixes[index].Header.Opcode) == opcodeRelease {
+			if _, isListed := numbers[prefixes[index].FileHandle]; isListed {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // checkReadable precedes a reply with data or attributes of a regular file. The size counts as data: it ends a cached read.
 func (fileSystem *fileSystem) checkReadable(inode client.Inode) error {
 	return retryAfterRelease(func() error {
-		if err := fileSystem.files.checkLocks(); err != nil && fileSystem.files.inheritedInodes[inode] {
+		if err := fileSystem.files.locks.checkLostLocks(); err != nil && fileSystem.files.inheritedInodes[inode] {
 			return err
 		}
 		return fileSystem.inodes.CheckReadable(inode)

@@ -19,7 +19,6 @@ func retainDirtySlot(slot *supervisor.Slot) bool {
 	if !slot.IsDirty.Load() {
 		return false
 	}
-	slot.HoldsLock.Store(false)
 	slot.ClearPageDeadline()
 	slot.OpenFlags.Store(releasedFlags)
 	return true

@@ -240,6 +240,7 @@ func (server *server) serveRequest(worker *worker, header *fuse.InHeader, size i
 	for isAnswered := false; !isAnswered; {
 		var replySize int
 		if operation.needsSession() && !worker.waitUntilAttached(call.ctx) {
+			worker.unlockWithoutSession(header)
 			replySize = worker.encodeStatus(header.Unique, fuse.EIO)
 		} else {
 			replySize = worker.dispatchRequest(header, size)

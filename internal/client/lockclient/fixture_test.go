@@ -148,5 +148,5 @@ func (session *fakeSession) tryLock(ownerID uint64, bytes lockrange.Range) error
 }
 
 func (session *fakeSession) unlock(ownerID uint64) {
-	session.manager.ReleaseDescriptor(testTarget.Inode, ownerID)
+	session.manager.ReleaseDescriptor(testTarget.Inode, ownerID, testTarget.Kind)
 }

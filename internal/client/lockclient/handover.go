@@ -3,7 +3,7 @@ package lockclient
 // startHandoverLocked commits the changes that were buffered before the table's last release, in all files, and then
 // sends the deferred downgrades. Later changes are not awaited, so a continuous writer cannot delay the handover.
 //
-// A commit that fails does not keep the lock: its changes are gone, and the writer's fsync or close reports that.
+// An unlock commits those changes itself, and reports their loss. This covers the releases that no caller waits for.
 func (manager *Manager) startHandoverLocked(table *table) {
 	count := len(table.log.deferredDowngrades)
 	if count == 0 || table.log.isCommitting {

@@ -275,11 +275,11 @@ func (manager *Manager) releaseLocked(table *table, owner *owner, released lockr
 	}
 }
 
-// ReleaseDescriptor releases every owner that last locked inode through descriptor.
-func (manager *Manager) ReleaseDescriptor(inode volume.InodeID, descriptor any) {
+// ReleaseDescriptor releases every owner of one of kinds that last locked inode through descriptor.
+func (manager *Manager) ReleaseDescriptor(inode volume.InodeID, descriptor any, kinds ...metapb.LockKind) {
 	manager.visitTables(inode, func(table *table) {
 		for _, owner := range table.owners {
-			if owner.Descriptor == descriptor {
+			if owner.Descriptor == descriptor && slices.Contains(kinds, table.target.Kind) {
 				manager.releaseLocked(table, owner, lockrange.WholeFile(lockrange.None))
 			}
 		}
@@ -287,28 +287,56 @@ func (manager *Manager) ReleaseDescriptor(inode volume.InodeID, descriptor any) 
 	})
 }
 
-// HasDescriptor reports whether ReleaseDescriptor would release a lock of one of kinds.
-func (manager *Manager) HasDescriptor(inode volume.InodeID, descriptor any, kinds ...metapb.LockKind) (isFound bool) {
+// Holding describes one owner that holds or has lost a lock.
+type Holding struct {
+	Owner
+	Kind metapb.LockKind
+	// CheckTime is the time of the owner's first grant, or of the last ResetCheckTime.
+	CheckTime time.Time
+	IsLost    bool
+}
+
+// ListHoldings returns the owners of all kinds of locks on inode.
+func (manager *Manager) ListHoldings(inode volume.InodeID) (holdings []Holding) {
 	manager.visitTables(inode, func(table *table) {
 		for _, owner := range table.owners {
-			isFound = isFound || owner.Descriptor == descriptor && slices.Contains(kinds, table.target.Kind)
+			holdings = append(holdings, Holding{Owner: owner.Owner, Kind: table.target.Kind, CheckTime: owner.checkTime, IsLost: owner.isLost})
 		}
 	})
-	return isFound
+	return holdings
+}
+
+// HasTables reports whether any file is locked, or was until recently.
+func (manager *Manager) HasTables() bool { return manager.tableCount.Load() > 0 }
+
+// ResetCheckTime sets the owner's Holding.CheckTime, and returns its previous value.
+func (manager *Manager) ResetCheckTime(target Target, ownerID uint64, checkTime time.Time) time.Time {
+	manager.visitOwner(target, ownerID, func(owner *owner) { owner.checkTime, checkTime = checkTime, owner.checkTime })
+	return checkTime
+}
+
+// ListRanges returns what the owner holds or has lost.
+func (manager *Manager) ListRanges(target Target, ownerID uint64) (ranges lockrange.Set) {
+	manager.visitOwner(target, ownerID, func(owner *owner) { ranges = slices.Clone(owner.ranges) })
+	return ranges
 }
 
 // HoldsMoreThan reports whether the owner holds any byte of ceiling in a stronger mode.
 func (manager *Manager) HoldsMoreThan(target Target, ownerID uint64, ceiling lockrange.Range) (isFound bool) {
-	manager.visitTables(target.Inode, func(table *table) {
-		if owner := table.owners[ownerID]; owner != nil && table.target == target {
-			isFound = owner.ranges.Exceeds(ceiling)
-		}
-	})
+	manager.visitOwner(target, ownerID, func(owner *owner) { isFound = owner.ranges.Exceeds(ceiling) })
 	return isFound
 }
 
+func (manager *Manager) visitOwner(target Target, ownerID uint64, visit func(*owner)) {
+	manager.visitTables(target.Inode, func(table *table) {
+		if owner := table.owners[ownerID]; owner != nil && table.target == target {
+			visit(owner)
+		}
+	})
+}
+
 func (manager *Manager) visitTables(inode volume.InodeID, visit func(*table)) {
-	if manager.tableCount.Load() == 0 {
+	if !manager.HasTables() {
 		return
 	}
 	manager.mu.Lock()

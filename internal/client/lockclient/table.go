@@ -48,6 +48,8 @@ type table struct {
 type owner struct {
 	Owner
 	ranges lockrange.Set
+	// checkTime is the time of the first grant, or of the last ResetCheckTime.
+	checkTime time.Time
 	// isLost is set if the ranges could not be reclaimed. They exclude no other owner.
 	isLost bool
 }
@@ -249,7 +251,7 @@ func (table *table) grantRequests(now time.Time, isEligible func(*request) bool)
 		}
 		grantee := table.owners[request.owner.ID]
 		if grantee == nil {
-			grantee = &owner{}
+			grantee = &owner{checkTime: now}
 			table.owners[request.owner.ID] = grantee
 		} else if grantee.ranges.Exceeds(request.target) {
 			// A downgrade can unblock earlier requests.

@@ -29,9 +29,10 @@ type Marker struct {
 	// pendingCount is the size of pending. It lets every write skip mu.
 	pendingCount atomic.Int64
 
-	mu       sync.Mutex
-	isClosed bool
-	pending  map[volume.InodeID]*mark
+	mu           sync.Mutex
+	isClosed     bool
+	lastLossTime time.Time
+	pending      map[volume.InodeID]*mark
 }
 
 type mark struct {
@@ -63,10 +64,18 @@ func (marker *Marker) Close() {
 	marker.goroutines.Wait()
 }
 
+// GetLastLossTime returns the time of the last Add, or the zero time.
+func (marker *Marker) GetLastLossTime() time.Time {
+	marker.mu.Lock()
+	defer marker.mu.Unlock()
+	return marker.lastLossTime
+}
+
 // Add starts to mark inode. It does not block.
 func (marker *Marker) Add(inode volume.InodeID) {
 	marker.mu.Lock()
 	defer marker.mu.Unlock()
+	marker.lastLossTime = time.Now()
 	if existing := marker.pending[inode]; existing != nil {
 		existing.isRenewed = true
 	} else if !marker.isClosed {

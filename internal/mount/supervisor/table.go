@@ -61,10 +61,6 @@ type Slot struct {
 	OpenFlags atomic.Uint32
 	// IsDirty is set while the file has changes that only the daemon's memory holds.
 	IsDirty atomic.Bool
-	// HoldsLock is set while the application holds a lock through the descriptor.
-	HoldsLock atomic.Bool
-	// LockOwner identifies the owner and the kind of those locks, or says that there are several. It is 0 without a lock.
-	LockOwner atomic.Uint64
 	// IsLost is set once a daemon has died with unsaved changes of the node or a lock of the descriptor.
 	IsLost atomic.Bool
 	// pageDeadline is when the kernel must stop serving the node's pages, or 0 if it has none.
@@ -171,8 +167,6 @@ func (slot *Slot) ClearPageDeadline() { slot.pageDeadline.Store(0) }
 
 // Free marks the slot as unused.
 func (slot *Slot) Free() {
-	slot.HoldsLock.Store(false)
-	slot.LockOwner.Store(0)
 	slot.IsDirty.Store(false)
 	slot.IsLost.Store(false)
 	slot.ClearPageDeadline()
