@@ -156,7 +156,7 @@ func TestCutOffHolderIsFencedInEveryFile(t *testing.T) {
 		require.NoError(t, successor.WriteFile(t.Context(), "unrelated", []byte("new"), 0o644))
 		holder.requireContent(t, "unrelated", "new")
 
-		require.NoError(t, locked.Close())
+		require.ErrorIs(t, locked.Close(), lockclient.ErrLockLost)
 		holder.requireContent(t, "guarded", "new")
 		require.NoError(t, holder.WriteFile(t.Context(), "other", []byte("data"), 0o644))
 		successor.requireContent(t, "guarded", "new")

@@ -169,3 +169,23 @@ func testLostLock(t *testing.T, m mounts, region string, loseLock func()) {
 	require.NoError(t, unix.Close(mapped))
 	m.requireContent(t, mappedName, "old")
 }
+
+func TestRemovalOfALockedNameCommitsOtherFiles(t *testing.T) {
+	testcluster.Run(t, testcluster.Options{ShardCount: 2}, func(t *testing.T, cluster *testcluster.Cluster) {
+		holder, successor := connect(t, cluster, "europe"), connect(t, cluster, "west")
+		guarded := holder.open(t, "guarded")
+		for content, removeName := range map[string]func() error{
+			"removed ": func() error { return holder.Remove(t.Context(), "lock") },
+			"renamed ": func() error { return holder.Rename(t.Context(), "lock", "done") },
+			"replaced": func() error { return holder.Rename(t.Context(), "next", "lock") },
+		} {
+			require.NoError(t, holder.WriteFile(t.Context(), "next", nil, 0o644))
+			locked := holder.openLocked(t, "lock")
+			_, err := guarded.WriteAt([]byte(content), 0)
+			require.NoError(t, err)
+			require.NoError(t, removeName())
+			successor.requireContent(t, "guarded", content)
+			require.NoError(t, locked.Close())
+		}
+	})
+}
