@@ -251,6 +251,7 @@ func connectInodeClient(ctx context.Context, endpoint transport.Endpoint, region
 			storeSessionToken(options, session)
 			inodes.prepareSession(session)
 		},
+		HasLocks:       inodes.locks.HasLocks,
 		ListOpenInodes: inodes.listOpenInodes,
 		Logger:         options.Logger,
 		Registerer:     options.Registerer,

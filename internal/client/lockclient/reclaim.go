@@ -50,6 +50,18 @@ func (manager *Manager) AdoptSession(session Session) {
 	}
 }
 
+// HasLocks reports whether AdoptSession would have a lock to reclaim.
+func (manager *Manager) HasLocks() bool {
+	manager.mu.Lock()
+	defer manager.mu.Unlock()
+	for _, table := range manager.mu.tables {
+		if len(table.mergeOwnedRanges()) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 func (table *table) failRequests() {
 	for len(table.requests) > 0 {
 		table.finishRequest(table.requests[0], Conflict{}, router.ErrSessionEnded)

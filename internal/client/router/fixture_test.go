@@ -59,6 +59,8 @@ type fixture struct {
 	acknowledges []func()
 	// controlDelay precedes every call of the Control service.
 	controlDelay time.Duration
+	// refusesFence makes every session but the first open with its predecessor unfenced, and shard 0 refuse the fence.
+	refusesFence bool
 }
 
 type fakeNode struct {
@@ -208,7 +210,18 @@ func (node *fakeNode) OpenSession(_ context.Context, request *controlpb.OpenSess
 	if index < 0 {
 		index, f.openRequests = len(f.openRequests), append(f.openRequests, request)
 	}
-	return &controlpb.OpenSessionResponse{Token: &metapb.SessionToken{Session: uint64(index + 1)}, InodeRange: 5}, nil
+	response := &controlpb.OpenSessionResponse{Token: &metapb.SessionToken{Session: uint64(index + 1)}, InodeRange: 5}
+	if f.refusesFence {
+		response.UnfencedPredecessors = []*metapb.SessionToken{request.GetPrevious()}
+	}
+	return response, nil
+}
+
+func (node *fakeNode) FenceSessions(_ context.Context, request *controlpb.FenceSessionsRequest) (*controlpb.FenceSessionsResponse, error) {
+	if node.fixture.refusesFence && request.GetShard() == 0 {
+		return nil, status.Error(codes.Unavailable, "shard 0 has no quorum")
+	}
+	return &controlpb.FenceSessionsResponse{}, nil
 }
 
 func (node *fakeNode) RenewSession(_ context.Context, request *controlpb.RenewSessionRequest) (*controlpb.RenewSessionResponse, error) {

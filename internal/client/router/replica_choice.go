@@ -6,7 +6,7 @@ import "github.com/kivane/kivo/internal/volume"
 // from it ends, and only for one that is known to be healthy. So slow or refused requests move
 // nothing out of the region, and neither does an election, which stalls all replicas alike.
 func (session *Session) updateRouteLocked(route *route) {
-	if !route.isActive || session.mu.isStopping {
+	if !route.isActive || route.awaitsFence || session.mu.isStopping {
 		return
 	}
 	nodeIDs := session.router.ClusterMap().GetShards()[route.shard].GetNodes()

@@ -19,7 +19,9 @@ type route struct {
 	shard volume.ShardID
 	// isActive is set by the first request.
 	isActive bool
-	stream   *stream
+	// awaitsFence keeps stream nil until the shard has fenced the client's earlier sessions.
+	awaitsFence bool
+	stream      *stream
 	// node is that of the last stream.
 	node *clusterpb.Node
 	// moveTick is when stream was chosen.

@@ -74,11 +74,14 @@ type Config struct {
 	// HostName and MountName identify the client to operators.
 	HostName, MountName string
 	Listener            Listener
-	// Previous, if set, is the session of a client that this one replaces. It is fenced before the first session opens.
+	// Previous, if set, is the session of a client that this one replaces. It is fenced in a shard before any request is sent there.
 	Previous *metapb.SessionToken
 	// PrepareSession, if set, runs before a session becomes current. It may use
 	// the session, and returns at the latest when the session ends.
 	PrepareSession func(session *Session)
+	// HasLocks, if set, reports whether the next session has locks to reclaim. It then opens only once
+	// the last one is fenced and purged in every shard, even if a shard is stopped.
+	HasLocks func() bool
 	// ListOpenInodes, if set, returns the open inodes that may have been unlinked.
 	ListOpenInodes func() []volume.InodeID
 	// Logger defaults to slog.Default.
@@ -202,7 +205,15 @@ func (router *Router) openSession(ctx context.Context, previous *metapb.SessionT
 	if router.Session() != nil {
 		request.ClusterMapVersion = router.ClusterMap().GetVersion()
 	}
-	response, sendTime, err := callControl(ctx, router.control, controlpb.ControlClient.OpenSession, request)
+	open := func(
+		service controlpb.ControlClient, ctx context.Context, request *controlpb.OpenSessionRequest, options ...grpc.CallOption,
+	) (*controlpb.OpenSessionResponse, error) {
+		// The locks may be released between two attempts, but none is taken without a session.
+		request = request.CloneVT()
+		request.AcceptsUnfencedPredecessors = router.config.HasLocks == nil || !router.config.HasLocks()
+		return service.OpenSession(ctx, request, options...)
+	}
+	response, sendTime, err := callControl(ctx, router.control, open, request)
 	if err != nil {
 		return nil, err
 	}

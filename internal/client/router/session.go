@@ -79,6 +79,7 @@ func startSession(router *Router, opened *controlpb.OpenSessionResponse, sendTim
 	for shard := range router.ClusterMap().GetShards() {
 		session.routes = append(session.routes, &route{shard: volume.ShardID(shard)})
 	}
+	session.fencePredecessors(opened.GetUnfencedPredecessors())
 	session.goroutines.Go(session.renewPeriodically)
 	go session.run()
 	return session

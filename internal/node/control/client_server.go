@@ -99,7 +99,12 @@ func (server *clientServer) OpenSession(ctx context.Context, request *controlpb.
 		Nonce: request.GetNonce(), Previous: request.GetPrevious().GetSession(), UnixTime: time.Now().Unix(), Position: copyPosition(request.GetPosition()),
 		Client: &controlpb.ClientIdentity{HostName: client.GetHostName(), MountName: client.GetMountName(), Region: client.GetRegion()},
 	}
-	result, err := server.executeForSession(ctx, request.GetPrevious(), &controlpb.Command{Kind: &controlpb.Command_Open{Open: opening}})
+	command := &controlpb.Command{Kind: &controlpb.Command_Open{Open: opening}}
+	result, err := server.executeForSession(ctx, request.GetPrevious(), command)
+	if result.GetIsFenceStalled() && request.GetAcceptsUnfencedPredecessors() {
+		opening.SkipsFence = true
+		result, err = server.executeForSession(ctx, request.GetPrevious(), command)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -112,15 +117,40 @@ func (server *clientServer) OpenSession(ctx context.Context, request *controlpb.
 			return nil, status.Errorf(codes.Unavailable, "session %d, which an earlier attempt opened, could not be renewed", result.GetSession())
 		}
 	}
-	token, err := server.service.tokens.issueToken(ctx, result.GetSession())
-	if err != nil {
-		return nil, convertError(err)
+	var tokens []*metapb.SessionToken
+	for _, session := range append([]uint64{result.GetSession()}, result.GetUnfencedPredecessors()...) {
+		token, err := server.service.tokens.issueToken(ctx, session)
+		if err != nil {
+			return nil, convertError(err)
+		}
+		token.Position = result.GetPosition()
+		tokens = append(tokens, token)
 	}
-	token.Position = result.GetPosition()
 	return &controlpb.OpenSessionResponse{
-		Token: token, InodeRange: result.GetInodeRange(), WasPreviousEvicted: result.GetWasPreviousEvicted(),
+		Token: tokens[0], UnfencedPredecessors: tokens[1:], InodeRange: result.GetInodeRange(), WasPreviousEvicted: result.GetWasPreviousEvicted(),
 		ClusterMap: server.getNewerClusterMap(request.GetClusterMapVersion()),
 	}, nil
+}
+
+func (server *clientServer) FenceSessions(ctx context.Context, request *controlpb.FenceSessionsRequest) (*controlpb.FenceSessionsResponse, error) {
+	config := server.service.config
+	if shardCount := len(config.ClusterMap.Get().GetShards()); int(request.GetShard()) >= shardCount {
+		return nil, status.Errorf(codes.InvalidArgument, "shard %d is not below the shard count %d", request.GetShard(), shardCount)
+	}
+	if count := len(request.GetTokens()); count == 0 || count > MaxSessionCount {
+		return nil, status.Errorf(codes.InvalidArgument, "the request has %d tokens, expected 1 to %d", count, MaxSessionCount)
+	}
+	sessions := make([]volume.SessionID, len(request.GetTokens()))
+	for index, token := range request.GetTokens() {
+		var err error
+		if sessions[index], err = server.service.Authenticate(ctx, token); err != nil {
+			return nil, convertError(err)
+		}
+	}
+	if err := config.Shards.FenceSessions(ctx, volume.ShardID(request.GetShard()), sessions); err != nil {
+		return nil, convertError(err)
+	}
+	return &controlpb.FenceSessionsResponse{}, nil
 }
 
 func (server *clientServer) RenewSession(ctx context.Context, request *controlpb.RenewSessionRequest) (*controlpb.RenewSessionResponse, error) {

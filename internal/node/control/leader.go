@@ -182,11 +182,11 @@ func (leader *leader) removeEndingSessions() {
 	}
 }
 
-// waitForEndingSessions returns nil when leadership has ended.
+// waitForEndingSessions returns the oldest ending sessions, or nil when leadership has ended.
 func (leader *leader) waitForEndingSessions() (ending []volume.SessionID) {
 	err := leader.replica.waitForState(leader.ctx, func(state *state) bool {
 		for id, record := range state.sessions {
-			if isEnding(record) && len(ending) < maxEndingBatchSize {
+			if isEnding(record) {
 				ending = append(ending, id)
 			}
 		}
@@ -196,7 +196,7 @@ func (leader *leader) waitForEndingSessions() (ending []volume.SessionID) {
 		return nil
 	}
 	slices.Sort(ending)
-	return ending
+	return ending[:min(len(ending), maxEndingBatchSize)]
 }
 
 // runInEveryShard retries step until it has succeeded in all shards. It returns false when leadership has ended.

@@ -163,6 +163,7 @@ func (replica *replica) executeCommand(ctx context.Context, command *controlpb.C
 		if result.GetOutcome() == outcomePending && waitForRemoval(kind.Open.GetPrevious()) {
 			return replica.commitCommand(ctx, command)
 		}
+		result.IsFenceStalled = result.GetOutcome() == outcomePending && replica.isRemovalOverdue(volume.SessionID(kind.Open.GetPrevious()))
 	case *controlpb.Command_EvictSession:
 		if !waitForRemoval(kind.EvictSession) {
 			return &controlpb.CommandResult{Outcome: outcomePending}, nil
@@ -174,4 +175,11 @@ func (replica *replica) executeCommand(ctx context.Context, command *controlpb.C
 		}
 	}
 	return result, nil
+}
+
+// isRemovalOverdue reports whether an ending session has outlasted its term and one attempt to fence it.
+func (replica *replica) isRemovalOverdue(id volume.SessionID) bool {
+	replica.mu.Lock()
+	defer replica.mu.Unlock()
+	return replica.mu.state.sessions[id] != nil && replica.mu.timers.getIdleDuration(id) >= expiryDelay+shardAttemptTimeout
 }

@@ -159,8 +159,9 @@ func (state *state) openSession(store kv.Writer, opening *controlpb.OpenCommand)
 	if !state.hasPosition(opening.GetPosition()) {
 		return &controlpb.CommandResult{Outcome: outcomeHistoryDiscarded}
 	}
-	if previous := opening.GetPrevious(); state.getSession(previous) != nil {
-		state.advanceSession(store, previous, stateExpired)
+	state.advanceSession(store, opening.GetPrevious(), stateExpired)
+	predecessors := state.listPredecessors(opening)
+	if len(predecessors) > 0 && !opening.GetSkipsFence() {
 		return &controlpb.CommandResult{Outcome: outcomePending}
 	}
 	record := state.findSessionByNonce(opening.GetNonce())
@@ -177,9 +178,20 @@ func (state *state) openSession(store kv.Writer, opening *controlpb.OpenCommand)
 		state.forgetDepartedSessions(opening.GetPrevious())
 	}
 	return &controlpb.CommandResult{
-		Session: record.Id, InodeRange: record.FirstInodeRange, WasAlreadyOpen: wasAlreadyOpen,
+		Session: record.Id, InodeRange: record.FirstInodeRange, WasAlreadyOpen: wasAlreadyOpen, UnfencedPredecessors: predecessors,
 		WasPreviousEvicted: slices.Contains(state.shared.EvictedSessions, opening.GetPrevious()),
 	}
+}
+
+// listPredecessors returns the client's earlier sessions that are not removed yet. The leader removes older sessions
+// first, so the chain has no gap. IDs decrease along it, unless a faulty entry named a session that did not exist yet.
+func (state *state) listPredecessors(opening *controlpb.OpenCommand) (ids []uint64) {
+	for record := state.getSession(opening.GetPrevious()); record != nil; record = state.getSession(record.GetOpening().GetPrevious()) {
+		if ids = append(ids, record.Id); record.GetOpening().GetPrevious() >= record.Id {
+			break
+		}
+	}
+	return ids
 }
 
 // advanceSession never returns a session to an earlier state.

@@ -160,3 +160,17 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	kv.SetMessage(store, []byte{stateKey}, &controlpb.ControlState{FormatVersion: 2})
 	require.PanicsWithError(t, "state storage failure: control state has format version 2, expected 1", func() { loadState(store) })
 }
+
+func TestOpeningThatSkipsTheFenceListsEveryRemainingPredecessor(t *testing.T) {
+	f := newStateFixture(t)
+	skipFence := func(previous uint64) *controlpb.CommandResult {
+		return f.apply(&controlpb.Command{Kind: &controlpb.Command_Open{Open: &controlpb.OpenCommand{Nonce: 100 + previous, Previous: previous, SkipsFence: true}}})
+	}
+	f.open(0)
+	require.Equal(t, outcomePending, f.open(1).GetOutcome())
+	require.Equal(t, []uint64{1}, skipFence(1).GetUnfencedPredecessors())
+	require.Equal(t, []uint64{2, 1}, skipFence(2).GetUnfencedPredecessors())
+	require.False(t, f.isLive(2))
+	f.remove(1)
+	require.Equal(t, []uint64{3, 2}, skipFence(3).GetUnfencedPredecessors())
+}

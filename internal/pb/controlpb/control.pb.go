@@ -93,9 +93,11 @@ type OpenSessionRequest struct {
 	// Random, secret and not 0. Attempts with the same nonce open one session.
 	Nonce uint64 `protobuf:"fixed64,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The latest position that the client has seen, if any. The call fails with FAILED_PRECONDITION if a restore has discarded it.
-	Position      *metapb.HistoryPosition `protobuf:"bytes,6,opt,name=position,proto3" json:"position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Position *metapb.HistoryPosition `protobuf:"bytes,6,opt,name=position,proto3" json:"position,omitempty"`
+	// The client has no lock to reclaim. If a shard is stopped, the session then opens with unfenced_predecessors.
+	AcceptsUnfencedPredecessors bool `protobuf:"varint,10,opt,name=accepts_unfenced_predecessors,json=acceptsUnfencedPredecessors,proto3" json:"accepts_unfenced_predecessors,omitempty"`
+	unknownFields               protoimpl.UnknownFields
+	sizeCache                   protoimpl.SizeCache
 }
 
 func (x *OpenSessionRequest) Reset() {
@@ -170,6 +172,13 @@ func (x *OpenSessionRequest) GetPosition() *metapb.HistoryPosition {
 	return nil
 }
 
+func (x *OpenSessionRequest) GetAcceptsUnfencedPredecessors() bool {
+	if x != nil {
+		return x.AcceptsUnfencedPredecessors
+	}
+	return false
+}
+
 // OpenSessionResponse starts a session term, counted from when the request was sent.
 type OpenSessionResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -179,8 +188,10 @@ type OpenSessionResponse struct {
 	ClusterMap *clusterpb.ClusterMap `protobuf:"bytes,3,opt,name=cluster_map,json=clusterMap,proto3" json:"cluster_map,omitempty"`
 	// An operator evicted the previous session, so its locks must not be reclaimed.
 	WasPreviousEvicted bool `protobuf:"varint,4,opt,name=was_previous_evicted,json=wasPreviousEvicted,proto3" json:"was_previous_evicted,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The client's earlier sessions. It must use no shard before it has fenced them there.
+	UnfencedPredecessors []*metapb.SessionToken `protobuf:"bytes,10,rep,name=unfenced_predecessors,json=unfencedPredecessors,proto3" json:"unfenced_predecessors,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *OpenSessionResponse) Reset() {
@@ -241,6 +252,101 @@ func (x *OpenSessionResponse) GetWasPreviousEvicted() bool {
 	return false
 }
 
+func (x *OpenSessionResponse) GetUnfencedPredecessors() []*metapb.SessionToken {
+	if x != nil {
+		return x.UnfencedPredecessors
+	}
+	return nil
+}
+
+type FenceSessionsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tokens        []*metapb.SessionToken `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceSessionsRequest) Reset() {
+	*x = FenceSessionsRequest{}
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceSessionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceSessionsRequest) ProtoMessage() {}
+
+func (x *FenceSessionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceSessionsRequest.ProtoReflect.Descriptor instead.
+func (*FenceSessionsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FenceSessionsRequest) GetTokens() []*metapb.SessionToken {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+func (x *FenceSessionsRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+type FenceSessionsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceSessionsResponse) Reset() {
+	*x = FenceSessionsResponse{}
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceSessionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceSessionsResponse) ProtoMessage() {}
+
+func (x *FenceSessionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceSessionsResponse.ProtoReflect.Descriptor instead.
+func (*FenceSessionsResponse) Descriptor() ([]byte, []int) {
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{4}
+}
+
 type RenewSessionRequest struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Token             *metapb.SessionToken   `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -252,7 +358,7 @@ type RenewSessionRequest struct {
 
 func (x *RenewSessionRequest) Reset() {
 	*x = RenewSessionRequest{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[3]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -264,7 +370,7 @@ func (x *RenewSessionRequest) String() string {
 func (*RenewSessionRequest) ProtoMessage() {}
 
 func (x *RenewSessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[3]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -277,7 +383,7 @@ func (x *RenewSessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewSessionRequest.ProtoReflect.Descriptor instead.
 func (*RenewSessionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{3}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RenewSessionRequest) GetToken() *metapb.SessionToken {
@@ -315,7 +421,7 @@ type OpenInodeReport struct {
 
 func (x *OpenInodeReport) Reset() {
 	*x = OpenInodeReport{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[4]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +433,7 @@ func (x *OpenInodeReport) String() string {
 func (*OpenInodeReport) ProtoMessage() {}
 
 func (x *OpenInodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[4]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +446,7 @@ func (x *OpenInodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenInodeReport.ProtoReflect.Descriptor instead.
 func (*OpenInodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OpenInodeReport) GetRound() uint64 {
@@ -378,7 +484,7 @@ type RenewSessionResponse struct {
 
 func (x *RenewSessionResponse) Reset() {
 	*x = RenewSessionResponse{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[5]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +496,7 @@ func (x *RenewSessionResponse) String() string {
 func (*RenewSessionResponse) ProtoMessage() {}
 
 func (x *RenewSessionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[5]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +509,7 @@ func (x *RenewSessionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewSessionResponse.ProtoReflect.Descriptor instead.
 func (*RenewSessionResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RenewSessionResponse) GetClusterMap() *clusterpb.ClusterMap {
@@ -436,7 +542,7 @@ type CloseSessionRequest struct {
 
 func (x *CloseSessionRequest) Reset() {
 	*x = CloseSessionRequest{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[6]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +554,7 @@ func (x *CloseSessionRequest) String() string {
 func (*CloseSessionRequest) ProtoMessage() {}
 
 func (x *CloseSessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[6]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +567,7 @@ func (x *CloseSessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSessionRequest.ProtoReflect.Descriptor instead.
 func (*CloseSessionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CloseSessionRequest) GetToken() *metapb.SessionToken {
@@ -479,7 +585,7 @@ type CloseSessionResponse struct {
 
 func (x *CloseSessionResponse) Reset() {
 	*x = CloseSessionResponse{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[7]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +597,7 @@ func (x *CloseSessionResponse) String() string {
 func (*CloseSessionResponse) ProtoMessage() {}
 
 func (x *CloseSessionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[7]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +610,7 @@ func (x *CloseSessionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSessionResponse.ProtoReflect.Descriptor instead.
 func (*CloseSessionResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{9}
 }
 
 type AllocateInodeRangeRequest struct {
@@ -516,7 +622,7 @@ type AllocateInodeRangeRequest struct {
 
 func (x *AllocateInodeRangeRequest) Reset() {
 	*x = AllocateInodeRangeRequest{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[8]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +634,7 @@ func (x *AllocateInodeRangeRequest) String() string {
 func (*AllocateInodeRangeRequest) ProtoMessage() {}
 
 func (x *AllocateInodeRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[8]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +647,7 @@ func (x *AllocateInodeRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateInodeRangeRequest.ProtoReflect.Descriptor instead.
 func (*AllocateInodeRangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AllocateInodeRangeRequest) GetToken() *metapb.SessionToken {
@@ -560,7 +666,7 @@ type AllocateInodeRangeResponse struct {
 
 func (x *AllocateInodeRangeResponse) Reset() {
 	*x = AllocateInodeRangeResponse{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +678,7 @@ func (x *AllocateInodeRangeResponse) String() string {
 func (*AllocateInodeRangeResponse) ProtoMessage() {}
 
 func (x *AllocateInodeRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +691,7 @@ func (x *AllocateInodeRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateInodeRangeResponse.ProtoReflect.Descriptor instead.
 func (*AllocateInodeRangeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AllocateInodeRangeResponse) GetInodeRange() uint32 {
@@ -607,7 +713,7 @@ type MoveLockRequest struct {
 
 func (x *MoveLockRequest) Reset() {
 	*x = MoveLockRequest{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +725,7 @@ func (x *MoveLockRequest) String() string {
 func (*MoveLockRequest) ProtoMessage() {}
 
 func (x *MoveLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +738,7 @@ func (x *MoveLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveLockRequest.ProtoReflect.Descriptor instead.
 func (*MoveLockRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MoveLockRequest) GetToken() *metapb.SessionToken {
@@ -659,7 +765,7 @@ type MoveLockResponse struct {
 
 func (x *MoveLockResponse) Reset() {
 	*x = MoveLockResponse{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +777,7 @@ func (x *MoveLockResponse) String() string {
 func (*MoveLockResponse) ProtoMessage() {}
 
 func (x *MoveLockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +790,7 @@ func (x *MoveLockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveLockResponse.ProtoReflect.Descriptor instead.
 func (*MoveLockResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MoveLockResponse) GetIsHeld() bool {
@@ -703,21 +809,29 @@ const file_internal_pb_controlpb_control_proto_rawDesc = "" +
 	"\thost_name\x18\x01 \x01(\fR\bhostName\x12\x1d\n" +
 	"\n" +
 	"mount_name\x18\x02 \x01(\fR\tmountName\x12\x16\n" +
-	"\x06region\x18\x03 \x01(\rR\x06region\"\xa8\x02\n" +
+	"\x06region\x18\x03 \x01(\rR\x06region\"\xec\x02\n" +
 	"\x12OpenSessionRequest\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x124\n" +
 	"\x06client\x18\x02 \x01(\v2\x1c.kivo.control.ClientIdentityR\x06client\x123\n" +
 	"\bprevious\x18\x03 \x01(\v2\x17.kivo.meta.SessionTokenR\bprevious\x12.\n" +
 	"\x13cluster_map_version\x18\x04 \x01(\x04R\x11clusterMapVersion\x12\x14\n" +
 	"\x05nonce\x18\x05 \x01(\x06R\x05nonce\x126\n" +
-	"\bposition\x18\x06 \x01(\v2\x1a.kivo.meta.HistoryPositionR\bposition\"\xd2\x01\n" +
+	"\bposition\x18\x06 \x01(\v2\x1a.kivo.meta.HistoryPositionR\bposition\x12B\n" +
+	"\x1daccepts_unfenced_predecessors\x18\n" +
+	" \x01(\bR\x1bacceptsUnfencedPredecessors\"\xa0\x02\n" +
 	"\x13OpenSessionResponse\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.kivo.meta.SessionTokenR\x05token\x12\x1f\n" +
 	"\vinode_range\x18\x02 \x01(\rR\n" +
 	"inodeRange\x129\n" +
 	"\vcluster_map\x18\x03 \x01(\v2\x18.kivo.cluster.ClusterMapR\n" +
 	"clusterMap\x120\n" +
-	"\x14was_previous_evicted\x18\x04 \x01(\bR\x12wasPreviousEvicted\"\xab\x01\n" +
+	"\x14was_previous_evicted\x18\x04 \x01(\bR\x12wasPreviousEvicted\x12L\n" +
+	"\x15unfenced_predecessors\x18\n" +
+	" \x03(\v2\x17.kivo.meta.SessionTokenR\x14unfencedPredecessors\"]\n" +
+	"\x14FenceSessionsRequest\x12/\n" +
+	"\x06tokens\x18\x01 \x03(\v2\x17.kivo.meta.SessionTokenR\x06tokens\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\"\x17\n" +
+	"\x15FenceSessionsResponse\"\xab\x01\n" +
 	"\x13RenewSessionRequest\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.kivo.meta.SessionTokenR\x05token\x12.\n" +
 	"\x13cluster_map_version\x18\x02 \x01(\x04R\x11clusterMapVersion\x125\n" +
@@ -743,11 +857,12 @@ const file_internal_pb_controlpb_control_proto_rawDesc = "" +
 	"\x05token\x18\x01 \x01(\v2\x17.kivo.meta.SessionTokenR\x05token\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\"+\n" +
 	"\x10MoveLockResponse\x12\x17\n" +
-	"\ais_held\x18\x01 \x01(\bR\x06isHeld2\x8e\x04\n" +
+	"\ais_held\x18\x01 \x01(\bR\x06isHeld2\xe8\x04\n" +
 	"\aControl\x12R\n" +
 	"\vOpenSession\x12 .kivo.control.OpenSessionRequest\x1a!.kivo.control.OpenSessionResponse\x12U\n" +
 	"\fRenewSession\x12!.kivo.control.RenewSessionRequest\x1a\".kivo.control.RenewSessionResponse\x12U\n" +
-	"\fCloseSession\x12!.kivo.control.CloseSessionRequest\x1a\".kivo.control.CloseSessionResponse\x12g\n" +
+	"\fCloseSession\x12!.kivo.control.CloseSessionRequest\x1a\".kivo.control.CloseSessionResponse\x12X\n" +
+	"\rFenceSessions\x12\".kivo.control.FenceSessionsRequest\x1a#.kivo.control.FenceSessionsResponse\x12g\n" +
 	"\x12AllocateInodeRange\x12'.kivo.control.AllocateInodeRangeRequest\x1a(.kivo.control.AllocateInodeRangeResponse\x12J\n" +
 	"\tLockMoves\x12\x1d.kivo.control.MoveLockRequest\x1a\x1e.kivo.control.MoveLockResponse\x12L\n" +
 	"\vUnlockMoves\x12\x1d.kivo.control.MoveLockRequest\x1a\x1e.kivo.control.MoveLockResponseB.Z,github.com/kivane/kivo/internal/pb/controlpbb\x06proto3"
@@ -764,54 +879,60 @@ func file_internal_pb_controlpb_control_proto_rawDescGZIP() []byte {
 	return file_internal_pb_controlpb_control_proto_rawDescData
 }
 
-var file_internal_pb_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_pb_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_pb_controlpb_control_proto_goTypes = []any{
 	(*ClientIdentity)(nil),             // 0: kivo.control.ClientIdentity
 	(*OpenSessionRequest)(nil),         // 1: kivo.control.OpenSessionRequest
 	(*OpenSessionResponse)(nil),        // 2: kivo.control.OpenSessionResponse
-	(*RenewSessionRequest)(nil),        // 3: kivo.control.RenewSessionRequest
-	(*OpenInodeReport)(nil),            // 4: kivo.control.OpenInodeReport
-	(*RenewSessionResponse)(nil),       // 5: kivo.control.RenewSessionResponse
-	(*CloseSessionRequest)(nil),        // 6: kivo.control.CloseSessionRequest
-	(*CloseSessionResponse)(nil),       // 7: kivo.control.CloseSessionResponse
-	(*AllocateInodeRangeRequest)(nil),  // 8: kivo.control.AllocateInodeRangeRequest
-	(*AllocateInodeRangeResponse)(nil), // 9: kivo.control.AllocateInodeRangeResponse
-	(*MoveLockRequest)(nil),            // 10: kivo.control.MoveLockRequest
-	(*MoveLockResponse)(nil),           // 11: kivo.control.MoveLockResponse
-	(*metapb.SessionToken)(nil),        // 12: kivo.meta.SessionToken
-	(*metapb.HistoryPosition)(nil),     // 13: kivo.meta.HistoryPosition
-	(*clusterpb.ClusterMap)(nil),       // 14: kivo.cluster.ClusterMap
+	(*FenceSessionsRequest)(nil),       // 3: kivo.control.FenceSessionsRequest
+	(*FenceSessionsResponse)(nil),      // 4: kivo.control.FenceSessionsResponse
+	(*RenewSessionRequest)(nil),        // 5: kivo.control.RenewSessionRequest
+	(*OpenInodeReport)(nil),            // 6: kivo.control.OpenInodeReport
+	(*RenewSessionResponse)(nil),       // 7: kivo.control.RenewSessionResponse
+	(*CloseSessionRequest)(nil),        // 8: kivo.control.CloseSessionRequest
+	(*CloseSessionResponse)(nil),       // 9: kivo.control.CloseSessionResponse
+	(*AllocateInodeRangeRequest)(nil),  // 10: kivo.control.AllocateInodeRangeRequest
+	(*AllocateInodeRangeResponse)(nil), // 11: kivo.control.AllocateInodeRangeResponse
+	(*MoveLockRequest)(nil),            // 12: kivo.control.MoveLockRequest
+	(*MoveLockResponse)(nil),           // 13: kivo.control.MoveLockResponse
+	(*metapb.SessionToken)(nil),        // 14: kivo.meta.SessionToken
+	(*metapb.HistoryPosition)(nil),     // 15: kivo.meta.HistoryPosition
+	(*clusterpb.ClusterMap)(nil),       // 16: kivo.cluster.ClusterMap
 }
 var file_internal_pb_controlpb_control_proto_depIdxs = []int32{
 	0,  // 0: kivo.control.OpenSessionRequest.client:type_name -> kivo.control.ClientIdentity
-	12, // 1: kivo.control.OpenSessionRequest.previous:type_name -> kivo.meta.SessionToken
-	13, // 2: kivo.control.OpenSessionRequest.position:type_name -> kivo.meta.HistoryPosition
-	12, // 3: kivo.control.OpenSessionResponse.token:type_name -> kivo.meta.SessionToken
-	14, // 4: kivo.control.OpenSessionResponse.cluster_map:type_name -> kivo.cluster.ClusterMap
-	12, // 5: kivo.control.RenewSessionRequest.token:type_name -> kivo.meta.SessionToken
-	4,  // 6: kivo.control.RenewSessionRequest.report:type_name -> kivo.control.OpenInodeReport
-	14, // 7: kivo.control.RenewSessionResponse.cluster_map:type_name -> kivo.cluster.ClusterMap
-	13, // 8: kivo.control.RenewSessionResponse.position:type_name -> kivo.meta.HistoryPosition
-	12, // 9: kivo.control.CloseSessionRequest.token:type_name -> kivo.meta.SessionToken
-	12, // 10: kivo.control.AllocateInodeRangeRequest.token:type_name -> kivo.meta.SessionToken
-	12, // 11: kivo.control.MoveLockRequest.token:type_name -> kivo.meta.SessionToken
-	1,  // 12: kivo.control.Control.OpenSession:input_type -> kivo.control.OpenSessionRequest
-	3,  // 13: kivo.control.Control.RenewSession:input_type -> kivo.control.RenewSessionRequest
-	6,  // 14: kivo.control.Control.CloseSession:input_type -> kivo.control.CloseSessionRequest
-	8,  // 15: kivo.control.Control.AllocateInodeRange:input_type -> kivo.control.AllocateInodeRangeRequest
-	10, // 16: kivo.control.Control.LockMoves:input_type -> kivo.control.MoveLockRequest
-	10, // 17: kivo.control.Control.UnlockMoves:input_type -> kivo.control.MoveLockRequest
-	2,  // 18: kivo.control.Control.OpenSession:output_type -> kivo.control.OpenSessionResponse
-	5,  // 19: kivo.control.Control.RenewSession:output_type -> kivo.control.RenewSessionResponse
-	7,  // 20: kivo.control.Control.CloseSession:output_type -> kivo.control.CloseSessionResponse
-	9,  // 21: kivo.control.Control.AllocateInodeRange:output_type -> kivo.control.AllocateInodeRangeResponse
-	11, // 22: kivo.control.Control.LockMoves:output_type -> kivo.control.MoveLockResponse
-	11, // 23: kivo.control.Control.UnlockMoves:output_type -> kivo.control.MoveLockResponse
-	18, // [18:24] is the sub-list for method output_type
-	12, // [12:18] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	14, // 1: kivo.control.OpenSessionRequest.previous:type_name -> kivo.meta.SessionToken
+	15, // 2: kivo.control.OpenSessionRequest.position:type_name -> kivo.meta.HistoryPosition
+	14, // 3: kivo.control.OpenSessionResponse.token:type_name -> kivo.meta.SessionToken
+	16, // 4: kivo.control.OpenSessionResponse.cluster_map:type_name -> kivo.cluster.ClusterMap
+	14, // 5: kivo.control.OpenSessionResponse.unfenced_predecessors:type_name -> kivo.meta.SessionToken
+	14, // 6: kivo.control.FenceSessionsRequest.tokens:type_name -> kivo.meta.SessionToken
+	14, // 7: kivo.control.RenewSessionRequest.token:type_name -> kivo.meta.SessionToken
+	6,  // 8: kivo.control.RenewSessionRequest.report:type_name -> kivo.control.OpenInodeReport
+	16, // 9: kivo.control.RenewSessionResponse.cluster_map:type_name -> kivo.cluster.ClusterMap
+	15, // 10: kivo.control.RenewSessionResponse.position:type_name -> kivo.meta.HistoryPosition
+	14, // 11: kivo.control.CloseSessionRequest.token:type_name -> kivo.meta.SessionToken
+	14, // 12: kivo.control.AllocateInodeRangeRequest.token:type_name -> kivo.meta.SessionToken
+	14, // 13: kivo.control.MoveLockRequest.token:type_name -> kivo.meta.SessionToken
+	1,  // 14: kivo.control.Control.OpenSession:input_type -> kivo.control.OpenSessionRequest
+	5,  // 15: kivo.control.Control.RenewSession:input_type -> kivo.control.RenewSessionRequest
+	8,  // 16: kivo.control.Control.CloseSession:input_type -> kivo.control.CloseSessionRequest
+	3,  // 17: kivo.control.Control.FenceSessions:input_type -> kivo.control.FenceSessionsRequest
+	10, // 18: kivo.control.Control.AllocateInodeRange:input_type -> kivo.control.AllocateInodeRangeRequest
+	12, // 19: kivo.control.Control.LockMoves:input_type -> kivo.control.MoveLockRequest
+	12, // 20: kivo.control.Control.UnlockMoves:input_type -> kivo.control.MoveLockRequest
+	2,  // 21: kivo.control.Control.OpenSession:output_type -> kivo.control.OpenSessionResponse
+	7,  // 22: kivo.control.Control.RenewSession:output_type -> kivo.control.RenewSessionResponse
+	9,  // 23: kivo.control.Control.CloseSession:output_type -> kivo.control.CloseSessionResponse
+	4,  // 24: kivo.control.Control.FenceSessions:output_type -> kivo.control.FenceSessionsResponse
+	11, // 25: kivo.control.Control.AllocateInodeRange:output_type -> kivo.control.AllocateInodeRangeResponse
+	13, // 26: kivo.control.Control.LockMoves:output_type -> kivo.control.MoveLockResponse
+	13, // 27: kivo.control.Control.UnlockMoves:output_type -> kivo.control.MoveLockResponse
+	21, // [21:28] is the sub-list for method output_type
+	14, // [14:21] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_controlpb_control_proto_init() }
@@ -825,7 +946,7 @@ func file_internal_pb_controlpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_controlpb_control_proto_rawDesc), len(file_internal_pb_controlpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

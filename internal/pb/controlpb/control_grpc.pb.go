@@ -22,6 +22,7 @@ const (
 	Control_OpenSession_FullMethodName        = "/kivo.control.Control/OpenSession"
 	Control_RenewSession_FullMethodName       = "/kivo.control.Control/RenewSession"
 	Control_CloseSession_FullMethodName       = "/kivo.control.Control/CloseSession"
+	Control_FenceSessions_FullMethodName      = "/kivo.control.Control/FenceSessions"
 	Control_AllocateInodeRange_FullMethodName = "/kivo.control.Control/AllocateInodeRange"
 	Control_LockMoves_FullMethodName          = "/kivo.control.Control/LockMoves"
 	Control_UnlockMoves_FullMethodName        = "/kivo.control.Control/UnlockMoves"
@@ -37,6 +38,8 @@ type ControlClient interface {
 	OpenSession(ctx context.Context, in *OpenSessionRequest, opts ...grpc.CallOption) (*OpenSessionResponse, error)
 	RenewSession(ctx context.Context, in *RenewSessionRequest, opts ...grpc.CallOption) (*RenewSessionResponse, error)
 	CloseSession(ctx context.Context, in *CloseSessionRequest, opts ...grpc.CallOption) (*CloseSessionResponse, error)
+	// FenceSessions returns once the shard refuses the sessions, which must have ended, and their operations there are visible.
+	FenceSessions(ctx context.Context, in *FenceSessionsRequest, opts ...grpc.CallOption) (*FenceSessionsResponse, error)
 	AllocateInodeRange(ctx context.Context, in *AllocateInodeRangeRequest, opts ...grpc.CallOption) (*AllocateInodeRangeResponse, error)
 	LockMoves(ctx context.Context, in *MoveLockRequest, opts ...grpc.CallOption) (*MoveLockResponse, error)
 	UnlockMoves(ctx context.Context, in *MoveLockRequest, opts ...grpc.CallOption) (*MoveLockResponse, error)
@@ -74,6 +77,16 @@ func (c *controlClient) CloseSession(ctx context.Context, in *CloseSessionReques
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CloseSessionResponse)
 	err := c.cc.Invoke(ctx, Control_CloseSession_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlClient) FenceSessions(ctx context.Context, in *FenceSessionsRequest, opts ...grpc.CallOption) (*FenceSessionsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FenceSessionsResponse)
+	err := c.cc.Invoke(ctx, Control_FenceSessions_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -120,6 +133,8 @@ type ControlServer interface {
 	OpenSession(context.Context, *OpenSessionRequest) (*OpenSessionResponse, error)
 	RenewSession(context.Context, *RenewSessionRequest) (*RenewSessionResponse, error)
 	CloseSession(context.Context, *CloseSessionRequest) (*CloseSessionResponse, error)
+	// FenceSessions returns once the shard refuses the sessions, which must have ended, and their operations there are visible.
+	FenceSessions(context.Context, *FenceSessionsRequest) (*FenceSessionsResponse, error)
 	AllocateInodeRange(context.Context, *AllocateInodeRangeRequest) (*AllocateInodeRangeResponse, error)
 	LockMoves(context.Context, *MoveLockRequest) (*MoveLockResponse, error)
 	UnlockMoves(context.Context, *MoveLockRequest) (*MoveLockResponse, error)
@@ -141,6 +156,9 @@ func (UnimplementedControlServer) RenewSession(context.Context, *RenewSessionReq
 }
 func (UnimplementedControlServer) CloseSession(context.Context, *CloseSessionRequest) (*CloseSessionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CloseSession not implemented")
+}
+func (UnimplementedControlServer) FenceSessions(context.Context, *FenceSessionsRequest) (*FenceSessionsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FenceSessions not implemented")
 }
 func (UnimplementedControlServer) AllocateInodeRange(context.Context, *AllocateInodeRangeRequest) (*AllocateInodeRangeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AllocateInodeRange not implemented")
@@ -226,6 +244,24 @@ func _Control_CloseSession_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Control_FenceSessions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FenceSessionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).FenceSessions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_FenceSessions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).FenceSessions(ctx, req.(*FenceSessionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Control_AllocateInodeRange_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(AllocateInodeRangeRequest)
 	if err := dec(in); err != nil {
@@ -298,6 +334,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CloseSession",
 			Handler:    _Control_CloseSession_Handler,
+		},
+		{
+			MethodName: "FenceSessions",
+			Handler:    _Control_FenceSessions_Handler,
 		},
 		{
 			MethodName: "AllocateInodeRange",

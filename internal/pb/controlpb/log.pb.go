@@ -402,12 +402,14 @@ func (*Command_Renew) isCommand_Kind() {}
 
 // OpenCommand opens a session, unless the previous one still exists. That one is then ended.
 type OpenCommand struct {
-	state         protoimpl.MessageState  `protogen:"open.v1"`
-	Nonce         uint64                  `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Client        *ClientIdentity         `protobuf:"bytes,2,opt,name=client,proto3" json:"client,omitempty"`
-	Previous      uint64                  `protobuf:"varint,3,opt,name=previous,proto3" json:"previous,omitempty"`
-	UnixTime      int64                   `protobuf:"varint,4,opt,name=unix_time,json=unixTime,proto3" json:"unix_time,omitempty"`
-	Position      *metapb.HistoryPosition `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
+	state    protoimpl.MessageState  `protogen:"open.v1"`
+	Nonce    uint64                  `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Client   *ClientIdentity         `protobuf:"bytes,2,opt,name=client,proto3" json:"client,omitempty"`
+	Previous uint64                  `protobuf:"varint,3,opt,name=previous,proto3" json:"previous,omitempty"`
+	UnixTime int64                   `protobuf:"varint,4,opt,name=unix_time,json=unixTime,proto3" json:"unix_time,omitempty"`
+	Position *metapb.HistoryPosition `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
+	// Opens the session even if previous is not removed yet.
+	SkipsFence    bool `protobuf:"varint,10,opt,name=skips_fence,json=skipsFence,proto3" json:"skips_fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -475,6 +477,13 @@ func (x *OpenCommand) GetPosition() *metapb.HistoryPosition {
 		return x.Position
 	}
 	return nil
+}
+
+func (x *OpenCommand) GetSkipsFence() bool {
+	if x != nil {
+		return x.SkipsFence
+	}
+	return false
 }
 
 type ExpireCommand struct {
@@ -683,9 +692,13 @@ type CommandResult struct {
 	WasAlreadyOpen bool                    `protobuf:"varint,6,opt,name=was_already_open,json=wasAlreadyOpen,proto3" json:"was_already_open,omitempty"`
 	Position       *metapb.HistoryPosition `protobuf:"bytes,7,opt,name=position,proto3" json:"position,omitempty"`
 	// Accompanies token_key, and ends with the current epoch.
-	History       *History `protobuf:"bytes,8,opt,name=history,proto3" json:"history,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	History *History `protobuf:"bytes,8,opt,name=history,proto3" json:"history,omitempty"`
+	// With OUTCOME_PENDING of an opening: the removal of the previous session is overdue.
+	IsFenceStalled bool `protobuf:"varint,12,opt,name=is_fence_stalled,json=isFenceStalled,proto3" json:"is_fence_stalled,omitempty"`
+	// The chain of the opened session's predecessors that are not removed yet.
+	UnfencedPredecessors []uint64 `protobuf:"varint,13,rep,packed,name=unfenced_predecessors,json=unfencedPredecessors,proto3" json:"unfenced_predecessors,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *CommandResult) Reset() {
@@ -770,6 +783,20 @@ func (x *CommandResult) GetPosition() *metapb.HistoryPosition {
 func (x *CommandResult) GetHistory() *History {
 	if x != nil {
 		return x.History
+	}
+	return nil
+}
+
+func (x *CommandResult) GetIsFenceStalled() bool {
+	if x != nil {
+		return x.IsFenceStalled
+	}
+	return false
+}
+
+func (x *CommandResult) GetUnfencedPredecessors() []uint64 {
+	if x != nil {
+		return x.UnfencedPredecessors
 	}
 	return nil
 }
@@ -1139,13 +1166,16 @@ const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"clusterMap\x125\n" +
 	"\x06forget\x18\v \x01(\v2\x1b.kivo.control.ForgetCommandH\x00R\x06forget\x122\n" +
 	"\x05renew\x18\x14 \x01(\v2\x1a.kivo.control.RenewCommandH\x00R\x05renewB\x06\n" +
-	"\x04kind\"\xca\x01\n" +
+	"\x04kind\"\xeb\x01\n" +
 	"\vOpenCommand\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x124\n" +
 	"\x06client\x18\x02 \x01(\v2\x1c.kivo.control.ClientIdentityR\x06client\x12\x1a\n" +
 	"\bprevious\x18\x03 \x01(\x04R\bprevious\x12\x1b\n" +
 	"\tunix_time\x18\x04 \x01(\x03R\bunixTime\x126\n" +
-	"\bposition\x18\x05 \x01(\v2\x1a.kivo.meta.HistoryPositionR\bposition\"?\n" +
+	"\bposition\x18\x05 \x01(\v2\x1a.kivo.meta.HistoryPositionR\bposition\x12\x1f\n" +
+	"\vskips_fence\x18\n" +
+	" \x01(\bR\n" +
+	"skipsFence\"?\n" +
 	"\rExpireCommand\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsessions\x18\x02 \x03(\x04R\bsessions\"+\n" +
@@ -1156,7 +1186,7 @@ const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\n" +
 	"MoveTicket\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
-	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\"\xdd\x02\n" +
+	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\"\xbc\x03\n" +
 	"\rCommandResult\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x15.kivo.control.OutcomeR\aoutcome\x12\x1b\n" +
 	"\ttoken_key\x18\x02 \x01(\fR\btokenKey\x12\x18\n" +
@@ -1166,7 +1196,9 @@ const file_internal_pb_controlpb_log_proto_rawDesc = "" +
 	"\x14was_previous_evicted\x18\x05 \x01(\bR\x12wasPreviousEvicted\x12(\n" +
 	"\x10was_already_open\x18\x06 \x01(\bR\x0ewasAlreadyOpen\x126\n" +
 	"\bposition\x18\a \x01(\v2\x1a.kivo.meta.HistoryPositionR\bposition\x12/\n" +
-	"\ahistory\x18\b \x01(\v2\x15.kivo.control.HistoryR\ahistory\"J\n" +
+	"\ahistory\x18\b \x01(\v2\x15.kivo.control.HistoryR\ahistory\x12(\n" +
+	"\x10is_fence_stalled\x18\f \x01(\bR\x0eisFenceStalled\x123\n" +
+	"\x15unfenced_predecessors\x18\r \x03(\x04R\x14unfencedPredecessors\"J\n" +
 	"\x05Epoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
