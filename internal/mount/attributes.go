@@ -57,10 +57,7 @@ func (handler *handler) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *f
 	if err := handler.fillCurrentAttributes(inode, input, out); err != nil {
 		return getStatus(err)
 	}
-	if err := handler.cache.attributes.reloadPermissions(&handler.reply, inode, input.Uid); err != nil {
-		handler.logger.Warn("the kernel may check outdated permissions", "inode", inode, "error", err)
-	}
-	return fuse.OK
+	return getStatus(handler.requireCurrentPermissions(&input.InHeader, inode, out.IsDir()))
 }
 
 func (handler *handler) fillCurrentAttributes(inode client.Inode, input *fuse.GetAttrIn, out *fuse.AttrOut) error {
@@ -85,7 +82,7 @@ func (handler *handler) fillCurrentAttributes(inode client.Inode, input *fuse.Ge
 			reloadCount++
 			continue
 		}
-		handler.prepareLinkCount(inode, input, &attributes)
+		handler.cache.prepareLinkCount(&handler.reply, inode, input, &attributes)
 		// The notification can make the kernel discard this reply, which reloadPermissions must know.
 		handler.finishRecall(inode)
 		if handler.fillAttributes(inode, &attributes, out) {

@@ -54,6 +54,7 @@ func newKernelCache(kernel kernelNotifier, table *supervisor.HandleTable, metric
 		metrics:        metrics,
 		ownUID:         uint32(os.Geteuid()),
 		readScheduling: readSchedulingState,
+		getPath:        func(client.Inode) string { return "" },
 		recalls:        recallLog{seed: maphash.MakeSeed()},
 		nodes:          nodeTable{make(map[client.Inode]*node), make(map[client.Inode]retiredNode)},
 		pendingReplies: make(pendingReplyTable),

@@ -21,11 +21,11 @@ type kernelNotifier interface {
 	DropPages(nodeID uint64) error
 	DropRange(nodeID, offset, size uint64, waitsForLocks bool) error
 	InvalidateEntry(directoryID uint64, name string, isExpireOnly bool) error
-	ReloadPermissions(nodeID uint64) error
+	ReloadPermissions(target supervisor.Target) error
 	ReloadAttributes(target supervisor.Target) error
 	CheckSize(target supervisor.Target, limit uint64) error
 	WaitForInodeLock(target supervisor.Target) error
-	ProbeSharedLock(nodeID uint64, path string) error
+	ProbeSharedLock(target supervisor.Target) error
 }
 
 // cacheCore is what the parts of a [kernelCache] share. Their one mutex makes a recall atomic across names, attributes and pages.
@@ -37,6 +37,10 @@ type cacheCore struct {
 	root           atomic.Uint64
 	ownUID         uint32
 	readScheduling func(threadID uint32) schedulingState
+	// getPath returns the path of a node from the root of the mount, or "".
+	getPath func(identity client.Inode) string
+	// reloadCount counts the reloads of permissions in progress.
+	reloadCount atomic.Int32
 
 	// mu also guards the fields of the parts, and is never held during a wait or a notification.
 	mu             sync.Mutex

@@ -54,8 +54,8 @@ func (kernel *fakeKernel) RaiseSize(nodeID, size uint64) error {
 	return kernel.record(true, "size %d %d", nodeID, size)
 }
 
-func (kernel *fakeKernel) ReloadPermissions(nodeID uint64) error {
-	return kernel.record(true, "permissions %d", nodeID)
+func (kernel *fakeKernel) ReloadPermissions(target supervisor.Target) error {
+	return kernel.record(true, "permissions %d", target.NodeID)
 }
 
 func (kernel *fakeKernel) ReloadAttributes(target supervisor.Target) error {
@@ -70,8 +70,8 @@ func (kernel *fakeKernel) WaitForInodeLock(target supervisor.Target) error {
 	return kernel.record(true, "lock %d", target.NodeID)
 }
 
-func (kernel *fakeKernel) ProbeSharedLock(nodeID uint64, _ string) error {
-	return kernel.record(false, "probe %d", nodeID)
+func (kernel *fakeKernel) ProbeSharedLock(target supervisor.Target) error {
+	return kernel.record(false, "probe %d", target.NodeID)
 }
 
 func (*fakeKernel) CheckNode(uint64) error { return nil }

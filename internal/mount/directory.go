@@ -68,12 +68,16 @@ func (handler *handler) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse
 	defer table.mu.Unlock()
 	table.lastNumber++
 	out.Fh = table.lastNumber
+	if err := handler.retentions.addReference(handler.inodes, retentionKey{directoryHandle: out.Fh}, inode); err != nil {
+		return getStatus(err)
+	}
 	table.addLocked(out.Fh, inode, identity)
 	return fuse.OK
 }
 
 // ReleaseDir follows the last read of the directory.
 func (handler *handler) ReleaseDir(input *fuse.ReleaseIn) {
+	handler.retentions.removeReferences(retentionKey{directoryHandle: input.Fh}, 1, nil)
 	table := handler.directories
 	table.mu.Lock()
 	released := table.directories[input.Fh]

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
 // LOOKUP does not say which call it serves, but the lock of its directory tells: a rename holds it
@@ -19,8 +20,7 @@ func (fileSystem *fileSystem) excludesRenames(directory client.Inode) bool {
 	if fileSystem.tree.isMutating(directory) {
 		return true
 	}
-	path := fileSystem.tree.getPath(directory, client.Inode(cache.root.Load()))
-	return cache.kernel.ProbeSharedLock(cache.getNodeID(directory), path) == nil
+	return cache.kernel.ProbeSharedLock(supervisor.Target{NodeID: cache.getNodeID(directory), Path: cache.getPath(directory)}) == nil
 }
 
 // isRevalidation reports whether the lookup of name that is in progress is known to hold no lock.

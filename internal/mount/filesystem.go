@@ -25,6 +25,7 @@ type fileSystem struct {
 	tree         *directoryTree
 	files        *fileTable
 	directories  *directoryTable
+	retentions   *retentionTable
 	threadGroups *lru.Cache[fuse.Caller, threadGroups]
 	// lockWaiters has one element for each blocking lock request in progress.
 	lockWaiters   chan struct{}
@@ -42,7 +43,7 @@ type fileSystem struct {
 func newFileSystem(kernel kernelNotifier, table *supervisor.HandleTable, options Options) *fileSystem {
 	metrics := newMetrics(options.Client.Registerer)
 	cache := newKernelCache(kernel, table, metrics)
-	return &fileSystem{
+	created := &fileSystem{
 		options:      options,
 		logger:       options.Client.Logger,
 		metrics:      metrics,
@@ -53,17 +54,21 @@ func newFileSystem(kernel kernelNotifier, table *supervisor.HandleTable, options
 		tree:         newDirectoryTree(table),
 		files:        newFileTable(table),
 		directories:  newDirectoryTable(),
+		retentions:   newRetentionTable(table),
 		threadGroups: newGroupsCache(),
 		lockWaiters:  make(chan struct{}, maxLockWaiterCount),
 		isRestart:    table.GetCapabilities() != 0,
 		startTime:    time.Now(),
 		attached:     make(chan struct{}),
 	}
+	cache.getPath = created.getPath
+	return created
 }
 
 func (fileSystem *fileSystem) attach(inodes *client.InodeClient, root client.Inode) {
 	fileSystem.inodes = inodes
 	fileSystem.files.retainInheritedFiles(inodes)
+	fileSystem.retentions.retainInherited(inodes)
 	fileSystem.cache.root.Store(uint64(root))
 	for _, file := range fileSystem.files.getAll() {
 		fileSystem.cache.pages.adoptFile(file)

@@ -129,6 +129,16 @@ func (history *nameHistory) getInode(name client.Name) client.Inode {
 	return history.byName[name]
 }
 
+// getLatestName returns the last name that was resolved to inode, if it still is.
+func (history *nameHistory) getLatestName(inode client.Inode) (name client.Name, isKnown bool) {
+	history.mu.Lock()
+	defer history.mu.Unlock()
+	if node, hasRecord := history.byInode.Peek(inode); hasRecord && len(node.names) > 0 {
+		name = node.names[len(node.names)-1].name
+	}
+	return name, history.byName[name] == inode
+}
+
 // detachName records that name now resolves to an alias. A rename in progress may still hold its old node.
 func (history *nameHistory) detachName(name client.Name) {
 	history.mu.Lock()

@@ -54,6 +54,20 @@ func (handler *handler) getResolvedInode(name client.Name) client.Inode {
 	return handler.aliases.getInode(handler.aliases.findAlias(name))
 }
 
+// getPath returns the kernel's path from the root of the mount to identity, or "" if that is unknown.
+func (fileSystem *fileSystem) getPath(identity client.Inode) string {
+	root := client.Inode(fileSystem.cache.root.Load())
+	if path := fileSystem.tree.getPath(identity, root); path != "" {
+		return path
+	}
+	if name, isKnown := fileSystem.names.getLatestName(identity); isKnown {
+		if parentPath := fileSystem.tree.getPath(name.Directory, root); parentPath != "" {
+			return parentPath + "/" + name.Name
+		}
+	}
+	return ""
+}
+
 // removeTarget runs a mutation that removes or replaces name. vfs_rmdir and vfs_rename mark the directory that they have
 // looked up as dead, whichever one the mutation removes. So if that one has another name by now, the kernel must repeat the call.
 func (handler *handler) removeTarget(ctx context.Context, name client.Name, mutate func(context.Context) error) error {

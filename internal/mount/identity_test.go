@@ -21,12 +21,9 @@ func TestNodeIdentity(t *testing.T) {
 	}
 	runOnCluster(t, func(cluster *testCluster) {
 		for name, west := range map[string]string{
-			"visible":   cluster.west,
-			"invisible": cluster.addMountInPIDNamespace(t, "west"),
-			"invisible_no_handles": cluster.addForegroundMount(t, "west", func(command *exec.Cmd) error {
-				command.SysProcAttr = &unix.SysProcAttr{Cloneflags: unix.CLONE_NEWPID}
-				return startWithoutFileHandles(command)
-			}),
+			"visible":              cluster.west,
+			"invisible":            cluster.addMountInPIDNamespace(t, "west"),
+			"invisible_no_handles": cluster.addForegroundMount(t, "west", startHiddenWithoutFileHandles),
 		} {
 			(&testCluster{cluster.Cluster, cluster.east, west, cluster.europe}).runInDirectory(t, name, func(t *testing.T, cluster *testCluster) {
 				cluster.runInDirectory(t, "renamed_components", testRenamedComponents)
@@ -52,6 +49,11 @@ func TestRacingCallsOfInvisibleCallers(t *testing.T) {
 		isolated.runInDirectory(t, "reused_names", testReusedNames)
 		isolated.runInDirectory(t, "replaced_file", testReplacedFile)
 	})
+}
+
+func startHiddenWithoutFileHandles(command *exec.Cmd) error {
+	command.SysProcAttr = &unix.SysProcAttr{Cloneflags: unix.CLONE_NEWPID}
+	return startWithoutFileHandles(command)
 }
 
 // requireSameNode compares the handles of two descriptors, which hold their node IDs.

@@ -62,8 +62,7 @@ func (handler *handler) beginLinkRemoval(name client.Name) (end func()) {
 }
 
 // prepareLinkCount precedes the reply to a GETATTR, whose link count a stat may return.
-func (handler *handler) prepareLinkCount(identity client.Inode, input *fuse.GetAttrIn, attributes *client.Attributes) {
-	cache := handler.cache
+func (cache *kernelCache) prepareLinkCount(reply *reply, identity client.Inode, input *fuse.GetAttrIn, attributes *client.Attributes) {
 	cache.mu.Lock()
 	now := time.Now()
 	node := cache.nodes.useNode(identity, now)
@@ -74,7 +73,7 @@ func (handler *handler) prepareLinkCount(identity client.Inode, input *fuse.GetA
 	}
 	cache.mu.Unlock()
 	// A page drop waits for reads, and the supervisor needs replies that the kernel accepts.
-	if handler.reply.isForStat = !isForRead(input) && (!isRemoving && names == nil || !isSupervisorThread(input.Pid)); !handler.reply.isForStat {
+	if reply.isForStat = !isForRead(input) && (!isRemoving && names == nil || !isSupervisorThread(input.Pid)); !reply.isForStat {
 		return
 	}
 	// A read does not wait for this mount's own recalls, so the removed name may still have a timeout.

@@ -21,6 +21,11 @@ func (handler *handler) fillEntry(identity client.Inode, entry *client.Entry, ou
 	timeout, _ := handler.cache.attributes.grantAttributes(&handler.reply, identity, &entry.Attributes, 1)
 	out.SetAttrTimeout(timeout)
 	encodeAttributes(&entry.Attributes, &out.Attr)
+	if out.IsFifo() && !isAlias(identity) {
+		if err := handler.retentions.addReference(handler.inodes, retentionKey{fifo: identity}, identity); err != nil {
+			handler.logger.Warn("an open FIFO may be collected after its unlink", "inode", identity, "error", err)
+		}
+	}
 }
 
 func (handler *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
@@ -64,6 +69,7 @@ func (handler *handler) Forget(nodeID, lookupCount uint64) {
 		handler.aliases.forgetAlias(identity, lookupCount)
 	} else {
 		handler.names.forgetNode(identity, lookupCount)
+		handler.retentions.removeReferences(retentionKey{fifo: identity}, lookupCount, handler.cache.isInKernel)
 		handler.tree.forgetDirectory(identity, lookupCount)
 	}
 }

@@ -31,7 +31,7 @@ func mayCheckCachedOwner(header *fuse.InHeader) bool {
 // reloadOwner precedes the reply to a LOOKUP, whose attributes the kernel may discard; see [permissionState].
 func (handler *handler) reloadOwner(header *fuse.InHeader, identity client.Inode) {
 	if _, isPending := handler.cache.attributes.getPermissions(identity); isPending && mayCheckCachedOwner(header) {
-		// This fails if the kernel has evicted the inode, and then accepts the reply, or on an unprivileged mount.
+		// This fails if the kernel has evicted the inode, and then accepts the reply, or if an unprivileged mount cannot reach it.
 		_ = handler.cache.attributes.reloadPermissions(&handler.reply, identity, header.Uid)
 	}
 }

@@ -103,3 +103,43 @@ func TestNewOwnerChangesModeAfterAnFstatOfAnyUser(t *testing.T) {
 		}
 	})
 }
+
+// The daemon cannot see the caller's descriptors either, so the supervisor has only the path to reload the owner.
+func TestNewOwnerChangesModeOnAMountWithoutFileHandles(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("dropping a capability needs root")
+	}
+	runOnCluster(t, func(cluster *testCluster) {
+		mountPoint := cluster.addForegroundMount(t, "west", startHiddenWithoutFileHandles)
+		writeFile(t, cluster.east+"/file", nil)
+		file := openFile(t, mountPoint+"/file", os.O_RDWR)
+		require.NoError(t, os.Truncate(cluster.east+"/file", 9))
+		require.NoError(t, os.Chown(cluster.east+"/file", nobodyID, nobodyID))
+		_, err := file.Stat()
+		require.NoError(t, err)
+		require.NoError(t, runAsNobody(t, func() error { return file.Chmod(0o600) }))
+	})
+}
+
+// Overlapping replies make the kernel discard attributes, and check its old copy.
+func TestPathSearchWithoutFileHandlesUsesTheCurrentMode(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("dropping a capability needs root")
+	}
+	runOnCluster(t, func(cluster *testCluster) {
+		mountPoint := cluster.addMountWithoutFileHandles(t, "west")
+		require.NoError(t, os.Mkdir(cluster.east+"/directory", 0o755))
+		writeFile(t, cluster.east+"/directory/file", nil)
+		root := int(openFile(t, mountPoint, os.O_RDONLY).Fd())
+		for range 2 {
+			defer repeatInBackground(t, func(int) error {
+				return unix.Statx(root, "directory", unix.AT_STATX_FORCE_SYNC, unix.STATX_MODE, &unix.Statx_t{})
+			})()
+		}
+		for round := range 200 {
+			require.NoError(t, os.Chmod(cluster.east+"/directory", []os.FileMode{0o700, 0o755}[round%2]))
+			err := runAsNobody(t, func() error { return unix.Fstatat(root, "directory/file", &unix.Stat_t{}, 0) })
+			require.Equal(t, []error{unix.EACCES, nil}[round%2], err, "round %d", round)
+		}
+	})
+}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/supervisor"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/posix"
 )
@@ -39,7 +40,7 @@ func (known permissions) hasOwnerOf(other permissions) bool {
 //   - A GETATTR that may be discarded waits until the supervisor has made the kernel accept another one.
 //   - After another mount has changed the owner, so does the first GETATTR, whoever sends it. Calls on
 //     a descriptor check the owner without a request, and may come from any user.
-//   - OPEN repeats the check, because a reload needs privileges.
+//   - OPEN repeats the check, because a reload can fail. A GETATTR of a directory then fails with ESTALE.
 type permissionState struct {
 	latest     permissions
 	changeTime time.Time
@@ -114,7 +115,9 @@ func (cache *attributeCache) reloadPermissions(reply *reply, inode client.Inode,
 	node.reloads.RLock()
 	defer node.reloads.RUnlock()
 	cache.metrics.countNotification("permissions")
-	err := cache.kernel.ReloadPermissions(cache.getNodeID(inode))
+	cache.reloadCount.Add(1)
+	err := cache.kernel.ReloadPermissions(supervisor.Target{NodeID: cache.getNodeID(inode), ThreadID: reply.threadID, Path: cache.getPath(inode)})
+	cache.reloadCount.Add(-1)
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	if err == nil && state.changeTime.Equal(changeTime) {
@@ -123,10 +126,31 @@ func (cache *attributeCache) reloadPermissions(reply *reply, inode client.Inode,
 	return err
 }
 
+// requireCurrentPermissions precedes the reply to a GETATTR. No request repeats the check of a path search,
+// so the kernel must walk the path again if it may keep older permissions of a directory.
+func (handler *handler) requireCurrentPermissions(header *fuse.InHeader, identity client.Inode, isDirectory bool) error {
+	cache := handler.cache
+	err := cache.attributes.reloadPermissions(&handler.reply, identity, header.Uid)
+	if err == nil {
+		return nil
+	}
+	handler.logger.Warn("cannot reload the kernel's permissions", "inode", identity, "error", err)
+	cache.mu.Lock()
+	mayDiscard := cache.nodes.useNode(identity, time.Now()).permissions.mayDiscard(&handler.reply)
+	cache.mu.Unlock()
+	if !isDirectory || !mayDiscard || isUnrestrictedRoot(header.Uid, header.Pid) {
+		return nil
+	}
+	// The retry must start after the events that can discard its reply.
+	time.Sleep(replySlack)
+	cache.names.noteSpentRetry(header.Pid)
+	return syscall.ESTALE
+}
+
 // mayBeSupervisor reports whether a request may be part of a reload, which must not wait for another one.
 // The supervisor is the daemon's parent. If it is unprivileged, fusermount3 has determined the namespace of threadID.
 func (cache *attributeCache) mayBeSupervisor(uid, threadID uint32) bool {
-	return uid == cache.ownUID && uid != 0 || isSupervisorThread(threadID)
+	return uid == cache.ownUID && uid != 0 && cache.reloadCount.Load() > 0 || isSupervisorThread(threadID)
 }
 
 func isSupervisorThread(threadID uint32) bool {

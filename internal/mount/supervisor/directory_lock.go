@@ -2,7 +2,6 @@ package supervisor
 
 import (
 	"math"
-	"path/filepath"
 
 	"golang.org/x/sys/unix"
 )
@@ -11,21 +10,10 @@ import (
 const EndOffset = math.MaxInt64
 
 // probeSharedLock returns nil if no thread held the lock of a directory exclusively at some time during the call.
-// onBlocked is called at most once, if it waits for a lock. path leads from the root to the directory, and is used only without CAP_DAC_READ_SEARCH.
-func (mount *kernelMount) probeSharedLock(nodeID uint64, path string, onBlocked func()) error {
-	return mount.runWithoutDevice(func() error {
-		return runWatched(onBlocked, func() error {
-			handle := encodeHandle(nodeID)
-			descriptor, err := mount.openByHandle(handle)
-			if err != nil && path != "" {
-				descriptor, err = mount.openMatchingPath(filepath.Join(mount.path, path), handle)
-			}
-			if err != nil {
-				return err
-			}
-			defer unix.Close(descriptor)
-			return readAtEndOffset(descriptor)
-		})
+// onBlocked is called if it waits for a lock.
+func (mount *kernelMount) probeSharedLock(target Target, onBlocked func()) error {
+	return mount.runOnInode(target, onBlocked, func(descriptor int) error {
+		return runWatched(onBlocked, func() error { return readAtEndOffset(descriptor) })
 	})
 }
 

@@ -27,15 +27,24 @@ const ErrLargerSize = unix.EFBIG
 // Target names an inode of the kernel.
 type Target struct {
 	NodeID uint64
-	// ThreadID is a thread that has the inode open, or 0. Without one, a call needs CAP_DAC_READ_SEARCH.
+	// ThreadID is a thread that has the inode open, or 0. Path leads from the root of the mount to the inode, or is "".
+	// Without either, a call needs CAP_DAC_READ_SEARCH.
 	ThreadID uint32
+	Path     string
 }
 
 // runOnInode passes call an O_PATH descriptor, which is not flushed when a child process closes it.
-func (mount *kernelMount) runOnInode(target Target, call func(descriptor int) error) error {
+// onBlocked is called at most once, if the walk of target.Path waits for a lock, whose holder may wait for the call.
+func (mount *kernelMount) runOnInode(target Target, onBlocked func(), call func(descriptor int) error) error {
 	return mount.runWithoutDevice(func() error {
 		handle := encodeHandle(target.NodeID)
 		descriptor, err := mount.openByHandle(handle)
+		if err != nil && target.Path != "" {
+			err = runWatched(onBlocked, func() (err error) {
+				descriptor, err = mount.openByPath(target.Path, handle)
+				return err
+			})
+		}
 		if err != nil && target.ThreadID != 0 {
 			descriptor, err = mount.openThroughThread(target.ThreadID, handle)
 		}
@@ -72,26 +81,38 @@ func (mount *kernelMount) openThroughThread(threadID uint32, handle []byte) (int
 		return 0, err
 	}
 	for _, entry := range entries {
-		if descriptor, err := mount.openMatchingPath(directory+entry.Name(), handle); err == nil {
-			return descriptor, nil
+		if descriptor, err := unix.Open(directory+entry.Name(), unix.O_PATH|unix.O_CLOEXEC, 0); err == nil {
+			if mount.hasHandle(descriptor, handle) {
+				return descriptor, nil
+			}
+			_ = unix.Close(descriptor)
 		}
 	}
 	return 0, unix.EBADF
 }
 
-// openMatchingPath fails with EBADF if path leads to an inode that does not have handle.
-func (mount *kernelMount) openMatchingPath(path string, handle []byte) (int, error) {
-	descriptor, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
+// openByPath stays inside the mount, and fails with EBADF if path leads to an inode that does not have handle.
+func (mount *kernelMount) openByPath(path string, handle []byte) (int, error) {
+	root, err := unix.Open(mount.path, unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return 0, err
 	}
-	if mount.containsFile(descriptor) {
-		if actual, _, err := unix.NameToHandleAt(descriptor, "", unix.AT_EMPTY_PATH); err == nil && bytes.Equal(actual.Bytes(), handle) {
-			return descriptor, nil
-		}
+	defer unix.Close(root)
+	how := unix.OpenHow{Flags: unix.O_PATH | unix.O_NOFOLLOW | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS | unix.RESOLVE_NO_XDEV}
+	descriptor, err := unix.Openat2(root, path, &how)
+	if err == nil && !mount.hasHandle(descriptor, handle) {
+		_ = unix.Close(descriptor)
+		return 0, unix.EBADF
 	}
-	_ = unix.Close(descriptor)
-	return 0, unix.EBADF
+	return descriptor, err
+}
+
+func (mount *kernelMount) hasHandle(descriptor int, handle []byte) bool {
+	if !mount.containsFile(descriptor) {
+		return false
+	}
+	actual, _, err := unix.NameToHandleAt(descriptor, "", unix.AT_EMPTY_PATH)
+	return err == nil && bytes.Equal(actual.Bytes(), handle)
 }
 
 func (mount *kernelMount) containsFile(descriptor int) bool {

@@ -120,9 +120,9 @@ func (link *Link) InvalidateEntry(directoryID uint64, name string, isExpireOnly 
 }
 
 // ReloadPermissions returns when the kernel has stored a mode and an owner that the node had during the call.
-// The supervisor causes a GETATTR for that, so it fails with EPERM on an unprivileged mount.
-func (link *Link) ReloadPermissions(nodeID uint64) error {
-	return link.callOnInode(kindReloadPermissions, Target{NodeID: nodeID}, 0)
+// The supervisor causes a GETATTR for that.
+func (link *Link) ReloadPermissions(target Target) error {
+	return link.callOnInode(kindReloadPermissions, target, 0)
 }
 
 // ReloadAttributes causes a GETATTR, and returns when the kernel has processed or discarded the reply.
@@ -141,13 +141,13 @@ func (link *Link) WaitForInodeLock(target Target) error {
 }
 
 // ProbeSharedLock returns nil if no thread held the lock of a directory exclusively at some time during the call,
-// and EBUSY instead of waiting for a lock. path leads from the root to the directory, or is "" if unknown.
-func (link *Link) ProbeSharedLock(nodeID uint64, path string) error {
-	return link.callSupervisor(messageHeader{Kind: kindProbeSharedLock, NodeID: nodeID}, path)
+// and EBUSY instead of waiting for a lock.
+func (link *Link) ProbeSharedLock(target Target) error {
+	return link.callOnInode(kindProbeSharedLock, target, 0)
 }
 
 func (link *Link) callOnInode(kind messageKind, target Target, size uint64) error {
-	return link.callSupervisor(messageHeader{Kind: kind, NodeID: target.NodeID, ThreadID: target.ThreadID, Size: size}, "")
+	return link.callSupervisor(messageHeader{Kind: kind, NodeID: target.NodeID, ThreadID: target.ThreadID, Size: size}, target.Path)
 }
 
 func (link *Link) callSupervisor(header messageHeader, text string) error {

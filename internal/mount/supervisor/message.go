@@ -37,12 +37,11 @@ const (
 	kindRaiseSize
 	kindRemoveEntry
 	kindExpireEntry
-	// The daemon asks for a system call on an inode.
+	// The daemon asks for a system call on an inode. Text is its path.
 	kindReloadPermissions
 	kindReloadAttributes
 	kindCheckSize
 	kindWaitForInodeLock
-	// The daemon asks whether a directory is locked exclusively. Text is its path.
 	kindProbeSharedLock
 	// The supervisor has completed the notification with the same ID.
 	kindResult
@@ -63,6 +62,10 @@ type messageHeader struct {
 	ThreadID uint32
 	Offset   uint64
 	Size     uint64
+}
+
+func (request *message) getTarget() Target {
+	return Target{request.NodeID, request.ThreadID, request.text}
 }
 
 func sendMessage(socket *net.UnixConn, outgoing message) error {

@@ -14,7 +14,10 @@ type nodeLayout struct {
 	// aliasCount is the number of alias slots that have ever been used.
 	aliasCount atomic.Uint32
 	aliases    [MaxAliasCount]AliasSlot
-	parents    [1 << parentHintBits]struct{ directory, parent atomic.Uint64 }
+	// retentionCount is the number of retention slots that have ever been used.
+	retentionCount atomic.Uint32
+	retentions     [MaxHandleCount]RetentionSlot
+	parents        [1 << parentHintBits]struct{ directory, parent atomic.Uint64 }
 }
 
 // AliasSlot maps a node ID that is not an inode number to its inode.
@@ -34,6 +37,24 @@ func (table *HandleTable) GetAliasSlots() []AliasSlot {
 // AddAliasSlot is AddSlot for aliases.
 func (table *HandleTable) AddAliasSlot() (int, bool) {
 	return addIndex(&table.layout.nodes.aliasCount, MaxAliasCount)
+}
+
+// RetentionSlot names an inode that a program may be using without an open file.
+type RetentionSlot struct {
+	// Inode is 0 in a free slot.
+	Inode atomic.Uint64
+	// DirectoryHandle is 0 for a FIFO.
+	DirectoryHandle atomic.Uint64
+}
+
+// GetRetentionSlots returns the retention slots that have ever been used.
+func (table *HandleTable) GetRetentionSlots() []RetentionSlot {
+	return table.layout.nodes.retentions[:table.layout.nodes.retentionCount.Load()]
+}
+
+// AddRetentionSlot is AddSlot for retentions.
+func (table *HandleTable) AddRetentionSlot() (int, bool) {
+	return addIndex(&table.layout.nodes.retentionCount, MaxHandleCount)
 }
 
 func getHintIndex(directory uint64) uint64 {

@@ -110,13 +110,13 @@ func (daemon *daemonProcess) serveMessages() (failure error) {
 				return daemon.supervisor.notifier.RaiseSize(request.NodeID, request.Size, func() { daemon.sendResult(request.ID, nil) })
 			})
 		case kindReloadPermissions:
-			go daemon.runInodeCall(request.messageHeader, daemon.reloadSlots, reloadPermissions)
+			go daemon.runInodeCall(request, daemon.reloadSlots, reloadPermissions)
 		case kindReloadAttributes:
-			go daemon.runInodeCall(request.messageHeader, daemon.sizeReloadSlots, reloadAttributes)
+			go daemon.runInodeCall(request, daemon.sizeReloadSlots, reloadAttributes)
 		case kindCheckSize:
-			go daemon.runInodeCall(request.messageHeader, daemon.sizeCheckSlots, func(descriptor int) error { return checkSize(descriptor, request.Size) })
+			go daemon.runInodeCall(request, daemon.sizeCheckSlots, func(descriptor int) error { return checkSize(descriptor, request.Size) })
 		case kindWaitForInodeLock:
-			go daemon.runInodeCall(request.messageHeader, daemon.lockSlots, waitForInodeLock)
+			go daemon.runInodeCall(request, daemon.lockSlots, waitForInodeLock)
 		case kindProbeSharedLock:
 			go daemon.probeSharedLock(request)
 		default:
@@ -143,16 +143,16 @@ func (daemon *daemonProcess) probeSharedLock(request message) {
 	reportBusy := func() { daemon.sendResult(request.ID, unix.EBUSY) }
 	select {
 	case daemon.probeSlots <- struct{}{}:
-		daemon.sendResult(request.ID, daemon.supervisor.mount.probeSharedLock(request.NodeID, request.text, reportBusy))
+		daemon.sendResult(request.ID, daemon.supervisor.mount.probeSharedLock(request.getTarget(), reportBusy))
 		<-daemon.probeSlots
 	default:
 		reportBusy()
 	}
 }
 
-func (daemon *daemonProcess) runInodeCall(request messageHeader, slots chan struct{}, call func(descriptor int) error) {
+func (daemon *daemonProcess) runInodeCall(request message, slots chan struct{}, call func(descriptor int) error) {
 	daemon.runNotification(request.ID, slots, func() error {
-		return daemon.supervisor.mount.runOnInode(Target{request.NodeID, request.ThreadID}, call)
+		return daemon.supervisor.mount.runOnInode(request.getTarget(), func() { daemon.sendResult(request.ID, unix.EBUSY) }, call)
 	})
 }
 
@@ -174,6 +174,7 @@ func (daemon *daemonProcess) sendResult(id uint64, err error) {
 
 // stop asks the daemon to exit, also if it is paused, and kills it after killTimeout.
 func (daemon *daemonProcess) stop() error {
+	daemon.supervisor.table.layout.isStopping.Store(true)
 	_ = daemon.process.Signal(unix.SIGTERM)
 	_ = daemon.process.Signal(unix.SIGCONT)
 	select {

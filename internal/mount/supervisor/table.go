@@ -46,6 +46,8 @@ type tableLayout struct {
 	capabilities atomic.Uint64
 	// rootInode is the inode of the mount's root, or 0 until the first daemon has resolved it.
 	rootInode atomic.Uint64
+	// isStopping is set once the supervisor will start no further daemon.
+	isStopping atomic.Bool
 	// nextScan is when the watchdog reads the deadlines next, at the latest. It is 0 once the daemon has asked for a scan.
 	nextScan atomic.Int64
 	slots    [MaxHandleCount]Slot
@@ -144,6 +146,9 @@ func (table *HandleTable) GetCapabilities() uint64 { return table.layout.capabil
 
 // SetCapabilities records the flags of the INIT reply.
 func (table *HandleTable) SetCapabilities(flags uint64) { table.layout.capabilities.Store(flags) }
+
+// IsStopping reports whether the supervisor has asked the daemon to exit for good.
+func (table *HandleTable) IsStopping() bool { return table.layout.isStopping.Load() }
 
 // GetRootInode returns the inode of the mount's root, or 0 if it is not resolved yet.
 func (table *HandleTable) GetRootInode() uint64 { return table.layout.rootInode.Load() }
