@@ -9,6 +9,9 @@
   other node's entry, and it is not opened while the directory is locked. `rmdir` and `rename` fail with `ESTALE`, which the kernel retries,
   if their target is no longer the live directory that the kernel has looked up.
 - Tests: `leases/moved_directory_*`, `leases/rmdir_race_hides_live_directory`, `mount/moved_directory_has_two_lock_holders`, `TestNodeIdentity`.
+- Failed attempt: without a limit per caller, two moves in one path walk could fail, and one open of `TestRacingCallsByPath` got `ESTALE` (cause inferred).
+  A thread now starts no move until its previous one is confirmed.
+- Same area: a `--subdir` root that was moved below its former child gave `EIO` there, and now gets a second node.
 - Cost (reasoned): the first lookup of a moved directory can take 200 ms. A call that loses two races in a row fails with `ESTALE`, without effect.
 
 ## What no daemon can fix
