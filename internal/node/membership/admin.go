@@ -93,6 +93,9 @@ func (service *Service) DrainNode(ctx context.Context, request *membershippb.Nod
 		if err != nil {
 			return err
 		}
+		if request.IsPoll && node.State != draining {
+			return status.Errorf(codes.FailedPrecondition, "the drain of node %q was canceled: it is %s", node.Name, FormatState(node.State))
+		}
 		node.State = draining
 		if !slices.ContainsFunc(clustermap.GetRegionNodes(next, volume.Region(node.Region)), func(other *clusterpb.Node) bool { return other.State == active }) {
 			return status.Errorf(codes.FailedPrecondition, "node %q cannot be drained: region %q has no other active node", node.Name, next.Regions[node.Region])

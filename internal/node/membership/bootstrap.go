@@ -29,13 +29,21 @@ type Bootstrapper interface {
 	TrustDisk(ctx context.Context, awaitedNodes []volume.NodeID) error
 }
 
+// PendingBootstrap is a flag on a node's disk. It is set before the node may create the volume, and cleared once the disk holds one.
+type PendingBootstrap interface {
+	Set() error
+	IsSet() bool
+}
+
 // Bootstrap implements membershippb.MembershipAdminServer.
 func (service *Service) Bootstrap(ctx context.Context, request *membershippb.BootstrapRequest) (*membershippb.BootstrapState, error) {
-	if request.MayCreateVolume {
-		service.config.Bootstrapper.AllowBootstrap()
-	}
 	isInitialized, err := service.config.Bootstrapper.IsInitialized(ctx)
-	return &membershippb.BootstrapState{IsInitialized: isInitialized}, err
+	if err == nil && !isInitialized && request.MayCreateVolume {
+		if err = service.config.PendingBootstrap.Set(); err == nil {
+			service.config.Bootstrapper.AllowBootstrap()
+		}
+	}
+	return &membershippb.BootstrapState{IsInitialized: isInitialized, IsPending: !isInitialized && service.config.PendingBootstrap.IsSet()}, err
 }
 
 // ErrAlreadyBootstrapped is returned by Bootstrap in place of creating a second volume.
@@ -47,6 +55,7 @@ var ErrAlreadyBootstrapped = errors.New("this cluster was bootstrapped before, b
 // Nodes never create a volume unasked: wiped initial members would start a second,
 // empty one that clients could not tell from the first. The marker in directory
 // is the state that survives their disks, and is written before any node is asked.
+// A marked cluster is bootstrapped again only if every initial disk shows that the first attempt created nothing.
 func Bootstrap(ctx context.Context, endpoint transport.Endpoint, directory *provision.Directory) error {
 	initialMap, err := endpoint.Cluster.NewInitialMap()
 	if err != nil {
@@ -55,12 +64,12 @@ func Bootstrap(ctx context.Context, endpoint transport.Endpoint, directory *prov
 	pool := transport.NewPool(endpoint, func() *clusterpb.ClusterMap { return initialMap })
 	defer pool.Close()
 	for request := (&membershippb.BootstrapRequest{}); ; {
-		isInitialized, callError := callInitialMembers(ctx, endpoint, pool, request)
+		isInitialized, areAllPending, callError := callInitialMembers(ctx, endpoint, pool, request)
 		if isInitialized {
 			return directory.MarkBootstrapped()
 		}
 		if callError == nil && !request.MayCreateVolume {
-			if err := claimBootstrap(directory); err != nil {
+			if err := claimBootstrap(directory, areAllPending); err != nil {
 				return err
 			}
 			request.MayCreateVolume = true
@@ -75,32 +84,34 @@ func Bootstrap(ctx context.Context, endpoint transport.Endpoint, directory *prov
 	}
 }
 
-func claimBootstrap(directory *provision.Directory) error {
+func claimBootstrap(directory *provision.Directory, areAllPending bool) error {
 	isBootstrapped, err := directory.IsBootstrapped()
 	if err != nil {
 		return err
 	}
-	if isBootstrapped {
+	if isBootstrapped && !areAllPending {
 		return ErrAlreadyBootstrapped
 	}
 	return directory.MarkBootstrapped()
 }
 
-// callInitialMembers sends request to every initial node. It reports whether any is initialized, and the failed calls.
-func callInitialMembers(ctx context.Context, endpoint transport.Endpoint, pool *transport.Pool, request *membershippb.BootstrapRequest) (bool, error) {
+// callInitialMembers sends request to every initial node. It reports whether any is initialized, whether all are pending, and the failed calls.
+func callInitialMembers(ctx context.Context, endpoint transport.Endpoint, pool *transport.Pool, request *membershippb.BootstrapRequest,
+) (isInitialized, areAllPending bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	initialMembers := endpoint.Cluster.Nodes
-	results, failures := make([]bool, len(initialMembers)), make([]error, len(initialMembers))
+	states, failures := make([]*membershippb.BootstrapState, len(initialMembers)), make([]error, len(initialMembers))
 	var calls sync.WaitGroup
 	for index, initialMember := range initialMembers {
 		calls.Go(func() {
 			state, err := membershippb.NewMembershipAdminClient(pool.Get(initialMember.ID, transport.ClassMetadata)).Bootstrap(ctx, request)
-			if results[index] = state.GetIsInitialized(); err != nil {
+			if states[index] = state; err != nil {
 				failures[index] = fmt.Errorf("node %q at %s: %s", initialMember.Name, initialMember.Address, status.Convert(err).Message())
 			}
 		})
 	}
 	calls.Wait()
-	return slices.Contains(results, true), errors.Join(failures...)
+	areAllPending = !slices.ContainsFunc(states, func(state *membershippb.BootstrapState) bool { return !state.GetIsPending() })
+	return slices.ContainsFunc(states, (*membershippb.BootstrapState).GetIsInitialized), areAllPending, errors.Join(failures...)
 }

@@ -112,10 +112,10 @@ func (client *Client) AddNode(ctx context.Context, node *clusterpb.Node) error {
 }
 
 // DrainNode starts moving everything off node, and calls onProgress every second until nothing is left.
-// The drain continues if ctx ends.
+// The drain continues if ctx ends. It fails if ResumeNode cancels the drain.
 func (client *Client) DrainNode(ctx context.Context, node *clusterpb.Node, onProgress func(*membershippb.DrainProgress)) error {
 	for hasStarted := false; ; hasStarted = true {
-		progress, err := callAnyNode(ctx, client, membershippb.MembershipAdminClient.DrainNode, &membershippb.NodeRequest{Node: node.Id})
+		progress, err := callAnyNode(ctx, client, membershippb.MembershipAdminClient.DrainNode, &membershippb.NodeRequest{Node: node.Id, IsPoll: hasStarted})
 		if err == nil {
 			if onProgress(progress); IsDrained(progress) {
 				return nil

@@ -41,10 +41,11 @@ type Config struct {
 	// GetReport describes this node.
 	GetReport func() *membershippb.NodeReport
 	// CompareReplicas is rafthost.Host.CompareReplicas.
-	CompareReplicas func(context.Context, raftgroup.GroupID) (raftgroup.Comparison, error)
-	Bootstrapper    Bootstrapper
-	Logger          *slog.Logger
-	Registerer      prometheus.Registerer
+	CompareReplicas  func(context.Context, raftgroup.GroupID) (raftgroup.Comparison, error)
+	Bootstrapper     Bootstrapper
+	PendingBootstrap PendingBootstrap
+	Logger           *slog.Logger
+	Registerer       prometheus.Registerer
 }
 
 // Service is the membership subsystem of one node.

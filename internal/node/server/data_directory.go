@@ -32,6 +32,8 @@ type directoryIdentity struct {
 	NodeID             volume.NodeID `json:"node_id"`
 	NodeName           string        `json:"node_name"`
 	Region             string        `json:"region"`
+	// InitialAddress is the first address that was recorded. It binds nothing.
+	InitialAddress string `json:"initial_address,omitempty"`
 }
 
 // openDataDirectory locks the data directory, and initializes it if it is empty.
@@ -39,13 +41,15 @@ func (node *Node) openDataDirectory() error {
 	settings := node.Config
 	lock, err := claimDirectory(node.FS, settings.DataDirectory, directoryIdentity{
 		FormatVersion: dataFormatVersion, ClusterID: settings.Cluster.ID, ClusterFingerprint: settings.Cluster.Fingerprint(),
-		NodeID: settings.ID, NodeName: settings.Name, Region: settings.Region,
+		NodeID: settings.ID, NodeName: settings.Name, Region: settings.Region, InitialAddress: settings.Address,
 	})
 	if err != nil {
 		return fmt.Errorf("data directory %s: %w", settings.DataDirectory, err)
 	}
 	node.OnStop(lock.Close)
-	return nil
+	identity, err := readIdentity(node.FS, settings.DataDirectory)
+	node.hasMoved = identity.InitialAddress != settings.Address
+	return err
 }
 
 // claimDirectory leaves a directory that Kivo did not create unchanged.
@@ -72,6 +76,7 @@ func claimDirectory(filesystem vfs.FS, directory string, expected directoryIdent
 	if errors.Is(err, fs.ErrNotExist) {
 		err = writeIdentity(filesystem, directory, expected)
 	} else if err == nil {
+		expected.InitialAddress = cmp.Or(actual.InitialAddress, expected.InitialAddress)
 		if err = checkIdentity(actual, expected); err == nil && actual != expected {
 			err = writeIdentity(filesystem, directory, expected)
 		}
@@ -86,7 +91,7 @@ func checkIdentity(actual, expected directoryIdentity) error {
 	if actual.FormatVersion < 1 || actual.FormatVersion > expected.FormatVersion {
 		return fmt.Errorf("has format version %d, but this build supports versions 1 to %d", actual.FormatVersion, expected.FormatVersion)
 	}
-	actual.FormatVersion = expected.FormatVersion
+	actual.FormatVersion, actual.InitialAddress = expected.FormatVersion, expected.InitialAddress
 	switch {
 	case actual.ClusterID != expected.ClusterID:
 		return fmt.Errorf("belongs to cluster %s, not to cluster %s", actual.ClusterID, expected.ClusterID)

@@ -16,11 +16,13 @@ import (
 )
 
 func (node *Node) startMembership() {
+	pending := &pendingBootstrap{node: node}
+	node.Go(pending.clearOnceInitialized)
 	service := membership.NewService(membership.Config{
 		Node: node.ID, ClusterMap: node.ClusterMap, ControlLog: node.control,
 		Connect:    func(id volume.NodeID) grpc.ClientConnInterface { return node.Pool.Get(id, transport.ClassMetadata) },
 		GetNextHop: node.Mesh.GetNextHop, GetReport: node.getMembershipReport, CompareReplicas: node.raftHost.CompareReplicas,
-		Bootstrapper: node.raftHost, Logger: node.Logger, Registerer: node.Metrics,
+		Bootstrapper: node.raftHost, PendingBootstrap: pending, Logger: node.Logger, Registerer: node.Metrics,
 	})
 	membershippb.RegisterMembershipPeerServer(node.Services.Allow(pki.RoleNode), service)
 	membershippb.RegisterMembershipAdminServer(node.Services.Allow(pki.RoleAdmin), service)
@@ -29,6 +31,10 @@ func (node *Node) startMembership() {
 		return nil
 	})
 	node.Go(service.WatchForRemoval)
+	node.Go(func(ctx context.Context) error {
+		service.AnnounceAddress(ctx, node.Config.Address, node.hasMoved)
+		return nil
+	})
 	promauto.With(node.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "kivo_disk_failed", Help: "1 while this node counts as down because its disk has hung or failed for 30 s.",
 	}, func() float64 {

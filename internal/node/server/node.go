@@ -58,6 +58,8 @@ type Node struct {
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
 	goroutines sync.WaitGroup
+	// hasMoved is set if the data directory was first used under another address.
+	hasMoved   bool
 	drainHooks []func(context.Context)
 	stopHooks  []func() error
 }

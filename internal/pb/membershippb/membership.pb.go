@@ -344,6 +344,8 @@ func (x *BootstrapRequest) GetMayCreateVolume() bool {
 type BootstrapState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	IsInitialized bool                   `protobuf:"varint,1,opt,name=is_initialized,json=isInitialized,proto3" json:"is_initialized,omitempty"`
+	// The disk has been asked to create the volume, and has never held one.
+	IsPending     bool `protobuf:"varint,2,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -381,6 +383,13 @@ func (*BootstrapState) Descriptor() ([]byte, []int) {
 func (x *BootstrapState) GetIsInitialized() bool {
 	if x != nil {
 		return x.IsInitialized
+	}
+	return false
+}
+
+func (x *BootstrapState) GetIsPending() bool {
+	if x != nil {
+		return x.IsPending
 	}
 	return false
 }
@@ -562,8 +571,10 @@ func (x *Comparison) GetDistinctCount() uint32 {
 }
 
 type NodeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	// DrainNode only reports the progress, and fails if the drain has been canceled.
+	IsPoll        bool `protobuf:"varint,2,opt,name=is_poll,json=isPoll,proto3" json:"is_poll,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -603,6 +614,13 @@ func (x *NodeRequest) GetNode() uint32 {
 		return x.Node
 	}
 	return 0
+}
+
+func (x *NodeRequest) GetIsPoll() bool {
+	if x != nil {
+		return x.IsPoll
+	}
+	return false
 }
 
 // DrainProgress counts what still depends on a draining node. The drain is complete when both are 0.
@@ -734,9 +752,11 @@ const file_internal_pb_membershippb_membership_proto_rawDesc = "" +
 	"\x10is_settled_voter\x18\x03 \x01(\bR\x0eisSettledVoter\x12%\n" +
 	"\x0eis_unconfirmed\x18\x04 \x01(\bR\risUnconfirmed\">\n" +
 	"\x10BootstrapRequest\x12*\n" +
-	"\x11may_create_volume\x18\x01 \x01(\bR\x0fmayCreateVolume\"7\n" +
+	"\x11may_create_volume\x18\x01 \x01(\bR\x0fmayCreateVolume\"V\n" +
 	"\x0eBootstrapState\x12%\n" +
-	"\x0eis_initialized\x18\x01 \x01(\bR\risInitialized\"\x12\n" +
+	"\x0eis_initialized\x18\x01 \x01(\bR\risInitialized\x12\x1d\n" +
+	"\n" +
+	"is_pending\x18\x02 \x01(\bR\tisPending\"\x12\n" +
 	"\x10TrustDiskRequest\"E\n" +
 	"\x11TrustDiskResponse\x120\n" +
 	"\x14abandoned_node_names\x18\x01 \x03(\tR\x12abandonedNodeNames\"&\n" +
@@ -745,9 +765,10 @@ const file_internal_pb_membershippb_membership_proto_rawDesc = "" +
 	"\n" +
 	"Comparison\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12%\n" +
-	"\x0edistinct_count\x18\x02 \x01(\rR\rdistinctCount\"!\n" +
+	"\x0edistinct_count\x18\x02 \x01(\rR\rdistinctCount\":\n" +
 	"\vNodeRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\rR\x04node\"m\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12\x17\n" +
+	"\ais_poll\x18\x02 \x01(\bR\x06isPoll\"m\n" +
 	"\rDrainProgress\x12(\n" +
 	"\x10raft_group_count\x18\x01 \x01(\rR\x0eraftGroupCount\x122\n" +
 	"\x15placement_group_count\x18\x02 \x01(\rR\x13placementGroupCount\"5\n" +

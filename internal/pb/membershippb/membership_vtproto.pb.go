@@ -127,6 +127,7 @@ func (m *BootstrapState) CloneVT() *BootstrapState {
 	}
 	r := new(BootstrapState)
 	r.IsInitialized = m.IsInitialized
+	r.IsPending = m.IsPending
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -216,6 +217,7 @@ func (m *NodeRequest) CloneVT() *NodeRequest {
 	}
 	r := new(NodeRequest)
 	r.Node = m.Node
+	r.IsPoll = m.IsPoll
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -574,6 +576,16 @@ func (m *BootstrapState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsPending {
+		i--
+		if m.IsPending {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.IsInitialized {
 		i--
 		if m.IsInitialized {
@@ -772,6 +784,16 @@ func (m *NodeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsPoll {
+		i--
+		if m.IsPoll {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
 	}
 	if m.Node != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Node))
@@ -972,6 +994,9 @@ func (m *BootstrapState) SizeVT() (n int) {
 	if m.IsInitialized {
 		n += 2
 	}
+	if m.IsPending {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1039,6 +1064,9 @@ func (m *NodeRequest) SizeVT() (n int) {
 	_ = l
 	if m.Node != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Node))
+	}
+	if m.IsPoll {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1750,6 +1778,26 @@ func (m *BootstrapState) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsInitialized = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPending", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPending = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2153,6 +2201,26 @@ func (m *NodeRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPoll", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPoll = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3,6 +3,7 @@ package transfer
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -52,10 +53,12 @@ func (t *transfer) describeNewInode(source *entry, mode uint32) client.NewInode 
 	return client.NewInode{Mode: source.getType() | mode, UID: expected.UID, GID: expected.GID, Device: source.Device}
 }
 
+var errNoACLs = errors.New("the volume has no access control lists")
+
 // checkACL fails for an inode whose copy has the mode only, and so may grant other access.
 func (e *entry) checkACL() error {
 	if e.aclName != "" {
-		return fmt.Errorf("it was copied without %s, because the volume has no access control lists", e.aclName)
+		return fmt.Errorf("it was copied without %s, because %w", e.aclName, errNoACLs)
 	}
 	return nil
 }

@@ -24,10 +24,11 @@ func Sync(ctx context.Context, source, destination string, options Options, prog
 	})
 }
 
-// Import is Sync from a local directory to a path of the configured volume, which has no prefix and is created with its parents.
+// Import is Sync from a local directory to a path of the configured volume, whose prefix is optional. It is created with its parents.
 func Import(ctx context.Context, source, destination string, options Options, progress *Progress) error {
 	options.IsRecursive, options.User = true, nil
 	return runCommand(ctx, commandImport, options, progress, func(ctx context.Context, t *transfer) error {
+		destination := strings.TrimPrefix(destination, VolumePrefix)
 		if strings.HasPrefix(source, VolumePrefix) {
 			source = "./" + source
 		}

@@ -131,3 +131,10 @@ func TestContentComparisonSkipsOnlyHolesOfBothFiles(t *testing.T) {
 		}
 	})
 }
+
+func TestImportAcceptsTheVolumePrefix(t *testing.T) {
+	runEmptyFixture(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, transfer.Import(t.Context(), f.source, "kivo:/www", f.getOptions(transfer.Options{}), &transfer.Progress{}))
+		require.Equal(t, []string{"www"}, f.listVolume("/"))
+	})
+}

@@ -120,6 +120,8 @@ type transfer struct {
 	// destinationRoots has the fileID of each directory that an operand is copied to.
 	destinationRoots sync.Map
 	callbackMu       sync.Mutex
+	// uncopiedCount is guarded by callbackMu. It counts the failures that end a run early.
+	uncopiedCount int
 }
 
 // volumeLoad limits requests. Both semaphores count names.
@@ -208,8 +210,13 @@ func (t *transfer) reportFailure(ctx context.Context, path string, err error) {
 	if t.OnFailure != nil {
 		t.OnFailure(path, err)
 	}
-	if count := t.progress.Failed.Add(1); count >= maxFailureCount {
-		t.abort(fmt.Errorf("%d paths failed", count))
+	t.progress.Failed.Add(1)
+	// Such a path is copied, and fails in every run. Counting it would stop each run at the same point.
+	if !errors.Is(err, errNoACLs) {
+		t.uncopiedCount++
+	}
+	if t.uncopiedCount >= maxFailureCount {
+		t.abort(fmt.Errorf("%d paths failed", t.uncopiedCount))
 	} else if errors.Is(err, errDestinationFull) {
 		t.abort(errDestinationFull)
 	}
