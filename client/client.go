@@ -56,6 +56,8 @@ type Options struct {
 	Observer CacheObserver
 	// SessionStore, if not nil, orders this client after the one that last used the store.
 	SessionStore SessionStore
+	// PositionStore, if not nil, keeps this client out of a volume that was restored behind the store's last client.
+	PositionStore PositionStore
 	// Dial, if not nil, opens the connections to nodes.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// Logger defaults to slog.Default.
@@ -187,6 +189,7 @@ func connectInodeClient(ctx context.Context, endpoint transport.Endpoint, region
 	if err != nil {
 		return nil, err
 	}
+	position, onPosition := bindPositionStore(options.PositionStore)
 	// The pool asks for the map before router.Open returns.
 	var opened atomic.Pointer[router.Router]
 	getClusterMap := func() *clusterpb.ClusterMap {
@@ -247,6 +250,8 @@ func connectInodeClient(ctx context.Context, endpoint transport.Endpoint, region
 		OnNameLease:   inodes.writeLeases.HandleOffer,
 		OnWriteRecall: inodes.writeLeases.HandleRecall,
 		Previous:      previousSession,
+		Position:      position,
+		OnPosition:    onPosition,
 		PrepareSession: func(session *router.Session) {
 			storeSessionToken(options, session)
 			inodes.prepareSession(session)

@@ -59,7 +59,7 @@ func (session *Session) takeInode(shard volume.ShardID) (volume.InodeID, <-chan 
 }
 
 func (session *Session) prefetchInodeRange() {
-	request := &controlpb.AllocateInodeRangeRequest{Token: session.token}
+	request := &controlpb.AllocateInodeRangeRequest{Token: session.Token()}
 	response, _, err := callControl(session.ctx, session.router.control, controlpb.ControlClient.AllocateInodeRange, request)
 	if err != nil {
 		session.endWithError(err)

@@ -27,7 +27,7 @@ func (session *Session) LockDirectoryMoves(ctx context.Context) (unlock func(), 
 		return nil, ctx.Err()
 	}
 	lock.lastTicket++
-	request := &controlpb.MoveLockRequest{Token: session.token, Ticket: lock.lastTicket}
+	request := &controlpb.MoveLockRequest{Token: session.Token(), Ticket: lock.lastTicket}
 	unlock = sync.OnceFunc(func() {
 		// The next ticket supersedes this one, so it need not wait for the release.
 		<-lock.semaphore

@@ -76,6 +76,10 @@ type Config struct {
 	Listener            Listener
 	// Previous, if set, is the session of a client that this one replaces. It is fenced in a shard before any request is sent there.
 	Previous *metapb.SessionToken
+	// Position, if set, is the latest that a client has seen whose inode numbers are still in use. No session
+	// opens in a volume that has been restored to an earlier state. OnPosition, if set, is called with each later one.
+	Position   *metapb.HistoryPosition
+	OnPosition func(*metapb.HistoryPosition)
 	// PrepareSession, if set, runs before a session becomes current. It may use
 	// the session, and returns at the latest when the session ends.
 	PrepareSession func(session *Session)
@@ -97,8 +101,10 @@ type Router struct {
 	control    *controlClient
 	clusterMap atomic.Pointer[clusterpb.ClusterMap]
 	current    atomic.Pointer[Session]
-	cancel     context.CancelFunc
-	stopped    chan struct{}
+	// position belongs to the opener or the renewer of the session.
+	position *metapb.HistoryPosition
+	cancel   context.CancelFunc
+	stopped  chan struct{}
 }
 
 // Open returns once the first session is open. ctx bounds only that wait.
@@ -112,7 +118,7 @@ func Open(ctx context.Context, config Config) (*Router, error) {
 	if config.Logger == nil {
 		config.Logger = slog.Default()
 	}
-	router := &Router{config: config, metrics: newMetrics(config.Registerer), stopped: make(chan struct{})}
+	router := &Router{config: config, position: config.Position, metrics: newMetrics(config.Registerer), stopped: make(chan struct{})}
 	router.clusterMap.Store(config.ClusterMap)
 	router.control = newControlClient(router)
 
@@ -166,7 +172,7 @@ func (router *Router) replaceEndedSessions(ctx context.Context, session *Session
 			return
 		}
 		router.config.Logger.Warn("session ended; opening a new one", "session", session.ID(), "error", session.Err())
-		if session = router.reopenSession(ctx, session.token); session == nil {
+		if session = router.reopenSession(ctx, session.Token()); session == nil {
 			return
 		}
 	}
@@ -194,6 +200,7 @@ func (router *Router) openSession(ctx context.Context, previous *metapb.SessionT
 	request := &controlpb.OpenSessionRequest{
 		ProtocolVersion: controlpb.ProtocolVersion,
 		Previous:        previous,
+		Position:        router.position,
 		Nonce:           rand.Uint64() | 1,
 		Client: &controlpb.ClientIdentity{
 			HostName:  truncateName(router.config.HostName),
@@ -218,11 +225,18 @@ func (router *Router) openSession(ctx context.Context, previous *metapb.SessionT
 		return nil, err
 	}
 	router.installClusterMap(response.GetClusterMap())
+	router.installPosition(response.GetToken().GetPosition())
 	router.metrics.sessionsOpened.Inc()
 	return startSession(router, response, sendTime), nil
 }
 
 func truncateName(name string) []byte { return []byte(name[:min(len(name), controlpb.MaxNameSize)]) }
+
+func (router *Router) installPosition(position *metapb.HistoryPosition) {
+	if router.position = position; router.config.OnPosition != nil {
+		router.config.OnPosition(position)
+	}
+}
 
 // installClusterMap has one caller at a time: the opener or the renewer of the session.
 func (router *Router) installClusterMap(clusterMap *clusterpb.ClusterMap) {

@@ -26,7 +26,7 @@ var (
 // Session is one client session, with its streams and unanswered requests.
 type Session struct {
 	router          *Router
-	token           *metapb.SessionToken
+	token           atomic.Pointer[metapb.SessionToken]
 	followsEviction bool
 	// ctx ends with the session. Its cause wraps ErrSessionEnded.
 	ctx        context.Context
@@ -65,7 +65,8 @@ type Session struct {
 }
 
 func startSession(router *Router, opened *controlpb.OpenSessionResponse, sendTime time.Time) *Session {
-	session := &Session{router: router, token: opened.GetToken(), origin: sendTime, stopped: make(chan struct{})}
+	session := &Session{router: router, origin: sendTime, stopped: make(chan struct{})}
+	session.token.Store(opened.GetToken())
 	session.followsEviction = opened.GetWasPreviousEvicted()
 	session.ctx, session.end = context.WithCancelCause(context.Background())
 	session.deadline.Store(int64(volume.SessionTerm))
@@ -86,10 +87,10 @@ func startSession(router *Router, opened *controlpb.OpenSessionResponse, sendTim
 }
 
 // ID returns the identifier of the session.
-func (session *Session) ID() volume.SessionID { return volume.SessionID(session.token.GetSession()) }
+func (session *Session) ID() volume.SessionID { return volume.SessionID(session.Token().GetSession()) }
 
-// Token returns the credential of the session, which is immutable.
-func (session *Session) Token() *metapb.SessionToken { return session.token }
+// Token returns the credential of the session, with the position of its last renewal. The result is immutable.
+func (session *Session) Token() *metapb.SessionToken { return session.token.Load() }
 
 // FollowsEviction reports whether an operator evicted the previous session.
 func (session *Session) FollowsEviction() bool { return session.followsEviction }
@@ -174,7 +175,7 @@ func (session *Session) renewPeriodically() {
 	reporter := openInodeReporter{listOpenInodes: router.config.ListOpenInodes}
 	var report *controlpb.OpenInodeReport
 	for lastSendTime := session.origin; report != nil || wait.Sleep(session.ctx, renewalInterval-time.Since(lastSendTime)) == nil; {
-		request := &controlpb.RenewSessionRequest{Token: session.token, ClusterMapVersion: router.ClusterMap().GetVersion(), Report: report}
+		request := &controlpb.RenewSessionRequest{Token: session.Token(), ClusterMapVersion: router.ClusterMap().GetVersion(), Report: report}
 		response, sendTime, err := callControl(session.ctx, router.control, controlpb.ControlClient.RenewSession, request)
 		if err != nil {
 			session.endWithError(err)
@@ -185,6 +186,8 @@ func (session *Session) renewPeriodically() {
 		lastSendTime = sendTime
 		session.deadline.Store(int64(sendTime.Sub(session.origin) + volume.SessionTerm))
 		router.installClusterMap(response.GetClusterMap())
+		router.installPosition(response.GetPosition())
+		session.token.Store(&metapb.SessionToken{Session: request.Token.GetSession(), Secret: request.Token.GetSecret(), Position: response.GetPosition()})
 		report = reporter.buildNextReport(response.GetCollectionRound())
 	}
 }
@@ -218,7 +221,7 @@ func (session *Session) close() {
 	}
 	session.unlockAndNotify()
 
-	request := &controlpb.CloseSessionRequest{Token: session.token}
+	request := &controlpb.CloseSessionRequest{Token: session.Token()}
 	if _, _, err := callControl(ctx, session.router.control, controlpb.ControlClient.CloseSession, request); err != nil && !errors.Is(err, ErrSessionEnded) {
 		session.router.config.Logger.Warn("the session was not closed and will expire", "session", session.ID(), "error", err)
 	}

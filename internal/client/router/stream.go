@@ -211,7 +211,7 @@ func (stream *stream) detachLocked() {
 
 // sendFrames sends whatever has queued since its last frame, so batches form under load and no timer delays a request.
 func (stream *stream) sendFrames(connection metapb.Metadata_AttachClient) {
-	token, region := stream.session.token, new(uint32(stream.session.router.config.Region))
+	token, region := stream.session.Token(), new(uint32(stream.session.router.config.Region))
 	for {
 		select {
 		case <-stream.wakeup:

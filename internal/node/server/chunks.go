@@ -67,7 +67,7 @@ func (node *Node) getDiskVerdict() chunkserver.DiskVerdict {
 
 func (node *Node) authorizeUpload(ctx context.Context, token *metapb.SessionToken) error {
 	_, err := node.control.Authenticate(ctx, token)
-	if errors.Is(err, control.ErrInvalidToken) {
+	if errors.Is(err, control.ErrInvalidToken) || errors.Is(err, control.ErrHistoryDiscarded) {
 		return fmt.Errorf("%w: %w", chunk.ErrUnauthorized, err)
 	}
 	return err
