@@ -45,6 +45,8 @@ type server struct {
 	isActive  atomic.Bool
 	activated chan struct{}
 	scaler    *processorScaler
+	// isExiting is set before the daemon ends its session.
+	isExiting atomic.Bool
 
 	mu          sync.Mutex
 	workers     map[*worker]struct{}
@@ -290,6 +292,11 @@ func (worker *worker) encodeStatus(unique uint64, status fuse.Status) int {
 func (server *server) sendReply(worker *worker, call *interruptibleCall, message []byte) bool {
 	header := (*fuse.OutHeader)(unsafe.Pointer(&message[0]))
 	status := call.getFinalStatus(fuse.Status(-header.Status))
+	if status == fuse.EIO && call.class == classLockWait && server.isExiting.Load() {
+		// The next daemon resumes the wait, unless a signal ends it first.
+		<-call.ctx.Done()
+		status = fuse.EINTR
+	}
 	header.Status = -int32(status)
 	if call.opcode == opcodeRead || worker.prefix.IsLockRequest() {
 		worker.prefix.Clear()
@@ -313,8 +320,9 @@ func (server *server) sendReply(worker *worker, call *interruptibleCall, message
 	return true
 }
 
-// abandonTransfers ends the READ and WRITE requests in progress, whose page locks would block a drop.
+// abandonTransfers begins the daemon's exit. It ends the READ and WRITE requests in progress, whose page locks would block a drop.
 func (server *server) abandonTransfers() {
+	server.isExiting.Store(true)
 	for _, call := range server.getCalls() {
 		if call.opcode == opcodeRead || call.opcode == opcodeWrite {
 			call.cancel(client.ErrAbandoned)
