@@ -329,3 +329,11 @@ func TestGrowingLogIsCopiedAsAPrefix(t *testing.T) {
 		require.Equal(t, len(content), bytes.Count(content, []byte("x")))
 	})
 }
+
+func TestSyncRefusesADanglingSource(t *testing.T) {
+	runEmptyFixture(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, os.Symlink("missing", f.getPath("current")))
+		err := transfer.Sync(t.Context(), f.getPath("current"), "kivo:/backup", f.getOptions(transfer.Options{}), &transfer.Progress{})
+		require.ErrorIs(t, err, syscall.ENOENT)
+	})
+}

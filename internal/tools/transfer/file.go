@@ -130,15 +130,16 @@ func (t *transfer) createCopy(ctx context.Context, current item, name string, ac
 		return nil, err
 	}
 	defer writer.close()
+	size := int64(source.Size)
 	if acceptsGrowth {
-		err = t.copyStablePrefix(ctx, reader, writer, source)
-	} else if err = t.copyContent(ctx, reader, writer, int64(source.Size)); err == nil {
+		size, err = t.copyStablePrefix(ctx, reader, writer, source)
+	} else if err = t.copyContent(ctx, reader, writer, size); err == nil {
 		err = checkUnchanged(ctx, reader, source, false)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return created, writer.finish(ctx, int64(source.Size))
+	return created, writer.finish(ctx, size)
 }
 
 // copyContent keeps holes.

@@ -29,6 +29,14 @@ func (file *localFile) readRange(_ context.Context, buffer []byte, offset int64)
 	return err
 }
 
+func (file *localFile) readAvailable(_ context.Context, buffer []byte, offset int64) (int, error) {
+	count, err := file.ReadAt(buffer, offset)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return count, err
+}
+
 func (file *localFile) seekSparse(_ context.Context, offset int64, isData bool) (int64, error) {
 	if isData {
 		return file.Seek(offset, unix.SEEK_DATA)

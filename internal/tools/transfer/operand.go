@@ -110,7 +110,7 @@ func (t *transfer) enterOperand(ctx context.Context, current *operand, access op
 	switch {
 	case current.entry.IsDirectory() && isLocal, isSymlink && isFollowed:
 		opened, err := t.openPath(ctx, current.path, access != accessRead)
-		if isSymlink && !hasSlash && (isAbsent(err) || errors.Is(err, syscall.ENOTDIR)) {
+		if isSymlink && !hasSlash && (isAbsent(err) && access != accessRead || errors.Is(err, syscall.ENOTDIR)) {
 			return nil // The link itself is replaced.
 		}
 		if err == nil {

@@ -103,6 +103,8 @@ type directory interface {
 type fileReader interface {
 	// readRange fills buffer, and fails with errUnstable if the file ends before that.
 	readRange(ctx context.Context, buffer []byte, offset int64) error
+	// readAvailable fills less of buffer only if the file ended there during the call.
+	readAvailable(ctx context.Context, buffer []byte, offset int64) (int, error)
 	// seekSparse is lseek with SEEK_DATA or SEEK_HOLE.
 	seekSparse(ctx context.Context, offset int64, isData bool) (int64, error)
 	// getAttributes returns attributes that are no older than what was read.

@@ -39,14 +39,18 @@ func (reader *volumeReader) readRange(ctx context.Context, buffer []byte, offset
 			return nil
 		}
 	}
-	if err := reader.openHandle(ctx); err != nil {
-		return err
-	}
-	count, err := reader.handle.ReadAt(ctx, buffer, offset)
+	count, err := reader.readAvailable(ctx, buffer, offset)
 	if err == nil && count < len(buffer) {
 		return errUnstable
 	}
 	return err
+}
+
+func (reader *volumeReader) readAvailable(ctx context.Context, buffer []byte, offset int64) (int, error) {
+	if err := reader.openHandle(ctx); err != nil {
+		return 0, err
+	}
+	return reader.handle.ReadAt(ctx, buffer, offset)
 }
 
 func (reader *volumeReader) seekSparse(ctx context.Context, offset int64, isData bool) (int64, error) {
