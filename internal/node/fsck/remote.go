@@ -31,7 +31,7 @@ type remoteSource struct {
 	*chunkclient.Client
 	collector    *health.Collector
 	regions      []volume.Region
-	mapRefreshes rate.Sometimes
+	mapRefreshes *rate.Limiter
 }
 
 // CheckCluster runs Check with an administrator's endpoint. It reads the replicas in
@@ -42,7 +42,7 @@ func CheckCluster(ctx context.Context, endpoint transport.Endpoint, regionName s
 		return nil, err
 	}
 	defer collector.Close()
-	source := &remoteSource{collector: collector, mapRefreshes: rate.Sometimes{Interval: mapRefreshInterval}}
+	source := &remoteSource{collector: collector, mapRefreshes: rate.NewLimiter(rate.Every(mapRefreshInterval), 1)}
 	if regionName != "" {
 		region, err := endpoint.Cluster.FindRegion(regionName)
 		if err != nil {
@@ -74,10 +74,8 @@ func (source *remoteSource) LocateChunks(ctx context.Context, chunks []*metapb.C
 			return copies, err
 		}
 		// A poll waits for every node that is down, so only a suspected loss always takes one.
-		if refreshMap := func() { source.collector.GetStatus(ctx) }; slices.Contains(copies, 0) {
-			refreshMap()
-		} else {
-			source.mapRefreshes.Do(refreshMap)
+		if slices.Contains(copies, 0) || source.mapRefreshes.Allow() {
+			source.collector.GetStatus(ctx)
 		}
 		if source.collector.ClusterMap.Get() == clusterMap {
 			return copies, nil
