@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"os"
 	"sync"
@@ -58,6 +59,9 @@ type Options struct {
 	SessionStore SessionStore
 	// PositionStore, if not nil, keeps this client out of a volume that was restored behind the store's last client.
 	PositionStore PositionStore
+	// WriterID lets this client continue the files of one that has died; see [InodeClient.InheritFile].
+	// No two running clients may have the same. 0 selects a random one.
+	WriterID uint64
 	// Dial, if not nil, opens the connections to nodes.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// Logger defaults to slog.Default.
@@ -152,6 +156,7 @@ func (client *Client) Close(ctx context.Context) (err error) {
 // InodeClient is the inode-based API. Its errors are not wrapped in a [fs.PathError].
 // A call on an inode that no longer exists fails with ESTALE.
 type InodeClient struct {
+	writerID     uint64
 	clusterID    string
 	pool         *transport.Pool
 	router       *router.Router
@@ -201,6 +206,7 @@ func connectInodeClient(ctx context.Context, endpoint transport.Endpoint, region
 
 	inodes := &InodeClient{
 		clusterID: endpoint.Cluster.ID,
+		writerID:  cmp.Or(options.WriterID, rand.Uint64()|1),
 		pool:      transport.NewPool(endpoint, getClusterMap),
 		cache:     metacache.New(options.CacheSize / 2),
 		notifier:  newNotifier(options.Observer),
@@ -228,6 +234,8 @@ func connectInodeClient(ctx context.Context, endpoint transport.Endpoint, region
 		Chunks:           inodes.chunks,
 		Data:             inodes.data,
 		Marks:            inodes.marks,
+		WriterID:         inodes.writerID,
+		IsComplete:       inodes.isComplete,
 		RunUninterrupted: runUninterrupted,
 		OnDiverged:       inodes.notifier.invalidateInode,
 		Logger:           options.Logger,
@@ -277,7 +285,8 @@ func (inodes *InodeClient) getWritableSession() (*router.Session, error) {
 }
 
 func (inodes *InodeClient) close(ctx context.Context) error {
-	err := cmp.Or(inodes.writes.SyncAll(ctx), inodes.marks.CommitAll(ctx))
+	inodes.writes.DeregisterAll()
+	err := cmp.Or(inodes.writes.SyncAll(ctx), inodes.writes.ReportLosses(), inodes.marks.CommitAll(ctx))
 	// If changes are still in flight, the locks pass on only after the session is fenced.
 	if ctx.Err() == nil {
 		inodes.locks.Close()

@@ -130,6 +130,14 @@ func (inodes *InodeClient) Rename(ctx context.Context, oldDirectory Inode, oldNa
 	}
 	inodes.commitBeforeRemoving(ctx, source, target)
 	return runMutation(ctx, func(ctx context.Context) error {
+		if err := inodes.reportLossesBelow(ctx, source); err != nil {
+			return err
+		}
+		if flags == RenameExchange {
+			if err := inodes.reportLossesBelow(ctx, target); err != nil {
+				return err
+			}
+		}
 		_, err := inodes.transactions.Rename(ctx, source, target, uint32(flags))
 		return err
 	})

@@ -76,17 +76,15 @@ func TestRandomChangesOfOneFileMatchModel(t *testing.T) {
 	})
 }
 
-func TestSaveIsTwoCommitsAndCleanFlushIsFree(t *testing.T) {
+func TestSaveIsTwoCommitsAndCleanSyncIsFree(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		east := connectClient(t, cluster, "east")
 		file := east.open("file", os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
 		writeAll(t, file, []byte("data"))
 		require.NoError(t, file.Sync())
 		require.EqualValues(t, 2, east.getMetric("kivo_client_commits_total"))
-		require.Zero(t, east.countRequests(func() {
-			require.NoError(t, file.Sync())
-			require.NoError(t, file.Close())
-		}))
+		require.Zero(t, east.countRequests(func() { require.NoError(t, file.Sync()) }))
+		require.Equal(t, 1, east.countRequests(func() { require.NoError(t, file.Close()) }), "the deregistration")
 		require.ErrorIs(t, file.Close(), fs.ErrClosed)
 	})
 }

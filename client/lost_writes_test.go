@@ -167,6 +167,7 @@ func TestRenameByAnotherClientFailsIfTheRecalledWritesAreLost(t *testing.T) {
 		time.Sleep(15 * time.Second) // Nodes that have just started wait for collection.
 		writeAll(t, temporary, make([]byte, overflowSize))
 		east.requireNoNewName()
+		require.ErrorIs(t, europe.Close(t.Context()), syscall.ENOSPC, "no call has reported the loss")
 	})
 }
 
@@ -210,5 +211,104 @@ func TestCreateOnFullVolumeReturnsItsOwnErrno(t *testing.T) {
 		require.NoError(t, east.Remove(t.Context(), "removed"))
 		_, _, err := west.Inodes().Create(t.Context(), directory, "file", os.O_WRONLY, client.NewInode{Mode: 0o644})
 		require.Equal(t, syscall.ENOENT, client.GetErrno(err))
+	})
+}
+
+// loseWrite lets the session of c end with an unsaved write of file, and then reconnects it.
+func (c *testClient) loseWrite(cluster *testcluster.Cluster, file *client.File) {
+	writeAll(c.t, file, []byte("lost"))
+	cluster.Partition(c.host.Name)
+	time.Sleep(2 * volume.SessionTerm)
+	cluster.Heal("all")
+	waitUntil(c.t, "the loss is marked", func() bool { return c.Inodes().IsSettled(file.Handle().Inode()) })
+}
+
+func TestUnsyncedLossFailsTheFirstSyncOfLaterHandles(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		west, east := connectClient(t, cluster, "west"), connectClient(t, cluster, "east")
+		for _, name := range []string{"incomplete", "rewritten"} {
+			file := west.open(name, os.O_WRONLY|os.O_CREATE)
+			west.loseWrite(cluster, file)
+			require.ErrorIs(t, file.Close(), syscall.EIO)
+		}
+		for _, file := range []*client.File{west.open("incomplete", os.O_RDONLY), west.open("incomplete", os.O_RDWR)} {
+			require.ErrorIs(t, file.Sync(), syscall.EIO)
+			require.NoError(t, file.Sync())
+		}
+		require.NoError(t, west.open("incomplete", os.O_RDONLY).Sync())
+		east.save("rewritten", []byte("complete"))
+		require.NoError(t, west.open("rewritten", os.O_RDONLY).Sync())
+	})
+}
+
+func TestUnsyncedLossFailsTheFirstMoveOfItsDirectory(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		west, ctx := connectClient(t, cluster, "west"), t.Context()
+		require.NoError(t, west.MkdirAll(ctx, "next/nested", 0o755))
+		require.NoError(t, west.Mkdir(ctx, "other", 0o755))
+		west.loseWrite(cluster, west.open("next/nested/file", os.O_WRONLY|os.O_CREATE))
+		require.NoError(t, west.Rename(ctx, "other", "moved"))
+		require.ErrorIs(t, west.Rename(ctx, "next", "current"), syscall.EIO)
+		require.NoError(t, west.Rename(ctx, "next", "current"))
+	})
+}
+
+func TestFileOfACutOffWriterReplacesNothingButCanBeRotated(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		west, east, ctx := connectClient(t, cluster, "west"), connectClient(t, cluster, "east"), t.Context()
+		remote := makeDirectoryInOtherShard(t, east)
+		targets := []string{"file", remote + "/file"}
+		for _, name := range append(targets, "overwritten", "mapped", "idle", "closed") {
+			east.save(name, []byte("old"))
+		}
+		idle := west.open("idle", os.O_WRONLY)
+		writeAll(t, idle, []byte("new"))
+		require.NoError(t, idle.Sync())
+		closed := west.open("closed", os.O_WRONLY)
+		writeAll(t, closed, []byte("new"))
+		require.NoError(t, closed.Sync())
+		require.NoError(t, closed.Close())
+		pin, err := west.Inodes().PinWriteLease(ctx, west.stat("mapped").Inode, func() {})
+		require.NoError(t, err)
+		defer pin.Release()
+		unsaved := []*client.File{west.open("overwritten", os.O_WRONLY), west.open("log", os.O_WRONLY|os.O_CREATE|os.O_APPEND)}
+		for _, file := range unsaved {
+			writeAll(t, file, []byte("unsaved"))
+		}
+		cluster.Partition(west.host.Name)
+
+		for _, source := range []string{"overwritten", "log", "mapped", "idle"} {
+			for _, target := range targets {
+				// A new client has no cached fact about the target.
+				require.ErrorIs(t, connectClient(t, cluster, "europe").Rename(ctx, source, target), syscall.EIO, source)
+				east.requireContent(target, []byte("old"))
+			}
+		}
+		require.NoError(t, east.Rename(ctx, "log", "log.1"))
+		require.NoError(t, east.Rename(ctx, "log.1", remote+"/log.2"))
+		require.NoError(t, east.Rename(ctx, "closed", "file"))
+		east.save("overwritten", []byte("rewritten"))
+
+		cluster.Heal("all")
+		for _, file := range unsaved {
+			require.ErrorIs(t, file.Close(), syscall.EIO)
+		}
+		waitUntil(t, "the writer has withdrawn from a file that lost nothing", func() bool { return east.Rename(ctx, "idle", "file") == nil })
+		waitUntil(t, "the late mark is committed", func() bool { return west.Inodes().IsSettled(unsaved[0].Handle().Inode()) })
+		require.NoError(t, east.Rename(ctx, "overwritten", "file"))
+	})
+}
+
+func TestReplacementWaitsForAWriterWhoseLeaseHasExpired(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		west, east := connectClient(t, cluster, "west"), connectClient(t, cluster, "east")
+		east.save("file", []byte("old"))
+		temporary := west.open("temporary", os.O_WRONLY|os.O_CREATE)
+		writeAll(t, temporary, []byte("new"))
+		cluster.Partition(west.host.Name)
+		time.AfterFunc(2*volume.LeaseTerm, func() { cluster.Heal("all") })
+		require.NoError(t, east.Rename(t.Context(), "temporary", "file"))
+		east.requireContent("file", []byte("new"))
+		require.NoError(t, temporary.Close())
 	})
 }

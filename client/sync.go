@@ -1,8 +1,11 @@
 package client
 
-import "context"
+import (
+	"cmp"
+	"context"
+)
 
-// SyncAll makes the buffered changes of every file durable. It fails if any of them is lost during the call.
+// SyncAll makes the buffered changes of every file durable. It fails if any of them is lost, unless another call has reported that.
 func (inodes *InodeClient) SyncAll(ctx context.Context) error {
-	return convertError(inodes.writes.SyncAll(ctx))
+	return convertError(cmp.Or(inodes.writes.SyncAll(ctx), inodes.writes.ReportLosses()))
 }

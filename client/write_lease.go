@@ -3,25 +3,26 @@ package client
 import (
 	"context"
 
+	"github.com/kivane/kivo/internal/client/writeback"
 	"github.com/kivane/kivo/internal/client/writelease"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
 )
 
 // LeasePin keeps the exclusive write lease of a file for changes that the client cannot see, such as stores through a mapping.
-type LeasePin struct{ pin *writelease.Pin }
+type LeasePin struct{ pin *writeback.Pin }
 
 // PinWriteLease takes the exclusive write lease of inode and keeps it until [LeasePin.Release]. Reads then see all
 // earlier changes of other clients, whose later changes wait. onRecall runs at most once, on its own goroutine, when
 // another client needs the lease or it has expired. It must write the changes with [Handle.WritePinned] and release the pin.
 // No call on the file waits for the recall meanwhile. A pin that is taken during a recall is recalled at once.
 func (inodes *InodeClient) PinWriteLease(ctx context.Context, inode Inode, onRecall func()) (*LeasePin, error) {
-	lease, err := inodes.writes.AcquireLease(ctx, volume.InodeID(inode), writelease.ModeExclusive)
+	pin, err := inodes.writes.PinLease(ctx, volume.InodeID(inode), onRecall)
 	if err != nil {
 		return nil, convertError(err)
 	}
 	inodes.discardUnleasedState()
-	return &LeasePin{lease.Pin(onRecall)}, nil
+	return &LeasePin{pin}, nil
 }
 
 // Inode returns the pinned file.

@@ -143,6 +143,7 @@ func (fileSystem *fileSystem) connectOnce(ctx context.Context) (*client.Client, 
 	options := fileSystem.options.Client
 	options.Observer, options.Registerer = observer{fileSystem.cache, fileSystem}, registry
 	options.SessionStore = fileSystem.table.Locks
+	options.WriterID = fileSystem.table.GetWriterID()
 	connection, err := client.Connect(ctx, options)
 	if err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package mount
 import (
 	"cmp"
 	"context"
+	"errors"
 	"syscall"
 	"time"
 
@@ -27,6 +28,9 @@ func (handler *handler) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Op
 	inode := handler.cache.getIdentity(input.NodeId)
 	flags := int(input.Flags) & openFlagsMask &^ syscall.O_EXCL
 	if err := handler.checkOpen(input, inode); err != nil {
+		return getStatus(err)
+	}
+	if err := handler.checkCopyFallback(input, inode); err != nil {
 		return getStatus(err)
 	}
 	if flags&syscall.O_TRUNC != 0 {
@@ -84,7 +88,7 @@ func (handler *handler) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Statu
 	handler.cache.pages.confirmOpen(file)
 	handle := file.handle.Load()
 	var err error
-	if file.isLost {
+	if file.isLost || handle == nil && file.slot.IsLost.Load() {
 		err = errStateLost
 	} else if handle != nil {
 		err = handler.saveFile(file, handle.Flush)
@@ -106,6 +110,9 @@ func (handler *handler) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Statu
 
 func (handler *handler) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
 	file, handle, err := handler.getOpenFile(input.Fh)
+	if errors.Is(err, errStateLost) {
+		handler.inodes.ForgetUnsyncedLoss(handler.getFileInode(file))
+	}
 	if err != nil {
 		return getStatus(err)
 	}

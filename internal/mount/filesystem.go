@@ -30,6 +30,7 @@ type fileSystem struct {
 	// lockWaiters has one element for each blocking lock request in progress.
 	lockWaiters   chan struct{}
 	lockRefreshes lockRefreshes
+	refusals      linkRefusals
 	mappedWrites  mappedWrites
 	startTime     time.Time
 	// isRestart is set if a previous daemon has served the mount.

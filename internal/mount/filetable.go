@@ -132,6 +132,7 @@ type fileTable struct {
 func newFileTable(shared *supervisor.HandleTable) *fileTable {
 	slots := shared.GetSlots()
 	table := &fileTable{shared: shared, files: make([]*openFile, len(slots)), inheritedInodes: make(map[client.Inode]bool)}
+	markUnansweredWriteBacks(shared)
 	isDirty := make(map[uint64]bool)
 	for index := range slots {
 		if slots[index].IsDirty.Load() && !slots[index].IsLost.Load() {

@@ -9,14 +9,19 @@ import (
 
 // A file whose writes died with a daemon must not be renamed into place. So a slot of the supervisor's
 // table stays dirty, and allocated, until the cluster has the file's changes or the mark of their loss.
-// A new daemon marks the file of every dirty slot.
+// A new daemon marks the file of every dirty slot. A slot also stays allocated until an fsync has reported its loss.
 
 // releasedFlags replaces the open flags in the slot of a file that was closed while it was dirty.
 const releasedFlags = ^uint32(0)
 
-// retainDirtySlot ends the open file of slot if that is dirty, and reports whether it is.
+// isSlotNeeded reports whether the next daemon needs slot even if its descriptor is closed.
+func isSlotNeeded(slot *supervisor.Slot) bool {
+	return slot.IsDirty.Load() || slot.HasUnsyncedLoss.Load()
+}
+
+// retainDirtySlot ends the open file of slot if that is still needed, and reports whether it is.
 func retainDirtySlot(slot *supervisor.Slot) bool {
-	if !slot.IsDirty.Load() {
+	if !isSlotNeeded(slot) {
 		return false
 	}
 	slot.ClearPageDeadline()
@@ -24,13 +29,23 @@ func retainDirtySlot(slot *supervisor.Slot) bool {
 	return true
 }
 
-// getDirtyFiles returns the open and the released files whose slot is dirty.
+// markUnansweredWriteBacks dirties the slots of the write-backs that the previous daemon had read, but not begun, when it died.
+func markUnansweredWriteBacks(shared *supervisor.HandleTable) {
+	slots := shared.GetSlots()
+	for _, prefix := range shared.GetRequestPrefixes() {
+		if index := prefix.FileHandle - 1; prefix.IsWriteBack() && index < uint64(len(slots)) {
+			slots[index].IsDirty.Store(true)
+		}
+	}
+}
+
+// getDirtyFiles returns the open and the released files whose slot is dirty or has an unsynced loss.
 func (table *fileTable) getDirtyFiles() (dirty []*openFile) {
 	table.mu.RLock()
 	defer table.mu.RUnlock()
 	for _, files := range [][]*openFile{table.files, table.releasedFiles} {
 		for _, file := range files {
-			if file != nil && file.slot.IsDirty.Load() {
+			if file != nil && isSlotNeeded(file.slot) {
 				dirty = append(dirty, file)
 			}
 		}
@@ -48,7 +63,7 @@ func (table *fileTable) settleFiles(isSettled func(*openFile) bool) (dirtyCount 
 	table.mu.Lock()
 	defer table.mu.Unlock()
 	table.releasedFiles = slices.DeleteFunc(table.releasedFiles, func(file *openFile) bool {
-		isClean := !file.slot.IsDirty.Load()
+		isClean := !isSlotNeeded(file.slot)
 		if isClean {
 			table.freeSlotLocked(file)
 		}
@@ -91,21 +106,41 @@ func (fileSystem *fileSystem) getFileInode(file *openFile) client.Inode {
 	return fileSystem.aliases.getInode(file.inode)
 }
 
-// markLostWrites records that writes which the kernel has accepted for file will never be stored.
+// markLostWrites records that writes which the kernel has accepted for file will never be stored. Its slot must be dirty.
 func (fileSystem *fileSystem) markLostWrites(file *openFile) {
-	_ = file.bufferChange(func() error {
-		fileSystem.inodes.MarkLostWrites(fileSystem.getFileInode(file))
-		return nil
-	})
+	fileSystem.inodes.MarkLostWrites(fileSystem.getFileInode(file))
+	// The kernel writes a page back through any descriptor, and only those with a handle learn of the loss from the client.
+	for _, other := range fileSystem.files.getAll() {
+		if other.inode == file.inode && other.isWritable() && other.handle.Load() == nil {
+			other.mu.Lock()
+			if !other.isSlotFreed {
+				other.slot.IsLost.Store(true)
+			}
+			other.mu.Unlock()
+		}
+	}
 }
 
 // markInheritedLosses runs once, before the daemon serves requests.
 func (fileSystem *fileSystem) markInheritedLosses() {
-	for _, file := range fileSystem.files.getDirtyFiles() {
-		fileSystem.markLostWrites(file)
+	states := make(map[client.Inode]client.InheritedState)
+	for _, file := range slices.Concat(fileSystem.files.getAll(), fileSystem.files.getDirtyFiles()) {
+		if inode := fileSystem.getFileInode(file); file.isWritable() || isSlotNeeded(file.slot) {
+			states[inode] = client.InheritedState{
+				IsUnsettled:     states[inode].IsUnsettled || file.slot.IsDirty.Load(),
+				HasUnsyncedLoss: states[inode].HasUnsyncedLoss || file.slot.HasUnsyncedLoss.Load(),
+			}
+		}
+	}
+	for inode, state := range states {
+		fileSystem.inodes.InheritFile(inode, state)
 	}
 }
 
+// isSettled also copies the client's unsynced loss to the slot of file. The loss of a settled change is known by then.
 func (fileSystem *fileSystem) isSettled(file *openFile) bool {
-	return fileSystem.inodes.IsSettled(fileSystem.getFileInode(file))
+	inode := fileSystem.getFileInode(file)
+	isSettled := fileSystem.inodes.IsSettled(inode)
+	file.slot.HasUnsyncedLoss.Store(fileSystem.inodes.HasUnsyncedLoss(inode))
+	return isSettled
 }

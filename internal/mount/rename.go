@@ -53,6 +53,7 @@ func (handler *handler) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName,
 		err = rename(ctx)
 	}
 	if err != nil {
+		handler.refusals.recordRefusal(input.Pid, handler.aliases.getInode(handler.names.getInode(source)), err)
 		return getStatus(err)
 	}
 	moveSource(target)

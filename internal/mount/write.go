@@ -13,7 +13,21 @@ import (
 
 var errUnleasedPages = fmt.Errorf("the dirty pages were filled under a write lease that has ended: %w", syscall.EIO)
 
-func (handler *handler) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+func (handler *handler) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (size uint32, status fuse.Status) {
+	file := handler.files.getFile(input.Fh)
+	if file == nil || input.WriteFlags&fuse.WRITE_CACHE == 0 {
+		return handler.serveWrite(input, data)
+	}
+	// The kernel does not repeat a write-back, so its stores die with this daemon from now on. Until then the prefix says so.
+	_ = file.bufferChange(func() error {
+		handler.prefix.Clear()
+		size, status = handler.serveWrite(input, data)
+		return nil
+	})
+	return size, status
+}
+
+func (handler *handler) serveWrite(input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	file, handle, err := handler.getOpenFile(input.Fh)
 	if err == nil {
 		err = handler.checkWritable()

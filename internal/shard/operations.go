@@ -53,7 +53,11 @@ func (replica *Replica) completeOperation(current *call, entry *appliedEntry) {
 	case shardstate.Refused:
 		replica.respond(current, &metapb.Response{Status: metapb.Status_STATUS_INVALID, Message: "the operation or its predecessor is below the session's low watermark"})
 	case shardstate.Blocked:
-		keys := slices.DeleteFunc(getBarrierKeys(replica.id, entry.GetOperation()), replica.isDecided)
+		keys := getBarrierKeys(replica.id, entry.GetOperation())
+		if write := entry.GetOperation().GetNamespace().GetWrite(); write.IsWriterUpdate() {
+			keys = append(keys, volume.InodeKey(volume.InodeID(write.Inode)))
+		}
+		keys = slices.DeleteFunc(keys, replica.isDecided)
 		replica.parked.operations = append(replica.parked.operations, blockedOperation{current, keys, entry.now.Add(blockedRetryInterval)})
 	case shardstate.Replayed:
 		// This replica no longer knows which keys the first execution changed.
@@ -64,7 +68,7 @@ func (replica *Replica) completeOperation(current *call, entry *appliedEntry) {
 	case shardstate.Applied:
 		reply := replica.newResponseBuilder(current, entry.now)
 		reply.response.Result, reply.condition = entry.Operation, replica.release.getEntryCondition(entry)
-		if change := entry.GetOperation().GetNamespace(); change != nil && change.GetConfirmUpload() == nil {
+		if change := entry.GetOperation().GetNamespace(); change != nil && change.GetConfirmUpload() == nil && !change.GetWrite().IsWriterUpdate() {
 			reply.addOperationDependencies(entry, change)
 			reply.addOperationFacts(entry)
 		}

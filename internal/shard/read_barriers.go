@@ -91,8 +91,8 @@ func (replica *Replica) addReadBarriers(entry appendedEntry, now time.Time) {
 // depends on the operation alone, so every replica knows what an early confirmation covers.
 func usesReadBarriers(operation *metapb.Operation) bool {
 	change := operation.GetNamespace()
-	// A confirmation changes no key, and a batch is not worth the work on every replica.
-	return change != nil && change.GetConfirmUpload() == nil && change.GetBatch() == nil
+	// A confirmation or an update of writers changes no key, and a batch is not worth the work on every replica.
+	return change != nil && change.GetConfirmUpload() == nil && !change.GetWrite().IsWriterUpdate() && change.GetBatch() == nil
 }
 
 // isSubtreeKey selects the keys that get no read barrier: one on a subtree would not stop reads of the keys below it.

@@ -3,6 +3,7 @@
 //
 // A loss often has a cause that also prevents the mark, such as the end of the session. The mark then
 // stays pending and is retried. A client waits for it before any other change, rename or link of the file.
+// A deregistration from the file's writers is retried likewise, and never precedes a pending mark.
 package lostwrites
 
 import (
@@ -21,11 +22,32 @@ import (
 // retryInterval separates the attempts at a mark that no caller waits for.
 const retryInterval = 100 * time.Millisecond
 
-// Marker holds the pending marks of one client.
+// maxAttemptCount bounds the attempts in flight.
+const maxAttemptCount = 1024
+
+// Update is a set of changes of one inode, which commit together.
+type Update uint8
+
+const (
+	// Mark marks the file.
+	Mark Update = 1 << iota
+	// MarkIfRegistered marks the file if the client is still among its writers.
+	MarkIfRegistered
+	// Deregister then removes the client from them.
+	Deregister
+
+	// AnyMark and AnyUpdate select what a caller waits for.
+	AnyMark   = Mark | MarkIfRegistered
+	AnyUpdate = AnyMark | Deregister
+)
+
+// Marker holds the pending updates of one client.
 type Marker struct {
-	commitMark func(volume.InodeID) error
+	commitMark func(volume.InodeID, Update) error
 	closed     chan struct{}
-	goroutines sync.WaitGroup
+	// attemptSlots has an element for each running attempt.
+	attemptSlots chan struct{}
+	goroutines   sync.WaitGroup
 	// pendingCount is the size of pending. It lets every write skip mu.
 	pendingCount atomic.Int64
 
@@ -36,9 +58,10 @@ type Marker struct {
 }
 
 type mark struct {
+	update Update
 	// attempt is the running attempt, or else the next one.
 	attempt *attempt
-	// isRenewed is set by a loss that the running attempt may not cover.
+	// isRenewed is set by an update that the running attempt may not cover.
 	isRenewed   bool
 	retrySignal chan struct{}
 }
@@ -51,8 +74,10 @@ type attempt struct {
 func newAttempt() *attempt { return &attempt{done: make(chan struct{})} }
 
 // NewMarker returns a marker that calls commitMark, on goroutines of its own, until that succeeds.
-func NewMarker(commitMark func(volume.InodeID) error) *Marker {
-	return &Marker{commitMark: commitMark, closed: make(chan struct{}), pending: make(map[volume.InodeID]*mark)}
+func NewMarker(commitMark func(volume.InodeID, Update) error) *Marker {
+	return &Marker{
+		commitMark: commitMark, closed: make(chan struct{}), attemptSlots: make(chan struct{}, maxAttemptCount), pending: make(map[volume.InodeID]*mark),
+	}
 }
 
 // Close abandons the pending marks, and waits for the running calls of commitMark.
@@ -64,22 +89,24 @@ func (marker *Marker) Close() {
 	marker.goroutines.Wait()
 }
 
-// GetLastLossTime returns the time of the last Add, or the zero time.
+// GetLastLossTime returns the time of the last Add of a mark, or the zero time.
 func (marker *Marker) GetLastLossTime() time.Time {
 	marker.mu.Lock()
 	defer marker.mu.Unlock()
 	return marker.lastLossTime
 }
 
-// Add starts to mark inode. It does not block.
-func (marker *Marker) Add(inode volume.InodeID) {
+// Add starts to commit update. It does not block.
+func (marker *Marker) Add(inode volume.InodeID, update Update) {
 	marker.mu.Lock()
 	defer marker.mu.Unlock()
-	marker.lastLossTime = time.Now()
+	if update&AnyMark != 0 {
+		marker.lastLossTime = time.Now()
+	}
 	if existing := marker.pending[inode]; existing != nil {
-		existing.isRenewed = true
+		existing.update, existing.isRenewed = existing.update|update, true
 	} else if !marker.isClosed {
-		added := &mark{attempt: newAttempt(), retrySignal: make(chan struct{}, 1)}
+		added := &mark{update: update, attempt: newAttempt(), retrySignal: make(chan struct{}, 1)}
 		marker.pending[inode] = added
 		marker.pendingCount.Add(1)
 		marker.goroutines.Go(func() { marker.runAttempts(inode, added) })
@@ -87,7 +114,7 @@ func (marker *Marker) Add(inode volume.InodeID) {
 }
 
 func (marker *Marker) runAttempts(inode volume.InodeID, pending *mark) {
-	for !marker.endAttempt(inode, pending, marker.commitMark(inode)) {
+	for !marker.endAttempt(inode, pending, marker.runAttempt(inode)) {
 		select {
 		case <-marker.closed:
 			return
@@ -95,6 +122,12 @@ func (marker *Marker) runAttempts(inode volume.InodeID, pending *mark) {
 		case <-time.After(retryInterval):
 		}
 	}
+}
+
+func (marker *Marker) runAttempt(inode volume.InodeID) error {
+	marker.attemptSlots <- struct{}{}
+	defer func() { <-marker.attemptSlots }()
+	return marker.commitMark(inode, marker.GetPending(inode))
 }
 
 // endAttempt reports whether the mark is complete.
@@ -117,21 +150,24 @@ func (marker *Marker) endAttempt(inode volume.InodeID, pending *mark, err error)
 	return true
 }
 
-// IsPending reports whether inode has a mark that is not durable yet.
-func (marker *Marker) IsPending(inode volume.InodeID) bool {
+// GetPending returns the updates of inode that are not durable yet.
+func (marker *Marker) GetPending(inode volume.InodeID) Update {
 	marker.mu.Lock()
 	defer marker.mu.Unlock()
-	return marker.pending[inode] != nil
+	if pending := marker.pending[inode]; pending != nil {
+		return pending.update
+	}
+	return 0
 }
 
-// Commit returns nil once inode has no pending mark. It waits for one attempt, and returns its failure.
-func (marker *Marker) Commit(ctx context.Context, inode volume.InodeID) error {
+// Commit returns nil once inode has no pending update of those in selected. It waits for one attempt, and returns its failure.
+func (marker *Marker) Commit(ctx context.Context, inode volume.InodeID, selected Update) error {
 	if marker.pendingCount.Load() == 0 {
 		return nil
 	}
 	marker.mu.Lock()
 	pending := marker.pending[inode]
-	if pending == nil {
+	if pending == nil || pending.update&selected == 0 {
 		marker.mu.Unlock()
 		return nil
 	}
@@ -148,13 +184,13 @@ func (marker *Marker) Commit(ctx context.Context, inode volume.InodeID) error {
 	}
 }
 
-// CommitAll is Commit for all inodes. It returns the first failure.
+// CommitAll is Commit for all inodes. It returns the first failure of a mark. That of a deregistration loses nothing.
 func (marker *Marker) CommitAll(ctx context.Context) error {
 	marker.mu.Lock()
 	inodes := slices.Collect(maps.Keys(marker.pending))
 	marker.mu.Unlock()
 	for _, inode := range inodes {
-		if err := marker.Commit(ctx, inode); err != nil {
+		if err := marker.Commit(ctx, inode, AnyUpdate); err != nil && marker.GetPending(inode)&AnyMark != 0 {
 			return err
 		}
 	}

@@ -2,6 +2,7 @@ package writeback
 
 import (
 	"context"
+	"syscall"
 	"time"
 
 	"github.com/kivane/kivo/internal/client/router"
@@ -13,7 +14,7 @@ import (
 
 // Create commits create with createTime as the file's times, and returns a descriptor of the new file.
 // It fails with EEXIST if the name exists. So no change is ever buffered for a file that the cluster does not have.
-func (table *Table) Create(ctx context.Context, create *metapb.Create, createTime time.Time) (*Descriptor, error) {
+func (table *Table) Create(ctx context.Context, create *metapb.Create, createTime time.Time, isWriter bool) (*Descriptor, error) {
 	session, err := table.config.GetSession()
 	if err != nil {
 		return nil, err
@@ -22,7 +23,7 @@ func (table *Table) Create(ctx context.Context, create *metapb.Create, createTim
 	if err != nil {
 		return nil, err
 	}
-	return table.Open(inode, true, func(bool) error {
+	return table.Open(inode, isWriter, func(bool) error {
 		// The lease on the name passes to the new file, so that its first write needs no request.
 		lease, err := table.config.Leases.AcquireForCreate(ctx, inode, getNameKey(create))
 		if err != nil {
@@ -33,17 +34,35 @@ func (table *Table) Create(ctx context.Context, create *metapb.Create, createTim
 		if err := table.reserve(ctx, file, table.commitOverhead); err != nil {
 			return err
 		}
-		return table.config.RunUninterrupted(ctx, file.submitCreate(session, lease, create, createTime).wait)
+		err = table.config.RunUninterrupted(ctx, file.submitCreate(session, lease, create, createTime, isWriter).wait)
+		if err != nil {
+			file.abandonCreate(err)
+		}
+		file.deregisterIfRecalled(lease)
+		return err
 	})
 }
 
-func (file *File) submitCreate(session *router.Session, lease *writelease.Lease, create *metapb.Create, createTime time.Time) *commit {
+func (file *File) submitCreate(session *router.Session, lease *writelease.Lease, create *metapb.Create, createTime time.Time, isWriter bool) *commit {
 	file.mu.Lock()
 	defer file.mu.Unlock()
 	first, timestamp := file.addCommitLocked(session), writebuffer.EncodeTime(createTime)
 	first.create, first.isAtomic = create, true
 	first.batch.SetAttributes(&metapb.AttributeChange{AccessTime: timestamp, ModifyTime: timestamp, ChangeTime: timestamp})
 	first.setLease(lease)
+	if isWriter {
+		file.setRegistrationLocked(lease, first)
+	}
 	file.chargeLocked(first, file.table.commitOverhead)
 	return file.startSyncLocked()
+}
+
+// abandonCreate ends the registration of a create that has failed with err.
+func (file *File) abandonCreate(err error) {
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	if _, isRefused := err.(syscall.Errno); isRefused { //nolint:errorlint // Only the shard's own errno proves that no file exists.
+		file.dropRegistrationLocked()
+	}
+	file.deregisterLocked()
 }

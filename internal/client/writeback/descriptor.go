@@ -3,8 +3,10 @@ package writeback
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync/atomic"
 
+	"github.com/kivane/kivo/internal/client/lostwrites"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -13,6 +15,10 @@ type Descriptor struct {
 	file *File
 	// knownLoss is the file's last loss before the open. After any later one, Sync always fails.
 	knownLoss *loss
+	// unsyncedLoss is a loss from before the open that no Sync had reported then. It fails the first one.
+	unsyncedLoss atomic.Pointer[loss]
+	// initialChangeCount is the result of getChangeCount at the open.
+	initialChangeCount uint64
 	// knownAttributeChangeCount is the file's attributeChangeCount at the open.
 	knownAttributeChangeCount uint64
 	// reportedLoss is the last transient loss that has refused a change.
@@ -27,7 +33,9 @@ type Descriptor struct {
 func (table *Table) Open(inode volume.InodeID, isWriter bool, validate func(isOpen bool) error) (*Descriptor, error) {
 	file := table.acquireFile(inode)
 	descriptor := &Descriptor{file: file, knownLoss: file.loss.Load(), knownAttributeChangeCount: file.attributeChangeCount.Load(), isWriter: isWriter}
-	descriptor.savedCount.Store(descriptor.getChangeCount())
+	descriptor.initialChangeCount = descriptor.getChangeCount()
+	descriptor.savedCount.Store(descriptor.initialChangeCount)
+	descriptor.unsyncedLoss.Store(table.getUnsyncedLoss(inode))
 	file.mu.Lock()
 	isOpen := file.openCount > 0
 	file.mu.Unlock()
@@ -46,6 +54,7 @@ func (descriptor *Descriptor) addOpenCount(delta int) {
 	file.openCount += delta
 	if descriptor.isWriter {
 		if file.writerCount += delta; file.writerCount == 0 {
+			file.deregisterLocked()
 			file.table.config.Leases.Return(file.id)
 		}
 	}
@@ -62,15 +71,26 @@ func (descriptor *Descriptor) Truncate(ctx context.Context, size uint64) error {
 	return err
 }
 
-// Sync makes the changes of the file durable.
+// Sync makes the changes of the file durable. Like fsync on Linux, it also reports a loss from before the open that no Sync has reported.
 func (descriptor *Descriptor) Sync(ctx context.Context) error {
+	err := descriptor.save(ctx)
+	if lost := descriptor.getLoss(); lost != nil && errors.Is(err, lost.err) {
+		descriptor.file.table.forgetLoss(descriptor.ID(), lost)
+	}
+	if err != nil {
+		return err
+	}
+	return descriptor.reportUnsyncedLoss(ctx)
+}
+
+func (descriptor *Descriptor) save(ctx context.Context) error {
 	changeCount := descriptor.getChangeCount()
-	err := cmp.Or(descriptor.file.sync(ctx), descriptor.Err())
+	err := cmp.Or(descriptor.file.sync(ctx), descriptor.getLoss().report())
 	if err == nil {
 		descriptor.savedCount.Store(changeCount)
 	}
 	// The caller may ignore a loss, and have another client rename the file.
-	return cmp.Or(err, descriptor.file.table.config.Marks.Commit(ctx, descriptor.ID()))
+	return cmp.Or(err, descriptor.file.table.config.Marks.Commit(ctx, descriptor.ID(), lostwrites.AnyMark))
 }
 
 // Flush is Sync for a descriptor that may have changed the file. It reports no loss
@@ -80,7 +100,16 @@ func (descriptor *Descriptor) Flush(ctx context.Context) error {
 		return nil
 	}
 	isSaved := descriptor.getChangeCount() == descriptor.savedCount.Load()
-	if err := descriptor.Sync(ctx); !isSaved || ctx.Err() != nil {
+	// The registration of a create outlasts the close of a duplicate before the first write, as in a redirection.
+	isWritten := descriptor.getChangeCount() != descriptor.initialChangeCount
+	if isWritten {
+		descriptor.file.deregister()
+	}
+	err := descriptor.save(ctx)
+	if isWritten {
+		_ = descriptor.file.table.config.Marks.Commit(ctx, descriptor.ID(), lostwrites.Deregister) // The marker keeps trying.
+	}
+	if !isSaved || ctx.Err() != nil {
 		return err
 	}
 	return nil

@@ -2,11 +2,13 @@ package writeback
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/kivane/kivo/internal/client/commitqueue"
+	"github.com/kivane/kivo/internal/client/lostwrites"
 	"github.com/kivane/kivo/internal/client/router"
 	"github.com/kivane/kivo/internal/client/writebuffer"
 	"github.com/kivane/kivo/internal/client/writelease"
@@ -14,8 +16,12 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// dataDelay bounds how long changes stay unsealed.
-const dataDelay = time.Second
+const (
+	// dataDelay bounds how long changes stay unsealed.
+	dataDelay = time.Second
+	// maxLeaseAttemptCount bounds the leases that one change acquires.
+	maxLeaseAttemptCount = 3
+)
 
 // File holds the unfinished changes of one inode, of any type.
 type File struct {
@@ -37,6 +43,11 @@ type File struct {
 	committedIndex uint64
 	// openCount counts descriptors whose inode was validated, and writerCount those that may write.
 	openCount, writerCount int
+	// registration is nil unless the client is, or is about to be, among the inode's writers.
+	registration *registration
+	// pinCount counts the Pins. isDeregistrationDeferred is set if the registration must end with them.
+	pinCount                 int
+	isDeregistrationDeferred bool
 }
 
 // change describes one call that modifies a File.
@@ -71,21 +82,43 @@ func (table *Table) applyChange(ctx context.Context, inode volume.InodeID, reque
 	file := table.acquireFile(inode)
 	defer table.releaseFile(file)
 	// A truncation clears the mark of a loss, and so must not overtake it.
-	if err := table.config.Marks.Commit(ctx, inode); err != nil {
+	if err := table.config.Marks.Commit(ctx, inode, lostwrites.AnyMark); err != nil {
 		return nil, err
 	}
-	return file.tryLeasedChange(ctx, requested)
+	// A lease that has expired during the registration may have passed on, and the change would then be lost.
+	// The last attempt uses it all the same, so that repeated failovers cannot starve the caller.
+	for attempt := 1; ; attempt++ {
+		changed, err := file.tryLeasedChange(ctx, requested, attempt == maxLeaseAttemptCount)
+		if !errors.Is(err, errUnregistered) {
+			return changed, err
+		}
+	}
 }
 
-// tryLeasedChange is tryChange with the lease and the budget that requested needs.
-func (file *File) tryLeasedChange(ctx context.Context, requested change) (changed *commit, err error) {
+// tryLeasedChange is tryChange with the lease, the registration and the budget that requested needs.
+func (file *File) tryLeasedChange(ctx context.Context, requested change, isLastAttempt bool) (changed *commit, err error) {
 	lease := requested.pinned
 	if lease == nil {
 		if lease, err = file.table.config.Leases.Acquire(ctx, file.id, requested.mode); err != nil {
 			return nil, err
 		}
 		defer lease.Release()
+		defer file.deregisterIfRecalled(lease)
 	}
+	for {
+		if changed, err = file.tryBudgetedChange(ctx, requested, lease); !errors.Is(err, errUnregistered) {
+			return changed, err
+		}
+		if err := file.register(ctx, lease); err != nil {
+			return nil, err
+		}
+		if !isLastAttempt && !lease.IsValid() {
+			return nil, errUnregistered
+		}
+	}
+}
+
+func (file *File) tryBudgetedChange(ctx context.Context, requested change, lease *writelease.Lease) (*commit, error) {
 	reservedSize := int64(requested.size) + segmentOverhead + file.table.commitOverhead
 	if err := file.table.reserve(ctx, file, reservedSize); err != nil {
 		return nil, err
@@ -117,6 +150,9 @@ func (file *File) tryChange(requested change, lease *writelease.Lease) (changed 
 		if err := requested.descriptor.checkChange(); err != nil {
 			return nil, 0, err
 		}
+	}
+	if !requested.isAtomic && requested.pinned == nil && !file.isRegisteredLocked(lease) {
+		return nil, 0, errUnregistered
 	}
 	if changed == nil {
 		changed, usedSize = file.addCommitLocked(session), file.table.commitOverhead
@@ -267,7 +303,7 @@ func (pending pendingSync) wait(ctx context.Context) error {
 	if err := pending.last.waitForEnd(ctx); err != nil {
 		return err
 	}
-	return pending.file.getLossSince(pending.knownLoss).getError()
+	return pending.file.getLossSince(pending.knownLoss).report()
 }
 
 // sync waits for the changes made so far.

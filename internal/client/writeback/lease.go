@@ -25,6 +25,7 @@ func (owner *commit) setLease(lease *writelease.Lease) {
 // HandleRecall implements writelease.Config.OnRecall.
 func (table *Table) HandleRecall(inode volume.InodeID) {
 	if file := table.findFile(inode); file != nil {
+		file.deregister()
 		file.startSync()
 	}
 }

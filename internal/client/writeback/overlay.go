@@ -41,7 +41,7 @@ func (file *File) getBaseOverlayLocked() Overlay {
 
 // HasChanges reports whether GetOverlay may add anything to the committed state of inode.
 func (table *Table) HasChanges(inode volume.InodeID) bool {
-	return table.hasCommit(inode, func(*commit) bool { return true })
+	return table.hasCommit(inode, (*commit).hasChanges)
 }
 
 func (table *Table) hasCommit(inode volume.InodeID, isMatch func(*commit) bool) bool {
@@ -75,7 +75,7 @@ func (table *Table) GetOverlay(ctx context.Context, inode volume.InodeID, read *
 // isUnpredictable reports whether only the shard can tell the effect of the commit.
 // After its lease has expired, another client may have saved content that the commit must not hide.
 func (owner *commit) isUnpredictable() bool {
-	return owner.isAtomic || owner.batch.HasAppends() || !owner.lease.IsValid()
+	return owner.isAtomic || owner.batch.HasAppends() || owner.hasChanges() && !owner.lease.IsValid()
 }
 
 func (file *File) captureOverlay(read *writebuffer.Read) (overlay Overlay, isCaptured bool) {
@@ -86,7 +86,9 @@ func (file *File) captureOverlay(read *writebuffer.Read) (overlay Overlay, isCap
 	}
 	overlay = file.getBaseOverlayLocked()
 	for _, unfinished := range file.queue.Commits() {
-		overlay.Add(&unfinished.batch)
+		if unfinished.hasChanges() {
+			overlay.Add(&unfinished.batch)
+		}
 	}
 	if read != nil {
 		for _, unfinished := range slices.Backward(file.queue.Commits()) {

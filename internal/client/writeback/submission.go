@@ -18,6 +18,9 @@ func (file *File) submitLocked(submitted *commit, predecessor uint64) (sequence 
 	write := submitted.batch.Encode()
 	write.Inode, submitted.ExtentCount = uint64(file.id), len(write.Extents)+len(write.Appends)
 	write.Create = submitted.create
+	if submitted.writer != nil {
+		write.Writer = file.encodeWriterUpdate(submitted.writer)
+	}
 	if submitted.lease != nil {
 		write.Fence = submitted.lease.NewFence(submitted.IsBuffered)
 		// Appends survive another client's appends even if their exclusive lease expires.
@@ -29,7 +32,9 @@ func (file *File) submitLocked(submitted *commit, predecessor uint64) (sequence 
 	operation := newWriteOperation(write)
 	operation.Predecessor = predecessor
 	stamp := file.table.config.Metadata.Cache().NewStamp()
-	file.table.metrics.commits.Inc()
+	if submitted.hasChanges() {
+		file.table.metrics.commits.Inc()
+	}
 	return submitted.session.Submit(file.id.Shard(), operation, func(reply router.Reply) {
 		addWrittenExtents(write, reply.Response)
 		file.handleReply(submitted, operation, stamp, reply)
@@ -80,7 +85,9 @@ func (file *File) handleReply(answered *commit, operation *metapb.Operation, sta
 	if create != nil {
 		keys = append(keys, getNameKey(create), volume.InodeKey(volume.InodeID(create.GetDirectory())))
 	}
-	file.table.config.Metadata.InstallResult(reply, stamp, keys...)
+	if answered.hasChanges() {
+		file.table.config.Metadata.InstallResult(reply, stamp, keys...)
+	}
 	if !answered.IsAwaitingAnswer(operation.GetSequence()) {
 		return
 	}
@@ -92,7 +99,9 @@ func (file *File) handleReply(answered *commit, operation *metapb.Operation, sta
 	case err != nil:
 		file.queue.Answer(answered, err)
 	default:
-		answered.appliedIndex = result.GetIndex()
+		if answered.hasChanges() {
+			answered.appliedIndex = result.GetIndex()
+		}
 		file.queue.Answer(answered, nil)
 	}
 	file.advanceLocked()

@@ -45,6 +45,8 @@ const (
 type Config struct {
 	// BufferSize bounds the bytes that are neither stored in chunks nor committed.
 	BufferSize int64
+	// WriterID identifies the client among the writers of a file. It is not 0.
+	WriterID uint64
 	// GetSession returns the session for a new change, or the reason why changes are refused.
 	GetSession func() (*router.Session, error)
 	Leases     *writelease.Manager
@@ -52,10 +54,12 @@ type Config struct {
 	Chunks     *chunkclient.Client
 	Data       *datacache.Cache
 	Marks      *lostwrites.Marker
+	// IsComplete asks the shard of inode whether the file lacks no writes.
+	IsComplete func(ctx context.Context, inode volume.InodeID) (bool, error)
 	// RunUninterrupted runs the wait for a change that was already sent, which an interrupt of ctx must not end.
 	RunUninterrupted func(ctx context.Context, wait func(context.Context) error) error
 	// OnDiverged reports that the committed state of inode differs from what the client has
-	// shown, because changes were lost or appends landed at another offset. It must not block.
+	// shown, because changes were lost. It must not block.
 	OnDiverged func(inode volume.InodeID)
 	Logger     *slog.Logger
 	// Registerer may be nil.
@@ -78,6 +82,8 @@ type Table struct {
 	files map[volume.InodeID]*File
 	// dirtyFiles are the files that have commits.
 	dirtyFiles map[*File]struct{}
+	// unsyncedLosses has the last loss of each file, until a Descriptor.Sync has reported it. It outlives the File.
+	unsyncedLosses map[volume.InodeID]*loss
 }
 
 // NewTable returns an empty table.
@@ -90,6 +96,7 @@ func NewTable(config Config) *Table {
 		commitOverhead: max(minCommitOverhead, config.BufferSize/maxCommitCount),
 		files:          make(map[volume.InodeID]*File),
 		dirtyFiles:     make(map[*File]struct{}),
+		unsyncedLosses: make(map[volume.InodeID]*loss),
 	}
 }
 
@@ -133,6 +140,9 @@ func (table *Table) FailSession(session *router.Session) {
 	for _, file := range table.listFiles() {
 		file.mu.Lock()
 		file.abortSessionLocked(session)
+		if file.registration != nil && file.registration.lease.Session() == session {
+			file.deregisterLocked()
+		}
 		file.mu.Unlock()
 	}
 }

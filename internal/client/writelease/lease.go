@@ -45,6 +45,9 @@ func (lease *Lease) Session() *router.Session { return lease.session }
 // IsRecalled reports whether the changes under the lease must commit at once.
 func (lease *Lease) IsRecalled() bool { return lease.isRecalled.Load() }
 
+// IsTransient reports whether the lease ended with its grant, so that no recall will come.
+func (lease *Lease) IsTransient() bool { return lease.id.number == 0 }
+
 // IsValid reports whether the lease excludes other sessions now.
 func (lease *Lease) IsValid() bool { return lease.term.IsValid() }
 

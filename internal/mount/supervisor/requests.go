@@ -16,6 +16,7 @@ const MaxRequestCount = 8192
 const (
 	opcodeLookup      = 1
 	opcodeRead        = 15
+	opcodeWrite       = 16
 	opcodeSetLock     = 32
 	opcodeSetLockWait = 33
 	opcodeInterrupt   = 36
@@ -38,7 +39,7 @@ type RequestPrefix struct {
 	Header fuse.InHeader
 	// FileHandle is the first field of the body, which is the file handle in a RELEASE.
 	FileHandle uint64
-	// The other fields are those of a READ.
+	// The other fields are those of a READ, and the offset, size and flags of a WRITE.
 	Offset          uint64
 	Size, ReadFlags uint32
 	// A lock request fits whole, so that the next daemon can serve it.
@@ -53,6 +54,11 @@ func (prefix *RequestPrefix) GetBytes() []byte {
 // IsPageRead reports whether the request is a READ that fills pages. Only direct reads name a lock owner.
 func (prefix *RequestPrefix) IsPageRead() bool {
 	return atomic.LoadUint32(&prefix.Header.Opcode) == opcodeRead && prefix.ReadFlags&fuse.READ_LOCKOWNER == 0
+}
+
+// IsWriteBack reports whether the request is a WRITE of dirty pages.
+func (prefix *RequestPrefix) IsWriteBack() bool {
+	return atomic.LoadUint32(&prefix.Header.Opcode) == opcodeWrite && prefix.ReadFlags&fuse.WRITE_CACHE != 0
 }
 
 // IsLockRequest reports whether the request is a SETLK or SETLKW.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"sync/atomic"
 	"time"
@@ -48,6 +49,8 @@ type tableLayout struct {
 	rootInode atomic.Uint64
 	// isStopping is set once the supervisor will start no further daemon.
 	isStopping atomic.Bool
+	// writerID is random, and 0 until the first daemon has asked for it.
+	writerID atomic.Uint64
 	// nextScan is when the watchdog reads the deadlines next, at the latest. It is 0 once the daemon has asked for a scan.
 	nextScan atomic.Int64
 	slots    [MaxHandleCount]Slot
@@ -65,6 +68,8 @@ type Slot struct {
 	IsDirty atomic.Bool
 	// IsLost is set once a daemon has died with unsaved changes of the node or a lock of the descriptor.
 	IsLost atomic.Bool
+	// HasUnsyncedLoss is set while the file has lost writes that no fsync has reported. The slot then outlives its descriptor.
+	HasUnsyncedLoss atomic.Bool
 	// pageDeadline is when the kernel must stop serving the node's pages, or 0 if it has none.
 	pageDeadline atomic.Int64
 }
@@ -156,6 +161,12 @@ func (table *HandleTable) GetRootInode() uint64 { return table.layout.rootInode.
 // SetRootInode records the inode of the mount's root.
 func (table *HandleTable) SetRootInode(inode uint64) { table.layout.rootInode.Store(inode) }
 
+// GetWriterID returns a random number, other than 0, that is the same for all daemons of the mount.
+func (table *HandleTable) GetWriterID() uint64 {
+	table.layout.writerID.CompareAndSwap(0, rand.Uint64()|1)
+	return table.layout.writerID.Load()
+}
+
 // SetPageDeadline has the supervisor drop the pages of the slot's node from deadline on. Calls must not be concurrent.
 func (table *HandleTable) SetPageDeadline(slot *Slot, deadline time.Time) {
 	reading := table.getReading(deadline)
@@ -174,6 +185,7 @@ func (slot *Slot) ClearPageDeadline() { slot.pageDeadline.Store(0) }
 func (slot *Slot) Free() {
 	slot.IsDirty.Store(false)
 	slot.IsLost.Store(false)
+	slot.HasUnsyncedLoss.Store(false)
 	slot.ClearPageDeadline()
 	slot.NodeID.Store(0)
 }

@@ -948,6 +948,8 @@ type Write struct {
 	MarksLostWrites bool `protobuf:"varint,8,opt,name=marks_lost_writes,json=marksLostWrites,proto3" json:"marks_lost_writes,omitempty"`
 	// Applies between truncate_size and extents.
 	Allocation *Allocation `protobuf:"bytes,9,opt,name=allocation,proto3" json:"allocation,omitempty"`
+	// Without create, the Write may have no other change. Needs cluster version 3.
+	Writer *WriterUpdate `protobuf:"bytes,10,opt,name=writer,proto3" json:"writer,omitempty"`
 	// That of the write lease under which the changes were made.
 	Fence         *WriteFence `protobuf:"bytes,15,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1047,11 +1049,162 @@ func (x *Write) GetAllocation() *Allocation {
 	return nil
 }
 
+func (x *Write) GetWriter() *WriterUpdate {
+	if x != nil {
+		return x.Writer
+	}
+	return nil
+}
+
 func (x *Write) GetFence() *WriteFence {
 	if x != nil {
 		return x.Fence
 	}
 	return nil
+}
+
+// WriterUpdate changes a client's entry in InodeRecord.writers. Its parts apply in field order.
+type WriterUpdate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Not 0. It identifies the client across its sessions, and a mount across its daemons.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Sets InodeRecord.has_lost_writes if the entry exists.
+	HasLostWrites bool `protobuf:"varint,2,opt,name=has_lost_writes,json=hasLostWrites,proto3" json:"has_lost_writes,omitempty"`
+	// Removes the entry, unless a later session has stored it.
+	Deregisters bool `protobuf:"varint,3,opt,name=deregisters,proto3" json:"deregisters,omitempty"`
+	// If not 0, stores the entry with this token of a write lease.
+	RegisteredToken uint64 `protobuf:"varint,4,opt,name=registered_token,json=registeredToken,proto3" json:"registered_token,omitempty"`
+	// The Write fails with EIO, and has no effect, if the file is marked or has the entry of a fenced session.
+	RequiresCompleteness bool `protobuf:"varint,5,opt,name=requires_completeness,json=requiresCompleteness,proto3" json:"requires_completeness,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *WriterUpdate) Reset() {
+	*x = WriterUpdate{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriterUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriterUpdate) ProtoMessage() {}
+
+func (x *WriterUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriterUpdate.ProtoReflect.Descriptor instead.
+func (*WriterUpdate) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *WriterUpdate) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *WriterUpdate) GetHasLostWrites() bool {
+	if x != nil {
+		return x.HasLostWrites
+	}
+	return false
+}
+
+func (x *WriterUpdate) GetDeregisters() bool {
+	if x != nil {
+		return x.Deregisters
+	}
+	return false
+}
+
+func (x *WriterUpdate) GetRegisteredToken() uint64 {
+	if x != nil {
+		return x.RegisteredToken
+	}
+	return 0
+}
+
+func (x *WriterUpdate) GetRequiresCompleteness() bool {
+	if x != nil {
+		return x.RequiresCompleteness
+	}
+	return false
+}
+
+// Writer is a client that may have accepted changes of a file which it has not committed.
+type Writer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 stands for several fenced sessions.
+	Id            uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Session       uint64 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
+	Token         uint64 `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Writer) Reset() {
+	*x = Writer{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Writer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Writer) ProtoMessage() {}
+
+func (x *Writer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Writer.ProtoReflect.Descriptor instead.
+func (*Writer) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Writer) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Writer) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *Writer) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
 }
 
 // Allocation is fallocate(2) on the bytes [start, end). It reserves no space, since every write goes to new chunks.
@@ -1069,7 +1222,7 @@ type Allocation struct {
 
 func (x *Allocation) Reset() {
 	*x = Allocation{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[9]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1234,7 @@ func (x *Allocation) String() string {
 func (*Allocation) ProtoMessage() {}
 
 func (x *Allocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[9]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1247,7 @@ func (x *Allocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allocation.ProtoReflect.Descriptor instead.
 func (*Allocation) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Allocation) GetStart() uint64 {
@@ -1153,7 +1306,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[10]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1318,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[10]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1331,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Create) GetDirectory() uint64 {
@@ -1266,7 +1419,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[11]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1431,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[11]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1444,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Caller) GetUid() uint32 {
@@ -1338,7 +1491,7 @@ type AttributeChange struct {
 
 func (x *AttributeChange) Reset() {
 	*x = AttributeChange{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[12]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1503,7 @@ func (x *AttributeChange) String() string {
 func (*AttributeChange) ProtoMessage() {}
 
 func (x *AttributeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[12]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1516,7 @@ func (x *AttributeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttributeChange.ProtoReflect.Descriptor instead.
 func (*AttributeChange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AttributeChange) GetMode() uint32 {
@@ -1445,7 +1598,7 @@ type GroupSet struct {
 
 func (x *GroupSet) Reset() {
 	*x = GroupSet{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1610,7 @@ func (x *GroupSet) String() string {
 func (*GroupSet) ProtoMessage() {}
 
 func (x *GroupSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1623,7 @@ func (x *GroupSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSet.ProtoReflect.Descriptor instead.
 func (*GroupSet) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GroupSet) GetIds() []uint32 {
@@ -1495,7 +1648,7 @@ type ConfirmUpload struct {
 
 func (x *ConfirmUpload) Reset() {
 	*x = ConfirmUpload{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1660,7 @@ func (x *ConfirmUpload) String() string {
 func (*ConfirmUpload) ProtoMessage() {}
 
 func (x *ConfirmUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1673,7 @@ func (x *ConfirmUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmUpload.ProtoReflect.Descriptor instead.
 func (*ConfirmUpload) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ConfirmUpload) GetInode() uint64 {
@@ -1559,7 +1712,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[15]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1724,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[15]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1737,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetXattr) GetInode() uint64 {
@@ -1652,7 +1805,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[16]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1817,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[16]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1830,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Transaction) GetId() *TransactionID {
@@ -1747,7 +1900,7 @@ type PathCheck struct {
 
 func (x *PathCheck) Reset() {
 	*x = PathCheck{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1912,7 @@ func (x *PathCheck) String() string {
 func (*PathCheck) ProtoMessage() {}
 
 func (x *PathCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1925,7 @@ func (x *PathCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathCheck.ProtoReflect.Descriptor instead.
 func (*PathCheck) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PathCheck) GetDirectory() uint64 {
@@ -1807,7 +1960,7 @@ type TransactionID struct {
 
 func (x *TransactionID) Reset() {
 	*x = TransactionID{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1972,7 @@ func (x *TransactionID) String() string {
 func (*TransactionID) ProtoMessage() {}
 
 func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +1985,7 @@ func (x *TransactionID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
 func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TransactionID) GetSession() uint64 {
@@ -1872,7 +2025,7 @@ type EntryStep struct {
 
 func (x *EntryStep) Reset() {
 	*x = EntryStep{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +2037,7 @@ func (x *EntryStep) String() string {
 func (*EntryStep) ProtoMessage() {}
 
 func (x *EntryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +2050,7 @@ func (x *EntryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryStep.ProtoReflect.Descriptor instead.
 func (*EntryStep) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *EntryStep) GetDirectory() uint64 {
@@ -1959,7 +2112,7 @@ type ParentCheck struct {
 
 func (x *ParentCheck) Reset() {
 	*x = ParentCheck{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2124,7 @@ func (x *ParentCheck) String() string {
 func (*ParentCheck) ProtoMessage() {}
 
 func (x *ParentCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2137,7 @@ func (x *ParentCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentCheck.ProtoReflect.Descriptor instead.
 func (*ParentCheck) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ParentCheck) GetDirectory() uint64 {
@@ -2012,7 +2165,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2024,7 +2177,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2037,7 +2190,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Resolution) GetId() *TransactionID {
@@ -2068,7 +2221,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2233,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2246,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Batch) GetOperations() []*NamespaceOperation {
@@ -2124,7 +2277,7 @@ type ObservedEntry struct {
 
 func (x *ObservedEntry) Reset() {
 	*x = ObservedEntry{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2289,7 @@ func (x *ObservedEntry) String() string {
 func (*ObservedEntry) ProtoMessage() {}
 
 func (x *ObservedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2302,7 @@ func (x *ObservedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObservedEntry.ProtoReflect.Descriptor instead.
 func (*ObservedEntry) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ObservedEntry) GetDirectory() uint64 {
@@ -2198,7 +2351,7 @@ type NamespaceResult struct {
 
 func (x *NamespaceResult) Reset() {
 	*x = NamespaceResult{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2210,7 +2363,7 @@ func (x *NamespaceResult) String() string {
 func (*NamespaceResult) ProtoMessage() {}
 
 func (x *NamespaceResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2223,7 +2376,7 @@ func (x *NamespaceResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceResult.ProtoReflect.Descriptor instead.
 func (*NamespaceResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NamespaceResult) GetErrno() uint32 {
@@ -2285,7 +2438,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2297,7 +2450,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2310,7 +2463,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{25}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DescribeResponse) GetDescriptions() []*EntryDescription {
@@ -2331,7 +2484,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2343,7 +2496,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2356,7 +2509,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{26}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DescribeRequest) GetDirectory() uint64 {
@@ -2389,7 +2542,7 @@ type EntryDescription struct {
 
 func (x *EntryDescription) Reset() {
 	*x = EntryDescription{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2401,7 +2554,7 @@ func (x *EntryDescription) String() string {
 func (*EntryDescription) ProtoMessage() {}
 
 func (x *EntryDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2414,7 +2567,7 @@ func (x *EntryDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryDescription.ProtoReflect.Descriptor instead.
 func (*EntryDescription) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{27}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *EntryDescription) GetIsAbsent() bool {
@@ -2473,7 +2626,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2485,7 +2638,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2498,7 +2651,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{28}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Usage) GetInodeCount() uint64 {
@@ -2562,7 +2715,7 @@ type QueueItem struct {
 
 func (x *QueueItem) Reset() {
 	*x = QueueItem{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2574,7 +2727,7 @@ func (x *QueueItem) String() string {
 func (*QueueItem) ProtoMessage() {}
 
 func (x *QueueItem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2587,7 +2740,7 @@ func (x *QueueItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueItem.ProtoReflect.Descriptor instead.
 func (*QueueItem) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{29}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *QueueItem) GetQueue() Queue {
@@ -2665,7 +2818,7 @@ type LayerRange struct {
 
 func (x *LayerRange) Reset() {
 	*x = LayerRange{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2677,7 +2830,7 @@ func (x *LayerRange) String() string {
 func (*LayerRange) ProtoMessage() {}
 
 func (x *LayerRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2690,7 +2843,7 @@ func (x *LayerRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayerRange.ProtoReflect.Descriptor instead.
 func (*LayerRange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{30}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LayerRange) GetLayer() uint64 {
@@ -2742,7 +2895,7 @@ type NamespaceCommand struct {
 
 func (x *NamespaceCommand) Reset() {
 	*x = NamespaceCommand{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2754,7 +2907,7 @@ func (x *NamespaceCommand) String() string {
 func (*NamespaceCommand) ProtoMessage() {}
 
 func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2767,7 +2920,7 @@ func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommand.ProtoReflect.Descriptor instead.
 func (*NamespaceCommand) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{31}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *NamespaceCommand) GetQueries() []*TransactionID {
@@ -2859,7 +3012,7 @@ type UploadDecision struct {
 
 func (x *UploadDecision) Reset() {
 	*x = UploadDecision{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2871,7 +3024,7 @@ func (x *UploadDecision) String() string {
 func (*UploadDecision) ProtoMessage() {}
 
 func (x *UploadDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2884,7 +3037,7 @@ func (x *UploadDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadDecision.ProtoReflect.Descriptor instead.
 func (*UploadDecision) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{32}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *UploadDecision) GetUpload() *QueueItem {
@@ -2915,7 +3068,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2927,7 +3080,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2940,7 +3093,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{33}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Merge) GetInode() uint64 {
@@ -2984,7 +3137,7 @@ type Rewrite struct {
 
 func (x *Rewrite) Reset() {
 	*x = Rewrite{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2996,7 +3149,7 @@ func (x *Rewrite) String() string {
 func (*Rewrite) ProtoMessage() {}
 
 func (x *Rewrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3009,7 +3162,7 @@ func (x *Rewrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewrite.ProtoReflect.Descriptor instead.
 func (*Rewrite) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{34}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Rewrite) GetInode() uint64 {
@@ -3047,7 +3200,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3059,7 +3212,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3072,7 +3225,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{35}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Survey) GetItem() *QueueItem {
@@ -3109,7 +3262,7 @@ type NamespaceCommandResult struct {
 
 func (x *NamespaceCommandResult) Reset() {
 	*x = NamespaceCommandResult{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3121,7 +3274,7 @@ func (x *NamespaceCommandResult) String() string {
 func (*NamespaceCommandResult) ProtoMessage() {}
 
 func (x *NamespaceCommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3134,7 +3287,7 @@ func (x *NamespaceCommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommandResult.ProtoReflect.Descriptor instead.
 func (*NamespaceCommandResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{36}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *NamespaceCommandResult) GetStates() []TransactionState {
@@ -3179,7 +3332,7 @@ type InodeRecord struct {
 	RemoteLinkCount uint32 `protobuf:"varint,10,opt,name=remote_link_count,json=remoteLinkCount,proto3" json:"remote_link_count,omitempty"`
 	// Changes that a call had accepted were lost, so the file cannot be renamed or linked. A truncation to 0 clears it.
 	HasLostWrites bool `protobuf:"varint,16,opt,name=has_lost_writes,json=hasLostWrites,proto3" json:"has_lost_writes,omitempty"`
-	// The session that last set has_lost_writes, and the lowest token of a lease that was granted afterwards.
+	// The session that last set has_lost_writes, and the lowest token of a lease that was granted after that of the lost changes.
 	LastLoss *LastWrite `protobuf:"bytes,20,opt,name=last_loss,json=lastLoss,proto3" json:"last_loss,omitempty"`
 	// The last changes of a regular file after its create, under exclusive and under append leases.
 	// A directory has last_change while its mtime is one that a Write has set.
@@ -3190,14 +3343,16 @@ type InodeRecord struct {
 	// The first parent of a regular file, once it has another one or none.
 	FirstParent uint64 `protobuf:"fixed64,14,opt,name=first_parent,json=firstParent,proto3" json:"first_parent,omitempty"`
 	// A directory with another entry for the inode than that in attributes.parent, or 0. It becomes the parent when that entry is removed.
-	NextParent    uint64 `protobuf:"fixed64,21,opt,name=next_parent,json=nextParent,proto3" json:"next_parent,omitempty"`
+	NextParent uint64 `protobuf:"fixed64,21,opt,name=next_parent,json=nextParent,proto3" json:"next_parent,omitempty"`
+	// The file cannot replace another while it has the entry of another session.
+	Writers       []*Writer `protobuf:"bytes,22,rep,name=writers,proto3" json:"writers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InodeRecord) Reset() {
 	*x = InodeRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3209,7 +3364,7 @@ func (x *InodeRecord) String() string {
 func (*InodeRecord) ProtoMessage() {}
 
 func (x *InodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3222,7 +3377,7 @@ func (x *InodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeRecord.ProtoReflect.Descriptor instead.
 func (*InodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{37}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *InodeRecord) GetAttributes() *Attributes {
@@ -3344,6 +3499,13 @@ func (x *InodeRecord) GetNextParent() uint64 {
 	return 0
 }
 
+func (x *InodeRecord) GetWriters() []*Writer {
+	if x != nil {
+		return x.Writers
+	}
+	return nil
+}
+
 type PendingWrite struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Index                uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -3355,7 +3517,7 @@ type PendingWrite struct {
 
 func (x *PendingWrite) Reset() {
 	*x = PendingWrite{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3367,7 +3529,7 @@ func (x *PendingWrite) String() string {
 func (*PendingWrite) ProtoMessage() {}
 
 func (x *PendingWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3380,7 +3542,7 @@ func (x *PendingWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
 func (*PendingWrite) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{38}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PendingWrite) GetIndex() uint64 {
@@ -3416,13 +3578,15 @@ type UndoRecord struct {
 	ErasedRanges []*LayerRange `protobuf:"bytes,5,rep,name=erased_ranges,json=erasedRanges,proto3" json:"erased_ranges,omitempty"`
 	// The Write cleared InodeRecord.has_lost_writes.
 	HadLostWrites bool `protobuf:"varint,6,opt,name=had_lost_writes,json=hadLostWrites,proto3" json:"had_lost_writes,omitempty"`
+	// The entries of InodeRecord.writers that the Write removed, and those of its own session.
+	Writers       []*Writer `protobuf:"bytes,7,rep,name=writers,proto3" json:"writers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UndoRecord) Reset() {
 	*x = UndoRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3434,7 +3598,7 @@ func (x *UndoRecord) String() string {
 func (*UndoRecord) ProtoMessage() {}
 
 func (x *UndoRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3447,7 +3611,7 @@ func (x *UndoRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoRecord.ProtoReflect.Descriptor instead.
 func (*UndoRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{39}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *UndoRecord) GetSize() uint64 {
@@ -3492,6 +3656,13 @@ func (x *UndoRecord) GetHadLostWrites() bool {
 	return false
 }
 
+func (x *UndoRecord) GetWriters() []*Writer {
+	if x != nil {
+		return x.Writers
+	}
+	return nil
+}
+
 type ExtentChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Layer uint64                 `protobuf:"varint,1,opt,name=layer,proto3" json:"layer,omitempty"`
@@ -3504,7 +3675,7 @@ type ExtentChange struct {
 
 func (x *ExtentChange) Reset() {
 	*x = ExtentChange{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[40]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3516,7 +3687,7 @@ func (x *ExtentChange) String() string {
 func (*ExtentChange) ProtoMessage() {}
 
 func (x *ExtentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[40]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3529,7 +3700,7 @@ func (x *ExtentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentChange.ProtoReflect.Descriptor instead.
 func (*ExtentChange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{40}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ExtentChange) GetLayer() uint64 {
@@ -3568,7 +3739,7 @@ type TransactionRecord struct {
 
 func (x *TransactionRecord) Reset() {
 	*x = TransactionRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[41]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3580,7 +3751,7 @@ func (x *TransactionRecord) String() string {
 func (*TransactionRecord) ProtoMessage() {}
 
 func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[41]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3593,7 +3764,7 @@ func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRecord.ProtoReflect.Descriptor instead.
 func (*TransactionRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{41}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *TransactionRecord) GetState() TransactionState {
@@ -3644,7 +3815,7 @@ type KeyClaim struct {
 
 func (x *KeyClaim) Reset() {
 	*x = KeyClaim{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[42]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3656,7 +3827,7 @@ func (x *KeyClaim) String() string {
 func (*KeyClaim) ProtoMessage() {}
 
 func (x *KeyClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[42]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3669,7 +3840,7 @@ func (x *KeyClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyClaim.ProtoReflect.Descriptor instead.
 func (*KeyClaim) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{42}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *KeyClaim) GetInode() uint64 {
@@ -3710,7 +3881,7 @@ type KeyLock struct {
 
 func (x *KeyLock) Reset() {
 	*x = KeyLock{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[43]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3722,7 +3893,7 @@ func (x *KeyLock) String() string {
 func (*KeyLock) ProtoMessage() {}
 
 func (x *KeyLock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[43]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3735,7 +3906,7 @@ func (x *KeyLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyLock.ProtoReflect.Descriptor instead.
 func (*KeyLock) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{43}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *KeyLock) GetHolders() []*KeyHolder {
@@ -3758,7 +3929,7 @@ type KeyHolder struct {
 
 func (x *KeyHolder) Reset() {
 	*x = KeyHolder{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[44]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3770,7 +3941,7 @@ func (x *KeyHolder) String() string {
 func (*KeyHolder) ProtoMessage() {}
 
 func (x *KeyHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[44]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3783,7 +3954,7 @@ func (x *KeyHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHolder.ProtoReflect.Descriptor instead.
 func (*KeyHolder) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{44}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *KeyHolder) GetTransaction() *TransactionID {
@@ -3882,7 +4053,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x05batch\x18\x06 \x01(\v2\x10.kivo.meta.BatchH\x00R\x05batch\x12/\n" +
 	"\bno_space\x18\x0f \x01(\v2\x12.kivo.meta.NoSpaceH\x00R\anoSpaceB\x06\n" +
 	"\x04kind\"\t\n" +
-	"\aNoSpace\"\xf4\x03\n" +
+	"\aNoSpace\"\xa5\x04\n" +
 	"\x05Write\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12)\n" +
 	"\x06create\x18\x02 \x01(\v2\x11.kivo.meta.CreateR\x06create\x12(\n" +
@@ -3896,9 +4067,21 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x11marks_lost_writes\x18\b \x01(\bR\x0fmarksLostWrites\x125\n" +
 	"\n" +
 	"allocation\x18\t \x01(\v2\x15.kivo.meta.AllocationR\n" +
-	"allocation\x12+\n" +
+	"allocation\x12/\n" +
+	"\x06writer\x18\n" +
+	" \x01(\v2\x17.kivo.meta.WriterUpdateR\x06writer\x12+\n" +
 	"\x05fence\x18\x0f \x01(\v2\x15.kivo.meta.WriteFenceR\x05fenceB\x10\n" +
-	"\x0e_truncate_size\"r\n" +
+	"\x0e_truncate_size\"\xc8\x01\n" +
+	"\fWriterUpdate\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
+	"\x0fhas_lost_writes\x18\x02 \x01(\bR\rhasLostWrites\x12 \n" +
+	"\vderegisters\x18\x03 \x01(\bR\vderegisters\x12)\n" +
+	"\x10registered_token\x18\x04 \x01(\x04R\x0fregisteredToken\x123\n" +
+	"\x15requires_completeness\x18\x05 \x01(\bR\x14requiresCompleteness\"H\n" +
+	"\x06Writer\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
+	"\asession\x18\x02 \x01(\x04R\asession\x12\x14\n" +
+	"\x05token\x18\x03 \x01(\x04R\x05token\"r\n" +
 	"\n" +
 	"Allocation\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
@@ -4074,7 +4257,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x16NamespaceCommandResult\x123\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x1b.kivo.meta.TransactionStateR\x06states\x12#\n" +
 	"\ris_referenced\x18\x02 \x03(\bR\fisReferenced\x12.\n" +
-	"\x13first_merge_counter\x18\x03 \x01(\x04R\x11firstMergeCounter\"\xd4\x05\n" +
+	"\x13first_merge_counter\x18\x03 \x01(\x04R\x11firstMergeCounter\"\x81\x06\n" +
 	"\vInodeRecord\x125\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x15.kivo.meta.AttributesR\n" +
@@ -4101,11 +4284,12 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\tdead_size\x18\x0f \x01(\x04R\bdeadSize\x12!\n" +
 	"\ffirst_parent\x18\x0e \x01(\x06R\vfirstParent\x12\x1f\n" +
 	"\vnext_parent\x18\x15 \x01(\x06R\n" +
-	"nextParent\"v\n" +
+	"nextParent\x12+\n" +
+	"\awriters\x18\x16 \x03(\v2\x11.kivo.meta.WriterR\awriters\"v\n" +
 	"\fPendingWrite\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x124\n" +
-	"\x16has_unconfirmed_chunks\x18\x03 \x01(\bR\x14hasUnconfirmedChunks\"\x9d\x02\n" +
+	"\x16has_unconfirmed_chunks\x18\x03 \x01(\bR\x14hasUnconfirmedChunks\"\xca\x02\n" +
 	"\n" +
 	"UndoRecord\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x125\n" +
@@ -4114,7 +4298,8 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x06layers\x18\x03 \x03(\v2\x15.kivo.meta.LayerRangeR\x06layers\x121\n" +
 	"\achanges\x18\x04 \x03(\v2\x17.kivo.meta.ExtentChangeR\achanges\x12:\n" +
 	"\rerased_ranges\x18\x05 \x03(\v2\x15.kivo.meta.LayerRangeR\ferasedRanges\x12&\n" +
-	"\x0fhad_lost_writes\x18\x06 \x01(\bR\rhadLostWrites\"j\n" +
+	"\x0fhad_lost_writes\x18\x06 \x01(\bR\rhadLostWrites\x12+\n" +
+	"\awriters\x18\a \x03(\v2\x11.kivo.meta.WriterR\awriters\"j\n" +
 	"\fExtentChange\x12\x14\n" +
 	"\x05layer\x18\x01 \x01(\x04R\x05layer\x12)\n" +
 	"\x06extent\x18\x02 \x01(\v2\x11.kivo.meta.ExtentR\x06extent\x12\x19\n" +
@@ -4173,7 +4358,7 @@ func file_internal_pb_metapb_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_metapb_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_pb_metapb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_internal_pb_metapb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_internal_pb_metapb_namespace_proto_goTypes = []any{
 	(EntryOrigin)(0),               // 0: kivo.meta.EntryOrigin
 	(Queue)(0),                     // 1: kivo.meta.Queue
@@ -4187,44 +4372,46 @@ var file_internal_pb_metapb_namespace_proto_goTypes = []any{
 	(*NamespaceOperation)(nil),     // 9: kivo.meta.NamespaceOperation
 	(*NoSpace)(nil),                // 10: kivo.meta.NoSpace
 	(*Write)(nil),                  // 11: kivo.meta.Write
-	(*Allocation)(nil),             // 12: kivo.meta.Allocation
-	(*Create)(nil),                 // 13: kivo.meta.Create
-	(*Caller)(nil),                 // 14: kivo.meta.Caller
-	(*AttributeChange)(nil),        // 15: kivo.meta.AttributeChange
-	(*GroupSet)(nil),               // 16: kivo.meta.GroupSet
-	(*ConfirmUpload)(nil),          // 17: kivo.meta.ConfirmUpload
-	(*SetXattr)(nil),               // 18: kivo.meta.SetXattr
-	(*Transaction)(nil),            // 19: kivo.meta.Transaction
-	(*PathCheck)(nil),              // 20: kivo.meta.PathCheck
-	(*TransactionID)(nil),          // 21: kivo.meta.TransactionID
-	(*EntryStep)(nil),              // 22: kivo.meta.EntryStep
-	(*ParentCheck)(nil),            // 23: kivo.meta.ParentCheck
-	(*Resolution)(nil),             // 24: kivo.meta.Resolution
-	(*Batch)(nil),                  // 25: kivo.meta.Batch
-	(*ObservedEntry)(nil),          // 26: kivo.meta.ObservedEntry
-	(*NamespaceResult)(nil),        // 27: kivo.meta.NamespaceResult
-	(*DescribeResponse)(nil),       // 28: kivo.meta.DescribeResponse
-	(*DescribeRequest)(nil),        // 29: kivo.meta.DescribeRequest
-	(*EntryDescription)(nil),       // 30: kivo.meta.EntryDescription
-	(*Usage)(nil),                  // 31: kivo.meta.Usage
-	(*QueueItem)(nil),              // 32: kivo.meta.QueueItem
-	(*LayerRange)(nil),             // 33: kivo.meta.LayerRange
-	(*NamespaceCommand)(nil),       // 34: kivo.meta.NamespaceCommand
-	(*UploadDecision)(nil),         // 35: kivo.meta.UploadDecision
-	(*Merge)(nil),                  // 36: kivo.meta.Merge
-	(*Rewrite)(nil),                // 37: kivo.meta.Rewrite
-	(*Survey)(nil),                 // 38: kivo.meta.Survey
-	(*NamespaceCommandResult)(nil), // 39: kivo.meta.NamespaceCommandResult
-	(*InodeRecord)(nil),            // 40: kivo.meta.InodeRecord
-	(*PendingWrite)(nil),           // 41: kivo.meta.PendingWrite
-	(*UndoRecord)(nil),             // 42: kivo.meta.UndoRecord
-	(*ExtentChange)(nil),           // 43: kivo.meta.ExtentChange
-	(*TransactionRecord)(nil),      // 44: kivo.meta.TransactionRecord
-	(*KeyClaim)(nil),               // 45: kivo.meta.KeyClaim
-	(*KeyLock)(nil),                // 46: kivo.meta.KeyLock
-	(*KeyHolder)(nil),              // 47: kivo.meta.KeyHolder
-	(*WriteFence)(nil),             // 48: kivo.meta.WriteFence
-	(*LastWrite)(nil),              // 49: kivo.meta.LastWrite
+	(*WriterUpdate)(nil),           // 12: kivo.meta.WriterUpdate
+	(*Writer)(nil),                 // 13: kivo.meta.Writer
+	(*Allocation)(nil),             // 14: kivo.meta.Allocation
+	(*Create)(nil),                 // 15: kivo.meta.Create
+	(*Caller)(nil),                 // 16: kivo.meta.Caller
+	(*AttributeChange)(nil),        // 17: kivo.meta.AttributeChange
+	(*GroupSet)(nil),               // 18: kivo.meta.GroupSet
+	(*ConfirmUpload)(nil),          // 19: kivo.meta.ConfirmUpload
+	(*SetXattr)(nil),               // 20: kivo.meta.SetXattr
+	(*Transaction)(nil),            // 21: kivo.meta.Transaction
+	(*PathCheck)(nil),              // 22: kivo.meta.PathCheck
+	(*TransactionID)(nil),          // 23: kivo.meta.TransactionID
+	(*EntryStep)(nil),              // 24: kivo.meta.EntryStep
+	(*ParentCheck)(nil),            // 25: kivo.meta.ParentCheck
+	(*Resolution)(nil),             // 26: kivo.meta.Resolution
+	(*Batch)(nil),                  // 27: kivo.meta.Batch
+	(*ObservedEntry)(nil),          // 28: kivo.meta.ObservedEntry
+	(*NamespaceResult)(nil),        // 29: kivo.meta.NamespaceResult
+	(*DescribeResponse)(nil),       // 30: kivo.meta.DescribeResponse
+	(*DescribeRequest)(nil),        // 31: kivo.meta.DescribeRequest
+	(*EntryDescription)(nil),       // 32: kivo.meta.EntryDescription
+	(*Usage)(nil),                  // 33: kivo.meta.Usage
+	(*QueueItem)(nil),              // 34: kivo.meta.QueueItem
+	(*LayerRange)(nil),             // 35: kivo.meta.LayerRange
+	(*NamespaceCommand)(nil),       // 36: kivo.meta.NamespaceCommand
+	(*UploadDecision)(nil),         // 37: kivo.meta.UploadDecision
+	(*Merge)(nil),                  // 38: kivo.meta.Merge
+	(*Rewrite)(nil),                // 39: kivo.meta.Rewrite
+	(*Survey)(nil),                 // 40: kivo.meta.Survey
+	(*NamespaceCommandResult)(nil), // 41: kivo.meta.NamespaceCommandResult
+	(*InodeRecord)(nil),            // 42: kivo.meta.InodeRecord
+	(*PendingWrite)(nil),           // 43: kivo.meta.PendingWrite
+	(*UndoRecord)(nil),             // 44: kivo.meta.UndoRecord
+	(*ExtentChange)(nil),           // 45: kivo.meta.ExtentChange
+	(*TransactionRecord)(nil),      // 46: kivo.meta.TransactionRecord
+	(*KeyClaim)(nil),               // 47: kivo.meta.KeyClaim
+	(*KeyLock)(nil),                // 48: kivo.meta.KeyLock
+	(*KeyHolder)(nil),              // 49: kivo.meta.KeyHolder
+	(*WriteFence)(nil),             // 50: kivo.meta.WriteFence
+	(*LastWrite)(nil),              // 51: kivo.meta.LastWrite
 }
 var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	4,  // 0: kivo.meta.Attributes.access_time:type_name -> kivo.meta.Timestamp
@@ -4233,86 +4420,89 @@ var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	5,  // 3: kivo.meta.Extent.chunk:type_name -> kivo.meta.ChunkReference
 	0,  // 4: kivo.meta.DirectoryEntry.origin:type_name -> kivo.meta.EntryOrigin
 	11, // 5: kivo.meta.NamespaceOperation.write:type_name -> kivo.meta.Write
-	17, // 6: kivo.meta.NamespaceOperation.confirm_upload:type_name -> kivo.meta.ConfirmUpload
-	18, // 7: kivo.meta.NamespaceOperation.set_xattr:type_name -> kivo.meta.SetXattr
-	19, // 8: kivo.meta.NamespaceOperation.transaction:type_name -> kivo.meta.Transaction
-	24, // 9: kivo.meta.NamespaceOperation.resolution:type_name -> kivo.meta.Resolution
-	25, // 10: kivo.meta.NamespaceOperation.batch:type_name -> kivo.meta.Batch
+	19, // 6: kivo.meta.NamespaceOperation.confirm_upload:type_name -> kivo.meta.ConfirmUpload
+	20, // 7: kivo.meta.NamespaceOperation.set_xattr:type_name -> kivo.meta.SetXattr
+	21, // 8: kivo.meta.NamespaceOperation.transaction:type_name -> kivo.meta.Transaction
+	26, // 9: kivo.meta.NamespaceOperation.resolution:type_name -> kivo.meta.Resolution
+	27, // 10: kivo.meta.NamespaceOperation.batch:type_name -> kivo.meta.Batch
 	10, // 11: kivo.meta.NamespaceOperation.no_space:type_name -> kivo.meta.NoSpace
-	13, // 12: kivo.meta.Write.create:type_name -> kivo.meta.Create
+	15, // 12: kivo.meta.Write.create:type_name -> kivo.meta.Create
 	6,  // 13: kivo.meta.Write.extents:type_name -> kivo.meta.Extent
 	6,  // 14: kivo.meta.Write.appends:type_name -> kivo.meta.Extent
-	15, // 15: kivo.meta.Write.attributes:type_name -> kivo.meta.AttributeChange
+	17, // 15: kivo.meta.Write.attributes:type_name -> kivo.meta.AttributeChange
 	5,  // 16: kivo.meta.Write.unconfirmed_chunks:type_name -> kivo.meta.ChunkReference
-	12, // 17: kivo.meta.Write.allocation:type_name -> kivo.meta.Allocation
-	48, // 18: kivo.meta.Write.fence:type_name -> kivo.meta.WriteFence
-	14, // 19: kivo.meta.Create.caller:type_name -> kivo.meta.Caller
-	4,  // 20: kivo.meta.AttributeChange.access_time:type_name -> kivo.meta.Timestamp
-	4,  // 21: kivo.meta.AttributeChange.modify_time:type_name -> kivo.meta.Timestamp
-	4,  // 22: kivo.meta.AttributeChange.change_time:type_name -> kivo.meta.Timestamp
-	16, // 23: kivo.meta.AttributeChange.retaining_groups:type_name -> kivo.meta.GroupSet
-	8,  // 24: kivo.meta.SetXattr.xattr:type_name -> kivo.meta.Xattr
-	14, // 25: kivo.meta.SetXattr.caller:type_name -> kivo.meta.Caller
-	21, // 26: kivo.meta.Transaction.id:type_name -> kivo.meta.TransactionID
-	22, // 27: kivo.meta.Transaction.entries:type_name -> kivo.meta.EntryStep
-	3,  // 28: kivo.meta.Transaction.new_inode:type_name -> kivo.meta.Attributes
-	23, // 29: kivo.meta.Transaction.parent_checks:type_name -> kivo.meta.ParentCheck
-	14, // 30: kivo.meta.Transaction.caller:type_name -> kivo.meta.Caller
-	20, // 31: kivo.meta.Transaction.path_checks:type_name -> kivo.meta.PathCheck
-	21, // 32: kivo.meta.Resolution.id:type_name -> kivo.meta.TransactionID
-	9,  // 33: kivo.meta.Batch.operations:type_name -> kivo.meta.NamespaceOperation
-	19, // 34: kivo.meta.Batch.guard:type_name -> kivo.meta.Transaction
-	7,  // 35: kivo.meta.ObservedEntry.entry:type_name -> kivo.meta.DirectoryEntry
-	26, // 36: kivo.meta.NamespaceResult.entries:type_name -> kivo.meta.ObservedEntry
-	3,  // 37: kivo.meta.NamespaceResult.inodes:type_name -> kivo.meta.Attributes
-	27, // 38: kivo.meta.NamespaceResult.results:type_name -> kivo.meta.NamespaceResult
-	30, // 39: kivo.meta.DescribeResponse.descriptions:type_name -> kivo.meta.EntryDescription
-	3,  // 40: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
-	8,  // 41: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
-	6,  // 42: kivo.meta.EntryDescription.extents:type_name -> kivo.meta.Extent
-	1,  // 43: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
-	21, // 44: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
-	5,  // 45: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
-	33, // 46: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
-	21, // 47: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
-	24, // 48: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
-	35, // 49: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
-	32, // 50: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
-	5,  // 51: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
-	36, // 52: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
-	37, // 53: kivo.meta.NamespaceCommand.rewrite:type_name -> kivo.meta.Rewrite
-	38, // 54: kivo.meta.NamespaceCommand.survey:type_name -> kivo.meta.Survey
-	32, // 55: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
-	5,  // 56: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
-	5,  // 57: kivo.meta.Rewrite.chunk:type_name -> kivo.meta.ChunkReference
-	6,  // 58: kivo.meta.Rewrite.sources:type_name -> kivo.meta.Extent
-	32, // 59: kivo.meta.Survey.item:type_name -> kivo.meta.QueueItem
-	32, // 60: kivo.meta.Survey.findings:type_name -> kivo.meta.QueueItem
-	2,  // 61: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
-	3,  // 62: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
-	33, // 63: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
-	41, // 64: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
-	49, // 65: kivo.meta.InodeRecord.last_loss:type_name -> kivo.meta.LastWrite
-	49, // 66: kivo.meta.InodeRecord.last_change:type_name -> kivo.meta.LastWrite
-	49, // 67: kivo.meta.InodeRecord.last_append:type_name -> kivo.meta.LastWrite
-	4,  // 68: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
-	33, // 69: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
-	43, // 70: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
-	33, // 71: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
-	6,  // 72: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
-	2,  // 73: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
-	19, // 74: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
-	4,  // 75: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
-	45, // 76: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
-	47, // 77: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
-	21, // 78: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
-	29, // 79: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
-	28, // 80: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
-	80, // [80:81] is the sub-list for method output_type
-	79, // [79:80] is the sub-list for method input_type
-	79, // [79:79] is the sub-list for extension type_name
-	79, // [79:79] is the sub-list for extension extendee
-	0,  // [0:79] is the sub-list for field type_name
+	14, // 17: kivo.meta.Write.allocation:type_name -> kivo.meta.Allocation
+	12, // 18: kivo.meta.Write.writer:type_name -> kivo.meta.WriterUpdate
+	50, // 19: kivo.meta.Write.fence:type_name -> kivo.meta.WriteFence
+	16, // 20: kivo.meta.Create.caller:type_name -> kivo.meta.Caller
+	4,  // 21: kivo.meta.AttributeChange.access_time:type_name -> kivo.meta.Timestamp
+	4,  // 22: kivo.meta.AttributeChange.modify_time:type_name -> kivo.meta.Timestamp
+	4,  // 23: kivo.meta.AttributeChange.change_time:type_name -> kivo.meta.Timestamp
+	18, // 24: kivo.meta.AttributeChange.retaining_groups:type_name -> kivo.meta.GroupSet
+	8,  // 25: kivo.meta.SetXattr.xattr:type_name -> kivo.meta.Xattr
+	16, // 26: kivo.meta.SetXattr.caller:type_name -> kivo.meta.Caller
+	23, // 27: kivo.meta.Transaction.id:type_name -> kivo.meta.TransactionID
+	24, // 28: kivo.meta.Transaction.entries:type_name -> kivo.meta.EntryStep
+	3,  // 29: kivo.meta.Transaction.new_inode:type_name -> kivo.meta.Attributes
+	25, // 30: kivo.meta.Transaction.parent_checks:type_name -> kivo.meta.ParentCheck
+	16, // 31: kivo.meta.Transaction.caller:type_name -> kivo.meta.Caller
+	22, // 32: kivo.meta.Transaction.path_checks:type_name -> kivo.meta.PathCheck
+	23, // 33: kivo.meta.Resolution.id:type_name -> kivo.meta.TransactionID
+	9,  // 34: kivo.meta.Batch.operations:type_name -> kivo.meta.NamespaceOperation
+	21, // 35: kivo.meta.Batch.guard:type_name -> kivo.meta.Transaction
+	7,  // 36: kivo.meta.ObservedEntry.entry:type_name -> kivo.meta.DirectoryEntry
+	28, // 37: kivo.meta.NamespaceResult.entries:type_name -> kivo.meta.ObservedEntry
+	3,  // 38: kivo.meta.NamespaceResult.inodes:type_name -> kivo.meta.Attributes
+	29, // 39: kivo.meta.NamespaceResult.results:type_name -> kivo.meta.NamespaceResult
+	32, // 40: kivo.meta.DescribeResponse.descriptions:type_name -> kivo.meta.EntryDescription
+	3,  // 41: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
+	8,  // 42: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
+	6,  // 43: kivo.meta.EntryDescription.extents:type_name -> kivo.meta.Extent
+	1,  // 44: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
+	23, // 45: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
+	5,  // 46: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
+	35, // 47: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
+	23, // 48: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
+	26, // 49: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
+	37, // 50: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
+	34, // 51: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
+	5,  // 52: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
+	38, // 53: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
+	39, // 54: kivo.meta.NamespaceCommand.rewrite:type_name -> kivo.meta.Rewrite
+	40, // 55: kivo.meta.NamespaceCommand.survey:type_name -> kivo.meta.Survey
+	34, // 56: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
+	5,  // 57: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
+	5,  // 58: kivo.meta.Rewrite.chunk:type_name -> kivo.meta.ChunkReference
+	6,  // 59: kivo.meta.Rewrite.sources:type_name -> kivo.meta.Extent
+	34, // 60: kivo.meta.Survey.item:type_name -> kivo.meta.QueueItem
+	34, // 61: kivo.meta.Survey.findings:type_name -> kivo.meta.QueueItem
+	2,  // 62: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
+	3,  // 63: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
+	35, // 64: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
+	43, // 65: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
+	51, // 66: kivo.meta.InodeRecord.last_loss:type_name -> kivo.meta.LastWrite
+	51, // 67: kivo.meta.InodeRecord.last_change:type_name -> kivo.meta.LastWrite
+	51, // 68: kivo.meta.InodeRecord.last_append:type_name -> kivo.meta.LastWrite
+	13, // 69: kivo.meta.InodeRecord.writers:type_name -> kivo.meta.Writer
+	4,  // 70: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
+	35, // 71: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
+	45, // 72: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
+	35, // 73: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
+	13, // 74: kivo.meta.UndoRecord.writers:type_name -> kivo.meta.Writer
+	6,  // 75: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
+	2,  // 76: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
+	21, // 77: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
+	4,  // 78: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
+	47, // 79: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
+	49, // 80: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
+	23, // 81: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
+	31, // 82: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
+	30, // 83: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
+	83, // [83:84] is the sub-list for method output_type
+	82, // [82:83] is the sub-list for method input_type
+	82, // [82:82] is the sub-list for extension type_name
+	82, // [82:82] is the sub-list for extension extendee
+	0,  // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_namespace_proto_init() }
@@ -4331,14 +4521,14 @@ func file_internal_pb_metapb_namespace_proto_init() {
 		(*NamespaceOperation_NoSpace)(nil),
 	}
 	file_internal_pb_metapb_namespace_proto_msgTypes[8].OneofWrappers = []any{}
-	file_internal_pb_metapb_namespace_proto_msgTypes[12].OneofWrappers = []any{}
+	file_internal_pb_metapb_namespace_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_metapb_namespace_proto_rawDesc), len(file_internal_pb_metapb_namespace_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   45,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -14,16 +14,27 @@ import (
 // markLostWrites applies Write.MarksLostWrites.
 func (m *mutation) markLostWrites(file *inodeRecord, write *metapb.Write) {
 	if write.MarksLostWrites && m.Version >= volume.ClusterVersion2 && file.fileType() == syscall.S_IFREG {
-		file.HasLostWrites = true
-		file.LastLoss = &metapb.LastWrite{Token: volume.GetFirstWriteToken(m.Index), Session: uint64(m.Session)}
+		m.setLostWrites(file, volume.GetFirstWriteToken(m.Index))
 	}
+}
+
+// setLostWrites marks file. Another session's truncation clears the mark only under a lease with at least firstToken.
+func (m *mutation) setLostWrites(file *inodeRecord, firstToken uint64) {
+	if file.HasLostWrites {
+		firstToken = max(firstToken, file.LastLoss.GetToken())
+	}
+	file.HasLostWrites, file.LastLoss = true, &metapb.LastWrite{Token: firstToken, Session: uint64(m.Session)}
+}
+
+func replacesContent(write *metapb.Write) bool {
+	return write.TruncateSize != nil && *write.TruncateSize == 0
 }
 
 // clearLostWrites clears the mark if write replaces the whole content. A rollback restores it from undo.
 func (m *mutation) clearLostWrites(file *inodeRecord, write *metapb.Write, undo *metapb.UndoRecord) {
 	// A Write of the session that lost the data may arrive after its successor's mark, without the Writes that followed it.
 	precedesLoss := write.Fence != nil && write.Fence.Token < file.LastLoss.GetToken() && file.LastLoss.Session != uint64(m.Session)
-	if write.TruncateSize != nil && *write.TruncateSize == 0 && !precedesLoss {
+	if replacesContent(write) && !precedesLoss {
 		undo.HadLostWrites, file.HasLostWrites = file.HasLostWrites, false
 	}
 }

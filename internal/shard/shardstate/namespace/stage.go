@@ -240,7 +240,7 @@ func (s *stage) changeFileLinkCount(record *inodeRecord, change posix.LinkChange
 	default:
 		record.Attributes.LinkCount++
 	}
-	return 0
+	return s.checkReplacement(record)
 }
 
 func (s *stage) changeDirectoryLinkCount(record *inodeRecord, change posix.LinkChange) syscall.Errno {

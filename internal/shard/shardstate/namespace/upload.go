@@ -23,6 +23,14 @@ func newUploadItem(file *inodeRecord, pending *metapb.PendingWrite) *metapb.Queu
 	return &metapb.QueueItem{Queue: metapb.Queue_QUEUE_UPLOADS, Index: pending.Index, Inode: uint64(file.id()), Sequence: pending.Sequence}
 }
 
+// getPendingSequence returns the sequence of the last Write that can be rolled back, or 0.
+func (record *inodeRecord) getPendingSequence() uint64 {
+	if count := len(record.PendingWrites); count > 0 {
+		return record.PendingWrites[count-1].Sequence
+	}
+	return 0
+}
+
 func (m *mutation) addPendingWrite(file *inodeRecord, undo *metapb.UndoRecord, unconfirmedChunks []*metapb.ChunkReference) {
 	if len(file.PendingWrites) == 0 {
 		file.Uploader = uint64(m.Session)
@@ -138,6 +146,7 @@ func (m *mutation) applyUploadDecision(decision *metapb.UploadDecision) {
 			undo := m.takeUndoRecord(file, pending)
 			m.revertContent(file, undo)
 			file.HasLostWrites = file.HasLostWrites || undo.HadLostWrites
+			restoreWriters(file, undo)
 			if !m.IsFenced(volume.SessionID(file.Uploader)) {
 				m.store.Set(makeKey(tableRollbacks, file.Uploader, pending.Sequence), nil)
 			}

@@ -21,7 +21,7 @@ type writeTarget struct {
 }
 
 func (m *mutation) applyWrite(write *metapb.Write, result *metapb.NamespaceResult) syscall.Errno {
-	if errno := m.checkWriteFormat(write); errno != 0 {
+	if errno := cmp.Or(m.checkWriteFormat(write), m.checkWriterFormat(write)); errno != 0 {
 		return errno
 	}
 	target, errno := m.findWriteTarget(write, result)
@@ -44,6 +44,11 @@ func (m *mutation) applyWrite(write *metapb.Write, result *metapb.NamespaceResul
 	}
 
 	result.Inode = uint64(file.id())
+	if write.IsWriterUpdate() {
+		result.PendingSequence = file.getPendingSequence()
+		return m.applyWriterUpdate(file, write.Writer)
+	}
+	m.updateWriters(file, write.Writer)
 	if target.directory != nil {
 		directory, name := target.directory, string(write.Create.Name)
 		m.announceChanges(newEntryClaims(directory.id(), name, true)...)
@@ -59,9 +64,7 @@ func (m *mutation) applyWrite(write *metapb.Write, result *metapb.NamespaceResul
 	if changesContent(write) {
 		result.AppendOffset = m.writeContent(file, write)
 	}
-	if count := len(file.PendingWrites); count > 0 {
-		result.PendingSequence = file.PendingWrites[count-1].Sequence
-	}
+	result.PendingSequence = file.getPendingSequence()
 	m.markLostWrites(file, write)
 	commitTime := file.Attributes.ChangeTime
 	changeAttributes(file.Attributes, write.Attributes)
@@ -297,6 +300,7 @@ func (m *mutation) checkContentChange(file *inodeRecord, write *metapb.Write) sy
 func (m *mutation) writeContent(file *inodeRecord, write *metapb.Write) (appendOffset uint64) {
 	editor := m.newContentEditor(file)
 	m.clearLostWrites(file, write, editor.undo)
+	m.supersedeWriters(file, write, editor.undo)
 	if write.TruncateSize != nil {
 		editor.truncate(*write.TruncateSize)
 	}

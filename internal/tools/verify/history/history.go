@@ -62,6 +62,8 @@ const (
 	MethodRemove = "remove"
 	// MethodCloseSaved marks a Browse that closes a descriptor whose writes an fsync has saved.
 	MethodCloseSaved = "close"
+	// MethodFsync marks a Write that ends with fsync.
+	MethodFsync = "fsync"
 	// MethodUnlock marks a locked Write that nothing but the unlock saves before the next holder reads.
 	MethodUnlock = "unlock"
 )

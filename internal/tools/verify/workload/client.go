@@ -20,7 +20,7 @@ const (
 	valueBits = 60
 
 	methodClose = "close"
-	methodFsync = "fsync"
+	methodFsync = history.MethodFsync
 )
 
 // client issues the operations of one goroutine, one at a time, and records them.

@@ -1,0 +1,177 @@
+package writeback
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/kivane/kivo/internal/client/lostwrites"
+	"github.com/kivane/kivo/internal/client/router"
+	"github.com/kivane/kivo/internal/client/writelease"
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// Invariant: from before a call accepts a buffered change, until that change is committed or its loss is marked, the
+// inode lists the client among its writers. So the cluster knows which files a dead client may have left incomplete.
+//
+// A registration keeps its write lease, and ends when that is recalled or the file is closed. A rename
+// that waits for it therefore waits only until its recall is answered, or the session has ended.
+
+var errUnregistered = errors.New("the client is not registered as a writer under the lease")
+
+// registration keeps one use of lease and one reference to its File. It is in effect once commit has succeeded.
+type registration struct {
+	lease  *writelease.Lease
+	commit *commit
+}
+
+func (file *File) isRegisteredLocked(lease *writelease.Lease) bool {
+	current := file.registration
+	return current != nil && current.lease == lease && current.commit.hasSucceeded()
+}
+
+// register waits until the client is registered under lease. A recall may have ended that by the time it returns.
+func (file *File) register(ctx context.Context, lease *writelease.Lease) error {
+	for {
+		if registering := file.startRegistration(lease); registering != nil {
+			return registering.wait(ctx)
+		}
+		if err := file.table.config.Marks.Commit(ctx, file.id, lostwrites.AnyUpdate); err != nil {
+			return err
+		}
+	}
+}
+
+// startRegistration returns nil while the marker has an update, which must not apply to the new entry.
+func (file *File) startRegistration(lease *writelease.Lease) *commit {
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	file.abortEndedSessionLocked()
+	if err := lease.Session().Err(); err != nil {
+		return newFailedCommit(err)
+	}
+	if current := file.registration; current != nil && current.lease == lease && current.commit.err == nil {
+		return current.commit
+	}
+	if file.table.config.Marks.GetPending(file.id) != 0 {
+		return nil
+	}
+	registering := file.addWriterCommitLocked(lease.Session())
+	file.setRegistrationLocked(lease, registering)
+	file.startSyncLocked()
+	return registering
+}
+
+func (file *File) addWriterCommitLocked(session *router.Session) *commit {
+	file.sealLocked()
+	added := file.addCommitLocked(session)
+	added.writer = &metapb.WriterUpdate{}
+	return added
+}
+
+// setRegistrationLocked makes the unsealed commit registering store the client's entry.
+func (file *File) setRegistrationLocked(lease *writelease.Lease, registering *commit) {
+	registering.writer = &metapb.WriterUpdate{RegisteredToken: lease.NewFence(false).GetToken()}
+	lease.Retain()
+	file.table.acquireFile(file.id)
+	file.dropRegistrationLocked()
+	file.registration = &registration{lease: lease, commit: registering}
+}
+
+func (file *File) dropRegistrationLocked() {
+	if dropped := file.registration; dropped != nil {
+		file.registration = nil
+		dropped.lease.Release()
+		file.table.releaseFile(file)
+	}
+}
+
+func (file *File) deregister() {
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	file.deregisterLocked()
+}
+
+// deregisterIfRecalled follows a call that may have registered under lease after its recall.
+func (file *File) deregisterIfRecalled(lease *writelease.Lease) {
+	if lease.IsRecalled() || lease.IsTransient() {
+		file.deregister()
+	}
+}
+
+// deregisterLocked starts to remove the client's entry, behind the file's commits. It does so only after the last pin.
+func (file *File) deregisterLocked() {
+	if file.isDeregistrationDeferred = file.pinCount > 0; file.registration == nil || file.isDeregistrationDeferred {
+		return
+	}
+	file.abortEndedSessionLocked()
+	// The registration may hold the last reference to file.
+	file.table.acquireFile(file.id)
+	defer file.table.releaseFile(file)
+	file.dropRegistrationLocked()
+	file.sealLocked()
+	if first := file.getFirstLocked(); first != nil {
+		file.addWriterCommitLocked(first.session).writer.Deregisters = true
+		file.startSyncLocked()
+	} else {
+		file.table.config.Marks.Add(file.id, lostwrites.Deregister)
+	}
+}
+
+// DeregisterAll starts to end all registrations.
+func (table *Table) DeregisterAll() {
+	for _, file := range table.listFiles() {
+		file.deregister()
+	}
+}
+
+// encodeWriterUpdate adds the mark of an earlier commit's loss to update, because that mark needs the entry that update changes.
+func (file *File) encodeWriterUpdate(update *metapb.WriterUpdate) *metapb.WriterUpdate {
+	encoded := update.CloneVT()
+	encoded.Id, encoded.HasLostWrites = file.table.config.WriterID, file.table.config.Marks.GetPending(file.id)&lostwrites.AnyMark != 0
+	return encoded
+}
+
+// Pin keeps the exclusive lease of a file, and the client's registration, for changes that the client cannot see.
+type Pin struct {
+	*writelease.Pin
+	file       *File
+	isReleased atomic.Bool
+}
+
+// PinLease takes the exclusive lease of inode and registers under it. onRecall is that of writelease.Lease.Pin.
+func (table *Table) PinLease(ctx context.Context, inode volume.InodeID, onRecall func()) (*Pin, error) {
+	file := table.acquireFile(inode)
+	lease, err := table.config.Leases.Acquire(ctx, inode, writelease.ModeExclusive)
+	if err != nil {
+		table.releaseFile(file)
+		return nil, err
+	}
+	file.mu.Lock()
+	file.pinCount++
+	file.mu.Unlock()
+	if err := file.register(ctx, lease); err != nil {
+		lease.Release()
+		file.endPin(lease)
+		return nil, err
+	}
+	return &Pin{Pin: lease.Pin(onRecall), file: file}, nil
+}
+
+// Release ends the pin. Later calls do nothing.
+func (pin *Pin) Release() {
+	if !pin.isReleased.Swap(true) {
+		pin.file.endPin(pin.Lease())
+		pin.Pin.Release()
+	}
+}
+
+func (file *File) endPin(lease *writelease.Lease) {
+	defer file.table.releaseFile(file)
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	if file.pinCount--; file.isDeregistrationDeferred || file.writerCount == 0 || lease.IsRecalled() {
+		file.deregisterLocked()
+	}
+}

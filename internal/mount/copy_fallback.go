@@ -1,0 +1,80 @@
+package mount
+
+import (
+	"cmp"
+	"fmt"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/kivane/kivo/client"
+)
+
+// PHP's move_uploaded_file and Python's shutil.move copy a file after any error of its rename, and so would replace
+// a saved file by an incomplete one after all. They open the source first. So a process whose rename or link has
+// failed with EIO cannot open that file for reading if it is incomplete. Other processes can, or no program could recover its files.
+
+// copyFallbackTime is how long that lasts. It bounds the records, and the effect on callers without a process ID.
+const copyFallbackTime = time.Minute
+
+var errCopyRefused = fmt.Errorf("the file has lost writes, and the process has just failed to rename or link it: %w", syscall.EIO)
+
+// linkRefusal is a rename or link that has failed with EIO. inode is 0, which matches any file, if the source is unknown.
+type linkRefusal struct {
+	processID string
+	inode     client.Inode
+}
+
+// linkRefusals holds the time of each recent refusal.
+type linkRefusals struct {
+	mu    sync.Mutex
+	times map[linkRefusal]time.Time
+}
+
+// readProcessID falls back to threadID if /proc does not show the thread.
+func readProcessID(threadID uint32) string {
+	return cmp.Or(readThreadStatus(threadID).getField("Tgid"), strconv.FormatUint(uint64(threadID), 10))
+}
+
+// recordRefusal precedes the reply to a rename or link of inode by threadID.
+func (refusals *linkRefusals) recordRefusal(threadID uint32, inode client.Inode, err error) {
+	if client.GetErrno(err) != syscall.EIO {
+		return
+	}
+	refusal := linkRefusal{readProcessID(threadID), inode}
+	refusals.mu.Lock()
+	defer refusals.mu.Unlock()
+	if refusals.times == nil {
+		refusals.times = make(map[linkRefusal]time.Time)
+	}
+	refusals.times[refusal] = time.Now()
+}
+
+func (refusals *linkRefusals) hasRefused(threadID uint32, inode client.Inode) bool {
+	refusals.mu.Lock()
+	defer refusals.mu.Unlock()
+	for refusal, refusalTime := range refusals.times {
+		if time.Since(refusalTime) > copyFallbackTime {
+			delete(refusals.times, refusal)
+		} else if (refusal.inode == inode || refusal.inode == 0) && refusal.processID == readProcessID(threadID) {
+			return true
+		}
+	}
+	return false
+}
+
+func (handler *handler) checkCopyFallback(input *fuse.OpenIn, identity client.Inode) error {
+	inode := handler.aliases.getInode(identity)
+	if input.Flags&(syscall.O_ACCMODE|syscall.O_TRUNC) != syscall.O_RDONLY || !handler.refusals.hasRefused(input.Pid, inode) {
+		return nil
+	}
+	isComplete, err := handler.inodes.IsComplete(handler.ctx, inode)
+	if err == nil && !isComplete {
+		handler.logger.Warn("open refused", "inode", inode, "pid", input.Pid, "error", errCopyRefused)
+		return errCopyRefused
+	}
+	return err
+}

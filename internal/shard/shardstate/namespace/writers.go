@@ -1,0 +1,116 @@
+package namespace
+
+import (
+	"slices"
+	"syscall"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// A client that dies or is cut off cannot mark the writes that it loses. So it registers in the inode before it
+// accepts a buffered change, and deregisters after their commits. The entry of a fenced session means that the file may
+// be incomplete. Such a file replaces no other. Since it may just as well be whole, it can still take an absent name.
+
+// maxFencedWriterCount is the number of entries of fenced sessions at which a registration merges them.
+const maxFencedWriterCount = 16
+
+func (m *mutation) isWriterFenced(writer *metapb.Writer) bool {
+	return m.IsFenced(volume.SessionID(writer.Session))
+}
+
+func (m *mutation) checkWriterFormat(write *metapb.Write) syscall.Errno {
+	hasOtherChange := changesContent(write) || write.Attributes.SizeVT() > 0 || write.MarksLostWrites
+	if write.Writer != nil && (m.Version < volume.ClusterVersion3 || write.Writer.Id == 0 || write.Create == nil && hasOtherChange) {
+		return syscall.EINVAL
+	}
+	return 0
+}
+
+// applyWriterUpdate applies a Write that has only update. It announces no change, because no read returns what it changes.
+func (m *mutation) applyWriterUpdate(file *inodeRecord, update *metapb.WriterUpdate) syscall.Errno {
+	if file.fileType() != syscall.S_IFREG {
+		return 0
+	}
+	if update.RequiresCompleteness && (file.HasLostWrites || slices.ContainsFunc(file.Writers, m.isWriterFenced)) {
+		return syscall.EIO
+	}
+	m.updateWriters(file, update)
+	m.saveInode(file)
+	return 0
+}
+
+// updateWriters accepts a nil update.
+func (m *mutation) updateWriters(file *inodeRecord, update *metapb.WriterUpdate) {
+	if update == nil {
+		return
+	}
+	// Without an entry, all changes have committed after all, or another session has replaced the content since.
+	for _, writer := range file.Writers {
+		if update.HasLostWrites && (writer.Id == update.Id || writer.Id == 0) {
+			m.setLostWrites(file, writer.Token+1)
+		}
+	}
+	isOwn := func(writer *metapb.Writer) bool { return writer.Id == update.Id }
+	isSuperseded := slices.ContainsFunc(file.Writers, func(writer *metapb.Writer) bool { return isOwn(writer) && writer.Session > uint64(m.Session) })
+	if isSuperseded || !update.Deregisters && update.RegisteredToken == 0 {
+		return
+	}
+	file.Writers = slices.DeleteFunc(file.Writers, isOwn)
+	if update.RegisteredToken != 0 {
+		m.mergeFencedWriters(file)
+		file.Writers = append(file.Writers, &metapb.Writer{Id: update.Id, Session: uint64(m.Session), Token: update.RegisteredToken})
+	}
+}
+
+// mergeFencedWriters bounds the entries of a file that is never truncated. Only a truncation removes the merged entry.
+func (m *mutation) mergeFencedWriters(file *inodeRecord) {
+	live, merged := slices.DeleteFunc(slices.Clone(file.Writers), m.isWriterFenced), &metapb.Writer{}
+	if len(file.Writers)-len(live) < maxFencedWriterCount {
+		return
+	}
+	for _, writer := range file.Writers {
+		if m.isWriterFenced(writer) && writer.Token > merged.Token {
+			merged.Session, merged.Token = writer.Session, writer.Token
+		}
+	}
+	file.Writers = slices.Concat(live, []*metapb.Writer{merged})
+}
+
+// supersedeWriters removes the other sessions whose changes precede write, if that replaces the whole content.
+// undo also gets the session's own entry: a deregistration can follow a Write that is rolled back later.
+func (m *mutation) supersedeWriters(file *inodeRecord, write *metapb.Write, undo *metapb.UndoRecord) {
+	file.Writers = slices.DeleteFunc(file.Writers, func(writer *metapb.Writer) bool {
+		isOwn := writer.Session == uint64(m.Session)
+		isSuperseded := !isOwn && replacesContent(write) && writer.Token < write.Fence.GetToken()
+		if isOwn || isSuperseded {
+			undo.Writers = append(undo.Writers, writer)
+		}
+		return isSuperseded
+	})
+}
+
+func restoreWriters(file *inodeRecord, undo *metapb.UndoRecord) {
+	for _, restored := range undo.Writers {
+		if !slices.ContainsFunc(file.Writers, func(writer *metapb.Writer) bool { return writer.Id == restored.Id }) {
+			file.Writers = append(file.Writers, restored)
+		}
+	}
+}
+
+// checkReplacement refuses to put file in the place of another while other sessions may have changes of it. A live
+// session deregisters when the next attempt recalls its write lease, or is fenced. The transaction's own has committed its changes.
+func (s *stage) checkReplacement(file *inodeRecord) syscall.Errno {
+	isReplacing := slices.ContainsFunc(s.steps, func(step *metapb.EntryStep) bool {
+		return step.Inode == uint64(file.id()) && step.ExpectedInode != 0 && step.ExpectedInode != step.Inode
+	})
+	switch {
+	case !isReplacing || s.isResolving:
+		return 0
+	case slices.ContainsFunc(file.Writers, s.isWriterFenced):
+		return syscall.EIO
+	case slices.ContainsFunc(file.Writers, func(writer *metapb.Writer) bool { return writer.Session != uint64(s.Session) }):
+		return syscall.EAGAIN
+	}
+	return 0
+}

@@ -1,0 +1,29 @@
+package check
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kivane/kivo/internal/tools/verify/history"
+)
+
+func TestOnlyTheFirstFsyncMayReportAnEarlierLoss(t *testing.T) {
+	newFailure := func(start time.Duration, method, key string) *operation {
+		return &operation{
+			Mount: "east-0", Region: "east", Kind: history.Write, Key: key, Method: method, Outcome: history.Failed,
+			Start: history.Time(0).Add(start), End: history.Time(0).Add(start + time.Second),
+		}
+	}
+	first, second := newFailure(time.Minute, history.MethodFsync, "file"), newFailure(2*time.Minute, history.MethodFsync, "file")
+	otherFile, closed := newFailure(time.Minute, history.MethodFsync, "other"), newFailure(50*time.Second, "close", "file")
+	run := &history.History{
+		Faults:     []*history.Fault{{End: history.Time(0).Add(time.Second), Isolated: []string{"east"}}},
+		Operations: []*operation{newFailure(0, "close", "file"), closed, first, otherFile, second},
+	}
+	require.True(t, mayReportEarlierLoss(run, first))
+	for _, unexcused := range []*operation{second, otherFile, closed} {
+		require.False(t, mayReportEarlierLoss(run, unexcused))
+	}
+}
