@@ -17,6 +17,10 @@ type SessionStore interface {
 	StoreSession(session []byte) error
 }
 
+// ExpectSuccessor precedes a Close after which another client with the same [SessionStore] retains the open files.
+// The cluster then keeps the unlinked ones until that client has connected, as it does after a crash.
+func (client *Client) ExpectSuccessor() { client.inodes.router.ExpectSuccessor() }
+
 // loadSessionToken returns nil if store is nil or empty.
 func loadSessionToken(store SessionStore) (token *metapb.SessionToken, err error) {
 	if store == nil {

@@ -108,6 +108,14 @@ func Serve(ctx context.Context, link *supervisor.Link, options Options) error {
 	fileSystem.cache.stopCaching()
 	server.abandonTransfers()
 	fileSystem.cache.revokeAll()
+	select {
+	case <-link.Done():
+	case <-server.disconnected:
+	default:
+		if !link.Table.IsStopping() {
+			connection.ExpectSuccessor()
+		}
+	}
 	closeContext, cancelClose := context.WithTimeout(context.WithoutCancel(ctx), supervisor.ShutdownTimeout)
 	defer cancelClose()
 	if closeErr := connection.Close(closeContext); closeErr != nil {

@@ -105,6 +105,8 @@ type Router struct {
 	position *metapb.HistoryPosition
 	cancel   context.CancelFunc
 	stopped  chan struct{}
+	// hasSuccessor is set by ExpectSuccessor.
+	hasSuccessor atomic.Bool
 }
 
 // Open returns once the first session is open. ctx bounds only that wait.
@@ -143,6 +145,10 @@ func (router *Router) Session() *Session { return router.current.Load() }
 
 // ClusterMap returns the newest known cluster map, which is immutable.
 func (router *Router) ClusterMap() *clusterpb.ClusterMap { return router.clusterMap.Load() }
+
+// ExpectSuccessor makes Close leave the session to expire, or to be ended by a router that has it as Config.Previous.
+// Collection rounds wait for the successor of such a session, and not for that of a closed one.
+func (router *Router) ExpectSuccessor() { router.hasSuccessor.Store(true) }
 
 // Close returns all leases and ends the session, so that no other client waits
 // for them to expire. The caller and its kernel must have stopped using cached

@@ -221,9 +221,11 @@ func (session *Session) close() {
 	}
 	session.unlockAndNotify()
 
-	request := &controlpb.CloseSessionRequest{Token: session.Token()}
-	if _, _, err := callControl(ctx, session.router.control, controlpb.ControlClient.CloseSession, request); err != nil && !errors.Is(err, ErrSessionEnded) {
-		session.router.config.Logger.Warn("the session was not closed and will expire", "session", session.ID(), "error", err)
+	if !session.router.hasSuccessor.Load() {
+		request := &controlpb.CloseSessionRequest{Token: session.Token()}
+		if _, _, err := callControl(ctx, session.router.control, controlpb.ControlClient.CloseSession, request); err != nil && !errors.Is(err, ErrSessionEnded) {
+			session.router.config.Logger.Warn("the session was not closed and will expire", "session", session.ID(), "error", err)
+		}
 	}
 	for _, stream := range detaching {
 		select {
