@@ -20,6 +20,9 @@ const (
 	HubTransferDelay = 3 * time.Second
 	// linkTransferDelay is the same for a replica that reaches a voter that the leader does not.
 	linkTransferDelay = 500 * time.Millisecond
+	// minLeadershipAge is the age below which HubTransferDelay applies instead. Otherwise the
+	// flapping links of one node would move the leadership back and forth between the other two.
+	minLeadershipAge = 10 * time.Second
 	// transferRetryDelay follows a transfer attempt, during which the group drops proposals.
 	transferRetryDelay = 3 * time.Second
 	// forcedTransferDelay is how long a slow leader waits for its successor to acknowledge its last entry.
@@ -34,6 +37,7 @@ const (
 // leadership is what a leader knows about its followers during one term.
 type leadership struct {
 	term      uint64
+	age       time.Duration
 	followers map[uint64]*followerState
 	// recentCommitIndexes holds the commit index at the last two maintenance
 	// rounds, oldest first. A follower that has applied the older has caught up.
@@ -208,10 +212,12 @@ func (replica *replica) maintainLeaderPlacement() {
 		leadership.transferTarget, leadership.transferDuration = target, min(leadership.transferDuration, 0)
 	}
 	leadership.transferDuration += MaintenanceInterval
-	delay, isSlow := HubTransferDelay, bestScore[scoreResponsiveness] > ownScore[scoreResponsiveness]
+	leadership.age += MaintenanceInterval
+	delay := HubTransferDelay
+	isSlow := ownScore[scoreResponsiveness] < min(bestScore[scoreResponsiveness], quorumSize)
 	if isSlow || bestScore[scoreEligible] > ownScore[scoreEligible] {
 		delay = 0
-	} else if bestScore[scoreConnectivity] > ownScore[scoreConnectivity] {
+	} else if leadership.age >= minLeadershipAge && slices.Compare(bestScore[:scoreHub], ownScore[:scoreHub]) > 0 {
 		delay = linkTransferDelay
 	}
 	if target != 0 && leadership.transferDuration >= delay {

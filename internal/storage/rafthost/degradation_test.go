@@ -145,3 +145,18 @@ func TestSwapIsPendingUntilEveryVoterHasStoredItsEnd(t *testing.T) {
 		cluster.waitUntilHealthy()
 	})
 }
+
+func TestFlappingLinksOfAFollowerMoveTheLeadershipSeldom(t *testing.T) {
+	runCluster(t, clusterOptions{shardCount: 1}, func(t *testing.T, cluster *testCluster) {
+		cluster.startLoad()
+		term := cluster.getStatus(east, 0).Term
+		for range 10 {
+			for _, other := range []volume.NodeID{east, europe} {
+				cluster.changeLinks(west, []volume.NodeID{other}, func(link *testLink) { link.isCut.Store(true) })
+				time.Sleep(1500 * time.Millisecond)
+				cluster.heal()
+			}
+		}
+		require.LessOrEqual(t, cluster.getStatus(east, 0).Term-term, uint64(3))
+	})
+}
