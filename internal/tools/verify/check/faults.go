@@ -12,8 +12,8 @@ import (
 const (
 	// RecoveryLimit is the promised time for service to resume after a fault begins or ends.
 	RecoveryLimit = 30 * time.Second
-	// leaseLimit is the lease term of 3 s plus time for the kernel's caches to be dropped.
-	leaseLimit = 4 * time.Second
+	// leaseLimit is the promised lease. A mount drops the kernel's caches before it ends.
+	leaseLimit = 3 * time.Second
 )
 
 // isImpaired reports whether a fault allows calls on the mount of o to fail between start and end.

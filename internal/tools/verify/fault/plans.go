@@ -183,6 +183,23 @@ func (s *Schedule) planDrainCrash() Plan {
 	return plan
 }
 
+// planSwapCrash replaces a disk, and kills all nodes as soon as that is reported finished. The replaced
+// node's region then stays down past the promised recovery time, so the other two must elect leaders alone.
+func (s *Schedule) planSwapCrash() Plan {
+	region := chooseOne(s, s.topology.Regions...)
+	node, survivors := chooseOne(s, s.listNodes(region)...), s.listOtherRegions(region)
+	crash := Plan{
+		Kind: "second-failure", Target: "nodes", Impaired: []string{history.AllMounts},
+		Inject: listActions(Action{Verb: Kill}, s.topology.Regions...), Undo: listActions(Action{Verb: Start}, survivors...),
+	}
+	return Plan{
+		Target: node,
+		Inject: []Action{{Verb: Wipe, Target: node}, {Verb: Start, Target: node}, {Verb: WaitHealthy}},
+		Hold:   []Action{{Verb: Nest, Plan: &crash}, s.sleepBetween(33*time.Second, 36*time.Second)},
+		Undo:   []Action{{Verb: Start, Target: region}, {Verb: WaitHealthy}},
+	}
+}
+
 // planCollectionCrash kills a region at about the time when deleted files are collected and their segments compacted.
 func (s *Schedule) planCollectionCrash() Plan {
 	plan := s.planOutage(Kill, s.topology.Regions)

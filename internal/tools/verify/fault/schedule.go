@@ -149,6 +149,8 @@ var planners = map[string]func(*Schedule) Plan{
 	"lose-region":       (*Schedule).planRegionLoss,
 	"fail-disk":         (*Schedule).planDiskFailure,
 	"unsynced-leader":   (*Schedule).planUnsyncedLeader,
+	"slow-hub":          (*Schedule).planSlowHub,
+	"swap-crash":        (*Schedule).planSwapCrash,
 	"overlap":           (*Schedule).planOverlap,
 }
 

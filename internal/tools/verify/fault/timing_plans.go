@@ -44,6 +44,17 @@ func (s *Schedule) planDelay() Plan {
 	return plan
 }
 
+// planSlowHub delays the links of the hub's nodes past the promised recovery time. The other regions must not notice more than a pause.
+func (s *Schedule) planSlowHub() Plan {
+	nodes := s.listNodes(s.topology.Hub)
+	return Plan{
+		Target: s.topology.Hub, Impaired: []string{s.topology.Hub},
+		Inject: listActions(Action{Verb: Delay, Duration: s.drawBetween(100*time.Millisecond, 2*time.Second)}, nodes...),
+		Hold:   []Action{s.sleepBetween(33*time.Second, 36*time.Second)},
+		Undo:   listActions(Action{Verb: Heal}, nodes...),
+	}
+}
+
 // planLateReply cuts a region or mount off while the replies to its last lease renewals are on their way.
 // A lease that was counted from the arrival of such a reply would outlive its grantor's wait.
 func (s *Schedule) planLateReply(targets []string) Plan {
