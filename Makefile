@@ -22,7 +22,7 @@ test:
 
 # Runs SEEDS, one seed or a range, in the deterministic simulation. TRACE=1 prints the history of one seed.
 simulate:
-	$(TEST) -v ./internal/testing/simulation -run '^TestSeeds$$' -seeds $(SEEDS) $(if $(TRACE),-trace)
+	$(TEST) -v ./internal/testing/simulation -run '^TestSeeds$$' -args -seeds $(SEEDS) $(if $(TRACE),-trace)
 
 # Skips the tests that start processes and mounts.
 test-short:

@@ -6,3 +6,5 @@
 - **Fix.** A peer confirms a disk only with a position that it received itself since it last lost state. Peers of the same region are not awaited.
 - **Tests.** `TestEmptyDiskIsNoWitness`, `empty_disk_confirms_old_copy`, `node_waits_for_peer_of_own_region`, `returning_node_waits_for_own_region`.
 - **Cost** (reasoned). If the only witness has lost its disk, a current disk needs `trust-disk` too.
+- **Regression.** The simulation then found a node that waited for a peer that had rebuilt its disk before their last contact, and had used none of its messages since.
+  A contact now records the peer's generation, and only a later one disqualifies it. Where the only witness really is lost, the simulation now runs `trust-disk`, as the runbook says.

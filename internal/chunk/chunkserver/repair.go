@@ -131,7 +131,7 @@ func (repairer *repairer) getForwardGrace(isRecent bool) time.Duration {
 }
 
 func (repairer *repairer) repairFromSource(ctx context.Context, reference chunk.Reference, source volume.NodeID) error {
-	err := repairer.fetchChunk(ctx, reference, source)
+	err := repairer.fetchChunk(ctx, reference, source, chunkstore.PurposeRepair)
 	// The chunk has been deleted, or the source's copy is damaged and will be listed again once it is repaired.
 	if errors.Is(err, chunk.ErrNotFound) || errors.Is(err, chunk.ErrRefused) || errors.Is(err, chunk.ErrCorrupt) {
 		return nil
@@ -173,7 +173,7 @@ func (group fetchGroup) start(reference chunk.Reference, fetch func(context.Cont
 func (group fetchGroup) wait() error { return errors.Join(group.fetches.Wait(), group.parent.Err()) }
 
 // fetchChunk returns nil once the store has an intact copy, which it reads from source if need be.
-func (repairer *repairer) fetchChunk(ctx context.Context, reference chunk.Reference, source volume.NodeID) error {
+func (repairer *repairer) fetchChunk(ctx context.Context, reference chunk.Reference, source volume.NodeID, purpose chunkstore.Purpose) error {
 	endArrival, earlier := repairer.inFlight.begin(reference.ID)
 	for earlier != nil {
 		if !waitForSignal(ctx, earlier, chunk.TransferTimeout) {
@@ -188,13 +188,15 @@ func (repairer *repairer) fetchChunk(ctx context.Context, reference chunk.Refere
 	case state == chunkstore.StateDeleted:
 		return fmt.Errorf("%w: %v has been deleted", chunk.ErrRefused, reference.ID)
 	}
-	if err := repairer.repairLimiter.WaitN(ctx, reference.Size); err != nil {
-		return err
+	if purpose == chunkstore.PurposeRepair {
+		if err := repairer.repairLimiter.WaitN(ctx, reference.Size); err != nil {
+			return err
+		}
 	}
-	return repairer.copyChunk(ctx, reference, source)
+	return repairer.copyChunk(ctx, reference, source, purpose)
 }
 
-func (repairer *repairer) copyChunk(ctx context.Context, reference chunk.Reference, source volume.NodeID) error {
+func (repairer *repairer) copyChunk(ctx context.Context, reference chunk.Reference, source volume.NodeID, purpose chunkstore.Purpose) error {
 	current, err := repairer.view.getReadiness(reference.Group)
 	if err != nil {
 		return err
@@ -214,7 +216,7 @@ func (repairer *repairer) copyChunk(ctx context.Context, reference chunk.Referen
 		return fmt.Errorf("node %d: %w", source, err)
 	}
 	defer record.Free()
-	if err := repairer.store.Put(record, chunkstore.PurposeRepair); err != nil {
+	if err := repairer.store.Put(record, purpose); err != nil {
 		return err
 	}
 	repairer.metrics.repairedBytes.Add(float64(reference.Size))
@@ -258,7 +260,7 @@ func (repairer *repairer) replaceDamagedChunk(ctx context.Context, reference chu
 		if node == repairer.config.Node {
 			continue
 		}
-		if err := repairer.fetchChunk(ctx, reference, node); err == nil || errors.Is(err, chunk.ErrNoSpace) || errors.Is(err, chunkstore.ErrAwaitingCompaction) {
+		if err := repairer.fetchChunk(ctx, reference, node, chunkstore.PurposeRepair); err == nil || errors.Is(err, chunk.ErrNoSpace) || errors.Is(err, chunkstore.ErrAwaitingCompaction) {
 			return err
 		}
 	}

@@ -57,23 +57,9 @@ type resolution struct {
 func (resolution *resolution) decide(ctx context.Context) (isDurable bool, err error) {
 	// Looking first avoids a needless refusal of a slow upload.
 	failures := resolution.callNodes(ctx, resolution.locate)
+	isRefused := false
 	if resolution.countCopies() == 0 {
-		failures = resolution.callNodes(ctx, resolution.refuse)
-	}
-	if resolution.countCopies() == 0 {
-		// A refusal outlives its disk only if the other one exists when the
-		// replacement imports refusals. The same epochs in a second round prove that both existed at once.
-		firstEpochs, refusalCount := resolution.refusalEpochs, 0
-		failures = resolution.callNodes(ctx, resolution.refuse)
-		for region, epoch := range resolution.refusalEpochs {
-			if epoch != 0 && epoch == firstEpochs[region] {
-				refusalCount++
-			}
-		}
-		if resolution.countCopies() == 0 && refusalCount >= acknowledgementCount {
-			resolution.server.metrics.refusedUploads.Inc()
-			return false, nil
-		}
+		isRefused, failures = resolution.collectRefusals(ctx)
 	}
 	if resolution.countCopies() == 1 {
 		source := resolution.placement.Nodes[slices.Index(resolution.isPresent[:], true)]
@@ -82,11 +68,37 @@ func (resolution *resolution) decide(ctx context.Context) (isDurable bool, err e
 			_, err := chunkpb.NewReplicationClient(connection).Restore(ctx, request)
 			return &chunkpb.RefuseReply{IsPresent: err == nil}, err
 		})
+		// One copy is no acknowledgement, so an upload that no second store has space for can be refused too.
+		if resolution.countCopies() == 1 && errors.Is(failures, chunk.ErrNoSpace) {
+			isRefused, _ = resolution.collectRefusals(ctx)
+		}
+	}
+	if isRefused {
+		resolution.server.metrics.refusedUploads.Inc()
+		return false, nil
 	}
 	if resolution.countCopies() >= acknowledgementCount {
 		return true, nil
 	}
 	return false, fmt.Errorf("%w: upload is undecided: %s", chunk.ErrUnavailable, fmt.Sprint(failures))
+}
+
+// collectRefusals reports whether two stores have promised never to acknowledge the chunk. It gives up if it finds another copy.
+func (resolution *resolution) collectRefusals(ctx context.Context) (isRefused bool, failures error) {
+	copyCount := resolution.countCopies()
+	if failures = resolution.callNodes(ctx, resolution.refuse); resolution.countCopies() > copyCount {
+		return false, failures
+	}
+	// A refusal outlives its disk only if the other one exists when the
+	// replacement imports refusals. The same epochs in a second round prove that both existed at once.
+	firstEpochs, refusalCount := resolution.refusalEpochs, 0
+	failures = resolution.callNodes(ctx, resolution.refuse)
+	for region, epoch := range resolution.refusalEpochs {
+		if epoch != 0 && epoch == firstEpochs[region] {
+			refusalCount++
+		}
+	}
+	return resolution.countCopies() == copyCount && refusalCount >= acknowledgementCount, failures
 }
 
 func (resolution *resolution) countCopies() (count int) {

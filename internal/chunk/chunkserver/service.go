@@ -92,7 +92,7 @@ func (service replicationService) Restore(ctx context.Context, request *chunkpb.
 		if err != nil {
 			return nil, err
 		}
-		return &chunkpb.RestoreReply{}, replica.repairer.fetchChunk(ctx, reference, volume.NodeID(request.SourceNode))
+		return &chunkpb.RestoreReply{}, replica.repairer.fetchChunk(ctx, reference, volume.NodeID(request.SourceNode), chunkstore.PurposeRecovery)
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"strconv"
 	"strings"
 
@@ -111,7 +110,11 @@ func (store *Store) listSegmentFiles() (map[segmentID]int64, error) {
 			continue
 		}
 		info, err := store.config.FS.Stat(store.getSegmentPath(segmentID(id)))
-		if err != nil {
+		if isDamage(err) {
+			store.config.Logger.Error("a segment is unreadable, and counts as empty", "segment", id, "error", err)
+			sizes[segmentID(id)] = 0
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		sizes[segmentID(id)] = info.Size()
@@ -119,8 +122,9 @@ func (store *Store) listSegmentFiles() (map[segmentID]int64, error) {
 	return sizes, nil
 }
 
+// removeSegmentFile leaves a file with a damaged inode to fsck, so that it does not block the removal of the others.
 func (store *Store) removeSegmentFile(id segmentID) error {
-	if err := store.config.FS.Remove(store.getSegmentPath(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := store.config.FS.Remove(store.getSegmentPath(id)); err != nil && !isDamage(err) {
 		return err
 	}
 	return disk.SyncDirectory(store.config.FS, store.getSegmentsPath())

@@ -17,6 +17,7 @@ import (
 
 // The first byte of an index key. docs/storage.md lists the keys and values.
 const (
+	prefixBatch     = 'b'
 	prefixChunk     = 'c'
 	prefixDamaged   = 'd'
 	prefixEpoch     = 'e'

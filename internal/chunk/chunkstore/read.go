@@ -7,12 +7,12 @@ import (
 	"io"
 	"io/fs"
 	"slices"
-	"syscall"
 
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/mem"
 
 	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/storage/disk"
 )
 
 // scanBatchCount is the number of keys that a background scan reads with one iterator.
@@ -74,7 +74,7 @@ func (store *Store) readContent(reference chunk.Reference, span chunk.Span, cont
 }
 
 func isDamage(err error) bool {
-	return errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
+	return errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || disk.IsFileDamaged(err)
 }
 
 // readRecord opens the segment for each read, which is cheap compared with the request and bounds open descriptors.

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/storage/kv"
 )
 
 const (
@@ -54,6 +55,9 @@ func recoverStore(config Config) (*Store, error) {
 // checkIndex loads the index, and reads the metadata too: the caller cannot start if that is damaged.
 func (store *Store) checkIndex() error {
 	_, err := store.ListMetadata()
+	if err == nil {
+		store.mu.batches, err = kv.LoadBatchChain(store.index, prefixBatch)
+	}
 	if err == nil {
 		err = store.loadIndex()
 	}

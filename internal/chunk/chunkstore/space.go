@@ -17,6 +17,8 @@ const (
 	PurposeUpload Purpose = iota
 	// PurposeRepair may fill 95%, so that an acknowledged chunk gets its third copy.
 	PurposeRepair
+	// PurposeRecovery may fill 97.5%, and as much of the file system as metadata. The file of an undecided upload waits for this copy.
+	PurposeRecovery
 	purposeCompaction
 )
 
@@ -45,9 +47,9 @@ type spaceAccount struct {
 // getFreeBytes returns what purpose may still write, which may be negative.
 // The last step of the file system's reserve is left to the node's metadata.
 func (space *spaceAccount) getFreeBytes(purpose Purpose) int64 {
-	stepCount := int64(purposeCompaction - purpose)
-	capacityLimit := space.capacity - stepCount*(space.capacity/reserveStepDivisor) - space.indexBytes
-	diskLimit := space.diskLimit - (stepCount+1)*space.diskReserveStep
+	halfStepCount := [...]int64{PurposeUpload: 4, PurposeRepair: 2, PurposeRecovery: 1, purposeCompaction: 0}[purpose]
+	capacityLimit := space.capacity - halfStepCount*(space.capacity/reserveStepDivisor/2) - space.indexBytes
+	diskLimit := space.diskLimit - (halfStepCount+2)*space.diskReserveStep/2
 	return min(capacityLimit, diskLimit) - space.segmentBytes - space.reservedBytes
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/storage/kv"
 )
 
 // MinCapacity is the smallest configurable capacity, in bytes.
@@ -65,6 +66,7 @@ type Store struct {
 		groups         map[chunk.GroupID]*GroupSummary
 		refusals       map[chunk.ID]time.Time
 		counterBounds  counterBounds
+		batches        *kv.BatchChain
 		sequence       uint64 // Of the last change.
 		syncedSequence uint64
 		space          spaceAccount

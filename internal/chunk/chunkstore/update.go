@@ -68,6 +68,9 @@ func (store *Store) updateIndex(apply func(*indexUpdate) error) error {
 			appendIntegers(nil, uint64(group.ChunkCount), uint64(group.DamagedCount), uint64(group.DataBytes), group.LastSequence))
 	}
 	update.setKey(makeKey(prefixHead), appendIntegers(nil, store.epoch, store.mu.sequence))
+	if err := store.mu.batches.Append(update.batch); err != nil {
+		return store.checkIndexError(err)
+	}
 	return store.checkIndexError(update.batch.Commit(pebble.NoSync))
 }
 

@@ -11,6 +11,7 @@ const (
 
 // nodeLayout is the part of the shared table that lets a new daemon interpret the nodes that the kernel already holds.
 type nodeLayout struct {
+	position positionLayout
 	// aliasCount is the number of alias slots that have ever been used.
 	aliasCount atomic.Uint32
 	aliases    [MaxAliasCount]AliasSlot

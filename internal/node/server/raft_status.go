@@ -16,7 +16,7 @@ import (
 // getDiskValidationProblem explains why a node has not validated its disk.
 func getDiskValidationProblem(status *raftgroup.Status, clusterMap *clusterpb.ClusterMap) string {
 	if len(status.AwaitedNodes) == 0 {
-		return "waiting for peers to validate the disk: a new cluster needs all initial nodes and `kivo bootstrap`, an existing one a node of another region"
+		return "waiting for peers to validate the disk: a new cluster needs all initial nodes and `kivo bootstrap`, an existing one a node of another region, and an empty disk both other replicas of its shards"
 	}
 	return fmt.Sprintf("waiting for %s: no reachable node was in contact with this one until it stopped, so its disk may be an old copy; "+
 		"start what it waits for, or see `kivo node trust-disk --help`", strings.Join(clustermap.GetNodeNames(clusterMap, status.AwaitedNodes), ", "))

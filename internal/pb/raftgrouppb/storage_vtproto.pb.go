@@ -115,6 +115,7 @@ func (m *WitnessRecord) CloneVT() *WitnessRecord {
 	r := new(WitnessRecord)
 	r.RelayedPosition = m.RelayedPosition.CloneVT()
 	r.ContactPosition = m.ContactPosition.CloneVT()
+	r.ContactGeneration = m.ContactGeneration
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -468,6 +469,11 @@ func (m *WitnessRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ContactGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContactGeneration))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.ContactPosition != nil {
 		size, err := m.ContactPosition.MarshalToSizedBufferVT(dAtA[:i])
@@ -846,6 +852,9 @@ func (m *WitnessRecord) SizeVT() (n int) {
 	if m.ContactPosition != nil {
 		l = m.ContactPosition.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ContactGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ContactGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1527,6 +1536,25 @@ func (m *WitnessRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContactGeneration", wireType)
+			}
+			m.ContactGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ContactGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -597,7 +597,9 @@ type DiskValidationResponse struct {
 	VerifiedNodes    []uint32 `protobuf:"varint,7,rep,packed,name=verified_nodes,json=verifiedNodes,proto3" json:"verified_nodes,omitempty"`
 	ConflictingNodes []uint32 `protobuf:"varint,8,rep,packed,name=conflicting_nodes,json=conflictingNodes,proto3" json:"conflicting_nodes,omitempty"`
 	// The generation of the responder's own disk.
-	Generation    uint64 `protobuf:"varint,9,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,9,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The groups of which the responder stores a replica that is not stale.
+	StoredGroups  []uint32 `protobuf:"varint,10,rep,packed,name=stored_groups,json=storedGroups,proto3" json:"stored_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -693,6 +695,13 @@ func (x *DiskValidationResponse) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *DiskValidationResponse) GetStoredGroups() []uint32 {
+	if x != nil {
+		return x.StoredGroups
+	}
+	return nil
 }
 
 // MembershipRequest comes from a replica without a leader. With applied_index
@@ -1168,7 +1177,7 @@ const file_internal_pb_raftgrouppb_wire_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\v2\x1c.kivo.raftgroup.DiskPositionR\bposition\"6\n" +
 	"\x15DiskValidationRequest\x12\x1d\n" +
 	"\n" +
-	"boot_nonce\x18\x01 \x01(\x06R\tbootNonce\"\xa6\x03\n" +
+	"boot_nonce\x18\x01 \x01(\x06R\tbootNonce\"\xcb\x03\n" +
 	"\x16DiskValidationResponse\x12\x1d\n" +
 	"\n" +
 	"boot_nonce\x18\x01 \x01(\x06R\tbootNonce\x12%\n" +
@@ -1181,7 +1190,9 @@ const file_internal_pb_raftgrouppb_wire_proto_rawDesc = "" +
 	"\x11conflicting_nodes\x18\b \x03(\rR\x10conflictingNodes\x12\x1e\n" +
 	"\n" +
 	"generation\x18\t \x01(\x04R\n" +
-	"generation\"h\n" +
+	"generation\x12#\n" +
+	"\rstored_groups\x18\n" +
+	" \x03(\rR\fstoredGroups\"h\n" +
 	"\x11MembershipRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x06R\areplica\x12#\n" +

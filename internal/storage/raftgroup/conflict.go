@@ -71,6 +71,23 @@ func (validator *diskValidator) resolveConflicts() (isStale bool) {
 	return isStale
 }
 
+// canRebuild reports whether both other replicas of each of this node's groups are known to exist. Until then an empty disk must
+// not start a generation: it could rebuild nothing, and would turn the real disk, which may only be unmounted, into an old copy.
+func (validator *diskValidator) canRebuild() bool {
+	self, clusterMap := validator.shared.ID, validator.shared.clusterMap
+	for _, peer := range validator.peers.getOtherNodes() {
+		if peer.answerMap.GetVersion() > clusterMap.Version {
+			clusterMap = peer.answerMap
+		}
+	}
+	return !slices.ContainsFunc(GetGroupIDs(clusterMap), func(group GroupID) bool {
+		placement := GetPlacement(clusterMap, group)
+		return clustermap.IsAssigned(placement, self) && slices.ContainsFunc(placement.Nodes, func(node uint32) bool {
+			return volume.NodeID(node) != self && !slices.Contains(validator.peers.getPeer(volume.NodeID(node)).answer.GetStoredGroups(), uint32(group))
+		})
+	})
+}
+
 // refreshAnswers asks all peers again while a conflict is undecided.
 func (validator *diskValidator) refreshAnswers() {
 	if len(validator.conflictingNodes) > 0 {

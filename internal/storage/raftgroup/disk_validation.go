@@ -100,6 +100,11 @@ func (validator *diskValidator) sendAnswer(peer *peer, bootNonce uint64) {
 			answer.ConflictingNodes = append(answer.ConflictingNodes, uint32(other.id))
 		}
 	}
+	for _, slot := range validator.slots {
+		if slot.replica != nil || slot.failure != nil || !answer.IsValidated && slot.hasStoredReplica() {
+			answer.StoredGroups = append(answer.StoredGroups, uint32(slot.group))
+		}
+	}
 	if reply.DiskValidationResponse = answer; answer.IsValidated {
 		reply.Heartbeat = validator.peers.newHeartbeat() // The peer has ignored the relayed positions of earlier ones.
 	}
@@ -167,6 +172,7 @@ func (validator *diskValidator) advance() {
 	isComplete := hasRemoteWitness && (hasAllAnswers || shared.now.After(validator.deadline))
 	isInitialMember := clustermap.CountMemberships(clustermap.GetRaftPlacements(shared.InitialMap), shared.ID) > 0
 	switch {
+	case isLost && !disk.record.IsInitialized && !validator.canRebuild():
 	case isLost && (isComplete || disk.isValidated):
 		shared.Logger.Warn("the data directory was wiped or rolled back; rebuilding every replica from its peers")
 		if disk.isValidated {
@@ -278,7 +284,6 @@ func (validator *diskValidator) finishAfterWrite(needsRestart bool, encode func(
 
 func (validator *diskValidator) finish() {
 	validator.shared.disk.isValidated = true
-	validator.recentPositions = []*raftgrouppb.DiskPosition{validator.shared.disk.getPosition()}
 	for _, slot := range validator.slots {
 		slot.load()
 	}

@@ -52,6 +52,8 @@ const (
 	replicaRecordTag   = 'r' // followed by the group ID
 	syncCountTag       = 's'
 	witnessRecordTag   = 'w' // followed by the node ID
+	// BatchTag is reserved for the Store's numbers of batches.
+	BatchTag = 'b'
 	// EntryTag is reserved for the Store's keys of entries, and must stay the highest.
 	EntryTag = 'x'
 )

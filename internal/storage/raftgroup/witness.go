@@ -62,16 +62,23 @@ func (validator *diskValidator) recordContacts() {
 	}
 	recent := &raftgrouppb.RecentPositions{Positions: slices.Clone(validator.recentPositions)}
 	validator.shared.submitWrite(LogWrite{isBookkeeping: true, encode: encodeRecord([]byte{recentPositionsTag}, recent)})
-	// After a start, the first of them needs one more round to reach the disks of the witnesses.
+	// On a new disk, the first of them needs one more round to reach the disks of the witnesses.
 	if len(validator.recentPositions) <= 2 {
 		return
 	}
 	for _, peer := range validator.peers.getOtherNodes() {
 		if peer.hadContact {
 			peer.hadContact, peer.witness.ContactPosition = false, validator.recentPositions[0]
+			peer.witness.ContactGeneration = peer.position.GetGeneration()
 			validator.storeWitnessRecord(peer)
 		}
 	}
+}
+
+// isWitness is false for a peer that has lost its disk since the last contact, and with it this node's position.
+// Any other peer that has no position has never used a message of this node.
+func (peer *peer) isWitness() bool {
+	return peer.isVerified && (peer.answer.Position != nil || peer.answer.Generation <= peer.witness.ContactGeneration)
 }
 
 func (validator *diskValidator) receiveRelayedPositions(positions []*raftgrouppb.RelayedPosition) {
@@ -94,8 +101,8 @@ func (validator *diskValidator) finishIfWitnessed(witnessedPosition *raftgrouppb
 	for _, peer := range validator.peers.getOtherNodes() {
 		contact := peer.witness.ContactPosition
 		switch {
-		// Two nodes of one region are no quorum. A peer that has lost its disk since the contact has no position of this one.
-		case validator.getRegion(peer.id) == validator.getRegion(validator.shared.ID), peer.isVerified && peer.answer.Position != nil:
+		// Two nodes of one region are no quorum.
+		case validator.getRegion(peer.id) == validator.getRegion(validator.shared.ID), peer.isWitness():
 		case contact.GetGeneration() < validator.shared.disk.record.Generation || comparePositions(contact, witnessedPosition) <= 0:
 		case peer.isAbandoned():
 			isOverridden = true

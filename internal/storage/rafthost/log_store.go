@@ -133,7 +133,10 @@ func (host *Host) runLogWriter(ctx context.Context, writer *raftgroup.LogWriter)
 			host.config.beforeLogWrite()
 		}
 		var commit raftgroup.LogCommit
-		host.store.WriteLog(func(batch raftgroup.LogBatch) { commit = writer.Encode(batch, writes) })
+		host.store.WriteLog(func(batch raftgroup.LogBatch) {
+			commit = writer.Encode(batch, writes)
+			host.store.check(host.store.logBatches.Append(batch.(logBatch).batch))
+		})
 		host.metrics.syncDuration.Observe(time.Since(start).Seconds())
 		host.events.push(func(now time.Time) { host.node.FinishWrites(now, commit) })
 	}

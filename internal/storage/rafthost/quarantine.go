@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kivane/kivo/internal/storage/disk"
+	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/storage/raftgroup"
 )
 
@@ -33,7 +34,7 @@ func classifyOpenError(err, corruption error) error {
 	// A damaged manifest makes Pebble look for files that it has deleted, and a lost marker makes it take the database for a new one.
 	// It has no error value for a table of the wrong size.
 	if pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) ||
-		strings.Contains(err.Error(), "object size mismatch") {
+		errors.Is(err, kv.ErrBatchesMissing) || strings.Contains(err.Error(), "object size mismatch") {
 		return errors.Join(corruption, err)
 	}
 	return err
@@ -107,8 +108,7 @@ func (store *storage) quarantineDatabases(names ...string) error {
 
 // isDamage is false for nil, and for failures that say nothing about the files, such as a lack of memory or of descriptors.
 func isDamage(err error) bool {
-	errno, isSystemError := errors.AsType[syscall.Errno](err)
-	return err != nil && (!isSystemError || errno == syscall.ENOENT || errno == syscall.EIO)
+	return err != nil && (!errors.As(err, new(syscall.Errno)) || disk.IsFileDamaged(err))
 }
 
 // salvageStates precedes every replica's start.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/kivane/kivo/internal/storage/disk"
 	"github.com/kivane/kivo/internal/storage/kv"
+	"github.com/kivane/kivo/internal/storage/raftgroup"
 )
 
 // Names inside Config.Directory.
@@ -32,6 +33,8 @@ type storage struct {
 	// log is synced. state has no WAL: the log is its WAL.
 	log, state   *pebble.DB
 	stateOptions *pebble.Options
+	// logBatches belongs to the log writer.
+	logBatches *kv.BatchChain
 
 	backgroundErrorLog rate.Sometimes
 	failureOnce        sync.Once
@@ -76,6 +79,9 @@ func (store *storage) openDatabases() (err error) {
 	fileSystem := store.config.FileSystem
 	if store.log, err = pebble.Open(store.getPath(logDirectoryName), store.newLogOptions()); err != nil {
 		return fmt.Errorf("open %s: %w", store.getPath(logDirectoryName), classifyOpenError(err, errCorruption))
+	}
+	if store.logBatches, err = kv.LoadBatchChain(store.log, raftgroup.BatchTag); err != nil {
+		return errors.Join(fmt.Errorf("read %s: %w", store.getPath(logDirectoryName), classifyOpenError(err, errCorruption)), store.log.Close())
 	}
 	store.stateOptions = store.newStateOptions()
 	if store.state, err = pebble.Open(store.getPath(stateDirectoryName), store.stateOptions); err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -94,6 +95,24 @@ func (admin *adminMachine) startReplacement(startSpare func()) {
 			return members.DrainNode(ctx, replaced, func(*membershippb.DrainProgress) {})
 		})
 	})
+}
+
+// trustUnconfirmableDisks does what the runbook says for a node whose only witness has lost its disk. No fault rolls a disk back.
+func (run *scenario) trustUnconfirmableDisks() {
+	const waitDuration = 5 * time.Second
+	time.Sleep(waitDuration)
+	for _, target := range run.nodes {
+		if run.wipedNode == nil || run.wipedNode.node == nil || target.node == nil ||
+			!slices.Equal(target.node.GetRaftStatus().AwaitedNodes, []volume.NodeID{run.wipedNode.node.ID}) {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), waitDuration)
+		admin := membershippb.NewMembershipAdminClient(run.admin.collector.Pool.Get(target.node.ID, transport.ClassMetadata))
+		_, err := admin.TrustDisk(ctx, &membershippb.TrustDiskRequest{})
+		cancel()
+		run.trace("trust-disk %s: %v", target.name, err)
+		run.outcome.Counts["trust-disk"]++
+	}
 }
 
 // checkCluster fails unless a replacement finishes, the cluster becomes healthy, the replicas of each group are equal and fsck finds no problem.

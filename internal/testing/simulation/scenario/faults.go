@@ -175,6 +175,7 @@ func (injected *fault) wipeNode() {
 			return path.from == target.host && path.service == chunkMarker && path.to.region != target.region
 		}
 		injected.applyLinkFault(&linkFault{isAffected: isReplication, isBlocked: true}, pickDuration(injected.random, 0, volume.LeaseTerm))
+		injected.wipedNode = target
 		target.disk = &disk{MemFS: vfs.NewCrashableMem(), syncLatency: target.disk.syncLatency}
 		injected.crashAndRestart(target, true, injected.duration)
 	}

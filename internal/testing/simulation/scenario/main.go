@@ -32,6 +32,9 @@ const (
 
 // scenario is the state of one run.
 type scenario struct {
+	// wipedNode is nil unless a fault has emptied the disk of a node.
+	wipedNode *nodeMachine
+
 	// directory holds the configuration files.
 	directory string
 	// random decides the settings and the faults. It is apart from the scheduler's generator, so that they survive changes of the product.
@@ -101,6 +104,7 @@ func (run *scenario) runPhases() {
 	}
 	run.injectFaults()
 	run.trace("all faults have ended")
+	run.admin.process.Go(run.trustUnconfirmableDisks)
 	if err := cmp.Or(run.checkProgress(), run.admin.checkCluster()); err != nil {
 		run.reportViolation("after the faults: %v", err)
 	}
