@@ -36,7 +36,7 @@ const (
 
 // Options configures [Serve].
 type Options struct {
-	// Client configures the connection. Its Logger and Registerer are required, and Serve sets its Observer and SessionStore.
+	// Client configures the connection. Its Logger and Registerer are required, and Serve sets its Observer and its stores.
 	Client client.Options
 	// Subdirectory is the path in the volume that becomes the root of the mount.
 	Subdirectory string
@@ -152,6 +152,7 @@ func (fileSystem *fileSystem) connectOnce(ctx context.Context) (*client.Client, 
 	options.Observer, options.Registerer = observer{fileSystem.cache, fileSystem}, registry
 	options.SessionStore = fileSystem.table.Locks
 	options.WriterID = fileSystem.table.GetWriterID()
+	options.PositionStore = fileSystem.table
 	connection, err := client.Connect(ctx, options)
 	if err != nil {
 		return nil, err
