@@ -81,7 +81,8 @@ func (handle *Handle) writeAt(ctx context.Context, data []byte, offset int64, pi
 	if err := handle.checkChange(offset, len(data)); err != nil {
 		return err
 	}
-	options := writeback.WriteOptions{Pinned: pinned, IsSynchronous: handle.isSynchronous()}
+	// O_SYNC does not cover stores, and a recall would wait for a commit of each page.
+	options := writeback.WriteOptions{Pinned: pinned, IsSynchronous: handle.isSynchronous() && pinned == nil}
 	return convertError(handle.descriptor.Write(ctx, data, uint64(offset), options))
 }
 

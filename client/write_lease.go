@@ -25,6 +25,28 @@ func (inodes *InodeClient) PinWriteLease(ctx context.Context, inode Inode, onRec
 	return &LeasePin{pin}, nil
 }
 
+// LeaseHold keeps the exclusive write lease of a file through a recall, like a [LeasePin] under which nothing changes.
+type LeaseHold struct{ pin *writelease.Pin }
+
+// HoldWriteLease takes the exclusive write lease of inode. Other clients' changes wait until [LeaseHold.Release].
+func (inodes *InodeClient) HoldWriteLease(ctx context.Context, inode Inode) (*LeaseHold, error) {
+	lease, err := inodes.writes.AcquireLease(ctx, volume.InodeID(inode), writelease.ModeExclusive)
+	if err != nil {
+		return nil, convertError(err)
+	}
+	return &LeaseHold{lease.Pin(func() {})}, nil
+}
+
+// HoldLease is HoldWriteLease for the lease of pin, which must not have been released. It never waits.
+func (pin *LeasePin) HoldLease() *LeaseHold {
+	lease := pin.pin.Lease()
+	lease.Retain()
+	return &LeaseHold{lease.Pin(func() {})}
+}
+
+// Release ends the hold. Later calls do nothing.
+func (hold *LeaseHold) Release() { hold.pin.Release() }
+
 // Inode returns the pinned file.
 func (pin *LeasePin) Inode() Inode { return Inode(pin.pin.Lease().Inode()) }
 

@@ -17,6 +17,9 @@ type attributeCache struct {
 // grantAttributes returns the timeout of the attributes of inode. lookupCount is 1 if the reply is an entry.
 // If an overlapping reply had other permissions, it puts those into attributes and reports false.
 func (cache *attributeCache) grantAttributes(reply *reply, inode client.Inode, attributes *client.Attributes, lookupCount uint64) (timeout time.Duration, isUnchanged bool) {
+	if cache.mayDropMappedPages(inode, attributes) {
+		cache.discardReplies(inode)
+	}
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	now := time.Now()
@@ -31,6 +34,7 @@ func (cache *attributeCache) grantAttributes(reply *reply, inode client.Inode, a
 	isRemoving := node.links.noteReply(reply, attributes, now)
 	// The kernel stores these replies even after a notification. A truncation's also starts the timeout before it sets the size.
 	isForced := reply.opcode == opcodeSetAttr || reply.opcode == opcodeLink || reply.opcode == opcodeCreate
+	node.size.rollback.lowestSize = min(node.size.rollback.lowestSize, attributes.Size)
 	if reply.opcode == opcodeSetAttr || reply.opcode == opcodeLink {
 		node.size.noteExtension(reply, byteRange{attributes.Size, attributes.Size}, now)
 	} else {
@@ -46,6 +50,19 @@ func (cache *attributeCache) grantAttributes(reply *reply, inode client.Inode, a
 		state.unrecalledReplyTime = now
 	}
 	return timeout, isUnchanged
+}
+
+// mayDropMappedPages reports whether a reply with attributes has nothing that the kernel needs, and may have a new mtime from
+// a write-back. For that the kernel drops all pages, also those that a direct read has pinned as its buffer.
+func (cache *attributeCache) mayDropMappedPages(inode client.Inode, attributes *client.Attributes) bool {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	node := cache.nodes.active[inode]
+	if node == nil || node.pages.mapping.lease == nil || !node.pages.mapping.lease.hasStores || node.size.upperBound > attributes.Size {
+		return false
+	}
+	node.permissions.updatePending(time.Now())
+	return !node.permissions.isPending && node.permissions.latest == permissions{attributes.Mode, attributes.UID, attributes.GID}
 }
 
 // revokeAttributes returns when the kernel has expired the attributes of inode.

@@ -61,7 +61,7 @@ func (handler *handler) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *f
 }
 
 func (handler *handler) fillCurrentAttributes(inode client.Inode, input *fuse.GetAttrIn, out *fuse.AttrOut) error {
-	threadID, hasWaited, reloadCount := input.Pid, false, 0
+	threadID, hasWaited := input.Pid, false
 	for ; ; handler.reply.fetchTime = time.Now() {
 		attributes, err := handler.getRequestedAttributes(inode, input)
 		if err != nil {
@@ -78,10 +78,6 @@ func (handler *handler) fillCurrentAttributes(inode client.Inode, input *fuse.Ge
 		if attributes.Mode&syscall.S_IFMT == syscall.S_IFREG && !isForRead(input) {
 			handler.cache.sizes.raiseSizeForStat(inode, attributes.Size, handler.reply.fetchTime)
 		}
-		if isForRead(input) && reloadCount < maxSeekReloadCount && handler.reloadSizeForSeek(input, attributes.Size) {
-			reloadCount++
-			continue
-		}
 		handler.cache.prepareLinkCount(&handler.reply, inode, input, &attributes)
 		// The notification can make the kernel discard this reply, which reloadPermissions must know.
 		handler.finishRecall(inode)
@@ -93,12 +89,18 @@ func (handler *handler) fillCurrentAttributes(inode client.Inode, input *fuse.Ge
 
 func (handler *handler) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	inode := handler.cache.getIdentity(input.NodeId)
-	handler.cache.sizes.noteLockHolder(inode)
+	if err := handler.removeSizeRollback(inode, input); err != nil {
+		return getStatus(err)
+	}
 	if input.Valid&fuse.FATTR_SIZE != 0 {
-		if err := handler.removeSizeRollback(input); err != nil {
-			return getStatus(err)
-		}
 		handler.cache.mappings.evictOtherIdentity(handler.aliases.getInode(inode), inode)
+	}
+	finishPin, err := handler.pinSize(inode)
+	if err != nil {
+		return getStatus(err)
+	}
+	defer finishPin()
+	if input.Valid&fuse.FATTR_SIZE != 0 {
 		handler.cache.sizes.beginTruncation(&handler.reply, inode, input.Pid)
 	}
 	attributes, err := handler.changeAttributes(inode, input)

@@ -25,6 +25,8 @@ type kernelNotifier interface {
 	ReloadAttributes(target supervisor.Target) error
 	CheckSize(target supervisor.Target, limit uint64) error
 	WaitForInodeLock(target supervisor.Target) error
+	WriteBackPages(target supervisor.Target) error
+	SyncFile(target supervisor.Target) error
 	ProbeSharedLock(target supervisor.Target) error
 }
 

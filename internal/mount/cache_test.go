@@ -70,6 +70,14 @@ func (kernel *fakeKernel) WaitForInodeLock(target supervisor.Target) error {
 	return kernel.record(true, "lock %d", target.NodeID)
 }
 
+func (kernel *fakeKernel) WriteBackPages(target supervisor.Target) error {
+	return kernel.record(true, "write back %d", target.NodeID)
+}
+
+func (kernel *fakeKernel) SyncFile(target supervisor.Target) error {
+	return kernel.record(true, "sync %d", target.NodeID)
+}
+
 func (kernel *fakeKernel) ProbeSharedLock(target supervisor.Target) error {
 	return kernel.record(false, "probe %d", target.NodeID)
 }

@@ -128,7 +128,8 @@ func (handler *handler) ReadDirPlus(_ <-chan struct{}, input *fuse.ReadIn, out *
 // fillListedEntry saves the kernel a lookup if the name is leased and needs no special handling. Otherwise the node ID stays 0.
 func (handler *handler) fillListedEntry(name client.Name, inode client.Inode, out *fuse.EntryOut) {
 	entry, isLeased := handler.inodes.LookupCached(name.Directory, name.Name)
-	if !isLeased || entry.Inode != inode || handler.cache.pages.beginRefresh(&handler.reply, inode, &entry.Attributes) != nil {
+	// The size of an open file changes only after refreshPages.
+	if !isLeased || entry.Inode != inode || handler.cache.pages.isOpen(inode) || handler.cache.pages.beginRefresh(&handler.reply, inode, &entry.Attributes) != nil {
 		return
 	}
 	if handler.aliases.findAlias(name) != 0 || handler.cache.names.isRenameSource(name) || entry.IsDirectory() && handler.tree.mayBeElsewhere(inode, name) {

@@ -73,6 +73,9 @@ func (handler *handler) registerFile(handle *client.Handle, inode client.Inode, 
 	out.OpenFlags = handler.cache.pages.openFile(&handler.reply, file, attributes, isCreated)
 	if flags&syscall.O_TRUNC != 0 {
 		handler.cache.sizes.noteTruncation(inode, 0)
+		if !isCreated {
+			handler.cache.sizes.noteTruncatingOpen(inode, handler.reply.threadID)
+		}
 	} else if file.isReadable() {
 		handler.refreshAfterOpen(file, attributes.Size)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -13,9 +14,6 @@ import (
 const (
 	// fillUseTime is how long an eviction leaves the last filled pages to their callers, so that two mounts both make progress.
 	fillUseTime = 5 * time.Millisecond
-	// writeBackDelay is how long an eviction waits for write-back that began before its drop. Until Linux 6.16
-	// that uses a copy of the page, so the drop does not wait for it. A later one is refused.
-	writeBackDelay = 10 * time.Millisecond
 )
 
 // mappingCache holds the write leases under which pages may become dirty.
@@ -62,9 +60,9 @@ type mappingLease struct {
 	end context.CancelFunc
 	// fills counts the READ requests in progress.
 	fills sync.WaitGroup
-	// sizeCheck guards isSizeRaised. It is never taken under the cache's mutex.
+	// sizeCheck serializes the writers of isSizeRaised. It is never taken under the cache's mutex.
 	sizeCheck    sync.Mutex
-	isSizeRaised bool
+	isSizeRaised atomic.Bool
 
 	// The cache's mutex guards the other fields.
 	isEvicting bool
@@ -153,7 +151,7 @@ func (fileSystem *fileSystem) enterMappingLease(ctx context.Context, file *openF
 
 // raiseSizeForLease precedes each fill under lease, which may be nil. Write-back ends at the kernel's size and zeroes the rest of
 // that page, so no page may become dirty while that size is too small. Only this mount changes the size until the lease ends.
-func (handler *handler) raiseSizeForLease(file *openFile, lease *mappingLease) error {
+func (handler *handler) raiseSizeForLease(file *openFile, lease *mappingLease, filled byteRange) error {
 	if lease == nil {
 		return nil
 	}
@@ -161,9 +159,13 @@ func (handler *handler) raiseSizeForLease(file *openFile, lease *mappingLease) e
 	cache.mu.Lock()
 	lease.hasMappableFill = lease.hasMappableFill || cache.pages.isMappable(file)
 	cache.mu.Unlock()
+	if lease.isSizeRaised.Load() {
+		return nil
+	}
+	defer cache.sizes.blockFill(file.node, filled.roundToPages())()
 	lease.sizeCheck.Lock()
 	defer lease.sizeCheck.Unlock()
-	if lease.isSizeRaised {
+	if lease.isSizeRaised.Load() {
 		return nil
 	}
 	fetchTime := time.Now()
@@ -171,9 +173,10 @@ func (handler *handler) raiseSizeForLease(file *openFile, lease *mappingLease) e
 	if err != nil {
 		return err
 	}
-	cache.sizes.raiseSize(file.inode, attributes.Size, fetchTime, true)
-	lease.isSizeRaised = true
-	return nil
+	// A reload pins the lease too, and so leaves the kernel with the file's size.
+	isRaised, err := cache.sizes.raiseSizeInBlockedFill(file.inode, file.node, attributes.Size, fetchTime)
+	lease.isSizeRaised.Store(isRaised)
+	return err
 }
 
 // runMappingLeases acquires, holds and returns the lease for as long as requests wait for it.
@@ -262,7 +265,8 @@ func (fileSystem *fileSystem) evictPages(lease *mappingLease) {
 	if mayBeDirty {
 		lease.fills.Wait()
 		time.Sleep(fillUseTime)
-		cache.mappings.writeBackPages(lease)
+		cache.mappings.dropPages(lease)
+		cache.mappings.waitForCopiedPages(lease)
 	}
 	mapping.writeBacks.Lock()
 	cache.mu.Lock()
@@ -276,15 +280,6 @@ func (fileSystem *fileSystem) evictPages(lease *mappingLease) {
 		// A store can publish writes to other files without a lock, as SQLite's WAL index does.
 		_ = fileSystem.inodes.CommitBuffered(context.Background()) // It fails only if its context ends.
 	}
-}
-
-// writeBackPages returns when the client has buffered the stores that were made before the call.
-func (cache *mappingCache) writeBackPages(lease *mappingLease) {
-	cache.dropRange(lease.identity, lease.node, wholeFile)
-	time.Sleep(writeBackDelay)
-	writeBacks := &lease.node.pages.mapping.writeBacks
-	writeBacks.Lock()
-	defer writeBacks.Unlock()
 }
 
 func (cache *mappingCache) getMappingLease(node *node) *mappingLease {

@@ -27,7 +27,7 @@ func (writes *mappedWrites) record() {
 	writes.lastTime = time.Now()
 }
 
-// WriteBackMappings implements [client.MappingObserver]. The kernel writes a dirty page before it drops it.
+// WriteBackMappings implements [client.MappingObserver].
 func (fileSystem *fileSystem) WriteBackMappings() time.Time {
 	var drops sync.WaitGroup
 	for _, lease := range fileSystem.cache.mappings.listMappingLeases() {

@@ -146,6 +146,11 @@ func (handler *handler) Symlink(_ <-chan struct{}, header *fuse.InHeader, target
 
 func (handler *handler) Link(_ <-chan struct{}, input *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
 	return handler.createEntry(&input.InHeader, name, out, func(directory client.Inode) (client.Entry, error) {
+		finishPin, err := handler.pinSize(handler.cache.getIdentity(input.Oldnodeid))
+		if err != nil {
+			return client.Entry{}, err
+		}
+		defer finishPin()
 		entry, err := handler.inodes.Link(handler.withCaller(&input.InHeader), handler.getInode(input.Oldnodeid), directory, name)
 		handler.refusals.recordRefusal(input.Pid, handler.getInode(input.Oldnodeid), err)
 		if err == nil {

@@ -227,7 +227,6 @@ func (cache *pageCache) adoptFile(file *openFile) {
 		node.size.noteSize(unknownSize)
 		cache.startDropLocked(file.inode, node)
 	}
-	node.size.rollback.maySkipProbe = true
 	if file.usesKernelSize() {
 		cache.unleasedFiles[file.inode] = struct{}{}
 	}
@@ -235,6 +234,9 @@ func (cache *pageCache) adoptFile(file *openFile) {
 }
 
 func (cache *pageCache) addFileLocked(node *node, file *openFile) {
+	if len(node.pages.files) == 0 {
+		node.size.rollback.lowestSize = node.pages.knownSize
+	}
 	file.node, file.nodeIndex = node, len(node.pages.files)
 	node.pages.files = append(node.pages.files, file)
 	cache.countFileLocked(file, 1)

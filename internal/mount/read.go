@@ -83,14 +83,14 @@ func (handler *handler) fillPages(file *openFile, handle *client.Handle, buffer 
 		return 0, err
 	}
 	defer writeLease.finishFill()
-	if err := handler.raiseSizeForLease(file, writeLease); err != nil {
+	if err := handler.raiseSizeForLease(file, writeLease, requested); err != nil {
 		return 0, err
 	}
 	if err := handler.refreshBeforeFill(file); err != nil {
 		return 0, err
 	}
 	var lease pageLease
-	size, err := handler.readWithinSize(file, requested, func() (size int, err error) {
+	size, err := handler.readWithinSize(file, writeLease, requested, func() (size int, err error) {
 		if lease, err = handler.acquirePageLease(file); err != nil {
 			return 0, err
 		}
@@ -142,6 +142,7 @@ func (cache *pageCache) finishFill(file *openFile, lease pageLease, read byteRan
 	if isShort {
 		// The kernel takes a short read for the end of the file.
 		pages.knownSize = min(pages.knownSize, read.end)
+		file.node.size.rollback.lowestSize = min(file.node.size.rollback.lowestSize, read.end)
 	}
 	if writeLease := pages.mapping.lease; writeLease != nil && !read.isEmpty() {
 		writeLease.noteSizeLocked(read.end)

@@ -16,8 +16,14 @@ import (
 
 // refreshPages returns when open files cannot read pages older than attributes, or stop at an older size.
 // It must precede a reply that raises the kernel's size, or readers would see
-// the zeros that pad the old last page.
+// the zeros that pad the old last page. It may replace attributes by later ones.
 func (handler *handler) refreshPages(inode client.Inode, attributes *client.Attributes, fetchTime time.Time) error {
+	// After these replies the caller sets the size itself.
+	if opcode := handler.reply.opcode; opcode != opcodeWrite && opcode != opcodeSetAttr && opcode != opcodeLink {
+		if err := handler.lowerSizeForWriters(inode, attributes); err != nil {
+			return err
+		}
+	}
 	return handler.refreshPagesFor(&handler.reply, inode, attributes, fetchTime)
 }
 
@@ -110,16 +116,18 @@ func (handler *handler) raiseBeyondExcess(file *openFile, end uint64) error {
 		return err
 	}
 	cache.mu.Lock()
-	// A fill cannot drop pages. The reader stops at a padded one anyway.
-	canRaise := state.getPaddedBytes(attributes.Size).isEmpty()
+	// A fill cannot drop pages. The reader stops at a padded one anyway, and at the size of a reload.
+	canRaise := state.getPaddedBytes(attributes.Size).isEmpty() && len(state.reloadSizes) == 0
 	if canRaise && state.excessEnds == excessEnds {
 		state.excessEnds.start = max(excessEnds.start, attributes.Size)
 	}
-	cache.mu.Unlock()
-	if canRaise {
-		cache.sizes.raiseSize(file.inode, attributes.Size, fetchTime, true)
+	if !canRaise || file.node.pages.knownSize >= attributes.Size {
+		cache.mu.Unlock()
+		return nil
 	}
-	return nil
+	cache.sizes.beginAdmittedRaiseLocked(file.inode, file.node, attributes.Size, true)
+	cache.mu.Unlock()
+	return cache.sizes.finishRaise(file.inode, file.node, attributes.Size, fetchTime)
 }
 
 // refreshBeforeFill raises a size that is marked as stale when a READ shows that it limits a reader.

@@ -240,11 +240,13 @@ func (server *server) serveRequest(worker *worker, header *fuse.InHeader, size i
 	worker.reply.threadID = call.threadID
 
 	for isAnswered := false; !isAnswered; {
-		var replySize int
-		if operation.needsSession() && !worker.waitUntilAttached(call.ctx) {
+		replySize := worker.serveSupervisorRequest(header, size)
+		switch {
+		case replySize > 0:
+		case operation.needsSession() && !worker.waitUntilAttached(call.ctx):
 			worker.unlockWithoutSession(header)
 			replySize = worker.encodeStatus(header.Unique, fuse.EIO)
-		} else {
+		default:
 			replySize = worker.dispatchRequest(header, size)
 			if operation.class == classQuery {
 				worker.finishRecall(worker.cache.getIdentity(header.NodeId))

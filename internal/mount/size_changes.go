@@ -31,6 +31,10 @@ type sizeState struct {
 	paddedReaders []paddedReader
 	// isAllocating is set while a FALLOCATE waits to be admitted as an extension. Its caller holds the inode's lock.
 	isAllocating bool
+	// bufferingCount counts the WRITE and FALLOCATE requests that wait for the client, and so for no fill.
+	bufferingCount int
+	// pin is that of the last SETATTR or LINK, until its caller has released the inode's lock; see [handler.pinSize].
+	pin *client.LeaseHold
 }
 
 // paddedReader is the caller of a short fill. It keeps the page through a drop, and reads the size only when it next runs.
@@ -98,6 +102,12 @@ func (cache *sizeCache) beginRaise(inode client.Inode, node *node, size uint64, 
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	cache.waitForSizeLocked(state, func() bool { return holdsPageLocks || state.admitsRaise() })
+	cache.beginAdmittedRaiseLocked(inode, node, size, holdsPageLocks)
+}
+
+// beginAdmittedRaiseLocked is beginRaise without the wait for lowerings. Unless holdsPageLocks is set, it releases the mutex meanwhile.
+func (cache *sizeCache) beginAdmittedRaiseLocked(inode client.Inode, node *node, size uint64, holdsPageLocks bool) {
+	state := &node.size
 	state.raiseCount++
 	state.noteSize(size)
 	if padded := state.getPaddedBytes(size); !holdsPageLocks && !padded.isEmpty() {
@@ -143,8 +153,24 @@ func (state *sizeState) endRaise() {
 // noteLockHolder is called for a request whose caller holds the inode's lock, which the previous holder has therefore released.
 func (cache *sizeCache) noteLockHolder(inode client.Inode) {
 	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	cache.nodes.useNode(inode, time.Now()).size.extension = nil
+	state := &cache.nodes.useNode(inode, time.Now()).size
+	pin := state.pin
+	state.extension, state.pin = nil, nil
+	cache.mu.Unlock()
+	if pin != nil {
+		pin.Release()
+	}
+}
+
+// trackBuffering returns the function that ends a change's wait for the client.
+func (cache *sizeCache) trackBuffering(node *node) (finish func()) {
+	addCount := func(change int) {
+		cache.mu.Lock()
+		defer cache.mu.Unlock()
+		node.size.bufferingCount += change
+	}
+	addCount(1)
+	return func() { addCount(-1) }
 }
 
 // trackFill returns the function that ends the fill of pages.
@@ -180,6 +206,11 @@ func (cache *sizeCache) raiseSize(inode client.Inode, size uint64, fetchTime tim
 // notifySize is raiseSize for any file.
 func (cache *sizeCache) notifySize(inode client.Inode, node *node, size uint64, fetchTime time.Time, holdsPageLocks bool) {
 	cache.beginRaise(inode, node, size, holdsPageLocks)
+	_ = cache.finishRaise(inode, node, size, fetchTime) // Fails only if the inode or the connection is gone.
+}
+
+// finishRaise follows beginRaise, and sends the notification.
+func (cache *sizeCache) finishRaise(inode client.Inode, node *node, size uint64, fetchTime time.Time) error {
 	defer func() {
 		cache.mu.Lock()
 		defer cache.mu.Unlock()
@@ -188,7 +219,7 @@ func (cache *sizeCache) notifySize(inode client.Inode, node *node, size uint64, 
 	node.resizes.RLock()
 	defer node.resizes.RUnlock()
 	if node.truncationTime.After(fetchTime) {
-		return
+		return nil
 	}
 	cache.metrics.countNotification("size")
 	err := cache.kernel.RaiseSize(cache.getNodeID(inode), size)
@@ -198,4 +229,21 @@ func (cache *sizeCache) notifySize(inode client.Inode, node *node, size uint64, 
 	if err == nil {
 		node.pages.knownSize = max(node.pages.knownSize, size)
 	}
+	return err
+}
+
+// raiseSizeInBlockedFill is raiseSize for a caller in blockedFills. It reports false, and raises nothing, during
+// a reload, which can wait for the caller's pages and would then erase those beyond its size.
+func (cache *sizeCache) raiseSizeInBlockedFill(inode client.Inode, node *node, size uint64, fetchTime time.Time) (isRaised bool, _ error) {
+	state := &node.size
+	cache.mu.Lock()
+	cache.waitForSizeLocked(state, func() bool { return state.loweringCount == 0 || len(state.reloadSizes) > 0 })
+	if isRaised = len(state.reloadSizes) == 0; !isRaised || node.pages.knownSize >= size {
+		cache.mu.Unlock()
+		return isRaised, nil
+	}
+	cache.beginAdmittedRaiseLocked(inode, node, size, false)
+	cache.mu.Unlock()
+	err := cache.finishRaise(inode, node, size, fetchTime)
+	return err == nil, err
 }

@@ -18,8 +18,8 @@ import (
 // and during a write through the page cache that extends the file. Either can wait for the fill.
 const maxLoweringTime = time.Second
 
-// readWithinSize repeats read until it fills all of requested, or the kernel's size is within its end.
-func (handler *handler) readWithinSize(file *openFile, requested byteRange, read func() (int, error)) (int, error) {
+// readWithinSize repeats read until it fills all of requested, or the kernel's size is within its end. writeLease may be nil.
+func (handler *handler) readWithinSize(file *openFile, writeLease *mappingLease, requested byteRange, read func() (int, error)) (int, error) {
 	cache := handler.cache
 	isLowering, remainingTime := false, maxLoweringTime
 	for backoff := (wait.Backoff{Min: firstRetryDelay, Max: replySlack}); ; {
@@ -36,8 +36,22 @@ func (handler *handler) readWithinSize(file *openFile, requested byteRange, read
 			cache.sizes.beginLowering(file.node, requested.roundToPages(), end)
 			defer cache.sizes.endLowering(file.node)
 			defer cache.sizes.notePaddedReader(file.node, handler.reply.threadID)
+			if writeLease != nil {
+				pin := writeLease.pin.HoldLease()
+				defer func() { go cache.sizes.releaseAfterReloads(file.node, pin) }()
+			}
 			isLowering = true
 			continue
+		}
+		if size == 0 {
+			// The size must not become the offset of the fill, which can lie inside a later record.
+			attributes, err := handler.inodes.GetRecentAttributes(handler.ctx, handler.aliases.getInode(file.inode))
+			if err != nil {
+				return 0, err
+			} else if attributes.Size > end {
+				continue
+			}
+			end = attributes.Size
 		}
 		target := supervisor.Target{NodeID: cache.getNodeID(file.inode), ThreadID: handler.reply.threadID}
 		if !cache.sizes.waitForExtension(target, file.node, requested, end) {
@@ -52,8 +66,10 @@ func (handler *handler) readWithinSize(file *openFile, requested byteRange, read
 			remainingTime = time.Until(deadline)
 			continue
 		}
-		// The kernel also ignores a lowering during this mount's truncation, which waits for no fill before it sets the size.
-		isExpired := remainingTime <= 0 && !cache.sizes.isTruncating(file.node)
+		if cache.sizes.isResizing(file.node) {
+			deadline, remainingTime = time.Now().Add(maxLoweringTime), maxLoweringTime
+		}
+		isExpired := remainingTime <= 0
 		if isExpired && errors.Is(err, supervisor.ErrLargerSize) && readSystemCall(target.ThreadID).mayBeRead() {
 			// A page fault is answered instead: a mapping shows the padding anyway, and an error would be SIGBUS.
 			return 0, syscall.EINTR
@@ -98,6 +114,19 @@ func (cache *sizeCache) blockFillLocked(node *node, pages byteRange, isReady fun
 	node.pages.mapping.announceWaiterLocked()
 	cache.waitForSizeLocked(state, isReady)
 	state.blockedFills = removeOne(state.blockedFills, pages)
+}
+
+// blockFill makes drops skip the pages of a fill that has not read yet, until the result is called.
+func (cache *sizeCache) blockFill(node *node, pages byteRange) (unblock func()) {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	node.size.blockedFills = append(node.size.blockedFills, pages)
+	node.pages.mapping.announceWaiterLocked()
+	return func() {
+		cache.mu.Lock()
+		defer cache.mu.Unlock()
+		node.size.blockedFills = removeOne(node.size.blockedFills, pages)
+	}
 }
 
 // yieldToAllocation suspends the caller's lowering until admitAllocation has returned, which renews deadline, or until deadline.
@@ -182,6 +211,10 @@ func (cache *sizeCache) lowerSize(target supervisor.Target, node *node, end uint
 	if errors.Is(err, supervisor.ErrLargerSize) {
 		err = cmp.Or(cache.reloadSize(target, node, end), cache.checkSize(target, node, end))
 	}
+	if errors.Is(err, syscall.EBUSY) {
+		// The supervisor's path to the inode is locked.
+		return supervisor.ErrLargerSize
+	}
 	return err
 }
 
@@ -226,6 +259,7 @@ func (cache *sizeCache) startReload(target supervisor.Target, node *node, size u
 	defer cache.mu.Unlock()
 	state.beginLowering(size)
 	state.reloadSizes, state.reloadTarget = append(state.reloadSizes, size), target
+	state.wakeWaiters()
 	go func() {
 		err := cache.kernel.ReloadAttributes(target)
 		cache.mu.Lock()
@@ -244,10 +278,11 @@ func (cache *sizeCache) addPadding(node *node, end uint64) {
 	node.size.addPadding(end)
 }
 
-func (cache *sizeCache) isTruncating(node *node) bool {
+// isResizing reports whether the kernel may ignore lowerings because of a request that waits for no fill.
+func (cache *sizeCache) isResizing(node *node) bool {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	return node.truncation.isInProgress()
+	return node.truncation.isInProgress() || node.size.bufferingCount > 0
 }
 
 // getReloadSize returns the size for a GETATTR of startReload. It reports false for other requests.

@@ -78,7 +78,7 @@ func TestShortFillFailsOnlyIfTheKernelKeepsALargerSize(t *testing.T) {
 			file.node.size.noteSize(500)
 			reader := &handler{fileSystem: &fileSystem{cache: fixture.kernelCache}}
 			reader.ctx = t.Context()
-			_, err := reader.readWithinSize(file, byteRange{0, pageSize}, func() (int, error) {
+			_, err := reader.readWithinSize(file, nil, byteRange{0, pageSize}, func() (int, error) {
 				time.Sleep(2 * maxLoweringTime)
 				return 100, nil
 			})

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -14,67 +15,97 @@ import (
 var errSizeRollback = fmt.Errorf("the truncation restores the kernel's outdated size after a failed asynchronous write: %w", syscall.EIO)
 
 // rollbackDetector distinguishes ftruncate from a rollback: the SETATTR to its cached size with which fuse_direct_IO follows
-// a failed asynchronous write. The requests are equal, but only ftruncate first probes security.capability, unless the
-// inode has S_NOSEC. The cache's mutex guards it.
+// a failed asynchronous write. The requests are equal, but ftruncate first probes security.capability, unless the inode has
+// S_NOSEC. A request that may be either counts as a rollback. The cache's mutex guards it.
 type rollbackDetector struct {
-	// probeCount counts the probes that no truncation has followed.
-	probeCount int
-	// maySkipProbe is set once the inode may have S_NOSEC, which fallocate and writes through the page cache set.
-	maySkipProbe bool
-	// failedFile is the file of the last failed WRITE, until the next truncation.
-	failedFile *openFile
+	// lowestSize is a lower bound of the kernel's sizes since the last change by this mount. A notification can raise
+	// the size after the rollback has read it, whereas a change waits for the inode's lock.
+	lowestSize uint64
+	// probes holds the recent probes that no request has followed.
+	probes []threadEvent
+	// truncatingOpens holds the recent opens with O_TRUNC. Their probes come after the request.
+	truncatingOpens []threadEvent
 }
 
-func (detector *rollbackDetector) noteFailedWrite(file *openFile) {
-	detector.failedFile, detector.probeCount = file, 0
+// threadEvent has threadID 0 for every thread outside the daemon's PID namespace.
+type threadEvent struct {
+	threadID uint32
+	time     time.Time
 }
 
-// classifyTruncation reports whether a truncation of file may be a rollback. A write that fails with EFAULT sends no WRITE.
-func (detector *rollbackDetector) classifyTruncation(file *openFile, mayBeKernelSize bool) (mayBeRollback bool) {
-	mayBeRollback = detector.probeCount == 0 && (detector.failedFile == file || mayBeKernelSize && !detector.maySkipProbe)
-	detector.failedFile, detector.probeCount = nil, max(detector.probeCount-1, 0)
-	return mayBeRollback
+func removeOldEvents(events []threadEvent, now time.Time) []threadEvent {
+	return slices.DeleteFunc(events, func(event threadEvent) bool { return now.Sub(event.time) > retentionTime })
 }
 
-func (cache *sizeCache) noteFailedWrite(file *openFile) {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	cache.nodes.useNode(file.inode, time.Now()).size.rollback.noteFailedWrite(file)
+// takeEvent removes one recent event of a thread, and reports whether there was one.
+func takeEvent(events *[]threadEvent, threadID uint32, now time.Time) bool {
+	*events = removeOldEvents(*events, now)
+	index := slices.IndexFunc(*events, func(event threadEvent) bool { return event.threadID == threadID })
+	if index >= 0 {
+		*events = slices.Delete(*events, index, index+1)
+	}
+	return index >= 0
 }
 
-// noteCapabilityProbe is called for a GETXATTR of the size of security.capability.
-func (cache *sizeCache) noteCapabilityProbe(inode client.Inode) {
+// updateDetector calls update for an open file.
+func (cache *sizeCache) updateDetector(inode client.Inode, update func(detector *rollbackDetector, now time.Time)) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	if node := cache.nodes.active[inode]; node != nil && len(node.pages.files) > 0 {
-		node.size.rollback.probeCount++
+		update(&node.size.rollback, time.Now())
 	}
 }
 
-func (cache *sizeCache) mayBeRollback(file *openFile, size uint64, call systemCall) bool {
+func (cache *sizeCache) noteFailedWrite(file *openFile) {
+	cache.updateDetector(file.inode, func(detector *rollbackDetector, _ time.Time) { detector.probes = nil })
+}
+
+func (cache *sizeCache) noteTruncatingOpen(inode client.Inode, threadID uint32) {
+	cache.updateDetector(inode, func(detector *rollbackDetector, now time.Time) {
+		detector.truncatingOpens = append(removeOldEvents(detector.truncatingOpens, now), threadEvent{threadID, now})
+	})
+}
+
+// noteCapabilityProbe precedes the reply to a GETXATTR of the size of security.capability.
+func (cache *sizeCache) noteCapabilityProbe(inode client.Inode, threadID uint32) {
+	cache.updateDetector(inode, func(detector *rollbackDetector, now time.Time) {
+		if !takeEvent(&detector.truncatingOpens, threadID, now) {
+			detector.probes = append(removeOldEvents(detector.probes, now), threadEvent{threadID, now})
+		}
+	})
+}
+
+// consumeProbe is called for each request that a probe can precede, and reports whether one did.
+func (cache *sizeCache) consumeProbe(inode client.Inode, threadID uint32) (hasProbe bool) {
+	cache.updateDetector(inode, func(detector *rollbackDetector, now time.Time) { hasProbe = takeEvent(&detector.probes, threadID, now) })
+	return hasProbe
+}
+
+func (cache *sizeCache) mayBeKernelSize(inode client.Inode, size uint64) bool {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	node := cache.nodes.useNode(file.inode, time.Now())
-	mayBeRollback := node.size.rollback.classifyTruncation(file, node.pages.knownSize <= size && size <= node.size.upperBound)
-	switch {
-	case call.isKnown && call.number == unix.SYS_FTRUNCATE:
-		return false
-	case call.isKnown && (call.number == unix.SYS_IO_SUBMIT || call.number == unix.SYS_IO_URING_ENTER):
-		// IORING_OP_FTRUNCATE always runs on a worker, whose call is unknown.
-		return true
-	}
-	return mayBeRollback
+	state := &cache.nodes.useNode(inode, time.Now()).size
+	return state.rollback.lowestSize <= size && size <= state.upperBound
 }
 
 // removeSizeRollback keeps a SETATTR that may be a rollback from changing the size, which would delete other mounts' appends.
 // It fails unless the file has that size already. The kernel ignores the result of a rollback.
-func (handler *handler) removeSizeRollback(input *fuse.SetAttrIn) error {
-	number, hasFile := input.GetFh()
-	file := handler.files.getFile(number)
-	if !hasFile || file == nil || !handler.cache.sizes.mayBeRollback(file, input.Size, readSystemCall(input.Pid)) {
+func (handler *handler) removeSizeRollback(inode client.Inode, input *fuse.SetAttrIn) error {
+	const truncationFields = fuse.FATTR_SIZE | fuse.FATTR_FH
+	if input.Valid&truncationFields != truncationFields {
+		handler.cache.sizes.consumeProbe(inode, input.Pid)
 		return nil
 	}
-	attributes, err := handler.getAttributes(handler.ctx, file.inode)
+	hasProbe := handler.cache.sizes.consumeProbe(inode, input.Pid)
+	// A worker of io_uring has an unknown call.
+	switch call := readSystemCall(input.Pid); {
+	case call.isKnown && call.number == unix.SYS_FTRUNCATE:
+		return nil
+	case call.isKnown && (call.number == unix.SYS_IO_SUBMIT || call.number == unix.SYS_IO_URING_ENTER):
+	case hasProbe || !handler.cache.sizes.mayBeKernelSize(inode, input.Size):
+		return nil
+	}
+	attributes, err := handler.getAttributes(handler.ctx, inode)
 	if err == nil && attributes.Size != input.Size {
 		return errSizeRollback
 	}

@@ -33,6 +33,7 @@ func (handler *handler) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fu
 	cache := handler.cache
 	cache.pages.beginWrite(file, false)
 	cache.sizes.noteLockHolder(file.inode)
+	cache.sizes.consumeProbe(file.inode, input.Pid)
 	outdated, err := handler.allocate(file, handle, allocation)
 	cache.dropRange(file.inode, file.node, outdated)
 	// The kernel extends its size as it does after a write.
@@ -45,6 +46,7 @@ func (handler *handler) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fu
 
 // allocate returns the bytes whose pages must be dropped. To the page cache, an erasure is a direct write of zeros.
 func (handler *handler) allocate(file *openFile, handle *client.Handle, allocation client.Allocation) (outdated byteRange, _ error) {
+	defer handler.cache.sizes.trackBuffering(file.node)()
 	mapping := &file.node.pages.mapping
 	mapping.writes.Lock()
 	defer mapping.writes.Unlock()

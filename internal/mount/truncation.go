@@ -114,7 +114,7 @@ func (cache *sizeCache) noteTruncation(inode client.Inode, size uint64) {
 	node.truncationTime = time.Now()
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	node.pages.knownSize, node.pages.hasKnownSize = size, true
+	node.pages.knownSize, node.pages.hasKnownSize, node.size.rollback.lowestSize = size, true, size
 	// The kernel drops the pages if the size changes, and an extension makes the padding a real hole.
 	node.size.padding = padding{}
 }

@@ -72,8 +72,13 @@ func (handler *handler) serveWrite(input *fuse.WriteIn, data []byte) (uint32, fu
 }
 
 // isAppendRequest applies RWF_APPEND and RWF_NOAPPEND, which fuse_write_flags omits, if /proc shows them in the caller's pwritev2.
+// Without FUSE_ASYNC_DIO the caller of every WRITE but a write-back waits for its reply, so it falls asleep in the call that caused it.
 func isAppendRequest(input *fuse.WriteIn) bool {
-	if call := readSystemCall(input.Pid); call.isKnown && call.number == unix.SYS_PWRITEV2 {
+	call, isRunning := peekSystemCall(input.Pid)
+	for ; isRunning; call, isRunning = peekSystemCall(input.Pid) {
+		time.Sleep(firstRetryDelay)
+	}
+	if call.isKnown && call.number == unix.SYS_PWRITEV2 {
 		if flags := call.arguments[5]; flags&(unix.RWF_APPEND|unix.RWF_NOAPPEND) != 0 {
 			return flags&unix.RWF_APPEND != 0
 		}
@@ -124,6 +129,7 @@ func (handler *handler) writeData(file *openFile, handle *client.Handle, request
 
 // bufferWrite returns the bytes whose pages must be dropped.
 func (handler *handler) bufferWrite(file *openFile, handle *client.Handle, request *writeRequest) (outdated byteRange, err error) {
+	defer handler.cache.sizes.trackBuffering(file.node)()
 	mapping := &file.node.pages.mapping
 	mapping.writes.Lock()
 	defer mapping.writes.Unlock()
@@ -173,7 +179,6 @@ func (cache *pageCache) endWrite(file *openFile, request *writeRequest, isSucces
 	defer cache.mu.Unlock()
 	pages := &file.node.pages
 	pages.transferCount--
-	file.node.size.rollback.maySkipProbe = file.node.size.rollback.maySkipProbe || !request.isDirect
 	pages.mapping.overwritten = byteRange{}
 	if lease := pages.mapping.lease; lease != nil {
 		lease.limitValidityLocked()
@@ -185,6 +190,9 @@ func (cache *pageCache) endWrite(file *openFile, request *writeRequest, isSucces
 	}
 	if isSuccessful && !request.isAppend {
 		pages.knownSize = max(pages.knownSize, request.getBytes().end)
+	}
+	if rollback := &file.node.size.rollback; isSuccessful {
+		rollback.lowestSize = max(rollback.lowestSize, pages.knownSize, request.getBytes().end)
 	}
 }
 

@@ -85,7 +85,7 @@ func CommitBuffered(path string) error {
 func (handler *handler) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string, buffer []byte) (uint32, fuse.Status) {
 	inode := handler.getInode(header.NodeId)
 	if name == posix.CapabilityXattr && len(buffer) == 0 {
-		handler.cache.sizes.noteCapabilityProbe(handler.cache.getIdentity(header.NodeId))
+		defer handler.cache.sizes.noteCapabilityProbe(handler.cache.getIdentity(header.NodeId), header.Pid)
 	}
 	var value []byte
 	var err error

@@ -2,11 +2,13 @@ package supervisor
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
 
+	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 )
 
@@ -21,6 +23,13 @@ const (
 	unsupportedXattr = "system.kivo"
 )
 
+// NodeDirectoryPrefix starts the name of a directory in the root that only the supervisor's lookups find.
+// Its entries are the open regular files, named by their decimal node IDs.
+const NodeDirectoryPrefix = ".kivo-nodes-"
+
+// nodeDirectoryName is random, because the kernel's entry hides a file of that name from all users.
+var nodeDirectoryName = NodeDirectoryPrefix + rand.Text()
+
 // ErrLargerSize reports that the kernel's size of an inode exceeds a limit.
 const ErrLargerSize = unix.EFBIG
 
@@ -28,13 +37,13 @@ const ErrLargerSize = unix.EFBIG
 type Target struct {
 	NodeID uint64
 	// ThreadID is a thread that has the inode open, or 0. Path leads from the root of the mount to the inode, or is "".
-	// Without either, a call needs CAP_DAC_READ_SEARCH.
+	// Without either, a call needs CAP_DAC_READ_SEARCH, unless the inode is an open regular file.
 	ThreadID uint32
 	Path     string
 }
 
 // runOnInode passes call an O_PATH descriptor, which is not flushed when a child process closes it.
-// onBlocked is called at most once, if the walk of target.Path waits for a lock, whose holder may wait for the call.
+// onBlocked is called if the walk of a path waits for a lock, whose holder may wait for the call.
 func (mount *kernelMount) runOnInode(target Target, onBlocked func(), call func(descriptor int) error) error {
 	return mount.runWithoutDevice(func() error {
 		handle := encodeHandle(target.NodeID)
@@ -49,6 +58,12 @@ func (mount *kernelMount) runOnInode(target Target, onBlocked func(), call func(
 			descriptor, err = mount.openThroughThread(target.ThreadID, handle)
 		}
 		if err != nil {
+			err = runWatched(onBlocked, func() (err error) {
+				descriptor, err = mount.openByPath(fmt.Sprintf("%s/%d", nodeDirectoryName, target.NodeID), handle)
+				return err
+			})
+		}
+		if err != nil {
 			return err
 		}
 		defer unix.Close(descriptor)
@@ -61,15 +76,37 @@ func encodeHandle(nodeID uint64) []byte {
 	return handle
 }
 
+// openRoot also finds a mount that has moved, by a rename of an ancestor or by mount --move.
+func (mount *kernelMount) openRoot(flags int) (int, error) {
+	openPath := func(path string) (int, error) {
+		root, err := unix.Open(path, flags|unix.O_CLOEXEC, 0)
+		if err == nil && !mount.containsFile(root) {
+			_ = unix.Close(root)
+			return 0, unix.EXDEV
+		}
+		return root, err
+	}
+	root, err := openPath(mount.path)
+	if err == nil {
+		return root, nil
+	}
+	mounts, _ := mountinfo.GetMounts(nil) // The first error says more.
+	for _, info := range mounts {
+		if info.Root == "/" && unix.Mkdev(uint32(info.Major), uint32(info.Minor)) == mount.deviceNumber {
+			if root, err = openPath(info.Mountpoint); err == nil {
+				break
+			}
+		}
+	}
+	return root, err
+}
+
 func (mount *kernelMount) openByHandle(handle []byte) (int, error) {
-	root, err := unix.Open(mount.path, unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	root, err := mount.openRoot(unix.O_DIRECTORY)
 	if err != nil {
 		return 0, err
 	}
 	defer unix.Close(root)
-	if !mount.containsFile(root) {
-		return 0, unix.EXDEV
-	}
 	return unix.OpenByHandleAt(root, unix.NewFileHandle(fuseHandleType, handle), unix.O_PATH|unix.O_CLOEXEC)
 }
 
@@ -93,7 +130,7 @@ func (mount *kernelMount) openThroughThread(threadID uint32, handle []byte) (int
 
 // openByPath stays inside the mount, and fails with EBADF if path leads to an inode that does not have handle.
 func (mount *kernelMount) openByPath(path string, handle []byte) (int, error) {
-	root, err := unix.Open(mount.path, unix.O_PATH|unix.O_CLOEXEC, 0)
+	root, err := mount.openRoot(unix.O_PATH)
 	if err != nil {
 		return 0, err
 	}
@@ -156,6 +193,22 @@ func waitForInodeLock(descriptor int) error {
 	}
 	return nil
 }
+
+// runOnOpenFile passes call a readable descriptor of the inode behind an O_PATH descriptor.
+func runOnOpenFile(descriptor int, call func(file int) error) error {
+	file, err := unix.Open(fmt.Sprintf("/proc/thread-self/fd/%d", descriptor), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(file)
+	return call(file)
+}
+
+func writeBackPages(descriptor int) error {
+	return runOnOpenFile(descriptor, func(file int) error { return unix.SyncFileRange(file, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT) })
+}
+
+func syncFile(descriptor int) error { return runOnOpenFile(descriptor, unix.Fsync) }
 
 func getStatus(descriptor, flags int) (status unix.Statx_t, err error) {
 	err = unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|flags, unix.STATX_MODE|unix.STATX_UID|unix.STATX_GID|unix.STATX_SIZE, &status)

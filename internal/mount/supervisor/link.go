@@ -140,6 +140,15 @@ func (link *Link) WaitForInodeLock(target Target) error {
 	return link.callOnInode(kindWaitForInodeLock, target, 0)
 }
 
+// WriteBackPages writes back the dirty pages of a file, and keeps them cached. It causes an OPEN.
+// Before Linux 6.16 it does not wait for the WRITE requests.
+func (link *Link) WriteBackPages(target Target) error {
+	return link.callOnInode(kindWriteBackPages, target, 0)
+}
+
+// SyncFile is WriteBackPages that waits for the inode's lock, and then for the WRITE requests on every kernel. It also causes an FSYNC.
+func (link *Link) SyncFile(target Target) error { return link.callOnInode(kindSyncFile, target, 0) }
+
 // ProbeSharedLock returns nil if no thread held the lock of a directory exclusively at some time during the call,
 // and EBUSY instead of waiting for a lock.
 func (link *Link) ProbeSharedLock(target Target) error {

@@ -42,6 +42,8 @@ const (
 	kindReloadAttributes
 	kindCheckSize
 	kindWaitForInodeLock
+	kindWriteBackPages
+	kindSyncFile
 	kindProbeSharedLock
 	// The supervisor has completed the notification with the same ID.
 	kindResult

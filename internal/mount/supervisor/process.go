@@ -31,6 +31,7 @@ type daemonProcess struct {
 	sizeCheckSlots  chan struct{}
 	lockSlots       chan struct{}
 	probeSlots      chan struct{}
+	writeBackSlots  chan struct{}
 	// ready and exited each deliver one value.
 	ready  chan struct{}
 	exited chan error
@@ -74,6 +75,7 @@ func (supervisor *supervisor) startDaemon() (*daemonProcess, error) {
 		sizeCheckSlots:  make(chan struct{}, maxBlockedNotifications),
 		lockSlots:       make(chan struct{}, maxBlockedNotifications),
 		probeSlots:      make(chan struct{}, maxBlockedNotifications),
+		writeBackSlots:  make(chan struct{}, maxBlockedNotifications),
 		ready:           make(chan struct{}, 1),
 		exited:          make(chan error, 1),
 	}
@@ -117,6 +119,10 @@ func (daemon *daemonProcess) serveMessages() (failure error) {
 			go daemon.runInodeCall(request, daemon.sizeCheckSlots, func(descriptor int) error { return checkSize(descriptor, request.Size) })
 		case kindWaitForInodeLock:
 			go daemon.runInodeCall(request, daemon.lockSlots, waitForInodeLock)
+		case kindWriteBackPages:
+			go daemon.runInodeCall(request, daemon.writeBackSlots, writeBackPages)
+		case kindSyncFile:
+			go daemon.runInodeCall(request, daemon.lockSlots, syncFile)
 		case kindProbeSharedLock:
 			go daemon.probeSharedLock(request)
 		default:

@@ -1,0 +1,107 @@
+package mount
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/supervisor"
+)
+
+// A caller whose reply changes the kernel's size erases the pages beyond it when it next gets their locks, which can be
+// after a fill with later appends. A store would then write the zeros back. So while a file can be mapped writable, only two
+// kinds of reply lower its size, and each keeps the exclusive write lease until its caller is known to have finished:
+//
+//   - SETATTR and LINK, which the kernel never discards. Their callers hold the inode's lock.
+//   - The supervisor's reloads.
+
+// maxWriterReloadCount bounds the reloads for one request. Notifications and calls that extend the file defeat one.
+const maxWriterReloadCount = 16
+
+// pinMappableFile returns nil unless a descriptor allows a shared writable mapping of inode.
+func (handler *handler) pinMappableFile(inode client.Inode) (*client.LeaseHold, error) {
+	handler.cache.mu.Lock()
+	node := handler.cache.nodes.active[inode]
+	isMappable := node != nil && node.pages.mapping.fileCount > 0
+	handler.cache.mu.Unlock()
+	if !isMappable {
+		return nil, nil
+	}
+	return handler.inodes.HoldWriteLease(handler.ctx, handler.aliases.getInode(inode))
+}
+
+// pinSize precedes the read of the attributes for a SETATTR or LINK. The result must be called before the reply.
+func (handler *handler) pinSize(inode client.Inode) (finish func(), _ error) {
+	cache := handler.cache
+	cache.sizes.noteLockHolder(inode)
+	pin, err := handler.pinMappableFile(inode)
+	if pin == nil {
+		return func() {}, err
+	}
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	cache.nodes.useNode(inode, time.Now()).size.pin = pin
+	target := supervisor.Target{NodeID: cache.getNodeID(inode), ThreadID: handler.reply.threadID}
+	return func() {
+		go func() {
+			defer pin.Release()
+			if cache.kernel.WaitForInodeLock(target) != nil {
+				time.Sleep(replySlack)
+			}
+		}()
+	}, nil
+}
+
+// releaseAfterReloads releases pin when no reload of node is in progress.
+func (cache *sizeCache) releaseAfterReloads(node *node, pin *client.LeaseHold) {
+	defer pin.Release()
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	cache.waitForSizeLocked(&node.size, func() bool { return len(node.size.reloadSizes) == 0 })
+}
+
+// lowerSizeForWriters returns when the kernel's size is at most that in attributes, which it may replace by later ones, if a
+// descriptor can take the offset of a write from it. The kernel may discard the reply, and a lock's reply has no size.
+func (handler *handler) lowerSizeForWriters(inode client.Inode, attributes *client.Attributes) error {
+	cache := handler.cache
+	cache.mu.Lock()
+	node := cache.nodes.active[inode]
+	mayBeLarger := node != nil && node.size.upperBound > attributes.Size &&
+		slices.ContainsFunc(node.pages.files, func(file *openFile) bool { return file.isWritable() && file.usesKernelSize() })
+	cache.mu.Unlock()
+	if !mayBeLarger || isSupervisorThread(handler.reply.threadID) {
+		return nil
+	}
+	target := supervisor.Target{NodeID: cache.getNodeID(inode), ThreadID: handler.reply.threadID}
+	// checkSize makes the kernel discard this reply, so it runs only if the supervisor can reach the inode.
+	err := cache.kernel.CheckSize(target, attributes.Size)
+	if err == nil {
+		err = cache.sizes.checkSize(target, node, attributes.Size)
+	}
+	if !errors.Is(err, supervisor.ErrLargerSize) {
+		return nil
+	}
+	pin, err := handler.pinMappableFile(inode)
+	if err != nil {
+		return err
+	} else if pin != nil {
+		defer pin.Release()
+	}
+	cache.mu.Lock()
+	node.size.beginLowering(attributes.Size)
+	cache.sizes.waitForSizeLocked(&node.size, func() bool { return node.size.raiseCount == 0 })
+	cache.mu.Unlock()
+	defer cache.sizes.endLowering(node)
+	for range maxWriterReloadCount {
+		// The file may only have grown since attributes were read.
+		if *attributes, err = handler.getAttributes(handler.ctx, inode); err != nil {
+			return err
+		}
+		if !errors.Is(cache.sizes.checkSize(target, node, attributes.Size), supervisor.ErrLargerSize) ||
+			<-cache.sizes.startReload(target, node, attributes.Size) != nil {
+			break
+		}
+	}
+	return nil
+}
