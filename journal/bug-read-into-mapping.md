@@ -4,7 +4,10 @@ An independent test of the mount found that `pread` into a shared mapping left t
 
 - **Cause.** The mount's own commit changed the content version, so the daemon dropped pages that the direct read had pinned.
 - **Fix.** Under a mapping's write lease a new version drops nothing, from the first fill instead of the first write-back.
-- **Open.** `invalidate_inode_pages2_range` ignores pins, so any other drop during such a read still loses it, as the script
-  `lock_handover_loses_read_into_mapping` shows. Write-back without a drop, by `sync_file_range` in the supervisor, was not built.
-- **Test.** `TestOutdatedKernelSizeDestroysNothing`, subtests `read_into_mapping`.
-- **Cost (reasoned).** None.
+- **Second cause.** Another independent test lost such reads at the handover of an unrelated lock, which dropped the pages to have them written back.
+  The supervisor now calls `sync_file_range`. The kernel also drops all pages for a reply with a new mtime, so under a lease with stores it is made to discard those replies.
+- **Open.** `invalidate_complete_folio2` ignores pins, and `fuse_get_user_pages` pins the buffer before the daemon sees a request. So the drop for another mount's
+  recall of the mapped file still loses such a read, as the script `recall_loses_read_into_mapping` shows. Before Linux 6.16 `sync_file_range` waits for no
+  `WRITE`, and `fsync` would deadlock with an `unlink` of the locked file, so a handover still drops the pages there.
+- **Test.** `TestOutdatedKernelSizeDestroysNothing`, subtests `read_into_mapping`; the script `lock_handover_loses_read_into_mapping`.
+- **Cost (reasoned).** Each `stat` of a file with mapped stores is a request. From Linux 6.16 a handover saves 10 ms and the refills.

@@ -1,0 +1,68 @@
+"""ftruncate fails with EIO after a write got ENOSPC, if the daemon cannot see the caller in /proc.
+
+Trigger: a program preallocates a file with fallocate, writes until the volume is full, and truncates the file to free the
+space. The mount runs in another PID namespace. Expected: ftruncate succeeds. Actual: EIO, because the daemon takes it for
+the kernel's rollback of an asynchronous write. --control uses a mount whose daemon sees the caller.
+"""
+
+import contextlib
+import errno
+import os
+import subprocess
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from devcluster import KIVO, DevCluster, PromiseBroken, run_script
+
+WRITE_SIZE = 512 << 10
+WRITE_COUNT = 800
+
+
+@contextlib.contextmanager
+def mount_in_pid_namespace(cluster: DevCluster, *wrapper: str) -> Iterator[Path]:
+    """Mounts the volume in east from a new PID namespace, as a container does. wrapper precedes the command."""
+    mount_point, state_path = cluster.scratch / "parent" / "mount", cluster.scratch / "mount.state"
+    mount_point.mkdir(parents=True)
+    configuration_path = cluster.directory / "clients" / "east" / "client.yaml"
+    arguments = [KIVO, "mount", "--config", configuration_path, "--state-file", state_path, mount_point]
+    process = subprocess.Popen(["unshare", "--pid", "--kill-child=TERM", *wrapper, *arguments], stderr=subprocess.DEVNULL)
+    try:
+        while not state_path.exists():
+            if process.poll() is not None:
+                raise RuntimeError(f"kivo mount exited with status {process.returncode}")
+            time.sleep(0.1)
+        yield mount_point
+    finally:
+        for parent in cluster.scratch.glob("parent*"):
+            cluster.run_command("umount", "--lazy", parent / "mount", check=False)
+        process.kill()
+
+
+def write_until_full(descriptor: int) -> None:
+    for _ in range(WRITE_COUNT):
+        try:
+            os.write(descriptor, os.urandom(WRITE_SIZE))
+        except OSError as error:
+            if error.errno == errno.ENOSPC:
+                return
+            raise
+    raise RuntimeError("the volume did not fill")
+
+
+def check(is_control: bool) -> None:
+    with DevCluster("--shards", "4", "--capacity", "64MiB") as cluster, mount_in_pid_namespace(cluster) as mount:
+        descriptor = os.open((cluster.east if is_control else mount) / "download", os.O_WRONLY | os.O_CREAT | os.O_EXCL)
+        try:
+            os.posix_fallocate(descriptor, 0, WRITE_SIZE * WRITE_COUNT)
+            write_until_full(descriptor)
+            try:
+                os.ftruncate(descriptor, 0)
+            except OSError as error:
+                raise PromiseBroken("a successful ftruncate", repr(error)) from error
+        finally:
+            with contextlib.suppress(OSError):
+                os.close(descriptor)
+
+
+run_script(check)

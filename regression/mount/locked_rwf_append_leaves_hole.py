@@ -1,0 +1,54 @@
+"""Under a lock, RWF_APPEND writes at the size from before another mount's truncation, if /proc hides the caller.
+
+Trigger: a mount in another PID namespace has a log open, west truncates the log under flock, and the first mount then takes
+the lock and appends with RWF_APPEND. Expected: the log is that record (docs/mounting.md, Limits: a lock guards such an append).
+Actual: 1,000 zeros precede it, because a lock only raises the kernel's size. --control uses a mount whose daemon sees the caller.
+"""
+
+import contextlib
+import fcntl
+import os
+import subprocess
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from devcluster import KIVO, DevCluster, PromiseBroken, run_script
+
+RECORD = b"record\n"
+
+
+@contextlib.contextmanager
+def mount_in_pid_namespace(cluster: DevCluster, *wrapper: str) -> Iterator[Path]:
+    """Mounts the volume in east from a new PID namespace, as a container does. wrapper precedes the command."""
+    mount_point, state_path = cluster.scratch / "parent" / "mount", cluster.scratch / "mount.state"
+    mount_point.mkdir(parents=True)
+    configuration_path = cluster.directory / "clients" / "east" / "client.yaml"
+    arguments = [KIVO, "mount", "--config", configuration_path, "--state-file", state_path, mount_point]
+    process = subprocess.Popen(["unshare", "--pid", "--kill-child=TERM", *wrapper, *arguments], stderr=subprocess.DEVNULL)
+    try:
+        while not state_path.exists():
+            if process.poll() is not None:
+                raise RuntimeError(f"kivo mount exited with status {process.returncode}")
+            time.sleep(0.1)
+        yield mount_point
+    finally:
+        for parent in cluster.scratch.glob("parent*"):
+            cluster.run_command("umount", "--lazy", parent / "mount", check=False)
+        process.kill()
+
+
+def check(is_control: bool) -> None:
+    with DevCluster("--shards", "4") as cluster, mount_in_pid_namespace(cluster) as mount:
+        (cluster.west / "log").write_bytes(b"x" * 1000)
+        with open((cluster.east if is_control else mount) / "log", "r+b", buffering=0) as log:
+            with open(cluster.west / "log", "r+b", buffering=0) as rotated_log:
+                fcntl.flock(rotated_log, fcntl.LOCK_EX)
+                rotated_log.truncate(0)
+            fcntl.flock(log, fcntl.LOCK_EX)
+            os.pwritev(log.fileno(), [RECORD], 0, os.RWF_APPEND)
+        if (content := (cluster.europe / "log").read_bytes()) != RECORD:
+            raise PromiseBroken(repr(RECORD), f"{len(content)} bytes, {content.count(0)} of them zeros")
+
+
+run_script(check)
