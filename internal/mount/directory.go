@@ -146,7 +146,7 @@ func (handler *handler) fillListedEntry(name client.Name, inode client.Inode, ou
 	}
 	handler.fillEntry(inode, &entry, out)
 	out.SetEntryTimeout(timeout)
-	handler.recordName(name, inode, entry.IsDirectory())
+	handler.recordName(name, inode, out)
 }
 
 // listDirectory passes the entries from input.Offset on to add, until that reports a full reply or a batch ends.

@@ -13,6 +13,13 @@ import (
 // directoryLockTimeout bounds the wait for the lock of a directory. Its holder may wait for the lookup.
 const directoryLockTimeout = 100 * time.Millisecond
 
+// noteDirectoryLocks is called by a request that holds the locks of two directories, which may be equal. end must precede its reply.
+func (fileSystem *fileSystem) noteDirectoryLocks(first, second client.Inode) (end func()) {
+	fileSystem.names.noteMutation(first)
+	fileSystem.names.noteMutation(second)
+	return fileSystem.tree.beginMutation(first, second)
+}
+
 // excludesRenames reports whether no rename was between its lookups in directory at some time during the call.
 // It reports false if the lock is held exclusively or has a waiting writer, unless a request shows who holds it.
 func (fileSystem *fileSystem) excludesRenames(directory client.Inode) bool {

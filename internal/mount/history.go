@@ -3,6 +3,7 @@ package mount
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -20,6 +21,8 @@ type servedName struct {
 	name client.Name
 	// replySequence orders the last reply that resolved the name to the node.
 	replySequence uint64
+	// expiry is when the last timeout of the name has surely ended.
+	expiry time.Time
 	// barrierSequence is the last sequence at which no rename to the name is known to have been in progress.
 	barrierSequence uint64
 }
@@ -31,14 +34,17 @@ type nodeNames struct {
 	// lookupCount is exact unless isInherited is set.
 	lookupCount uint64
 	isInherited bool
+	// mutationTime is when a request last began that held the lock of this directory.
+	mutationTime time.Time
 }
 
 func (node *nodeNames) findName(name client.Name) int {
 	return slices.IndexFunc(node.names, func(served servedName) bool { return served.name == name })
 }
 
-// nameHistory records the names under which a rename may hold each node as its source. It has no clock.
-// A name is removed by FORGET or by a local mutation, and a barrier rules it out for one target.
+// nameHistory records the names under which a rename may hold each node as its source. Time alone removes none.
+// A name is removed by FORGET or by a local mutation. A barrier rules it out for one target, and
+// so does a mutation in the target's directory after its timeout, because a rename holds that lock throughout.
 type nameHistory struct {
 	isInKernel func(client.Inode) bool
 
@@ -96,15 +102,31 @@ func (history *nameHistory) listNameLocked(name client.Name, inode client.Inode,
 	return &node.names[len(node.names)-1]
 }
 
-// addName records that a reply resolves name to inode.
-func (history *nameHistory) addName(name client.Name, inode client.Inode) {
+// addName records that a reply resolves name to inode, with an entry timeout.
+func (history *nameHistory) addName(name client.Name, inode client.Inode, timeout time.Duration) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
 	node := history.getNodeLocked(inode)
 	node.lookupCount++
 	history.sequence++
-	history.listNameLocked(name, inode, node).replySequence = history.sequence
+	served, expiry := history.listNameLocked(name, inode, node), time.Now()
+	served.replySequence = history.sequence
+	if timeout > 0 {
+		expiry = expiry.Add(timeout + retentionTime)
+	}
+	if expiry.After(served.expiry) {
+		served.expiry = expiry
+	}
 	history.byName[name] = inode
+}
+
+// noteMutation is called by a request that holds the lock of directory.
+func (history *nameHistory) noteMutation(directory client.Inode) {
+	history.mu.Lock()
+	defer history.mu.Unlock()
+	if !isAlias(directory) {
+		history.getNodeLocked(directory).mutationTime = time.Now()
+	}
 }
 
 func (history *nameHistory) getSequence() uint64 {
@@ -165,8 +187,12 @@ func (history *nameHistory) getSources(target client.Name, inode client.Inode) (
 	if index := node.findName(target); index >= 0 {
 		barrierSequence = node.names[index].barrierSequence
 	}
+	var mutationTime time.Time
+	if directory, isKnown := history.byInode.Peek(target.Directory); isKnown {
+		mutationTime = directory.mutationTime
+	}
 	for _, served := range node.names {
-		if served.name != target && served.replySequence > barrierSequence {
+		if served.name != target && served.replySequence > barrierSequence && !served.expiry.Before(mutationTime) {
 			sources = append(sources, served.name)
 		}
 	}

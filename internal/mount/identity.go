@@ -5,6 +5,8 @@ import (
 	"errors"
 	"syscall"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"github.com/kivane/kivo/client"
 )
 
@@ -26,15 +28,15 @@ func (handler *handler) chooseIdentity(name client.Name, entry *client.Entry, th
 	return handler.chooseDirectoryNode(entry, name, threadID)
 }
 
-// recordName notes that a reply resolves name to identity.
-func (handler *handler) recordName(name client.Name, identity client.Inode, isDirectory bool) {
+// recordName notes that the reply out resolves name to identity.
+func (handler *handler) recordName(name client.Name, identity client.Inode, out *fuse.EntryOut) {
 	if isAlias(identity) {
 		handler.names.detachName(name)
 		return
 	}
 	handler.aliases.unlistName(name)
-	handler.names.addName(name, identity)
-	if isDirectory {
+	handler.names.addName(name, identity, out.EntryTimeout())
+	if out.IsDir() {
 		sources, hasUnknown := handler.names.getSources(name, identity)
 		handler.tree.storeName(identity, name, len(sources) == 0 && !hasUnknown)
 	}

@@ -57,7 +57,7 @@ func (handler *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name st
 	if !isAlias(identity) {
 		out.SetEntryTimeout(handler.cache.names.grantEntry(&handler.reply, key, &entry))
 	}
-	handler.recordName(key, identity, entry.IsDirectory())
+	handler.recordName(key, identity, out)
 	handler.reloadOwner(header, identity)
 	return fuse.OK
 }
@@ -86,7 +86,7 @@ func (handler *handler) changeEntry(header *fuse.InHeader, name string, change f
 	}
 	key := handler.getName(header.NodeId, name)
 	handler.cache.names.beginMutation(&handler.reply, key)
-	defer handler.tree.beginMutation(key.Directory, key.Directory)()
+	defer handler.noteDirectoryLocks(key.Directory, key.Directory)()
 	if err := change(handler.getInode(header.NodeId)); err != nil {
 		return getStatus(err)
 	}
@@ -115,7 +115,7 @@ func (handler *handler) createEntry(header *fuse.InHeader, name string, out *fus
 		return nil
 	})
 	if status.Ok() {
-		handler.recordName(key, identity, out.IsDir())
+		handler.recordName(key, identity, out)
 	}
 	return status
 }

@@ -28,7 +28,7 @@ func (handler *handler) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName,
 		return getStatus(err)
 	}
 	handler.cache.names.beginMutation(&handler.reply, source, target)
-	defer handler.tree.beginMutation(source.Directory, target.Directory)()
+	defer handler.noteDirectoryLocks(source.Directory, target.Directory)()
 	expiry, needsRetry := handler.cache.names.prepareRename(input.Pid, movedNames)
 	if needsRetry {
 		handler.tree.noteRefusedRename()
