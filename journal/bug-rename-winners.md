@@ -16,6 +16,11 @@
   `programs/renamed_socket_refuses_connections`. `TestNodeIdentity` and `TestRacingCallsOfInvisibleCallers` cover daemons in another PID namespace.
 - Failed attempt: `ESTALE` without the probe of the shared lock. `do_filp_open` retries once, so the first open of a path with two
   renamed components failed in 5 of 5 runs.
+- Failed attempt: with the probe alone, 3 of 402 opens by a hidden caller failed with `ESTALE` in a directory that this mount changed while another
+  renamed its files back and forth. A local mutation now rules out the earlier sources for its directory: 0 of 1,338.
+- New bug of the first fix, found by an independent test: after a restart, a hidden caller's `O_EXCL` got a second node, which detached a mount on the file.
+  The supervisor's table now keeps each node's only name for the next daemon (`mount/hidden_caller_detaches_nested_mount`). By reading, that
+  remains possible for a file with several names in use, or beyond 131,072 cached inodes.
 - Cost (reasoned): up to 131,072 records. A conflicting lookup of a caller that `/proc` hides takes a probe, and up to 100 ms in a directory that
   the mount is changing. If that happens twice in one open, it fails with `ESTALE`.
 - Left open (by reading, not reproduced): two winners for a hidden caller's rename of a socket over a name that this mount has

@@ -50,7 +50,7 @@ func newFileSystem(kernel kernelNotifier, table *supervisor.HandleTable, options
 		metrics:      metrics,
 		table:        table,
 		cache:        cache,
-		names:        newNameHistory(table.GetCapabilities() != 0, cache.isInKernel),
+		names:        newNameHistory(table, cache.isInKernel),
 		aliases:      newAliasTable(table),
 		tree:         newDirectoryTree(table),
 		files:        newFileTable(table),

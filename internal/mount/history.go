@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"encoding/binary"
+	"hash/fnv"
 	"slices"
 	"sync"
 	"time"
@@ -8,13 +10,11 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
-// An evicted record or name becomes unknown, so these bounds cost requests and not correctness.
-const (
-	maxHistoryNodeCount = 1 << 17
-	maxHistoryNameCount = 8
-)
+// maxHistoryNameCount bounds the names of one node. An evicted name or record becomes unknown, which counts as a conflict.
+const maxHistoryNameCount = 8
 
 // servedName is a name that the kernel may have resolved to a node.
 type servedName struct {
@@ -31,6 +31,9 @@ type nodeNames struct {
 	names []servedName // The latest is last.
 	// unknownSequence is an upper bound of the replySequence of names that are not listed, or 0.
 	unknownSequence uint64
+	// inheritedHash is that of a target for which a previous daemon has ruled out all its names, or 0.
+	inheritedHash uint64
+	slotIndex     int
 	// lookupCount is exact unless isInherited is set.
 	lookupCount uint64
 	isInherited bool
@@ -46,6 +49,7 @@ func (node *nodeNames) findName(name client.Name) int {
 // A name is removed by FORGET or by a local mutation. A barrier rules it out for one target, and
 // so does a mutation in the target's directory after its timeout, because a rename holds that lock throughout.
 type nameHistory struct {
+	shared     *supervisor.HandleTable
 	isInKernel func(client.Inode) bool
 
 	mu       sync.Mutex
@@ -54,16 +58,36 @@ type nameHistory struct {
 	isIncomplete bool
 	byInode      *simplelru.LRU[client.Inode, *nodeNames]
 	byName       map[client.Name]client.Inode
+	freeIndexes  []int
 }
 
-func newNameHistory(isRestart bool, isInKernel func(client.Inode) bool) *nameHistory {
-	history := &nameHistory{isInKernel: isInKernel, sequence: 1, isIncomplete: isRestart, byName: make(map[client.Name]client.Inode)}
-	history.byInode, _ = simplelru.NewLRU(maxHistoryNodeCount, func(inode client.Inode, node *nodeNames) { // Fails only for a size below 1.
+// newNameHistory adopts the name slots of previous daemons.
+func newNameHistory(shared *supervisor.HandleTable, isInKernel func(client.Inode) bool) *nameHistory {
+	history := &nameHistory{shared: shared, isInKernel: isInKernel, sequence: 1, byName: make(map[client.Name]client.Inode)}
+	history.byInode, _ = simplelru.NewLRU(supervisor.MaxNameSlotCount, func(inode client.Inode, node *nodeNames) { // Fails only for a size below 1.
 		for _, served := range node.names {
 			history.unlistNameLocked(served.name, inode)
 		}
+		shared.GetNameSlots()[node.slotIndex].Inode.Store(0)
+		history.freeIndexes = append(history.freeIndexes, node.slotIndex)
 	})
+	slots := shared.GetNameSlots()
+	history.isIncomplete = len(slots) > 0
+	for index := range slots {
+		if inode := client.Inode(slots[index].Inode.Load()); inode != 0 {
+			history.byInode.Add(inode, &nodeNames{unknownSequence: history.sequence, inheritedHash: slots[index].NameHash.Load(), slotIndex: index, isInherited: true})
+		} else {
+			history.freeIndexes = append(history.freeIndexes, index)
+		}
+	}
 	return history
+}
+
+// hashName is nonzero, and equal in all daemons.
+func hashName(name client.Name) uint64 {
+	hash := fnv.New64a()
+	_, _ = hash.Write(append(binary.LittleEndian.AppendUint64(nil, uint64(name.Directory)), name.Name...))
+	return max(hash.Sum64(), 1)
 }
 
 func (history *nameHistory) unlistNameLocked(name client.Name, inode client.Inode) {
@@ -81,9 +105,15 @@ func (history *nameHistory) getNodeLocked(inode client.Inode) *nodeNames {
 	if history.isIncomplete && history.isInKernel(inode) {
 		node.unknownSequence, node.isInherited = history.sequence, true
 	}
-	if history.byInode.Add(inode, node) {
+	if history.byInode.Len() == supervisor.MaxNameSlotCount {
+		history.byInode.RemoveOldest()
 		history.isIncomplete = true
 	}
+	node.slotIndex, _ = allocateIndex(&history.freeIndexes, history.shared.AddNameSlot) // Each slot in use has a record.
+	slot := &history.shared.GetNameSlots()[node.slotIndex]
+	slot.NameHash.Store(0)
+	slot.Inode.Store(uint64(inode))
+	history.byInode.Add(inode, node)
 	return node
 }
 
@@ -94,7 +124,7 @@ func (history *nameHistory) listNameLocked(name client.Name, inode client.Inode,
 		served = node.names[index]
 		node.names = slices.Delete(node.names, index, index+1)
 	} else if len(node.names) == maxHistoryNameCount {
-		node.unknownSequence = max(node.unknownSequence, node.names[0].replySequence)
+		node.unknownSequence, node.inheritedHash = max(node.unknownSequence, node.names[0].replySequence), 0
 		history.unlistNameLocked(node.names[0].name, inode)
 		node.names = slices.Delete(node.names, 0, 1)
 	}
@@ -118,6 +148,11 @@ func (history *nameHistory) addName(name client.Name, inode client.Inode, timeou
 		served.expiry = expiry
 	}
 	history.byName[name] = inode
+	var hash uint64
+	if sources, hasUnknown := history.getSourcesLocked(name, node); len(sources) == 0 && !hasUnknown {
+		hash = hashName(name)
+	}
+	history.shared.GetNameSlots()[node.slotIndex].NameHash.Store(hash)
 }
 
 // noteMutation is called by a request that holds the lock of directory.
@@ -182,7 +217,10 @@ func (history *nameHistory) removeName(name client.Name) {
 func (history *nameHistory) getSources(target client.Name, inode client.Inode) (sources []client.Name, hasUnknown bool) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
-	node := history.getNodeLocked(inode)
+	return history.getSourcesLocked(target, history.getNodeLocked(inode))
+}
+
+func (history *nameHistory) getSourcesLocked(target client.Name, node *nodeNames) (sources []client.Name, hasUnknown bool) {
 	var barrierSequence uint64
 	if index := node.findName(target); index >= 0 {
 		barrierSequence = node.names[index].barrierSequence
@@ -196,14 +234,14 @@ func (history *nameHistory) getSources(target client.Name, inode client.Inode) (
 			sources = append(sources, served.name)
 		}
 	}
-	return sources, node.unknownSequence > barrierSequence
+	return sources, node.unknownSequence > barrierSequence && node.inheritedHash != hashName(target)
 }
 
 func (history *nameHistory) forgetNode(inode client.Inode, lookupCount uint64) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
-	if node, isKnown := history.byInode.Peek(inode); isKnown && !node.isInherited {
-		if node.lookupCount -= min(lookupCount, node.lookupCount); node.lookupCount == 0 {
+	if node, isKnown := history.byInode.Peek(inode); isKnown {
+		if node.lookupCount -= min(lookupCount, node.lookupCount); node.lookupCount == 0 && (!node.isInherited || !history.isInKernel(inode)) {
 			history.byInode.Remove(inode)
 		}
 	}

@@ -36,10 +36,6 @@ func (handler *handler) recordName(name client.Name, identity client.Inode, out 
 	}
 	handler.aliases.unlistName(name)
 	handler.names.addName(name, identity, out.EntryTimeout())
-	if out.IsDir() {
-		sources, hasUnknown := handler.names.getSources(name, identity)
-		handler.tree.storeName(identity, name, len(sources) == 0 && !hasUnknown)
-	}
 }
 
 // recordAbsence notes that a reply resolves name to no node.

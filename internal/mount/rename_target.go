@@ -17,7 +17,6 @@ func (handler *handler) guardRenameTarget(name client.Name, entry *client.Entry,
 	if entry.IsDirectory() {
 		// Between two parents, the rename lock keeps the kernel from making source and target one entry.
 		sources = slices.DeleteFunc(sources, func(source client.Name) bool { return source.Directory != name.Directory })
-		hasUnknown = hasUnknown && !handler.tree.isOnlyName(inode, name)
 	}
 	if len(sources) == 0 && !hasUnknown || handler.reply.opcode != opcodeLookup || isSupervisorThread(threadID) {
 		return inode, nil

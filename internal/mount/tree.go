@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"hash/fnv"
 	"slices"
 	"strings"
 	"sync"
@@ -181,30 +180,4 @@ func (tree *directoryTree) getAncestryLocked(directory, root client.Inode) (ance
 		ancestry, directory = append(ancestry, known.name), known.name.Directory
 	}
 	return ancestry, true
-}
-
-// hashName is nonzero, and equal in all daemons.
-func hashName(name client.Name) uint64 {
-	hash := fnv.New64a()
-	_, _ = hash.Write([]byte(name.Name))
-	return (hash.Sum64()+uint64(name.Directory))<<1 | 1
-}
-
-// storeName tells later daemons whether name is the only one under which a rename can hold directory.
-// The hash shares the table of parent hints, under a key that no inode has.
-func (tree *directoryTree) storeName(directory client.Inode, name client.Name, isOnly bool) {
-	tree.mu.Lock()
-	defer tree.mu.Unlock()
-	key, hash := uint64(directory|aliasBit), hashName(name)
-	if isOnly {
-		tree.shared.SetParentHint(key, hash)
-	} else if tree.shared.GetParentHint(key) != hash {
-		tree.shared.SetParentHint(key, 0)
-	}
-}
-
-func (tree *directoryTree) isOnlyName(directory client.Inode, name client.Name) bool {
-	tree.mu.Lock()
-	defer tree.mu.Unlock()
-	return tree.shared.GetParentHint(uint64(directory|aliasBit)) == hashName(name)
 }

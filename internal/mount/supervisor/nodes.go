@@ -5,6 +5,8 @@ import "sync/atomic"
 const (
 	// MaxAliasCount bounds the additional node IDs that the kernel holds at once.
 	MaxAliasCount = 1 << 20
+	// MaxNameSlotCount bounds the nodes whose names a daemon remembers.
+	MaxNameSlotCount = 1 << 17
 	// parentHintBits sizes the hash table of parents. A collision loses the older hint.
 	parentHintBits = 16
 )
@@ -18,7 +20,10 @@ type nodeLayout struct {
 	// retentionCount is the number of retention slots that have ever been used.
 	retentionCount atomic.Uint32
 	retentions     [MaxHandleCount]RetentionSlot
-	parents        [1 << parentHintBits]struct{ directory, parent atomic.Uint64 }
+	// nameCount is the number of name slots that have ever been used.
+	nameCount atomic.Uint32
+	names     [MaxNameSlotCount]NameSlot
+	parents   [1 << parentHintBits]struct{ directory, parent atomic.Uint64 }
 }
 
 // AliasSlot maps a node ID that is not an inode number to its inode.
@@ -38,6 +43,24 @@ func (table *HandleTable) GetAliasSlots() []AliasSlot {
 // AddAliasSlot is AddSlot for aliases.
 func (table *HandleTable) AddAliasSlot() (int, bool) {
 	return addIndex(&table.layout.nodes.aliasCount, MaxAliasCount)
+}
+
+// NameSlot tells the next daemon under which name a node cannot be the target of a rename that also holds it as its source.
+type NameSlot struct {
+	// Inode is 0 in a free slot.
+	Inode atomic.Uint64
+	// NameHash is 0 if there is no such name.
+	NameHash atomic.Uint64
+}
+
+// GetNameSlots returns the name slots that have ever been used.
+func (table *HandleTable) GetNameSlots() []NameSlot {
+	return table.layout.nodes.names[:table.layout.nodes.nameCount.Load()]
+}
+
+// AddNameSlot is AddSlot for names.
+func (table *HandleTable) AddNameSlot() (int, bool) {
+	return addIndex(&table.layout.nodes.nameCount, MaxNameSlotCount)
 }
 
 // RetentionSlot names an inode that a program may be using without an open file.
