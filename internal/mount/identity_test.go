@@ -14,28 +14,42 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// TestNodeIdentity checks that an inode keeps one kernel node while another mount renames it, whatever the daemon knows of its callers.
 func TestNodeIdentity(t *testing.T) {
+	runOnCluster(t, func(cluster *testCluster) {
+		cluster.runInDirectory(t, "renames", testNodeIdentity)
+		t.Run("root_below_its_child", func(t *testing.T) { testRootBelowItsChild(t, cluster) })
+		cluster.runInDirectory(t, "locked_directory_beside_renames", testLockedDirectoryBesideRenames)
+	})
+}
+
+func TestNodeIdentityForInvisibleCallers(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("a PID namespace needs root")
 	}
 	runOnCluster(t, func(cluster *testCluster) {
-		for name, west := range map[string]string{
-			"visible":              cluster.west,
-			"invisible":            cluster.addMountInPIDNamespace(t, "west"),
-			"invisible_no_handles": cluster.addForegroundMount(t, "west", startHiddenWithoutFileHandles),
-		} {
-			(&testCluster{cluster.Cluster, cluster.east, west, cluster.europe}).runInDirectory(t, name, func(t *testing.T, cluster *testCluster) {
-				cluster.runInDirectory(t, "renamed_components", testRenamedComponents)
-				cluster.runInDirectory(t, "renamed_endpoints", testRenamedEndpoints)
-				cluster.runInDirectory(t, "renamed_in_busy_directory", testRenamedInBusyDirectory)
-				cluster.runInDirectory(t, "moved_locked_directory", testMovedLockedDirectory)
-				cluster.runInDirectory(t, "replaced_live_directory", testReplacedLiveDirectory)
-			})
-		}
-		t.Run("root_below_its_child", func(t *testing.T) { testRootBelowItsChild(t, cluster) })
-		cluster.runInDirectory(t, "locked_directory_beside_renames", testLockedDirectoryBesideRenames)
+		cluster.west = cluster.addMountInPIDNamespace(t, "west")
+		cluster.runInDirectory(t, "renames", testNodeIdentity)
+		cluster.runInDirectory(t, "moved_directory", testMovedDirectory)
 	})
+}
+
+func TestNodeIdentityForInvisibleCallersWithoutFileHandles(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("a PID namespace needs root")
+	}
+	runOnCluster(t, func(cluster *testCluster) {
+		cluster.west = cluster.addForegroundMount(t, "west", startHiddenWithoutFileHandles)
+		cluster.runInDirectory(t, "renames", testNodeIdentity)
+	})
+}
+
+// testNodeIdentity checks that an inode keeps one kernel node in the west while another mount renames it.
+func testNodeIdentity(t *testing.T, cluster *testCluster) {
+	cluster.runInDirectory(t, "renamed_components", testRenamedComponents)
+	cluster.runInDirectory(t, "renamed_endpoints", testRenamedEndpoints)
+	cluster.runInDirectory(t, "renamed_in_busy_directory", testRenamedInBusyDirectory)
+	cluster.runInDirectory(t, "moved_locked_directory", testMovedLockedDirectory)
+	cluster.runInDirectory(t, "replaced_live_directory", testReplacedLiveDirectory)
 }
 
 // TestRacingCallsOfInvisibleCallers is TestRacingCallsByPath on daemons that cannot tell a rename's lookups from others by /proc.

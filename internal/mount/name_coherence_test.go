@@ -28,7 +28,6 @@ func TestNameCoherence(t *testing.T) {
 			}
 			isolated := &testCluster{cluster.Cluster, cluster.east, cluster.addMountInPIDNamespace(t, "west"), cluster.addMountInPIDNamespace(t, "europe")}
 			isolated.runInDirectory(t, "invisible_rename", testConcurrentRename)
-			isolated.runInDirectory(t, "invisible_moved_directory", testMovedDirectory)
 			isolated.runInDirectory(t, "shared_link_pages", testSharedLinkPages)
 		})
 		cluster.runInDirectory(t, "moved_directory", testMovedDirectory)
