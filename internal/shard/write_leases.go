@@ -83,7 +83,7 @@ func (replica *Replica) newWriteRequest(current *call, key volume.Key, mode meta
 			granted.Holder.Renew(replica.regionLease.getEnd(now), now)
 			message := &metapb.WriteLease{Id: granted.ID, Token: granted.Token}
 			if key.Kind == volume.KindName {
-				message.IsNameExclusive, message.IsNamePresent = granted.Right == lease.ModeExclusive, replica.mayHaveName(key)
+				message.IsNamePresent = replica.mayHaveName(key)
 			}
 			isForLock := asked != nil && asked.LockKind != nil
 			if isForLock {

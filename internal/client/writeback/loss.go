@@ -1,11 +1,7 @@
 package writeback
 
 import (
-	"context"
 	"errors"
-	"fmt"
-	"maps"
-	"slices"
 	"sync/atomic"
 
 	"github.com/kivane/kivo/internal/client/lostwrites"
@@ -72,100 +68,6 @@ func (table *Table) AddLoss(inode volume.InodeID, update lostwrites.Update) {
 	file.sharedChangeCount.Add(1)
 	file.setLoss(lost)
 	table.config.Marks.Add(inode, update)
-}
-
-func (table *Table) getUnsyncedLoss(inode volume.InodeID) *loss {
-	table.mu.RLock()
-	defer table.mu.RUnlock()
-	return table.unsyncedLosses[inode]
-}
-
-// HasUnsyncedLoss reports whether the first Sync of a new descriptor of inode may report an earlier loss.
-func (table *Table) HasUnsyncedLoss(inode volume.InodeID) bool {
-	return table.getUnsyncedLoss(inode) != nil
-}
-
-// ForgetLoss records that the caller has reported the last loss of inode as Sync would, or that the file no longer exists.
-func (table *Table) ForgetLoss(inode volume.InodeID) {
-	table.forgetLoss(inode, table.getUnsyncedLoss(inode))
-}
-
-func (table *Table) forgetLoss(inode volume.InodeID, lost *loss) {
-	table.mu.Lock()
-	defer table.mu.Unlock()
-	if table.unsyncedLosses[inode] == lost {
-		delete(table.unsyncedLosses, inode)
-	}
-}
-
-func (table *Table) copyUnsyncedLosses() map[volume.InodeID]*loss {
-	table.mu.RLock()
-	defer table.mu.RUnlock()
-	return maps.Clone(table.unsyncedLosses)
-}
-
-// reportUnsyncedLoss fails once for a loss from before the open, unless the content has been replaced since.
-func (descriptor *Descriptor) reportUnsyncedLoss(ctx context.Context) error {
-	lost, table := descriptor.unsyncedLoss.Load(), descriptor.file.table
-	if lost == nil {
-		return nil
-	}
-	isComplete, err := table.config.IsComplete(ctx, descriptor.ID())
-	if err != nil {
-		return err
-	}
-	descriptor.unsyncedLoss.Store(nil)
-	table.forgetLoss(descriptor.ID(), lost)
-	if isComplete {
-		return nil
-	}
-	return lost.report()
-}
-
-// ReportLosses fails for each loss that no call has reported yet.
-func (table *Table) ReportLosses() error {
-	var failures []error
-	losses := table.copyUnsyncedLosses()
-	for _, inode := range slices.Sorted(maps.Keys(losses)) {
-		if lost := losses[inode]; !lost.isReported.Swap(true) {
-			failures = append(failures, fmt.Errorf("buffered changes of inode %d were lost: %w", inode, lost.err))
-		}
-	}
-	return errors.Join(failures...)
-}
-
-// ReportLossesToDirectory fails if isInside holds for files that still lack writes, whose loss neither Sync nor this has reported.
-func (table *Table) ReportLossesToDirectory(ctx context.Context, isInside func(volume.InodeID) (bool, error)) error {
-	var failure error
-	losses := table.copyUnsyncedLosses()
-	for _, inode := range slices.Sorted(maps.Keys(losses)) {
-		lost := losses[inode]
-		if lost.isReportedToDirectory.Load() {
-			continue
-		}
-		isAffected, err := isInside(inode)
-		if err != nil {
-			return err
-		} else if !isAffected {
-			continue
-		}
-		if isComplete, err := table.config.IsComplete(ctx, inode); err != nil {
-			return err
-		} else if isComplete {
-			table.forgetLoss(inode, lost)
-		} else {
-			failure = fmt.Errorf("buffered changes of inode %d in the directory were lost: %w", inode, lost.report())
-			defer lost.isReportedToDirectory.Store(true)
-		}
-	}
-	return failure
-}
-
-// HasUnsyncedLosses reports whether HasUnsyncedLoss holds for any file.
-func (table *Table) HasUnsyncedLosses() bool {
-	table.mu.RLock()
-	defer table.mu.RUnlock()
-	return len(table.unsyncedLosses) > 0
 }
 
 // getLossSince returns the latest loss, or nil if that is known.

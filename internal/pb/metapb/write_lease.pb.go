@@ -153,12 +153,9 @@ type WriteLease struct {
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Higher than the token of every earlier lease of the file, in any region.
 	Token uint64 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
-	// For a create: other regions cannot add the name without a recall.
-	IsNameExclusive bool `protobuf:"varint,3,opt,name=is_name_exclusive,json=isNameExclusive,proto3" json:"is_name_exclusive,omitempty"`
 	// For a create: the name exists.
 	IsNamePresent bool `protobuf:"varint,4,opt,name=is_name_present,json=isNamePresent,proto3" json:"is_name_present,omitempty"`
-	// If set, the client may lock the file without the log while it has the enrollment of this index: with the
-	// requested kind, or with both until its create is answered.
+	// If set, the client may lock the file without the log while it has the enrollment of this index, with the requested kind.
 	LockEnrollment uint64 `protobuf:"varint,10,opt,name=lock_enrollment,json=lockEnrollment,proto3" json:"lock_enrollment,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -206,13 +203,6 @@ func (x *WriteLease) GetToken() uint64 {
 		return x.Token
 	}
 	return 0
-}
-
-func (x *WriteLease) GetIsNameExclusive() bool {
-	if x != nil {
-		return x.IsNameExclusive
-	}
-	return false
 }
 
 func (x *WriteLease) GetIsNamePresent() bool {
@@ -697,15 +687,14 @@ const file_internal_pb_metapb_write_lease_proto_rawDesc = "" +
 	"\tlock_kind\x18\n" +
 	" \x01(\x0e2\x13.kivo.meta.LockKindH\x00R\blockKind\x88\x01\x01B\f\n" +
 	"\n" +
-	"_lock_kind\"\xaf\x01\n" +
+	"_lock_kind\"\x89\x01\n" +
 	"\n" +
 	"WriteLease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x04R\x05token\x12*\n" +
-	"\x11is_name_exclusive\x18\x03 \x01(\bR\x0fisNameExclusive\x12&\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\x12&\n" +
 	"\x0fis_name_present\x18\x04 \x01(\bR\risNamePresent\x12'\n" +
 	"\x0flock_enrollment\x18\n" +
-	" \x01(\x04R\x0elockEnrollment\"\x1d\n" +
+	" \x01(\x04R\x0elockEnrollmentJ\x04\b\x03\x10\x04\"\x1d\n" +
 	"\vWriteRecall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"`\n" +
 	"\n" +
