@@ -1,9 +1,11 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -32,6 +34,18 @@ type heldLock struct {
 	// indexes locates each range in the record.
 	indexes map[supervisor.LockEntry]int
 }
+
+// mergeRanges ignores modes, which the record does not have.
+func (held *heldLock) mergeRanges() (ranges lockrange.Set) {
+	sorted := slices.SortedFunc(maps.Keys(held.indexes), func(left, right supervisor.LockEntry) int { return cmp.Compare(left.Start, right.Start) })
+	for _, entry := range sorted {
+		ranges.Raise(lockrange.Range{Start: entry.Start, End: entry.End, Mode: lockrange.Exclusive})
+	}
+	return ranges
+}
+
+// lockGrant identifies a request that has got a lock, and its open file.
+type lockGrant struct{ unique, fileNumber uint64 }
 
 // lockTable keeps the supervisor's record equal to the locks that processes believe they hold. The next daemon finds them there
 // as lost locks, and refuses writes until they are released, since a lock often guards other files.
@@ -93,12 +107,19 @@ func (table *lockTable) freeEntryLocked(index int) error {
 }
 
 // storeRangesLocked replaces the ranges of an owner. It adds entries before it frees any, so a crash leaves no held byte out.
-func (table *lockTable) storeRangesLocked(inode client.Inode, owner lockOwner, ranges []lockrange.Range) (err error) {
+// The bytes that the owner did not have get entries of their own, with grantUnique.
+func (table *lockTable) storeRangesLocked(inode client.Inode, owner lockOwner, ranges lockrange.Set, grantUnique uint64) (err error) {
 	held := table.locks[inode][owner]
-	obsolete := maps.Clone(held.indexes)
-	for _, bytes := range ranges {
+	obsolete, added, kept := maps.Clone(held.indexes), ranges.ListExcess(held.mergeRanges()), slices.Clone(ranges)
+	for _, bytes := range added {
+		kept.Lower(bytes)
+	}
+	for rangeIndex, bytes := range slices.Concat(kept, added) {
 		entry := supervisor.LockEntry{
 			Inode: uint64(inode), FileHandle: held.fileNumber, Kind: uint64(owner.kind), Owner: owner.id, Start: bytes.Start, End: bytes.End,
+		}
+		if rangeIndex >= len(kept) {
+			entry.GrantUnique = grantUnique
 		}
 		delete(obsolete, entry)
 		if _, isStored := held.indexes[entry]; isStored {
@@ -129,23 +150,23 @@ func (table *lockTable) storeRangesLocked(inode client.Inode, owner lockOwner, r
 	return err
 }
 
-// recordRanges follows a change of an owner's locks, and precedes its reply. fileNumber is 0 unless the change was a grant.
+// recordRanges follows a change of an owner's locks, and precedes its reply. grant is zero unless the change was one.
 // listRanges runs under the table's mutex, so that concurrent changes leave the latest state.
-func (table *lockTable) recordRanges(inode client.Inode, owner lockOwner, fileNumber uint64, listRanges func() []client.Lock) error {
+func (table *lockTable) recordRanges(inode client.Inode, owner lockOwner, grant lockGrant, listRanges func() []client.Lock) error {
 	table.mu.Lock()
 	defer table.mu.Unlock()
 	held := table.locks[inode][owner]
-	if held == nil && fileNumber == 0 || held != nil && held.isLost {
+	if held == nil && grant.fileNumber == 0 || held != nil && held.isLost {
 		return nil
 	}
-	if fileNumber != 0 {
-		table.ensureLockLocked(inode, owner).fileNumber = fileNumber
+	if grant.fileNumber != 0 {
+		table.ensureLockLocked(inode, owner).fileNumber = grant.fileNumber
 	}
-	var ranges []lockrange.Range
+	var ranges lockrange.Set
 	for _, lock := range listRanges() {
-		ranges = append(ranges, lockrange.Range{Start: lock.Start, End: lock.End})
+		ranges.Raise(lockrange.Range{Start: lock.Start, End: lock.End, Mode: lockrange.Exclusive})
 	}
-	return table.storeRangesLocked(inode, owner, ranges)
+	return table.storeRangesLocked(inode, owner, ranges, grant.unique)
 }
 
 // releaseLostRange takes the range of unlock from its owner, if that has a lost lock.
@@ -156,12 +177,9 @@ func (table *lockTable) releaseLostRange(inode client.Inode, unlock client.Lock)
 	if held == nil || !held.isLost {
 		return nil
 	}
-	var ranges lockrange.Set
-	for entry := range held.indexes {
-		ranges.Raise(lockrange.Range{Start: entry.Start, End: entry.End, Mode: lockrange.Exclusive})
-	}
+	ranges := held.mergeRanges()
 	ranges.Assign(lockrange.Range{Start: unlock.Start, End: min(unlock.End, lockrange.MaxOffset)})
-	return table.storeRangesLocked(inode, getLockOwner(unlock), ranges)
+	return table.storeRangesLocked(inode, getLockOwner(unlock), ranges, 0)
 }
 
 // releaseFile removes the owners that last locked through the file.
@@ -170,7 +188,7 @@ func (table *lockTable) releaseFile(inode client.Inode, fileNumber uint64) (err 
 	defer table.mu.Unlock()
 	for owner, held := range table.locks[inode] {
 		if held.fileNumber == fileNumber {
-			err = errors.Join(err, table.storeRangesLocked(inode, owner, nil))
+			err = errors.Join(err, table.storeRangesLocked(inode, owner, nil, 0))
 		}
 	}
 	return err

@@ -97,11 +97,10 @@ func (handler *handler) setLock(number uint64, lock client.Lock, isBlocking bool
 	}
 	if err := handle.SetLock(handler.ctx, lock, isBlocking); err != nil {
 		// A failed upgrade of a flock has released it.
-		return cmp.Or(err, handler.recordLocks(handle, lock, 0))
+		return cmp.Or(err, handler.recordLocks(handle, lock, lockGrant{}))
 	}
 	handler.refreshAfterLock()
-	// Until this point, the next daemon would repeat the request instead of reporting a lost lock.
-	return handler.recordLocks(handle, lock, file.number)
+	return handler.recordLocks(handle, lock, lockGrant{unique: handler.prefix.Header.Unique, fileNumber: file.number})
 }
 
 // unlockRange needs no session if a previous daemon granted the lock. It also serves the close of any
@@ -121,7 +120,7 @@ func (handler *handler) unlockRange(file *openFile, unlock client.Lock) error {
 	if handle == nil {
 		return nil
 	}
-	return cmp.Or(handle.SetLock(handler.ctx, unlock, false), handler.recordLocks(handle, unlock, 0))
+	return cmp.Or(handle.SetLock(handler.ctx, unlock, false), handler.recordLocks(handle, unlock, lockGrant{}))
 }
 
 // releaseOwnerLocks drops the POSIX locks of a process that closes any descriptor of the file.
@@ -142,8 +141,8 @@ func (handler *handler) unlockWithoutSession(header *fuse.InHeader) {
 	}
 }
 
-func (handler *handler) recordLocks(handle *client.Handle, lock client.Lock, fileNumber uint64) error {
-	return handler.files.locks.recordRanges(handle.Inode(), getLockOwner(lock), fileNumber, func() []client.Lock { return handle.ListLockRanges(lock) })
+func (handler *handler) recordLocks(handle *client.Handle, lock client.Lock, grant lockGrant) error {
+	return handler.files.locks.recordRanges(handle.Inode(), getLockOwner(lock), grant, func() []client.Lock { return handle.ListLockRanges(lock) })
 }
 
 // releaseFileLocks ends the flock and the OFD locks of a file at its RELEASE. Its FLUSH has committed what they guard.

@@ -300,7 +300,7 @@ func (server *server) sendReply(worker *worker, call *interruptibleCall, message
 		status = fuse.EINTR
 	}
 	header.Status = -int32(status)
-	if call.opcode == opcodeRead || worker.prefix.IsLockRequest() {
+	if call.opcode == opcodeRead {
 		worker.prefix.Clear()
 	}
 	switch reply := &worker.reply; {

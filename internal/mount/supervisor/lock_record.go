@@ -49,7 +49,8 @@ type LockEntry struct {
 	Kind, Owner  uint64
 	// End is inclusive.
 	Start, End uint64
-	_          [lockEntrySize - 56]byte
+	// GrantUnique is the request that added the range, or 0. No process holds the range until that is answered.
+	GrantUnique uint64
 }
 
 // GetLockRecordPath returns the file in which successive mounts at mountPoint keep their [LockRecord]. stateFile may be empty.
@@ -180,4 +181,15 @@ func (record *LockRecord) ReadEntries() ([]LockEntry, error) {
 // WriteEntry sets the entry at index, and extends the record if necessary.
 func (record *LockRecord) WriteEntry(index int, entry LockEntry) error {
 	return record.writeAt(lockHeaderSize+int64(index)*lockEntrySize, entry)
+}
+
+// revokeGrants frees the entries that were added by requests which are still pending. No daemon may be running.
+func (record *LockRecord) revokeGrants(isPending map[uint64]bool) error {
+	entries, err := record.ReadEntries()
+	for index, entry := range entries {
+		if isPending[entry.GrantUnique] {
+			err = errors.Join(err, record.WriteEntry(index, LockEntry{}))
+		}
+	}
+	return err
 }

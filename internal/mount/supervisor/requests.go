@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"encoding/binary"
+	"errors"
 	"os"
 	"sync/atomic"
 	"unsafe"
@@ -19,7 +20,8 @@ const (
 	opcodeWrite       = 16
 	opcodeSetLock     = 32
 	opcodeSetLockWait = 33
-	opcodeInterrupt   = 36
+	// interruptBit is FUSE_INT_REQ_BIT, which turns the ID of a request into that of its interrupt.
+	interruptBit = 1
 )
 
 // ErrRevalidation fails a LOOKUP of a name that the kernel may have cached. On any other
@@ -67,8 +69,7 @@ func (prefix *RequestPrefix) IsLockRequest() bool {
 	return opcode == opcodeSetLock || opcode == opcodeSetLockWait
 }
 
-// Clear hides the kind of the request from the supervisor and the next daemon.
-// A READ and a lock request must be cleared before their reply.
+// Clear hides the kind of the request from the supervisor and the next daemon. A READ must be cleared before its reply.
 func (prefix *RequestPrefix) Clear() { atomic.StoreUint32(&prefix.Header.Opcode, 0) }
 
 // Restore undoes Clear.
@@ -124,22 +125,30 @@ func (table *HandleTable) forgetReads() {
 //
 // With keepsLockRequests, those are left to the next daemon. They have no effect that outlives a session, and some
 // programs ignore their failure. EINTR would not restart them: fuse_setlk makes it ERESTARTSYS, which reaches a caller without a signal.
-func (table *HandleTable) failRequests(device *os.File, keepsLockRequests bool) {
-	prefixes := table.GetRequestPrefixes()
+func (table *HandleTable) failRequests(device *os.File, keepsLockRequests bool) error {
+	prefixes, isPending := table.GetRequestPrefixes(), make(map[uint64]bool)
 	for index := range prefixes {
-		prefix, errno := &prefixes[index], unix.ECONNABORTED
-		switch {
-		case prefix.Header.Unique == 0, prefix.IsLockRequest() && keepsLockRequests:
-			continue
-		case prefix.IsLockRequest():
+		prefix, unique, errno := &prefixes[index], prefixes[index].Header.Unique, unix.ECONNABORTED
+		if prefix.IsLockRequest() {
+			// ENOENT shows that the request was answered. If it was interrupted instead, the kernel repeats the interrupt.
+			if !errors.Is(writeErrorReply(device, unique|interruptBit, unix.EAGAIN), unix.ENOENT) {
+				if isPending[unique] = unique != 0; keepsLockRequests {
+					continue
+				}
+			}
 			prefix.Clear()
-		case prefix.Header.Opcode == opcodeLookup:
+		} else if prefix.Header.Opcode == opcodeLookup {
 			errno = ErrRevalidation
-		case prefix.Header.Opcode == opcodeInterrupt:
-			errno = unix.EAGAIN // The kernel repeats the interrupt.
 		}
-		reply := fuse.OutHeader{Status: -int32(errno), Unique: prefix.Header.Unique}
-		reply.Length = uint32(unsafe.Sizeof(reply))
-		_ = binary.Write(device, binary.NativeEndian, reply) // Fails if the daemon has answered the request.
+		if unique != 0 {
+			_ = writeErrorReply(device, unique, errno) // Fails if the daemon has answered the request.
+		}
 	}
+	return table.Locks.revokeGrants(isPending)
+}
+
+func writeErrorReply(device *os.File, unique uint64, errno unix.Errno) error {
+	reply := fuse.OutHeader{Status: -int32(errno), Unique: unique}
+	reply.Length = uint32(unsafe.Sizeof(reply))
+	return binary.Write(device, binary.NativeEndian, reply)
 }

@@ -117,7 +117,9 @@ func (supervisor *supervisor) restartDaemons(ctx context.Context) error {
 	for {
 		startTime := time.Now()
 		err := supervisor.runDaemon(ctx, unmounted)
-		supervisor.table.failRequests(supervisor.daemonDevice, time.Since(supervisor.readyTime) < lockRequestTimeout)
+		if err := supervisor.table.failRequests(supervisor.daemonDevice, time.Since(supervisor.readyTime) < lockRequestTimeout); err != nil {
+			supervisor.options.Logger.Error("unanswered grants stay in the lock record", "error", err)
+		}
 		supervisor.watchdog.expirePages()
 		if ctx.Err() != nil || supervisor.mount.isDisconnected() || !supervisor.wasReady {
 			return err
