@@ -194,6 +194,12 @@ func (table *lockTable) releaseFile(inode client.Inode, fileNumber uint64) (err 
 	return err
 }
 
+func (table *lockTable) hasLocks() bool {
+	table.mu.Lock()
+	defer table.mu.Unlock()
+	return len(table.locks) > 0
+}
+
 // findLock returns the file through which owner last locked inode, or 0.
 func (table *lockTable) findLock(inode client.Inode, owner lockOwner) (fileNumber uint64, isLost bool) {
 	table.mu.Lock()

@@ -27,6 +27,8 @@ const (
 	locationAttribute = systemPrefix + "kivo.location"
 	// commitAttribute is empty and not listed. Reading it commits the buffered changes, as syncfs would if the kernel forwarded it.
 	commitAttribute = systemPrefix + "kivo.commit"
+	// unlockedAttribute is empty and not listed. Reading it fails with EBUSY while a process holds a lock on the mount.
+	unlockedAttribute = systemPrefix + "kivo.unlocked"
 	// ancestorsAttribute is not listed. It has the inodes from a directory up to the root of the volume, as 64-bit little-endian integers.
 	ancestorsAttribute = systemPrefix + "kivo.ancestors"
 	maxLocationSize    = 2 * unix.PathMax
@@ -82,6 +84,15 @@ func CommitBuffered(path string) error {
 	return nil
 }
 
+// CheckUnlocked fails while a process holds a lock on the mount that contains path.
+func CheckUnlocked(path string) error {
+	_, err := unix.Getxattr(path, unlockedAttribute, nil)
+	if errors.Is(err, unix.EBUSY) {
+		return errors.New("a process holds a lock on the mount")
+	}
+	return err
+}
+
 func (handler *handler) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string, buffer []byte) (uint32, fuse.Status) {
 	inode := handler.getInode(header.NodeId)
 	if name == posix.CapabilityXattr && len(buffer) == 0 {
@@ -95,6 +106,10 @@ func (handler *handler) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name 
 		value, err = json.Marshal(Location{ConfigPath: options.ConfigPath, Region: options.Region, ClusterID: handler.inodes.ClusterID(), Inode: inode})
 	case name == ancestorsAttribute:
 		value, err = handler.encodeAncestors(inode)
+	case name == unlockedAttribute:
+		if handler.files.locks.hasLocks() {
+			err = unix.EBUSY
+		}
 	case name == commitAttribute:
 		// The caller is about to use a session of its own, which must not escape this mount's lost locks.
 		if err = handler.checkWritable(); err == nil {

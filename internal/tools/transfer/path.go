@@ -75,7 +75,7 @@ func (t *transfer) openHostPath(ctx context.Context, path string, isChanged bool
 	if err != nil || !local.isInVolume || t.command == commandImport {
 		return local, err
 	}
-	opened, isReadOnly, err := t.bypassMount(ctx, local)
+	opened, isReadOnly, err := t.bypassMount(ctx, local, isChanged)
 	if err != nil {
 		if t.OnFallback != nil && ctx.Err() == nil {
 			t.OnFallback(path, err)
@@ -89,9 +89,15 @@ func (t *transfer) openHostPath(ctx context.Context, path string, isChanged bool
 }
 
 // bypassMount opens local, which is in a mount, through a client of its own.
-func (t *transfer) bypassMount(ctx context.Context, local *localDirectory) (opened *volumeDirectory, isReadOnly bool, err error) {
+func (t *transfer) bypassMount(ctx context.Context, local *localDirectory, isChanged bool) (opened *volumeDirectory, isReadOnly bool, err error) {
 	if isReadOnly, err = inspectMount(local); err != nil {
 		return nil, false, err
+	}
+	// Any lock may guard this command. Only the mount's own session is fenced when that lock is lost.
+	if isChanged && !isReadOnly {
+		if err := mount.CheckUnlocked(local.getProcPath()); err != nil {
+			return nil, false, err
+		}
 	}
 	location, err := mount.GetLocation(local.getProcPath())
 	if err != nil {
