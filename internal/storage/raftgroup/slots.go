@@ -151,6 +151,8 @@ func (slot *groupSlot) maintain() {
 	switch replica := slot.replica; {
 	case slot.busyCount > 0 || !slot.shared.Environment.HasMachine(slot.group) || slot.failure != nil && isMember:
 	case slot.resetRecord != nil:
+		// The replica keeps its ID, so load would take its old state for a snapshot that was just installed.
+		slot.shared.Store.CreateStates(map[GroupID]*raftgrouppb.AppliedState{slot.group: {}})
 		slot.startEmptyReplica(slot.resetRecord)
 		slot.resetRecord = nil
 	case replica == nil && isMember:

@@ -116,7 +116,12 @@ func TestHistoriesOfAnUndetectedRollbackShareNoTerm(t *testing.T) {
 		cluster.write(east, 0, 50, 100)
 		time.Sleep(10 * time.Second)
 		require.Greater(t, cluster.getStatus(europe, 0).Term, discardedTerm)
+		discarded := cluster.getMachine(west, 0)
 		cluster.heal()
+		for machine := discarded; machine == nil || machine == discarded; machine = cluster.getMachine(west, 0) {
+			time.Sleep(time.Millisecond)
+		}
+		require.Zero(t, cluster.getHost(west).store.ReadAppliedState(0).Index, "a crash before the snapshot would revive the forked state")
 		cluster.verifyReplicas()
 	})
 }
