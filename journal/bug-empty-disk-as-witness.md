@@ -8,3 +8,4 @@
 - **Cost** (reasoned). If the only witness has lost its disk, a current disk needs `trust-disk` too.
 - **Regression.** The simulation then found a node that waited for a peer that had rebuilt its disk before their last contact, and had used none of its messages since.
   A contact now records the peer's generation, and only a later one disqualifies it. Where the only witness really is lost, the simulation now runs `trust-disk`, as the runbook says.
+  Measured with only crashes, stops and one wipe as faults, 5 of 108 runs with a wipe needed that.
