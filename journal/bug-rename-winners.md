@@ -13,7 +13,7 @@
 - Tests: `leases/racing_renames_have_several_winners`, `dead_bystander_gives_job_two_claimants`, `paused_mount_claims_claimed_job`,
   `hard_linked_job_has_two_claimants`; `history/rename_succeeds_without_effect_in_failover`, `lock_holder_reads_old_value_after_rename`;
   `mount/renamed_file_misses_own_mounts_write`, `store_undoes_hole_after_remote_rename`, `renamed_unlinked_file_is_lost_at_restart`;
-  `programs/renamed_socket_refuses_connections`. `TestNodeIdentity` and `TestRacingCallsOfInvisibleCallers` cover daemons in another PID namespace.
+  `programs/renamed_socket_refuses_connections`. The tests of `internal/mount/identity_test.go` cover daemons in another PID namespace.
 - Failed attempt: `ESTALE` without the probe of the shared lock. `do_filp_open` retries once, so the first open of a path with two
   renamed components failed in 5 of 5 runs.
 - Failed attempt: with the probe alone, 3 of 402 opens by a hidden caller failed with `ESTALE` in a directory that this mount changed while another

@@ -52,16 +52,20 @@ func testNodeIdentity(t *testing.T, cluster *testCluster) {
 	cluster.runInDirectory(t, "replaced_live_directory", testReplacedLiveDirectory)
 }
 
-// TestRacingCallsOfInvisibleCallers is TestRacingCallsByPath on daemons that cannot tell a rename's lookups from others by /proc.
-func TestRacingCallsOfInvisibleCallers(t *testing.T) {
+func TestOpposingMovesOfInvisibleCallers(t *testing.T) { runWithInvisibleCallers(t, testOpposingMoves) }
+
+func TestReusedNamesOfInvisibleCallers(t *testing.T) { runWithInvisibleCallers(t, testReusedNames) }
+
+func TestReplacedFileOfInvisibleCallers(t *testing.T) { runWithInvisibleCallers(t, testReplacedFile) }
+
+// runWithInvisibleCallers runs test on two daemons that cannot tell a rename's lookups from others by /proc.
+func runWithInvisibleCallers(t *testing.T, test func(*testing.T, *testCluster)) {
 	if os.Geteuid() != 0 {
 		t.Skip("a PID namespace needs root")
 	}
 	runOnCluster(t, func(cluster *testCluster) {
-		isolated := &testCluster{cluster.Cluster, cluster.east, cluster.addMountInPIDNamespace(t, "west"), cluster.addMountInPIDNamespace(t, "europe")}
-		isolated.runInDirectory(t, "opposing_moves", testOpposingMoves)
-		isolated.runInDirectory(t, "reused_names", testReusedNames)
-		isolated.runInDirectory(t, "replaced_file", testReplacedFile)
+		cluster.west, cluster.europe = cluster.addMountInPIDNamespace(t, "west"), cluster.addMountInPIDNamespace(t, "europe")
+		cluster.runInDirectory(t, "races", test)
 	})
 }
 
