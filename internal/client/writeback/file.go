@@ -102,6 +102,7 @@ func (file *File) tryLeasedChange(ctx context.Context, requested change, isLastA
 		if lease, err = file.table.config.Leases.Acquire(ctx, file.id, requested.mode); err != nil {
 			return nil, err
 		}
+		lease = file.preferRegistered(lease)
 		defer lease.Release()
 		defer file.deregisterIfRecalled(lease)
 	}
@@ -112,7 +113,8 @@ func (file *File) tryLeasedChange(ctx context.Context, requested change, isLastA
 		if err := file.register(ctx, lease); err != nil {
 			return nil, err
 		}
-		if !isLastAttempt && !lease.IsValid() {
+		// Under a recalled lease a truncation commits at once, so other clients would see the file without the write that follows.
+		if !isLastAttempt && (!lease.IsValid() || requested.size == 0 && lease.IsRecalled()) {
 			return nil, errUnregistered
 		}
 	}

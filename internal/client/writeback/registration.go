@@ -31,6 +31,20 @@ func (file *File) isRegisteredLocked(lease *writelease.Lease) bool {
 	return current != nil && current.lease == lease && current.commit.hasSucceeded()
 }
 
+// preferRegistered exchanges one use of acquired for one of the registration's lease, if that is still held.
+// Changes then need no new registration, and share a commit, while the renewals of a connected client are late.
+func (file *File) preferRegistered(acquired *writelease.Lease) *writelease.Lease {
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	current := file.registration
+	if current == nil || current.lease == acquired || !current.lease.IsConfirmedBy(acquired) {
+		return acquired
+	}
+	current.lease.Retain()
+	acquired.Release()
+	return current.lease
+}
+
 // register waits until the client is registered under lease. A recall may have ended that by the time it returns.
 func (file *File) register(ctx context.Context, lease *writelease.Lease) error {
 	for {

@@ -45,6 +45,12 @@ func (lease *Lease) Session() *router.Session { return lease.session }
 // IsRecalled reports whether the changes under the lease must commit at once.
 func (lease *Lease) IsRecalled() bool { return lease.isRecalled.Load() }
 
+// IsConfirmedBy reports whether the lease, which has a use, can stand in for the later one. A replica
+// revokes a lease only by ending its epoch, so a grant in the same epoch proves that it had not.
+func (lease *Lease) IsConfirmedBy(later *Lease) bool {
+	return lease.term == later.term && lease.covers(later.mode) && !lease.IsRecalled() && !lease.IsTransient()
+}
+
 // IsTransient reports whether the lease ended with its grant, so that no recall will come.
 func (lease *Lease) IsTransient() bool { return lease.id.number == 0 }
 
