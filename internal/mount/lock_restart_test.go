@@ -23,9 +23,14 @@ func TestLockWaitsOutliveTheDaemon(t *testing.T) {
 		granted, terminated := exec.Command("flock", mountPoint+"/lock", "true"), exec.Command("flock", mountPoint+"/lock", "true")
 		require.NoError(t, granted.Start())
 		require.NoError(t, terminated.Start())
+		// This process upgrades a shared lock on another file.
+		reader := openFile(t, cluster.east+"/shared", os.O_CREATE|os.O_RDWR)
+		require.NoError(t, unix.Flock(int(reader.Fd()), unix.LOCK_SH))
+		upgraded := exec.Command("sh", "-c", `exec 9<"$0" && flock -s 9 && flock -x 9`, mountPoint+"/shared")
+		require.NoError(t, upgraded.Start())
 
 		for _, signal := range []unix.Signal{unix.SIGKILL, unix.SIGTERM} {
-			waitForWaiters(2)
+			waitForWaiters(3)
 			previous, err := supervisor.ReadState(stateFile)
 			require.NoError(t, err)
 			require.NoError(t, unix.Kill(previous.DaemonPID, signal))
@@ -34,10 +39,12 @@ func TestLockWaitsOutliveTheDaemon(t *testing.T) {
 				return err == nil && state.DaemonPID != previous.DaemonPID
 			})
 		}
-		waitForWaiters(2)
+		waitForWaiters(3)
 		require.NoError(t, terminated.Process.Signal(unix.SIGTERM))
 		require.ErrorContains(t, terminated.Wait(), "signal: terminated")
 		require.NoError(t, holder.Close())
 		require.NoError(t, granted.Wait())
+		require.NoError(t, reader.Close())
+		require.NoError(t, upgraded.Wait())
 	})
 }

@@ -95,9 +95,16 @@ func (handler *handler) setLock(number uint64, lock client.Lock, isBlocking bool
 	if err != nil {
 		return err
 	}
+	if lock.Kind == client.LockKindFlock && lock.Mode == client.LockModeExclusive {
+		// An upgrade releases the shared lock before it waits, and the record must show that meanwhile.
+		if held := handle.ListLockRanges(lock); len(held) > 0 && held[0].Mode == client.LockModeShared {
+			if err := handler.unlockRange(file, client.Lock{Kind: lock.Kind, Owner: lock.Owner, End: client.LockToEnd}); err != nil {
+				return err
+			}
+		}
+	}
 	if err := handle.SetLock(handler.ctx, lock, isBlocking); err != nil {
-		// A failed upgrade of a flock has released it.
-		return cmp.Or(err, handler.recordLocks(handle, lock, lockGrant{}))
+		return err
 	}
 	handler.refreshAfterLock()
 	return handler.recordLocks(handle, lock, lockGrant{unique: handler.prefix.Header.Unique, fileNumber: file.number})
