@@ -10,6 +10,7 @@ import (
 	"github.com/kivane/kivo/internal/client/metacache"
 	"github.com/kivane/kivo/internal/client/metareader"
 	"github.com/kivane/kivo/internal/client/writeback"
+	"github.com/kivane/kivo/internal/client/writebuffer"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -178,6 +179,31 @@ func (inodes *InodeClient) getBase(ctx context.Context, overlay *writeback.Overl
 	return inodes.metadata.GetInode(ctx, query)
 }
 
+// getOverlaidBase returns the buffered changes and a committed state that together are a state of the file.
+// startRead returns the read to which the changes are copied, or nil. Each call discards the previous result.
+//
+// A base that is read after the overlay can reflect later changes, such as a truncation of the bytes that the overlay's size counts.
+// So a nonempty overlay is captured after its base, which must reflect every commit that has left the buffer.
+func (inodes *InodeClient) getOverlaidBase(ctx context.Context, query metareader.Query, startRead func() *writebuffer.Read) (writeback.Overlay, metacache.InodeView, error) {
+	overlay, err := inodes.writes.GetOverlay(ctx, query.Inode, nil)
+	for attempt := 1; err == nil; attempt++ {
+		var base metacache.InodeView
+		if base, err = inodes.getBase(ctx, &overlay, query); err != nil {
+			break
+		}
+		read := startRead()
+		if overlay.IsEmpty() {
+			return overlay, base, nil
+		}
+		if attempt == maxAttemptCount {
+			overlay, err = inodes.writes.DrainOverlay(ctx, query.Inode)
+		} else if overlay, err = inodes.writes.GetOverlay(ctx, query.Inode, read); err == nil && overlay.MinimumIndex <= base.Index && !overlay.IsEmpty() {
+			return overlay, base, nil
+		}
+	}
+	return writeback.Overlay{}, metacache.InodeView{}, err
+}
+
 // getAttributes returns the answer to query with this client's buffered changes.
 func (inodes *InodeClient) getAttributes(ctx context.Context, query metareader.Query) (Attributes, error) {
 	if inodes.recentLinks.beginCall(query.Inode) {
@@ -186,11 +212,7 @@ func (inodes *InodeClient) getAttributes(ctx context.Context, query metareader.Q
 	if err := inodes.transactions.WaitForResolutions(ctx, query.Inode); err != nil {
 		return Attributes{}, err
 	}
-	overlay, err := inodes.writes.GetOverlay(ctx, query.Inode, nil)
-	if err != nil {
-		return Attributes{}, err
-	}
-	base, err := inodes.getBase(ctx, &overlay, query)
+	overlay, base, err := inodes.getOverlaidBase(ctx, query, func() *writebuffer.Read { return nil })
 	if err != nil {
 		return Attributes{}, err
 	}

@@ -20,13 +20,17 @@ import (
 var errVersionChanged = errors.New("the file kept changing during the read")
 
 // ReadAt fills buffer, and returns a smaller count and no error at the end of the file.
-// It sees this client's buffered writes, and at least the state that the last Lookup or
-// GetAttributes of the inode returned. While CacheObserver.Invalidate runs for the inode,
+// It sees this client's buffered writes and every earlier save. While CacheObserver.Invalidate runs for the inode,
 // it reads the previous version instead of waiting for the writer.
 func (handle *Handle) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
-	query := handle.inodes.newRecentQuery(handle.descriptor.ID())
+	query := handle.inodes.newCurrentQuery(handle.descriptor.ID())
 	query.AcceptsRecalled = true
 	return handle.read(ctx, buffer, offset, query)
+}
+
+// ReadLatestAt is ReadAt that never reads the previous version, for data that the observer caches.
+func (handle *Handle) ReadLatestAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
+	return handle.read(ctx, buffer, offset, handle.inodes.newCurrentQuery(handle.descriptor.ID()))
 }
 
 func (handle *Handle) read(ctx context.Context, buffer []byte, offset int64, query metareader.Query) (count int, err error) {
@@ -73,12 +77,12 @@ type readAttempt struct {
 
 func (attempt *readAttempt) run(ctx context.Context, buffer []byte, offset uint64) (count int, err error) {
 	inodes := attempt.handle.inodes
-	attempt.read = writebuffer.NewRead(buffer, offset)
-	if attempt.overlay, err = inodes.writes.GetOverlay(ctx, attempt.query.Inode, &attempt.read); err != nil {
-		return 0, err
-	}
 	attempt.query.Offset = offset
-	view, err := inodes.getBase(ctx, &attempt.overlay, attempt.query)
+	var view metacache.InodeView
+	attempt.overlay, view, err = inodes.getOverlaidBase(ctx, attempt.query, func() *writebuffer.Read {
+		attempt.read = writebuffer.NewRead(buffer, offset)
+		return &attempt.read
+	})
 	if err != nil {
 		return 0, err
 	}

@@ -3,15 +3,13 @@ package client_test
 import (
 	"os"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/internal/testing/testcluster"
 )
 
-func TestReadWithoutALeaseMissesASaveForABoundedTime(t *testing.T) {
-	const maxAge = 500 * time.Millisecond
+func TestReadWithoutALeaseMissesNoSave(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		east, west, ctx := connectClient(t, cluster, "east"), connectClient(t, cluster, "west"), t.Context()
 		east.save("file", nil)
@@ -26,13 +24,9 @@ func TestReadWithoutALeaseMissesASaveForABoundedTime(t *testing.T) {
 			east.save("file", []byte("data"))
 			return west.stat("file").ValidUntil.IsZero()
 		})
-		require.NoError(t, east.Truncate(ctx, "file", 3))
-		require.Zero(t, west.countRequests(func() { readSize() }), "the read uses the answer to stat")
-		west.stat("file")
-		require.Equal(t, 3, readSize())
-
-		require.NoError(t, east.Truncate(ctx, "file", 2))
-		time.Sleep(maxAge)
-		require.Equal(t, 2, readSize())
+		for _, size := range []int{3, 2} {
+			require.NoError(t, east.Truncate(ctx, "file", int64(size)))
+			require.Equal(t, size, readSize())
+		}
 	})
 }

@@ -178,10 +178,9 @@ func (fixture *cacheFixture) open(flags int, version uint64) (*openFile, uint32)
 }
 
 func (fixture *cacheFixture) fillPages(file *openFile) {
-	fixture.pages.beginTransfer(file)
+	fixture.pages.confirmOpen(file)
 	_, err := fixture.pages.beginFill(file)
 	require.NoError(fixture.t, err)
-	fixture.pages.endTransfer(file)
 }
 
 func TestTimeoutsEndBeforeTheLease(t *testing.T) {
@@ -385,7 +384,7 @@ func TestRecallWaitsForPagesUnlessTransferBlocksThem(t *testing.T) {
 
 		defer fixture.kernel.block()()
 		fixture.fillPages(file)
-		fixture.pages.beginTransfer(file)
+		fixture.pages.beginWrite(file, true)
 		assert.Equal(t, blockedNotificationTimeout, fixture.recall())
 	})
 }

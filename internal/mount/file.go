@@ -79,6 +79,9 @@ func (handler *handler) registerFile(handle *client.Handle, inode client.Inode, 
 	} else if file.isReadable() {
 		handler.refreshAfterOpen(file, attributes.Size)
 	}
+	if file.isReadable() {
+		handler.startWatch(inode)
+	}
 	return fuse.OK
 }
 

@@ -29,8 +29,6 @@ type openFile struct {
 	slot  *supervisor.Slot
 	// isLost is set if a previous daemon died with state of the file.
 	isLost bool
-	// refreshesReads is set if direct reads fetch the current attributes first, as the kernel does for cached ones.
-	refreshesReads bool
 	// handle is nil until a file of a previous daemon is used again.
 	handle atomic.Pointer[client.Handle]
 	// endRetention is set for a file of a previous daemon. Guarded by fileTable.mu.

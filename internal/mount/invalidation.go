@@ -16,7 +16,7 @@ const (
 	firstRetryDelay = 50 * time.Microsecond
 )
 
-// Invalidate implements [client.CacheObserver]. It returns when the kernel has
+// Invalidate returns when the kernel has
 // dropped the names and attributes, or their timeouts have expired.
 func (cache *kernelCache) Invalidate(invalidation client.Invalidation) {
 	cache.mu.Lock()
@@ -27,6 +27,9 @@ func (cache *kernelCache) Invalidate(invalidation client.Invalidation) {
 			names = append(names, node.names...)
 			if node.pages.sizeUserCount > 0 {
 				cache.pages.unleasedFiles[inode] = struct{}{}
+			}
+			if node.pages.readerCount > 0 {
+				cache.pages.unwatchedFiles[inode] = struct{}{}
 			}
 		}
 	}
@@ -43,7 +46,7 @@ func (cache *kernelCache) Invalidate(invalidation client.Invalidation) {
 		}
 	}
 	for _, drop := range drops {
-		cache.pages.waitForRecalledPages(drop)
+		cache.pages.waitForRecalledPages(drop, time.Now().Add(maxKernelTimeout))
 	}
 }
 

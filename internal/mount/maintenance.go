@@ -39,7 +39,7 @@ func (server *server) runMaintenance(ctx context.Context) {
 		oldestStartTime := server.getOldestQueryTime()
 		recordCount := fileSystem.cache.removeExpiredRecords(oldestStartTime)
 		recordCount += fileSystem.files.settleFiles(fileSystem.isSettled)
-		renewer.renewExpiringFiles(ctx)
+		renewer.renewFiles(ctx)
 		if now.Sub(activeTime) < idleTime {
 			continue
 		}
@@ -60,25 +60,38 @@ func (server *server) runMaintenance(ctx context.Context) {
 type pageRenewer struct {
 	fileSystem *fileSystem
 	goroutines sync.WaitGroup
-	// renewing has a key for each inode whose renewal is in progress.
-	renewing sync.Map
-	slots    chan struct{}
+	// renewing and watching have a key for each inode whose renewal or watch is in progress.
+	renewing, watching sync.Map
+	slots              chan struct{}
 }
 
-func (renewer *pageRenewer) renewExpiringFiles(ctx context.Context) {
-	for _, inode := range renewer.fileSystem.cache.pages.getExpiringFiles(time.Now().Add(pageRenewalWindow)) {
-		if _, isRenewing := renewer.renewing.LoadOrStore(inode, nil); isRenewing {
-			continue
-		}
-		renewer.slots <- struct{}{}
-		renewer.goroutines.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, volume.LeaseTerm)
-			defer cancel()
-			_ = renewer.fileSystem.renewPages(ctx, inode) // After an error the deadline stays, and the supervisor drops the pages.
-			renewer.renewing.Delete(inode)
-			<-renewer.slots
+func (renewer *pageRenewer) renewFiles(ctx context.Context) {
+	fileSystem := renewer.fileSystem
+	for _, inode := range fileSystem.cache.pages.getExpiringFiles(time.Now().Add(pageRenewalWindow)) {
+		renewer.startRenewal(ctx, &renewer.renewing, inode, func(ctx context.Context) {
+			_ = fileSystem.renewPages(ctx, inode) // After an error the deadline stays, and the supervisor drops the pages.
 		})
 	}
+	for _, inode := range fileSystem.cache.pages.getUnwatchedFiles() {
+		renewer.startRenewal(ctx, &renewer.watching, inode, func(ctx context.Context) {
+			fileSystem.watchFile(ctx, inode, time.Now().Add(volume.LeaseTerm))
+		})
+	}
+}
+
+// startRenewal runs renew in the background, unless inProgress has inode.
+func (renewer *pageRenewer) startRenewal(ctx context.Context, inProgress *sync.Map, inode client.Inode, renew func(context.Context)) {
+	if _, isRenewing := inProgress.LoadOrStore(inode, nil); isRenewing {
+		return
+	}
+	renewer.slots <- struct{}{}
+	renewer.goroutines.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, volume.LeaseTerm)
+		defer cancel()
+		renew(ctx)
+		inProgress.Delete(inode)
+		<-renewer.slots
+	})
 }
 
 // renewPages extends the deadline of the pages of inode, and starts to drop them if they are outdated.

@@ -5,14 +5,12 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/kivane/kivo/client"
 )
 
 // observer is the client's view of the kernel's caches.
 type observer struct {
 	*kernelCache
-	client.MappingObserver
+	*fileSystem
 }
 
 // mappedWrites records when the client last buffered a dirty page.

@@ -60,7 +60,7 @@ func (cache *mappingCache) waitForCopiedPages(lease *mappingLease) {
 		_ = cache.kernel.SyncFile(supervisor.Target{NodeID: cache.getNodeID(lease.identity)}) // The daemon fails the FSYNC, which comes last.
 	}()
 	for deadline := time.Now().Add(maxSyncTime); !wait.UntilClosed(synced, replySlack) && time.Now().Before(deadline); {
-		if locked, _ := cache.findWaiter(lease.node, wholeFile); !locked.isEmpty() {
+		if locked, _ := cache.findWaiter(lease.node, wholeFile, false); !locked.isEmpty() {
 			return
 		}
 	}

@@ -11,7 +11,7 @@ import (
 // Pages have no timeout, and an unchanged size and mtime would keep them. So
 // they are compared by content version at every point where freshness is
 // promised: an open, a reply with attributes, and a lock. A recall also drops
-// the pages of open files, and so does the supervisor when their lease ends.
+// the pages of open files, which are watched, and so does the supervisor when their lease ends.
 //
 // The kernel discards a reply with attributes that overlaps any notification,
 // and would then read with an old size. Files that are changing are therefore
@@ -37,8 +37,10 @@ type pageState struct {
 	mapping      mappingState
 	// recentFills includes every page that was filled since the last write through the page cache.
 	recentFills byteRange
-	// transferCount counts the READ and WRITE requests in progress, which may hold page locks.
-	transferCount int
+	// cachedWriteCount counts the writes through the page cache in progress, which may hold page locks.
+	cachedWriteCount int
+	// isWatchStarted is set while each recall renews the lease; see [handler.startWatch].
+	isWatchStarted bool
 	// isTracked is false while the kernel may hold pages that the other fields do not describe.
 	isTracked bool
 	// hasPages is set if a page was filled since the last drop began.

@@ -21,9 +21,12 @@ type pageCache struct {
 	*cacheCore
 	// unleasedFiles holds the inodes that are open other than only for appending, and whose pages or size may be outdated.
 	unleasedFiles map[client.Inode]struct{}
+	// unwatchedFiles holds the inodes that are open for reading, and whose next change may recall nothing.
+	unwatchedFiles map[client.Inode]struct{}
 }
 
 type pageDrop struct {
+	inode   client.Inode
 	node    *node
 	dropped <-chan struct{}
 }
@@ -140,23 +143,31 @@ func (cache *pageCache) recallPagesLocked(inodes []client.Inode) []pageDrop {
 			cache.startDropLocked(inode, node)
 		}
 		if node.pages.dropped != nil {
-			drops = append(drops, pageDrop{node, node.pages.dropped})
+			drops = append(drops, pageDrop{inode, node, node.pages.dropped})
 		}
 	}
 	return drops
 }
 
-// waitForRecalledPages waits for a drop unless a transfer blocks it. That transfer may
-// wait for the writer that waits for this recall. The drop then completes later, and
-// the next refresh waits for it.
-func (cache *pageCache) waitForRecalledPages(drop pageDrop) {
-	deadline := time.Now().Add(maxKernelTimeout)
-	for !wait.UntilClosed(drop.dropped, blockedNotificationTimeout) {
+// waitForRecalledPages waits for a drop unless a request blocks it, which may wait for the writer that waits for this recall.
+// The drop then completes later, and the next refresh waits for it. Fills keep only their own pages, and read again.
+func (cache *pageCache) waitForRecalledPages(drop pageDrop, deadline time.Time) {
+	for skipsFills := false; !wait.UntilClosed(drop.dropped, blockedNotificationTimeout) && time.Now().Before(deadline); {
 		cache.mu.Lock()
-		isBlocked := drop.node.pages.transferCount > 0
+		hasFills := len(drop.node.size.fills) > 0
+		isBlocked := drop.node.pages.cachedWriteCount > 0 || drop.node.size.loweringCount > 0 && !hasFills
+		isDropping := drop.node.pages.dropped != nil
 		cache.mu.Unlock()
-		if isBlocked || time.Now().After(deadline) {
+		if isBlocked || hasFills && !isDropping {
 			return
+		}
+		if hasFills && !skipsFills {
+			dropped := make(chan struct{})
+			go func() {
+				defer close(dropped)
+				cache.dropUnlockedPages(drop.inode, drop.node, wholeFile, true)
+			}()
+			drop.dropped, skipsFills = dropped, true
 		}
 	}
 }
@@ -195,10 +206,15 @@ func (cache *pageCache) openFile(reply *reply, file *openFile, attributes *clien
 	isAboutToChange := attributes.Size == 0 && now.Sub(node.saveTime) < quietTime
 	if isWriteOnly || (isChanging || isAboutToChange || file.isWritable()) && cache.canMapDirectFiles() {
 		flags |= fuse.FOPEN_DIRECT_IO
-		file.isDirect, file.refreshesReads = true, !isWriteOnly && (!isChanging || isCreated)
+		file.isDirect = true
 	}
 	if file.usesKernelSize() && !cache.recalls.willRecall(reply, file.inode, attributes) {
 		cache.unleasedFiles[file.inode] = struct{}{}
+	}
+	if file.isReadable() && cache.recalls.willRecall(reply, file.inode, attributes) {
+		pages.isWatchStarted = true
+	} else if file.isReadable() && !pages.isWatchStarted {
+		cache.unwatchedFiles[file.inode] = struct{}{}
 	}
 	cache.addFileLocked(node, file)
 	return flags
@@ -229,6 +245,9 @@ func (cache *pageCache) adoptFile(file *openFile) {
 	}
 	if file.usesKernelSize() {
 		cache.unleasedFiles[file.inode] = struct{}{}
+	}
+	if file.isReadable() {
+		cache.unwatchedFiles[file.inode] = struct{}{}
 	}
 	cache.addFileLocked(node, file)
 }
@@ -282,6 +301,10 @@ func (cache *pageCache) closeFile(file *openFile) {
 	if cache.countFileLocked(file, -1); pages.sizeUserCount == 0 {
 		delete(cache.unleasedFiles, file.inode)
 	}
+	if pages.readerCount == 0 {
+		pages.isWatchStarted = false
+		delete(cache.unwatchedFiles, file.inode)
+	}
 	file.node.lastUse = time.Now()
 }
 
@@ -307,21 +330,14 @@ func (file *openFile) confirmOpenLocked() {
 	}
 }
 
-// beginTransfer is called before a READ or WRITE, and endTransfer after it.
-func (cache *pageCache) beginTransfer(file *openFile) {
+// beginWrite is called before a WRITE.
+func (cache *pageCache) beginWrite(file *openFile, fillsPages bool) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	file.confirmOpenLocked()
-	file.node.pages.transferCount++
-}
-
-// beginWrite is beginTransfer for a WRITE.
-func (cache *pageCache) beginWrite(file *openFile, fillsPages bool) {
-	cache.beginTransfer(file)
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
 	pages := &file.node.pages
 	if fillsPages {
+		pages.cachedWriteCount++
 		cache.addPagesLocked(file.node, pages.latestVersion)
 	}
 	pages.isWritten = pages.hasPages
@@ -335,12 +351,6 @@ func (cache *pageCache) addPagesLocked(node *node, version uint64) {
 	}
 	node.pages.hasPages, node.pages.oldestVersion = true, version
 	cache.setPageDeadlineLocked(node, node.pages.deadline)
-}
-
-func (cache *pageCache) endTransfer(file *openFile) {
-	cache.mu.Lock()
-	defer cache.mu.Unlock()
-	file.node.pages.transferCount--
 }
 
 func (cache *pageCache) hasUnsavedWrites(inode client.Inode) bool {

@@ -11,17 +11,22 @@ import (
 // dropRange has the kernel write back and drop the pages that bytes touches. It skips those that wait
 // for a lease or a raise: they are locked, and get their content later.
 func (cache *cacheCore) dropRange(inode client.Inode, node *node, bytes byteRange) {
+	cache.dropUnlockedPages(inode, node, bytes, false)
+}
+
+// dropUnlockedPages is dropRange. With skipsFills it skips the pages of every fill in progress.
+func (cache *cacheCore) dropUnlockedPages(inode client.Inode, node *node, bytes byteRange, skipsFills bool) {
 	if bytes.isEmpty() {
 		return
 	}
 	pages := bytes.roundToPages()
 	var dropped chan struct{}
 	for {
-		locked, waiterAdded := cache.findWaiter(node, pages)
+		locked, waiterAdded := cache.findWaiter(node, pages, skipsFills)
 		if !locked.isEmpty() {
 			var parts sync.WaitGroup
-			parts.Go(func() { cache.dropRange(inode, node, byteRange{pages.start, locked.start}) })
-			cache.dropRange(inode, node, byteRange{locked.end, pages.end})
+			parts.Go(func() { cache.dropUnlockedPages(inode, node, byteRange{pages.start, locked.start}, skipsFills) })
+			cache.dropUnlockedPages(inode, node, byteRange{locked.end, pages.end}, skipsFills)
 			parts.Wait()
 			return
 		}
@@ -41,11 +46,14 @@ func (cache *cacheCore) dropRange(inode client.Inode, node *node, bytes byteRang
 }
 
 // findWaiter returns the pages of a waiter that overlaps pages, or else a channel that is closed when a waiter is added.
-func (cache *cacheCore) findWaiter(node *node, pages byteRange) (byteRange, <-chan struct{}) {
+func (cache *cacheCore) findWaiter(node *node, pages byteRange, skipsFills bool) (byteRange, <-chan struct{}) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	if index := slices.IndexFunc(node.size.blockedFills, pages.overlaps); index >= 0 {
 		return node.size.blockedFills[index], nil
+	}
+	if index := slices.IndexFunc(node.size.fills, pages.overlaps); skipsFills && index >= 0 {
+		return node.size.fills[index].roundToPages(), nil
 	}
 	mapping := &node.pages.mapping
 	for _, waiter := range mapping.waiters {

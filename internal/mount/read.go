@@ -33,8 +33,7 @@ func (handler *handler) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byt
 	if err != nil {
 		return nil, getStatus(err)
 	}
-	handler.cache.pages.beginTransfer(file)
-	defer handler.cache.pages.endTransfer(file)
+	handler.cache.pages.confirmOpen(file)
 	handler.cache.mappings.evictOtherIdentity(handle.Inode(), file.inode)
 	read := handler.readDirect
 	if handler.prefix.IsPageRead() {
@@ -52,11 +51,6 @@ func (handler *handler) readDirect(file *openFile, handle *client.Handle, buffer
 	cache := handler.cache
 	if !cache.pages.canMapDirectFiles() && cache.mappings.getMappingLease(file.node) != nil {
 		cache.dropRange(file.inode, file.node, newByteRange(offset, len(buffer)))
-	}
-	if file.refreshesReads {
-		if _, err := handler.inodes.GetAttributes(handler.ctx, handle.Inode()); err != nil {
-			return 0, err
-		}
 	}
 	size, err := handle.ReadAt(handler.ctx, buffer, int64(offset))
 	if err != nil || !cache.pages.mayLagRead(file.node, newByteRange(offset, size)) {
@@ -78,6 +72,7 @@ func (handler *handler) fillPages(file *openFile, handle *client.Handle, buffer 
 	}
 	requested := newByteRange(offset, len(buffer))
 	defer handler.cache.sizes.trackFill(file.node, requested)()
+	handler.startWatch(file.inode)
 	writeLease, err := handler.enterMappingLease(handler.ctx, file, requested)
 	if err != nil {
 		return 0, err
@@ -95,7 +90,12 @@ func (handler *handler) fillPages(file *openFile, handle *client.Handle, buffer 
 			return 0, err
 		}
 		handler.cache.pages.noteFill(file.node, writeLease, requested)
-		return handle.ReadAt(handler.ctx, buffer, int64(offset))
+		startTime := time.Now()
+		if size, err = handle.ReadLatestAt(handler.ctx, buffer, int64(offset)); err != nil || handler.cache.pages.getRecallTime(file.node).Before(startTime) {
+			return size, err
+		}
+		// The recall has not waited for these pages. Further ones could starve the fill, and drop them right after it.
+		return handle.ReadLatestAt(handler.ctx, buffer, int64(offset))
 	})
 	if err == nil {
 		handler.reply.pageDeadline = handler.cache.pages.finishFill(file, lease, newByteRange(offset, size), size < len(buffer))
@@ -151,6 +151,12 @@ func (cache *pageCache) finishFill(file *openFile, lease pageLease, read byteRan
 		return pages.deadline
 	}
 	return lease.deadline
+}
+
+func (cache *pageCache) getRecallTime(node *node) time.Time {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	return node.pages.recallTime
 }
 
 func (cache *pageCache) mayLagRead(node *node, read byteRange) bool {

@@ -178,6 +178,7 @@ func (cache *sizeCache) trackFill(node *node, pages byteRange) (finish func()) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	node.size.fills = append(node.size.fills, pages)
+	node.pages.mapping.announceWaiterLocked()
 	return func() {
 		cache.mu.Lock()
 		defer cache.mu.Unlock()

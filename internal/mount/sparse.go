@@ -37,7 +37,7 @@ func (handler *handler) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fu
 	outdated, err := handler.allocate(file, handle, allocation)
 	cache.dropRange(file.inode, file.node, outdated)
 	// The kernel extends its size as it does after a write.
-	cache.pages.endWrite(file, &writeRequest{offset: input.Offset + input.Length}, err == nil && !allocation.KeepsSize)
+	cache.pages.endWrite(file, &writeRequest{offset: input.Offset + input.Length, isDirect: true}, err == nil && !allocation.KeepsSize)
 	if !allocation.KeepsSize {
 		handler.admitAllocation(file, byteRange{input.Offset, input.Offset + input.Length})
 	}

@@ -4,22 +4,25 @@ import (
 	"fmt"
 	"os"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
 
-func TestOlderDescriptorsMissASaveForABoundedTime(t *testing.T) {
+func TestOlderDescriptorsMissNoSave(t *testing.T) {
 	const recallCount = 8
 	runOnCluster(t, func(cluster *testCluster) {
-		for name, method := range map[string]struct {
-			bound time.Duration
-			read  func(file *os.File, mapping []byte) ([]byte, error)
-		}{
-			"read":     {500 * time.Millisecond, func(file *os.File, _ []byte) ([]byte, error) { return readFromStart(file) }},
-			"sendfile": {3 * time.Second, func(file *os.File, _ []byte) ([]byte, error) { return readWithSendfile(file) }},
-			"mapping":  {3 * time.Second, func(_ *os.File, mapping []byte) ([]byte, error) { return readMapping(mapping) }},
+		for name, read := range map[string]func(t *testing.T, file *os.File, mapping []byte) ([]byte, error){
+			"read":     func(_ *testing.T, file *os.File, _ []byte) ([]byte, error) { return readFromStart(file) },
+			"sendfile": func(_ *testing.T, file *os.File, _ []byte) ([]byte, error) { return readWithSendfile(file) },
+			"mapping":  func(_ *testing.T, _ *os.File, mapping []byte) ([]byte, error) { return readMapping(mapping) },
+			"asynchronous_read": func(t *testing.T, file *os.File, mapping []byte) ([]byte, error) {
+				// This read starts at the end of the previous content, or beyond it.
+				content, last := make([]byte, len(mapping)), int64(len(mapping)-1)
+				require.Equal(t, int64(1), runAsynchronousIO(t, asynchronousRead, file, content[last:], last))
+				require.Equal(t, last, runAsynchronousIO(t, asynchronousRead, file, content[:last], 0))
+				return content, nil
+			},
 		} {
 			cluster.runInDirectory(t, name, func(t *testing.T, cluster *testCluster) {
 				writeFile(t, cluster.east+"/file", nil)
@@ -31,17 +34,14 @@ func TestOlderDescriptorsMissASaveForABoundedTime(t *testing.T) {
 					overwriteFile(t, cluster.east+"/file", expected)
 				}
 				file := openFile(t, cluster.west+"/file", os.O_RDONLY)
-				mapping := mapFile(t, file, len(expected), unix.PROT_READ)
-				requireExpected := func() {
-					actual, err := method.read(file, mapping)
+				mapping := mapFile(t, file, 4*testPageSize, unix.PROT_READ)
+				for index, size := range []int{4, 100, 100, testPageSize + 1, 3 * testPageSize, 50, 2 * testPageSize} {
+					actual, err := read(t, file, mapping[:len(expected)])
 					require.NoError(t, err)
-					require.Equal(t, expected, actual)
+					require.Equal(t, expected, actual, "before save %d", index)
+					expected = generateData(byte(index), size)
+					writeFile(t, cluster.east+"/file", expected)
 				}
-				requireExpected()
-				expected = []byte("last")
-				overwriteFile(t, cluster.east+"/file", expected)
-				time.Sleep(method.bound)
-				requireExpected()
 			})
 		}
 	})

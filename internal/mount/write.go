@@ -173,12 +173,14 @@ func (cache *pageCache) dropAfterWrite(file *openFile, outdated byteRange, reque
 	cache.notifyDrop(file.inode, file.node, last, false)
 }
 
-// endWrite is endTransfer for the WRITE of a system call. The kernel extends its size to the end of a successful one.
+// endWrite follows the WRITE of a system call. The kernel extends its size to the end of a successful one.
 func (cache *pageCache) endWrite(file *openFile, request *writeRequest, isSuccessful bool) {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	pages := &file.node.pages
-	pages.transferCount--
+	if !request.isDirect {
+		pages.cachedWriteCount--
+	}
 	pages.mapping.overwritten = byteRange{}
 	if lease := pages.mapping.lease; lease != nil {
 		lease.limitValidityLocked()
@@ -202,7 +204,6 @@ func (handler *handler) writeBack(file *openFile, handle *client.Handle, offset 
 	mapping.writeBacks.RLock()
 	defer mapping.writeBacks.RUnlock()
 	cache.pages.beginWrite(file, false)
-	defer cache.pages.endTransfer(file)
 	mapping.writes.Lock()
 	defer mapping.writes.Unlock()
 

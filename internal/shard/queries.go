@@ -24,6 +24,9 @@ func (attempt *readAttempt) execute() syscall.Errno {
 	case *metapb.Request_Lookup:
 		return attempt.lookup(kind.Lookup)
 	case *metapb.Request_GetInode:
+		if kind.GetInode.IsWatch {
+			return attempt.watchInode(volume.InodeID(kind.GetInode.Inode))
+		}
 		return attempt.getInode(volume.InodeID(kind.GetInode.Inode), 0, firstExtentCount, firstInlineSize)
 	case *metapb.Request_GetExtents:
 		return attempt.getInode(volume.InodeID(kind.GetExtents.Inode), kind.GetExtents.Offset, pageExtentCount, pageInlineSize)
@@ -88,6 +91,25 @@ func (attempt *readAttempt) getInode(inode volume.InodeID, offset uint64, extent
 		fact.Extents, fact.ExtentsEnd, errno = namespace.GetExtents(attempt.replica.store, inode, offset, extentCount, inlineSize)
 	}
 	return errno
+}
+
+// watchInode answers with attributes that reflect every change that will not recall the sublease. It waits for no client,
+// because the caller may withhold an acknowledgement: not for a release, and not for an upload, whose confirmation follows one.
+func (attempt *readAttempt) watchInode(inode volume.InodeID) syscall.Errno {
+	key := volume.InodeKey(inode)
+	attempt.require(key, false)
+	attempt.read.blockedKey, attempt.isParked = volume.Key{}, attempt.read.awaitedBarrier.index != 0
+	attributes, isFound := namespace.GetAttributes(attempt.replica.store, inode)
+	if !isFound {
+		return syscall.ESTALE
+	}
+	if attempt.acquire != nil {
+		attempt.addAcquiredKey(key)
+	}
+	fact := &metapb.InodeState{Attributes: attributes}
+	attempt.response.Inodes = append(attempt.response.Inodes, fact)
+	attempt.offerLease(key, &fact.IsLeased)
+	return 0
 }
 
 func (attempt *readAttempt) requireInode(inode volume.InodeID) (*metapb.Attributes, syscall.Errno) {

@@ -61,15 +61,37 @@ func (table *Table) GetOverlay(ctx context.Context, inode volume.InodeID, read *
 	if file == nil {
 		return Overlay{}, nil
 	}
-	overlay, isCaptured := file.captureOverlay(read)
-	if !isCaptured {
-		// Changes that are made during the wait are concurrent with the caller, so it need not see them.
-		if err := file.startSync().waitForEnd(ctx); err != nil {
-			return Overlay{}, err
-		}
-		overlay = file.getBaseOverlay()
+	if overlay, isCaptured := file.captureOverlay(read); isCaptured {
+		return overlay, nil
 	}
-	return overlay, nil
+	return file.drainOverlay(ctx)
+}
+
+// DrainOverlay is GetOverlay that waits for the commit of the buffered changes, and so returns an empty overlay.
+func (table *Table) DrainOverlay(ctx context.Context, inode volume.InodeID) (Overlay, error) {
+	if file := table.findFile(inode); file != nil {
+		return file.drainOverlay(ctx)
+	}
+	return Overlay{}, nil
+}
+
+func (file *File) drainOverlay(ctx context.Context) (Overlay, error) {
+	// Changes that are made during the wait are concurrent with the caller, so it need not see them.
+	if err := file.startSync().waitForEnd(ctx); err != nil {
+		return Overlay{}, err
+	}
+	return file.getBaseOverlay(), nil
+}
+
+// HasTruncation reports whether a truncation of inode is buffered. It never waits.
+func (table *Table) HasTruncation(inode volume.InodeID) bool {
+	file := table.findFile(inode)
+	if file == nil {
+		return false
+	}
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	return slices.ContainsFunc(file.queue.Commits(), func(unfinished *commit) bool { return unfinished.batch.HasTruncation() })
 }
 
 // isUnpredictable reports whether only the shard can tell the effect of the commit.

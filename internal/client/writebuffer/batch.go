@@ -71,6 +71,9 @@ type Batch struct {
 	hasFilledPack bool
 }
 
+// HasTruncation reports whether the batch sets the size.
+func (batch *Batch) HasTruncation() bool { return batch.truncateSize != nil }
+
 // HasAppends reports whether the batch has data whose offset is not known yet.
 func (batch *Batch) HasAppends() bool { return len(batch.appends) > 0 }
 

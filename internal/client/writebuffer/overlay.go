@@ -34,6 +34,9 @@ func (summary *Summary) Add(batch *Batch) {
 	mergeChange(summary.change, &batch.attributes)
 }
 
+// IsEmpty reports whether no batch has been added.
+func (summary *Summary) IsEmpty() bool { return summary.change == nil }
+
 // GetSize returns the size of a file whose committed size is baseSize.
 func (summary *Summary) GetSize(baseSize uint64) uint64 {
 	if summary.isTruncated {

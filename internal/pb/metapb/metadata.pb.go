@@ -1223,7 +1223,10 @@ type GetInode struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Inode uint64                 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
 	// The times and link count of a directory must be current, even if that takes a trip through the log.
-	NeedsTimes    bool `protobuf:"varint,2,opt,name=needs_times,json=needsTimes,proto3" json:"needs_times,omitempty"`
+	NeedsTimes bool `protobuf:"varint,2,opt,name=needs_times,json=needsTimes,proto3" json:"needs_times,omitempty"`
+	// The inode is subleased despite any cool-down, and the answer does not wait for its release, so a client can ask before
+	// it acknowledges a recall. The client must not cache the answer, or return it to a program.
+	IsWatch       bool `protobuf:"varint,3,opt,name=is_watch,json=isWatch,proto3" json:"is_watch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1268,6 +1271,13 @@ func (x *GetInode) GetInode() uint64 {
 func (x *GetInode) GetNeedsTimes() bool {
 	if x != nil {
 		return x.NeedsTimes
+	}
+	return false
+}
+
+func (x *GetInode) GetIsWatch() bool {
+	if x != nil {
+		return x.IsWatch
 	}
 	return false
 }
@@ -2065,11 +2075,12 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\x06Lookup\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12.\n" +
-	"\x13is_absence_uncached\x18\x03 \x01(\bR\x11isAbsenceUncached\"A\n" +
+	"\x13is_absence_uncached\x18\x03 \x01(\bR\x11isAbsenceUncached\"\\\n" +
 	"\bGetInode\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x1f\n" +
 	"\vneeds_times\x18\x02 \x01(\bR\n" +
-	"needsTimes\"\x8c\x02\n" +
+	"needsTimes\x12\x19\n" +
+	"\bis_watch\x18\x03 \x01(\bR\aisWatch\"\x8c\x02\n" +
 	"\rReadDirectory\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x1d\n" +
 	"\n" +

@@ -486,6 +486,7 @@ func (m *GetInode) CloneVT() *GetInode {
 	r := new(GetInode)
 	r.Inode = m.Inode
 	r.NeedsTimes = m.NeedsTimes
+	r.IsWatch = m.IsWatch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1915,6 +1916,16 @@ func (m *GetInode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsWatch {
+		i--
+		if m.IsWatch {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.NeedsTimes {
 		i--
 		if m.NeedsTimes {
@@ -3118,6 +3129,9 @@ func (m *GetInode) SizeVT() (n int) {
 		n += 9
 	}
 	if m.NeedsTimes {
+		n += 2
+	}
+	if m.IsWatch {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5887,6 +5901,26 @@ func (m *GetInode) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.NeedsTimes = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsWatch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsWatch = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6,10 +6,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -75,56 +73,6 @@ func TestShrinkingKeepsOnlyTheStepsThatMatter(t *testing.T) {
 		return isFailing
 	})
 	require.Equal(t, needed, steps)
-}
-
-func TestReadMayBeStaleOnlyBetweenAForeignSaveAndARefresh(t *testing.T) {
-	const file, otherFile = 1, 2
-	for _, refresh := range []step{{kind: callFstat, descriptor: 1}, {kind: callStat}, {kind: callOpen, descriptor: 3}, {kind: callFlock, flags: unix.LOCK_SH}} {
-		unsaved := newUnsavedChanges()
-		unsaved.recordStep(step{kind: callOpen, descriptor: 1}, file, false)
-		unsaved.recordStep(step{kind: callTruncate}, file, false)
-		unsaved.recordStep(step{kind: callTruncate, mount: 1}, otherFile, false)
-		for _, call := range []kind{callOpen, callFchmod, callFsync, callWrite} {
-			unsaved.recordStep(step{kind: call, mount: 1, descriptor: 2}, file, false)
-		}
-		require.Empty(t, unsaved.foreignSaveTimes)
-		unsaved.recordStep(step{kind: callFsync, mount: 1, descriptor: 2}, file, false)
-		unsaved.recordStep(step{kind: callStat}, otherFile, false)
-		require.Contains(t, unsaved.foreignSaveTimes, 1)
-		unsaved.recordStep(refresh, file, false)
-		require.Empty(t, unsaved.foreignSaveTimes, "%v", refresh)
-	}
-}
-
-func TestStaleReadIsRepeatedUntilItsBound(t *testing.T) {
-	for _, test := range []struct {
-		method           string
-		delay            time.Duration
-		hasSave, isEqual bool
-	}{
-		{workload.MethodRead, time.Millisecond, false, false},
-		{workload.MethodRead, 499 * time.Millisecond, true, true},
-		{workload.MethodRead, 501 * time.Millisecond, true, false},
-		{workload.MethodSendfile, 2999 * time.Millisecond, true, true},
-		{workload.MethodSendfile, 3001 * time.Millisecond, true, false},
-		{workload.MethodMmap, time.Millisecond, true, false},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			path := filepath.Join(t.TempDir(), "file")
-			require.NoError(t, os.WriteFile(path, []byte("old"), 0o644))
-			file, err := os.Open(path)
-			require.NoError(t, err)
-			e := &execution{unsaved: newUnsavedChanges(), mounted: &tree{files: map[int]*os.File{1: file}}}
-			defer e.mounted.close()
-			if test.hasSave {
-				e.unsaved.foreignSaveTimes[1] = time.Now()
-			}
-			expected := describeData([]byte("new"), nil)
-			defer time.AfterFunc(test.delay, func() { assert.NoError(t, os.WriteFile(path, expected.data, 0o644)) }).Stop()
-			actual := e.repeatStaleRead(step{kind: callPread, descriptor: 1, name: test.method}, expected)
-			require.Equal(t, test.isEqual, actual.String() == expected.String(), "%+v", test)
-		})
-	}
 }
 
 func TestOnlyUnsavedChangesOfOtherMountsAreUnspecified(t *testing.T) {

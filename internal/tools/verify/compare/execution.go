@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -14,7 +13,6 @@ import (
 )
 
 const (
-	visibilityPeriod = 10 * time.Millisecond
 	// differenceBytes is the length of the data that a mismatch shows.
 	differenceBytes = 16
 )
@@ -135,13 +133,7 @@ func (e *execution) compareStep(s step) *mismatch {
 	e.mu.Lock()
 	e.currentStep = s
 	e.mu.Unlock()
-	var actual result
-	expected := e.local.runStep(s)
-	if s.kind == callPread && !isUnspecified {
-		actual = e.repeatStaleRead(s, expected)
-	} else {
-		actual = e.mounted.runStep(s)
-	}
+	expected, actual := e.local.runStep(s), e.mounted.runStep(s)
 	switch {
 	case isUnspecified && expected.err == nil && actual.err == nil:
 		e.addTrace(s, "%v -> %v (unspecified)", s, actual)

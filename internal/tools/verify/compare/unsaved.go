@@ -1,9 +1,7 @@
 package compare
 
 import (
-	"maps"
 	"slices"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -30,9 +28,6 @@ type unsavedChanges struct {
 	stepCount int
 	// opens has the step that opened each descriptor.
 	opens map[int]change
-	// foreignSaveTimes has, by descriptor, when another mount last saved a change of the file's content.
-	// An open, stat or lock on the descriptor's mount removes the entry, because promise 2 then covers a read.
-	foreignSaveTimes map[int]time.Time
 	// exclusiveHolders has the descriptor that holds LOCK_EX on each inode, and lastUnlocks the step that last released it.
 	exclusiveHolders map[inode]int
 	lastUnlocks      map[inode]change
@@ -40,8 +35,7 @@ type unsavedChanges struct {
 
 func newUnsavedChanges() *unsavedChanges {
 	return &unsavedChanges{
-		opens: make(map[int]change), foreignSaveTimes: make(map[int]time.Time),
-		exclusiveHolders: make(map[inode]int), lastUnlocks: make(map[inode]change),
+		opens: make(map[int]change), exclusiveHolders: make(map[inode]int), lastUnlocks: make(map[inode]change),
 	}
 }
 
@@ -50,11 +44,6 @@ func (u *unsavedChanges) isAppend(s step) bool {
 }
 
 func (u *unsavedChanges) markSaved(isSaved func(change) bool) {
-	for _, c := range u.changes {
-		if isSaved(c) {
-			u.recordSave(c)
-		}
-	}
 	u.changes = slices.DeleteFunc(u.changes, isSaved)
 }
 
@@ -71,11 +60,7 @@ func (u *unsavedChanges) recordStep(s step, target inode, isCreate bool) {
 	case callWrite, callPwrite:
 		if u.opens[s.descriptor].flags&unix.O_DSYNC == 0 {
 			u.changes = append(u.changes, next)
-		} else {
-			u.recordSave(next)
 		}
-	case callTruncate:
-		u.recordSave(next)
 	case callFtruncate, callFallocate, callFchmod, callFchown, callFutimens, callFsetxattr:
 		u.changes = append(u.changes, next)
 	case callFsync:
@@ -86,25 +71,6 @@ func (u *unsavedChanges) recordStep(s step, target inode, isCreate bool) {
 	case callFlock:
 		u.recordFlock(next)
 	}
-	u.recordRefresh(next)
-}
-
-func (u *unsavedChanges) recordSave(c change) {
-	for descriptor, open := range u.opens {
-		if c.changesContent() && open.mount != c.mount && open.inode == c.inode {
-			u.foreignSaveTimes[descriptor] = time.Now()
-		}
-	}
-}
-
-// recordRefresh applies promise 2. A lock refreshes every file of its mount.
-func (u *unsavedChanges) recordRefresh(c change) {
-	isLock := c.kind == callFlock && c.flags != unix.LOCK_UN || c.kind == callLockRange && c.flags != unix.F_UNLCK
-	isRefresh := c.kind.isAnyOf(callOpen, callReadFile, callStat, callFstat)
-	maps.DeleteFunc(u.foreignSaveTimes, func(descriptor int, _ time.Time) bool {
-		open := u.opens[descriptor]
-		return open.mount == c.mount && (isLock || isRefresh && open.inode == c.inode)
-	})
 }
 
 func (u *unsavedChanges) recordUnlock(unlock change) {

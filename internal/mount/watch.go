@@ -1,0 +1,119 @@
+package mount
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/process/wait"
+)
+
+// The kernel sends no request for a cached page, or for sendfile, a page fault or an asynchronous read beyond its size.
+// So a file that is open for reading is watched: the mount keeps a lease on it, and acknowledges a recall only
+// when it has the next lease, and the kernel has dropped the older pages and has the new size.
+
+// maxWatchTime bounds the delay of an open or a recall. Maintenance then repeats the watch, and the pages keep their deadline.
+const maxWatchTime = time.Second
+
+// Invalidate implements [client.CacheObserver].
+func (observer observer) Invalidate(invalidation client.Invalidation) {
+	deadline := time.Now().Add(maxWatchTime)
+	observer.kernelCache.Invalidate(invalidation)
+	var group errgroup.Group
+	group.SetLimit(maxParallelRenewals)
+	for _, inode := range invalidation.Inodes {
+		if observer.pages.isWatchStarted(inode) {
+			group.Go(func() error {
+				observer.watchFile(context.Background(), inode, deadline)
+				return nil
+			})
+		}
+	}
+	_ = group.Wait()
+}
+
+// startWatch precedes the reply to an open for reading, and a fill of a file that a previous daemon opened.
+func (handler *handler) startWatch(inode client.Inode) {
+	if !handler.cache.pages.isWatchStarted(inode) {
+		handler.watchFile(handler.ctx, inode, time.Now().Add(maxWatchTime))
+	}
+}
+
+// watchFile returns when inode is watched or has no reader, or at deadline.
+func (fileSystem *fileSystem) watchFile(ctx context.Context, inode client.Inode, deadline time.Time) {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	// A replica grants no lease while a change of the file is about to apply.
+	for backoff := (wait.Backoff{Min: time.Millisecond, Max: replySlack}); ctx.Err() == nil; _ = wait.Sleep(ctx, backoff.Next()) {
+		if isFinished, err := fileSystem.attemptWatch(ctx, inode); isFinished || err != nil {
+			return
+		}
+	}
+}
+
+func (fileSystem *fileSystem) attemptWatch(ctx context.Context, inode client.Inode) (isFinished bool, _ error) {
+	cache, request := fileSystem.cache, &reply{}
+	cache.beginReply(request, 0, time.Now())
+	node := cache.pages.beginWatch(inode)
+	if node == nil {
+		return true, nil
+	}
+	content, err := fileSystem.inodes.WatchContent(ctx, inode)
+	if err != nil {
+		return false, err
+	}
+	dropped := cache.pages.observeWatch(request, inode, node, content)
+	refreshed := make(chan struct{})
+	go func() {
+		defer close(refreshed)
+		if dropped != nil {
+			<-dropped
+		}
+		cache.sizes.raiseSize(inode, content.Size, request.fetchTime, false)
+	}()
+	deadline, _ := ctx.Deadline()
+	cache.pages.waitForRecalledPages(pageDrop{inode, node, refreshed}, deadline)
+	return content.IsLeased, nil
+}
+
+// beginWatch returns nil if inode needs no watch.
+func (cache *pageCache) beginWatch(inode client.Inode) *node {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	node := cache.nodes.active[inode]
+	if node == nil || node.pages.readerCount == 0 || cache.recalls.isStopped {
+		return nil
+	}
+	node.pages.isWatchStarted = true
+	return node
+}
+
+// observeWatch starts to drop the pages that are older than content. It returns the drop in progress, or nil.
+func (cache *pageCache) observeWatch(request *reply, inode client.Inode, node *node, content client.WatchedContent) <-chan struct{} {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	if node.pages.observeVersion(&client.Attributes{ContentVersion: content.Version}, node.pages.mapping.lease.coversAllPagesLocked()) {
+		cache.startDropLocked(inode, node)
+	}
+	if content.IsLeased && !cache.recalls.overlaps(request, getInodeKey(inode)) {
+		delete(cache.unwatchedFiles, inode)
+	}
+	return node.pages.dropped
+}
+
+func (cache *pageCache) isWatchStarted(inode client.Inode) bool {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	node := cache.nodes.active[inode]
+	return node != nil && node.pages.isWatchStarted
+}
+
+func (cache *pageCache) getUnwatchedFiles() []client.Inode {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	return slices.Collect(maps.Keys(cache.unwatchedFiles))
+}
