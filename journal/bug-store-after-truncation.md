@@ -14,3 +14,6 @@ bugs. With truncations by either mount, a store to a mapped header zeroed saved 
 - **Open (reasoned).** A reload that began before the file was opened `O_RDWR` holds no lease. It would have to stall for that open and a round trip.
 - **Test.** The scripts `store_zeroes_append_after_truncation`, `store_zeroes_append_after_own_truncation` and `follower_reads_zeros_beside_read_write_open`.
 - **Cost (reasoned).** While a file is open `O_RDWR`, a change of its attributes, a `link`, and a `stat` after another mount's truncation take its write lease.
+
+The stalls with a writable mapping and truncations on two mounts were measured again, once per build, for 30 s at a load average above 200, with appends
+from both mounts, `stat` and `sendfile`. The slowest call took 7.1 s on 4f320e9 and 3.4 s now, but the writers made 30 to 41 calls instead of 47 to 135. Their cause was not traced.
