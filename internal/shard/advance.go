@@ -74,6 +74,7 @@ func (replica *Replica) Advance(now time.Time) {
 	if due&triggerTick != 0 {
 		replica.window.observePeers(replica.appliedIndex, replica.state.Regions.GetActive().Without(replica.Region), &replica.progress.peers, now)
 		replica.maintainRetentions(now)
+		replica.resumeThrottledReads(now)
 	}
 	if due&triggerApply != 0 {
 		replica.resumeReads(nil, now)

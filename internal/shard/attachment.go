@@ -24,6 +24,8 @@ type Connection interface {
 	NextID() uint64
 	// Send queues message without blocking. If it cannot, it ends the stream and sends nothing more.
 	Send(message *metapb.ServerMessage)
+	// GetBacklog returns the same value for all shards of the stream.
+	GetBacklog() *Backlog
 }
 
 // Attachment is one client's use of one replica.
@@ -112,12 +114,18 @@ type call struct {
 	attachment *Attachment
 	startTime  time.Time
 	heldSize   int
+	// heldResponseSize is the part of heldSize that hold has added.
+	heldResponseSize int
 }
 
 // hold charges size bytes to the client until the call is answered.
 func (current *call) hold(size int) {
 	current.heldSize += size
 	current.attachment.heldSize += size
+	if backlogSize := current.getHeldSize(); backlogSize != nil {
+		current.heldResponseSize += size
+		backlogSize.Add(int64(size))
+	}
 }
 
 func (replica *Replica) respond(current *call, response *metapb.Response) {
@@ -126,6 +134,9 @@ func (replica *Replica) respond(current *call, response *metapb.Response) {
 	replica.observeResponse(current, response)
 	response.Id = current.Id
 	current.attachment.connection.Send(&metapb.ServerMessage{Kind: &metapb.ServerMessage_Response{Response: response}})
+	if current.heldResponseSize > 0 {
+		current.getHeldSize().Add(-int64(current.heldResponseSize))
+	}
 }
 
 // leaseClient adapts a Connection to the sublease table.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing/synctest"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shard"
 	"github.com/kivane/kivo/internal/shard/driver"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -44,7 +46,14 @@ type modelClient struct {
 }
 
 // clientStream implements shard.Connection. Messages on an abandoned stream are lost.
-type clientStream struct{ *modelClient }
+type clientStream struct {
+	*modelClient
+	backlog shard.Backlog
+	// queuedSize is what the stream reports as the size of its send queue.
+	queuedSize atomic.Int64
+}
+
+func (stream *clientStream) GetBacklog() *shard.Backlog { return &stream.backlog }
 
 type retainedFact struct {
 	fact
@@ -80,7 +89,9 @@ func (client *modelClient) attachTo(region volume.Region) {
 		synctest.Wait()
 	}
 	client.simulation.update(func() {
-		client.stream = &clientStream{client}
+		stream := &clientStream{modelClient: client}
+		stream.backlog.GetQueuedSize = func() int { return int(stream.queuedSize.Load()) }
+		client.stream = stream
 		client.setEpochLocked(0)
 	})
 	client.region, client.attachment = region, client.simulation.nodes[region].replica.Attach(client.stream, client.homeRegion)

@@ -35,6 +35,8 @@ type read struct {
 type parkedRequests struct {
 	reads      []*read
 	operations []blockedOperation
+	// throttledQueues wait for room on their streams instead.
+	throttledQueues []*throttledQueue
 }
 
 // readAttempt executes a read on the current state and collects the reasons why the result cannot be used.
@@ -47,7 +49,7 @@ type readAttempt struct {
 	isParked     bool
 }
 
-func (replica *Replica) attemptRead(current *read, now time.Time) {
+func (replica *Replica) executeRead(current *read, now time.Time) {
 	attempt := &readAttempt{responseBuilder: replica.newResponseBuilder(current.call, now), read: current}
 	current.awaitedBarrier, current.blockedKey = readBarrier{}, volume.Key{}
 	attempt.response.Errno = uint32(attempt.execute())

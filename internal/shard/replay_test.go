@@ -42,6 +42,10 @@ type replayClient struct {
 
 func (client *replayClient) GetSession() volume.SessionID { return client.session }
 
+func (client *replayClient) GetBacklog() *shard.Backlog {
+	return &shard.Backlog{GetQueuedSize: func() int { return 0 }}
+}
+
 func (client *replayClient) NextID() uint64 {
 	client.lastID++
 	return client.lastID

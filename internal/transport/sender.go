@@ -72,6 +72,13 @@ func (sender *Sender[T]) Send(ctx context.Context, item T) error {
 	}
 }
 
+// GetQueuedSize returns the bytes of the items that wait for a flush to start.
+func (sender *Sender[T]) GetQueuedSize() int {
+	sender.mu.Lock()
+	defer sender.mu.Unlock()
+	return sender.queue.totalSize
+}
+
 // Close refuses further items. Run flushes those already queued and returns nil.
 func (sender *Sender[T]) Close() {
 	sender.mu.Lock()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -28,6 +29,7 @@ type inlineRun struct {
 	offset      uint64
 	data        []byte
 	extentCount int
+	isMerged    bool
 }
 
 // mergeExtents moves runs of inline extents to the chunk stores. If a file
@@ -37,12 +39,14 @@ func (s *service) mergeExtents(ctx context.Context, shard volume.ShardID, items 
 	if err := s.Shards.View(shard, func(store kv.Reader) { runs = findDisjointRuns(store, items) }); err != nil {
 		return err
 	}
+	var err error
 	if len(runs) > 0 {
-		if err := s.mergeRuns(ctx, shard, runs); err != nil {
-			return err
-		}
+		err = s.mergeRuns(ctx, shard, runs)
 	}
-	return s.completeItems(ctx, shard, items)
+	finished := slices.DeleteFunc(slices.Clone(items), func(item *metapb.QueueItem) bool {
+		return slices.ContainsFunc(runs, func(run *inlineRun) bool { return !run.isMerged && run.inode == volume.InodeID(item.Inode) })
+	})
+	return errors.Join(err, s.completeItems(ctx, shard, finished))
 }
 
 // reserveChunkCounters starts at the wall clock, because the shard's counter alone would repeat the IDs of a history that a restore has discarded.
@@ -55,7 +59,7 @@ func (s *service) mergeRuns(ctx context.Context, shard volume.ShardID, runs []*i
 	if err != nil {
 		return err
 	}
-	merges, ctx := errgroup.WithContext(ctx)
+	var merges errgroup.Group
 	merges.SetLimit(maxConcurrentUploads)
 	for position, run := range runs {
 		merges.Go(func() error {
@@ -66,6 +70,7 @@ func (s *service) mergeRuns(ctx context.Context, shard volume.ShardID, runs []*i
 			}
 			merge := &metapb.Merge{Inode: uint64(run.inode), Offset: run.offset, Chunk: chunk, Digest: digest[:]}
 			_, err = s.Shards.Execute(ctx, shard, &metapb.NamespaceCommand{Merges: []*metapb.Merge{merge}})
+			run.isMerged = err == nil
 			return err
 		})
 	}

@@ -130,8 +130,12 @@ func (s *service) forgetOutcomes(ctx context.Context, shard volume.ShardID, item
 			}
 		}
 	}
-	if _, err := s.executeAll(ctx, resolutions); err != nil {
-		return err
-	}
-	return s.completeItems(ctx, shard, items)
+	results, err := s.executeAll(ctx, resolutions)
+	resolved := slices.DeleteFunc(slices.Clone(items), func(item *metapb.QueueItem) bool {
+		return slices.ContainsFunc(item.Participants, func(participant uint32) bool {
+			_, hasResolved := results[volume.ShardID(participant)]
+			return !hasResolved && volume.ShardID(participant) != shard
+		})
+	})
+	return errors.Join(err, s.completeItems(ctx, shard, resolved))
 }

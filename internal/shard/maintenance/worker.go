@@ -34,7 +34,7 @@ type task struct {
 	batchSize int
 	// narrow optionally restricts the range of log indexes.
 	narrow func(usage *metapb.Usage, start, end uint64) (uint64, uint64)
-	// process may leave items in the queue. After an error, it gets the same items again.
+	// process may leave items in the queue. It gets them again in the next pass, also after an error.
 	process func(ctx context.Context, shard volume.ShardID, items []*metapb.QueueItem) error
 	// hasOwnTimeouts exempts process from batchTimeout, because its work grows with the size of a file.
 	hasOwnTimeouts bool
@@ -87,7 +87,8 @@ func (w *worker) prepare(now time.Time, usage *metapb.Usage, history *indexHisto
 		w.lowWatermark, w.cursor, w.isLowWatermarkFixed = usage.Index+1, usage.Index+1, false
 		return false
 	}
-	if now.Sub(w.passStart) >= rescanInterval {
+	// A pass runs to its end, so that items which keep failing do not block later ones.
+	if w.cursor >= w.end && now.Sub(w.passStart) >= rescanInterval {
 		w.cursor, w.isLowWatermarkFixed, w.passStart = w.lowWatermark, false, now
 	}
 	w.end = history.getEndIndex(now.Add(-w.task.minAge))
@@ -110,6 +111,7 @@ func (w *worker) run(ctx context.Context) {
 			}
 		}
 		if w.isFailing = err != nil; w.isFailing {
+			w.passStart = time.Time{}
 			return
 		}
 	}
@@ -129,8 +131,12 @@ func (w *worker) runBatch(ctx context.Context) error {
 	}
 	first, next := w.end, w.end
 	if len(items) > 0 {
-		first, next = items[0].Index, items[len(items)-1].Index+1
+		first = items[0].Index
 	}
+	if len(items) >= w.task.batchSize {
+		next = items[len(items)-1].Index + 1
+	}
+	w.cursor = next
 	if !w.isLowWatermarkFixed {
 		w.lowWatermark, w.isLowWatermarkFixed = first, len(items) > 0
 	}
@@ -145,6 +151,5 @@ func (w *worker) runBatch(ctx context.Context) error {
 		}
 		w.metrics.items.WithLabelValues(w.task.name).Add(float64(len(items)))
 	}
-	w.cursor = next
 	return nil
 }

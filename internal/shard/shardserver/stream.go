@@ -11,12 +11,14 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shard"
 	"github.com/kivane/kivo/internal/shard/driver"
 	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
 )
 
 // A client that leaves this much unread loses its stream, so a slow reader cannot grow the node's memory.
+// Large reads do not get that far: they wait for room, as shard.Backlog measures it.
 var senderLimits = transport.SenderLimits{QueueSize: 32 << 20, BatchSize: 1 << 20}
 
 // maxInlineCount is the number of requests of one frame that may run on the goroutine that also answers heartbeats.
@@ -38,6 +40,7 @@ type clientStream struct {
 	sender  *transport.Sender[*metapb.ServerMessage]
 	cancel  context.CancelCauseFunc
 	lastID  atomic.Uint64
+	backlog shard.Backlog
 
 	// sendMu makes a dropped message the end of the stream: no later one may be delivered without it.
 	sendMu       sync.Mutex
@@ -70,6 +73,7 @@ func (service *metadataService) Attach(server metapb.Metadata_AttachServer) erro
 		sender:      transport.NewSender(senderLimits, (*metapb.ServerMessage).SizeVT),
 		attachments: map[volume.ShardID]*driver.Attachment{},
 	}
+	stream.backlog.GetQueuedSize = stream.sender.GetQueuedSize
 	// Recv and Send both return once this handler has.
 	go func() { cancel(stream.receive(frame, server)) }()
 	go func() {
@@ -182,6 +186,8 @@ type shardConnection struct {
 }
 
 func (connection shardConnection) GetSession() volume.SessionID { return connection.stream.session }
+
+func (connection shardConnection) GetBacklog() *shard.Backlog { return &connection.stream.backlog }
 
 func (connection shardConnection) NextID() uint64 {
 	return connection.stream.lastID.Add(1)<<shardBits | uint64(connection.id)
