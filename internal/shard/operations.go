@@ -10,13 +10,15 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// blockedRetryInterval is the longest wait of a blocked operation whose cause is not among its keys.
+// blockedRetryInterval is the longest time between two attempts of a blocked operation. Each keeps its waiter from expiring.
 const blockedRetryInterval = 200 * time.Millisecond
 
-// blockedOperation met an intent or an unconfirmed upload, or applied before its predecessor.
+// blockedOperation met an intent, an unconfirmed upload or a waiter, or applied before its predecessor.
 type blockedOperation struct {
 	*call
-	// keys were blocked when the operation applied. It is proposed again when one of them is free.
+	// waiter is nil unless the operation is in the shard's queues. It is then proposed again at its turn.
+	waiter *metapb.Waiter
+	// keys were blocked when the operation applied. Without a waiter, it is proposed again when one of them is free.
 	keys      []volume.Key
 	retryTime time.Time
 }
@@ -34,7 +36,7 @@ func (replica *Replica) startOperation(current *call, now time.Time) {
 }
 
 func (replica *Replica) proposeOperation(current *call, now time.Time) {
-	entry := &metapb.LogEntry{Kind: &metapb.LogEntry_Operation{Operation: current.GetOperation()}}
+	entry := &metapb.LogEntry{Kind: &metapb.LogEntry_Operation{Operation: current.GetOperation()}, QueuesIfBlocked: true}
 	if region := current.attachment.region; region != replica.Region {
 		entry.ClientRegion = new(uint32(region))
 	}
@@ -58,7 +60,8 @@ func (replica *Replica) completeOperation(current *call, entry *appliedEntry) {
 			keys = append(keys, volume.InodeKey(volume.InodeID(write.Inode)))
 		}
 		keys = slices.DeleteFunc(keys, replica.isDecided)
-		replica.parked.operations = append(replica.parked.operations, blockedOperation{current, keys, entry.now.Add(blockedRetryInterval)})
+		waiter := namespace.GetWaiter(replica.store, current.attachment.connection.GetSession(), current.GetOperation().Sequence)
+		replica.parked.operations = append(replica.parked.operations, blockedOperation{current, waiter, keys, entry.now.Add(blockedRetryInterval)})
 	case shardstate.Replayed:
 		// This replica no longer knows which keys the first execution changed.
 		reply := replica.newResponseBuilder(current, entry.now)
@@ -126,11 +129,21 @@ func (replica *Replica) isDecided(key volume.Key) bool {
 }
 
 func (replica *Replica) retryBlockedOperations(now time.Time) {
+	if len(replica.parked.operations) == 0 {
+		return
+	}
+	usage := namespace.GetUsage(replica.store)
+	isStillBlocked := func(blocked blockedOperation) bool {
+		if blocked.waiter == nil {
+			return !slices.ContainsFunc(blocked.keys, replica.isDecided)
+		}
+		return namespace.IsStillBlocked(replica.store, usage, blocked.attachment.connection.GetSession(), blocked.waiter)
+	}
 	replica.parked.operations = slices.DeleteFunc(replica.parked.operations, func(blocked blockedOperation) bool {
 		if blocked.attachment.isAbandoned() {
 			return true
 		}
-		if now.Before(blocked.retryTime) && !slices.ContainsFunc(blocked.keys, replica.isDecided) {
+		if now.Before(blocked.retryTime) && isStillBlocked(blocked) {
 			return false
 		}
 		replica.proposeOperation(blocked.call, now)

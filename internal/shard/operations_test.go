@@ -204,3 +204,28 @@ func FuzzServe(fuzzer *testing.F) {
 		})
 	})
 }
+
+func TestBlockedOperationKeepsItsPositionUntilItIsAbandoned(t *testing.T) {
+	for name, isAbandoned := range map[string]bool{"awaited": false, "abandoned": true} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, func(t *testing.T, sim *simulation) {
+				uploader, far := sim.connectClient(east), sim.connectClient(europe)
+				file := uploader.createFile(root, "a")
+				upload := newAppend(file)
+				confirmation := convertToUpload(upload.GetOperation().GetNamespace().GetWrite(), uint64(uploader.session), uploader.lastSequence+1)
+				uploader.execute(upload)
+				unlink := far.startRequest(newUnlink(root, "a", file))
+				// The position outlasts the expiry of a waiter that is not proposed again.
+				sim.advanceTime(5 * time.Second)
+				if isAbandoned {
+					far.attachment.Detach(true)
+				}
+				uploader.execute(newOperation(confirmation))
+				later := sim.awaitResponse(uploader.startRequest(newAppend(file)))
+				if !isAbandoned {
+					require.Less(t, sim.awaitResponse(unlink).Result.Index, later.Result.Index)
+				}
+			})
+		})
+	}
+}

@@ -3,6 +3,7 @@ package txn
 import (
 	"cmp"
 	"context"
+	"slices"
 	"syscall"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
@@ -15,17 +16,20 @@ type outcome struct {
 	inodes []*metapb.Attributes
 	// observed has one atomic snapshot of names for each participant that found an unexpected inode.
 	observed [][]*metapb.ObservedEntry
+	// reservedShards are the participants in which another operation has reserved a name.
+	reservedShards []volume.ShardID
 }
 
 // vote is one participant's result. err is set if that is unknown.
 type vote struct {
+	shard  volume.ShardID
 	result *metapb.NamespaceResult
 	err    error
 }
 
-// execute runs transaction in all of its participants at once. It returns when
-// the outcome is durable; the resolutions follow without being awaited.
-func (c *Coordinator) execute(ctx context.Context, view *view, transaction *metapb.Transaction) (outcome, error) {
+// execute runs transaction in all of its participants: at once, or one after another if the operation is ordered.
+// It returns when the outcome is durable; the resolutions follow without being awaited.
+func (state *contention) execute(ctx context.Context, view *view, transaction *metapb.Transaction) (outcome, error) {
 	if view.hasVerified(transaction) {
 		return outcome{}, nil
 	}
@@ -33,21 +37,38 @@ func (c *Coordinator) execute(ctx context.Context, view *view, transaction *meta
 		return outcome{}, err
 	}
 	participants := posix.GetParticipants(transaction)
+	transaction.Reservation = state.reservation
+	roundSize := len(participants)
 	if len(participants) > 1 {
-		transaction.Id = c.newTransactionID()
+		transaction.Id = state.newTransactionID()
+		if transaction.IsOrdered = state.isOrdered; state.isOrdered {
+			roundSize = 1
+			defer state.hold(transaction.Id, participants...)()
+		}
 	}
-	replies := c.submitTransaction(transaction, participants)
-	votes, isComplete := collectVotes(ctx, replies, nil)
-	if !isComplete {
-		c.background.Go(func() {
-			if allVotes, isComplete := collectVotes(c.ctx, replies, votes); isComplete {
-				c.resolve(transaction, participants, allVotes)
-			}
-		})
-		return outcome{}, ctx.Err()
+	var votes []vote
+	for shards := range slices.Chunk(participants, roundSize) {
+		replies := state.submitTransaction(transaction, shards)
+		roundVotes, isComplete := collectVotes(ctx, replies, nil)
+		if !isComplete {
+			state.background.Go(func() {
+				if roundVotes, isComplete := collectVotes(state.ctx, replies, roundVotes); isComplete {
+					state.resolve(transaction, participants, append(votes, roundVotes...))
+				}
+			})
+			return outcome{}, ctx.Err()
+		}
+		// After other failures the remaining votes are needed, because one may show that the plan was stale.
+		if votes = append(votes, roundVotes...); slices.ContainsFunc(roundVotes, vote.endsAttempt) {
+			break
+		}
 	}
-	c.resolve(transaction, participants, votes)
+	state.resolve(transaction, participants, votes)
 	return combineVotes(votes)
+}
+
+func (v vote) endsAttempt() bool {
+	return v.err != nil || len(v.result.GetEntries()) > 0 || v.result.GetIsNameReserved()
 }
 
 func (c *Coordinator) newTransactionID() *metapb.TransactionID {
@@ -59,7 +80,7 @@ func (c *Coordinator) submitTransaction(transaction *metapb.Transaction, shards 
 	replies := make(chan vote, len(shards))
 	operation := &metapb.NamespaceOperation{Kind: &metapb.NamespaceOperation_Transaction{Transaction: transaction}}
 	for _, shard := range shards {
-		c.backend.Submit(shard, operation, func(result *metapb.NamespaceResult, err error) { replies <- vote{result, err} })
+		c.backend.Submit(shard, operation, func(result *metapb.NamespaceResult, err error) { replies <- vote{shard, result, err} })
 	}
 	return replies
 }
@@ -82,7 +103,7 @@ func (c *Coordinator) resolve(transaction *metapb.Transaction, participants []vo
 	if len(participants) == 1 {
 		return
 	}
-	resolution := &metapb.Resolution{Id: transaction.Id, IsCommitted: true}
+	resolution := &metapb.Resolution{Id: transaction.Id, IsCommitted: len(votes) == len(participants)}
 	for _, vote := range votes {
 		if vote.err != nil {
 			return
@@ -118,13 +139,16 @@ func combineVotes(votes []vote) (outcome, error) {
 			failure = errno
 		default:
 			conflict = errConflict
+			if vote.result.IsNameReserved {
+				combined.reservedShards = append(combined.reservedShards, vote.shard)
+			}
 			if len(vote.result.Entries) > 0 {
 				combined.observed = append(combined.observed, vote.result.Entries)
 			}
 		}
 	}
 	if err := cmp.Or(unknown, conflict, failure); err != nil {
-		return outcome{observed: combined.observed}, err
+		return outcome{observed: combined.observed, reservedShards: combined.reservedShards}, err
 	}
 	return combined, nil
 }

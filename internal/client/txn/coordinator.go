@@ -10,14 +10,12 @@ package txn
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
-	"github.com/kivane/kivo/internal/process/wait"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -64,6 +62,7 @@ type Coordinator struct {
 	placer     *placer
 	lastNumber atomic.Uint64
 	unresolved unresolvedTable
+	keepAlives keepAliveTable
 	// ctx ends on Close, and with it the work in background.
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -104,8 +103,8 @@ type plan struct {
 // run plans and executes an operation until its preconditions hold. It returns the inodes that changed.
 func (c *Coordinator) run(ctx context.Context, makePlan func(*view) (plan, error)) ([]*metapb.Attributes, error) {
 	view := newView(c.backend)
-	backoff := wait.Backoff{Min: minBackoff, Max: maxBackoff}
-	var unlock func()
+	state := c.newContention()
+	defer state.release()
 	for {
 		attempt, err := makePlan(view)
 		if err == nil {
@@ -115,7 +114,7 @@ func (c *Coordinator) run(ctx context.Context, makePlan func(*view) (plan, error
 		if err == nil {
 			attempt.transaction.PathChecks = GetPath(ctx).listChecks()
 			view.addCaller(attempt.transaction, GetCaller(ctx))
-			outcome, err = c.execute(ctx, view, attempt.transaction)
+			outcome, err = state.execute(ctx, view, attempt.transaction)
 		}
 		if err == nil && attempt.errno != 0 {
 			return nil, attempt.errno
@@ -123,19 +122,8 @@ func (c *Coordinator) run(ctx context.Context, makePlan func(*view) (plan, error
 		if !errors.Is(err, errConflict) {
 			return outcome.inodes, err
 		}
-		view.addObservations(outcome.observed)
-		if len(outcome.observed) > 0 {
-			continue
-		}
-		// The parent checks alone prevent cycles. The lock stops opposing moves from aborting each other forever.
-		if unlock == nil && len(attempt.transaction.GetParentChecks()) > 0 {
-			if unlock, err = c.backend.LockDirectoryMoves(ctx); err != nil {
-				return nil, err
-			}
-			defer unlock()
-		}
-		if wait.Sleep(ctx, rand.N(backoff.Next())) != nil {
-			return nil, ctx.Err()
+		if err := state.escalate(ctx, view, attempt.transaction, outcome); err != nil {
+			return nil, err
 		}
 	}
 }

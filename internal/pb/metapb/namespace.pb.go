@@ -738,6 +738,7 @@ type NamespaceOperation struct {
 	//	*NamespaceOperation_Resolution
 	//	*NamespaceOperation_Batch
 	//	*NamespaceOperation_NoSpace
+	//	*NamespaceOperation_KeepAlive
 	Kind          isNamespaceOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -843,6 +844,15 @@ func (x *NamespaceOperation) GetNoSpace() *NoSpace {
 	return nil
 }
 
+func (x *NamespaceOperation) GetKeepAlive() *KeepAlive {
+	if x != nil {
+		if x, ok := x.Kind.(*NamespaceOperation_KeepAlive); ok {
+			return x.KeepAlive
+		}
+	}
+	return nil
+}
+
 type isNamespaceOperation_Kind interface {
 	isNamespaceOperation_Kind()
 }
@@ -875,6 +885,10 @@ type NamespaceOperation_NoSpace struct {
 	NoSpace *NoSpace `protobuf:"bytes,15,opt,name=no_space,json=noSpace,proto3,oneof"`
 }
 
+type NamespaceOperation_KeepAlive struct {
+	KeepAlive *KeepAlive `protobuf:"bytes,30,opt,name=keep_alive,json=keepAlive,proto3,oneof"`
+}
+
 func (*NamespaceOperation_Write) isNamespaceOperation_Kind() {}
 
 func (*NamespaceOperation_ConfirmUpload) isNamespaceOperation_Kind() {}
@@ -889,6 +903,53 @@ func (*NamespaceOperation_Batch) isNamespaceOperation_Kind() {}
 
 func (*NamespaceOperation_NoSpace) isNamespaceOperation_Kind() {}
 
+func (*NamespaceOperation_KeepAlive) isNamespaceOperation_Kind() {}
+
+// KeepAlive restarts the time after which recovery decides the session's intents with these numbers.
+type KeepAlive struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Numbers       []uint64               `protobuf:"varint,1,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeepAlive) Reset() {
+	*x = KeepAlive{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeepAlive) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeepAlive) ProtoMessage() {}
+
+func (x *KeepAlive) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeepAlive.ProtoReflect.Descriptor instead.
+func (*KeepAlive) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *KeepAlive) GetNumbers() []uint64 {
+	if x != nil {
+		return x.Numbers
+	}
+	return nil
+}
+
 // NoSpace fails with ENOSPC. A node substitutes it for an operation that a full disk cannot take.
 type NoSpace struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -898,7 +959,7 @@ type NoSpace struct {
 
 func (x *NoSpace) Reset() {
 	*x = NoSpace{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[7]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +971,7 @@ func (x *NoSpace) String() string {
 func (*NoSpace) ProtoMessage() {}
 
 func (x *NoSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[7]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +984,7 @@ func (x *NoSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoSpace.ProtoReflect.Descriptor instead.
 func (*NoSpace) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{8}
 }
 
 // Write changes one inode. Its parts apply atomically, in field order. Times
@@ -958,7 +1019,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[8]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1031,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[8]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1044,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Write) GetInode() uint64 {
@@ -1082,7 +1143,7 @@ type WriterUpdate struct {
 
 func (x *WriterUpdate) Reset() {
 	*x = WriterUpdate{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[9]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1155,7 @@ func (x *WriterUpdate) String() string {
 func (*WriterUpdate) ProtoMessage() {}
 
 func (x *WriterUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[9]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1168,7 @@ func (x *WriterUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriterUpdate.ProtoReflect.Descriptor instead.
 func (*WriterUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WriterUpdate) GetId() uint64 {
@@ -1158,7 +1219,7 @@ type Writer struct {
 
 func (x *Writer) Reset() {
 	*x = Writer{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[10]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1231,7 @@ func (x *Writer) String() string {
 func (*Writer) ProtoMessage() {}
 
 func (x *Writer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[10]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1244,7 @@ func (x *Writer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Writer.ProtoReflect.Descriptor instead.
 func (*Writer) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Writer) GetId() uint64 {
@@ -1222,7 +1283,7 @@ type Allocation struct {
 
 func (x *Allocation) Reset() {
 	*x = Allocation{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[11]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1295,7 @@ func (x *Allocation) String() string {
 func (*Allocation) ProtoMessage() {}
 
 func (x *Allocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[11]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1308,7 @@ func (x *Allocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allocation.ProtoReflect.Descriptor instead.
 func (*Allocation) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Allocation) GetStart() uint64 {
@@ -1306,7 +1367,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[12]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1379,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[12]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1392,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Create) GetDirectory() uint64 {
@@ -1419,7 +1480,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1492,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[13]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1505,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Caller) GetUid() uint32 {
@@ -1491,7 +1552,7 @@ type AttributeChange struct {
 
 func (x *AttributeChange) Reset() {
 	*x = AttributeChange{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1564,7 @@ func (x *AttributeChange) String() string {
 func (*AttributeChange) ProtoMessage() {}
 
 func (x *AttributeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[14]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1577,7 @@ func (x *AttributeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttributeChange.ProtoReflect.Descriptor instead.
 func (*AttributeChange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AttributeChange) GetMode() uint32 {
@@ -1598,7 +1659,7 @@ type GroupSet struct {
 
 func (x *GroupSet) Reset() {
 	*x = GroupSet{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[15]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +1671,7 @@ func (x *GroupSet) String() string {
 func (*GroupSet) ProtoMessage() {}
 
 func (x *GroupSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[15]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +1684,7 @@ func (x *GroupSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSet.ProtoReflect.Descriptor instead.
 func (*GroupSet) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GroupSet) GetIds() []uint32 {
@@ -1648,7 +1709,7 @@ type ConfirmUpload struct {
 
 func (x *ConfirmUpload) Reset() {
 	*x = ConfirmUpload{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[16]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1721,7 @@ func (x *ConfirmUpload) String() string {
 func (*ConfirmUpload) ProtoMessage() {}
 
 func (x *ConfirmUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[16]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1734,7 @@ func (x *ConfirmUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmUpload.ProtoReflect.Descriptor instead.
 func (*ConfirmUpload) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ConfirmUpload) GetInode() uint64 {
@@ -1712,7 +1773,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1785,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[17]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1798,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetXattr) GetInode() uint64 {
@@ -1798,14 +1859,21 @@ type Transaction struct {
 	// unless each holds its inode, and with EACCES unless caller may search each directory.
 	PathChecks []*PathCheck `protobuf:"bytes,7,rep,name=path_checks,json=pathChecks,proto3" json:"path_checks,omitempty"`
 	// Set in place of entries in the guard of a Batch. Its shard is that of the batch.
-	GuardedInode  uint64 `protobuf:"fixed64,8,opt,name=guarded_inode,json=guardedInode,proto3" json:"guarded_inode,omitempty"`
+	GuardedInode uint64 `protobuf:"fixed64,8,opt,name=guarded_inode,json=guardedInode,proto3" json:"guarded_inode,omitempty"`
+	// The client sends each prepare after the results of all lower shards, so a prepare may wait for any other operation.
+	IsOrdered bool `protobuf:"varint,30,opt,name=is_ordered,json=isOrdered,proto3" json:"is_ordered,omitempty"`
+	// The transaction changes nothing. It reserves the names of its entries, which are in one shard, as an intent,
+	// and yields them as NamespaceResult.entries. Until its Resolution, only a transaction that names it can use them.
+	IsReservation bool `protobuf:"varint,31,opt,name=is_reservation,json=isReservation,proto3" json:"is_reservation,omitempty"`
+	// The number of the session's reservation under which the transaction was planned, or 0.
+	Reservation   uint64 `protobuf:"varint,32,opt,name=reservation,proto3" json:"reservation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1885,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[18]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1898,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Transaction) GetId() *TransactionID {
@@ -1889,6 +1957,27 @@ func (x *Transaction) GetGuardedInode() uint64 {
 	return 0
 }
 
+func (x *Transaction) GetIsOrdered() bool {
+	if x != nil {
+		return x.IsOrdered
+	}
+	return false
+}
+
+func (x *Transaction) GetIsReservation() bool {
+	if x != nil {
+		return x.IsReservation
+	}
+	return false
+}
+
+func (x *Transaction) GetReservation() uint64 {
+	if x != nil {
+		return x.Reservation
+	}
+	return 0
+}
+
 type PathCheck struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Directory     uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
@@ -1900,7 +1989,7 @@ type PathCheck struct {
 
 func (x *PathCheck) Reset() {
 	*x = PathCheck{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +2001,7 @@ func (x *PathCheck) String() string {
 func (*PathCheck) ProtoMessage() {}
 
 func (x *PathCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[19]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +2014,7 @@ func (x *PathCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathCheck.ProtoReflect.Descriptor instead.
 func (*PathCheck) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PathCheck) GetDirectory() uint64 {
@@ -1960,7 +2049,7 @@ type TransactionID struct {
 
 func (x *TransactionID) Reset() {
 	*x = TransactionID{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2061,7 @@ func (x *TransactionID) String() string {
 func (*TransactionID) ProtoMessage() {}
 
 func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2074,7 @@ func (x *TransactionID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
 func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TransactionID) GetSession() uint64 {
@@ -2025,7 +2114,7 @@ type EntryStep struct {
 
 func (x *EntryStep) Reset() {
 	*x = EntryStep{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2126,7 @@ func (x *EntryStep) String() string {
 func (*EntryStep) ProtoMessage() {}
 
 func (x *EntryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2139,7 @@ func (x *EntryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryStep.ProtoReflect.Descriptor instead.
 func (*EntryStep) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EntryStep) GetDirectory() uint64 {
@@ -2112,7 +2201,7 @@ type ParentCheck struct {
 
 func (x *ParentCheck) Reset() {
 	*x = ParentCheck{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2124,7 +2213,7 @@ func (x *ParentCheck) String() string {
 func (*ParentCheck) ProtoMessage() {}
 
 func (x *ParentCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2137,7 +2226,7 @@ func (x *ParentCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentCheck.ProtoReflect.Descriptor instead.
 func (*ParentCheck) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ParentCheck) GetDirectory() uint64 {
@@ -2165,7 +2254,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2177,7 +2266,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2190,7 +2279,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Resolution) GetId() *TransactionID {
@@ -2221,7 +2310,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2322,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[24]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2335,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{24}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Batch) GetOperations() []*NamespaceOperation {
@@ -2277,7 +2366,7 @@ type ObservedEntry struct {
 
 func (x *ObservedEntry) Reset() {
 	*x = ObservedEntry{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2378,7 @@ func (x *ObservedEntry) String() string {
 func (*ObservedEntry) ProtoMessage() {}
 
 func (x *ObservedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[25]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2391,7 @@ func (x *ObservedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObservedEntry.ProtoReflect.Descriptor instead.
 func (*ObservedEntry) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{25}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ObservedEntry) GetDirectory() uint64 {
@@ -2345,13 +2434,15 @@ type NamespaceResult struct {
 	// After a Write: the sequence of the inode's last Write that can still be rolled
 	// back, or 0. If that happens, a Write with this one as its predecessor fails with EIO.
 	PendingSequence uint64 `protobuf:"varint,7,opt,name=pending_sequence,json=pendingSequence,proto3" json:"pending_sequence,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A prepare has failed with EAGAIN because of a reservation. The client queues behind it with one of its own.
+	IsNameReserved bool `protobuf:"varint,30,opt,name=is_name_reserved,json=isNameReserved,proto3" json:"is_name_reserved,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NamespaceResult) Reset() {
 	*x = NamespaceResult{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2363,7 +2454,7 @@ func (x *NamespaceResult) String() string {
 func (*NamespaceResult) ProtoMessage() {}
 
 func (x *NamespaceResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[26]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2376,7 +2467,7 @@ func (x *NamespaceResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceResult.ProtoReflect.Descriptor instead.
 func (*NamespaceResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{26}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NamespaceResult) GetErrno() uint32 {
@@ -2428,6 +2519,13 @@ func (x *NamespaceResult) GetPendingSequence() uint64 {
 	return 0
 }
 
+func (x *NamespaceResult) GetIsNameReserved() bool {
+	if x != nil {
+		return x.IsNameReserved
+	}
+	return false
+}
+
 type DescribeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each name.
@@ -2438,7 +2536,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2450,7 +2548,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[27]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2463,7 +2561,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{27}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DescribeResponse) GetDescriptions() []*EntryDescription {
@@ -2484,7 +2582,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2496,7 +2594,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[28]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2509,7 +2607,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{28}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DescribeRequest) GetDirectory() uint64 {
@@ -2542,7 +2640,7 @@ type EntryDescription struct {
 
 func (x *EntryDescription) Reset() {
 	*x = EntryDescription{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2652,7 @@ func (x *EntryDescription) String() string {
 func (*EntryDescription) ProtoMessage() {}
 
 func (x *EntryDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[29]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2665,7 @@ func (x *EntryDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryDescription.ProtoReflect.Descriptor instead.
 func (*EntryDescription) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{29}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *EntryDescription) GetIsAbsent() bool {
@@ -2619,14 +2717,17 @@ type Usage struct {
 	// The chunk stores have deleted the chunks of QUEUE_GARBAGE below this log index.
 	DeletedGarbageIndex uint64 `protobuf:"varint,5,opt,name=deleted_garbage_index,json=deletedGarbageIndex,proto3" json:"deleted_garbage_index,omitempty"`
 	// The last chunk counter reserved for merges and rewrites.
-	MergeCounter  uint64 `protobuf:"varint,6,opt,name=merge_counter,json=mergeCounter,proto3" json:"merge_counter,omitempty"`
+	MergeCounter uint64 `protobuf:"varint,6,opt,name=merge_counter,json=mergeCounter,proto3" json:"merge_counter,omitempty"`
+	WaiterCount  uint64 `protobuf:"varint,30,opt,name=waiter_count,json=waiterCount,proto3" json:"waiter_count,omitempty"`
+	// The renewals of region leases that have applied while waiter_count was not 0.
+	WaiterClock   uint64 `protobuf:"varint,31,opt,name=waiter_clock,json=waiterClock,proto3" json:"waiter_clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +2739,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[30]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +2752,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{30}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Usage) GetInodeCount() uint64 {
@@ -2696,6 +2797,20 @@ func (x *Usage) GetMergeCounter() uint64 {
 	return 0
 }
 
+func (x *Usage) GetWaiterCount() uint64 {
+	if x != nil {
+		return x.WaiterCount
+	}
+	return 0
+}
+
+func (x *Usage) GetWaiterClock() uint64 {
+	if x != nil {
+		return x.WaiterClock
+	}
+	return 0
+}
+
 type QueueItem struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Queue Queue                  `protobuf:"varint,1,opt,name=queue,proto3,enum=kivo.meta.Queue" json:"queue,omitempty"`
@@ -2715,7 +2830,7 @@ type QueueItem struct {
 
 func (x *QueueItem) Reset() {
 	*x = QueueItem{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2842,7 @@ func (x *QueueItem) String() string {
 func (*QueueItem) ProtoMessage() {}
 
 func (x *QueueItem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[31]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +2855,7 @@ func (x *QueueItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueItem.ProtoReflect.Descriptor instead.
 func (*QueueItem) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{31}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *QueueItem) GetQueue() Queue {
@@ -2818,7 +2933,7 @@ type LayerRange struct {
 
 func (x *LayerRange) Reset() {
 	*x = LayerRange{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2830,7 +2945,7 @@ func (x *LayerRange) String() string {
 func (*LayerRange) ProtoMessage() {}
 
 func (x *LayerRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[32]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2843,7 +2958,7 @@ func (x *LayerRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayerRange.ProtoReflect.Descriptor instead.
 func (*LayerRange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{32}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LayerRange) GetLayer() uint64 {
@@ -2895,7 +3010,7 @@ type NamespaceCommand struct {
 
 func (x *NamespaceCommand) Reset() {
 	*x = NamespaceCommand{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2907,7 +3022,7 @@ func (x *NamespaceCommand) String() string {
 func (*NamespaceCommand) ProtoMessage() {}
 
 func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[33]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2920,7 +3035,7 @@ func (x *NamespaceCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommand.ProtoReflect.Descriptor instead.
 func (*NamespaceCommand) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{33}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *NamespaceCommand) GetQueries() []*TransactionID {
@@ -3012,7 +3127,7 @@ type UploadDecision struct {
 
 func (x *UploadDecision) Reset() {
 	*x = UploadDecision{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3024,7 +3139,7 @@ func (x *UploadDecision) String() string {
 func (*UploadDecision) ProtoMessage() {}
 
 func (x *UploadDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[34]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3037,7 +3152,7 @@ func (x *UploadDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadDecision.ProtoReflect.Descriptor instead.
 func (*UploadDecision) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{34}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *UploadDecision) GetUpload() *QueueItem {
@@ -3068,7 +3183,7 @@ type Merge struct {
 
 func (x *Merge) Reset() {
 	*x = Merge{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3080,7 +3195,7 @@ func (x *Merge) String() string {
 func (*Merge) ProtoMessage() {}
 
 func (x *Merge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[35]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3093,7 +3208,7 @@ func (x *Merge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Merge.ProtoReflect.Descriptor instead.
 func (*Merge) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{35}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Merge) GetInode() uint64 {
@@ -3137,7 +3252,7 @@ type Rewrite struct {
 
 func (x *Rewrite) Reset() {
 	*x = Rewrite{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3149,7 +3264,7 @@ func (x *Rewrite) String() string {
 func (*Rewrite) ProtoMessage() {}
 
 func (x *Rewrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[36]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3162,7 +3277,7 @@ func (x *Rewrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewrite.ProtoReflect.Descriptor instead.
 func (*Rewrite) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{36}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Rewrite) GetInode() uint64 {
@@ -3200,7 +3315,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3212,7 +3327,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[37]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3225,7 +3340,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{37}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Survey) GetItem() *QueueItem {
@@ -3262,7 +3377,7 @@ type NamespaceCommandResult struct {
 
 func (x *NamespaceCommandResult) Reset() {
 	*x = NamespaceCommandResult{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3274,7 +3389,7 @@ func (x *NamespaceCommandResult) String() string {
 func (*NamespaceCommandResult) ProtoMessage() {}
 
 func (x *NamespaceCommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[38]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3287,7 +3402,7 @@ func (x *NamespaceCommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceCommandResult.ProtoReflect.Descriptor instead.
 func (*NamespaceCommandResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{38}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *NamespaceCommandResult) GetStates() []TransactionState {
@@ -3352,7 +3467,7 @@ type InodeRecord struct {
 
 func (x *InodeRecord) Reset() {
 	*x = InodeRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3364,7 +3479,7 @@ func (x *InodeRecord) String() string {
 func (*InodeRecord) ProtoMessage() {}
 
 func (x *InodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[39]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3377,7 +3492,7 @@ func (x *InodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeRecord.ProtoReflect.Descriptor instead.
 func (*InodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{39}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *InodeRecord) GetAttributes() *Attributes {
@@ -3517,7 +3632,7 @@ type PendingWrite struct {
 
 func (x *PendingWrite) Reset() {
 	*x = PendingWrite{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[40]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3529,7 +3644,7 @@ func (x *PendingWrite) String() string {
 func (*PendingWrite) ProtoMessage() {}
 
 func (x *PendingWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[40]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3542,7 +3657,7 @@ func (x *PendingWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
 func (*PendingWrite) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{40}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PendingWrite) GetIndex() uint64 {
@@ -3586,7 +3701,7 @@ type UndoRecord struct {
 
 func (x *UndoRecord) Reset() {
 	*x = UndoRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[41]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3598,7 +3713,7 @@ func (x *UndoRecord) String() string {
 func (*UndoRecord) ProtoMessage() {}
 
 func (x *UndoRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[41]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3611,7 +3726,7 @@ func (x *UndoRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoRecord.ProtoReflect.Descriptor instead.
 func (*UndoRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{41}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *UndoRecord) GetSize() uint64 {
@@ -3675,7 +3790,7 @@ type ExtentChange struct {
 
 func (x *ExtentChange) Reset() {
 	*x = ExtentChange{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[42]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3687,7 +3802,7 @@ func (x *ExtentChange) String() string {
 func (*ExtentChange) ProtoMessage() {}
 
 func (x *ExtentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[42]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3700,7 +3815,7 @@ func (x *ExtentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentChange.ProtoReflect.Descriptor instead.
 func (*ExtentChange) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{42}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ExtentChange) GetLayer() uint64 {
@@ -3739,7 +3854,7 @@ type TransactionRecord struct {
 
 func (x *TransactionRecord) Reset() {
 	*x = TransactionRecord{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[43]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3751,7 +3866,7 @@ func (x *TransactionRecord) String() string {
 func (*TransactionRecord) ProtoMessage() {}
 
 func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[43]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3764,7 +3879,7 @@ func (x *TransactionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRecord.ProtoReflect.Descriptor instead.
 func (*TransactionRecord) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{43}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *TransactionRecord) GetState() TransactionState {
@@ -3804,18 +3919,20 @@ func (x *TransactionRecord) GetClaims() []*KeyClaim {
 
 // KeyClaim is a volume.Key that a transaction reads or changes.
 type KeyClaim struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Inode         uint64                 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
-	Kind          uint32                 `protobuf:"varint,2,opt,name=kind,proto3" json:"kind,omitempty"`
-	Name          []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	IsChanged     bool                   `protobuf:"varint,4,opt,name=is_changed,json=isChanged,proto3" json:"is_changed,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Inode     uint64                 `protobuf:"fixed64,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	Kind      uint32                 `protobuf:"varint,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	Name      []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	IsChanged bool                   `protobuf:"varint,4,opt,name=is_changed,json=isChanged,proto3" json:"is_changed,omitempty"`
+	// Set only in a Waiter.
+	IsShared      bool `protobuf:"varint,5,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KeyClaim) Reset() {
 	*x = KeyClaim{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[44]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3827,7 +3944,7 @@ func (x *KeyClaim) String() string {
 func (*KeyClaim) ProtoMessage() {}
 
 func (x *KeyClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[44]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3840,7 +3957,7 @@ func (x *KeyClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyClaim.ProtoReflect.Descriptor instead.
 func (*KeyClaim) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{44}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *KeyClaim) GetInode() uint64 {
@@ -3871,6 +3988,154 @@ func (x *KeyClaim) GetIsChanged() bool {
 	return false
 }
 
+func (x *KeyClaim) GetIsShared() bool {
+	if x != nil {
+		return x.IsShared
+	}
+	return false
+}
+
+// Waiter is a blocked operation's position in the queues of the keys that it claims.
+type Waiter struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The log index at which the operation was first blocked.
+	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	// Usage.waiter_clock when it was last blocked.
+	Clock         uint64      `protobuf:"varint,2,opt,name=clock,proto3" json:"clock,omitempty"`
+	Claims        []*KeyClaim `protobuf:"bytes,3,rep,name=claims,proto3" json:"claims,omitempty"`
+	Claimant      *Claimant   `protobuf:"bytes,4,opt,name=claimant,proto3" json:"claimant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Waiter) Reset() {
+	*x = Waiter{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Waiter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Waiter) ProtoMessage() {}
+
+func (x *Waiter) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
+func (*Waiter) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *Waiter) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Waiter) GetClock() uint64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *Waiter) GetClaims() []*KeyClaim {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+func (x *Waiter) GetClaimant() *Claimant {
+	if x != nil {
+		return x.Claimant
+	}
+	return nil
+}
+
+// Claimant has the properties of an operation that decide what it may wait for. See Transaction.
+type Claimant struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set for a prepare.
+	Preparing     *TransactionID `protobuf:"bytes,1,opt,name=preparing,proto3" json:"preparing,omitempty"`
+	IsOrdered     bool           `protobuf:"varint,2,opt,name=is_ordered,json=isOrdered,proto3" json:"is_ordered,omitempty"`
+	IsReservation bool           `protobuf:"varint,3,opt,name=is_reservation,json=isReservation,proto3" json:"is_reservation,omitempty"`
+	Reservation   uint64         `protobuf:"varint,4,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Claimant) Reset() {
+	*x = Claimant{}
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Claimant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Claimant) ProtoMessage() {}
+
+func (x *Claimant) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Claimant.ProtoReflect.Descriptor instead.
+func (*Claimant) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *Claimant) GetPreparing() *TransactionID {
+	if x != nil {
+		return x.Preparing
+	}
+	return nil
+}
+
+func (x *Claimant) GetIsOrdered() bool {
+	if x != nil {
+		return x.IsOrdered
+	}
+	return false
+}
+
+func (x *Claimant) GetIsReservation() bool {
+	if x != nil {
+		return x.IsReservation
+	}
+	return false
+}
+
+func (x *Claimant) GetReservation() uint64 {
+	if x != nil {
+		return x.Reservation
+	}
+	return 0
+}
+
 // KeyLock lists the intents, or the upload, that hold one key, oldest first.
 type KeyLock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3881,7 +4146,7 @@ type KeyLock struct {
 
 func (x *KeyLock) Reset() {
 	*x = KeyLock{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[45]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3893,7 +4158,7 @@ func (x *KeyLock) String() string {
 func (*KeyLock) ProtoMessage() {}
 
 func (x *KeyLock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[45]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3906,7 +4171,7 @@ func (x *KeyLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyLock.ProtoReflect.Descriptor instead.
 func (*KeyLock) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{45}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *KeyLock) GetHolders() []*KeyHolder {
@@ -3919,17 +4184,20 @@ func (x *KeyLock) GetHolders() []*KeyHolder {
 type KeyHolder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset for an upload.
-	Transaction   *TransactionID `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	Index         uint64         `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	IsShared      bool           `protobuf:"varint,3,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
-	IsChanged     bool           `protobuf:"varint,4,opt,name=is_changed,json=isChanged,proto3" json:"is_changed,omitempty"`
+	Transaction *TransactionID `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Index       uint64         `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	IsShared    bool           `protobuf:"varint,3,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
+	IsChanged   bool           `protobuf:"varint,4,opt,name=is_changed,json=isChanged,proto3" json:"is_changed,omitempty"`
+	// These are copied from the Transaction.
+	IsOrdered     bool `protobuf:"varint,5,opt,name=is_ordered,json=isOrdered,proto3" json:"is_ordered,omitempty"`
+	IsReservation bool `protobuf:"varint,6,opt,name=is_reservation,json=isReservation,proto3" json:"is_reservation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KeyHolder) Reset() {
 	*x = KeyHolder{}
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[46]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3941,7 +4209,7 @@ func (x *KeyHolder) String() string {
 func (*KeyHolder) ProtoMessage() {}
 
 func (x *KeyHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[46]
+	mi := &file_internal_pb_metapb_namespace_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3954,7 +4222,7 @@ func (x *KeyHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHolder.ProtoReflect.Descriptor instead.
 func (*KeyHolder) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{46}
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *KeyHolder) GetTransaction() *TransactionID {
@@ -3981,6 +4249,20 @@ func (x *KeyHolder) GetIsShared() bool {
 func (x *KeyHolder) GetIsChanged() bool {
 	if x != nil {
 		return x.IsChanged
+	}
+	return false
+}
+
+func (x *KeyHolder) GetIsOrdered() bool {
+	if x != nil {
+		return x.IsOrdered
+	}
+	return false
+}
+
+func (x *KeyHolder) GetIsReservation() bool {
+	if x != nil {
+		return x.IsReservation
 	}
 	return false
 }
@@ -4041,7 +4323,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x06origin\x18\x04 \x01(\x0e2\x16.kivo.meta.EntryOriginR\x06origin\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x8d\x03\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xc4\x03\n" +
 	"\x12NamespaceOperation\x12(\n" +
 	"\x05write\x18\x01 \x01(\v2\x10.kivo.meta.WriteH\x00R\x05write\x12A\n" +
 	"\x0econfirm_upload\x18\x02 \x01(\v2\x18.kivo.meta.ConfirmUploadH\x00R\rconfirmUpload\x122\n" +
@@ -4051,8 +4333,12 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"resolution\x18\x05 \x01(\v2\x15.kivo.meta.ResolutionH\x00R\n" +
 	"resolution\x12(\n" +
 	"\x05batch\x18\x06 \x01(\v2\x10.kivo.meta.BatchH\x00R\x05batch\x12/\n" +
-	"\bno_space\x18\x0f \x01(\v2\x12.kivo.meta.NoSpaceH\x00R\anoSpaceB\x06\n" +
-	"\x04kind\"\t\n" +
+	"\bno_space\x18\x0f \x01(\v2\x12.kivo.meta.NoSpaceH\x00R\anoSpace\x125\n" +
+	"\n" +
+	"keep_alive\x18\x1e \x01(\v2\x14.kivo.meta.KeepAliveH\x00R\tkeepAliveB\x06\n" +
+	"\x04kind\"%\n" +
+	"\tKeepAlive\x12\x18\n" +
+	"\anumbers\x18\x01 \x03(\x04R\anumbers\"\t\n" +
 	"\aNoSpace\"\xa5\x04\n" +
 	"\x05Write\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12)\n" +
@@ -4137,7 +4423,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x05flags\x18\x03 \x01(\rR\x05flags\x12\x1d\n" +
 	"\n" +
 	"is_removal\x18\x04 \x01(\bR\tisRemoval\x12)\n" +
-	"\x06caller\x18\x05 \x01(\v2\x11.kivo.meta.CallerR\x06caller\"\x84\x03\n" +
+	"\x06caller\x18\x05 \x01(\v2\x11.kivo.meta.CallerR\x06caller\"\xec\x03\n" +
 	"\vTransaction\x12(\n" +
 	"\x02id\x18\x01 \x01(\v2\x18.kivo.meta.TransactionIDR\x02id\x12.\n" +
 	"\aentries\x18\x02 \x03(\v2\x14.kivo.meta.EntryStepR\aentries\x122\n" +
@@ -4147,7 +4433,11 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\rsibling_limit\x18\x06 \x01(\rR\fsiblingLimit\x125\n" +
 	"\vpath_checks\x18\a \x03(\v2\x14.kivo.meta.PathCheckR\n" +
 	"pathChecks\x12#\n" +
-	"\rguarded_inode\x18\b \x01(\x06R\fguardedInode\"S\n" +
+	"\rguarded_inode\x18\b \x01(\x06R\fguardedInode\x12\x1d\n" +
+	"\n" +
+	"is_ordered\x18\x1e \x01(\bR\tisOrdered\x12%\n" +
+	"\x0eis_reservation\x18\x1f \x01(\bR\risReservation\x12 \n" +
+	"\vreservation\x18  \x01(\x04R\vreservation\"S\n" +
 	"\tPathCheck\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x14\n" +
@@ -4178,7 +4468,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\rObservedEntry\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12/\n" +
 	"\x05entry\x18\x02 \x01(\v2\x19.kivo.meta.DirectoryEntryR\x05entry\x12-\n" +
-	"\x12requires_ownership\x18\x03 \x01(\bR\x11requiresOwnership\"\xa6\x02\n" +
+	"\x12requires_ownership\x18\x03 \x01(\bR\x11requiresOwnership\"\xd0\x02\n" +
 	"\x0fNamespaceResult\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x06R\x05inode\x12#\n" +
@@ -4186,7 +4476,8 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\aentries\x18\x04 \x03(\v2\x18.kivo.meta.ObservedEntryR\aentries\x12-\n" +
 	"\x06inodes\x18\x05 \x03(\v2\x15.kivo.meta.AttributesR\x06inodes\x124\n" +
 	"\aresults\x18\x06 \x03(\v2\x1a.kivo.meta.NamespaceResultR\aresults\x12)\n" +
-	"\x10pending_sequence\x18\a \x01(\x04R\x0fpendingSequence\"S\n" +
+	"\x10pending_sequence\x18\a \x01(\x04R\x0fpendingSequence\x12(\n" +
+	"\x10is_name_reserved\x18\x1e \x01(\bR\x0eisNameReserved\"S\n" +
 	"\x10DescribeResponse\x12?\n" +
 	"\fdescriptions\x18\x01 \x03(\v2\x1b.kivo.meta.EntryDescriptionR\fdescriptions\"E\n" +
 	"\x0fDescribeRequest\x12\x1c\n" +
@@ -4199,7 +4490,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"attributes\x12(\n" +
 	"\x06xattrs\x18\x03 \x03(\v2\x10.kivo.meta.XattrR\x06xattrs\x12+\n" +
 	"\aextents\x18\x04 \x03(\v2\x11.kivo.meta.ExtentR\aextents\x12&\n" +
-	"\x0fhas_all_extents\x18\x05 \x01(\bR\rhasAllExtents\"\xdb\x01\n" +
+	"\x0fhas_all_extents\x18\x05 \x01(\bR\rhasAllExtents\"\xa1\x02\n" +
 	"\x05Usage\x12\x1f\n" +
 	"\vinode_count\x18\x01 \x01(\x04R\n" +
 	"inodeCount\x12\x1d\n" +
@@ -4208,7 +4499,9 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12#\n" +
 	"\rqueue_lengths\x18\x04 \x03(\x04R\fqueueLengths\x122\n" +
 	"\x15deleted_garbage_index\x18\x05 \x01(\x04R\x13deletedGarbageIndex\x12#\n" +
-	"\rmerge_counter\x18\x06 \x01(\x04R\fmergeCounter\"\xd8\x02\n" +
+	"\rmerge_counter\x18\x06 \x01(\x04R\fmergeCounter\x12!\n" +
+	"\fwaiter_count\x18\x1e \x01(\x04R\vwaiterCount\x12!\n" +
+	"\fwaiter_clock\x18\x1f \x01(\x04R\vwaiterClock\"\xd8\x02\n" +
 	"\tQueueItem\x12&\n" +
 	"\x05queue\x18\x01 \x01(\x0e2\x10.kivo.meta.QueueR\x05queue\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
@@ -4309,21 +4602,36 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\vtransaction\x18\x02 \x01(\v2\x16.kivo.meta.TransactionR\vtransaction\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12(\n" +
 	"\x04time\x18\x04 \x01(\v2\x14.kivo.meta.TimestampR\x04time\x12+\n" +
-	"\x06claims\x18\x05 \x03(\v2\x13.kivo.meta.KeyClaimR\x06claims\"g\n" +
+	"\x06claims\x18\x05 \x03(\v2\x13.kivo.meta.KeyClaimR\x06claims\"\x84\x01\n" +
 	"\bKeyClaim\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
-	"is_changed\x18\x04 \x01(\bR\tisChanged\"9\n" +
+	"is_changed\x18\x04 \x01(\bR\tisChanged\x12\x1b\n" +
+	"\tis_shared\x18\x05 \x01(\bR\bisShared\"\x98\x01\n" +
+	"\x06Waiter\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
+	"\x05clock\x18\x02 \x01(\x04R\x05clock\x12+\n" +
+	"\x06claims\x18\x03 \x03(\v2\x13.kivo.meta.KeyClaimR\x06claims\x12/\n" +
+	"\bclaimant\x18\x04 \x01(\v2\x13.kivo.meta.ClaimantR\bclaimant\"\xaa\x01\n" +
+	"\bClaimant\x126\n" +
+	"\tpreparing\x18\x01 \x01(\v2\x18.kivo.meta.TransactionIDR\tpreparing\x12\x1d\n" +
+	"\n" +
+	"is_ordered\x18\x02 \x01(\bR\tisOrdered\x12%\n" +
+	"\x0eis_reservation\x18\x03 \x01(\bR\risReservation\x12 \n" +
+	"\vreservation\x18\x04 \x01(\x04R\vreservation\"9\n" +
 	"\aKeyLock\x12.\n" +
-	"\aholders\x18\x01 \x03(\v2\x14.kivo.meta.KeyHolderR\aholders\"\x99\x01\n" +
+	"\aholders\x18\x01 \x03(\v2\x14.kivo.meta.KeyHolderR\aholders\"\xdf\x01\n" +
 	"\tKeyHolder\x12:\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x18.kivo.meta.TransactionIDR\vtransaction\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1b\n" +
 	"\tis_shared\x18\x03 \x01(\bR\bisShared\x12\x1d\n" +
 	"\n" +
-	"is_changed\x18\x04 \x01(\bR\tisChanged*\\\n" +
+	"is_changed\x18\x04 \x01(\bR\tisChanged\x12\x1d\n" +
+	"\n" +
+	"is_ordered\x18\x05 \x01(\bR\tisOrdered\x12%\n" +
+	"\x0eis_reservation\x18\x06 \x01(\bR\risReservation*\\\n" +
 	"\vEntryOrigin\x12\x1a\n" +
 	"\x16ENTRY_ORIGIN_EXCLUSIVE\x10\x00\x12\x17\n" +
 	"\x13ENTRY_ORIGIN_CREATE\x10\x01\x12\x18\n" +
@@ -4358,7 +4666,7 @@ func file_internal_pb_metapb_namespace_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_metapb_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_pb_metapb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_internal_pb_metapb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_internal_pb_metapb_namespace_proto_goTypes = []any{
 	(EntryOrigin)(0),               // 0: kivo.meta.EntryOrigin
 	(Queue)(0),                     // 1: kivo.meta.Queue
@@ -4370,48 +4678,51 @@ var file_internal_pb_metapb_namespace_proto_goTypes = []any{
 	(*DirectoryEntry)(nil),         // 7: kivo.meta.DirectoryEntry
 	(*Xattr)(nil),                  // 8: kivo.meta.Xattr
 	(*NamespaceOperation)(nil),     // 9: kivo.meta.NamespaceOperation
-	(*NoSpace)(nil),                // 10: kivo.meta.NoSpace
-	(*Write)(nil),                  // 11: kivo.meta.Write
-	(*WriterUpdate)(nil),           // 12: kivo.meta.WriterUpdate
-	(*Writer)(nil),                 // 13: kivo.meta.Writer
-	(*Allocation)(nil),             // 14: kivo.meta.Allocation
-	(*Create)(nil),                 // 15: kivo.meta.Create
-	(*Caller)(nil),                 // 16: kivo.meta.Caller
-	(*AttributeChange)(nil),        // 17: kivo.meta.AttributeChange
-	(*GroupSet)(nil),               // 18: kivo.meta.GroupSet
-	(*ConfirmUpload)(nil),          // 19: kivo.meta.ConfirmUpload
-	(*SetXattr)(nil),               // 20: kivo.meta.SetXattr
-	(*Transaction)(nil),            // 21: kivo.meta.Transaction
-	(*PathCheck)(nil),              // 22: kivo.meta.PathCheck
-	(*TransactionID)(nil),          // 23: kivo.meta.TransactionID
-	(*EntryStep)(nil),              // 24: kivo.meta.EntryStep
-	(*ParentCheck)(nil),            // 25: kivo.meta.ParentCheck
-	(*Resolution)(nil),             // 26: kivo.meta.Resolution
-	(*Batch)(nil),                  // 27: kivo.meta.Batch
-	(*ObservedEntry)(nil),          // 28: kivo.meta.ObservedEntry
-	(*NamespaceResult)(nil),        // 29: kivo.meta.NamespaceResult
-	(*DescribeResponse)(nil),       // 30: kivo.meta.DescribeResponse
-	(*DescribeRequest)(nil),        // 31: kivo.meta.DescribeRequest
-	(*EntryDescription)(nil),       // 32: kivo.meta.EntryDescription
-	(*Usage)(nil),                  // 33: kivo.meta.Usage
-	(*QueueItem)(nil),              // 34: kivo.meta.QueueItem
-	(*LayerRange)(nil),             // 35: kivo.meta.LayerRange
-	(*NamespaceCommand)(nil),       // 36: kivo.meta.NamespaceCommand
-	(*UploadDecision)(nil),         // 37: kivo.meta.UploadDecision
-	(*Merge)(nil),                  // 38: kivo.meta.Merge
-	(*Rewrite)(nil),                // 39: kivo.meta.Rewrite
-	(*Survey)(nil),                 // 40: kivo.meta.Survey
-	(*NamespaceCommandResult)(nil), // 41: kivo.meta.NamespaceCommandResult
-	(*InodeRecord)(nil),            // 42: kivo.meta.InodeRecord
-	(*PendingWrite)(nil),           // 43: kivo.meta.PendingWrite
-	(*UndoRecord)(nil),             // 44: kivo.meta.UndoRecord
-	(*ExtentChange)(nil),           // 45: kivo.meta.ExtentChange
-	(*TransactionRecord)(nil),      // 46: kivo.meta.TransactionRecord
-	(*KeyClaim)(nil),               // 47: kivo.meta.KeyClaim
-	(*KeyLock)(nil),                // 48: kivo.meta.KeyLock
-	(*KeyHolder)(nil),              // 49: kivo.meta.KeyHolder
-	(*WriteFence)(nil),             // 50: kivo.meta.WriteFence
-	(*LastWrite)(nil),              // 51: kivo.meta.LastWrite
+	(*KeepAlive)(nil),              // 10: kivo.meta.KeepAlive
+	(*NoSpace)(nil),                // 11: kivo.meta.NoSpace
+	(*Write)(nil),                  // 12: kivo.meta.Write
+	(*WriterUpdate)(nil),           // 13: kivo.meta.WriterUpdate
+	(*Writer)(nil),                 // 14: kivo.meta.Writer
+	(*Allocation)(nil),             // 15: kivo.meta.Allocation
+	(*Create)(nil),                 // 16: kivo.meta.Create
+	(*Caller)(nil),                 // 17: kivo.meta.Caller
+	(*AttributeChange)(nil),        // 18: kivo.meta.AttributeChange
+	(*GroupSet)(nil),               // 19: kivo.meta.GroupSet
+	(*ConfirmUpload)(nil),          // 20: kivo.meta.ConfirmUpload
+	(*SetXattr)(nil),               // 21: kivo.meta.SetXattr
+	(*Transaction)(nil),            // 22: kivo.meta.Transaction
+	(*PathCheck)(nil),              // 23: kivo.meta.PathCheck
+	(*TransactionID)(nil),          // 24: kivo.meta.TransactionID
+	(*EntryStep)(nil),              // 25: kivo.meta.EntryStep
+	(*ParentCheck)(nil),            // 26: kivo.meta.ParentCheck
+	(*Resolution)(nil),             // 27: kivo.meta.Resolution
+	(*Batch)(nil),                  // 28: kivo.meta.Batch
+	(*ObservedEntry)(nil),          // 29: kivo.meta.ObservedEntry
+	(*NamespaceResult)(nil),        // 30: kivo.meta.NamespaceResult
+	(*DescribeResponse)(nil),       // 31: kivo.meta.DescribeResponse
+	(*DescribeRequest)(nil),        // 32: kivo.meta.DescribeRequest
+	(*EntryDescription)(nil),       // 33: kivo.meta.EntryDescription
+	(*Usage)(nil),                  // 34: kivo.meta.Usage
+	(*QueueItem)(nil),              // 35: kivo.meta.QueueItem
+	(*LayerRange)(nil),             // 36: kivo.meta.LayerRange
+	(*NamespaceCommand)(nil),       // 37: kivo.meta.NamespaceCommand
+	(*UploadDecision)(nil),         // 38: kivo.meta.UploadDecision
+	(*Merge)(nil),                  // 39: kivo.meta.Merge
+	(*Rewrite)(nil),                // 40: kivo.meta.Rewrite
+	(*Survey)(nil),                 // 41: kivo.meta.Survey
+	(*NamespaceCommandResult)(nil), // 42: kivo.meta.NamespaceCommandResult
+	(*InodeRecord)(nil),            // 43: kivo.meta.InodeRecord
+	(*PendingWrite)(nil),           // 44: kivo.meta.PendingWrite
+	(*UndoRecord)(nil),             // 45: kivo.meta.UndoRecord
+	(*ExtentChange)(nil),           // 46: kivo.meta.ExtentChange
+	(*TransactionRecord)(nil),      // 47: kivo.meta.TransactionRecord
+	(*KeyClaim)(nil),               // 48: kivo.meta.KeyClaim
+	(*Waiter)(nil),                 // 49: kivo.meta.Waiter
+	(*Claimant)(nil),               // 50: kivo.meta.Claimant
+	(*KeyLock)(nil),                // 51: kivo.meta.KeyLock
+	(*KeyHolder)(nil),              // 52: kivo.meta.KeyHolder
+	(*WriteFence)(nil),             // 53: kivo.meta.WriteFence
+	(*LastWrite)(nil),              // 54: kivo.meta.LastWrite
 }
 var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	4,  // 0: kivo.meta.Attributes.access_time:type_name -> kivo.meta.Timestamp
@@ -4419,90 +4730,94 @@ var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
 	4,  // 2: kivo.meta.Attributes.change_time:type_name -> kivo.meta.Timestamp
 	5,  // 3: kivo.meta.Extent.chunk:type_name -> kivo.meta.ChunkReference
 	0,  // 4: kivo.meta.DirectoryEntry.origin:type_name -> kivo.meta.EntryOrigin
-	11, // 5: kivo.meta.NamespaceOperation.write:type_name -> kivo.meta.Write
-	19, // 6: kivo.meta.NamespaceOperation.confirm_upload:type_name -> kivo.meta.ConfirmUpload
-	20, // 7: kivo.meta.NamespaceOperation.set_xattr:type_name -> kivo.meta.SetXattr
-	21, // 8: kivo.meta.NamespaceOperation.transaction:type_name -> kivo.meta.Transaction
-	26, // 9: kivo.meta.NamespaceOperation.resolution:type_name -> kivo.meta.Resolution
-	27, // 10: kivo.meta.NamespaceOperation.batch:type_name -> kivo.meta.Batch
-	10, // 11: kivo.meta.NamespaceOperation.no_space:type_name -> kivo.meta.NoSpace
-	15, // 12: kivo.meta.Write.create:type_name -> kivo.meta.Create
-	6,  // 13: kivo.meta.Write.extents:type_name -> kivo.meta.Extent
-	6,  // 14: kivo.meta.Write.appends:type_name -> kivo.meta.Extent
-	17, // 15: kivo.meta.Write.attributes:type_name -> kivo.meta.AttributeChange
-	5,  // 16: kivo.meta.Write.unconfirmed_chunks:type_name -> kivo.meta.ChunkReference
-	14, // 17: kivo.meta.Write.allocation:type_name -> kivo.meta.Allocation
-	12, // 18: kivo.meta.Write.writer:type_name -> kivo.meta.WriterUpdate
-	50, // 19: kivo.meta.Write.fence:type_name -> kivo.meta.WriteFence
-	16, // 20: kivo.meta.Create.caller:type_name -> kivo.meta.Caller
-	4,  // 21: kivo.meta.AttributeChange.access_time:type_name -> kivo.meta.Timestamp
-	4,  // 22: kivo.meta.AttributeChange.modify_time:type_name -> kivo.meta.Timestamp
-	4,  // 23: kivo.meta.AttributeChange.change_time:type_name -> kivo.meta.Timestamp
-	18, // 24: kivo.meta.AttributeChange.retaining_groups:type_name -> kivo.meta.GroupSet
-	8,  // 25: kivo.meta.SetXattr.xattr:type_name -> kivo.meta.Xattr
-	16, // 26: kivo.meta.SetXattr.caller:type_name -> kivo.meta.Caller
-	23, // 27: kivo.meta.Transaction.id:type_name -> kivo.meta.TransactionID
-	24, // 28: kivo.meta.Transaction.entries:type_name -> kivo.meta.EntryStep
-	3,  // 29: kivo.meta.Transaction.new_inode:type_name -> kivo.meta.Attributes
-	25, // 30: kivo.meta.Transaction.parent_checks:type_name -> kivo.meta.ParentCheck
-	16, // 31: kivo.meta.Transaction.caller:type_name -> kivo.meta.Caller
-	22, // 32: kivo.meta.Transaction.path_checks:type_name -> kivo.meta.PathCheck
-	23, // 33: kivo.meta.Resolution.id:type_name -> kivo.meta.TransactionID
-	9,  // 34: kivo.meta.Batch.operations:type_name -> kivo.meta.NamespaceOperation
-	21, // 35: kivo.meta.Batch.guard:type_name -> kivo.meta.Transaction
-	7,  // 36: kivo.meta.ObservedEntry.entry:type_name -> kivo.meta.DirectoryEntry
-	28, // 37: kivo.meta.NamespaceResult.entries:type_name -> kivo.meta.ObservedEntry
-	3,  // 38: kivo.meta.NamespaceResult.inodes:type_name -> kivo.meta.Attributes
-	29, // 39: kivo.meta.NamespaceResult.results:type_name -> kivo.meta.NamespaceResult
-	32, // 40: kivo.meta.DescribeResponse.descriptions:type_name -> kivo.meta.EntryDescription
-	3,  // 41: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
-	8,  // 42: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
-	6,  // 43: kivo.meta.EntryDescription.extents:type_name -> kivo.meta.Extent
-	1,  // 44: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
-	23, // 45: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
-	5,  // 46: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
-	35, // 47: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
-	23, // 48: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
-	26, // 49: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
-	37, // 50: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
-	34, // 51: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
-	5,  // 52: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
-	38, // 53: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
-	39, // 54: kivo.meta.NamespaceCommand.rewrite:type_name -> kivo.meta.Rewrite
-	40, // 55: kivo.meta.NamespaceCommand.survey:type_name -> kivo.meta.Survey
-	34, // 56: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
-	5,  // 57: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
-	5,  // 58: kivo.meta.Rewrite.chunk:type_name -> kivo.meta.ChunkReference
-	6,  // 59: kivo.meta.Rewrite.sources:type_name -> kivo.meta.Extent
-	34, // 60: kivo.meta.Survey.item:type_name -> kivo.meta.QueueItem
-	34, // 61: kivo.meta.Survey.findings:type_name -> kivo.meta.QueueItem
-	2,  // 62: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
-	3,  // 63: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
-	35, // 64: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
-	43, // 65: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
-	51, // 66: kivo.meta.InodeRecord.last_loss:type_name -> kivo.meta.LastWrite
-	51, // 67: kivo.meta.InodeRecord.last_change:type_name -> kivo.meta.LastWrite
-	51, // 68: kivo.meta.InodeRecord.last_append:type_name -> kivo.meta.LastWrite
-	13, // 69: kivo.meta.InodeRecord.writers:type_name -> kivo.meta.Writer
-	4,  // 70: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
-	35, // 71: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
-	45, // 72: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
-	35, // 73: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
-	13, // 74: kivo.meta.UndoRecord.writers:type_name -> kivo.meta.Writer
-	6,  // 75: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
-	2,  // 76: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
-	21, // 77: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
-	4,  // 78: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
-	47, // 79: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
-	49, // 80: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
-	23, // 81: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
-	31, // 82: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
-	30, // 83: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
-	83, // [83:84] is the sub-list for method output_type
-	82, // [82:83] is the sub-list for method input_type
-	82, // [82:82] is the sub-list for extension type_name
-	82, // [82:82] is the sub-list for extension extendee
-	0,  // [0:82] is the sub-list for field type_name
+	12, // 5: kivo.meta.NamespaceOperation.write:type_name -> kivo.meta.Write
+	20, // 6: kivo.meta.NamespaceOperation.confirm_upload:type_name -> kivo.meta.ConfirmUpload
+	21, // 7: kivo.meta.NamespaceOperation.set_xattr:type_name -> kivo.meta.SetXattr
+	22, // 8: kivo.meta.NamespaceOperation.transaction:type_name -> kivo.meta.Transaction
+	27, // 9: kivo.meta.NamespaceOperation.resolution:type_name -> kivo.meta.Resolution
+	28, // 10: kivo.meta.NamespaceOperation.batch:type_name -> kivo.meta.Batch
+	11, // 11: kivo.meta.NamespaceOperation.no_space:type_name -> kivo.meta.NoSpace
+	10, // 12: kivo.meta.NamespaceOperation.keep_alive:type_name -> kivo.meta.KeepAlive
+	16, // 13: kivo.meta.Write.create:type_name -> kivo.meta.Create
+	6,  // 14: kivo.meta.Write.extents:type_name -> kivo.meta.Extent
+	6,  // 15: kivo.meta.Write.appends:type_name -> kivo.meta.Extent
+	18, // 16: kivo.meta.Write.attributes:type_name -> kivo.meta.AttributeChange
+	5,  // 17: kivo.meta.Write.unconfirmed_chunks:type_name -> kivo.meta.ChunkReference
+	15, // 18: kivo.meta.Write.allocation:type_name -> kivo.meta.Allocation
+	13, // 19: kivo.meta.Write.writer:type_name -> kivo.meta.WriterUpdate
+	53, // 20: kivo.meta.Write.fence:type_name -> kivo.meta.WriteFence
+	17, // 21: kivo.meta.Create.caller:type_name -> kivo.meta.Caller
+	4,  // 22: kivo.meta.AttributeChange.access_time:type_name -> kivo.meta.Timestamp
+	4,  // 23: kivo.meta.AttributeChange.modify_time:type_name -> kivo.meta.Timestamp
+	4,  // 24: kivo.meta.AttributeChange.change_time:type_name -> kivo.meta.Timestamp
+	19, // 25: kivo.meta.AttributeChange.retaining_groups:type_name -> kivo.meta.GroupSet
+	8,  // 26: kivo.meta.SetXattr.xattr:type_name -> kivo.meta.Xattr
+	17, // 27: kivo.meta.SetXattr.caller:type_name -> kivo.meta.Caller
+	24, // 28: kivo.meta.Transaction.id:type_name -> kivo.meta.TransactionID
+	25, // 29: kivo.meta.Transaction.entries:type_name -> kivo.meta.EntryStep
+	3,  // 30: kivo.meta.Transaction.new_inode:type_name -> kivo.meta.Attributes
+	26, // 31: kivo.meta.Transaction.parent_checks:type_name -> kivo.meta.ParentCheck
+	17, // 32: kivo.meta.Transaction.caller:type_name -> kivo.meta.Caller
+	23, // 33: kivo.meta.Transaction.path_checks:type_name -> kivo.meta.PathCheck
+	24, // 34: kivo.meta.Resolution.id:type_name -> kivo.meta.TransactionID
+	9,  // 35: kivo.meta.Batch.operations:type_name -> kivo.meta.NamespaceOperation
+	22, // 36: kivo.meta.Batch.guard:type_name -> kivo.meta.Transaction
+	7,  // 37: kivo.meta.ObservedEntry.entry:type_name -> kivo.meta.DirectoryEntry
+	29, // 38: kivo.meta.NamespaceResult.entries:type_name -> kivo.meta.ObservedEntry
+	3,  // 39: kivo.meta.NamespaceResult.inodes:type_name -> kivo.meta.Attributes
+	30, // 40: kivo.meta.NamespaceResult.results:type_name -> kivo.meta.NamespaceResult
+	33, // 41: kivo.meta.DescribeResponse.descriptions:type_name -> kivo.meta.EntryDescription
+	3,  // 42: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
+	8,  // 43: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
+	6,  // 44: kivo.meta.EntryDescription.extents:type_name -> kivo.meta.Extent
+	1,  // 45: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
+	24, // 46: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
+	5,  // 47: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
+	36, // 48: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
+	24, // 49: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
+	27, // 50: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
+	38, // 51: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
+	35, // 52: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
+	5,  // 53: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
+	39, // 54: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
+	40, // 55: kivo.meta.NamespaceCommand.rewrite:type_name -> kivo.meta.Rewrite
+	41, // 56: kivo.meta.NamespaceCommand.survey:type_name -> kivo.meta.Survey
+	35, // 57: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
+	5,  // 58: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
+	5,  // 59: kivo.meta.Rewrite.chunk:type_name -> kivo.meta.ChunkReference
+	6,  // 60: kivo.meta.Rewrite.sources:type_name -> kivo.meta.Extent
+	35, // 61: kivo.meta.Survey.item:type_name -> kivo.meta.QueueItem
+	35, // 62: kivo.meta.Survey.findings:type_name -> kivo.meta.QueueItem
+	2,  // 63: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
+	3,  // 64: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
+	36, // 65: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
+	44, // 66: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
+	54, // 67: kivo.meta.InodeRecord.last_loss:type_name -> kivo.meta.LastWrite
+	54, // 68: kivo.meta.InodeRecord.last_change:type_name -> kivo.meta.LastWrite
+	54, // 69: kivo.meta.InodeRecord.last_append:type_name -> kivo.meta.LastWrite
+	14, // 70: kivo.meta.InodeRecord.writers:type_name -> kivo.meta.Writer
+	4,  // 71: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
+	36, // 72: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
+	46, // 73: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
+	36, // 74: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
+	14, // 75: kivo.meta.UndoRecord.writers:type_name -> kivo.meta.Writer
+	6,  // 76: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
+	2,  // 77: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
+	22, // 78: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
+	4,  // 79: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
+	48, // 80: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
+	48, // 81: kivo.meta.Waiter.claims:type_name -> kivo.meta.KeyClaim
+	50, // 82: kivo.meta.Waiter.claimant:type_name -> kivo.meta.Claimant
+	24, // 83: kivo.meta.Claimant.preparing:type_name -> kivo.meta.TransactionID
+	52, // 84: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
+	24, // 85: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
+	32, // 86: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
+	31, // 87: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
+	87, // [87:88] is the sub-list for method output_type
+	86, // [86:87] is the sub-list for method input_type
+	86, // [86:86] is the sub-list for extension type_name
+	86, // [86:86] is the sub-list for extension extendee
+	0,  // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_namespace_proto_init() }
@@ -4519,16 +4834,17 @@ func file_internal_pb_metapb_namespace_proto_init() {
 		(*NamespaceOperation_Resolution)(nil),
 		(*NamespaceOperation_Batch)(nil),
 		(*NamespaceOperation_NoSpace)(nil),
+		(*NamespaceOperation_KeepAlive)(nil),
 	}
-	file_internal_pb_metapb_namespace_proto_msgTypes[8].OneofWrappers = []any{}
-	file_internal_pb_metapb_namespace_proto_msgTypes[14].OneofWrappers = []any{}
+	file_internal_pb_metapb_namespace_proto_msgTypes[9].OneofWrappers = []any{}
+	file_internal_pb_metapb_namespace_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_metapb_namespace_proto_rawDesc), len(file_internal_pb_metapb_namespace_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   47,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -32,6 +32,7 @@ func (m *LogEntry) CloneVT() *LogEntry {
 	r.UnixNanoseconds = m.UnixNanoseconds
 	r.ClusterVersion = m.ClusterVersion
 	r.IsWriteRightIdle = m.IsWriteRightIdle
+	r.QueuesIfBlocked = m.QueuesIfBlocked
 	if rhs := m.ClientRegion; rhs != nil {
 		tmpVal := *rhs
 		r.ClientRegion = &tmpVal
@@ -957,6 +958,18 @@ func (m *LogEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.QueuesIfBlocked {
+		i--
+		if m.QueuesIfBlocked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.UploadConfirmations) > 0 {
 		for iNdEx := len(m.UploadConfirmations) - 1; iNdEx >= 0; iNdEx-- {
@@ -3184,6 +3197,9 @@ func (m *LogEntry) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.QueuesIfBlocked {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4652,6 +4668,26 @@ func (m *LogEntry) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueuesIfBlocked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.QueuesIfBlocked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

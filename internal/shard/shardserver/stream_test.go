@@ -113,19 +113,25 @@ func TestUnknownShardsAndAcknowledgementsLeaveStreamUsable(t *testing.T) {
 
 func TestClientThatDoesNotReadLosesItsStreamAndLeases(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fixture) {
-		const requestCount = 4096
+		// Large reads wait for room, so this needs the largest response among the others.
+		const requestCount = 48 << 10
 		writer := cluster.connectClient("west")
-		require.NoError(t, writer.Inodes().SetXattr(t.Context(), 1, "user.large", bytes.Repeat([]byte{1}, volume.MaxXattrValueSize), 0))
+		require.NoError(t, writer.Symlink(t.Context(), string(bytes.Repeat([]byte{'a'}, volume.MaxSymlinkSize)), "/link"))
 		getLeaseCount := func() int64 {
 			return cluster.Node("east").GetShards().GetStatus(t.Context(), func(volume.SessionID) string { return "" }).Values["client_leases"]
 		}
 		connection := cluster.dialHub(cluster.NewClient("east"))
 		stream := cluster.attachStream(connection, cluster.openSession(connection, 1))
-		request := &metapb.Request{Kind: &metapb.Request_GetXattrs{GetXattrs: &metapb.GetXattrs{Inode: uint64(volume.RootInode)}}}
+		request := &metapb.Request{Kind: &metapb.Request_Lookup{Lookup: &metapb.Lookup{Directory: uint64(volume.RootInode), Name: []byte("link")}}}
 		require.NoError(t, stream.Send(&metapb.ClientFrame{Requests: []*metapb.Request{request}}))
 		cluster.waitUntil("the client has a lease", func() bool { return getLeaseCount() > 0 })
 
-		require.NoError(t, stream.Send(&metapb.ClientFrame{Requests: slices.Repeat([]*metapb.Request{request}, requestCount)}))
+		for frame := range slices.Chunk(slices.Repeat([]*metapb.Request{request}, requestCount), 2048) {
+			if stream.Send(&metapb.ClientFrame{Requests: frame}) != nil {
+				break // Recv reports the cause.
+			}
+			time.Sleep(time.Millisecond)
+		}
 		duration := measureDuration(func() { cluster.waitUntil("the leases are dropped", func() bool { return getLeaseCount() == 0 }) })
 		require.Less(t, duration, volume.LeaseTerm+time.Second)
 		for responseCount := 0; ; {

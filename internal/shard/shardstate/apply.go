@@ -90,6 +90,7 @@ func (state *State) Apply(store kv.Writer, index uint64, entry *metapb.LogEntry)
 		isAccepted = state.Regions.Join(store, apply.origin, kind.Join.Generation, entry.Incarnation, index)
 	case *metapb.LogEntry_Renew:
 		isAccepted = state.Regions.Renew(store, apply.origin, kind.Renew.Progress, index)
+		namespace.ExpireWaiters(apply.newNamespaceContext(), store)
 	case *metapb.LogEntry_Expire:
 		isAccepted = apply.applyExpire(kind.Expire)
 	case *metapb.LogEntry_Failback:
@@ -134,6 +135,7 @@ func (apply *application) applyOperation(operation *metapb.Operation) Dispositio
 	case *metapb.Operation_Namespace:
 		context := apply.newNamespaceContext()
 		context.Session, context.Sequence, context.Predecessor = session, operation.Sequence, predecessor.GetNamespace()
+		context.QueuesIfBlocked = apply.entry.QueuesIfBlocked
 		var isBlocked bool
 		if result.Namespace, isBlocked = namespace.Apply(context, apply.store, kind.Namespace); isBlocked {
 			return Blocked

@@ -2,7 +2,6 @@ package namespace
 
 import (
 	"slices"
-	"syscall"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/storage/kv"
@@ -22,6 +21,19 @@ type claim struct {
 	isShared bool
 	// isChanged is false if the operation only checks the key. Such a lock blocks no read.
 	isChanged bool
+}
+
+func (current claim) encode() *metapb.KeyClaim {
+	return &metapb.KeyClaim{Inode: uint64(current.key.Inode), Kind: uint32(current.key.Kind), Name: []byte(current.key.Name), IsChanged: current.isChanged}
+}
+
+func decodeClaims(encoded []*metapb.KeyClaim) []claim {
+	claims := make([]claim, len(encoded))
+	for position, stored := range encoded {
+		key := volume.Key{Inode: volume.InodeID(stored.Inode), Kind: volume.KeyKind(stored.Kind), Name: string(stored.Name)}
+		claims[position] = claim{key: key, isShared: stored.IsShared, isChanged: stored.IsChanged}
+	}
+	return claims
 }
 
 func newExclusiveClaim(key volume.Key) claim { return claim{key: key, isChanged: true} }
@@ -71,36 +83,11 @@ func GetBlockingIndex(store kv.Reader, key volume.Key) (index uint64, isBlocked 
 	return 0, false
 }
 
-// checkClaims returns 0 if no lock conflicts with claims, and otherwise
-// errBlocked or, for the prepare of transaction preparing, usually EAGAIN.
-//
-// Prepares hold locks in other shards, so waiting could deadlock. They wait
-// only for uploads, which wait for nothing, and for earlier transactions of
-// their own session, which orders all waits among transactions.
-func (m *mutation) checkClaims(preparing *metapb.TransactionID, claims ...claim) syscall.Errno {
-	hasIntents := m.usage.QueueLengths[metapb.Queue_QUEUE_INTENTS] > 0
-	hasUploads := m.usage.QueueLengths[metapb.Queue_QUEUE_UPLOADS] > 0
-	var errno syscall.Errno
-	for _, claim := range claims {
-		if !hasIntents && (!hasUploads || claim.key.Kind != volume.KindInode) {
-			continue
-		}
-		for _, holder := range loadHolders(m.store, claim.key) {
-			if claim.isShared && holder.IsShared {
-				continue
-			}
-			other := holder.Transaction
-			if preparing != nil && other != nil && (other.Session != preparing.Session || other.Number >= preparing.Number) {
-				return syscall.EAGAIN
-			}
-			errno = errBlocked
-		}
+func (m *mutation) lockKey(transaction *metapb.Transaction, claim claim) {
+	holder := &metapb.KeyHolder{
+		Transaction: transaction.Id, Index: m.Index, IsShared: claim.isShared, IsChanged: claim.isChanged,
+		IsOrdered: transaction.IsOrdered, IsReservation: transaction.IsReservation,
 	}
-	return errno
-}
-
-func (m *mutation) lockKey(transaction *metapb.TransactionID, claim claim) {
-	holder := &metapb.KeyHolder{Transaction: transaction, Index: m.Index, IsShared: claim.isShared, IsChanged: claim.isChanged}
 	kv.SetMessage(m.store, makeLockKey(claim.key), &metapb.KeyLock{Holders: append(loadHolders(m.store, claim.key), holder)})
 }
 

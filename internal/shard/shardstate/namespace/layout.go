@@ -25,6 +25,8 @@ const (
 	tableRollbacks                                    // session, sequence of a Write → empty
 	tableQueues                                       // queue, log index, identity of the item → QueueItem
 	tableErasures                                     // inode → number of its items in QUEUE_ERASED_RANGES; from version 2 on
+	tableWaiters                                      // session, sequence → Waiter; from version 3 on
+	tableWaitQueues                                   // inode, kind, mode, size of name, name, position → empty; from version 3 on
 )
 
 func makeKey(table byte, numbers ...uint64) []byte {

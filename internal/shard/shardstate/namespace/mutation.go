@@ -19,11 +19,13 @@ type mutation struct {
 	// usage is written once, by saveUsage, if isUsageChanged.
 	usage          *metapb.Usage
 	isUsageChanged bool
+	checker        claimChecker
 }
 
 func newMutation(ctx *Context, store kv.Writer) *mutation {
 	now := &metapb.Timestamp{Seconds: ctx.Time.Unix(), Nanoseconds: uint32(ctx.Time.Nanosecond())}
-	return &mutation{Context: ctx, store: store, now: now, usage: GetUsage(store)}
+	usage := GetUsage(store)
+	return &mutation{Context: ctx, store: store, now: now, usage: usage, checker: claimChecker{store: store, usage: usage, session: ctx.Session}}
 }
 
 // editUsage returns the counters and marks them as changed.

@@ -1,7 +1,7 @@
 // Package namespace is the file system state machine of one shard.
 //
 // It is deterministic and does no I/O beyond the kv store that it is given. An
-// operation that fails or is blocked writes nothing, and the cost of an
+// operation that fails or is blocked writes nothing but its waiter, and the cost of an
 // operation does not depend on the size of the files or directories involved:
 // work of unbounded size goes to queues, which commands complete in steps.
 package namespace
@@ -51,6 +51,8 @@ type Context struct {
 	Sequence uint64
 	// Predecessor is the result of the operation's predecessor, if it has one.
 	Predecessor *metapb.NamespaceResult
+	// QueuesIfBlocked makes a blocked operation a waiter.
+	QueuesIfBlocked bool
 	// IsFenced reports whether the shard refuses all further operations of a session.
 	IsFenced func(volume.SessionID) bool
 	Observer Observer
@@ -70,19 +72,23 @@ func Initialize(store kv.Writer, shard volume.ShardID) {
 	m.saveUsage()
 }
 
-// Apply executes a client's operation. A blocked operation met an intent or an
-// unconfirmed upload; it has no result and must be proposed again.
+// Apply executes a client's operation. A blocked operation met an intent, an
+// unconfirmed upload or a waiter; it has no result and must be proposed again.
 func Apply(ctx *Context, store kv.Writer, operation *metapb.NamespaceOperation) (result *metapb.NamespaceResult, isBlocked bool) {
 	if errno := ctx.Predecessor.GetErrno(); errno != 0 {
 		return &metapb.NamespaceResult{Errno: errno}, false
 	}
 	m := newMutation(ctx, store)
+	m.checker.waiter = loadWaiter(store, m.usage, ctx.Session, ctx.Sequence)
 	result = m.applyOperation(operation)
-	if result.Errno == uint32(errBlocked) {
-		return nil, true
+	if isBlocked = result.Errno == uint32(errBlocked); isBlocked {
+		result = nil
+	}
+	if isQueued := isBlocked && ctx.QueuesIfBlocked; isQueued || m.checker.waiter != nil {
+		m.updateWaiter(isQueued)
 	}
 	m.saveUsage()
-	return result, false
+	return result, isBlocked
 }
 
 func (m *mutation) applyOperation(operation *metapb.NamespaceOperation) *metapb.NamespaceResult {
@@ -101,6 +107,9 @@ func (m *mutation) applyOperation(operation *metapb.NamespaceOperation) *metapb.
 		errno = m.applyClientResolution(operation.GetResolution())
 	case operation.GetBatch() != nil:
 		errno = m.applyBatch(operation.GetBatch(), result)
+	case operation.GetKeepAlive() != nil:
+		m.applyKeepAlive(operation.GetKeepAlive())
+		errno = 0
 	case operation.GetNoSpace() != nil:
 		errno = syscall.ENOSPC
 	}

@@ -15,7 +15,10 @@ func IsQueueResident(queue metapb.Queue) bool { return slices.Contains(residentQ
 
 // GetResidentPrefixes returns the key prefixes of the tables that hold only work in progress.
 func GetResidentPrefixes() [][]byte {
-	prefixes := [][]byte{makeKey(tableKeyLocks), makeKey(tableIntents), makeKey(tableRefusals), makeKey(tableUndo), makeKey(tableRollbacks)}
+	prefixes := [][]byte{
+		makeKey(tableKeyLocks), makeKey(tableIntents), makeKey(tableRefusals), makeKey(tableUndo), makeKey(tableRollbacks),
+		makeKey(tableWaiters), makeKey(tableWaitQueues),
+	}
 	for _, queue := range residentQueues {
 		prefixes = append(prefixes, makeKey(tableQueues, uint64(queue)))
 	}

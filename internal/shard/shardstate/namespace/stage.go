@@ -17,8 +17,8 @@ import (
 type stage struct {
 	*mutation
 	transaction *metapb.Transaction
-	// preparing is the transaction's ID during its prepare.
-	preparing *metapb.TransactionID
+	// claimant is nil during the resolution.
+	claimant *metapb.Claimant
 	// isResolving skips the lock checks, because the transaction holds the locks.
 	isResolving bool
 
@@ -79,7 +79,7 @@ func (s *stage) addClaims(claims ...claim) syscall.Errno {
 	if s.isResolving {
 		return 0
 	}
-	return s.checkClaims(s.preparing, claims...)
+	return s.checkClaims(s.claimant, claims...)
 }
 
 func (s *stage) getRecord(inode volume.InodeID) *inodeRecord {

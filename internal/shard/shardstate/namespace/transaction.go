@@ -27,10 +27,13 @@ func (m *mutation) applyTransaction(transaction *metapb.Transaction, result *met
 		return syscall.EINVAL
 	}
 	result.Inode = transaction.NewInode.GetInode()
-	if len(participants) > 1 {
-		return m.prepare(transaction, result)
+	if transaction.IsReservation {
+		return m.reserveNames(transaction, result)
 	}
-	staged := &stage{mutation: m, transaction: transaction}
+	staged := &stage{mutation: m, transaction: transaction, claimant: &metapb.Claimant{Reservation: transaction.Reservation}}
+	if len(participants) > 1 {
+		return m.prepare(staged, result)
+	}
 	errno := staged.build(result)
 	if errno == 0 {
 		staged.flush()
@@ -38,8 +41,22 @@ func (m *mutation) applyTransaction(transaction *metapb.Transaction, result *met
 	return errno
 }
 
-func (m *mutation) prepare(transaction *metapb.Transaction, result *metapb.NamespaceResult) syscall.Errno {
-	id := transaction.Id
+func (m *mutation) prepare(staged *stage, result *metapb.NamespaceResult) syscall.Errno {
+	transaction := staged.transaction
+	if errno := m.checkNewIntent(transaction.Id); errno != 0 {
+		return errno
+	}
+	staged.claimant.Preparing, staged.claimant.IsOrdered = transaction.Id, transaction.IsOrdered
+	if errno := staged.build(result); errno != 0 {
+		result.IsNameReserved = m.checker.isReserved
+		return errno
+	}
+	m.announceChanges(staged.claims...)
+	m.addIntent(transaction, staged.claims)
+	return 0
+}
+
+func (m *mutation) checkNewIntent(id *metapb.TransactionID) syscall.Errno {
 	if id == nil || m.loadTransaction(id) != nil {
 		return syscall.EINVAL
 	}
@@ -50,22 +67,21 @@ func (m *mutation) prepare(transaction *metapb.Transaction, result *metapb.Names
 	if _, isRefused := m.store.Get(makeTransactionKey(tableRefusals, id)); isRefused {
 		return syscall.EAGAIN
 	}
-	staged := &stage{mutation: m, transaction: transaction, preparing: id}
-	if errno := staged.build(result); errno != 0 {
-		return errno
-	}
-
-	m.announceChanges(staged.claims...)
-	intent := &metapb.TransactionRecord{State: metapb.TransactionState_TRANSACTION_STATE_PREPARED, Transaction: transaction, Index: m.Index, Time: m.now}
-	for _, claim := range staged.claims {
-		m.lockKey(id, claim)
-		intent.Claims = append(intent.Claims, &metapb.KeyClaim{
-			Inode: uint64(claim.key.Inode), Kind: uint32(claim.key.Kind), Name: []byte(claim.key.Name), IsChanged: claim.isChanged,
-		})
-	}
-	kv.SetMessage(m.store, makeTransactionKey(tableIntents, id), intent)
-	m.enqueue(newTransactionItem(metapb.Queue_QUEUE_INTENTS, transaction))
 	return 0
+}
+
+func (m *mutation) addIntent(transaction *metapb.Transaction, claims []claim) {
+	intent := &metapb.TransactionRecord{State: metapb.TransactionState_TRANSACTION_STATE_PREPARED, Transaction: transaction, Index: m.Index, Time: m.now}
+	for _, claim := range claims {
+		m.lockKey(transaction, claim)
+		intent.Claims = append(intent.Claims, claim.encode())
+	}
+	m.saveIntent(intent)
+}
+
+func (m *mutation) saveIntent(intent *metapb.TransactionRecord) {
+	kv.SetMessage(m.store, makeTransactionKey(tableIntents, intent.Transaction.Id), intent)
+	m.enqueue(newTransactionItem(metapb.Queue_QUEUE_INTENTS, intent.Transaction))
 }
 
 func newTransactionItem(queue metapb.Queue, transaction *metapb.Transaction) *metapb.QueueItem {
@@ -85,13 +101,18 @@ func (m *mutation) loadTransaction(id *metapb.TransactionID) *metapb.Transaction
 	return record
 }
 
-func decodeClaims(intent *metapb.TransactionRecord) []claim {
-	claims := make([]claim, len(intent.Claims))
-	for position, stored := range intent.Claims {
-		key := volume.Key{Inode: volume.InodeID(stored.Inode), Kind: volume.KeyKind(stored.Kind), Name: string(stored.Name)}
-		claims[position] = claim{key: key, isChanged: stored.IsChanged}
+// applyKeepAlive moves intents to the end of their queue, by which recovery tells their age.
+func (m *mutation) applyKeepAlive(keepAlive *metapb.KeepAlive) {
+	for _, number := range keepAlive.Numbers {
+		id := &metapb.TransactionID{Session: uint64(m.Session), Number: number}
+		intent := m.loadTransaction(id)
+		if intent.GetState() != metapb.TransactionState_TRANSACTION_STATE_PREPARED {
+			continue
+		}
+		m.dequeue(&metapb.QueueItem{Queue: metapb.Queue_QUEUE_INTENTS, Index: intent.Index, Transaction: id})
+		intent.Index = m.Index
+		m.saveIntent(intent)
 	}
-	return claims
 }
 
 // applyClientResolution also drops the refusal: a client resolves a transaction
@@ -113,8 +134,8 @@ func (m *mutation) resolve(resolution *metapb.Resolution) {
 	if intent.GetState() != metapb.TransactionState_TRANSACTION_STATE_PREPARED {
 		return
 	}
-	claims := decodeClaims(intent)
-	if resolution.IsCommitted {
+	claims := decodeClaims(intent.Claims)
+	if resolution.IsCommitted && !intent.Transaction.IsReservation {
 		m.commitIntent(intent)
 	} else {
 		m.announceChanges(claims...)
@@ -150,7 +171,7 @@ func (m *mutation) commitIntent(intent *metapb.TransactionRecord) {
 // rename visible while some client still caches the other half.
 func (m *mutation) query(id *metapb.TransactionID) metapb.TransactionState {
 	if record := m.loadTransaction(id); record != nil {
-		m.announceChanges(decodeClaims(record)...)
+		m.announceChanges(decodeClaims(record.GetClaims())...)
 		return record.State
 	}
 	if !m.IsFenced(volume.SessionID(id.GetSession())) {

@@ -251,7 +251,7 @@ func (m *mutation) checkWriteLocks(file *inodeRecord, claims []claim) syscall.Er
 	}
 	if len(file.PendingWrites) == 0 {
 		// The record shows that no upload holds the inode.
-		if m.usage.QueueLengths[metapb.Queue_QUEUE_INTENTS] == 0 {
+		if m.usage.QueueLengths[metapb.Queue_QUEUE_INTENTS] == 0 && m.usage.WaiterCount == 0 {
 			return 0
 		}
 		return m.checkClaims(nil, claims...)
@@ -263,9 +263,9 @@ func (m *mutation) checkWriteLocks(file *inodeRecord, claims []claim) syscall.Er
 		isChained = isChained && m.Predecessor.GetPendingSequence() == last.Sequence
 	}
 	if !isChained || len(file.PendingWrites) >= volume.MaxPendingWriteCount {
-		return errBlocked
+		return m.checkClaims(nil, claims...)
 	}
-	return 0
+	return m.checkPassingUpload(claims[0])
 }
 
 func (m *mutation) checkContentChange(file *inodeRecord, write *metapb.Write) syscall.Errno {

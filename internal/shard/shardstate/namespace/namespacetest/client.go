@@ -158,7 +158,7 @@ func (client *Client) LockDirectoryMoves(ctx context.Context) (func(), error) {
 
 // Submit implements txn.Backend. Operations overtake each other, as they do when one is blocked or resent.
 func (client *Client) Submit(shard volume.ShardID, operation *metapb.NamespaceOperation, done func(*metapb.NamespaceResult, error)) {
-	ctx := namespace.Context{Shard: shard, Session: client.session, Sequence: client.nextCounter()}
+	ctx := namespace.Context{Shard: shard, Session: client.session, Sequence: client.nextCounter(), QueuesIfBlocked: true}
 	delay := time.Duration(client.drawNumber(int(client.maxDelay) + 1))
 	var extraDelay time.Duration
 	if client.Intercept != nil {

@@ -114,9 +114,10 @@ func (v *Volume) Apply(ctx namespace.Context, operation *metapb.NamespaceOperati
 		if v.isFenced[ctx.Session] {
 			return
 		}
+		wasWaiter := ctx.QueuesIfBlocked && namespace.GetWaiter(store.Writer, ctx.Session, ctx.Sequence) != nil
 		var isBlocked bool
 		result, isBlocked = namespace.Apply(&ctx, store, operation.CloneVT())
-		if (isBlocked || result.Errno != 0) && store.writeCount > 0 {
+		if isWaiter := wasWaiter || isBlocked && ctx.QueuesIfBlocked; !isWaiter && (isBlocked || result.Errno != 0) && store.writeCount > 0 {
 			v.t.Errorf("operation %v yielded %v and wrote %d keys", operation, result, store.writeCount)
 		}
 	})
@@ -130,6 +131,10 @@ func (v *Volume) Fence(session volume.SessionID) {
 	v.isFenced[session] = true
 	for _, shard := range v.shards {
 		namespace.PurgeSession(shard.store, session)
+		// This stands for the renewals that end the session's waiters. Those of other sessions lose their positions.
+		for namespace.GetUsage(shard.store).WaiterCount > 0 {
+			namespace.ExpireWaiters(&namespace.Context{Index: shard.index, Version: volume.LatestClusterVersion}, shard.store)
+		}
 	}
 }
 
