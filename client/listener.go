@@ -26,13 +26,13 @@ func (listener listener) OnInvalidation(invalidation *metapb.Invalidation, ackno
 }
 
 func (listener listener) OnLeaseRenewed(lease *router.Lease) {
-	listener.inodes.notifier.watchLease(lease)
+	listener.inodes.notifier.watchLease(lease, true)
 }
 
 func (listener listener) OnLeaseVoided(lease *router.Lease) {
 	listener.inodes.writeLeases.HandleVoid(lease)
 	listener.inodes.locks.HandleVoid(lease)
-	listener.inodes.notifier.watchLease(lease)
+	listener.inodes.notifier.watchLease(lease, false)
 }
 
 func (listener listener) OnLockEvent(event *metapb.LockEvent) {
@@ -138,7 +138,8 @@ func (notifier *notifier) invalidateInode(inode volume.InodeID) {
 }
 
 // watchLease reports the expiry of lease if it has ended, and otherwise checks again when it is due.
-func (notifier *notifier) watchLease(lease *router.Lease) {
+// isRenewed means that it has been valid since its last report, even if it has no timer yet.
+func (notifier *notifier) watchLease(lease *router.Lease, isRenewed bool) {
 	if notifier.observer == nil {
 		return
 	}
@@ -150,11 +151,13 @@ func (notifier *notifier) watchLease(lease *router.Lease) {
 	remaining, timer := lease.Remaining(), notifier.timers[lease]
 	switch {
 	case remaining > 0 && timer == nil:
-		notifier.timers[lease] = time.AfterFunc(remaining, func() { notifier.watchLease(lease) })
+		notifier.timers[lease] = time.AfterFunc(remaining, func() { notifier.watchLease(lease, false) })
 	case remaining > 0:
 		timer.Reset(remaining)
-	case timer != nil:
-		timer.Stop()
+	case timer != nil || isRenewed:
+		if timer != nil {
+			timer.Stop()
+		}
 		delete(notifier.timers, lease)
 		addCount(notifier.pendingShards, lease.Shard(), 1)
 		notifier.goroutines.Go(func() {

@@ -46,6 +46,8 @@ type fixture struct {
 	t      *testing.T
 	router *Router
 	nodes  []*fakeNode
+	// renewedLeases has a key for each Lease that OnLeaseRenewed has reported.
+	renewedLeases sync.Map
 
 	// mu guards the fields below and those of the nodes.
 	mu              sync.Mutex
@@ -158,7 +160,7 @@ func (f *fixture) OnInvalidation(invalidation *metapb.Invalidation, acknowledge 
 	f.record("invalidation %d", invalidation.GetId())
 	f.locked(func() { f.acknowledges = append(f.acknowledges, acknowledge) })
 }
-func (f *fixture) OnLeaseRenewed(*Lease)               {}
+func (f *fixture) OnLeaseRenewed(lease *Lease)         { f.renewedLeases.Store(lease, true) }
 func (f *fixture) OnLeaseVoided(lease *Lease)          { f.record("void shard %d", lease.Shard()) }
 func (f *fixture) OnLockEvent(event *metapb.LockEvent) { f.record("lock event %d", event.GetInode()) }
 func (f *fixture) OnSessionEnded(session *Session)     { f.record("end %d", session.ID()) }

@@ -64,8 +64,10 @@ func (lease *Lease) AddWriteLeases(delta int64) {
 
 func (lease *Lease) hasWriteLeases() bool { return lease != nil && lease.writeLeaseCount.Load() > 0 }
 
-func (lease *Lease) extend(expiry time.Time) {
-	if offset := int64(expiry.Sub(lease.origin)); offset > lease.expiry.Load() {
+func (lease *Lease) extend(expiry time.Time) (isExtended bool) {
+	offset := int64(expiry.Sub(lease.origin))
+	if isExtended = offset > lease.expiry.Load(); isExtended {
 		lease.expiry.Store(offset)
 	}
+	return isExtended
 }

@@ -29,3 +29,18 @@ func TestLeaseIsCountedFromTheSendTimeOfItsHeartbeat(t *testing.T) {
 		require.LessOrEqual(t, expiry.Sub(lastSendTime), grantedDuration)
 	})
 }
+
+// A route that moves to an open stream gets a valid lease before that stream's next heartbeat.
+func TestMovedLeaseIsReportedAsSoonAsItIsValid(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		_, first := f.read()
+		f.setFault(faultStalled, 0)
+		route := f.router.Session().routes[first.Shard()]
+		for deadline := time.Now().Add(time.Minute); route.lease.Load() == first || !route.lease.Load().IsValid(); synctest.Wait() {
+			require.True(t, time.Now().Before(deadline), "the route has not moved")
+			time.Sleep(time.Millisecond)
+		}
+		_, isReported := f.renewedLeases.Load(route.lease.Load())
+		require.True(t, isReported)
+	})
+}

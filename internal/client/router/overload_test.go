@@ -1,12 +1,16 @@
 package router
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/kivane/kivo/internal/pb/metapb"
 
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -146,5 +150,23 @@ func TestSessionOutlivesRenewalsThatAreSlowOnEveryNode(t *testing.T) {
 		time.Sleep(10 * volume.SessionTerm)
 		require.NoError(t, session.Err())
 		f.locked(func() { f.controlDelay = 0 })
+	})
+}
+
+func TestExcessCallsWaitInsteadOfFailing(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.locked(func() { f.nodes[0].holdsResponses = true })
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		results := make(chan error)
+		for range MaxPendingRequestCount + 1 {
+			go func() {
+				_, err := f.router.Session().Call(ctx, &metapb.Request{}, nil)
+				results <- err
+			}()
+		}
+		for range MaxPendingRequestCount + 1 {
+			assert.ErrorIs(t, <-results, context.DeadlineExceeded)
+		}
 	})
 }

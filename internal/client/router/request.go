@@ -12,6 +12,9 @@ import (
 // MaxPendingRequestCount bounds the unanswered requests of a session.
 const MaxPendingRequestCount = 1 << 16
 
+// maxCallCount is the share of MaxPendingRequestCount for Call. Further calls wait, in order.
+const maxCallCount = MaxPendingRequestCount / 8
+
 // Reply is the outcome of a request. Exactly one of Response and Err is set.
 type Reply struct {
 	// Response has STATUS_OK.
@@ -64,6 +67,10 @@ func (session *Session) Submit(shard volume.ShardID, operation *metapb.Operation
 // Call is Send followed by a wait for the response. install, if not nil, is the
 // callback. If ctx ends first, the read is abandoned, and install may still run.
 func (session *Session) Call(ctx context.Context, message *metapb.Request, install func(Reply)) (*metapb.Response, error) {
+	if err := session.acquireCallSlot(ctx); err != nil {
+		return nil, err
+	}
+	defer session.releaseCallSlot()
 	replies := make(chan Reply, 1)
 	if err := session.Send(message, forwardReply(install, replies)); err != nil {
 		return nil, err
@@ -84,6 +91,18 @@ func (session *Session) Execute(ctx context.Context, shard volume.ShardID, opera
 	}
 	return waitForReply(ctx, replies)
 }
+
+// acquireCallSlot needs no case for the end of the session, which fails the calls that hold the slots.
+func (session *Session) acquireCallSlot(ctx context.Context) error {
+	select {
+	case session.callSlots <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (session *Session) releaseCallSlot() { <-session.callSlots }
 
 func forwardReply(install func(Reply), replies chan<- Reply) func(Reply) {
 	return func(reply Reply) {

@@ -174,8 +174,8 @@ func (session *Session) resolveLeaseLocked(route *route, epoch uint64) *Lease {
 			route.stream.requestHeartbeatLocked()
 		}
 	}
-	if replica.epoch == epoch {
-		lease.extend(replica.expiry)
+	if replica.epoch == epoch && lease.extend(replica.expiry) && lease.IsValid() {
+		session.mu.renewedLeases = append(session.mu.renewedLeases, lease)
 	}
 	return lease
 }

@@ -47,6 +47,8 @@ type Session struct {
 
 	inodes   inodeAllocator
 	moveLock moveLock
+	// callSlots has one element for each Call in progress.
+	callSlots chan struct{}
 	// routes is indexed by shard. mu guards the fields of its elements.
 	routes []*route
 
@@ -61,6 +63,8 @@ type Session struct {
 		peers         map[volume.NodeID]*peer
 		// voidedLeases await OnLeaseVoided.
 		voidedLeases []*Lease
+		// renewedLeases await OnLeaseRenewed.
+		renewedLeases []*Lease
 	}
 }
 
@@ -75,6 +79,7 @@ func startSession(router *Router, opened *controlpb.OpenSessionResponse, sendTim
 	session.spilloverTickCount = minSpilloverTickCount + rand.Uint64N(minSpilloverTickCount)
 	session.inodes.currentRange = opened.GetInodeRange()
 	session.moveLock.semaphore = make(chan struct{}, 1)
+	session.callSlots = make(chan struct{}, maxCallCount)
 	session.mu.requests = make(map[uint64]*request)
 	session.mu.peers = make(map[volume.NodeID]*peer)
 	for shard := range router.ClusterMap().GetShards() {
@@ -162,9 +167,12 @@ func (session *Session) startGoroutine(task func()) {
 
 // unlockAndNotify releases mu, and reports the leases that were voided under it.
 func (session *Session) unlockAndNotify() {
-	leases := session.mu.voidedLeases
-	session.mu.voidedLeases = nil
+	leases, renewed := session.mu.voidedLeases, session.mu.renewedLeases
+	session.mu.voidedLeases, session.mu.renewedLeases = nil, nil
 	session.mu.Unlock()
+	for _, lease := range renewed {
+		session.router.config.Listener.OnLeaseRenewed(lease)
+	}
 	for _, lease := range leases {
 		session.router.config.Listener.OnLeaseVoided(lease)
 	}

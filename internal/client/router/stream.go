@@ -288,18 +288,15 @@ func (stream *stream) deliverMessage(message *metapb.ServerMessage) {
 		listener.OnLockEvent(kind.LockEvent)
 	case *metapb.ServerMessage_HeartbeatReply:
 		stream.session.mu.Lock()
-		renewed := stream.applyHeartbeatReplyLocked(kind.HeartbeatReply)
+		stream.applyHeartbeatReplyLocked(kind.HeartbeatReply)
 		stream.session.unlockAndNotify()
-		for _, lease := range renewed {
-			listener.OnLeaseRenewed(lease)
-		}
 	}
 }
 
-func (stream *stream) applyHeartbeatReplyLocked(reply *metapb.HeartbeatReply) (renewed []*Lease) {
+func (stream *stream) applyHeartbeatReplyLocked(reply *metapb.HeartbeatReply) {
 	session := stream.session
 	if reply.GetId() != stream.heartbeatID || !stream.isHeartbeatOutstanding || session.mu.isStopping {
-		return nil
+		return
 	}
 	stream.isHeartbeatOutstanding, stream.hasReplied = false, true
 	stream.reportTick, stream.roundTrip = stream.heartbeatTick, time.Since(stream.heartbeatSendTime)
@@ -332,14 +329,11 @@ func (stream *stream) applyHeartbeatReplyLocked(reply *metapb.HeartbeatReply) (r
 			stream.firstExpiry = report.expiry
 		}
 		if route := session.routes[shard]; route.stream == stream {
-			if lease := session.resolveLeaseLocked(route, report.epoch); lease.IsValid() {
-				renewed = append(renewed, lease)
-			}
+			session.resolveLeaseLocked(route, report.epoch)
 		}
 	}
 	if stream.isHeartbeatRequested {
 		stream.requestHeartbeatLocked()
 	}
 	session.updateRoutesLocked()
-	return renewed
 }
