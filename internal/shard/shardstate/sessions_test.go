@@ -98,3 +98,19 @@ func TestStoredResultsOfSessionAreBounded(t *testing.T) {
 	require.Equal(t, shardstate.Applied, applyOperation(1, 1), "the operation that holds the floor down")
 	require.Equal(t, shardstate.Applied, applyOperation(sequence, sequence))
 }
+
+// A later copy of a blocked offer would take effect after its region has granted new write leases.
+func TestResultLimitBlocksNoOfferOfAnIdleRight(t *testing.T) {
+	const session, maxResultCount = 7, 64 << 10
+	f := newFixture(t)
+	newEntry := func(sequence uint64) *metapb.LogEntry {
+		return wrapOperation(&metapb.Operation{Session: session, Sequence: sequence, Kind: &metapb.Operation_Lock{Lock: &metapb.LockOperation{Inode: root}}})
+	}
+	for sequence := range uint64(maxResultCount) {
+		f.apply(newEntry(1 + sequence))
+	}
+	entry := newEntry(maxResultCount + 1)
+	require.Equal(t, shardstate.Blocked, f.apply(entry).Disposition)
+	entry.IsWriteRightIdle = true
+	require.Equal(t, shardstate.Applied, f.apply(entry).Disposition)
+}
