@@ -50,7 +50,7 @@ func (replica *Replica) attemptRead(current *read, now time.Time) {
 	case index >= 0:
 		queues[index].reads = append(queues[index].reads, current)
 	case current.getBacklogSize() >= maxBacklogSize:
-		replica.parked.throttledQueues = append(queues, &throttledQueue{reads: []*read{current}})
+		replica.parked.throttledQueues = append(replica.parked.throttledQueues, &throttledQueue{reads: []*read{current}})
 	default:
 		replica.executeRead(current, now)
 	}

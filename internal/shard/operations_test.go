@@ -220,7 +220,7 @@ func TestBlockedOperationKeepsItsPositionUntilItIsAbandoned(t *testing.T) {
 				if isAbandoned {
 					far.attachment.Detach(true)
 				}
-				uploader.execute(newOperation(confirmation))
+				uploader.startRequest(newOperation(confirmation))
 				later := sim.awaitResponse(uploader.startRequest(newAppend(file)))
 				if !isAbandoned {
 					require.Less(t, sim.awaitResponse(unlink).Result.Index, later.Result.Index)
