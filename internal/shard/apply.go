@@ -102,6 +102,7 @@ func (replica *Replica) processOutcome(entry *appliedEntry) {
 	}
 	if len(entry.Changes) > 0 && replica.migration != nil {
 		replica.migration.countWrite(replica.state, entry)
+		replica.migration.pins.observeChanges(replica.state, replica.store, entry.Changes)
 	}
 	replica.observeRetention(entry)
 	replica.updateWriteLeases(entry)

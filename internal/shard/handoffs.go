@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shard/shardstate/ownership"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -21,6 +22,7 @@ func (replica *Replica) PlanOwnership(hub volume.Region, now time.Time) *Ownersh
 	}
 	handoffs, round := replica.migration.startRound(replica.state.Records, hub, now)
 	replica.proposeHandoffs(now, handoffs...)
+	replica.migration.pins.advance(replica.store, round)
 	return round
 }
 
@@ -41,7 +43,8 @@ func (replica *Replica) FollowForeignParents(request *metapb.TrafficRequest, res
 }
 
 // ExchangeTraffic counts the writes below children that other shards store, and returns the records of their parents.
-func (replica *Replica) ExchangeTraffic(request *metapb.TrafficRequest) *metapb.TrafficResponse {
+func (replica *Replica) ExchangeTraffic(request *metapb.TrafficRequest, now time.Time) *metapb.TrafficResponse {
+	replica.addRecords(request.PinnedChildren, now)
 	response := &metapb.TrafficResponse{LastHandoffIndex: replica.lastHandoffIndex}
 	for _, child := range request.Children {
 		chain, isFound := replica.state.GetChain(replica.store, volume.InodeID(child.Parent))
@@ -52,6 +55,16 @@ func (replica *Replica) ExchangeTraffic(request *metapb.TrafficRequest) *metapb.
 		}
 	}
 	return response
+}
+
+// addRecords gives each of inodes that has no record a copy of the one that governs it.
+func (replica *Replica) addRecords(inodes []uint64, now time.Time) {
+	for _, inode := range inodes {
+		chain, isFound := replica.state.GetChain(replica.store, volume.InodeID(inode))
+		if recordInode, record := replica.state.Records.Find(chain); isFound && recordInode != volume.InodeID(inode) {
+			replica.proposeHandoffs(now, &metapb.SetRecord{Inode: inode, ExpectedVersion: record.Version, Record: ownership.NewFollowingRecord(record)})
+		}
+	}
 }
 
 func (replica *Replica) proposeHandoffs(now time.Time, handoffs ...*metapb.SetRecord) {

@@ -38,12 +38,13 @@ type migrationPlanner struct {
 	sweep      []volume.InodeID
 	sweepTime  time.Time
 	isSweepDue bool
+	pins       pinScan
 }
 
 func newMigrationPlanner(shard volume.ShardID, now time.Time) *migrationPlanner {
 	return &migrationPlanner{
 		shard: shard, traffic: ownership.NewTraffic(), startTime: now, activeTimes: map[volume.InodeID]time.Time{},
-		parentAssignedRegions: map[volume.InodeID]uint32{}, parentHandoffs: map[volume.ShardID]uint64{},
+		parentAssignedRegions: map[volume.InodeID]uint32{}, parentHandoffs: map[volume.ShardID]uint64{}, pins: newPinScan(shard),
 	}
 }
 
@@ -53,6 +54,13 @@ type OwnershipRound struct {
 	// Inodes are to be passed to CompareWithParents, which adds to Requests the questions about parents in other shards.
 	Inodes   []volume.InodeID
 	Requests map[volume.ShardID]*metapb.TrafficRequest
+}
+
+func (round *OwnershipRound) getRequest(shard volume.ShardID) *metapb.TrafficRequest {
+	if round.Requests[shard] == nil {
+		round.Requests[shard] = &metapb.TrafficRequest{Shard: uint32(shard)}
+	}
+	return round.Requests[shard]
 }
 
 // countWrite adds a client's operation to the traffic of each directory that it changed, or else of its inode.
@@ -102,6 +110,7 @@ func (planner *migrationPlanner) startRound(records *ownership.Records, hub volu
 
 // compareWithParent returns the handoff, or nil, by which inode follows its parent. A parent in another shard is added to the round's requests.
 func (planner *migrationPlanner) compareWithParent(state *shardstate.State, store kv.Reader, round *OwnershipRound, inode volume.InodeID, now time.Time) *metapb.SetRecord {
+	planner.pins.observeRecord(inode, state.Records.Get(inode))
 	parent, isFound := state.GetParent(store, inode)
 	switch {
 	case !isFound || parent == 0 || parent == inode:
@@ -110,10 +119,7 @@ func (planner *migrationPlanner) compareWithParent(state *shardstate.State, stor
 		_, parentRecord := state.Records.Find(chain)
 		return planner.followParent(state.Records, inode, parentRecord, false, now)
 	default:
-		if round.Requests[parent.Shard()] == nil {
-			round.Requests[parent.Shard()] = &metapb.TrafficRequest{Shard: uint32(parent.Shard())}
-		}
-		request := round.Requests[parent.Shard()]
+		request := round.getRequest(parent.Shard())
 		request.Children = append(request.Children, planner.exportTraffic(state.Records, inode, parent, round.plan, now))
 	}
 	return nil
@@ -128,6 +134,7 @@ func (planner *migrationPlanner) takeSweepBatch(records *ownership.Records, now 
 			}
 		}
 		slices.Sort(planner.sweep)
+		maps.DeleteFunc(planner.pins.scannedVersions, func(inode volume.InodeID, _ uint64) bool { return !records.Get(inode).GetIsPinned() })
 		maps.DeleteFunc(planner.activeTimes, func(inode volume.InodeID, _ time.Time) bool { return records.Get(inode) == nil })
 		maps.DeleteFunc(planner.parentAssignedRegions, func(inode volume.InodeID, _ uint32) bool { return records.Get(inode) == nil })
 	}
@@ -155,6 +162,7 @@ func (planner *migrationPlanner) exportTraffic(records *ownership.Records, inode
 // followForeignParents returns the handoffs by which the children of request follow the records of response.
 func (planner *migrationPlanner) followForeignParents(records *ownership.Records, request *metapb.TrafficRequest, response *metapb.TrafficResponse, now time.Time) (handoffs []*metapb.SetRecord) {
 	id := volume.ShardID(request.Shard)
+	planner.pins.acknowledge(request)
 	if last, isKnown := planner.parentHandoffs[id]; !isKnown || last != response.LastHandoffIndex {
 		planner.parentHandoffs[id], planner.isSweepDue = response.LastHandoffIndex, true
 	}

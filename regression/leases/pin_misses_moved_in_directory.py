@@ -1,4 +1,4 @@
-"""Trigger: a directory and a file of another shard are renamed into a directory, which is then pinned to europe.
+"""Trigger: a directory and a file of another shard are renamed into a directory, which is then pinned to europe. Another file follows later.
 Expected: everything below the pinned directory is owned by europe after about 1 s; this allows 20 s.
 Actual: both stay unpinned at the hub, because an inode whose parent is in another shard follows only if it has a record.
 With --control they come from the pinned directory's own shard.
@@ -31,6 +31,10 @@ def check(is_control: bool) -> None:
         for name in names:
             os.rename(staging / name, site / name)
         cluster.run_kivo("owner", "pin", site, "europe")
+        time.sleep(3)
+        (staging / "later.html").write_text("page")
+        os.rename(staging / "later.html", site / "later.html")
+        names.append("later.html")
         deadline = time.monotonic() + 20
         while True:
             reports = {name: json.loads(cluster.run_kivo("owner", site / name, "--json").stdout) for name in names}

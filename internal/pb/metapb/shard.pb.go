@@ -1619,11 +1619,13 @@ func (x *SetRecord) GetRecord() *OwnershipRecord {
 
 // TrafficRequest forwards the writes below subtree roots to the shard of their parents.
 type TrafficRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Children      []*ChildTraffic        `protobuf:"bytes,2,rep,name=children,proto3" json:"children,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Shard    uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Children []*ChildTraffic        `protobuf:"bytes,2,rep,name=children,proto3" json:"children,omitempty"`
+	// Inodes of shard that pinned directories of the sender name. Each gets a record, by which it follows its parent.
+	PinnedChildren []uint64 `protobuf:"fixed64,30,rep,packed,name=pinned_children,json=pinnedChildren,proto3" json:"pinned_children,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TrafficRequest) Reset() {
@@ -1666,6 +1668,13 @@ func (x *TrafficRequest) GetShard() uint32 {
 func (x *TrafficRequest) GetChildren() []*ChildTraffic {
 	if x != nil {
 		return x.Children
+	}
+	return nil
+}
+
+func (x *TrafficRequest) GetPinnedChildren() []uint64 {
+	if x != nil {
+		return x.PinnedChildren
 	}
 	return nil
 }
@@ -2555,10 +2564,11 @@ const file_internal_pb_metapb_shard_proto_rawDesc = "" +
 	"\tSetRecord\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12)\n" +
 	"\x10expected_version\x18\x02 \x01(\x04R\x0fexpectedVersion\x122\n" +
-	"\x06record\x18\x03 \x01(\v2\x1a.kivo.meta.OwnershipRecordR\x06record\"[\n" +
+	"\x06record\x18\x03 \x01(\v2\x1a.kivo.meta.OwnershipRecordR\x06record\"\x84\x01\n" +
 	"\x0eTrafficRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x123\n" +
-	"\bchildren\x18\x02 \x03(\v2\x17.kivo.meta.ChildTrafficR\bchildren\"_\n" +
+	"\bchildren\x18\x02 \x03(\v2\x17.kivo.meta.ChildTrafficR\bchildren\x12'\n" +
+	"\x0fpinned_children\x18\x1e \x03(\x06R\x0epinnedChildren\"_\n" +
 	"\fChildTraffic\x12\x14\n" +
 	"\x05child\x18\x01 \x01(\x06R\x05child\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x06R\x06parent\x12!\n" +

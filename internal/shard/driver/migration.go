@@ -36,6 +36,6 @@ func (driver *Driver) MigrateOwnership(ctx context.Context, hub volume.Region, e
 
 // ExchangeTraffic is shard.Replica.ExchangeTraffic.
 func (driver *Driver) ExchangeTraffic(request *metapb.TrafficRequest) (response *metapb.TrafficResponse, err error) {
-	err = driver.handleWithState(func(time.Time) { response = driver.replica.ExchangeTraffic(request) })
+	err = driver.handleWithState(func(now time.Time) { response = driver.replica.ExchangeTraffic(request, now) })
 	return response, err
 }

@@ -36,11 +36,17 @@ func (traffic *Traffic) PlanFollow(child Child) *metapb.SetRecord {
 	if child.Record.AssignedRegion == child.Parent.AssignedRegion && child.Record.IsPinned == child.Parent.IsPinned {
 		return nil
 	}
-	change.Record = &metapb.OwnershipRecord{AssignedRegion: child.Parent.AssignedRegion, IsPinned: child.Parent.IsPinned, Reason: metapb.Reason_REASON_PARENT}
-	if child.Parent.Reason == metapb.Reason_REASON_SHARED && !child.Parent.IsPinned {
-		change.Record.Reason = metapb.Reason_REASON_SHARED
-	}
+	change.Record = NewFollowingRecord(child.Parent)
 	return change
+}
+
+// NewFollowingRecord returns a record with the assignment of parent.
+func NewFollowingRecord(parent *metapb.OwnershipRecord) *metapb.OwnershipRecord {
+	record := &metapb.OwnershipRecord{AssignedRegion: parent.AssignedRegion, IsPinned: parent.IsPinned, Reason: metapb.Reason_REASON_PARENT}
+	if parent.Reason == metapb.Reason_REASON_SHARED && !parent.IsPinned {
+		record.Reason = metapb.Reason_REASON_SHARED
+	}
+	return record
 }
 
 func (traffic *Traffic) shouldFollow(child Child) bool {
