@@ -4,7 +4,6 @@ Each change of the command holds the entry `cache` until its resolution, and tho
 With --control the rename precedes the command.
 """
 
-import os
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
