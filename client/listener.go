@@ -19,7 +19,7 @@ func (listener listener) OnInvalidation(invalidation *metapb.Invalidation, ackno
 	}
 	cache := listener.inodes.cache
 	cache.BeginRecall(keys)
-	listener.inodes.notifier.invalidateKeys(keys, invalidation.GetOwnSequence() != 0, func() {
+	listener.inodes.notifier.invalidateKeys(keys, Invalidation{IsOwn: invalidation.GetOwnSequence() != 0}, func() {
 		cache.EndRecall(keys)
 		acknowledge()
 	})
@@ -108,15 +108,14 @@ func (notifier *notifier) start(call func()) {
 	}
 }
 
-// invalidateKeys calls done when the observer has dropped keys.
-func (notifier *notifier) invalidateKeys(keys []volume.Key, isOwn bool, done func()) {
+// invalidateKeys calls done when the observer has dropped keys, which it adds to invalidation.
+func (notifier *notifier) invalidateKeys(keys []volume.Key, invalidation Invalidation, done func()) {
 	if notifier.observer == nil {
 		done()
 		return
 	}
 	notifier.countPendingInodes(keys, 1)
 	notifier.start(func() {
-		invalidation := Invalidation{IsOwn: isOwn}
 		for _, key := range keys {
 			switch key.Kind {
 			case volume.KindName:
@@ -134,7 +133,7 @@ func (notifier *notifier) invalidateKeys(keys []volume.Key, isOwn bool, done fun
 }
 
 func (notifier *notifier) invalidateInode(inode volume.InodeID) {
-	notifier.invalidateKeys([]volume.Key{volume.InodeKey(inode)}, false, func() {})
+	notifier.invalidateKeys([]volume.Key{volume.InodeKey(inode)}, Invalidation{IsDiverged: true}, func() {})
 }
 
 // watchLease reports the expiry of lease if it has ended, and otherwise checks again when it is due.

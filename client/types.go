@@ -135,6 +135,8 @@ type Invalidation struct {
 	Listings []Inode
 	// IsOwn is set if a call to this client made the change.
 	IsOwn bool
+	// IsDiverged is set if the content differs from what this client's buffered writes predicted, as after their loss.
+	IsDiverged bool
 }
 
 // CacheObserver keeps a cache above the client, such as the kernel's, coherent.

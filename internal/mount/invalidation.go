@@ -35,7 +35,7 @@ func (cache *kernelCache) Invalidate(invalidation client.Invalidation) {
 	}
 	var drops []pageDrop
 	if !invalidation.IsOwn {
-		drops = cache.pages.recallPagesLocked(invalidation.Inodes)
+		drops = cache.pages.recallPagesLocked(invalidation.Inodes, invalidation.IsDiverged)
 	}
 	cache.mu.Unlock()
 

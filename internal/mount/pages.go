@@ -130,12 +130,13 @@ func (cache *pageCache) discardPages(inode client.Inode) <-chan struct{} {
 }
 
 // recallPagesLocked starts to drop the pages of the open files among inodes, which another mount changes.
-func (cache *pageCache) recallPagesLocked(inodes []client.Inode) []pageDrop {
+func (cache *pageCache) recallPagesLocked(inodes []client.Inode, isDiverged bool) []pageDrop {
 	var drops []pageDrop
 	now := time.Now()
 	for _, inode := range inodes {
 		node := cache.nodes.active[inode]
-		if node == nil {
+		// Under a mapping's write lease no other mount has changed the content, and a drop would detach pinned pages.
+		if node == nil || !isDiverged && node.pages.mapping.lease.coversAllPagesLocked() {
 			continue
 		}
 		node.pages.recallTime, node.lastUse = now, now
