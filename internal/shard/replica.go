@@ -165,7 +165,7 @@ func (replica *Replica) Stop(now time.Time) {
 
 // isServing reports whether clients should use this replica.
 func (replica *Replica) isServing() bool {
-	return replica.state != nil && replica.role.IsAssigned && !replica.isStopping
+	return replica.state != nil && replica.role.ShouldServe() && !replica.isStopping
 }
 
 func (replica *Replica) holdsGeneration() bool {

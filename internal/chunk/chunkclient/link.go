@@ -24,6 +24,9 @@ const (
 	probeTimeout = 1500 * time.Millisecond
 	// maxProbeTimeout applies to a node that is down. It is the longest round trip at which a session lives.
 	maxProbeTimeout = volume.SessionTerm / 2
+	// slowPeriod is how long a node counts as slow after a probe exceeded probeTimeout.
+	// Under packet loss most probes are prompt, while transfers of many packets are not.
+	slowPeriod = 10 * time.Second
 	// streamIdleTimeout is how long an unused stream stays open.
 	streamIdleTimeout = 5 * time.Minute
 )
@@ -50,14 +53,16 @@ type link struct {
 	lastReply time.Time
 	// slowProbeDuration is that of the last answered probe if it exceeded probeTimeout, and otherwise 0.
 	slowProbeDuration time.Duration
-	isMonitored       bool
-	wakeSignal        chan struct{}
+	// slowUntil is zero unless the node is slow. The first probe after that time clears it.
+	slowUntil   time.Time
+	isMonitored bool
+	wakeSignal  chan struct{}
 }
 
 // isImpairedLocked reports whether node is down or slow.
 func (client *Client) isImpairedLocked(node volume.NodeID) bool {
 	link := client.mu.links[node]
-	return link != nil && (link.ctx.Err() != nil || link.slowProbeDuration > 0)
+	return link != nil && (link.ctx.Err() != nil || !link.slowUntil.IsZero())
 }
 
 func (client *Client) getProbeTimeout(node volume.NodeID) time.Duration {
@@ -180,17 +185,19 @@ func (client *Client) probeLink(node volume.NodeID, link *link) {
 	err := client.fetchHealth(client.ctx, node)
 	client.mu.Lock()
 	defer client.mu.Unlock()
+	duration := time.Since(start)
+	if duration >= probeTimeout {
+		link.slowUntil, client.mu.health.choices = time.Now().Add(slowPeriod), groupChoices{}
+	} else if !link.slowUntil.IsZero() && time.Now().After(link.slowUntil) {
+		link.slowUntil, client.mu.health.choices = time.Time{}, groupChoices{}
+	}
 	// A congested path can lose the probe and still deliver results.
 	if recent := time.Now().Add(-probeTimeout / 2); errors.Is(err, errProbeTimeout) && (link.uploads.HasResultSince(recent) || link.reads.HasResultSince(recent)) {
 		return
 	}
-	wasSlow := link.slowProbeDuration > 0
 	link.isSuspect, link.slowProbeDuration = false, 0
-	if duration := time.Since(start); err == nil && duration > probeTimeout {
+	if err == nil && duration > probeTimeout {
 		link.slowProbeDuration = duration
-	}
-	if wasSlow != (link.slowProbeDuration > 0) {
-		client.mu.health.choices = groupChoices{}
 	}
 	switch wasDown := link.ctx.Err() != nil; {
 	case client.ctx.Err() != nil || wasDown == (err != nil):

@@ -84,7 +84,13 @@ type Role struct {
 	// region's replica. While a group moves between two nodes of a region, both
 	// apply the log, and only the assigned one should serve clients.
 	IsAssigned bool
+	// IsDegraded is set while commits are slow at this replica and prompt at another. Whatever it
+	// held for its clients would delay the other regions by several slow commits per request.
+	IsDegraded bool
 }
+
+// ShouldServe reports whether clients should use the replica.
+func (role Role) ShouldServe() bool { return role.IsAssigned && !role.IsDegraded }
 
 // StateMachine is the replicated state of one group. Its methods are called
 // one at a time, on one goroutine per group. Close follows a panic of any of them, so it must leave no lock held.

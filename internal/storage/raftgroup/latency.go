@@ -73,10 +73,11 @@ func (peers *peerTable) isLinkSuspect(source, target volume.NodeID) bool {
 }
 
 // countResponsiveVoters returns how many of voters would store an entry without delay if node led, itself included.
-func (peers *peerTable) countResponsiveVoters(node volume.NodeID, voters []uint64) (count int) {
-	self, minPenalty := peers.shared.ID, suspectPenalty
-	if node == self {
-		minPenalty = degradedPenalty
+// This node's own measurements count as slow from minPenalty, and those of others from suspectPenalty.
+func (peers *peerTable) countResponsiveVoters(node volume.NodeID, voters []uint64, minPenalty int) (count int) {
+	self := peers.shared.ID
+	if node != self {
+		minPenalty = suspectPenalty
 	}
 	isDiskSlow := func(other volume.NodeID) bool {
 		if other == self {
@@ -99,4 +100,21 @@ func (peers *peerTable) countResponsiveVoters(node volume.NodeID, voters []uint6
 		}
 	}
 	return count
+}
+
+// updateDegradation runs at every maintenance round.
+func (replica *replica) updateDegradation() {
+	minPenalty, voters := degradedPenalty, replica.configuration.GetVoters()
+	if replica.isDegraded {
+		minPenalty = suspectPenalty
+	}
+	hasQuorum := func(id uint64) bool {
+		return replica.peers.countResponsiveVoters(getReplicaNode(id), voters, minPenalty) >= quorumSize
+	}
+	isDegraded := !hasQuorum(replica.id) && slices.ContainsFunc(voters, hasQuorum)
+	if isDegraded != replica.isDegraded {
+		replica.isDegraded = isDegraded
+		replica.logger.Info("commit latency relative to the other regions changed", "is_degraded", isDegraded)
+		replica.publishRole()
+	}
 }

@@ -182,7 +182,7 @@ func (replica *replica) getLeaderScore(id uint64) (score leaderScore) {
 	if !isLagging && !replica.peers.isNodeStopping(node) && clustermap.IsAssigned(replica.shared.getPlacement(replica.group), node) {
 		score[scoreEligible] = 1
 	}
-	score[scoreResponsiveness] = replica.peers.countResponsiveVoters(node, replica.configuration.Voters)
+	score[scoreResponsiveness] = replica.peers.countResponsiveVoters(node, replica.configuration.Voters, degradedPenalty)
 	for _, member := range slices.Concat(replica.configuration.Voters, replica.configuration.Learners) {
 		if replica.peers.hasDirectLink(node, getReplicaNode(member)) {
 			score[scoreConnectivity]++

@@ -40,6 +40,8 @@ type replica struct {
 	// isDirty is set when rawNode may have work to hand out.
 	isDirty   bool
 	isStopped bool
+	// isDegraded is as in Role.
+	isDegraded bool
 
 	// record holds the latest term, vote and commit index, which may not be durable yet.
 	record *raftgrouppb.ReplicaRecord
@@ -292,7 +294,7 @@ func (replica *replica) handleLeaderChange() {
 func (replica *replica) publishRole() {
 	role := Role{
 		Term: replica.record.Term, Leader: getReplicaNode(replica.leader), IsLeader: replica.leader == replica.id,
-		IsAssigned: clustermap.IsAssigned(replica.shared.getPlacement(replica.group), replica.shared.ID),
+		IsAssigned: clustermap.IsAssigned(replica.shared.getPlacement(replica.group), replica.shared.ID), IsDegraded: replica.isDegraded,
 	}
 	role.LeaderRegion = replica.shared.getReplicaRegion(replica.leader)
 	if role != replica.handle.GetRole() {

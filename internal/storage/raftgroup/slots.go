@@ -147,6 +147,9 @@ func (slot *groupSlot) deleteGroupData() {
 // maintain moves the slot towards what the cluster map says.
 func (slot *groupSlot) maintain() {
 	slot.maintainComparison()
+	if slot.replica != nil && slot.replica.snapshot == nil {
+		slot.replica.updateDegradation()
+	}
 	isMember := clustermap.IsMember(slot.shared.getPlacement(slot.group), slot.shared.ID)
 	switch replica := slot.replica; {
 	case slot.busyCount > 0 || !slot.shared.Environment.HasMachine(slot.group) || slot.failure != nil && isMember:
