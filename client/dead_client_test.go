@@ -40,7 +40,7 @@ func TestCreateOfADeadClientKeepsItsNameAndDelaysNoOther(t *testing.T) {
 		// The lookup, the right to add names and the commit wait for the nodes, and none for the dead client.
 		require.LessOrEqual(t, countTrips(westRoundTrip, func() { other.save("west/another", nil) }), 4)
 		require.ErrorIs(t, other.Symlink(t.Context(), "target", "west/pending"), os.ErrExist)
-		_ = holder.Close(t.Context())
+		require.NoError(t, holder.Close(t.Context()), "the create has committed, so nothing is lost")
 	})
 }
 
