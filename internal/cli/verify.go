@@ -227,11 +227,13 @@ func (options *verifyOptions) runAllSteps(command *cobra.Command) (err error) {
 		}
 	}
 	slog.Info("recording", "seed", options.seed, "duration", options.duration, "history", options.outputDirectory)
-	record := func() { err = recorder.Record(ctx, options.duration, injector) }
+	record := func() error { return recorder.Record(ctx, options.duration, injector) }
 	if layout == nil {
-		record()
+		err = record()
 	} else {
-		options.retentions = verify.CountRetentions(ctx, slices.Collect(maps.Values(getMetricsURLs(layout))), record)
+		options.retentions = verify.CountRetentions(ctx, slices.Collect(maps.Values(getMetricsURLs(layout))), func() {
+			err = recorder.RecordSessions(ctx, layout, record)
+		})
 	}
 	if ctx.Err() == nil && !errors.Is(err, verify.ErrNotStarted) {
 		slog.Info("reading the final state")

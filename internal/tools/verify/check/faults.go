@@ -74,11 +74,11 @@ func checkFullVolume(finding *Finding, run *history.History) {
 }
 
 // checkAvailability checks that no call fails unless a fault impairs its own
-// mount, and that every call returns within RecoveryLimit of the last change of
+// mount and may have ended its session or write lease, and that every call returns within RecoveryLimit of the last change of
 // the faults. It can see a slow takeover only under a fault that lasts longer than that.
 func checkAvailability(finding *Finding, run *history.History) {
 	starts := make(map[history.Value]history.Time)
-	grants := filterOperations(run.Operations, isLockRequest)
+	grants, livePeriods := filterOperations(run.Operations, isLockRequest), listLivePeriods(run)
 	for _, o := range run.Operations {
 		starts[o.ID] = o.Start
 		if o.Outcome == history.Pending {
@@ -98,6 +98,8 @@ func checkAvailability(finding *Finding, run *history.History) {
 			if o.Outcome == history.Failed && !isRefusedByFullVolume(run.Faults, o) && !mayReportEarlierLoss(run, o) {
 				finding.addViolation([]*operation{o}, "a call failed although no fault impaired its mount")
 			}
+		} else if o.Outcome == history.Failed && mustSucceedInSession(livePeriods, o, start) {
+			finding.addViolation([]*operation{o}, "a call that buffers no change failed although its mount kept its session")
 		}
 		waiting := *o
 		if isLockRequest(o) && o.End.Sub(o.Start) > RecoveryLimit {

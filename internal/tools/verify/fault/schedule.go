@@ -112,7 +112,7 @@ func (t Topology) checkSupport(kind string) error {
 	return nil
 }
 
-// planners draw the plans. None damages the disks of more than one region.
+// planners draw the plans. None destroys saved data on the disks of more than one region.
 var planners = map[string]func(*Schedule) Plan{
 	"partition-region":  func(s *Schedule) Plan { return s.planIsolation(s.topology.Regions) },
 	"partition-mount":   func(s *Schedule) Plan { return s.planIsolation(s.topology.Mounts) },
@@ -151,6 +151,7 @@ var planners = map[string]func(*Schedule) Plan{
 	"unsynced-leader":   (*Schedule).planUnsyncedLeader,
 	"slow-hub":          (*Schedule).planSlowHub,
 	"swap-crash":        (*Schedule).planSwapCrash,
+	"restore":           (*Schedule).planClusterRestore,
 	"overlap":           (*Schedule).planOverlap,
 }
 

@@ -27,6 +27,7 @@ type record struct {
 	Version   int        `json:"version,omitempty"`
 	Operation *Operation `json:"operation,omitempty"`
 	Fault     *Fault     `json:"fault,omitempty"`
+	Session   *Session   `json:"session,omitempty"`
 }
 
 // Writer appends to one history file. It is safe for concurrent use.
@@ -56,6 +57,9 @@ func (w *Writer) WriteOperation(operation *Operation) error {
 
 // WriteFault records a fault that has ended.
 func (w *Writer) WriteFault(fault *Fault) error { return w.writeRecord(record{Fault: fault}) }
+
+// WriteSession records a session whose observation has ended.
+func (w *Writer) WriteSession(session *Session) error { return w.writeRecord(record{Session: session}) }
 
 func (w *Writer) writeRecord(line record) error {
 	w.mu.Lock()
@@ -122,6 +126,8 @@ func (h *History) decode(source io.Reader) error {
 			}
 		case line.Fault != nil:
 			h.Faults = append(h.Faults, line.Fault)
+		case line.Session != nil:
+			h.Sessions = append(h.Sessions, line.Session)
 		case line.Operation == nil:
 			return fmt.Errorf("line %d holds neither an operation nor a fault", lineNumber)
 		default:

@@ -265,10 +265,20 @@ func (f *Fault) String() string {
 	return fmt.Sprintf("%v .. %v fault %s %s", f.Start, f.End, f.Kind, f.Target)
 }
 
+// Session is a period in which a mount kept its daemon, and opened no new session.
+type Session struct {
+	Mount string `json:"mount"`
+	Start Time   `json:"start"`
+	End   Time   `json:"end"`
+	// IsInitial marks a session that was open when the run began.
+	IsInitial bool `json:"initial,omitempty"`
+}
+
 // History is a whole run. Operations and Faults are sorted by Start.
 type History struct {
 	Operations []*Operation
 	Faults     []*Fault
+	Sessions   []*Session
 }
 
 // Sort restores the order of Operations and Faults.

@@ -63,10 +63,6 @@ func (c *client) call(operation history.Operation, run func(*history.Result) err
 }
 
 func (c *client) callOnce(operation history.Operation, run func(*history.Result) error) *history.Operation {
-	if c.IsAudit {
-		c.auditSlots <- struct{}{}
-		defer func() { <-c.auditSlots }()
-	}
 	operation.ID, operation.Workload, operation.IsAudit = c.generateValue(), c.workload, c.IsAudit
 	operation.Mount, operation.Region = c.Mount.Name, c.Mount.Region
 	operation.Start, operation.Outcome = c.Clock.Now(), history.Pending

@@ -24,10 +24,6 @@ import (
 // auditConcurrency is the number of files that one workload audits at a time.
 const auditConcurrency = 16
 
-// maxAuditCallCount bounds the concurrent calls of all workloads in the audit of one mount.
-// They share one link, and each must return within the recovery limit.
-const maxAuditCallCount = 32
-
 // remoteDirectory is likely to lie in another shard than its siblings, if it is created after three of them.
 const remoteDirectory = "7"
 
@@ -133,8 +129,6 @@ type Config struct {
 type worker struct {
 	Config
 	writer *history.Writer
-	// auditSlots has one element for each call of the audit in progress.
-	auditSlots chan struct{}
 	// abort stops the worker when the history cannot be written.
 	abort context.CancelCauseFunc
 }
@@ -156,7 +150,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	owner := &worker{Config: config, writer: writer, abort: abort, auditSlots: make(chan struct{}, maxAuditCallCount)}
+	owner := &worker{Config: config, writer: writer, abort: abort}
 
 	var group sync.WaitGroup
 	for _, name := range config.Workloads {

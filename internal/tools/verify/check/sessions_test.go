@@ -1,0 +1,40 @@
+package check
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kivane/kivo/internal/tools/verify/history"
+)
+
+func TestImpairedMountFailsNoReadWhileItsSessionLives(t *testing.T) {
+	toTime := func(seconds int) history.Time { return history.Time(0).Add(time.Duration(seconds) * time.Second) }
+	for _, test := range []struct {
+		name        string
+		failedKind  history.Kind
+		session     history.Session
+		isViolation bool
+	}{
+		{"read in the initial session", history.Read, history.Session{Mount: "east-0", Start: toTime(40), End: toTime(90), IsInitial: true}, true},
+		{"read in an old session", history.Read, history.Session{Mount: "east-0", Start: toTime(10), End: toTime(90)}, true},
+		{"read soon after the previous session", history.Read, history.Session{Mount: "east-0", Start: toTime(40), End: toTime(90)}, false},
+		{"no later change in the session", history.Read, history.Session{Mount: "east-0", End: toTime(55)}, false},
+		{"session of another mount", history.Read, history.Session{Mount: "east-1", End: toTime(90)}, false},
+		{"write whose lease may have expired", history.Write, history.Session{Mount: "east-0", End: toTime(90)}, false},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			finding := Finding{similarCounts: make(map[violationClass]int)}
+			checkAvailability(&finding, &history.History{
+				Faults:   []*history.Fault{{Start: toTime(49), End: toTime(54), Impaired: []string{"east"}}},
+				Sessions: []*history.Session{&test.session},
+				Operations: []*operation{
+					{Mount: "east-0", Region: "east", Kind: test.failedKind, Outcome: history.Failed, Start: toTime(50), End: toTime(51)},
+					{Mount: "east-0", Region: "east", Kind: history.Create, Outcome: history.Completed, Start: toTime(60), End: toTime(61)},
+				},
+			})
+			require.Equal(t, test.isViolation, len(finding.Violations) > 0)
+		})
+	}
+}
