@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/volume"
@@ -146,6 +148,17 @@ func ExpireWaiters(ctx *Context, store kv.Writer) {
 // GetWaiter returns the waiter of an operation, or nil.
 func GetWaiter(store kv.Reader, session volume.SessionID, sequence uint64) *metapb.Waiter {
 	return loadWaiter(store, GetUsage(store), session, sequence)
+}
+
+// IsWaiterWrite reports whether writing value to key would change nothing in store but its waiters.
+func IsWaiterWrite(store kv.Reader, key, value []byte) bool {
+	if key[0] != tableUsage {
+		return key[0] == tableWaiters || key[0] == tableWaitQueues
+	}
+	current, next := GetUsage(store), &metapb.Usage{}
+	kv.Decode(key, value, next)
+	next.Index, next.WaiterCount = current.Index, current.WaiterCount
+	return proto.Equal(current, next)
 }
 
 // IsStillBlocked reports whether the next attempt of the session's waiter would be blocked by the claims of its last one.

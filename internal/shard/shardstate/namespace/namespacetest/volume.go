@@ -24,7 +24,7 @@ import (
 )
 
 // Volume implements maintenance.Shards and fsck.Source. It fails the test if an
-// operation that did not succeed writes anything.
+// operation that did not succeed writes anything but its waiter.
 type Volume struct {
 	// ViewCount counts the calls of View.
 	ViewCount atomic.Int64
@@ -73,10 +73,19 @@ func (v *Volume) GetStore(id volume.ShardID) *kv.Memory { return v.shards[id].st
 type countingWriter struct {
 	kv.Writer
 	readCount, writeCount int
+	// waiterWriteCount is the part of writeCount that only adds or removes waiters.
+	waiterWriteCount int
 }
 
-func (w *countingWriter) Set(key, value []byte) { w.writeCount++; w.Writer.Set(key, value) }
-func (w *countingWriter) Delete(key []byte)     { w.writeCount++; w.Writer.Delete(key) }
+func (w *countingWriter) Set(key, value []byte) { w.countWrite(key, value); w.Writer.Set(key, value) }
+func (w *countingWriter) Delete(key []byte)     { w.countWrite(key, nil); w.Writer.Delete(key) }
+
+func (w *countingWriter) countWrite(key, value []byte) {
+	w.writeCount++
+	if namespace.IsWaiterWrite(w.Writer, key, value) {
+		w.waiterWriteCount++
+	}
+}
 
 func (w *countingWriter) Get(key []byte) ([]byte, bool) {
 	w.readCount++
@@ -117,8 +126,12 @@ func (v *Volume) Apply(ctx namespace.Context, operation *metapb.NamespaceOperati
 		wasWaiter := ctx.QueuesIfBlocked && namespace.GetWaiter(store.Writer, ctx.Session, ctx.Sequence) != nil
 		var isBlocked bool
 		result, isBlocked = namespace.Apply(&ctx, store, operation.CloneVT())
-		if isWaiter := wasWaiter || isBlocked && ctx.QueuesIfBlocked; !isWaiter && (isBlocked || result.Errno != 0) && store.writeCount > 0 {
-			v.t.Errorf("operation %v yielded %v and wrote %d keys", operation, result, store.writeCount)
+		writeCount := store.writeCount
+		if wasWaiter || isBlocked && ctx.QueuesIfBlocked {
+			writeCount -= store.waiterWriteCount
+		}
+		if (isBlocked || result.Errno != 0) && writeCount > 0 {
+			v.t.Errorf("operation %v yielded %v and wrote %d keys", operation, result, writeCount)
 		}
 	})
 	return result
