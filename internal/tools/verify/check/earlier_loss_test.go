@@ -1,6 +1,9 @@
 package check
 
 import (
+	"errors"
+	"os"
+	"syscall"
 	"testing"
 	"time"
 
@@ -10,9 +13,10 @@ import (
 )
 
 func TestOnlyTheFirstFsyncMayReportAnEarlierLoss(t *testing.T) {
+	syncError := &os.PathError{Op: "sync", Path: "file", Err: syscall.EIO}
 	newFailure := func(start time.Duration, method, key string) *operation {
 		return &operation{
-			Mount: "east-0", Region: "east", Kind: history.Write, Key: key, Method: method, Outcome: history.Failed,
+			Mount: "east-0", Region: "east", Kind: history.Write, Key: key, Method: method, Outcome: history.Failed, Error: syncError.Error(),
 			Start: history.Time(0).Add(start), End: history.Time(0).Add(start + time.Second),
 		}
 	}
@@ -25,5 +29,14 @@ func TestOnlyTheFirstFsyncMayReportAnEarlierLoss(t *testing.T) {
 	require.True(t, mayReportEarlierLoss(run, first))
 	for _, unexcused := range []*operation{second, otherFile, closed} {
 		require.False(t, mayReportEarlierLoss(run, unexcused))
+	}
+	for _, err := range []error{
+		&os.PathError{Op: "open", Path: "file", Err: syscall.EIO},
+		&os.PathError{Op: "write", Path: "file", Err: syscall.EIO},
+		&os.PathError{Op: "sync", Path: "file", Err: syscall.ESTALE},
+		errors.Join(syncError, &os.PathError{Op: "close", Path: "file", Err: syscall.EIO}),
+	} {
+		first.Error = err.Error()
+		require.False(t, mayReportEarlierLoss(run, first), first.Error)
 	}
 }

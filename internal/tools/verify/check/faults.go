@@ -118,7 +118,11 @@ func checkAvailability(finding *Finding, run *history.History) {
 }
 
 // mayReportEarlierLoss reports whether o is the first fsync of its file on its mount since a fault made a write of it fail there.
+// Only EIO from the fsync itself qualifies, and no error of the operation's open, write, unlock or close.
 func mayReportEarlierLoss(run *history.History, o *operation) bool {
+	if !strings.HasPrefix(o.Error, "sync ") || !strings.HasSuffix(o.Error, syscall.EIO.Error()) || strings.Contains(o.Error, "\n") {
+		return false
+	}
 	isExcused := func(write *operation) bool {
 		return write.Outcome == history.Failed && (isImpaired(run.Faults, write, write.Start, write.End) || isRefusedByFullVolume(run.Faults, write))
 	}
