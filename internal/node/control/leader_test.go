@@ -30,6 +30,7 @@ type leaderFixture struct {
 
 	term                               atomic.Uint64
 	isLogFull, isLastShardDown         atomic.Bool
+	hasUnappliedEntries                atomic.Bool
 	fencedShardCount, purgedShardCount atomic.Int32
 	applyMu                            sync.Mutex
 }
@@ -59,7 +60,12 @@ func (f *leaderFixture) GetRole() raftgroup.Role {
 	return raftgroup.Role{Term: f.term.Load(), Leader: 1, IsLeader: true}
 }
 
-func (f *leaderFixture) ReadIndex(context.Context) (uint64, error) { return 0, nil }
+func (f *leaderFixture) ReadIndex(context.Context) (uint64, error) {
+	if f.hasUnappliedEntries.Load() {
+		return 0, context.DeadlineExceeded
+	}
+	return 0, nil
+}
 
 func (f *leaderFixture) Execute(_ context.Context, data []byte) (any, error) {
 	if f.isLogFull.Load() {
@@ -136,6 +142,37 @@ func TestOnlyTheCurrentLeaderRenewsAndItsSuccessorHonorsTheRenewal(t *testing.T)
 		_, err = f.renewSession(t.Context())
 		require.ErrorIs(t, err, errNotLeader)
 	})
+}
+
+// The successor has not served the renewal, and knows it only from the log.
+func TestSuccessorGrantsAFullTermAfterARenewalByAnotherReplica(t *testing.T) {
+	for name, isAppliedLate := range map[string]bool{"applied as a follower": false, "applied after the election": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithLeader(t, func(t *testing.T, f *leaderFixture) {
+				applyRenewal := func() {
+					_, err := f.replica.commitCommand(t.Context(), &controlpb.Command{Kind: &controlpb.Command_Renew{Renew: &controlpb.RenewCommand{Sessions: []uint64{1}}}})
+					require.NoError(t, err)
+					f.hasUnappliedEntries.Store(false)
+				}
+				f.replica.OnRoleChange(raftgroup.Role{Term: f.term.Add(1), Leader: 2})
+				time.Sleep(volume.SessionTerm - time.Second)
+				f.hasUnappliedEntries.Store(true)
+				if !isAppliedLate {
+					applyRenewal()
+				}
+				f.term.Add(1)
+				f.replica.OnRoleChange(f.GetRole())
+				time.Sleep(volume.SessionTerm / 2)
+				if isAppliedLate {
+					applyRenewal()
+				}
+				time.Sleep(volume.SessionTerm / 2)
+				isRenewed, err := f.renewSession(t.Context())
+				require.NoError(t, err)
+				require.True(t, isRenewed)
+			})
+		})
+	}
 }
 
 func TestSessionExpiresAcrossChangesOfLeader(t *testing.T) {
