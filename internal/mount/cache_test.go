@@ -389,6 +389,16 @@ func TestRecallWaitsForPagesUnlessTransferBlocksThem(t *testing.T) {
 	})
 }
 
+func TestRecallDoesNotWaitForThePagesOfAFill(t *testing.T) {
+	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
+		file, _ := fixture.open(syscall.O_RDONLY, 1)
+		defer fixture.kernel.block()()
+		fixture.fillPages(file)
+		defer fixture.sizes.trackFill(file.node, wholeFile)()
+		assert.Equal(t, blockedNotificationTimeout, fixture.recall())
+	})
+}
+
 func TestRestartedDaemonDoesNotRefuseRetriedRename(t *testing.T) {
 	runCacheTest(t, func(t *testing.T, fixture *cacheFixture) {
 		isRefused := func() bool {
