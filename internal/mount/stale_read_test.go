@@ -35,12 +35,21 @@ func TestOlderDescriptorsMissNoSave(t *testing.T) {
 				}
 				file := openFile(t, cluster.west+"/file", os.O_RDONLY)
 				mapping := mapFile(t, file, 4*testPageSize, unix.PROT_READ)
-				for index, size := range []int{4, 100, 100, testPageSize + 1, 3 * testPageSize, 50, 2 * testPageSize} {
+				requireExpected := func() {
+					t.Helper()
 					actual, err := read(t, file, mapping[:len(expected)])
 					require.NoError(t, err)
-					require.Equal(t, expected, actual, "before save %d", index)
+					require.Equal(t, expected, actual)
+				}
+				requireExpected()
+				// This save changes neither the size nor the mtime.
+				expected = []byte("last")
+				overwriteFile(t, cluster.east+"/file", expected)
+				requireExpected()
+				for index, size := range []int{4, 100, 100, testPageSize + 1, 3 * testPageSize, 50, 2 * testPageSize} {
 					expected = generateData(byte(index), size)
 					writeFile(t, cluster.east+"/file", expected)
+					requireExpected()
 				}
 			})
 		}
