@@ -145,3 +145,37 @@ func TestClientThatDoesNotReadLosesItsStreamAndLeases(t *testing.T) {
 		}
 	})
 }
+
+// Large reads wait for room, so this client keeps its stream.
+func TestClientThatDoesNotReadLargeResponsesDelaysAWriterForOneLease(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fixture) {
+		const requestCount = 4096
+		writer := cluster.connectClient("west")
+		require.NoError(t, writer.Inodes().SetXattr(t.Context(), 1, "user.large", bytes.Repeat([]byte{1}, volume.MaxXattrValueSize), 0))
+		getLeaseCount := func() int64 {
+			return cluster.Node("east").GetShards().GetStatus(t.Context(), func(volume.SessionID) string { return "" }).Values["client_leases"]
+		}
+		connection := cluster.dialHub(cluster.NewClient("east"))
+		stream := cluster.attachStream(connection, cluster.openSession(connection, 1))
+		request := &metapb.Request{Kind: &metapb.Request_GetXattrs{GetXattrs: &metapb.GetXattrs{Inode: uint64(volume.RootInode)}}}
+		require.NoError(t, stream.Send(&metapb.ClientFrame{Requests: []*metapb.Request{request}}))
+		cluster.waitUntil("the client has a lease", func() bool { return getLeaseCount() > 0 })
+
+		require.NoError(t, stream.Send(&metapb.ClientFrame{Requests: slices.Repeat([]*metapb.Request{request}, requestCount)}))
+		time.Sleep(time.Second)
+		duration := measureDuration(func() { require.NoError(t, writer.Inodes().SetXattr(t.Context(), 1, "user.large", []byte{2}, 0)) })
+		require.Less(t, duration, volume.LeaseTerm)
+		largeResponseCount := 0
+		for responseCount := 0; responseCount <= requestCount; {
+			frame, err := stream.Recv()
+			require.NoError(t, err, "after %d responses", responseCount)
+			for _, message := range frame.Messages {
+				if message.GetResponse() != nil {
+					responseCount++
+					largeResponseCount += message.SizeVT() / volume.MaxXattrValueSize
+				}
+			}
+		}
+		require.Less(t, largeResponseCount, requestCount/2, "the node queued most of the responses")
+	})
+}
