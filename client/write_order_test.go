@@ -20,6 +20,31 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
+func TestCreateUndoesNoExclusiveCreateOfAnyRegion(t *testing.T) {
+	runInAllRegionPairs(t, func(t *testing.T, first, second *testClient, name string) {
+		// Tokens that two regions issue for names have no order. These raise those of the first.
+		for index := range 8 {
+			_, err := first.OpenFile(t.Context(), fmt.Sprint("absent-", index), os.O_RDONLY, 0)
+			require.ErrorIs(t, err, syscall.ENOENT)
+		}
+		second.requireAbsent(name)
+		early := createAfterLookup(t, first, name, 0)
+		require.NoError(t, early.WriteAt(t.Context(), []byte("early"), 0))
+		winner, _, err := second.Inodes().Create(t.Context(), client.RootInode, name, os.O_WRONLY|os.O_EXCL, client.NewInode{Mode: 0o644})
+		if err != nil {
+			require.ErrorIs(t, err, syscall.EEXIST)
+			require.NoError(t, early.Flush(t.Context()))
+			second.requireContent(name, []byte("early"))
+			return
+		}
+		defer winner.Release()
+		require.NoError(t, winner.WriteAt(t.Context(), []byte("winner"), 0))
+		require.NoError(t, winner.Flush(t.Context()))
+		_ = early.Flush(t.Context()) // It may fail, or precede the winner's write.
+		second.requireContent(name, []byte("winner"))
+	})
+}
+
 func TestWriteDuringAnExpiredPinIsNotUndone(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		expired, other, ctx := connectClient(t, cluster, "west"), connectClient(t, cluster, "east"), t.Context()
