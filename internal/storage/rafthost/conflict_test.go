@@ -2,6 +2,7 @@ package rafthost
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -28,14 +29,14 @@ func restoreTwoRegions(cluster *testCluster) {
 	time.Sleep(time.Second) // No envelope is still in flight.
 	cluster.replaceDisk(east, eastDisk)
 	cluster.replaceDisk(west, westDisk)
-	cluster.history.discardEntries(restoredIndexes)
+	cluster.history.discardEntries(europe, restoredIndexes)
 }
 
 // discardEntries forgets the entries after lastIndexes. The node that kept them replays them until it is rebuilt.
-func (history *history) discardEntries(lastIndexes map[raftgroup.GroupID]uint64) {
+func (history *history) discardEntries(node volume.NodeID, lastIndexes map[raftgroup.GroupID]uint64) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
-	history.discardedChains, history.lastIndexes = make(map[uint64]bool), lastIndexes
+	history.discardedNode, history.discardedChains, history.lastIndexes = node, make(map[uint64]bool), lastIndexes
 	for position, chain := range history.chains {
 		if position.index > lastIndexes[position.group] {
 			history.discardedChains[chain] = true
@@ -94,6 +95,27 @@ func TestEmptyDiskIsNoWitness(t *testing.T) {
 		cluster.write(europe, 0, 5, 100)
 		cluster.verifyReplicas()
 	})
+}
+
+// Europe was in contact with east until the end, so the loss of west's disk needs no TrustDisk.
+func TestEmptyDiskIsNotAwaitedIfAnotherWitnessConfirms(t *testing.T) {
+	for name, stopped := range map[string][]volume.NodeID{"europe runs": {east, west}, "europe restarts": {east, west, europe}} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, clusterOptions{}, func(t *testing.T, cluster *testCluster) {
+				time.Sleep(2 * raftgroup.WitnessTolerance)
+				cluster.write(east, 0, 5, 100)
+				cluster.losePower(0, stopped...)
+				cluster.replaceDisk(west, vfs.NewCrashableMem())
+				for _, node := range slices.Backward(stopped) {
+					cluster.start(node)
+					time.Sleep(2 * raftgroup.DiskValidationTimeout)
+				}
+				require.Empty(t, cluster.getHost(east).GetStatus().AwaitedNodes)
+				cluster.write(east, 0, 5, 100)
+				cluster.verifyReplicas()
+			})
+		})
+	}
 }
 
 // East's copy is from the moment at which all nodes lost power, so no witness can expose it.

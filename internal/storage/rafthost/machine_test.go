@@ -11,6 +11,7 @@ import (
 
 	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/storage/raftgroup"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 type logPosition struct {
@@ -28,8 +29,9 @@ type history struct {
 	chains       map[logPosition]uint64
 	lastIndexes  map[raftgroup.GroupID]uint64
 	acknowledged map[logPosition][]byte
-	// discardedChains holds the hashes that only the replicas of a discarded history may reach.
+	// discardedChains holds the hashes that only the replicas of discardedNode may reach.
 	discardedChains map[uint64]bool
+	discardedNode   volume.NodeID
 }
 
 func newHistory(t testing.TB) *history {
@@ -47,10 +49,10 @@ func (history *history) newValue(size int) []byte {
 	return value
 }
 
-func (history *history) recordChain(group raftgroup.GroupID, index, chain uint64) {
+func (history *history) recordChain(node volume.NodeID, group raftgroup.GroupID, index, chain uint64) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
-	if history.discardedChains[chain] {
+	if node == history.discardedNode && history.discardedChains[chain] {
 		return
 	}
 	if expected, isKnown := history.chains[logPosition{group, index}]; isKnown && expected != chain {
@@ -120,7 +122,7 @@ func newTestMachine(boot *testBoot, group raftgroup.Group) *testMachine {
 
 func (machine *testMachine) recordChain() {
 	if !machine.boot.isDead.Load() {
-		machine.boot.cluster.history.recordChain(machine.group.ID(), machine.appliedIndex, machine.chain)
+		machine.boot.cluster.history.recordChain(machine.boot.node, machine.group.ID(), machine.appliedIndex, machine.chain)
 	}
 }
 
