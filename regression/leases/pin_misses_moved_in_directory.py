@@ -7,10 +7,23 @@ With --control they come from the pinned directory's own shard.
 import json
 import os
 import time
+from pathlib import Path
 
 from devcluster import DevCluster, PromiseBroken, run_script
 
 SHARD_SHIFT = 56
+
+
+def wait_until_pinned(cluster: DevCluster, site: Path, names: list[str]) -> None:
+    deadline = time.monotonic() + 20
+    while True:
+        reports = {name: json.loads(cluster.run_kivo("owner", site / name, "--json").stdout) for name in names}
+        owners = {name: (report["owner_region"], report["pinned"]) for name, report in reports.items()}
+        if all(owner == ("europe", True) for owner in owners.values()):
+            return
+        if time.monotonic() > deadline:
+            raise PromiseBroken("owner europe and pinned", f"{owners} after 20 s")
+        time.sleep(1)
 
 
 def check(is_control: bool) -> None:
@@ -31,19 +44,11 @@ def check(is_control: bool) -> None:
         for name in names:
             os.rename(staging / name, site / name)
         cluster.run_kivo("owner", "pin", site, "europe")
+        wait_until_pinned(cluster, site, names)
         time.sleep(3)
         (staging / "later.html").write_text("page")
         os.rename(staging / "later.html", site / "later.html")
-        names.append("later.html")
-        deadline = time.monotonic() + 20
-        while True:
-            reports = {name: json.loads(cluster.run_kivo("owner", site / name, "--json").stdout) for name in names}
-            owners = {name: (report["owner_region"], report["pinned"]) for name, report in reports.items()}
-            if all(owner == ("europe", True) for owner in owners.values()):
-                return
-            if time.monotonic() > deadline:
-                raise PromiseBroken("owner europe and pinned", f"{owners} after 20 s")
-            time.sleep(1)
+        wait_until_pinned(cluster, site, [*names, "later.html"])
 
 
 run_script(check)
