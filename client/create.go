@@ -44,7 +44,7 @@ func (inodes *InodeClient) createFile(ctx context.Context, directory Inode, name
 		Mode: initial.Mode & permissionBits, Uid: initial.UID, Gid: initial.GID, Caller: txn.GetCaller(ctx),
 	}
 	createTime := time.Now()
-	descriptor, err := inodes.writes.Create(ctx, create, createTime, flags&syscall.O_ACCMODE != syscall.O_RDONLY)
+	descriptor, err := inodes.writes.Create(ctx, create, createTime, flags)
 	if err != nil {
 		return nil, Entry{}, err
 	}

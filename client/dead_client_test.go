@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/testing/testcluster"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -27,6 +28,14 @@ func runWithEachFailure(t *testing.T, test func(t *testing.T, cluster *testclust
 	})
 }
 
+// countCreateTrips saves the empty file name, and returns the round trips of its create. Its close must take one, to deregister.
+func (c *testClient) countCreateTrips(name string) int {
+	var file *client.File
+	tripCount := countTrips(westRoundTrip, func() { file = c.open(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC) })
+	require.Equal(c.t, 1, countTrips(westRoundTrip, func() { require.NoError(c.t, file.Close()) }))
+	return tripCount
+}
+
 func TestCreateOfADeadClientKeepsItsNameAndDelaysNoOther(t *testing.T) {
 	runWithEachFailure(t, func(t *testing.T, cluster *testcluster.Cluster, failClient func(*testClient)) {
 		holder, other := connectEnrolled(t, cluster), connectClient(t, cluster, "east")
@@ -38,7 +47,7 @@ func TestCreateOfADeadClientKeepsItsNameAndDelaysNoOther(t *testing.T) {
 		failClient(holder)
 
 		// The lookup, the right to add names and the commit wait for the nodes, and none for the dead client.
-		require.LessOrEqual(t, countTrips(westRoundTrip, func() { other.save("west/another", nil) }), 4)
+		require.LessOrEqual(t, other.countCreateTrips("west/another"), 4)
 		require.ErrorIs(t, other.Symlink(t.Context(), "target", "west/pending"), os.ErrExist)
 		require.NoError(t, holder.Close(t.Context()), "the create has committed, so nothing is lost")
 	})

@@ -9,6 +9,7 @@ import (
 	"github.com/kivane/kivo/internal/client/lostwrites"
 	"github.com/kivane/kivo/internal/client/router"
 	"github.com/kivane/kivo/internal/client/txn"
+	"github.com/kivane/kivo/internal/client/writeback"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -112,6 +113,16 @@ func (inodes *InodeClient) executeWrite(ctx context.Context, write *metapb.Write
 		return nil
 	}
 	return err
+}
+
+// ListIncompleteFiles returns the files whose lost writes made the Rename of a directory above them fail with err.
+func ListIncompleteFiles(err error) (files []Inode) {
+	if refusal, isRefusal := errors.AsType[*writeback.DirectoryLossError](err); isRefusal {
+		for _, inode := range refusal.Inodes {
+			files = append(files, Inode(inode))
+		}
+	}
+	return files
 }
 
 // reportLossesBelow precedes the move of the entry name. A directory that is moved publishes the files below it.

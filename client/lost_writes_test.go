@@ -312,3 +312,60 @@ func TestReplacementWaitsForAWriterWhoseLeaseHasExpired(t *testing.T) {
 		require.NoError(t, temporary.Close())
 	})
 }
+
+func TestUploadOfACutOffWriterTakesNoAbsentName(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		west, east, ctx := connectClient(t, cluster, "west"), connectClient(t, cluster, "east"), t.Context()
+		remote := makeDirectoryInOtherShard(t, east)
+		resumed, patched := west.open("resumed", os.O_WRONLY|os.O_CREATE), west.open("patched", os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+		writeAll(t, resumed, []byte("saved"))
+		time.Sleep(volume.SessionTerm)
+		for _, file := range []*client.File{west.open("new", os.O_WRONLY|os.O_CREATE), resumed, patched} {
+			writeAll(t, file, []byte("unsaved"))
+		}
+		require.NoError(t, patched.Handle().WriteAt(ctx, []byte("header"), 0))
+		cluster.Partition(west.host.Name)
+
+		for _, source := range []string{"new", "resumed", "patched"} {
+			for _, target := range []string{"absent", remote + "/absent"} {
+				require.ErrorIs(t, east.Rename(ctx, source, target), syscall.EIO, source)
+				require.ErrorIs(t, east.Link(ctx, source, target), syscall.EIO, source)
+			}
+		}
+		cluster.Heal("all")
+		require.ErrorIs(t, west.Close(ctx), syscall.EIO)
+	})
+}
+
+func TestIntactFilesAndLogsOfACutOffWriterCanBeRenamed(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		west, east := connectClient(t, cluster, "west"), connectClient(t, cluster, "east")
+		east.save("log", []byte("old"))
+		writeAll(t, west.open("idle", os.O_WRONLY|os.O_CREATE), []byte("committed in the background"))
+		log := west.open("log", os.O_WRONLY|os.O_TRUNC|os.O_APPEND)
+		for range 50 {
+			writeAll(t, log, []byte("record"))
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.NoError(t, log.Sync())
+		require.NoError(t, west.open("empty", os.O_WRONLY|os.O_CREATE).Close())
+		cluster.Partition(west.host.Name)
+		for _, name := range []string{"idle", "log", "empty"} {
+			require.NoError(t, east.Rename(t.Context(), name, name+".1"))
+		}
+		cluster.Heal("all")
+	})
+}
+
+func TestRenameToAnAbsentNameRecallsTheWriter(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		west, east := connectClient(t, cluster, "west"), connectClient(t, cluster, "east")
+		for _, target := range []string{"absent", makeDirectoryInOtherShard(t, east) + "/absent"} {
+			writeAll(t, west.open("temporary", os.O_WRONLY|os.O_CREATE), []byte("unsaved"))
+			start := time.Now()
+			require.NoError(t, east.Rename(t.Context(), "temporary", target))
+			require.Less(t, time.Since(start), time.Second, "the rename has waited for a background commit")
+			east.requireContent(target, []byte("unsaved"))
+		}
+	})
+}

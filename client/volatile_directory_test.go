@@ -40,7 +40,7 @@ func TestSaveOfANewFileWaitsForNoDeadUserOfItsDirectory(t *testing.T) {
 			time.Sleep(writePause)
 			use(user)
 			failClient(user)
-			require.Equal(t, 1, countTrips(westRoundTrip, func() { writer.save(fmt.Sprint("uploads/new-", index), nil) }), "use %d", index)
+			require.Equal(t, 1, writer.countCreateTrips(fmt.Sprint("uploads/new-", index)), "use %d", index)
 			time.Sleep(writePause)
 		}
 	})

@@ -28,7 +28,8 @@ type linkRefusal struct {
 	inode     client.Inode
 }
 
-// linkRefusals holds the time of each recent refusal.
+// linkRefusals holds the time of each recent refusal. For a file below a refused directory it is zero until
+// the process first opens that file, because the copy of a tree can take any time to reach it.
 type linkRefusals struct {
 	mu    sync.Mutex
 	times map[linkRefusal]time.Time
@@ -41,25 +42,32 @@ func readProcessID(threadID uint32) string {
 
 // recordRefusal precedes the reply to a rename or link of inode by threadID.
 func (refusals *linkRefusals) recordRefusal(threadID uint32, inode client.Inode, err error) {
-	if client.GetErrno(err) != syscall.EIO {
-		return
+	files, refusalTime := client.ListIncompleteFiles(err), time.Time{}
+	if len(files) == 0 {
+		if client.GetErrno(err) != syscall.EIO {
+			return
+		}
+		files, refusalTime = []client.Inode{inode}, time.Now()
 	}
-	refusal := linkRefusal{readProcessID(threadID), inode}
+	processID := readProcessID(threadID)
 	refusals.mu.Lock()
 	defer refusals.mu.Unlock()
 	if refusals.times == nil {
 		refusals.times = make(map[linkRefusal]time.Time)
 	}
-	refusals.times[refusal] = time.Now()
+	for _, file := range files {
+		refusals.times[linkRefusal{processID, file}] = refusalTime
+	}
 }
 
 func (refusals *linkRefusals) hasRefused(threadID uint32, inode client.Inode) bool {
 	refusals.mu.Lock()
 	defer refusals.mu.Unlock()
 	for refusal, refusalTime := range refusals.times {
-		if time.Since(refusalTime) > copyFallbackTime {
+		if !refusalTime.IsZero() && time.Since(refusalTime) > copyFallbackTime {
 			delete(refusals.times, refusal)
 		} else if (refusal.inode == inode || refusal.inode == 0) && refusal.processID == readProcessID(threadID) {
+			refusals.times[refusal] = cmp.Or(refusalTime, time.Now())
 			return true
 		}
 	}

@@ -1,8 +1,7 @@
 """Another mount publishes a file whose writes died with the daemon, if its rename arrives before the next daemon's mark.
 
 Trigger: a writer in europe has an unsaved write when its daemon is killed, and east renames the file to an absent name
-right after the kill. Expected: rename fails with EIO. Actual: both it and the mark wait for the dead daemon's lease, and
-the rename succeeds 2.5 s after the next daemon has started. --control saves the write before the kill.
+right after the kill. Expected: rename fails with EIO. --control saves the write before the kill.
 """
 
 import contextlib

@@ -25,7 +25,7 @@ type Descriptor struct {
 	reportedLoss atomic.Pointer[loss]
 	// changeCount counts the descriptor's own buffered changes. savedCount is a result of getChangeCount whose changes are durable.
 	changeCount, savedCount atomic.Uint64
-	isWriter                bool
+	isWriter, isCreator     bool
 }
 
 // Open registers a descriptor of inode and then calls validate, so that no collection
@@ -100,13 +100,13 @@ func (descriptor *Descriptor) Flush(ctx context.Context) error {
 		return nil
 	}
 	isSaved := descriptor.getChangeCount() == descriptor.savedCount.Load()
-	// The registration of a create outlasts the close of a duplicate before the first write, as in a redirection.
-	isWritten := descriptor.getChangeCount() != descriptor.initialChangeCount
-	if isWritten {
+	// A registration that outlived the close and the client would keep a saved file from being renamed.
+	hasRegistered := descriptor.isCreator || descriptor.getChangeCount() != descriptor.initialChangeCount
+	if hasRegistered {
 		descriptor.file.deregister()
 	}
 	err := descriptor.save(ctx)
-	if isWritten {
+	if hasRegistered {
 		_ = descriptor.file.table.config.Marks.Commit(ctx, descriptor.ID(), lostwrites.Deregister) // The marker keeps trying.
 	}
 	if !isSaved || ctx.Err() != nil {

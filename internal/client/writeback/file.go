@@ -45,6 +45,8 @@ type File struct {
 	openCount, writerCount int
 	// registration is nil unless the client is, or is about to be, among the inode's writers.
 	registration *registration
+	// overwriteCount counts the calls in progress that buffer another change than an append.
+	overwriteCount int
 	// pinCount counts the Pins. isDeregistrationDeferred is set if the registration must end with them.
 	pinCount                 int
 	isDeregistrationDeferred bool
@@ -68,6 +70,8 @@ type change struct {
 	pinned *writelease.Lease
 }
 
+func (requested *change) isAppend() bool { return requested.mode == writelease.ModeAppend }
+
 // fits reports whether the change, which is made under lease, may join unsealed.
 func (requested *change) fits(unsealed *commit, lease *writelease.Lease) bool {
 	// The refusal of an atomic change must lose no buffered one.
@@ -81,6 +85,9 @@ func (table *Table) applyChange(ctx context.Context, inode volume.InodeID, reque
 	requested.addSideEffects(ctx)
 	file := table.acquireFile(inode)
 	defer table.releaseFile(file)
+	if !requested.isAtomic && !requested.isAppend() {
+		defer file.beginOverwrite()()
+	}
 	// A truncation clears the mark of a loss, and so must not overtake it.
 	if err := table.config.Marks.Commit(ctx, inode, lostwrites.AnyMark); err != nil {
 		return nil, err
@@ -110,7 +117,7 @@ func (file *File) tryLeasedChange(ctx context.Context, requested change, isLastA
 		if changed, err = file.tryBudgetedChange(ctx, requested, lease); !errors.Is(err, errUnregistered) {
 			return changed, err
 		}
-		if err := file.register(ctx, lease); err != nil {
+		if err := file.register(ctx, lease, requested.isAppend()); err != nil {
 			return nil, err
 		}
 		// Under a recalled lease a truncation commits at once, so other clients would see the file without the write that follows.
@@ -153,7 +160,7 @@ func (file *File) tryChange(requested change, lease *writelease.Lease) (changed 
 			return nil, 0, err
 		}
 	}
-	if !requested.isAtomic && requested.pinned == nil && !file.isRegisteredLocked(lease) {
+	if !requested.isAtomic && requested.pinned == nil && !file.isRegisteredLocked(lease, requested.isAppend()) {
 		return nil, 0, errUnregistered
 	}
 	if changed == nil {

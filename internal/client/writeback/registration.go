@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"github.com/kivane/kivo/internal/client/lostwrites"
 	"github.com/kivane/kivo/internal/client/router"
@@ -18,17 +19,51 @@ import (
 // A registration keeps its write lease, and ends when that is recalled or the file is closed. A rename
 // that waits for it therefore waits only until its recall is answered, or the session has ended.
 
+// registrationIdleTime is the least time without a change after which a registration that is not append-only
+// ends. If the client dies later, the cluster then knows that the file, such as a database, has lost nothing.
+const registrationIdleTime = 2 * dataDelay
+
 var errUnregistered = errors.New("the client is not registered as a writer under the lease")
 
 // registration keeps one use of lease and one reference to its File. It is in effect once commit has succeeded.
 type registration struct {
-	lease  *writelease.Lease
-	commit *commit
+	lease        *writelease.Lease
+	commit       *commit
+	isAppendOnly bool
+	// idleTimer is nil if isAppendOnly is set.
+	idleTimer *time.Timer
 }
 
-func (file *File) isRegisteredLocked(lease *writelease.Lease) bool {
-	current := file.registration
-	return current != nil && current.lease == lease && current.commit.hasSucceeded()
+// coversChange accepts a nil receiver.
+func (current *registration) coversChange(lease *writelease.Lease, isAppend bool) bool {
+	return current != nil && current.lease == lease && (isAppend || !current.isAppendOnly)
+}
+
+func (file *File) isRegisteredLocked(lease *writelease.Lease, isAppend bool) bool {
+	return file.registration.coversChange(lease, isAppend) && file.registration.commit.hasSucceeded()
+}
+
+// beginOverwrite keeps the registration from ending for idleness until registrationIdleTime after endOverwrite.
+func (file *File) beginOverwrite() (endOverwrite func()) {
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	file.overwriteCount++
+	return func() {
+		file.mu.Lock()
+		defer file.mu.Unlock()
+		file.overwriteCount--
+		if current := file.registration; current != nil && !current.isAppendOnly {
+			current.idleTimer.Reset(registrationIdleTime)
+		}
+	}
+}
+
+func (file *File) handleIdleTimer(expired *registration) {
+	file.mu.Lock()
+	defer file.mu.Unlock()
+	if file.registration == expired && file.overwriteCount == 0 {
+		file.deregisterLocked()
+	}
 }
 
 // preferRegistered exchanges one use of acquired for one of the registration's lease, if that is still held.
@@ -46,9 +81,9 @@ func (file *File) preferRegistered(acquired *writelease.Lease) *writelease.Lease
 }
 
 // register waits until the client is registered under lease. A recall may have ended that by the time it returns.
-func (file *File) register(ctx context.Context, lease *writelease.Lease) error {
+func (file *File) register(ctx context.Context, lease *writelease.Lease, isAppend bool) error {
 	for {
-		if registering := file.startRegistration(lease); registering != nil {
+		if registering := file.startRegistration(lease, isAppend); registering != nil {
 			return registering.wait(ctx)
 		}
 		if err := file.table.config.Marks.Commit(ctx, file.id, lostwrites.AnyUpdate); err != nil {
@@ -58,21 +93,21 @@ func (file *File) register(ctx context.Context, lease *writelease.Lease) error {
 }
 
 // startRegistration returns nil while the marker has an update, which must not apply to the new entry.
-func (file *File) startRegistration(lease *writelease.Lease) *commit {
+func (file *File) startRegistration(lease *writelease.Lease, isAppend bool) *commit {
 	file.mu.Lock()
 	defer file.mu.Unlock()
 	file.abortEndedSessionLocked()
 	if err := lease.Session().Err(); err != nil {
 		return newFailedCommit(err)
 	}
-	if current := file.registration; current != nil && current.lease == lease && current.commit.err == nil {
+	if current := file.registration; current.coversChange(lease, isAppend) && current.commit.err == nil {
 		return current.commit
 	}
 	if file.table.config.Marks.GetPending(file.id) != 0 {
 		return nil
 	}
 	registering := file.addWriterCommitLocked(lease.Session())
-	file.setRegistrationLocked(lease, registering)
+	file.setRegistrationLocked(lease, registering, isAppend)
 	file.startSyncLocked()
 	return registering
 }
@@ -85,12 +120,16 @@ func (file *File) addWriterCommitLocked(session *router.Session) *commit {
 }
 
 // setRegistrationLocked makes the unsealed commit registering store the client's entry.
-func (file *File) setRegistrationLocked(lease *writelease.Lease, registering *commit) {
-	registering.writer = &metapb.WriterUpdate{RegisteredToken: lease.NewFence(false).GetToken()}
+func (file *File) setRegistrationLocked(lease *writelease.Lease, registering *commit, isAppendOnly bool) {
+	registering.writer = &metapb.WriterUpdate{RegisteredToken: lease.NewFence(false).GetToken(), IsAppendOnly: isAppendOnly}
 	lease.Retain()
 	file.table.acquireFile(file.id)
 	file.dropRegistrationLocked()
-	file.registration = &registration{lease: lease, commit: registering}
+	added := &registration{lease: lease, commit: registering, isAppendOnly: isAppendOnly}
+	if !isAppendOnly {
+		added.idleTimer = time.AfterFunc(registrationIdleTime, func() { file.handleIdleTimer(added) })
+	}
+	file.registration = added
 }
 
 func (file *File) dropRegistrationLocked() {
@@ -165,7 +204,7 @@ func (table *Table) PinLease(ctx context.Context, inode volume.InodeID, onRecall
 	file.mu.Lock()
 	file.pinCount++
 	file.mu.Unlock()
-	if err := file.register(ctx, lease); err != nil {
+	if err := file.register(ctx, lease, false); err != nil {
 		lease.Release()
 		file.endPin(lease)
 		return nil, err

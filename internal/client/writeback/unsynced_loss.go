@@ -1,6 +1,7 @@
 package writeback
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,9 +74,21 @@ func (table *Table) ReportLosses() error {
 	return errors.Join(failures...)
 }
 
+// DirectoryLossError refuses the move of a directory that contains the incomplete files Inodes.
+type DirectoryLossError struct {
+	Inodes []volume.InodeID
+	// Err is the cause of the first file's loss.
+	Err error
+}
+
+func (err *DirectoryLossError) Error() string {
+	return fmt.Sprintf("buffered changes of inode %d in the directory were lost: %v", err.Inodes[0], err.Err)
+}
+func (err *DirectoryLossError) Unwrap() error { return err.Err }
+
 // ReportLossesToDirectory fails if isInside holds for files that still lack writes, whose loss neither Sync nor this has reported.
 func (table *Table) ReportLossesToDirectory(ctx context.Context, isInside func(volume.InodeID) (bool, error)) error {
-	var failure error
+	var failure DirectoryLossError
 	losses := table.copyUnsyncedLosses()
 	for _, inode := range slices.Sorted(maps.Keys(losses)) {
 		lost := losses[inode]
@@ -93,11 +106,14 @@ func (table *Table) ReportLossesToDirectory(ctx context.Context, isInside func(v
 		} else if isComplete {
 			table.forgetLoss(inode, lost)
 		} else {
-			failure = fmt.Errorf("buffered changes of inode %d in the directory were lost: %w", inode, lost.report())
+			failure.Inodes, failure.Err = append(failure.Inodes, inode), cmp.Or(failure.Err, lost.report())
 			defer lost.isReportedToDirectory.Store(true)
 		}
 	}
-	return failure
+	if failure.Err == nil {
+		return nil
+	}
+	return &failure
 }
 
 // HasUnsyncedLosses reports whether HasUnsyncedLoss holds for any file.

@@ -1137,8 +1137,10 @@ type WriterUpdate struct {
 	RegisteredToken uint64 `protobuf:"varint,4,opt,name=registered_token,json=registeredToken,proto3" json:"registered_token,omitempty"`
 	// The Write fails with EIO, and has no effect, if the file is marked or has the entry of a fenced session.
 	RequiresCompleteness bool `protobuf:"varint,5,opt,name=requires_completeness,json=requiresCompleteness,proto3" json:"requires_completeness,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Writer.is_append_only of the stored entry.
+	IsAppendOnly  bool `protobuf:"varint,6,opt,name=is_append_only,json=isAppendOnly,proto3" json:"is_append_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriterUpdate) Reset() {
@@ -1206,13 +1208,22 @@ func (x *WriterUpdate) GetRequiresCompleteness() bool {
 	return false
 }
 
+func (x *WriterUpdate) GetIsAppendOnly() bool {
+	if x != nil {
+		return x.IsAppendOnly
+	}
+	return false
+}
+
 // Writer is a client that may have accepted changes of a file which it has not committed.
 type Writer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 stands for several fenced sessions.
-	Id            uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Session       uint64 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
-	Token         uint64 `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
+	Id      uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Session uint64 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
+	Token   uint64 `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
+	// All of those changes are appends.
+	IsAppendOnly  bool `protobuf:"varint,4,opt,name=is_append_only,json=isAppendOnly,proto3" json:"is_append_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1266,6 +1277,13 @@ func (x *Writer) GetToken() uint64 {
 		return x.Token
 	}
 	return 0
+}
+
+func (x *Writer) GetIsAppendOnly() bool {
+	if x != nil {
+		return x.IsAppendOnly
+	}
+	return false
 }
 
 // Allocation is fallocate(2) on the bytes [start, end). It reserves no space, since every write goes to new chunks.
@@ -4357,17 +4375,19 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x06writer\x18\n" +
 	" \x01(\v2\x17.kivo.meta.WriterUpdateR\x06writer\x12+\n" +
 	"\x05fence\x18\x0f \x01(\v2\x15.kivo.meta.WriteFenceR\x05fenceB\x10\n" +
-	"\x0e_truncate_size\"\xc8\x01\n" +
+	"\x0e_truncate_size\"\xee\x01\n" +
 	"\fWriterUpdate\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12&\n" +
 	"\x0fhas_lost_writes\x18\x02 \x01(\bR\rhasLostWrites\x12 \n" +
 	"\vderegisters\x18\x03 \x01(\bR\vderegisters\x12)\n" +
 	"\x10registered_token\x18\x04 \x01(\x04R\x0fregisteredToken\x123\n" +
-	"\x15requires_completeness\x18\x05 \x01(\bR\x14requiresCompleteness\"H\n" +
+	"\x15requires_completeness\x18\x05 \x01(\bR\x14requiresCompleteness\x12$\n" +
+	"\x0eis_append_only\x18\x06 \x01(\bR\fisAppendOnly\"n\n" +
 	"\x06Writer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\x04R\x05token\"r\n" +
+	"\x05token\x18\x03 \x01(\x04R\x05token\x12$\n" +
+	"\x0eis_append_only\x18\x04 \x01(\bR\fisAppendOnly\"r\n" +
 	"\n" +
 	"Allocation\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +

@@ -361,6 +361,7 @@ func (m *WriterUpdate) CloneVT() *WriterUpdate {
 	r.Deregisters = m.Deregisters
 	r.RegisteredToken = m.RegisteredToken
 	r.RequiresCompleteness = m.RequiresCompleteness
+	r.IsAppendOnly = m.IsAppendOnly
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -380,6 +381,7 @@ func (m *Writer) CloneVT() *Writer {
 	r.Id = m.Id
 	r.Session = m.Session
 	r.Token = m.Token
+	r.IsAppendOnly = m.IsAppendOnly
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2341,6 +2343,16 @@ func (m *WriterUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsAppendOnly {
+		i--
+		if m.IsAppendOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.RequiresCompleteness {
 		i--
 		if m.RequiresCompleteness {
@@ -2414,6 +2426,16 @@ func (m *Writer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsAppendOnly {
+		i--
+		if m.IsAppendOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Token != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Token))
@@ -5706,6 +5728,9 @@ func (m *WriterUpdate) SizeVT() (n int) {
 	if m.RequiresCompleteness {
 		n += 2
 	}
+	if m.IsAppendOnly {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5724,6 +5749,9 @@ func (m *Writer) SizeVT() (n int) {
 	}
 	if m.Token != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Token))
+	}
+	if m.IsAppendOnly {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9074,6 +9102,26 @@ func (m *WriterUpdate) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.RequiresCompleteness = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAppendOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAppendOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9181,6 +9229,26 @@ func (m *Writer) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAppendOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAppendOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

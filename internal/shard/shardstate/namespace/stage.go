@@ -240,7 +240,7 @@ func (s *stage) changeFileLinkCount(record *inodeRecord, change posix.LinkChange
 	default:
 		record.Attributes.LinkCount++
 	}
-	return s.checkReplacement(record)
+	return s.checkWriters(record)
 }
 
 func (s *stage) changeDirectoryLinkCount(record *inodeRecord, change posix.LinkChange) syscall.Errno {

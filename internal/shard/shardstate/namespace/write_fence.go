@@ -37,9 +37,12 @@ func ListUnleasedTargets(store kv.Reader, shard volume.ShardID, operation *metap
 		}
 		name := volume.NameKey(volume.InodeID(step.Directory), string(step.Name))
 		add(name, nil)
-		// A file that replaces another must not appear without the data written so far.
+		// A file must not appear without the data written so far.
+		inode := volume.InodeID(step.Inode)
 		if step.ExpectedInode != 0 || step.ReplacesAnyLocalFile && loadEntry(store, name.Inode, name.Name).Inode != 0 {
-			add(volume.InodeKey(volume.InodeID(step.Inode)), nil)
+			add(volume.InodeKey(inode), nil)
+		} else if file := loadInode(store, inode); file != nil && len(file.listBlockingWriters(false)) > 0 {
+			add(volume.InodeKey(inode), nil)
 		}
 	}
 	var created volume.Key

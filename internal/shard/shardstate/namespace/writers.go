@@ -10,7 +10,7 @@ import (
 
 // A client that dies or is cut off cannot mark the writes that it loses. So it registers in the inode before it
 // accepts a buffered change, and deregisters after their commits. The entry of a fenced session means that the file may
-// be incomplete. Such a file replaces no other. Since it may just as well be whole, it can still take an absent name.
+// be incomplete. Such a file gains no name. If the session only appended, it can take an absent one, so that a log can be rotated.
 
 // maxFencedWriterCount is the number of entries of fenced sessions at which a registration merges them.
 const maxFencedWriterCount = 16
@@ -59,13 +59,16 @@ func (m *mutation) updateWriters(file *inodeRecord, update *metapb.WriterUpdate)
 	file.Writers = slices.DeleteFunc(file.Writers, isOwn)
 	if update.RegisteredToken != 0 {
 		m.mergeFencedWriters(file)
-		file.Writers = append(file.Writers, &metapb.Writer{Id: update.Id, Session: uint64(m.Session), Token: update.RegisteredToken})
+		file.Writers = append(file.Writers, &metapb.Writer{
+			Id: update.Id, Session: uint64(m.Session), Token: update.RegisteredToken, IsAppendOnly: update.IsAppendOnly,
+		})
 	}
 }
 
 // mergeFencedWriters bounds the entries of a file that is never truncated. Only a truncation removes the merged entry.
 func (m *mutation) mergeFencedWriters(file *inodeRecord) {
-	live, merged := slices.DeleteFunc(slices.Clone(file.Writers), m.isWriterFenced), &metapb.Writer{}
+	live := slices.DeleteFunc(slices.Clone(file.Writers), m.isWriterFenced)
+	merged := &metapb.Writer{IsAppendOnly: !slices.ContainsFunc(file.listBlockingWriters(false), m.isWriterFenced)}
 	if len(file.Writers)-len(live) < maxFencedWriterCount {
 		return
 	}
@@ -92,24 +95,31 @@ func (m *mutation) supersedeWriters(file *inodeRecord, write *metapb.Write, undo
 
 func restoreWriters(file *inodeRecord, undo *metapb.UndoRecord) {
 	for _, restored := range undo.Writers {
-		if !slices.ContainsFunc(file.Writers, func(writer *metapb.Writer) bool { return writer.Id == restored.Id }) {
+		if index := slices.IndexFunc(file.Writers, func(writer *metapb.Writer) bool { return writer.Id == restored.Id }); index < 0 {
 			file.Writers = append(file.Writers, restored)
+		} else if !restored.IsAppendOnly {
+			file.Writers[index].IsAppendOnly = false
 		}
 	}
 }
 
-// checkReplacement refuses to put file in the place of another while other sessions may have changes of it. A live
-// session deregisters when the next attempt recalls its write lease, or is fenced. The transaction's own has committed its changes.
-func (s *stage) checkReplacement(file *inodeRecord) syscall.Errno {
-	isReplacing := slices.ContainsFunc(s.steps, func(step *metapb.EntryStep) bool {
+// listBlockingWriters returns the entries that keep file from gaining a name. isReplacing is set if the name has another inode.
+func (file *inodeRecord) listBlockingWriters(isReplacing bool) []*metapb.Writer {
+	return slices.DeleteFunc(slices.Clone(file.Writers), func(writer *metapb.Writer) bool { return writer.IsAppendOnly && !isReplacing })
+}
+
+// checkWriters refuses to give file a name while other sessions may have changes of it. A live session deregisters
+// when the next attempt recalls its write lease, or is fenced. The transaction's own has committed its changes.
+func (s *stage) checkWriters(file *inodeRecord) syscall.Errno {
+	writers := file.listBlockingWriters(slices.ContainsFunc(s.steps, func(step *metapb.EntryStep) bool {
 		return step.Inode == uint64(file.id()) && step.ExpectedInode != 0 && step.ExpectedInode != step.Inode
-	})
+	}))
 	switch {
-	case !isReplacing || s.isResolving:
+	case s.isResolving:
 		return 0
-	case slices.ContainsFunc(file.Writers, s.isWriterFenced):
+	case slices.ContainsFunc(writers, s.isWriterFenced):
 		return syscall.EIO
-	case slices.ContainsFunc(file.Writers, func(writer *metapb.Writer) bool { return writer.Session != uint64(s.Session) }):
+	case slices.ContainsFunc(writers, func(writer *metapb.Writer) bool { return writer.Session != uint64(s.Session) }):
 		return syscall.EAGAIN
 	}
 	return 0
