@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -44,8 +45,10 @@ type CreatedFile struct {
 type fileCreation struct {
 	batchItem
 	inode Inode
-	// upload is nil if the data travels in the operation.
+	// upload is nil if the data travels in the operation. Otherwise it stores data for extent.
 	upload *chunkclient.Upload
+	data   []byte
+	extent *metapb.Extent
 }
 
 // CreateFiles creates many small files in directory with few commits, for bulk loads. Each file
@@ -63,7 +66,7 @@ func (inodes *InodeClient) CreateFiles(ctx context.Context, directory Inode, fil
 	}
 	for _, creation := range creations {
 		if *creation.err == nil && creation.upload != nil {
-			*creation.err = creation.upload.Wait(ctx)
+			*creation.err = writer.waitForUpload(ctx, &creation)
 		}
 		if *creation.err == nil {
 			writer.addItem(ctx, creation.batchItem)
@@ -106,8 +109,9 @@ func (writer *batchWriter) startCreation(ctx context.Context, file *NewFile, cre
 		},
 	}
 	if size := len(file.Data); size > volume.MaxInlineSize {
-		creation.upload = writer.inodes.chunks.Upload(ctx, writer.session.Token(), inode, file.Data)
-		write.Extents = []*metapb.Extent{{Length: uint32(size), Chunk: creation.upload.Reference()}}
+		creation.data, creation.extent = file.Data, &metapb.Extent{Length: uint32(size)}
+		write.Extents = []*metapb.Extent{creation.extent}
+		writer.startUpload(ctx, inode, creation)
 	} else if size > 0 {
 		write.Extents = []*metapb.Extent{{Length: uint32(size), InlineData: file.Data}}
 	}
@@ -121,6 +125,21 @@ func (writer *batchWriter) startCreation(ctx context.Context, file *NewFile, cre
 		writer.addReplacement(txn.GetCaller(ctx), write, creation)
 	}
 	return nil
+}
+
+func (writer *batchWriter) startUpload(ctx context.Context, inode volume.InodeID, creation *fileCreation) {
+	creation.upload = writer.inodes.chunks.Upload(ctx, writer.session.Token(), inode, creation.data)
+	creation.extent.Chunk = creation.upload.Reference()
+}
+
+// waitForUpload repeats the upload while its stores are unavailable and the session lives.
+func (writer *batchWriter) waitForUpload(ctx context.Context, creation *fileCreation) error {
+	for {
+		if err := creation.upload.Wait(ctx); !errors.Is(err, chunkclient.ErrUnavailable) || writer.session.Err() != nil {
+			return err
+		}
+		writer.startUpload(ctx, volume.InodeID(creation.inode), creation)
+	}
 }
 
 // addReplacement makes write create its file under a temporary name, which a rename or else the cleanup removes in the same log entry.

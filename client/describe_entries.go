@@ -34,8 +34,9 @@ type Description struct {
 // HasAllExtents reports whether [InodeClient.ReadDescribed] reads the content as it was described, instead of the current one.
 func (description *Description) HasAllExtents() bool { return description.hasAllExtents }
 
-// DescribeEntries reads many names of directory with few requests, for bulk scans. It may ignore this client's
-// buffered changes, and show changes that are not yet acknowledged. The result is in the order of names, with nil for an absent one.
+// DescribeEntries reads many names of directory with few requests, for bulk scans. It shows every earlier save, and may show durable
+// changes whose calls have not returned yet. It may ignore this client's buffered changes.
+// The result is in the order of names, with nil for an absent one.
 func (inodes *InodeClient) DescribeEntries(ctx context.Context, directory Inode, names []string) ([]*Description, error) {
 	var described []*metapb.EntryDescription
 	for page := range slices.Chunk(names, posix.MaxDescribedNameCount) {
@@ -132,11 +133,13 @@ func (inodes *InodeClient) ReadDescribed(ctx context.Context, file *Description,
 			copy(buffer[from-start:], extent.GetInlineData()[skippedSize:])
 			continue
 		}
-		data, err := inodes.chunks.Read(ctx, extent.GetChunk(), extent.GetChunkOffset()+skippedSize, uint32(to-from))
-		if err != nil {
+		if err := inodes.retryChunkCall(func() error {
+			data, err := inodes.chunks.Read(ctx, extent.GetChunk(), extent.GetChunkOffset()+skippedSize, uint32(to-from))
+			copy(buffer[from-start:], data)
+			return err
+		}); err != nil {
 			return 0, convertError(err)
 		}
-		copy(buffer[from-start:], data)
 	}
 	return len(buffer), nil
 }

@@ -156,8 +156,13 @@ func (inodes *InodeClient) ReadLink(ctx context.Context, inode Inode) (string, e
 
 // GetUsage returns the capacity of the volume.
 func (inodes *InodeClient) GetUsage(ctx context.Context) (Usage, error) {
-	capacity, err := inodes.chunks.Capacity(ctx)
-	return Usage{TotalSize: capacity.TotalBytes, AvailableSize: capacity.FreeBytes}, convertError(err)
+	var usage Usage
+	err := inodes.retryChunkCall(func() error {
+		capacity, err := inodes.chunks.Capacity(ctx)
+		usage = Usage{TotalSize: capacity.TotalBytes, AvailableSize: capacity.FreeBytes}
+		return err
+	})
+	return usage, convertError(err)
 }
 
 // newCurrentQuery asks for a state that inode has during the call.

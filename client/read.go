@@ -45,8 +45,12 @@ func (handle *Handle) read(ctx context.Context, buffer []byte, offset int64, que
 	query.Part = metareader.PartExtents
 	var failedVersion uint64
 	for attempt := range maxAttemptCount {
-		attempted := readAttempt{handle: handle, query: query, gather: handle.inodes.data.NewGather(), isLast: attempt == maxAttemptCount-1}
-		count, err = attempted.run(ctx, buffer, uint64(offset))
+		var attempted readAttempt
+		err = handle.inodes.retryChunkCall(func() (err error) {
+			attempted = readAttempt{handle: handle, query: query, gather: handle.inodes.data.NewGather(), isLast: attempt == maxAttemptCount-1}
+			count, err = attempted.run(ctx, buffer, uint64(offset))
+			return err
+		})
 		version := attempted.base.GetVersion()
 		if errors.Is(err, chunkclient.ErrNotFound) && version != failedVersion {
 			// The chunk may have been collected after an overwrite. If the extents still name it, it is lost.
@@ -61,6 +65,16 @@ func (handle *Handle) read(ctx context.Context, buffer []byte, offset int64, que
 		return 0, err
 	}
 	return count, convertError(err)
+}
+
+// retryChunkCall repeats call while the chunk stores are unavailable and the session lives.
+// Package chunkclient gives up after a time, because no caller may be waiting any more.
+func (inodes *InodeClient) retryChunkCall(call func() error) error {
+	for {
+		if err := call(); !errors.Is(err, chunkclient.ErrUnavailable) || inodes.router.Session().Err() != nil {
+			return err
+		}
+	}
 }
 
 // readAttempt reads from the buffered changes and one committed version of a file.

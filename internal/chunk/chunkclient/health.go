@@ -21,7 +21,7 @@ import (
 const (
 	// healthLifetime is the age from which the view is refreshed if a node's digest differs, or for Capacity.
 	healthLifetime = 500 * time.Millisecond
-	// idleHealthLifetime bounds the age of an unused view, because an upload cannot leave the group that it has chosen.
+	// idleHealthLifetime bounds the age of an unused view, because an upload is slow to leave the group that it has chosen.
 	idleHealthLifetime = 10 * time.Second
 )
 

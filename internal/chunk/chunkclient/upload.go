@@ -1,6 +1,7 @@
 package chunkclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,6 +68,8 @@ func (upload *Upload) Wait(ctx context.Context) error {
 // Upload starts storing data as a new chunk of the token's session, and returns
 // without waiting for the network. data must never be modified afterwards.
 // Ending ctx abandons the upload. Counters increase in the order of calls.
+//
+// After ErrUnavailable the caller must upload data again. A chunk's ID names its group, and is usable only for chunk.UploadTimeout.
 func (client *Client) Upload(ctx context.Context, token *metapb.SessionToken, inode volume.InodeID, data []byte) *Upload {
 	reference := client.makeReference(volume.SessionID(token.GetSession()), client.lastCounter.Add(1), inode, data)
 	upload := &Upload{reference: reference.ToMessage(), done: make(chan struct{})}
@@ -75,6 +78,9 @@ func (client *Client) Upload(ctx context.Context, token *metapb.SessionToken, in
 	upload.isDelayed = client.isDelayedLocked(reference)
 	isStarted := client.startWorkerLocked(func() {
 		defer close(upload.done)
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		defer time.AfterFunc(quorumCheckInterval, func() { client.watchQuorum(ctx, reference.Group, cancel) }).Stop()
 		upload.err = client.storeChunk(ctx, token, reference, data)
 	})
 	if !isStarted {
@@ -123,7 +129,7 @@ func (client *Client) storeChunk(ctx context.Context, token *metapb.SessionToken
 		return client.filterNoSpace(client.sendToAnyNode(ctx, reference.Group, header, data), start)
 	})
 	if err != nil {
-		return fmt.Errorf("upload chunk %v: %w", reference.ID, err)
+		return fmt.Errorf("upload chunk %v: %w", reference.ID, cmp.Or(context.Cause(ctx), err))
 	}
 	if time.Since(start) > delayThreshold {
 		client.lastDelayTimes[chunk.GetSizeClass(len(data))].Store(new(time.Now()))

@@ -41,6 +41,8 @@ type commit struct {
 	isAtomic bool
 	// appliedIndex is the log index at which the Write last applied, or 0.
 	appliedIndex uint64
+	// abandonedSequence is the last submission with a chunk whose stores are unavailable, to recovery too.
+	abandonedSequence uint64
 
 	done chan struct{}
 	err  error

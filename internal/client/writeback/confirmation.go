@@ -15,8 +15,9 @@ const lateAnswerDelay = 5 * time.Millisecond
 
 // awaitRecoveryLocked sends an empty Write without a predecessor, which applies only after recovery has
 // decided undecided. A ConfirmUpload that follows it changes nothing, and reports that decision.
+// An abandoned submission is rolled back at once instead.
 func (file *File) awaitRecoveryLocked(undecided *commit) {
-	operation := newWriteOperation(&metapb.Write{Inode: uint64(file.id)})
+	operation := newWriteOperation(&metapb.Write{Inode: uint64(file.id), AbandonedSequence: undecided.abandonedSequence})
 	if err := file.submitRequest(undecided, operation, undecided.EndRecovery); err != nil {
 		undecided.EndRecovery(err)
 	}

@@ -3,8 +3,10 @@ package writeback
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
+	"github.com/kivane/kivo/internal/chunk/chunkclient"
 	"github.com/kivane/kivo/internal/client/commitqueue"
 	"github.com/kivane/kivo/internal/client/writebuffer"
 	"github.com/kivane/kivo/internal/volume"
@@ -48,10 +50,18 @@ func (file *File) handleUploadEnd(owner *commit, ended *upload, err error) {
 		return
 	}
 	owner.uploads = slices.Delete(owner.uploads, index, index+1)
-	if err == nil {
+	switch {
+	case err == nil:
 		file.handleStoredLocked(owner, ended.pack)
-	} else {
+	case !errors.Is(err, chunkclient.ErrUnavailable) || owner.session.Err() != nil:
 		err = cmp.Or(owner.session.Err(), err)
+	case owner.Sequence() != 0:
+		owner.abandonedSequence = owner.Sequence()
+	default:
+		// No Write refers to the chunk yet, so another can replace it.
+		owner.packs = slices.DeleteFunc(owner.packs, func(pack *writebuffer.Pack) bool { return pack == ended.pack })
+		file.startUploadLocked(owner, ended.pack)
+		err = nil
 	}
 	if owner.EndUpload(ended.Upload, err); owner.IsStoredBeforeAnswer() {
 		file.watchAnswerLocked(owner)

@@ -1011,6 +1011,9 @@ type Write struct {
 	Allocation *Allocation `protobuf:"bytes,9,opt,name=allocation,proto3" json:"allocation,omitempty"`
 	// Without create, the Write may have no other change. Needs cluster version 3.
 	Writer *WriterUpdate `protobuf:"bytes,10,opt,name=writer,proto3" json:"writer,omitempty"`
+	// If the session's Write of the inode with this sequence is unconfirmed, this Write only rolls
+	// it back, with all later ones. Ignored before cluster version 3.
+	AbandonedSequence uint64 `protobuf:"varint,11,opt,name=abandoned_sequence,json=abandonedSequence,proto3" json:"abandoned_sequence,omitempty"`
 	// That of the write lease under which the changes were made.
 	Fence         *WriteFence `protobuf:"bytes,15,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1115,6 +1118,13 @@ func (x *Write) GetWriter() *WriterUpdate {
 		return x.Writer
 	}
 	return nil
+}
+
+func (x *Write) GetAbandonedSequence() uint64 {
+	if x != nil {
+		return x.AbandonedSequence
+	}
+	return 0
 }
 
 func (x *Write) GetFence() *WriteFence {
@@ -4357,7 +4367,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x04kind\"%\n" +
 	"\tKeepAlive\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x04R\anumbers\"\t\n" +
-	"\aNoSpace\"\xa5\x04\n" +
+	"\aNoSpace\"\xd4\x04\n" +
 	"\x05Write\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12)\n" +
 	"\x06create\x18\x02 \x01(\v2\x11.kivo.meta.CreateR\x06create\x12(\n" +
@@ -4373,7 +4383,8 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"allocation\x18\t \x01(\v2\x15.kivo.meta.AllocationR\n" +
 	"allocation\x12/\n" +
 	"\x06writer\x18\n" +
-	" \x01(\v2\x17.kivo.meta.WriterUpdateR\x06writer\x12+\n" +
+	" \x01(\v2\x17.kivo.meta.WriterUpdateR\x06writer\x12-\n" +
+	"\x12abandoned_sequence\x18\v \x01(\x04R\x11abandonedSequence\x12+\n" +
 	"\x05fence\x18\x0f \x01(\v2\x15.kivo.meta.WriteFenceR\x05fenceB\x10\n" +
 	"\x0e_truncate_size\"\xee\x01\n" +
 	"\fWriterUpdate\x12\x0e\n" +

@@ -314,6 +314,7 @@ func (m *Write) CloneVT() *Write {
 	r.MarksLostWrites = m.MarksLostWrites
 	r.Allocation = m.Allocation.CloneVT()
 	r.Writer = m.Writer.CloneVT()
+	r.AbandonedSequence = m.AbandonedSequence
 	r.Fence = m.Fence.CloneVT()
 	if rhs := m.TruncateSize; rhs != nil {
 		tmpVal := *rhs
@@ -2212,6 +2213,11 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x7a
+	}
+	if m.AbandonedSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AbandonedSequence))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.Writer != nil {
 		size, err := m.Writer.MarshalToSizedBufferVT(dAtA[:i])
@@ -5699,6 +5705,9 @@ func (m *Write) SizeVT() (n int) {
 		l = m.Writer.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AbandonedSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AbandonedSequence))
+	}
 	if m.Fence != nil {
 		l = m.Fence.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -8918,6 +8927,25 @@ func (m *Write) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbandonedSequence", wireType)
+			}
+			m.AbandonedSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AbandonedSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Fence", wireType)

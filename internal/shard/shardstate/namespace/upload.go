@@ -80,11 +80,16 @@ func (m *mutation) confirmWrites(file *inodeRecord, sequence uint64) {
 	}
 }
 
-// confirmOneWrite confirms the chunks of the Write with this sequence, and of no other.
-func (m *mutation) confirmOneWrite(file *inodeRecord, sequence uint64) {
-	position := slices.IndexFunc(file.PendingWrites, func(pending *metapb.PendingWrite) bool {
+// findUnconfirmedWrite returns the position of the pending Write with this sequence, or -1 unless it has unconfirmed chunks.
+func (record *inodeRecord) findUnconfirmedWrite(sequence uint64) int {
+	return slices.IndexFunc(record.PendingWrites, func(pending *metapb.PendingWrite) bool {
 		return pending.Sequence == sequence && pending.HasUnconfirmedChunks
 	})
+}
+
+// confirmOneWrite confirms the chunks of the Write with this sequence, and of no other.
+func (m *mutation) confirmOneWrite(file *inodeRecord, sequence uint64) {
+	position := file.findUnconfirmedWrite(sequence)
 	if position == 0 {
 		m.confirmWrites(file, sequence)
 	} else if position > 0 {
@@ -141,20 +146,38 @@ func (m *mutation) applyUploadDecision(decision *metapb.UploadDecision) {
 	case position == 0 && decision.IsConfirmed:
 		m.confirmWrites(file, upload.Sequence)
 	case position >= 0 && !decision.IsConfirmed:
-		m.Observer.BeforeChange(volume.InodeKey(file.id()))
-		for _, pending := range slices.Backward(file.PendingWrites[position:]) {
-			undo := m.takeUndoRecord(file, pending)
-			m.revertContent(file, undo)
-			file.HasLostWrites = file.HasLostWrites || undo.HadLostWrites
-			restoreWriters(file, undo)
-			if !m.IsFenced(volume.SessionID(file.Uploader)) {
-				m.store.Set(makeKey(tableRollbacks, file.Uploader, pending.Sequence), nil)
-			}
-		}
-		m.touchInode(file)
-		file.Attributes.ContentVersion = m.Index
-		m.savePendingWrites(file, file.PendingWrites[:position])
+		m.rollBackWrites(file, position)
 	}
+}
+
+// abandonWrite rolls back the session's unconfirmed Write with this sequence, and reports whether there was one.
+// Unlike recovery it needs no refusal by a store, because the session knows that it has reported no success.
+func (m *mutation) abandonWrite(file *inodeRecord, sequence uint64) bool {
+	if m.Version < volume.ClusterVersion3 || sequence == 0 || file.Uploader != uint64(m.Session) {
+		return false
+	}
+	position := file.findUnconfirmedWrite(sequence)
+	if position >= 0 {
+		m.rollBackWrites(file, position)
+	}
+	return position >= 0
+}
+
+// rollBackWrites undoes the pending Writes from position on.
+func (m *mutation) rollBackWrites(file *inodeRecord, position int) {
+	m.Observer.BeforeChange(volume.InodeKey(file.id()))
+	for _, pending := range slices.Backward(file.PendingWrites[position:]) {
+		undo := m.takeUndoRecord(file, pending)
+		m.revertContent(file, undo)
+		file.HasLostWrites = file.HasLostWrites || undo.HadLostWrites
+		restoreWriters(file, undo)
+		if !m.IsFenced(volume.SessionID(file.Uploader)) {
+			m.store.Set(makeKey(tableRollbacks, file.Uploader, pending.Sequence), nil)
+		}
+	}
+	m.touchInode(file)
+	file.Attributes.ContentVersion = m.Index
+	m.savePendingWrites(file, file.PendingWrites[:position])
 }
 
 // ListUnconfirmedWrites returns the session and the sequences of the Writes whose unconfirmed chunks block inode.

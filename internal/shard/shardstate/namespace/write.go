@@ -29,6 +29,10 @@ func (m *mutation) applyWrite(write *metapb.Write, result *metapb.NamespaceResul
 		return errno
 	}
 	file := target.file
+	if m.abandonWrite(file, write.AbandonedSequence) {
+		result.Inode = uint64(file.id())
+		return 0
+	}
 	claims := []claim{newExclusiveClaim(volume.InodeKey(file.id()))}
 	if posix.IsDirectory(file.fileType()) && write.Attributes != nil && setsTimes(write.Attributes) {
 		claims = append(claims, newExclusiveClaim(volume.ListingKey(file.id())))

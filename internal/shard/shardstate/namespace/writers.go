@@ -103,9 +103,9 @@ func restoreWriters(file *inodeRecord, undo *metapb.UndoRecord) {
 	}
 }
 
-// listBlockingWriters returns the entries that keep file from gaining a name. isReplacing is set if the name has another inode.
-func (file *inodeRecord) listBlockingWriters(isReplacing bool) []*metapb.Writer {
-	return slices.DeleteFunc(slices.Clone(file.Writers), func(writer *metapb.Writer) bool { return writer.IsAppendOnly && !isReplacing })
+// listBlockingWriters returns the entries that keep the file from gaining a name. isReplacing is set if the name has another inode.
+func (record *inodeRecord) listBlockingWriters(isReplacing bool) []*metapb.Writer {
+	return slices.DeleteFunc(slices.Clone(record.Writers), func(writer *metapb.Writer) bool { return writer.IsAppendOnly && !isReplacing })
 }
 
 // checkWriters refuses to give file a name while other sessions may have changes of it. A live session deregisters
