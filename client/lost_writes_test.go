@@ -369,3 +369,17 @@ func TestRenameToAnAbsentNameRecallsTheWriter(t *testing.T) {
 		}
 	})
 }
+
+func TestTruncationSucceedsAfterLossForLackOfSpace(t *testing.T) {
+	runWithSmallVolume(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		west := connectClient(t, cluster, "west")
+		file := west.open("file", os.O_WRONLY|os.O_CREATE)
+		writeAll(t, file, make([]byte, overflowSize))
+		waitUntil(t, "the commit has failed", func() bool { return west.getMetric("kivo_client_lost_writes_total") > 0 })
+		require.NoError(t, file.Truncate(0))
+		_, err := file.Write([]byte("refused"))
+		require.ErrorIs(t, err, syscall.ENOSPC, "the next write reports the loss")
+		require.ErrorIs(t, file.Close(), syscall.ENOSPC)
+		west.requireContent("file", nil)
+	})
+}

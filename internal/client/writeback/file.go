@@ -156,7 +156,7 @@ func (file *File) tryChange(requested change, lease *writelease.Lease) (changed 
 		changed = nil
 	}
 	if requested.descriptor != nil {
-		if err := requested.descriptor.checkChange(); err != nil {
+		if err := requested.descriptor.checkChange(requested.size > 0); err != nil {
 			return nil, 0, err
 		}
 	}

@@ -86,10 +86,10 @@ func (descriptor *Descriptor) getLoss() *loss {
 // another thread's fsync or a child's close could then take the error from the caller whose write was lost.
 func (descriptor *Descriptor) Err() error { return descriptor.getLoss().getError() }
 
-// checkChange refuses a change after a loss. A transient loss refuses only the next change.
-func (descriptor *Descriptor) checkChange() error {
+// checkChange refuses a change after a loss. A transient loss refuses only the next write, and no truncation, which frees space.
+func (descriptor *Descriptor) checkChange(isWrite bool) error {
 	lost := descriptor.getLoss()
-	if lost != nil && lost.isTransient && descriptor.reportedLoss.Swap(lost) == lost {
+	if lost != nil && lost.isTransient && (!isWrite || descriptor.reportedLoss.Swap(lost) == lost) {
 		return nil
 	}
 	return lost.report()
