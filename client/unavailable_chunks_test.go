@@ -16,6 +16,7 @@ import (
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/chunk"
+	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/testing/testcluster"
 )
 
@@ -109,5 +110,20 @@ func TestUploadLeavesAGroupWithoutAQuorum(t *testing.T) {
 		for _, name := range slices.Concat(names...) {
 			east.requireContent(name, data)
 		}
+	})
+}
+
+func TestCommitIsRepeatedAfterItsChunkWasSwept(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		west, data := connectClient(t, cluster, "west"), generateData("data", 100_000)
+		// This is the first chunk of the first session.
+		sweep := &metapb.NamespaceCommand{Sweeps: []*metapb.ChunkReference{{Session: 1, Counter: 1, Inode: uint64(client.RootInode), Size: 1}}}
+		_, err := cluster.Node("east").GetShards().Execute(t.Context(), 0, &metapb.Command{Kind: &metapb.Command_Namespace{Namespace: sweep}})
+		require.NoError(t, err)
+		log := west.open("log", os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+		writeAll(t, log, data)
+		require.NoError(t, log.Close())
+		require.EqualValues(t, 2*len(data), west.getMetric("kivo_chunk_client_uploaded_bytes_total"))
+		connectClient(t, cluster, "east").requireContent("log", data)
 	})
 }

@@ -85,16 +85,16 @@ func (queue *Queue[T]) submitNext(now time.Time) Action[T] {
 }
 
 // repeatNext returns Retrying commits to Sealed. A rollback makes chunks garbage, so a revocable commit
-// needs new ones. Any other was rejected with all its chunks stored, and keeps them.
+// needs new ones, as after a sweep. Any other was rejected with all its chunks stored, and keeps them.
 func (queue *Queue[T]) repeatNext() Action[T] {
 	for _, item := range queue.items {
 		commit := item.getCommit()
 		if commit.state != Retrying {
 			continue
 		}
-		isRevocable := commit.attempt.isRevocable
+		needsNewChunks := commit.attempt.isRevocable || commit.attempt.hasSweptChunks
 		commit.state, commit.err, commit.uploads, commit.isRepeated, commit.attempt = Sealed, nil, nil, true, attempt{}
-		if isRevocable {
+		if needsNewChunks {
 			return Action[T]{Kind: Repeat, Commit: item}
 		}
 	}

@@ -74,8 +74,8 @@ type attempt struct {
 	// hasUnconfirmedChunks is set if uploads were running at the submission.
 	hasUnconfirmedChunks bool
 	// isRevocable is set if the commit or an unfinished earlier one had unconfirmed chunks.
-	isRevocable     bool
-	hasFailedUpload bool
+	isRevocable                     bool
+	hasFailedUpload, hasSweptChunks bool
 	// isAnswerLate lets the confirmation precede the answer, and isConfirmed is set once it has.
 	isAnswerLate, isConfirmed bool
 }
@@ -136,6 +136,9 @@ func (commit *Commit) IsStoredBeforeAnswer() bool {
 
 // MarkAnswerLate lets the confirmation of the current submission precede its answer. That affects only speed.
 func (commit *Commit) MarkAnswerLate() { commit.attempt.isAnswerLate = true }
+
+// MarkChunksSwept precedes an Answer that refuses the commit's chunks. The commit is then repeated, so all its data must be in memory.
+func (commit *Commit) MarkChunksSwept() { commit.attempt.hasSweptChunks = true }
 
 // EndRecovery reports the outcome of an AwaitRecovery action.
 func (commit *Commit) EndRecovery(err error) { commit.endRequest(Recovering, Recovered, err) }

@@ -144,6 +144,9 @@ func (queue *Queue[T]) decideFirst(now time.Time) Action[T] {
 // handleVoidFirst repeats or fails the first commit, and with it the submissions that are chained to it.
 func (queue *Queue[T]) handleVoidFirst() Action[T] {
 	first := queue.items[0].getCommit()
+	if first.state == Rejected && first.attempt.hasSweptChunks {
+		first.state = RolledBack
+	}
 	isLoss := first.state != RolledBack && first.IsBuffered
 	// A Write that is still in flight could otherwise apply after its own repetition.
 	if slices.ContainsFunc(queue.items, func(item T) bool { return item.getCommit().state == Submitted }) {

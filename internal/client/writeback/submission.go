@@ -96,6 +96,10 @@ func (file *File) handleReply(answered *commit, operation *metapb.Operation, sta
 		file.queue.Abort(reply.Err)
 	case errors.Is(err, syscall.ECANCELED):
 		file.queue.Answer(answered, errLeaseExpired)
+	case err == error(syscall.EIO) && answered.canUploadAgain(): //nolint:errorlint // Only the shard's own errno counts.
+		// The sweep takes a chunk that has stayed unreferenced for long, as while its shard had no quorum.
+		answered.MarkChunksSwept()
+		file.queue.Answer(answered, err)
 	case err != nil:
 		file.queue.Answer(answered, err)
 	default:

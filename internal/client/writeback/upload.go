@@ -34,6 +34,11 @@ func (file *File) startUploadLocked(owner *commit, pack *writebuffer.Pack) {
 	})
 }
 
+// canUploadAgain reports whether the commit has chunks, and the data of all.
+func (owner *commit) canUploadAgain() bool {
+	return len(owner.packs) > 0 && !slices.ContainsFunc(owner.packs, func(pack *writebuffer.Pack) bool { return pack.Data == nil })
+}
+
 // cancelUploads abandons the running uploads. Their outcomes are ignored.
 func (owner *commit) cancelUploads() {
 	for _, upload := range owner.uploads {
