@@ -9,8 +9,7 @@ A test of the fixes found the same result when a restarted daemon fenced its pre
   only without other sessions' registrations. A mark applies only while its registration exists, and takes that lease's token.
 - **Choices (reasoned).** `fsync` keeps the registration, since otherwise each write and `fsync` of a database would take two commits. So a file that was synced but still open
   when its host died is refused too. For that reason only replacement is refused: a log can still be rotated.
-- **Open.** Until the mark commits, another mount can give the file an absent name, also in the moment after a restarted daemon has fenced its predecessor (`rename_precedes_lost_writes_mark`).
-  The shard cannot tell that from a log whose host has died. In that moment it also refuses a replacement by an intact file that is still open.
+- **Later.** Absent names are [now refused too](bug-torn-upload-takes-absent-name.md). Between a restarted daemon's fence and its deregistration, an intact file that is still open is refused.
 - **Failed attempt.** Registering again under each new lease committed the truncation of an overwrite alone after a partition, which failed `TestSavesAndReadsUnderFaults`
   in 12 of 72 runs. A change now keeps the registration's lease while that is held, and 84 runs passed.
 - **Tests.** The scripts `incomplete_file_replaces_saved_file`, `rename_replaces_new_file_without_recall`, `fence_lets_rename_precede_lost_writes_mark`, `truncation_keeps_lost_writes_mark` and `stale_holder_marks_rewritten_file`;

@@ -14,5 +14,5 @@ Independent tests of programs, the mount and the connectors found calls that suc
 - **Further tests.** `TestUnsyncedLoss...` in `client` and `internal/mount`. `kivo verify` now allows the first `fsync` of a file to fail after a fault has failed a write of it on that mount.
 - **Rejected by reasoning.** Failing every read of an incomplete file would stop the recovery of a database, and the backup of a log.
 - **Open.** A shell's redirection still exits with 0, because the shell discards the result of `close`; only a commit in every `write` would reach it.
-  Another process can copy an incomplete file, and another mount can move its directory. By reading, `shutil.move` copies a directory whose move was refused.
+  Another process can copy an incomplete file, and another mount can move its directory.
 - **Cost (reasoned).** After a loss, the first `fsync` of a new descriptor takes a commit, and a move of a directory reads the ancestors of each such file.

@@ -1,7 +1,7 @@
 """A shell's redirection exits with 0 although its data was lost, because the shell discards the error of close.
 
 Trigger: west's daemon is killed between the write and the close of `{ echo new; ...; } >file`.
-Expected: a nonzero status, or the new content. Actual: status 0 and the old content. --control leaves the kill out.
+Expected: a nonzero status, or the new content. Actual: status 0 and an empty file. --control leaves the kill out.
 """
 
 import shlex
