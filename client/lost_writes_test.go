@@ -332,6 +332,9 @@ func TestUploadOfACutOffWriterTakesNoAbsentName(t *testing.T) {
 				require.ErrorIs(t, east.Link(ctx, source, target), syscall.EIO, source)
 			}
 		}
+		require.NoError(t, east.Remove(ctx, "new"))
+		east.save("complete", []byte("complete"))
+		require.NoError(t, east.Rename(ctx, "complete", "resumed"))
 		cluster.Heal("all")
 		require.ErrorIs(t, west.Close(ctx), syscall.EIO)
 	})

@@ -7,6 +7,7 @@
 - **Fix.** Another session's registration bars every new name, unless it is append-only. Since that refuses more, registrations are now tighter: one that is not append-only
   ends after 2 s without a change, and every `close` of a created file waits for its end. Otherwise a host's death would freeze the names of idle databases and of empty files just closed.
   A refused move of a directory records its incomplete files, until the process opens them.
+- **Failed attempt.** The first version also checked the writers of a file that loses a name, so a busy writer starved `unlink` (`syncing_writer_starves_rename_and_unlink`), and a dead one failed it.
 - **Rejected by reasoning.** Committing the marks with the fence does nothing for a dead or cut-off host. Deregistering at `fsync` would double the trips of each database commit.
 - **Open.** An upload with `O_APPEND` and a log send the same requests, so no rule rotates one and refuses the other (`appended_upload_is_renamed_after_lost_writes`).
   A file that was written within 2 s of its host's death is refused even if it was synced.

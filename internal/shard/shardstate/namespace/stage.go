@@ -232,6 +232,7 @@ func (s *stage) changeFileLinkCount(record *inodeRecord, change posix.LinkChange
 	switch {
 	case change.To == 0:
 		record.Attributes.LinkCount--
+		return 0
 	case record.HasLostWrites:
 		return syscall.EIO
 	case change.From != 0:
