@@ -127,6 +127,7 @@ func (handler *handler) ReadDirPlus(_ <-chan struct{}, input *fuse.ReadIn, out *
 
 // fillListedEntry saves the kernel a lookup if the name is leased and needs no special handling. Otherwise the node ID stays 0.
 func (handler *handler) fillListedEntry(name client.Name, inode client.Inode, out *fuse.EntryOut) {
+	sequence := handler.names.getSequence()
 	entry, isLeased := handler.inodes.LookupCached(name.Directory, name.Name)
 	// The size of an open file changes only after refreshPages.
 	if !isLeased || entry.Inode != inode || handler.cache.pages.isOpen(inode) || handler.cache.pages.beginRefresh(&handler.reply, inode, &entry.Attributes) != nil {
@@ -146,7 +147,11 @@ func (handler *handler) fillListedEntry(name client.Name, inode client.Inode, ou
 	}
 	handler.fillEntry(inode, &entry, out)
 	out.SetEntryTimeout(timeout)
-	handler.recordName(name, inode, out)
+	// A listing shares the lock of the directory.
+	if sources, hasUnknown := handler.names.getSources(name, &entry); len(sources) > 0 || hasUnknown {
+		handler.names.addBarrier(name, inode, sequence)
+	}
+	handler.recordName(name, inode, &entry, out)
 }
 
 // listDirectory passes the entries from input.Offset on to add, until that reports a full reply or a batch ends.

@@ -27,6 +27,8 @@ type fileSystem struct {
 	directories  *directoryTable
 	retentions   *retentionTable
 	threadGroups *lru.Cache[fuse.Caller, threadGroups]
+	// linkChecks has one element for each confirmLinks in progress.
+	linkChecks chan struct{}
 	// lockWaiters has one element for each blocking lock request in progress.
 	lockWaiters   chan struct{}
 	lockRefreshes lockRefreshes
@@ -57,6 +59,7 @@ func newFileSystem(kernel kernelNotifier, table *supervisor.HandleTable, options
 		directories:  newDirectoryTable(),
 		retentions:   newRetentionTable(table),
 		threadGroups: newGroupsCache(),
+		linkChecks:   make(chan struct{}, maxLinkCheckCount),
 		lockWaiters:  make(chan struct{}, maxLockWaiterCount),
 		isRestart:    table.GetCapabilities() != 0,
 		startTime:    time.Now(),

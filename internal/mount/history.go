@@ -1,8 +1,6 @@
 package mount
 
 import (
-	"encoding/binary"
-	"hash/fnv"
 	"slices"
 	"sync"
 	"time"
@@ -13,30 +11,28 @@ import (
 	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
-// maxHistoryNameCount bounds the names of one node. An evicted name or record becomes unknown, which counts as a conflict.
-const maxHistoryNameCount = 8
+// An evicted name becomes unknown, which is a conflict for every target without a later barrier.
+const (
+	maxHistoryNodeCount = 1 << 17
+	maxHistoryNameCount = 8
+)
 
 // servedName is a name that the kernel may have resolved to a node.
 type servedName struct {
 	name client.Name
-	// replySequence orders the last reply that resolved the name to the node.
+	// replySequence orders the last reply from which a rename can have the name as its source, or is 0.
 	replySequence uint64
+	// changeTime is the highest ctime in those replies, in nanoseconds.
+	changeTime int64
 	// expiry is when the last timeout of the name has surely ended.
 	expiry time.Time
-	// barrierSequence is the last sequence at which no rename to the name is known to have been in progress.
-	barrierSequence uint64
 }
 
 type nodeNames struct {
 	names []servedName // The latest is last.
 	// unknownSequence is an upper bound of the replySequence of names that are not listed, or 0.
 	unknownSequence uint64
-	// inheritedHash is that of a target for which a previous daemon has ruled out all its names, or 0.
-	inheritedHash uint64
-	slotIndex     int
-	// lookupCount is exact unless isInherited is set.
-	lookupCount uint64
-	isInherited bool
+	slot            *supervisor.NameSlot
 	// mutationTime is when a request last began that held the lock of this directory.
 	mutationTime time.Time
 }
@@ -48,46 +44,37 @@ func (node *nodeNames) findName(name client.Name) int {
 // nameHistory records the names under which a rename may hold each node as its source. Time alone removes none.
 // A name is removed by FORGET or by a local mutation. A barrier rules it out for one target, and
 // so does a mutation in the target's directory after its timeout, because a rename holds that lock throughout.
+//
+// A conflict can cost the target its entry, and so the mounts on it. Barriers therefore last as long as their node.
 type nameHistory struct {
-	shared     *supervisor.HandleTable
 	isInKernel func(client.Inode) bool
 
 	mu       sync.Mutex
 	sequence uint64
-	// isIncomplete is set if the kernel may hold a node that has no record.
-	isIncomplete bool
-	byInode      *simplelru.LRU[client.Inode, *nodeNames]
-	byName       map[client.Name]client.Inode
-	freeIndexes  []int
+	slots    nameSlotTable
+	byInode  *simplelru.LRU[client.Inode, *nodeNames]
+	byName   map[client.Name]client.Inode
 }
 
 // newNameHistory adopts the name slots of previous daemons.
 func newNameHistory(shared *supervisor.HandleTable, isInKernel func(client.Inode) bool) *nameHistory {
-	history := &nameHistory{shared: shared, isInKernel: isInKernel, sequence: 1, byName: make(map[client.Name]client.Inode)}
-	history.byInode, _ = simplelru.NewLRU(supervisor.MaxNameSlotCount, func(inode client.Inode, node *nodeNames) { // Fails only for a size below 1.
+	slots, lastSequence := adoptNameSlots(shared)
+	history := &nameHistory{slots: slots, isInKernel: isInKernel, sequence: max(lastSequence, 1), byName: make(map[client.Name]client.Inode)}
+	history.byInode, _ = simplelru.NewLRU(maxHistoryNodeCount, func(inode client.Inode, node *nodeNames) { // Fails only for a size below 1.
 		for _, served := range node.names {
 			history.unlistNameLocked(served.name, inode)
 		}
-		shared.GetNameSlots()[node.slotIndex].Inode.Store(0)
-		history.freeIndexes = append(history.freeIndexes, node.slotIndex)
 	})
-	slots := shared.GetNameSlots()
-	history.isIncomplete = len(slots) > 0
-	for index := range slots {
-		if inode := client.Inode(slots[index].Inode.Load()); inode != 0 {
-			history.byInode.Add(inode, &nodeNames{unknownSequence: history.sequence, inheritedHash: slots[index].NameHash.Load(), slotIndex: index, isInherited: true})
-		} else {
-			history.freeIndexes = append(history.freeIndexes, index)
-		}
-	}
 	return history
 }
 
-// hashName is nonzero, and equal in all daemons.
-func hashName(name client.Name) uint64 {
-	hash := fnv.New64a()
-	_, _ = hash.Write(append(binary.LittleEndian.AppendUint64(nil, uint64(name.Directory)), name.Name...))
-	return max(hash.Sum64(), 1)
+// getLinkStamp returns 0 unless the inode has several names. Every link, unlink and rename advances
+// the change time, so two entries with the same stamp were links of the inode at the same time.
+func getLinkStamp(entry *client.Entry) int64 {
+	if entry.IsDirectory() || entry.LinkCount <= 1 {
+		return 0
+	}
+	return entry.ChangeTime.UnixNano()
 }
 
 func (history *nameHistory) unlistNameLocked(name client.Name, inode client.Inode) {
@@ -101,18 +88,13 @@ func (history *nameHistory) getNodeLocked(inode client.Inode) *nodeNames {
 	if isKnown {
 		return node
 	}
-	node = &nodeNames{}
-	if history.isIncomplete && history.isInKernel(inode) {
-		node.unknownSequence, node.isInherited = history.sequence, true
+	slot := history.slots.findSlot(inode, 0)
+	if slot == nil {
+		if slot = history.slots.addSlot(inode, 0); history.slots.isIncomplete && history.isInKernel(inode) {
+			slot.Sequence.Store(1)
+		}
 	}
-	if history.byInode.Len() == supervisor.MaxNameSlotCount {
-		history.byInode.RemoveOldest()
-		history.isIncomplete = true
-	}
-	node.slotIndex, _ = allocateIndex(&history.freeIndexes, history.shared.AddNameSlot) // Each slot in use has a record.
-	slot := &history.shared.GetNameSlots()[node.slotIndex]
-	slot.NameHash.Store(0)
-	slot.Inode.Store(uint64(inode))
+	node = &nodeNames{slot: slot, unknownSequence: slot.Sequence.Load()}
 	history.byInode.Add(inode, node)
 	return node
 }
@@ -124,7 +106,7 @@ func (history *nameHistory) listNameLocked(name client.Name, inode client.Inode,
 		served = node.names[index]
 		node.names = slices.Delete(node.names, index, index+1)
 	} else if len(node.names) == maxHistoryNameCount {
-		node.unknownSequence, node.inheritedHash = max(node.unknownSequence, node.names[0].replySequence), 0
+		node.unknownSequence = max(node.unknownSequence, node.names[0].replySequence)
 		history.unlistNameLocked(node.names[0].name, inode)
 		node.names = slices.Delete(node.names, 0, 1)
 	}
@@ -132,27 +114,53 @@ func (history *nameHistory) listNameLocked(name client.Name, inode client.Inode,
 	return &node.names[len(node.names)-1]
 }
 
-// addName records that a reply resolves name to inode, with an entry timeout.
-func (history *nameHistory) addName(name client.Name, inode client.Inode, timeout time.Duration) {
+// addName records that the reply to a lookup or a listing resolves name to entry, with an entry timeout.
+// It returns the sequence of the reply, and the names that had no conflict before it and may be other links.
+func (history *nameHistory) addName(name client.Name, entry *client.Entry, timeout time.Duration) (sequence uint64, possibleLinks []client.Name) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
+	inode, stamp := entry.Inode, getLinkStamp(entry)
 	node := history.getNodeLocked(inode)
-	node.lookupCount++
-	history.sequence++
-	served, expiry := history.listNameLocked(name, inode, node), time.Now()
-	served.replySequence = history.sequence
+	sources, hasUnknown := history.getSourcesLocked(name, entry, node)
+	if sequence = node.slot.Sequence.Load(); node.slot.LinkStamp.Load() == 0 {
+		for _, other := range node.names {
+			if stamp != 0 && other.name != name && history.byName[other.name] == inode && history.slots.getBarrier(other.name, inode) >= max(sequence, 1) {
+				possibleLinks = append(possibleLinks, other.name)
+			}
+		}
+		history.sequence++
+		sequence = history.sequence
+	}
+	// The slots are valid after each store.
+	if len(sources) == 0 && !hasUnknown {
+		history.slots.raiseBarrier(name, inode, sequence)
+	}
+	node.slot.Sequence.Store(sequence)
+	node.slot.LinkStamp.Store(stamp)
+	history.slots.limitBarriers(inode, int(entry.LinkCount)+maxHistoryNameCount)
+
+	served, expiry := history.addReferenceLocked(name, inode, node), time.Now()
+	served.replySequence, served.changeTime = sequence, max(served.changeTime, entry.ChangeTime.UnixNano())
 	if timeout > 0 {
 		expiry = expiry.Add(timeout + retentionTime)
 	}
 	if expiry.After(served.expiry) {
 		served.expiry = expiry
 	}
+	return sequence, possibleLinks
+}
+
+// addCreatedName records that the reply to a mutation resolves name to inode. It has no timeout, so no rename takes its source from it.
+func (history *nameHistory) addCreatedName(name client.Name, inode client.Inode) {
+	history.mu.Lock()
+	defer history.mu.Unlock()
+	history.addReferenceLocked(name, inode, history.getNodeLocked(inode))
+}
+
+func (history *nameHistory) addReferenceLocked(name client.Name, inode client.Inode, node *nodeNames) *servedName {
+	node.slot.LookupCount.Add(1)
 	history.byName[name] = inode
-	var hash uint64
-	if sources, hasUnknown := history.getSourcesLocked(name, node); len(sources) == 0 && !hasUnknown {
-		hash = hashName(name)
-	}
-	history.shared.GetNameSlots()[node.slotIndex].NameHash.Store(hash)
+	return history.listNameLocked(name, inode, node)
 }
 
 // noteMutation is called by a request that holds the lock of directory.
@@ -175,8 +183,7 @@ func (history *nameHistory) getSequence() uint64 {
 func (history *nameHistory) addBarrier(name client.Name, inode client.Inode, sequence uint64) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
-	served := history.listNameLocked(name, inode, history.getNodeLocked(inode))
-	served.barrierSequence = max(served.barrierSequence, sequence)
+	history.slots.raiseBarrier(name, inode, sequence)
 }
 
 // getInode returns the inode that name was last resolved to, or 0.
@@ -207,42 +214,61 @@ func (history *nameHistory) detachName(name client.Name) {
 func (history *nameHistory) removeName(name client.Name) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
-	if node, isKnown := history.byInode.Peek(history.byName[name]); isKnown {
-		node.names = slices.DeleteFunc(node.names, func(served servedName) bool { return served.name == name })
-	}
+	inode := history.byName[name]
 	delete(history.byName, name)
+	node, isKnown := history.byInode.Peek(inode)
+	if !isKnown {
+		return
+	}
+	node.names = slices.DeleteFunc(node.names, func(served servedName) bool { return served.name == name })
+	sequence := node.unknownSequence
+	for _, served := range node.names {
+		sequence = max(sequence, served.replySequence)
+	}
+	node.slot.LinkStamp.Store(0)
+	node.slot.Sequence.Store(sequence)
 }
 
-// getSources returns the names under which a rename to target may hold inode. hasUnknown is set if there may be more.
-func (history *nameHistory) getSources(target client.Name, inode client.Inode) (sources []client.Name, hasUnknown bool) {
+// getSources returns the names under which a rename to target, which a lookup
+// has resolved to entry, may hold that inode. hasUnknown is set if there may be more.
+func (history *nameHistory) getSources(target client.Name, entry *client.Entry) (sources []client.Name, hasUnknown bool) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
-	return history.getSourcesLocked(target, history.getNodeLocked(inode))
+	return history.getSourcesLocked(target, entry, history.getNodeLocked(entry.Inode))
 }
 
-func (history *nameHistory) getSourcesLocked(target client.Name, node *nodeNames) (sources []client.Name, hasUnknown bool) {
-	var barrierSequence uint64
-	if index := node.findName(target); index >= 0 {
-		barrierSequence = node.names[index].barrierSequence
+func (history *nameHistory) getSourcesLocked(target client.Name, entry *client.Entry, node *nodeNames) (sources []client.Name, hasUnknown bool) {
+	stamp := getLinkStamp(entry)
+	if stamp != node.slot.LinkStamp.Load() {
+		// A barrier of target also covers the later replies that share the node's sequence.
+		node.slot.LinkStamp.Store(0)
 	}
+	barrierSequence := history.slots.getBarrier(target, entry.Inode)
 	var mutationTime time.Time
 	if directory, isKnown := history.byInode.Peek(target.Directory); isKnown {
 		mutationTime = directory.mutationTime
 	}
 	for _, served := range node.names {
-		if served.name != target && served.replySequence > barrierSequence && !served.expiry.Before(mutationTime) {
+		// A rename between two links rightly does nothing. Between two parents, the
+		// rename lock keeps the kernel from making source and target one entry of a directory.
+		isHarmless := stamp != 0 && served.changeTime == stamp || entry.IsDirectory() && served.name.Directory != target.Directory
+		if served.name != target && served.replySequence > barrierSequence && !served.expiry.Before(mutationTime) && !isHarmless {
 			sources = append(sources, served.name)
 		}
 	}
-	return sources, node.unknownSequence > barrierSequence && node.inheritedHash != hashName(target)
+	return sources, node.unknownSequence > barrierSequence
 }
 
 func (history *nameHistory) forgetNode(inode client.Inode, lookupCount uint64) {
 	history.mu.Lock()
 	defer history.mu.Unlock()
-	if node, isKnown := history.byInode.Peek(inode); isKnown {
-		if node.lookupCount -= min(lookupCount, node.lookupCount); node.lookupCount == 0 && (!node.isInherited || !history.isInKernel(inode)) {
-			history.byInode.Remove(inode)
-		}
+	slot := history.slots.findSlot(inode, 0)
+	if slot == nil {
+		return
+	}
+	remainingCount := slot.LookupCount.Load() - min(lookupCount, slot.LookupCount.Load())
+	if slot.LookupCount.Store(remainingCount); remainingCount == 0 && (!history.slots.isIncomplete || !history.isInKernel(inode)) {
+		history.byInode.Remove(inode)
+		history.slots.removeNode(inode)
 	}
 }

@@ -12,61 +12,117 @@ import (
 	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
+func newHistoryTable(t *testing.T) *supervisor.HandleTable {
+	table, err := supervisor.NewHandleTable()
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, table.Close()) })
+	return table
+}
+
+func newLinkedEntry(inode client.Inode, linkCount uint32, changeTime int64) *client.Entry {
+	return &client.Entry{Attributes: client.Attributes{Inode: inode, LinkCount: linkCount, ChangeTime: time.Unix(0, changeTime)}}
+}
+
 func TestNameHistory(t *testing.T) {
 	isInKernel := func(client.Inode) bool { return true }
-	newTable := func() *supervisor.HandleTable {
-		table, err := supervisor.NewHandleTable()
-		require.NoError(t, err)
-		t.Cleanup(func() { assert.NoError(t, table.Close()) })
-		return table
-	}
-	history := newNameHistory(newTable(), isInKernel)
+	entry := newLinkedEntry(testInode, 1, 1)
+	history := newNameHistory(newHistoryTable(t), isInKernel)
 	target := client.Name{Directory: testName.Directory, Name: "target"}
 	assertSources := func(expected []client.Name, expectsUnknown bool) {
 		t.Helper()
-		sources, hasUnknown := history.getSources(target, testInode)
+		sources, hasUnknown := history.getSources(target, entry)
 		assert.Equal(t, expected, sources)
 		assert.Equal(t, expectsUnknown, hasUnknown)
 	}
-	history.addName(testName, testInode, 0)
-	history.addName(target, testInode, 0)
+	history.addName(testName, entry, 0)
+	history.addName(target, entry, 0)
 	assertSources([]client.Name{testName}, false)
 	history.addBarrier(target, testInode, history.getSequence())
 	assertSources(nil, false)
-	history.addName(testName, testInode, 0)
+	history.addName(testName, entry, 0)
 	assertSources([]client.Name{testName}, false)
 	history.forgetNode(testInode, 3)
 	assertSources(nil, false)
 
 	for index := range maxHistoryNameCount + 1 {
-		history.addName(client.Name{Directory: testName.Directory, Name: fmt.Sprint(index)}, testInode, 0)
+		history.addName(client.Name{Directory: testName.Directory, Name: fmt.Sprint(index)}, entry, 0)
 	}
-	_, hasUnknown := history.getSources(target, testInode)
+	_, hasUnknown := history.getSources(target, entry)
 	assert.True(t, hasUnknown)
 
 	// A mutation rules out only a source that the kernel must look up again.
 	for timeout, expected := range map[time.Duration][]client.Name{0: nil, time.Minute: {testName}} {
-		history = newNameHistory(newTable(), isInKernel)
-		history.addName(testName, testInode, timeout)
+		history = newNameHistory(newHistoryTable(t), isInKernel)
+		history.addName(testName, entry, timeout)
 		time.Sleep(time.Millisecond)
 		history.noteMutation(target.Directory)
 		assertSources(expected, false)
-		history.addName(testName, testInode, 0)
+		history.addName(testName, entry, 0)
 		assertSources([]client.Name{testName}, false)
 	}
 
-	history = newNameHistory(history.shared, isInKernel)
+	history = newNameHistory(history.slots.shared, isInKernel)
 	assertSources(nil, true)
 	history.addBarrier(target, testInode, history.getSequence())
 	assertSources(nil, false)
 
 	// The only name of a node is no conflict for later daemons, and every other name is one.
-	history.addName(target, testInode, 0)
+	history.addName(target, entry, 0)
 	for range 2 {
-		history = newNameHistory(history.shared, isInKernel)
+		history = newNameHistory(history.slots.shared, isInKernel)
 		assertSources(nil, false)
-		_, hasUnknown = history.getSources(testName, testInode)
+		_, hasUnknown = history.getSources(testName, entry)
 		assert.True(t, hasUnknown)
-		history.addName(target, testInode, 0)
+		history.addName(target, entry, 0)
 	}
+}
+
+func hasConflict(history *nameHistory, target client.Name, entry *client.Entry) bool {
+	sources, hasUnknown := history.getSources(target, entry)
+	return len(sources) > 0 || hasUnknown
+}
+
+func TestBarriersLastAsLongAsTheirNode(t *testing.T) {
+	const linkCount = 3 * maxHistoryNameCount
+	getLink := func(index int) client.Name {
+		return client.Name{Directory: testName.Directory, Name: fmt.Sprint(index)}
+	}
+	history, entry := newNameHistory(newHistoryTable(t), nil), newLinkedEntry(testInode, linkCount, 1)
+	history.addName(testName, entry, 0)
+	for index := range linkCount - 1 {
+		history.addName(getLink(index), entry, 0)
+	}
+	changed := newLinkedEntry(testInode, linkCount, 2)
+	assertBarriers := func() {
+		t.Helper()
+		assert.False(t, hasConflict(history, testName, changed))
+		assert.False(t, hasConflict(history, getLink(0), changed))
+		assert.True(t, hasConflict(history, getLink(linkCount), changed))
+	}
+	assertBarriers()
+	for index := range client.Inode(maxHistoryNodeCount) {
+		history.addCreatedName(getLink(-1), testInode+1+index)
+	}
+	require.False(t, history.byInode.Contains(testInode))
+	assertBarriers()
+	history = newNameHistory(history.slots.shared, nil)
+	assertBarriers()
+
+	// testName may have been absent at this reply.
+	history.addName(getLink(0), changed, 0)
+	history = newNameHistory(history.slots.shared, nil)
+	assert.True(t, hasConflict(history, testName, newLinkedEntry(testInode, linkCount, 3)))
+
+	history.forgetNode(testInode, linkCount+1)
+	assert.NotContains(t, newNameHistory(history.slots.shared, nil).slots.byInode, testInode)
+}
+
+func TestBarrierCoversNoReplyWithOtherLinks(t *testing.T) {
+	history, target := newNameHistory(newHistoryTable(t), nil), client.Name{Directory: testName.Directory, Name: "target"}
+	older, newer := newLinkedEntry(testInode, 2, 1), newLinkedEntry(testInode, 2, 2)
+	history.addName(testName, older, 0)
+	require.True(t, hasConflict(history, target, newer))
+	history.addBarrier(target, testInode, history.getSequence())
+	history.addName(testName, older, 0)
+	assert.True(t, hasConflict(history, target, newer))
 }

@@ -17,25 +17,29 @@ import (
 //     performs the same rename between the two lookups, both callers would succeed; see guardRenameTarget.
 //   - __d_unalias moves a directory to a new parent only if it gets the rename lock and the
 //     old parent's lock without waiting. Otherwise the lookup fails with ESTALE; see chooseDirectoryNode.
-func (handler *handler) chooseIdentity(name client.Name, entry *client.Entry, threadID uint32) (client.Inode, error) {
+func (handler *handler) chooseIdentity(name client.Name, entry *client.Entry, threadID uint32, sequence uint64) (client.Inode, error) {
 	if identity := handler.aliases.reuseAlias(entry.Inode, name); identity != 0 {
 		return identity, nil
 	}
-	identity, err := handler.guardRenameTarget(name, entry, threadID)
+	identity, err := handler.guardRenameTarget(name, entry, threadID, sequence)
 	if err != nil || identity != entry.Inode || !entry.IsDirectory() {
 		return identity, err
 	}
 	return handler.chooseDirectoryNode(entry, name, threadID)
 }
 
-// recordName notes that the reply out resolves name to identity.
-func (handler *handler) recordName(name client.Name, identity client.Inode, out *fuse.EntryOut) {
+// recordName notes that the reply out resolves name to identity. found is nil if the request has created name.
+func (handler *handler) recordName(name client.Name, identity client.Inode, found *client.Entry, out *fuse.EntryOut) {
 	if isAlias(identity) {
 		handler.names.detachName(name)
 		return
 	}
 	handler.aliases.unlistName(name)
-	handler.names.addName(name, identity, out.EntryTimeout())
+	if found == nil {
+		handler.names.addCreatedName(name, identity)
+	} else if sequence, possibleLinks := handler.names.addName(name, found, out.EntryTimeout()); possibleLinks != nil {
+		handler.confirmLinks(possibleLinks, *found, sequence)
+	}
 }
 
 // recordAbsence notes that a reply resolves name to no node.

@@ -30,6 +30,7 @@ func (handler *handler) fillEntry(identity client.Inode, entry *client.Entry, ou
 
 func (handler *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	key, directory := handler.getName(header.NodeId, name), handler.getInode(header.NodeId)
+	sequence := handler.names.getSequence()
 	entry, err := handler.inodes.LookupName(handler.ctx, directory, name)
 	// The reply sets the size that open files read and seek with, and the owner that some calls check.
 	if err == nil && (entry.ValidUntil.IsZero() && handler.cache.pages.isOpen(entry.Inode) || entry.IsOutdated && mayCheckCachedOwner(header)) {
@@ -49,7 +50,7 @@ func (handler *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name st
 	if err != nil {
 		return getStatus(err)
 	}
-	identity, err := handler.chooseIdentity(key, &entry, header.Pid)
+	identity, err := handler.chooseIdentity(key, &entry, header.Pid, sequence)
 	if err != nil {
 		return getStatus(err)
 	}
@@ -57,7 +58,7 @@ func (handler *handler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name st
 	if !isAlias(identity) {
 		out.SetEntryTimeout(handler.cache.names.grantEntry(&handler.reply, key, &entry))
 	}
-	handler.recordName(key, identity, out)
+	handler.recordName(key, identity, &entry, out)
 	handler.reloadOwner(header, identity)
 	return fuse.OK
 }
@@ -115,7 +116,7 @@ func (handler *handler) createEntry(header *fuse.InHeader, name string, out *fus
 		return nil
 	})
 	if status.Ok() {
-		handler.recordName(key, identity, out)
+		handler.recordName(key, identity, nil, out)
 	}
 	return status
 }

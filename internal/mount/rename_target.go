@@ -1,23 +1,24 @@
 package mount
 
 import (
+	"context"
 	"slices"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/volume"
 )
+
+const maxLinkCheckCount = 1024
 
 // guardRenameTarget returns a single-use alias if the lookup may be for the target of a rename that holds entry.Inode as its source.
 // No clock decides that, because nothing bounds the time between the two lookups.
-func (handler *handler) guardRenameTarget(name client.Name, entry *client.Entry, threadID uint32) (client.Inode, error) {
+// sequence is that of the history before the lookup.
+func (handler *handler) guardRenameTarget(name client.Name, entry *client.Entry, threadID uint32, sequence uint64) (client.Inode, error) {
 	inode := entry.Inode
-	sources, hasUnknown := handler.names.getSources(name, inode)
-	if entry.IsDirectory() {
-		// Between two parents, the rename lock keeps the kernel from making source and target one entry.
-		sources = slices.DeleteFunc(sources, func(source client.Name) bool { return source.Directory != name.Directory })
-	}
+	sources, hasUnknown := handler.names.getSources(name, entry)
 	if len(sources) == 0 && !hasUnknown || handler.reply.opcode != opcodeLookup || isSupervisorThread(threadID) {
 		return inode, nil
 	}
@@ -29,7 +30,10 @@ func (handler *handler) guardRenameTarget(name client.Name, entry *client.Entry,
 	if isVisible {
 		sources = slices.DeleteFunc(sources, func(source client.Name) bool { return source.Name != sourceName })
 	}
-	if !hasUnknown && (len(sources) == 0 || handler.areLinks(sources, entry)) {
+	if !hasUnknown && (len(sources) == 0 || handler.areLinks(handler.ctx, sources, entry)) {
+		if !isVisible {
+			handler.names.addBarrier(name, inode, sequence)
+		}
 		return inode, nil
 	}
 	added := alias{inode: inode, name: name, fileType: entry.Mode & syscall.S_IFMT, isSingleUse: true}
@@ -37,7 +41,7 @@ func (handler *handler) guardRenameTarget(name client.Name, entry *client.Entry,
 		return handler.aliases.addAlias(added)
 	}
 
-	added.barrierSequence = handler.names.getSequence()
+	added.barrierSequence = sequence
 	switch {
 	case handler.excludesRenames(name.Directory) || handler.isRevalidation(name):
 		handler.names.addBarrier(name, inode, added.barrierSequence)
@@ -52,18 +56,37 @@ func (handler *handler) guardRenameTarget(name client.Name, entry *client.Entry,
 }
 
 // areLinks reports whether all names held the inode of entry at the time of its lookup. A rename between two links rightly does nothing.
-func (handler *handler) areLinks(names []client.Name, entry *client.Entry) bool {
-	if entry.IsDirectory() || entry.LinkCount <= 1 {
+func (fileSystem *fileSystem) areLinks(ctx context.Context, names []client.Name, entry *client.Entry) bool {
+	if getLinkStamp(entry) == 0 {
 		return false
 	}
 	for _, name := range names {
-		// Every link, unlink and rename advances the change time.
-		other, err := handler.inodes.LookupName(handler.ctx, handler.aliases.getInode(name.Directory), name.Name)
-		if err != nil || other.Inode != entry.Inode || !other.ChangeTime.Equal(entry.ChangeTime) {
+		other, err := fileSystem.inodes.LookupName(ctx, fileSystem.aliases.getInode(name.Directory), name.Name)
+		if err != nil || other.Inode != entry.Inode || getLinkStamp(&other) != getLinkStamp(entry) {
 			return false
 		}
 	}
 	return true
+}
+
+// confirmLinks gives a barrier at sequence to each of names that was a link when a reply with that sequence had entry. A later lookup
+// of such a name cannot prove that once the reply's name is removed or unknown. It runs in the background, unless maxLinkCheckCount others do.
+func (fileSystem *fileSystem) confirmLinks(names []client.Name, entry client.Entry, sequence uint64) {
+	select {
+	case fileSystem.linkChecks <- struct{}{}:
+	default:
+		return
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), volume.SessionTerm)
+		defer cancel()
+		for _, name := range names {
+			if fileSystem.areLinks(ctx, []client.Name{name}, &entry) {
+				fileSystem.names.addBarrier(name, entry.Inode, sequence)
+			}
+		}
+		<-fileSystem.linkChecks
+	}()
 }
 
 // redirectAlias precedes every request. An OPEN, SETATTR or GETATTR on the alias of an invisible caller shows that no rename was waiting

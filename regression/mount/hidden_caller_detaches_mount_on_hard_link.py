@@ -3,7 +3,8 @@
 Trigger: a file is bind-mounted on a hard-linked file, and the daemon, which runs in its own PID namespace, is killed.
 A process then opens the name with O_CREAT | O_EXCL, and gets EEXIST. Expected: the nested mount stays. Actual: it is
 detached, and the name shows the file below it. --control does not kill the daemon. --directory uses a directory and mkdir,
-and --one-name a file without a second link.
+and --one-name a file without a second link. --many-links looks up 20 links. With --removed-link the daemon lives, and another
+mount removes the second link after its lookup. With --moved, another mount has moved the directory from another parent.
 """
 
 import contextlib
@@ -17,7 +18,7 @@ from pathlib import Path
 
 from devcluster import KIVO, DevCluster, PromiseBroken, run_script
 
-USES_DIRECTORY = "--directory" in sys.argv
+USES_DIRECTORY = "--directory" in sys.argv or "--moved" in sys.argv
 
 
 def list_children(pid: int) -> list[int]:
@@ -52,10 +53,24 @@ def check(is_control: bool) -> None:
             if USES_DIRECTORY:
                 path.mkdir()
             (path / "file" if USES_DIRECTORY else path).write_bytes(content)
-        if not USES_DIRECTORY and "--one-name" not in sys.argv:
-            os.link(target, mount / "settings.backup")
+        link_count = 0 if USES_DIRECTORY or "--one-name" in sys.argv else 20 if "--many-links" in sys.argv else 1
+        links = [mount / f"settings.{index}" for index in range(link_count)]
+        for link in links:
+            os.link(target, link)
+        if "--moved" in sys.argv:
+            (cluster.west / "parent").mkdir()
+            (cluster.west / "settings").rename(cluster.west / "parent" / "settings")
+            target = mount / "parent" / "settings"
         cluster.run_command("mount", "--bind", source, target)
-        if not is_control:
+        if "--removed-link" in sys.argv:
+            links[0].chmod(0o600)
+            time.sleep(2)
+        for link in links:
+            link.stat()
+        time.sleep(1)
+        if not is_control and "--removed-link" in sys.argv:
+            (cluster.west / links[0].name).unlink()
+        elif not is_control:
             os.kill(daemon_pid, signal.SIGKILL)
         time.sleep(3)
         os.statvfs(mount)  # Waits for the next daemon.

@@ -5,8 +5,8 @@ import "sync/atomic"
 const (
 	// MaxAliasCount bounds the additional node IDs that the kernel holds at once.
 	MaxAliasCount = 1 << 20
-	// MaxNameSlotCount bounds the nodes whose names a daemon remembers.
-	MaxNameSlotCount = 1 << 17
+	// MaxNameSlotCount bounds the nodes and names that a daemon passes on to the next. The kernel needs about 20 GB for as many.
+	MaxNameSlotCount = 1 << 25
 	// parentHintBits sizes the hash table of parents. A collision loses the older hint.
 	parentHintBits = 16
 )
@@ -45,12 +45,18 @@ func (table *HandleTable) AddAliasSlot() (int, bool) {
 	return addIndex(&table.layout.nodes.aliasCount, MaxAliasCount)
 }
 
-// NameSlot tells the next daemon under which name a node cannot be the target of a rename that also holds it as its source.
+// NameSlot describes a node of the kernel, or one of its names.
 type NameSlot struct {
 	// Inode is 0 in a free slot.
 	Inode atomic.Uint64
-	// NameHash is 0 if there is no such name.
+	// NameHash is 0 in the slot of the node.
 	NameHash atomic.Uint64
+	// Sequence orders the last reply that named the node. For a name, no rename to it has its source from a reply up to Sequence.
+	Sequence atomic.Uint64
+	// LinkStamp identifies the links that the node had in all replies with Sequence, or is 0.
+	LinkStamp atomic.Int64
+	// LookupCount is an upper bound of the kernel's references to the node.
+	LookupCount atomic.Uint64
 }
 
 // GetNameSlots returns the name slots that have ever been used.
