@@ -73,6 +73,7 @@ type mountOptions struct {
 	stateFile       string
 	logFile         string
 	isReadOnly      bool
+	isNoExec        bool
 	isDetached      bool
 	coversDeadMount bool
 }
@@ -100,6 +101,7 @@ the daemon if it dies. Unmount with umount, fusermount3 -u, SIGINT or SIGTERM.`,
 	flags := command.Flags()
 	options.addFlags(flags)
 	flags.BoolVar(&options.isReadOnly, "read-only", false, "refuse all changes")
+	flags.BoolVar(&options.isNoExec, "no-exec", false, "refuse to execute files")
 	flags.BoolVar(&options.isDetached, "detach", false, "return once the mount is ready, and keep it running in the background")
 	flags.StringVar(&options.logFile, "log-file", "", "with --detach, append logs to `file` (default: in "+rootLogDirectory+", or the user's cache directory)")
 	flags.StringVar(&options.stateFile, "state-file", "", "keep the process IDs in `file` while the mount is ready")
@@ -123,6 +125,7 @@ func (options *mountOptions) run(ctx context.Context, global *globalOptions, onR
 		MountPoint:      options.mountPoint,
 		Source:          global.configPath,
 		IsReadOnly:      options.isReadOnly,
+		IsNoExec:        options.isNoExec,
 		CoversDeadMount: options.coversDeadMount,
 		DaemonArguments: append([]string{mountDaemonCommand}, options.getArguments(global)...),
 		StateFile:       options.stateFile,
@@ -162,7 +165,7 @@ func (options *mountOptions) startDetached(global *globalOptions) error {
 	defer logFile.Close()
 	arguments := append([]string{"mount"}, options.getArguments(global)...)
 	arguments = append(arguments, "--state-file="+options.stateFile, "--read-only="+strconv.FormatBool(options.isReadOnly),
-		"--cover-dead-mount="+strconv.FormatBool(options.coversDeadMount), options.mountPoint)
+		"--no-exec="+strconv.FormatBool(options.isNoExec), "--cover-dead-mount="+strconv.FormatBool(options.coversDeadMount), options.mountPoint)
 	return supervisor.StartDetached(arguments, logFile)
 }
 

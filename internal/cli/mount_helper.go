@@ -19,7 +19,7 @@ var (
 	// ignoredMountOptions concern mount(8) itself, or name what every mount does.
 	ignoredMountOptions = []string{
 		"", "rw", "defaults", "auto", "noauto", "nofail", "_netdev", "user", "users", "nouser",
-		"exec", "nosuid", "nodev", "noatime", "relatime", "async", "allow_other", "default_permissions",
+		"owner", "group", "nosuid", "nodev", "noatime", "relatime", "async", "allow_other", "default_permissions",
 	}
 )
 
@@ -50,7 +50,7 @@ func newMountHelperCommand(*globalOptions) *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.StringArrayVarP(&optionLists, "options", "o", nil, "comma-separated `options`: ro, idmap, and KEY=VALUE for "+strings.Join(valueMountOptions, ", "))
+	flags.StringArrayVarP(&optionLists, "options", "o", nil, "comma-separated `options`: ro, noexec, idmap, and KEY=VALUE for "+strings.Join(valueMountOptions, ", "))
 	flags.BoolVarP(&isSloppy, "sloppy", "s", false, "ignore unknown options")
 	flags.BoolVarP(&isFake, "fake", "f", false, "check the options without mounting")
 	flags.BoolP("no-mtab", "n", false, "accepted for mount(8)")
@@ -67,13 +67,15 @@ func translateMountOptions(optionList string, isSloppy bool) ([]string, error) {
 		switch {
 		case option == "ro":
 			flags = append(flags, "--read-only")
+		case option == "noexec" || option == "exec":
+			flags = append(flags, fmt.Sprintf("--no-exec=%t", option == "noexec"))
 		case option == "idmap":
 			flags = append(flags, "--idmap")
 		case hasValue && slices.Contains(valueMountOptions, key):
 			flags = append(flags, "--"+option)
 		case isSloppy || slices.Contains(ignoredMountOptions, key) || strings.HasPrefix(key, "x-"):
 		default:
-			return nil, usageError{fmt.Errorf("mount option %q is not supported: expected ro, idmap, or KEY=VALUE for %s", option, strings.Join(valueMountOptions, ", "))}
+			return nil, usageError{fmt.Errorf("mount option %q is not supported: expected ro, noexec, idmap, or KEY=VALUE for %s", option, strings.Join(valueMountOptions, ", "))}
 		}
 	}
 	return flags, nil

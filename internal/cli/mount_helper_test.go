@@ -12,7 +12,12 @@ func TestTranslateMountOptions(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, []string{"--read-only", "--subdir=/a=b", "--cache-size=1GiB"}, flags)
 
-	for _, option := range []string{"suid", "noexec", "subdir", "config=x"} {
+	// mount(8) adds the three restrictions for the option user.
+	flags, err = translateMountOptions("rw,noexec,nosuid,nodev,user", false)
+	require.NoError(t, err)
+	assert.Equal(t, []string{"--no-exec=true"}, flags)
+
+	for _, option := range []string{"suid", "dev", "subdir", "config=x"} {
 		_, err = translateMountOptions(option, false)
 		require.ErrorContains(t, err, option)
 		flags, err = translateMountOptions(option, true)

@@ -150,6 +150,9 @@ func mountDirectly(options Options) (*os.File, error) {
 	if options.IsReadOnly {
 		flags |= unix.MS_RDONLY
 	}
+	if options.IsNoExec {
+		flags |= unix.MS_NOEXEC
+	}
 	data := fmt.Sprintf("fd=%d,rootmode=%o,user_id=%d,group_id=%d,max_read=%d,default_permissions,allow_other",
 		device.Fd(), unix.S_IFDIR, os.Geteuid(), os.Getegid(), MaxTransferSize)
 	if err := unix.Mount(options.Source, options.MountPoint, FileSystemType, flags, data); err != nil {

@@ -21,6 +21,9 @@ func mountWithHelper(options Options) (*os.File, error) {
 	if options.IsReadOnly {
 		mountOptions += ",ro"
 	}
+	if options.IsNoExec {
+		mountOptions += ",noexec"
+	}
 	if device, err := receiveDevice(options.MountPoint, mountOptions+",allow_other"); err == nil {
 		return device, nil
 	}

@@ -43,6 +43,7 @@ type Options struct {
 	// Source is shown as the device in the mount table.
 	Source     string
 	IsReadOnly bool
+	IsNoExec   bool
 	// CoversDeadMount mounts on top of a dead mount at MountPoint instead of removing it. The new mount then
 	// propagates to the bind mounts of the dead one, and a failure does not expose the directory below.
 	CoversDeadMount bool
