@@ -82,6 +82,7 @@ func (table *entryTable) getLastExpiry(names []client.Name, now time.Time) (expi
 
 // beginMutation notes that the kernel holds the directory locks of names until answered is closed.
 func (table *entryTable) beginMutation(names []client.Name, answered chan struct{}, now time.Time) {
+	table.renames.countMutation(names, 1, now)
 	for _, name := range names {
 		table.mutations[name] = answered
 		table.suspendTimeouts(name.Directory, now.Add(mutationQuietTime))
@@ -89,6 +90,7 @@ func (table *entryTable) beginMutation(names []client.Name, answered chan struct
 }
 
 func (table *entryTable) endMutation(names []client.Name, answered chan struct{}, now time.Time) {
+	table.renames.countMutation(names, -1, now)
 	for _, name := range names {
 		table.suspendTimeouts(name.Directory, now.Add(mutationQuietTime))
 		if table.mutations[name] == answered {

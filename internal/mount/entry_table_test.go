@@ -26,6 +26,19 @@ func TestMutationSuspendsTheTimeoutsOfFilesInItsDirectory(t *testing.T) {
 	assert.Zero(t, table.removeExpired(now.Add(mutationQuietTime+1)))
 }
 
+func TestRetryBehindSlowRenamesIsNotRefusedAgain(t *testing.T) {
+	table, now, answered := newEntryTable(), time.Now(), make(chan struct{})
+	refused, slow := []client.Name{testName}, []client.Name{{Directory: 7, Name: "a"}, {Directory: 8, Name: "a"}}
+	assert.True(t, table.renames.refuse(1, refused, now))
+	table.beginMutation(slow, answered, now)
+	now = now.Add(10 * renameRetryTimeout)
+	table.removeExpired(now)
+	table.endMutation(slow, answered, now)
+	table.removeExpired(now)
+	assert.False(t, table.renames.refuse(1, refused, now))
+	assert.Zero(t, table.removeExpired(now.Add(renameRetryTimeout)))
+}
+
 func TestRecallOverlapsOnlyEarlierRequests(t *testing.T) {
 	log, now := &recallLog{seed: maphash.MakeSeed()}, time.Now()
 	earlier := &reply{startSequence: log.sequence.Load()}

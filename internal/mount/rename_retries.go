@@ -7,9 +7,12 @@ import (
 	"github.com/kivane/kivo/client"
 )
 
-// renameRetryTimeout is how long the source of a refused rename gets no timeout. The retry
-// queues behind every other rename between directories, and each of those can block for a whole failover.
-const renameRetryTimeout = time.Minute
+const (
+	// renameRetryTimeout is the shortest time for which a retry is expected.
+	renameRetryTimeout = time.Minute
+	// maxOverdueRetryCount bounds the records that outlive that time. A retry that fails in a lookup leaves one behind.
+	maxOverdueRetryCount = 1 << 16
+)
 
 // renameCall identifies a rename across the kernel's retry, whose path may lead to another directory.
 type renameCall struct {
@@ -37,6 +40,9 @@ type renameRetries struct {
 	// inheritedDeadline is the deadline for retries of the renames that previous daemons refused.
 	// Their names are unknown, so no present name gets a timeout until then.
 	inheritedDeadline time.Time
+	// activeCount counts the renames between directories that are in progress, and endTime is when the last one ended.
+	activeCount int
+	endTime     time.Time
 }
 
 // refuse reports whether a rename of names that have a timeout must fail, which it does unless it is a retry.
@@ -68,7 +74,20 @@ func (retries *renameRetries) isSource(name client.Name) bool {
 	return isSource
 }
 
+// countMutation adds delta to the requests in progress that change names.
+func (retries *renameRetries) countMutation(names []client.Name, delta int, now time.Time) {
+	if len(names) > 1 && names[0].Directory != names[1].Directory {
+		retries.activeCount, retries.endTime = retries.activeCount+delta, now
+	}
+}
+
+// removeExpired waits until the kernel's rename lock is idle. A retry queues
+// behind every other rename between directories, and each of those can block for a whole failover.
 func (retries *renameRetries) removeExpired(now time.Time) {
+	isBusy := retries.activeCount > 0 || now.Sub(retries.endTime) < replySlack
+	if isBusy && len(retries.sources)+len(retries.spentThreads)+len(retries.calls) <= maxOverdueRetryCount {
+		return
+	}
 	maps.DeleteFunc(retries.sources, func(_ client.Name, deadline time.Time) bool { return now.After(deadline) })
 	maps.DeleteFunc(retries.spentThreads, func(_ uint32, deadline time.Time) bool { return now.After(deadline) })
 	maps.DeleteFunc(retries.calls, func(_ renameCall, deadline time.Time) bool { return now.After(deadline) })
