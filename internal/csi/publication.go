@@ -46,6 +46,9 @@ func newPublication(options Options, target string) publication {
 // It covers a dead mount, because a container's bind mount receives only what is mounted on top of its source.
 func (publication publication) publish(ctx context.Context, sessionName string, flags []string, isDead func() bool) error {
 	encodedFlags := []byte(strings.Join(flags, "\x00"))
+	if err := supervisor.AbortAbandonedMount(publication.target, publication.statePath); err != nil {
+		return status.Error(codes.Internal, err.Error())
+	}
 	if supervisor.IsMountPoint(publication.target) && !isDead() {
 		if recorded, err := os.ReadFile(publication.flagsPath); err != nil || !bytes.Equal(recorded, encodedFlags) {
 			return status.Errorf(codes.AlreadyExists, "%s is mounted with another volume or other options", publication.target)

@@ -52,6 +52,9 @@ type Options struct {
 func Serve(ctx context.Context, link *supervisor.Link, options Options) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if err := link.Table.Locks.MarkServed(); err != nil {
+		return fmt.Errorf("lock the lock record: %w", err)
+	}
 	if err := checkPageLimit(pageLimitPath); err != nil {
 		return err
 	}

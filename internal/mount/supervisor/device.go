@@ -79,6 +79,9 @@ type kernelMount struct {
 }
 
 func mountDevice(options Options) (*kernelMount, error) {
+	if err := AbortAbandonedMount(options.MountPoint, options.StateFile); err != nil {
+		return nil, err
+	}
 	if err := cmp.Or(CheckDevice(), prepareMountPoint(options.MountPoint, options.CoversDeadMount)); err != nil {
 		return nil, err
 	}
