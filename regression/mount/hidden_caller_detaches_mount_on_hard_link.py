@@ -10,44 +10,18 @@ mount removes the second link after its lookup. With --moved, another mount has 
 import contextlib
 import os
 import signal
-import subprocess
 import sys
 import time
-from collections.abc import Iterator
-from pathlib import Path
 
-from devcluster import KIVO, DevCluster, PromiseBroken, run_script
+from devcluster import DevCluster, PromiseBroken, run_script
+from extra_mount import ExtraMount
 
 USES_DIRECTORY = "--directory" in sys.argv or "--moved" in sys.argv
 
 
-def list_children(pid: int) -> list[int]:
-    return [int(child) for path in Path(f"/proc/{pid}/task").glob("*/children") for child in path.read_text().split()]
-
-
-@contextlib.contextmanager
-def mount_in_pid_namespace(cluster: DevCluster) -> Iterator[tuple[Path, int]]:
-    """Mounts the volume in east from a new PID namespace, as a container does. Yields the mount point and the daemon's PID."""
-    mount_point, state_path = cluster.scratch / "mount", cluster.scratch / "mount.state"
-    mount_point.mkdir()
-    configuration_path = cluster.directory / "clients" / "east" / "client.yaml"
-    arguments = [KIVO, "mount", "--config", configuration_path, "--state-file", state_path, mount_point]
-    process = subprocess.Popen(["unshare", "--pid", "--kill-child=TERM", *arguments], stderr=subprocess.DEVNULL)
-    try:
-        while not state_path.exists():
-            if process.poll() is not None:
-                raise RuntimeError(f"kivo mount exited with status {process.returncode}")
-            time.sleep(0.1)
-        (supervisor_pid,) = list_children(process.pid)
-        (daemon_pid,) = list_children(supervisor_pid)
-        yield mount_point, daemon_pid
-    finally:
-        cluster.run_command("umount", "--lazy", mount_point, check=False)
-        process.kill()
-
-
 def check(is_control: bool) -> None:
-    with DevCluster("--shards", "4") as cluster, mount_in_pid_namespace(cluster) as (mount, daemon_pid):
+    with DevCluster("--shards", "4") as cluster, ExtraMount(cluster, is_hidden=True) as hidden_mount:
+        mount = hidden_mount.path
         source, target = cluster.scratch / "settings", mount / "settings"
         for path, content in ((source, b"mounted"), (target, b"covered")):
             if USES_DIRECTORY:
@@ -71,7 +45,7 @@ def check(is_control: bool) -> None:
         if not is_control and "--removed-link" in sys.argv:
             (cluster.west / links[0].name).unlink()
         elif not is_control:
-            os.kill(daemon_pid, signal.SIGKILL)
+            signal.pidfd_send_signal(hidden_mount.daemon_pidfd, signal.SIGKILL)
         time.sleep(3)
         os.statvfs(mount)  # Waits for the next daemon.
         with contextlib.suppress(FileExistsError):
