@@ -132,7 +132,12 @@ func IsMountPoint(path string) bool {
 
 // IsDeadMount reports whether path is in a FUSE mount whose connection has ended.
 func IsDeadMount(path string) bool {
-	return errors.Is(unix.Statfs(path, new(unix.Statfs_t)), unix.ENOTCONN)
+	err := unix.Statfs(path, new(unix.Statfs_t))
+	if errors.Is(err, unix.ECONNABORTED) {
+		// The connection, or only the daemon, has ended during the call.
+		err = unix.Statfs(path, new(unix.Statfs_t))
+	}
+	return errors.Is(err, unix.ENOTCONN)
 }
 
 // getCachedStatus sends no FUSE request. Only the device number and the attribute flags are valid.
