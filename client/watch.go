@@ -13,6 +13,7 @@ import (
 type WatchedContent struct {
 	// Size is 0 while this client has buffered a truncation, which the committed size lacks.
 	Size, Version uint64
+	UID, GID      uint32
 	// IsLeased is set if every later change waits for [CacheObserver.Invalidate].
 	IsLeased bool
 }
@@ -47,5 +48,6 @@ func (inodes *InodeClient) requestWatch(ctx context.Context, inode Inode) (Watch
 		return WatchedContent{}, syscall.ESTALE
 	}
 	fact := response.GetInodes()[0]
-	return WatchedContent{fact.GetAttributes().GetSize(), fact.GetAttributes().GetContentVersion(), fact.GetIsLeased() && (<-leases).IsValid()}, nil
+	attributes := fact.GetAttributes()
+	return WatchedContent{attributes.GetSize(), attributes.GetContentVersion(), attributes.GetUid(), attributes.GetGid(), fact.GetIsLeased() && (<-leases).IsValid()}, nil
 }

@@ -21,7 +21,8 @@ func (handler *handler) withCaller(header *fuse.InHeader, names ...client.Name) 
 	case callerUnrestricted:
 		return handler.ctx
 	case callerHidden:
-		inferPrivileges(&caller, handler.listPassedChecks(header, names))
+		handler.hiddenChecks = hiddenChecks{header.Unique, handler.listPassedChecks(header, names)}
+		inferPrivileges(&caller, handler.hiddenChecks.checks)
 	case callerRestricted:
 	}
 	return client.WithCaller(handler.ctx, caller)

@@ -1,8 +1,10 @@
 package mount
 
 import (
+	"errors"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -57,6 +59,8 @@ func (handler *handler) openExistingFile(input *fuse.CreateIn, name string, out 
 		if status = handler.Open(nil, request, &out.OpenOut); status == fuse.Status(syscall.ESTALE) {
 			status = fuse.ENOENT
 		}
+	} else if handler.waitForRemoval(handler.getInode(input.NodeId), name) {
+		status = fuse.ENOENT
 	}
 	if !status.Ok() {
 		handler.Forget(out.NodeId, 1)
@@ -68,6 +72,18 @@ func (handler *handler) openExistingFile(input *fuse.CreateIn, name string, out 
 		out.SetAttrTimeout(0)
 	}
 	return fuse.OK
+}
+
+// waitForRemoval reports whether name is absent at some time within removalTimeout. The
+// kernel's only retry would miss a short-lived file, such as a lock file, and could lose to the next one.
+func (handler *handler) waitForRemoval(directory client.Inode, name string) bool {
+	const removalTimeout, pollInterval = time.Second, 5 * time.Millisecond
+	for deadline := time.Now().Add(removalTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
+		if _, err := handler.inodes.LookupName(handler.ctx, directory, name); err != nil {
+			return errors.Is(err, syscall.ENOENT)
+		}
+	}
+	return false
 }
 
 // mayOpenUnchecked reports whether attributes describe a regular file that the kernel would let the caller open.

@@ -115,6 +115,8 @@ type request struct {
 	prefix *supervisor.RequestPrefix
 	// reply tracks what the reply lets the kernel cache.
 	reply reply
+	// hiddenChecks is from the last mutation of a caller that /proc hides.
+	hiddenChecks hiddenChecks
 }
 
 // getInode returns the inode to pass to the client.

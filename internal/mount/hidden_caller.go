@@ -82,3 +82,33 @@ func inferPrivileges(caller *client.Caller, checks []passedCheck) {
 		}
 	}
 }
+
+// hiddenChecks holds the checks that the kernel has made for the request with the ID unique.
+type hiddenChecks struct {
+	unique uint64
+	checks []passedCheck
+}
+
+// getMutationStatus is getStatus for a call by path. If the shards have refused a hidden user 0 because permissions changed after the kernel's
+// check, only the kernel knows whether a capability admits it. ESTALE makes it repeat the call with the current permissions.
+func (handler *handler) getMutationStatus(header *fuse.InHeader, err error) fuse.Status {
+	status := getStatus(err)
+	if status != fuse.EACCES && status != fuse.EPERM || header.Uid != 0 || handler.hiddenChecks.unique != header.Unique {
+		return status
+	}
+	for _, check := range handler.hiddenChecks.checks {
+		if current, err := handler.inodes.GetPermissions(handler.ctx, check.inode); err == nil && check.checked != (permissions{current.Mode, current.UID, current.GID}) {
+			handler.cache.names.noteSpentRetry(header.Pid)
+			return fuse.Status(syscall.ESTALE)
+		}
+	}
+	return status
+}
+
+// getChangeStatus is getMutationStatus for a change of the request's node. The kernel repeats no call on a descriptor.
+func (handler *handler) getChangeStatus(header *fuse.InHeader, err error) fuse.Status {
+	if inode := handler.getInode(header.NodeId); err == nil || handler.cache.pages.isOpen(inode) || handler.directories.isOpenThroughOtherNode(inode, 0) {
+		return getStatus(err)
+	}
+	return handler.getMutationStatus(header, err)
+}

@@ -89,7 +89,7 @@ func (handler *handler) changeEntry(header *fuse.InHeader, name string, change f
 	handler.cache.names.beginMutation(&handler.reply, key)
 	defer handler.noteDirectoryLocks(key.Directory, key.Directory)()
 	if err := change(handler.getInode(header.NodeId)); err != nil {
-		return getStatus(err)
+		return handler.getMutationStatus(header, err)
 	}
 	handler.cache.names.forgetEntry(key)
 	handler.names.removeName(key)

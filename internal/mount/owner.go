@@ -4,11 +4,14 @@ import (
 	"context"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/supervisor"
+	"github.com/kivane/kivo/internal/process/wait"
 )
 
 // The kernel refreshes an inode before it checks access. It does not before it checks the owner, in setattr_prepare
@@ -36,9 +39,30 @@ func (handler *handler) reloadOwner(header *fuse.InHeader, identity client.Inode
 	}
 }
 
+// replaceOwner makes the kernel reload a watched file whose owner has become uid and gid, because fchmod, fchown and futimens
+// check its copy. The reload waits for the recalls of other mounts, which may wait in this function too, so the wait is bounded.
+func (cache *attributeCache) replaceOwner(inode client.Inode, uid, gid uint32) {
+	const reloadTimeout = 300 * time.Millisecond
+	if latest, _ := cache.getPermissions(inode); latest == (permissions{}) || latest.hasOwnerOf(permissions{uid: uid, gid: gid}) {
+		return
+	}
+	reloaded := make(chan struct{})
+	go func() {
+		defer close(reloaded)
+		cache.reloadCount.Add(1)
+		defer cache.reloadCount.Add(-1)
+		_ = cache.kernel.ReloadPermissions(supervisor.Target{NodeID: cache.getNodeID(inode)}) // After an error, the next GETATTR reloads it.
+	}()
+	wait.UntilClosed(reloaded, reloadTimeout)
+}
+
 // getChangeContext is withCaller for a SETATTR.
 func (handler *handler) getChangeContext(input *fuse.SetAttrIn, identity client.Inode) context.Context {
 	header := input.InHeader
+	if uid, hasUID := input.GetUID(); hasUID && uid != header.Uid && header.Uid != unknownID && readThreadStatus(header.Pid) == "" {
+		// Only CAP_CHOWN lets a caller give an inode to another user.
+		return client.WithCaller(handler.ctx, client.Caller{UID: header.Uid, Groups: []uint32{header.Gid}, ApprovedInodes: []client.Inode{handler.aliases.getInode(identity)}})
+	}
 	// setattr_prepare removes the set-group-ID bit from the request of a caller outside the inode's group.
 	if mode, hasMode := input.GetMode(); hasMode && mode&syscall.S_ISGID != 0 && readThreadStatus(header.Pid) == "" {
 		if checked, _ := handler.cache.attributes.getPermissions(identity); checked != (permissions{}) {

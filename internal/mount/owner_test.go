@@ -79,6 +79,18 @@ func TestFormerOwnerChangesNothingThroughADescriptor(t *testing.T) {
 	})
 }
 
+func TestNewOwnerChangesModeThroughAReadableDescriptor(t *testing.T) {
+	runOnCluster(t, func(cluster *testCluster) {
+		file := newOwnedFile(t, cluster, 0)
+		openFile(t, cluster.europe+"/file", os.O_RDONLY)
+		require.NoError(t, os.Chown(file.remotePath, nobodyID, nobodyID))
+		// The two readers wait for each other, so either may finish after the chown. A denied fchmod sends no request.
+		waitUntil(t, "the kernel has the new owner", func() bool {
+			return runAsNobody(t, func() error { return unix.Fchmod(file.descriptor, 0o600) }) == nil
+		})
+	})
+}
+
 // A larger size takes a notification, which makes the kernel discard the reply to the same fstat.
 func TestNewOwnerChangesModeAfterAnFstatOfAnyUser(t *testing.T) {
 	runOnCluster(t, func(cluster *testCluster) {

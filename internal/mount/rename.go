@@ -54,7 +54,7 @@ func (handler *handler) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName,
 	}
 	if err != nil {
 		handler.refusals.recordRefusal(input.Pid, handler.aliases.getInode(handler.names.getInode(source)), err)
-		return getStatus(err)
+		return handler.getMutationStatus(&input.InHeader, err)
 	}
 	moveSource(target)
 	if flags == client.RenameExchange {

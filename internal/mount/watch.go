@@ -77,6 +77,7 @@ func (fileSystem *fileSystem) attemptWatch(ctx context.Context, inode client.Ino
 	}()
 	deadline, _ := ctx.Deadline()
 	cache.pages.waitForRecalledPages(pageDrop{inode, node, refreshed}, deadline)
+	cache.attributes.replaceOwner(inode, content.UID, content.GID)
 	return content.IsLeased, nil
 }
 

@@ -164,14 +164,14 @@ func (handler *handler) SetXAttr(_ <-chan struct{}, input *fuse.SetXAttrIn, name
 	if input.Flags&unix.XATTR_REPLACE != 0 {
 		flags |= client.XattrReplace
 	}
-	return handler.changeXattr(name, func() error {
+	return handler.changeXattr(&input.InHeader, name, func() error {
 		// The request buffer is reused while an abandoned operation continues.
 		return handler.inodes.SetXattr(handler.withCaller(&input.InHeader), handler.getInode(input.NodeId), name, bytes.Clone(value), flags)
 	})
 }
 
 func (handler *handler) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	return handler.changeXattr(name, func() error {
+	return handler.changeXattr(header, name, func() error {
 		err := handler.inodes.RemoveXattr(handler.withCaller(header), handler.getInode(header.NodeId), name)
 		// The kernel removes capabilities for a write or a truncation, and would fail that if a commit had removed them first.
 		if name == posix.CapabilityXattr && errors.Is(err, unix.ENODATA) && !readSystemCall(header.Pid).isXattrRemoval() {
@@ -181,14 +181,14 @@ func (handler *handler) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, na
 	})
 }
 
-func (handler *handler) changeXattr(name string, change func() error) fuse.Status {
+func (handler *handler) changeXattr(header *fuse.InHeader, name string, change func() error) fuse.Status {
 	if strings.HasPrefix(name, systemPrefix) {
 		return fuse.ENOTSUP
 	}
 	if err := handler.checkWritable(); err != nil {
 		return getStatus(err)
 	}
-	return getStatus(change())
+	return handler.getChangeStatus(header, change())
 }
 
 // clearCapabilities precedes the first write of file. For direct writes the kernel leaves that to the daemon.
