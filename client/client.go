@@ -53,7 +53,7 @@ type Options struct {
 	CacheSize int64
 	// WriteBufferSize bounds buffered writes, in bytes. 0 selects DefaultWriteBufferSize.
 	WriteBufferSize int64
-	// Observer, if not nil, is notified when leases end. It may also be a [MappingObserver].
+	// Observer, if not nil, is notified when leases end. It may also be a [MappingObserver] and a [CollectionObserver].
 	Observer CacheObserver
 	// SessionStore, if not nil, orders this client after the one that last used the store.
 	SessionStore SessionStore
@@ -254,7 +254,7 @@ func connectInodeClient(ctx context.Context, endpoint transport.Endpoint, region
 		},
 		HostName:      hostName,
 		MountName:     options.Name,
-		Listener:      listener{inodes},
+		Listener:      addCandidateInspector(listener{inodes}, options.Observer),
 		OnNameLease:   inodes.writeLeases.HandleOffer,
 		OnWriteRecall: inodes.writeLeases.HandleRecall,
 		Previous:      previousSession,

@@ -68,6 +68,7 @@ func Serve(ctx context.Context, link *supervisor.Link, options Options) error {
 		return err
 	}
 	fileSystem := newFileSystem(link, link.Table, options)
+	fileSystem.pruneNode = link.PruneNode
 	server := newServer(device, timer, fileSystem)
 	go func() {
 		select {

@@ -68,7 +68,7 @@ func (handler *handler) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse
 	defer table.mu.Unlock()
 	table.lastNumber++
 	out.Fh = table.lastNumber
-	if err := handler.retentions.addReference(handler.inodes, retentionKey{directoryHandle: out.Fh}, inode); err != nil {
+	if err := handler.retentions.addReferences(handler.inodes, retentionKey{directoryHandle: out.Fh}, inode, 1); err != nil {
 		return getStatus(err)
 	}
 	table.addLocked(out.Fh, inode, identity)

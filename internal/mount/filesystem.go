@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -27,6 +28,10 @@ type fileSystem struct {
 	directories  *directoryTable
 	retentions   *retentionTable
 	threadGroups *lru.Cache[fuse.Caller, threadGroups]
+	// pruneNode is [supervisor.Link.PruneNode].
+	pruneNode func(nodeID uint64) error
+	// isEvicting is set while the entries of unlinked inodes are being dropped.
+	isEvicting atomic.Bool
 	// linkChecks has one element for each confirmLinks in progress.
 	linkChecks chan struct{}
 	// lockWaiters has one element for each blocking lock request in progress.

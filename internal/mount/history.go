@@ -32,7 +32,9 @@ type nodeNames struct {
 	names []servedName // The latest is last.
 	// unknownSequence is an upper bound of the replySequence of names that are not listed, or 0.
 	unknownSequence uint64
-	slot            *supervisor.NameSlot
+	// isComplete is set if the kernel has no entry of the node under a name that is not listed.
+	isComplete bool
+	slot       *supervisor.NameSlot
 	// mutationTime is when a request last began that held the lock of this directory.
 	mutationTime time.Time
 }
@@ -89,12 +91,13 @@ func (history *nameHistory) getNodeLocked(inode client.Inode) *nodeNames {
 		return node
 	}
 	slot := history.slots.findSlot(inode, 0)
-	if slot == nil {
+	isNew := slot == nil
+	if isNew {
 		if slot = history.slots.addSlot(inode, 0); history.slots.isIncomplete && history.isInKernel(inode) {
 			slot.Sequence.Store(1)
 		}
 	}
-	node = &nodeNames{slot: slot, unknownSequence: slot.Sequence.Load()}
+	node = &nodeNames{slot: slot, unknownSequence: slot.Sequence.Load(), isComplete: isNew && slot.Sequence.Load() == 0}
 	history.byInode.Add(inode, node)
 	return node
 }
@@ -106,7 +109,7 @@ func (history *nameHistory) listNameLocked(name client.Name, inode client.Inode,
 		served = node.names[index]
 		node.names = slices.Delete(node.names, index, index+1)
 	} else if len(node.names) == maxHistoryNameCount {
-		node.unknownSequence = max(node.unknownSequence, node.names[0].replySequence)
+		node.unknownSequence, node.isComplete = max(node.unknownSequence, node.names[0].replySequence), false
 		history.unlistNameLocked(node.names[0].name, inode)
 		node.names = slices.Delete(node.names, 0, 1)
 	}
@@ -161,6 +164,37 @@ func (history *nameHistory) addReferenceLocked(name client.Name, inode client.In
 	node.slot.LookupCount.Add(1)
 	history.byName[name] = inode
 	return history.listNameLocked(name, inode, node)
+}
+
+// addReference counts a reply that resolves no name of the volume to inode.
+func (history *nameHistory) addReference(inode client.Inode) {
+	history.mu.Lock()
+	defer history.mu.Unlock()
+	history.getNodeLocked(inode).slot.LookupCount.Add(1)
+}
+
+// addMovedName records that a rename by this mount has moved an entry of inode to name, without a timeout.
+func (history *nameHistory) addMovedName(name client.Name, inode client.Inode) {
+	history.mu.Lock()
+	defer history.mu.Unlock()
+	if node, isKnown := history.byInode.Peek(inode); isKnown {
+		history.listNameLocked(name, inode, node)
+		history.byName[name] = inode
+	}
+}
+
+// listNames returns names under which the kernel may have entries of inode. isKnown is false if it has forgotten the node.
+func (history *nameHistory) listNames(inode client.Inode) (names []client.Name, isComplete, isKnown bool) {
+	history.mu.Lock()
+	defer history.mu.Unlock()
+	node, hasRecord := history.byInode.Peek(inode)
+	if !hasRecord {
+		return nil, false, history.slots.isIncomplete || history.slots.findSlot(inode, 0) != nil
+	}
+	for _, served := range node.names {
+		names = append(names, served.name)
+	}
+	return names, node.isComplete, true
 }
 
 // noteMutation is called by a request that holds the lock of directory.

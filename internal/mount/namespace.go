@@ -22,7 +22,7 @@ func (handler *handler) fillEntry(identity client.Inode, entry *client.Entry, ou
 	out.SetAttrTimeout(timeout)
 	encodeAttributes(&entry.Attributes, &out.Attr)
 	if out.IsFifo() && !isAlias(identity) {
-		if err := handler.retentions.addReference(handler.inodes, retentionKey{fifo: identity}, identity); err != nil {
+		if err := handler.retentions.addReferences(handler.inodes, retentionKey{node: identity}, identity, 1); err != nil {
 			handler.logger.Warn("an open FIFO may be collected after its unlink", "inode", identity, "error", err)
 		}
 	}
@@ -70,7 +70,7 @@ func (handler *handler) Forget(nodeID, lookupCount uint64) {
 		handler.aliases.forgetAlias(identity, lookupCount)
 	} else {
 		handler.names.forgetNode(identity, lookupCount)
-		handler.retentions.removeReferences(retentionKey{fifo: identity}, lookupCount, handler.cache.isInKernel)
+		handler.retentions.removeReferences(retentionKey{node: identity}, lookupCount, handler.cache.isInKernel)
 		handler.tree.forgetDirectory(identity, lookupCount)
 	}
 }

@@ -36,6 +36,7 @@ func (handler *handler) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName,
 	}
 	defer handler.cache.names.endRefusal(input.Pid, movedNames)
 	moveSource, moveTarget := handler.getDirectoryMove(source), handler.getDirectoryMove(target)
+	sourceInode, targetInode := handler.names.getInode(source), handler.names.getInode(target)
 	ctx := handler.withCaller(&input.InHeader, source, target)
 	time.Sleep(time.Until(expiry))
 	if handler.isRestart {
@@ -63,6 +64,12 @@ func (handler *handler) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName,
 	for _, name := range [...]client.Name{source, target} {
 		handler.cache.names.forgetEntry(name)
 		handler.names.removeName(name)
+	}
+	if !handler.tree.hasPosition(sourceInode) {
+		handler.names.addMovedName(target, sourceInode)
+	}
+	if flags == client.RenameExchange && !handler.tree.hasPosition(targetInode) {
+		handler.names.addMovedName(source, targetInode)
 	}
 	return fuse.OK
 }

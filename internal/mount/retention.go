@@ -7,23 +7,23 @@ import (
 	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
-// retentionKey has either the handle of an open directory or a FIFO, which the kernel opens without a request.
+// retentionKey has either the handle of an open directory or a node, which the kernel can use without a request.
 type retentionKey struct {
-	fifo            client.Inode
+	node            client.Inode
 	directoryHandle uint64
 }
 
 type retention struct {
 	inode     client.Inode
 	slotIndex int
-	// referenceCount omits the references that previous daemons have handed out.
+	// referenceCount counts only this daemon's replies, and only for a directory or a FIFO.
 	referenceCount uint64
 	// release is nil until the daemon has a session.
 	release func()
 }
 
-// retentionTable keeps the cluster from collecting open directories, and FIFOs that the
-// kernel has not forgotten, after their unlink. The supervisor's table mirrors it.
+// retentionTable keeps the cluster from collecting open directories, and the FIFOs and unlinked nodes that the
+// kernel has not forgotten. The supervisor's table mirrors it.
 type retentionTable struct {
 	shared *supervisor.HandleTable
 
@@ -39,7 +39,7 @@ func newRetentionTable(shared *supervisor.HandleTable) *retentionTable {
 		if inode := client.Inode(slots[index].Inode.Load()); inode != 0 {
 			key := retentionKey{directoryHandle: slots[index].DirectoryHandle.Load()}
 			if key.directoryHandle == 0 {
-				key.fifo = inode
+				key.node = inode
 			}
 			table.retentions[key] = &retention{inode: inode, slotIndex: index}
 		} else {
@@ -49,7 +49,7 @@ func newRetentionTable(shared *supervisor.HandleTable) *retentionTable {
 	return table
 }
 
-// retainInherited precedes the first addReference.
+// retainInherited precedes the first addReferences.
 func (table *retentionTable) retainInherited(inodes *client.InodeClient) {
 	table.mu.Lock()
 	defer table.mu.Unlock()
@@ -58,8 +58,8 @@ func (table *retentionTable) retainInherited(inodes *client.InodeClient) {
 	}
 }
 
-// addReference fails with ENFILE if the table has supervisor.MaxHandleCount keys.
-func (table *retentionTable) addReference(inodes *client.InodeClient, key retentionKey, inode client.Inode) error {
+// addReferences fails with ENFILE if the table has supervisor.MaxHandleCount keys.
+func (table *retentionTable) addReferences(inodes *client.InodeClient, key retentionKey, inode client.Inode, count uint64) error {
 	table.mu.Lock()
 	defer table.mu.Unlock()
 	if table.retentions[key] == nil {
@@ -72,11 +72,11 @@ func (table *retentionTable) addReference(inodes *client.InodeClient, key retent
 		slot.Inode.Store(uint64(inode))
 		table.retentions[key] = &retention{inode: inode, slotIndex: index, release: inodes.Retain(inode)}
 	}
-	table.retentions[key].referenceCount++
+	table.retentions[key].referenceCount += count
 	return nil
 }
 
-// removeReferences ignores an unknown key. isInKernel is asked about a FIFO that may have only inherited references left.
+// removeReferences ignores an unknown key. isInKernel is asked about a node that may have only uncounted references left.
 func (table *retentionTable) removeReferences(key retentionKey, count uint64, isInKernel func(client.Inode) bool) {
 	table.mu.Lock()
 	defer table.mu.Unlock()
@@ -84,7 +84,7 @@ func (table *retentionTable) removeReferences(key retentionKey, count uint64, is
 	if known == nil {
 		return
 	}
-	if known.referenceCount -= min(count, known.referenceCount); known.referenceCount > 0 || key.fifo != 0 && isInKernel(key.fifo) {
+	if known.referenceCount -= min(count, known.referenceCount); known.referenceCount > 0 || key.node != 0 && isInKernel(key.node) {
 		return
 	}
 	if known.release != nil {

@@ -182,6 +182,7 @@ func (session *Session) renewPeriodically() {
 	router := session.router
 	reporter := openInodeReporter{listOpenInodes: router.config.ListOpenInodes}
 	var report *controlpb.OpenInodeReport
+	var inspection *candidateInspection
 	for lastSendTime := session.origin; report != nil || wait.Sleep(session.ctx, renewalInterval-time.Since(lastSendTime)) == nil; {
 		request := &controlpb.RenewSessionRequest{Token: session.Token(), ClusterMapVersion: router.ClusterMap().GetVersion(), Report: report}
 		response, sendTime, err := callControl(session.ctx, router.control, controlpb.ControlClient.RenewSession, request)
@@ -196,7 +197,10 @@ func (session *Session) renewPeriodically() {
 		router.installClusterMap(response.GetClusterMap())
 		router.installPosition(response.GetPosition())
 		session.token.Store(&metapb.SessionToken{Session: request.Token.GetSession(), Secret: request.Token.GetSecret(), Position: response.GetPosition()})
-		report = reporter.buildNextReport(response.GetCollectionRound())
+		report, inspection = nil, session.updateInspection(inspection, response.GetCollectionRound())
+		if inspection == nil || inspection.waitUntilCompleted(renewalInterval-time.Since(sendTime)) {
+			report = reporter.buildNextReport(response.GetCollectionRound())
+		}
 	}
 }
 

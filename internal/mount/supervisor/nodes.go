@@ -73,7 +73,7 @@ func (table *HandleTable) AddNameSlot() (int, bool) {
 type RetentionSlot struct {
 	// Inode is 0 in a free slot.
 	Inode atomic.Uint64
-	// DirectoryHandle is 0 for a FIFO.
+	// DirectoryHandle is 0 for a node that is retained until FORGET.
 	DirectoryHandle atomic.Uint64
 }
 

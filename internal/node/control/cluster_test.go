@@ -46,6 +46,10 @@ func newPool(t *testing.T, host *testcluster.Client) *transport.Pool {
 }
 
 func openClient(t *testing.T, cluster *testcluster.Cluster, regionName string, openInodes ...volume.InodeID) testClient {
+	return openClientWithListener(t, cluster, regionName, idleListener{}, openInodes...)
+}
+
+func openClientWithListener(t *testing.T, cluster *testcluster.Cluster, regionName string, listener router.Listener, openInodes ...volume.InodeID) testClient {
 	host := cluster.NewClient(regionName)
 	pool := newPool(t, host)
 	region, err := host.Cluster.FindRegion(regionName)
@@ -53,7 +57,7 @@ func openClient(t *testing.T, cluster *testcluster.Cluster, regionName string, o
 	clusterMap, err := host.Cluster.NewInitialMap()
 	require.NoError(t, err)
 	opened, err := router.Open(t.Context(), router.Config{
-		Region: region, ClusterMap: clusterMap, HostName: host.Name, Listener: idleListener{}, Logger: cluster.Logger,
+		Region: region, ClusterMap: clusterMap, HostName: host.Name, Listener: listener, Logger: cluster.Logger,
 		Connect: func(node *clusterpb.Node) (grpc.ClientConnInterface, error) {
 			return pool.Get(volume.NodeID(node.GetId()), transport.ClassMetadata), nil
 		},
@@ -133,6 +137,35 @@ func TestMoveLockIsExclusiveAndOutlivesNoSession(t *testing.T) {
 			cluster.Heal(target)
 			cluster.WaitUntilHealthy()
 		}
+	})
+}
+
+// slowInspector takes longer for each page than a session lasts without a renewal.
+type slowInspector struct {
+	idleListener
+	pages chan []volume.InodeID
+}
+
+func (inspector slowInspector) InspectCandidates(_ context.Context, candidates []volume.InodeID) {
+	time.Sleep(2 * volume.SessionTerm)
+	inspector.pages <- candidates
+}
+
+func TestCollectionWaitsForTheInspectionOfEveryCandidate(t *testing.T) {
+	testcluster.Run(t, testcluster.Options{ShardCount: 1}, func(t *testing.T, cluster *testcluster.Cluster) {
+		inspector := slowInspector{pages: make(chan []volume.InodeID, 100)}
+		session := openClientWithListener(t, cluster, "europe", inspector).Session()
+		var candidates, inspected []volume.InodeID
+		for index := range volume.InodeID(40000) {
+			candidates = append(candidates, 5+index*index)
+		}
+		_, err := cluster.Node("west-node-0").GetControl().CollectOpenInodes(t.Context(), candidates)
+		require.NoError(t, err)
+		for len(inspector.pages) > 0 {
+			inspected = append(inspected, <-inspector.pages...)
+		}
+		require.True(t, slices.Equal(candidates, inspected), "inspected %d of %d candidates", len(inspected), len(candidates))
+		require.NoError(t, session.Err())
 	})
 }
 

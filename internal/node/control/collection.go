@@ -2,7 +2,9 @@ package control
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/kivane/kivo/internal/pb/controlpb"
@@ -38,6 +40,8 @@ type round struct {
 	// isOpen has a key for each candidate. It is immutable once done is closed.
 	isOpen map[uint64]bool
 	done   chan struct{}
+	// candidates holds the keys of isOpen in ascending order, once the round has started.
+	candidates []uint64
 }
 
 // requestRound returns a round for candidates that has not started yet.
@@ -104,6 +108,7 @@ func (collector *collector) advanceRound(state *state, now time.Time) (expired [
 		close(current.done)
 	}
 	if collector.current, collector.next = collector.next, nil; collector.current != nil {
+		collector.current.candidates = slices.Sorted(maps.Keys(collector.current.isOpen))
 		collector.current.addWave(state, 1)
 	}
 	return expired

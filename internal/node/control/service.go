@@ -75,6 +75,7 @@ type Service struct {
 	replica                   atomic.Pointer[replica]
 	anyReplica, leaderReplica replicaSelector
 	renewals                  chan *queuedRenewal
+	candidates                candidateCache
 }
 
 type metrics struct {

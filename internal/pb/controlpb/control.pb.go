@@ -533,6 +533,121 @@ func (x *RenewSessionResponse) GetPosition() *metapb.HistoryPosition {
 	return nil
 }
 
+type CandidateRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Round         uint64                 `protobuf:"fixed64,1,opt,name=round,proto3" json:"round,omitempty"`
+	PageIndex     uint32                 `protobuf:"varint,2,opt,name=page_index,json=pageIndex,proto3" json:"page_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CandidateRequest) Reset() {
+	*x = CandidateRequest{}
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CandidateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CandidateRequest) ProtoMessage() {}
+
+func (x *CandidateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CandidateRequest.ProtoReflect.Descriptor instead.
+func (*CandidateRequest) Descriptor() ([]byte, []int) {
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CandidateRequest) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *CandidateRequest) GetPageIndex() uint32 {
+	if x != nil {
+		return x.PageIndex
+	}
+	return 0
+}
+
+// CandidatePage lists unlinked inodes that a collection round removes unless a session reports them.
+type CandidatePage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The differences between ascending inode numbers, starting from 0.
+	InodeDeltas []uint64 `protobuf:"varint,1,rep,packed,name=inode_deltas,json=inodeDeltas,proto3" json:"inode_deltas,omitempty"`
+	HasMore     bool     `protobuf:"varint,2,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	// The round has ended, or belongs to another leader.
+	IsUnknownRound bool `protobuf:"varint,3,opt,name=is_unknown_round,json=isUnknownRound,proto3" json:"is_unknown_round,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CandidatePage) Reset() {
+	*x = CandidatePage{}
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CandidatePage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CandidatePage) ProtoMessage() {}
+
+func (x *CandidatePage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CandidatePage.ProtoReflect.Descriptor instead.
+func (*CandidatePage) Descriptor() ([]byte, []int) {
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *CandidatePage) GetInodeDeltas() []uint64 {
+	if x != nil {
+		return x.InodeDeltas
+	}
+	return nil
+}
+
+func (x *CandidatePage) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
+}
+
+func (x *CandidatePage) GetIsUnknownRound() bool {
+	if x != nil {
+		return x.IsUnknownRound
+	}
+	return false
+}
+
 type CloseSessionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Token         *metapb.SessionToken   `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -542,7 +657,7 @@ type CloseSessionRequest struct {
 
 func (x *CloseSessionRequest) Reset() {
 	*x = CloseSessionRequest{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[8]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +669,7 @@ func (x *CloseSessionRequest) String() string {
 func (*CloseSessionRequest) ProtoMessage() {}
 
 func (x *CloseSessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[8]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +682,7 @@ func (x *CloseSessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSessionRequest.ProtoReflect.Descriptor instead.
 func (*CloseSessionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CloseSessionRequest) GetToken() *metapb.SessionToken {
@@ -585,7 +700,7 @@ type CloseSessionResponse struct {
 
 func (x *CloseSessionResponse) Reset() {
 	*x = CloseSessionResponse{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +712,7 @@ func (x *CloseSessionResponse) String() string {
 func (*CloseSessionResponse) ProtoMessage() {}
 
 func (x *CloseSessionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +725,7 @@ func (x *CloseSessionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSessionResponse.ProtoReflect.Descriptor instead.
 func (*CloseSessionResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{11}
 }
 
 type AllocateInodeRangeRequest struct {
@@ -622,7 +737,7 @@ type AllocateInodeRangeRequest struct {
 
 func (x *AllocateInodeRangeRequest) Reset() {
 	*x = AllocateInodeRangeRequest{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +749,7 @@ func (x *AllocateInodeRangeRequest) String() string {
 func (*AllocateInodeRangeRequest) ProtoMessage() {}
 
 func (x *AllocateInodeRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +762,7 @@ func (x *AllocateInodeRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateInodeRangeRequest.ProtoReflect.Descriptor instead.
 func (*AllocateInodeRangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AllocateInodeRangeRequest) GetToken() *metapb.SessionToken {
@@ -666,7 +781,7 @@ type AllocateInodeRangeResponse struct {
 
 func (x *AllocateInodeRangeResponse) Reset() {
 	*x = AllocateInodeRangeResponse{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +793,7 @@ func (x *AllocateInodeRangeResponse) String() string {
 func (*AllocateInodeRangeResponse) ProtoMessage() {}
 
 func (x *AllocateInodeRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +806,7 @@ func (x *AllocateInodeRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateInodeRangeResponse.ProtoReflect.Descriptor instead.
 func (*AllocateInodeRangeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AllocateInodeRangeResponse) GetInodeRange() uint32 {
@@ -713,7 +828,7 @@ type MoveLockRequest struct {
 
 func (x *MoveLockRequest) Reset() {
 	*x = MoveLockRequest{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +840,7 @@ func (x *MoveLockRequest) String() string {
 func (*MoveLockRequest) ProtoMessage() {}
 
 func (x *MoveLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +853,7 @@ func (x *MoveLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveLockRequest.ProtoReflect.Descriptor instead.
 func (*MoveLockRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MoveLockRequest) GetToken() *metapb.SessionToken {
@@ -765,7 +880,7 @@ type MoveLockResponse struct {
 
 func (x *MoveLockResponse) Reset() {
 	*x = MoveLockResponse{}
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +892,7 @@ func (x *MoveLockResponse) String() string {
 func (*MoveLockResponse) ProtoMessage() {}
 
 func (x *MoveLockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_pb_controlpb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +905,7 @@ func (x *MoveLockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveLockResponse.ProtoReflect.Descriptor instead.
 func (*MoveLockResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_controlpb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MoveLockResponse) GetIsHeld() bool {
@@ -844,7 +959,15 @@ const file_internal_pb_controlpb_control_proto_rawDesc = "" +
 	"\vcluster_map\x18\x01 \x01(\v2\x18.kivo.cluster.ClusterMapR\n" +
 	"clusterMap\x12)\n" +
 	"\x10collection_round\x18\x02 \x01(\x06R\x0fcollectionRound\x126\n" +
-	"\bposition\x18\x03 \x01(\v2\x1a.kivo.meta.HistoryPositionR\bposition\"D\n" +
+	"\bposition\x18\x03 \x01(\v2\x1a.kivo.meta.HistoryPositionR\bposition\"G\n" +
+	"\x10CandidateRequest\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x1d\n" +
+	"\n" +
+	"page_index\x18\x02 \x01(\rR\tpageIndex\"w\n" +
+	"\rCandidatePage\x12!\n" +
+	"\finode_deltas\x18\x01 \x03(\x04R\vinodeDeltas\x12\x19\n" +
+	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12(\n" +
+	"\x10is_unknown_round\x18\x03 \x01(\bR\x0eisUnknownRound\"D\n" +
 	"\x13CloseSessionRequest\x12-\n" +
 	"\x05token\x18\x01 \x01(\v2\x17.kivo.meta.SessionTokenR\x05token\"\x16\n" +
 	"\x14CloseSessionResponse\"J\n" +
@@ -857,10 +980,11 @@ const file_internal_pb_controlpb_control_proto_rawDesc = "" +
 	"\x05token\x18\x01 \x01(\v2\x17.kivo.meta.SessionTokenR\x05token\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\"+\n" +
 	"\x10MoveLockResponse\x12\x17\n" +
-	"\ais_held\x18\x01 \x01(\bR\x06isHeld2\xe8\x04\n" +
+	"\ais_held\x18\x01 \x01(\bR\x06isHeld2\xb7\x05\n" +
 	"\aControl\x12R\n" +
 	"\vOpenSession\x12 .kivo.control.OpenSessionRequest\x1a!.kivo.control.OpenSessionResponse\x12U\n" +
-	"\fRenewSession\x12!.kivo.control.RenewSessionRequest\x1a\".kivo.control.RenewSessionResponse\x12U\n" +
+	"\fRenewSession\x12!.kivo.control.RenewSessionRequest\x1a\".kivo.control.RenewSessionResponse\x12M\n" +
+	"\x0eListCandidates\x12\x1e.kivo.control.CandidateRequest\x1a\x1b.kivo.control.CandidatePage\x12U\n" +
 	"\fCloseSession\x12!.kivo.control.CloseSessionRequest\x1a\".kivo.control.CloseSessionResponse\x12X\n" +
 	"\rFenceSessions\x12\".kivo.control.FenceSessionsRequest\x1a#.kivo.control.FenceSessionsResponse\x12g\n" +
 	"\x12AllocateInodeRange\x12'.kivo.control.AllocateInodeRangeRequest\x1a(.kivo.control.AllocateInodeRangeResponse\x12J\n" +
@@ -879,7 +1003,7 @@ func file_internal_pb_controlpb_control_proto_rawDescGZIP() []byte {
 	return file_internal_pb_controlpb_control_proto_rawDescData
 }
 
-var file_internal_pb_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_pb_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_pb_controlpb_control_proto_goTypes = []any{
 	(*ClientIdentity)(nil),             // 0: kivo.control.ClientIdentity
 	(*OpenSessionRequest)(nil),         // 1: kivo.control.OpenSessionRequest
@@ -889,47 +1013,51 @@ var file_internal_pb_controlpb_control_proto_goTypes = []any{
 	(*RenewSessionRequest)(nil),        // 5: kivo.control.RenewSessionRequest
 	(*OpenInodeReport)(nil),            // 6: kivo.control.OpenInodeReport
 	(*RenewSessionResponse)(nil),       // 7: kivo.control.RenewSessionResponse
-	(*CloseSessionRequest)(nil),        // 8: kivo.control.CloseSessionRequest
-	(*CloseSessionResponse)(nil),       // 9: kivo.control.CloseSessionResponse
-	(*AllocateInodeRangeRequest)(nil),  // 10: kivo.control.AllocateInodeRangeRequest
-	(*AllocateInodeRangeResponse)(nil), // 11: kivo.control.AllocateInodeRangeResponse
-	(*MoveLockRequest)(nil),            // 12: kivo.control.MoveLockRequest
-	(*MoveLockResponse)(nil),           // 13: kivo.control.MoveLockResponse
-	(*metapb.SessionToken)(nil),        // 14: kivo.meta.SessionToken
-	(*metapb.HistoryPosition)(nil),     // 15: kivo.meta.HistoryPosition
-	(*clusterpb.ClusterMap)(nil),       // 16: kivo.cluster.ClusterMap
+	(*CandidateRequest)(nil),           // 8: kivo.control.CandidateRequest
+	(*CandidatePage)(nil),              // 9: kivo.control.CandidatePage
+	(*CloseSessionRequest)(nil),        // 10: kivo.control.CloseSessionRequest
+	(*CloseSessionResponse)(nil),       // 11: kivo.control.CloseSessionResponse
+	(*AllocateInodeRangeRequest)(nil),  // 12: kivo.control.AllocateInodeRangeRequest
+	(*AllocateInodeRangeResponse)(nil), // 13: kivo.control.AllocateInodeRangeResponse
+	(*MoveLockRequest)(nil),            // 14: kivo.control.MoveLockRequest
+	(*MoveLockResponse)(nil),           // 15: kivo.control.MoveLockResponse
+	(*metapb.SessionToken)(nil),        // 16: kivo.meta.SessionToken
+	(*metapb.HistoryPosition)(nil),     // 17: kivo.meta.HistoryPosition
+	(*clusterpb.ClusterMap)(nil),       // 18: kivo.cluster.ClusterMap
 }
 var file_internal_pb_controlpb_control_proto_depIdxs = []int32{
 	0,  // 0: kivo.control.OpenSessionRequest.client:type_name -> kivo.control.ClientIdentity
-	14, // 1: kivo.control.OpenSessionRequest.previous:type_name -> kivo.meta.SessionToken
-	15, // 2: kivo.control.OpenSessionRequest.position:type_name -> kivo.meta.HistoryPosition
-	14, // 3: kivo.control.OpenSessionResponse.token:type_name -> kivo.meta.SessionToken
-	16, // 4: kivo.control.OpenSessionResponse.cluster_map:type_name -> kivo.cluster.ClusterMap
-	14, // 5: kivo.control.OpenSessionResponse.unfenced_predecessors:type_name -> kivo.meta.SessionToken
-	14, // 6: kivo.control.FenceSessionsRequest.tokens:type_name -> kivo.meta.SessionToken
-	14, // 7: kivo.control.RenewSessionRequest.token:type_name -> kivo.meta.SessionToken
+	16, // 1: kivo.control.OpenSessionRequest.previous:type_name -> kivo.meta.SessionToken
+	17, // 2: kivo.control.OpenSessionRequest.position:type_name -> kivo.meta.HistoryPosition
+	16, // 3: kivo.control.OpenSessionResponse.token:type_name -> kivo.meta.SessionToken
+	18, // 4: kivo.control.OpenSessionResponse.cluster_map:type_name -> kivo.cluster.ClusterMap
+	16, // 5: kivo.control.OpenSessionResponse.unfenced_predecessors:type_name -> kivo.meta.SessionToken
+	16, // 6: kivo.control.FenceSessionsRequest.tokens:type_name -> kivo.meta.SessionToken
+	16, // 7: kivo.control.RenewSessionRequest.token:type_name -> kivo.meta.SessionToken
 	6,  // 8: kivo.control.RenewSessionRequest.report:type_name -> kivo.control.OpenInodeReport
-	16, // 9: kivo.control.RenewSessionResponse.cluster_map:type_name -> kivo.cluster.ClusterMap
-	15, // 10: kivo.control.RenewSessionResponse.position:type_name -> kivo.meta.HistoryPosition
-	14, // 11: kivo.control.CloseSessionRequest.token:type_name -> kivo.meta.SessionToken
-	14, // 12: kivo.control.AllocateInodeRangeRequest.token:type_name -> kivo.meta.SessionToken
-	14, // 13: kivo.control.MoveLockRequest.token:type_name -> kivo.meta.SessionToken
+	18, // 9: kivo.control.RenewSessionResponse.cluster_map:type_name -> kivo.cluster.ClusterMap
+	17, // 10: kivo.control.RenewSessionResponse.position:type_name -> kivo.meta.HistoryPosition
+	16, // 11: kivo.control.CloseSessionRequest.token:type_name -> kivo.meta.SessionToken
+	16, // 12: kivo.control.AllocateInodeRangeRequest.token:type_name -> kivo.meta.SessionToken
+	16, // 13: kivo.control.MoveLockRequest.token:type_name -> kivo.meta.SessionToken
 	1,  // 14: kivo.control.Control.OpenSession:input_type -> kivo.control.OpenSessionRequest
 	5,  // 15: kivo.control.Control.RenewSession:input_type -> kivo.control.RenewSessionRequest
-	8,  // 16: kivo.control.Control.CloseSession:input_type -> kivo.control.CloseSessionRequest
-	3,  // 17: kivo.control.Control.FenceSessions:input_type -> kivo.control.FenceSessionsRequest
-	10, // 18: kivo.control.Control.AllocateInodeRange:input_type -> kivo.control.AllocateInodeRangeRequest
-	12, // 19: kivo.control.Control.LockMoves:input_type -> kivo.control.MoveLockRequest
-	12, // 20: kivo.control.Control.UnlockMoves:input_type -> kivo.control.MoveLockRequest
-	2,  // 21: kivo.control.Control.OpenSession:output_type -> kivo.control.OpenSessionResponse
-	7,  // 22: kivo.control.Control.RenewSession:output_type -> kivo.control.RenewSessionResponse
-	9,  // 23: kivo.control.Control.CloseSession:output_type -> kivo.control.CloseSessionResponse
-	4,  // 24: kivo.control.Control.FenceSessions:output_type -> kivo.control.FenceSessionsResponse
-	11, // 25: kivo.control.Control.AllocateInodeRange:output_type -> kivo.control.AllocateInodeRangeResponse
-	13, // 26: kivo.control.Control.LockMoves:output_type -> kivo.control.MoveLockResponse
-	13, // 27: kivo.control.Control.UnlockMoves:output_type -> kivo.control.MoveLockResponse
-	21, // [21:28] is the sub-list for method output_type
-	14, // [14:21] is the sub-list for method input_type
+	8,  // 16: kivo.control.Control.ListCandidates:input_type -> kivo.control.CandidateRequest
+	10, // 17: kivo.control.Control.CloseSession:input_type -> kivo.control.CloseSessionRequest
+	3,  // 18: kivo.control.Control.FenceSessions:input_type -> kivo.control.FenceSessionsRequest
+	12, // 19: kivo.control.Control.AllocateInodeRange:input_type -> kivo.control.AllocateInodeRangeRequest
+	14, // 20: kivo.control.Control.LockMoves:input_type -> kivo.control.MoveLockRequest
+	14, // 21: kivo.control.Control.UnlockMoves:input_type -> kivo.control.MoveLockRequest
+	2,  // 22: kivo.control.Control.OpenSession:output_type -> kivo.control.OpenSessionResponse
+	7,  // 23: kivo.control.Control.RenewSession:output_type -> kivo.control.RenewSessionResponse
+	9,  // 24: kivo.control.Control.ListCandidates:output_type -> kivo.control.CandidatePage
+	11, // 25: kivo.control.Control.CloseSession:output_type -> kivo.control.CloseSessionResponse
+	4,  // 26: kivo.control.Control.FenceSessions:output_type -> kivo.control.FenceSessionsResponse
+	13, // 27: kivo.control.Control.AllocateInodeRange:output_type -> kivo.control.AllocateInodeRangeResponse
+	15, // 28: kivo.control.Control.LockMoves:output_type -> kivo.control.MoveLockResponse
+	15, // 29: kivo.control.Control.UnlockMoves:output_type -> kivo.control.MoveLockResponse
+	22, // [22:30] is the sub-list for method output_type
+	14, // [14:22] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
 	14, // [14:14] is the sub-list for extension extendee
 	0,  // [0:14] is the sub-list for field type_name
@@ -946,7 +1074,7 @@ func file_internal_pb_controlpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_controlpb_control_proto_rawDesc), len(file_internal_pb_controlpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Control_OpenSession_FullMethodName        = "/kivo.control.Control/OpenSession"
 	Control_RenewSession_FullMethodName       = "/kivo.control.Control/RenewSession"
+	Control_ListCandidates_FullMethodName     = "/kivo.control.Control/ListCandidates"
 	Control_CloseSession_FullMethodName       = "/kivo.control.Control/CloseSession"
 	Control_FenceSessions_FullMethodName      = "/kivo.control.Control/FenceSessions"
 	Control_AllocateInodeRange_FullMethodName = "/kivo.control.Control/AllocateInodeRange"
@@ -37,6 +38,7 @@ const (
 type ControlClient interface {
 	OpenSession(ctx context.Context, in *OpenSessionRequest, opts ...grpc.CallOption) (*OpenSessionResponse, error)
 	RenewSession(ctx context.Context, in *RenewSessionRequest, opts ...grpc.CallOption) (*RenewSessionResponse, error)
+	ListCandidates(ctx context.Context, in *CandidateRequest, opts ...grpc.CallOption) (*CandidatePage, error)
 	CloseSession(ctx context.Context, in *CloseSessionRequest, opts ...grpc.CallOption) (*CloseSessionResponse, error)
 	// FenceSessions returns once the shard refuses the sessions, which must have ended, and their operations there are visible.
 	FenceSessions(ctx context.Context, in *FenceSessionsRequest, opts ...grpc.CallOption) (*FenceSessionsResponse, error)
@@ -67,6 +69,16 @@ func (c *controlClient) RenewSession(ctx context.Context, in *RenewSessionReques
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RenewSessionResponse)
 	err := c.cc.Invoke(ctx, Control_RenewSession_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *controlClient) ListCandidates(ctx context.Context, in *CandidateRequest, opts ...grpc.CallOption) (*CandidatePage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CandidatePage)
+	err := c.cc.Invoke(ctx, Control_ListCandidates_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -132,6 +144,7 @@ func (c *controlClient) UnlockMoves(ctx context.Context, in *MoveLockRequest, op
 type ControlServer interface {
 	OpenSession(context.Context, *OpenSessionRequest) (*OpenSessionResponse, error)
 	RenewSession(context.Context, *RenewSessionRequest) (*RenewSessionResponse, error)
+	ListCandidates(context.Context, *CandidateRequest) (*CandidatePage, error)
 	CloseSession(context.Context, *CloseSessionRequest) (*CloseSessionResponse, error)
 	// FenceSessions returns once the shard refuses the sessions, which must have ended, and their operations there are visible.
 	FenceSessions(context.Context, *FenceSessionsRequest) (*FenceSessionsResponse, error)
@@ -153,6 +166,9 @@ func (UnimplementedControlServer) OpenSession(context.Context, *OpenSessionReque
 }
 func (UnimplementedControlServer) RenewSession(context.Context, *RenewSessionRequest) (*RenewSessionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RenewSession not implemented")
+}
+func (UnimplementedControlServer) ListCandidates(context.Context, *CandidateRequest) (*CandidatePage, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListCandidates not implemented")
 }
 func (UnimplementedControlServer) CloseSession(context.Context, *CloseSessionRequest) (*CloseSessionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CloseSession not implemented")
@@ -222,6 +238,24 @@ func _Control_RenewSession_Handler(srv interface{}, ctx context.Context, dec fun
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ControlServer).RenewSession(ctx, req.(*RenewSessionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Control_ListCandidates_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CandidateRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).ListCandidates(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_ListCandidates_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).ListCandidates(ctx, req.(*CandidateRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -330,6 +364,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RenewSession",
 			Handler:    _Control_RenewSession_Handler,
+		},
+		{
+			MethodName: "ListCandidates",
+			Handler:    _Control_ListCandidates_Handler,
 		},
 		{
 			MethodName: "CloseSession",

@@ -56,11 +56,25 @@ func (m *OpenSessionRequest) CloneVT() *OpenSessionRequest {
 	r := new(OpenSessionRequest)
 	r.ProtocolVersion = m.ProtocolVersion
 	r.Client = m.Client.CloneVT()
-	r.Previous = m.Previous.CloneVT()
 	r.ClusterMapVersion = m.ClusterMapVersion
 	r.Nonce = m.Nonce
-	r.Position = m.Position.CloneVT()
 	r.AcceptsUnfencedPredecessors = m.AcceptsUnfencedPredecessors
+	if rhs := m.Previous; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *metapb.SessionToken }); ok {
+			r.Previous = vtpb.CloneVT()
+		} else {
+			r.Previous = proto.Clone(rhs).(*metapb.SessionToken)
+		}
+	}
+	if rhs := m.Position; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface {
+			CloneVT() *metapb.HistoryPosition
+		}); ok {
+			r.Position = vtpb.CloneVT()
+		} else {
+			r.Position = proto.Clone(rhs).(*metapb.HistoryPosition)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -77,14 +91,30 @@ func (m *OpenSessionResponse) CloneVT() *OpenSessionResponse {
 		return (*OpenSessionResponse)(nil)
 	}
 	r := new(OpenSessionResponse)
-	r.Token = m.Token.CloneVT()
 	r.InodeRange = m.InodeRange
-	r.ClusterMap = m.ClusterMap.CloneVT()
 	r.WasPreviousEvicted = m.WasPreviousEvicted
+	if rhs := m.Token; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *metapb.SessionToken }); ok {
+			r.Token = vtpb.CloneVT()
+		} else {
+			r.Token = proto.Clone(rhs).(*metapb.SessionToken)
+		}
+	}
+	if rhs := m.ClusterMap; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.ClusterMap }); ok {
+			r.ClusterMap = vtpb.CloneVT()
+		} else {
+			r.ClusterMap = proto.Clone(rhs).(*clusterpb.ClusterMap)
+		}
+	}
 	if rhs := m.UnfencedPredecessors; rhs != nil {
 		tmpContainer := make([]*metapb.SessionToken, len(rhs))
 		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *metapb.SessionToken }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*metapb.SessionToken)
+			}
 		}
 		r.UnfencedPredecessors = tmpContainer
 	}
@@ -108,7 +138,11 @@ func (m *FenceSessionsRequest) CloneVT() *FenceSessionsRequest {
 	if rhs := m.Tokens; rhs != nil {
 		tmpContainer := make([]*metapb.SessionToken, len(rhs))
 		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *metapb.SessionToken }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*metapb.SessionToken)
+			}
 		}
 		r.Tokens = tmpContainer
 	}
@@ -144,9 +178,15 @@ func (m *RenewSessionRequest) CloneVT() *RenewSessionRequest {
 		return (*RenewSessionRequest)(nil)
 	}
 	r := new(RenewSessionRequest)
-	r.Token = m.Token.CloneVT()
 	r.ClusterMapVersion = m.ClusterMapVersion
 	r.Report = m.Report.CloneVT()
+	if rhs := m.Token; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *metapb.SessionToken }); ok {
+			r.Token = vtpb.CloneVT()
+		} else {
+			r.Token = proto.Clone(rhs).(*metapb.SessionToken)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -186,9 +226,23 @@ func (m *RenewSessionResponse) CloneVT() *RenewSessionResponse {
 		return (*RenewSessionResponse)(nil)
 	}
 	r := new(RenewSessionResponse)
-	r.ClusterMap = m.ClusterMap.CloneVT()
 	r.CollectionRound = m.CollectionRound
-	r.Position = m.Position.CloneVT()
+	if rhs := m.ClusterMap; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.ClusterMap }); ok {
+			r.ClusterMap = vtpb.CloneVT()
+		} else {
+			r.ClusterMap = proto.Clone(rhs).(*clusterpb.ClusterMap)
+		}
+	}
+	if rhs := m.Position; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface {
+			CloneVT() *metapb.HistoryPosition
+		}); ok {
+			r.Position = vtpb.CloneVT()
+		} else {
+			r.Position = proto.Clone(rhs).(*metapb.HistoryPosition)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -200,12 +254,59 @@ func (m *RenewSessionResponse) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *CandidateRequest) CloneVT() *CandidateRequest {
+	if m == nil {
+		return (*CandidateRequest)(nil)
+	}
+	r := new(CandidateRequest)
+	r.Round = m.Round
+	r.PageIndex = m.PageIndex
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *CandidateRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *CandidatePage) CloneVT() *CandidatePage {
+	if m == nil {
+		return (*CandidatePage)(nil)
+	}
+	r := new(CandidatePage)
+	r.HasMore = m.HasMore
+	r.IsUnknownRound = m.IsUnknownRound
+	if rhs := m.InodeDeltas; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.InodeDeltas = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *CandidatePage) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *CloseSessionRequest) CloneVT() *CloseSessionRequest {
 	if m == nil {
 		return (*CloseSessionRequest)(nil)
 	}
 	r := new(CloseSessionRequest)
-	r.Token = m.Token.CloneVT()
+	if rhs := m.Token; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *metapb.SessionToken }); ok {
+			r.Token = vtpb.CloneVT()
+		} else {
+			r.Token = proto.Clone(rhs).(*metapb.SessionToken)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -238,7 +339,13 @@ func (m *AllocateInodeRangeRequest) CloneVT() *AllocateInodeRangeRequest {
 		return (*AllocateInodeRangeRequest)(nil)
 	}
 	r := new(AllocateInodeRangeRequest)
-	r.Token = m.Token.CloneVT()
+	if rhs := m.Token; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *metapb.SessionToken }); ok {
+			r.Token = vtpb.CloneVT()
+		} else {
+			r.Token = proto.Clone(rhs).(*metapb.SessionToken)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -272,8 +379,14 @@ func (m *MoveLockRequest) CloneVT() *MoveLockRequest {
 		return (*MoveLockRequest)(nil)
 	}
 	r := new(MoveLockRequest)
-	r.Token = m.Token.CloneVT()
 	r.Ticket = m.Ticket
+	if rhs := m.Token; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *metapb.SessionToken }); ok {
+			r.Token = vtpb.CloneVT()
+		} else {
+			r.Token = proto.Clone(rhs).(*metapb.SessionToken)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -395,12 +508,24 @@ func (m *OpenSessionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x50
 	}
 	if m.Position != nil {
-		size, err := m.Position.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.Position).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Position)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x32
 	}
@@ -416,12 +541,24 @@ func (m *OpenSessionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x20
 	}
 	if m.Previous != nil {
-		size, err := m.Previous.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.Previous).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Previous)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -475,12 +612,24 @@ func (m *OpenSessionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.UnfencedPredecessors) > 0 {
 		for iNdEx := len(m.UnfencedPredecessors) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.UnfencedPredecessors[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
+			if vtmsg, ok := interface{}(m.UnfencedPredecessors[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.UnfencedPredecessors[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x52
 		}
@@ -496,12 +645,24 @@ func (m *OpenSessionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x20
 	}
 	if m.ClusterMap != nil {
-		size, err := m.ClusterMap.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.ClusterMap).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.ClusterMap)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -511,12 +672,24 @@ func (m *OpenSessionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x10
 	}
 	if m.Token != nil {
-		size, err := m.Token.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.Token).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Token)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -560,12 +733,24 @@ func (m *FenceSessionsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	}
 	if len(m.Tokens) > 0 {
 		for iNdEx := len(m.Tokens) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Tokens[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
+			if vtmsg, ok := interface{}(m.Tokens[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.Tokens[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0xa
 		}
@@ -652,12 +837,24 @@ func (m *RenewSessionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x10
 	}
 	if m.Token != nil {
-		size, err := m.Token.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.Token).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Token)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -753,12 +950,24 @@ func (m *RenewSessionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		copy(dAtA[i:], m.unknownFields)
 	}
 	if m.Position != nil {
-		size, err := m.Position.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.Position).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Position)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -769,12 +978,141 @@ func (m *RenewSessionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		dAtA[i] = 0x11
 	}
 	if m.ClusterMap != nil {
-		size, err := m.ClusterMap.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.ClusterMap).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.ClusterMap)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *CandidateRequest) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *CandidateRequest) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *CandidateRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PageIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PageIndex))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Round != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Round))
+		i--
+		dAtA[i] = 0x9
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *CandidatePage) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *CandidatePage) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *CandidatePage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsUnknownRound {
+		i--
+		if m.IsUnknownRound {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.HasMore {
+		i--
+		if m.HasMore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.InodeDeltas) > 0 {
+		var pksize2 int
+		for _, num := range m.InodeDeltas {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.InodeDeltas {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -812,12 +1150,24 @@ func (m *CloseSessionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.unknownFields)
 	}
 	if m.Token != nil {
-		size, err := m.Token.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.Token).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Token)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -888,12 +1238,24 @@ func (m *AllocateInodeRangeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, er
 		copy(dAtA[i:], m.unknownFields)
 	}
 	if m.Token != nil {
-		size, err := m.Token.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.Token).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Token)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -974,12 +1336,24 @@ func (m *MoveLockRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x10
 	}
 	if m.Token != nil {
-		size, err := m.Token.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.Token).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Token)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -1064,7 +1438,13 @@ func (m *OpenSessionRequest) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Previous != nil {
-		l = m.Previous.SizeVT()
+		if size, ok := interface{}(m.Previous).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Previous)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ClusterMapVersion != 0 {
@@ -1074,7 +1454,13 @@ func (m *OpenSessionRequest) SizeVT() (n int) {
 		n += 9
 	}
 	if m.Position != nil {
-		l = m.Position.SizeVT()
+		if size, ok := interface{}(m.Position).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Position)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.AcceptsUnfencedPredecessors {
@@ -1091,14 +1477,26 @@ func (m *OpenSessionResponse) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Token != nil {
-		l = m.Token.SizeVT()
+		if size, ok := interface{}(m.Token).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Token)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.InodeRange != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InodeRange))
 	}
 	if m.ClusterMap != nil {
-		l = m.ClusterMap.SizeVT()
+		if size, ok := interface{}(m.ClusterMap).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.ClusterMap)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.WasPreviousEvicted {
@@ -1106,7 +1504,13 @@ func (m *OpenSessionResponse) SizeVT() (n int) {
 	}
 	if len(m.UnfencedPredecessors) > 0 {
 		for _, e := range m.UnfencedPredecessors {
-			l = e.SizeVT()
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -1122,7 +1526,13 @@ func (m *FenceSessionsRequest) SizeVT() (n int) {
 	_ = l
 	if len(m.Tokens) > 0 {
 		for _, e := range m.Tokens {
-			l = e.SizeVT()
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -1150,7 +1560,13 @@ func (m *RenewSessionRequest) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Token != nil {
-		l = m.Token.SizeVT()
+		if size, ok := interface{}(m.Token).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Token)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ClusterMapVersion != 0 {
@@ -1190,15 +1606,66 @@ func (m *RenewSessionResponse) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.ClusterMap != nil {
-		l = m.ClusterMap.SizeVT()
+		if size, ok := interface{}(m.ClusterMap).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.ClusterMap)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.CollectionRound != 0 {
 		n += 9
 	}
 	if m.Position != nil {
-		l = m.Position.SizeVT()
+		if size, ok := interface{}(m.Position).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Position)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *CandidateRequest) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Round != 0 {
+		n += 9
+	}
+	if m.PageIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PageIndex))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *CandidatePage) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.InodeDeltas) > 0 {
+		l = 0
+		for _, e := range m.InodeDeltas {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.HasMore {
+		n += 2
+	}
+	if m.IsUnknownRound {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1211,7 +1678,13 @@ func (m *CloseSessionRequest) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Token != nil {
-		l = m.Token.SizeVT()
+		if size, ok := interface{}(m.Token).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Token)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -1235,7 +1708,13 @@ func (m *AllocateInodeRangeRequest) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Token != nil {
-		l = m.Token.SizeVT()
+		if size, ok := interface{}(m.Token).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Token)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -1262,7 +1741,13 @@ func (m *MoveLockRequest) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Token != nil {
-		l = m.Token.SizeVT()
+		if size, ok := interface{}(m.Token).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Token)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Ticket != 0 {
@@ -1555,8 +2040,16 @@ func (m *OpenSessionRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Previous == nil {
 				m.Previous = &metapb.SessionToken{}
 			}
-			if err := m.Previous.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Previous).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Previous); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 4:
@@ -1620,8 +2113,16 @@ func (m *OpenSessionRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Position == nil {
 				m.Position = &metapb.HistoryPosition{}
 			}
-			if err := m.Position.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Position).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Position); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 10:
@@ -1735,8 +2236,16 @@ func (m *OpenSessionResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Token == nil {
 				m.Token = &metapb.SessionToken{}
 			}
-			if err := m.Token.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Token).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Token); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 2:
@@ -1790,8 +2299,16 @@ func (m *OpenSessionResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.ClusterMap == nil {
 				m.ClusterMap = &clusterpb.ClusterMap{}
 			}
-			if err := m.ClusterMap.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.ClusterMap).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ClusterMap); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 4:
@@ -1844,8 +2361,16 @@ func (m *OpenSessionResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.UnfencedPredecessors = append(m.UnfencedPredecessors, &metapb.SessionToken{})
-			if err := m.UnfencedPredecessors[len(m.UnfencedPredecessors)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.UnfencedPredecessors[len(m.UnfencedPredecessors)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.UnfencedPredecessors[len(m.UnfencedPredecessors)-1]); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:
@@ -1937,8 +2462,16 @@ func (m *FenceSessionsRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Tokens = append(m.Tokens, &metapb.SessionToken{})
-			if err := m.Tokens[len(m.Tokens)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Tokens[len(m.Tokens)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Tokens[len(m.Tokens)-1]); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 2:
@@ -2110,8 +2643,16 @@ func (m *RenewSessionRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Token == nil {
 				m.Token = &metapb.SessionToken{}
 			}
-			if err := m.Token.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Token).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Token); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 2:
@@ -2401,8 +2942,16 @@ func (m *RenewSessionResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.ClusterMap == nil {
 				m.ClusterMap = &clusterpb.ClusterMap{}
 			}
-			if err := m.ClusterMap.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.ClusterMap).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ClusterMap); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 2:
@@ -2447,10 +2996,281 @@ func (m *RenewSessionResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Position == nil {
 				m.Position = &metapb.HistoryPosition{}
 			}
-			if err := m.Position.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Position).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Position); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *CandidateRequest) UnmarshalVT(dAtA []byte) error {
+	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
+}
+
+func (m *CandidateRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+	dEpTh--
+	if dEpTh < 0 {
+		return protohelpers.ErrRecursionDepth
+	}
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: CandidateRequest: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: CandidateRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Round", wireType)
+			}
+			m.Round = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Round = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PageIndex", wireType)
+			}
+			m.PageIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PageIndex |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *CandidatePage) UnmarshalVT(dAtA []byte) error {
+	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
+}
+
+func (m *CandidatePage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+	dEpTh--
+	if dEpTh < 0 {
+		return protohelpers.ErrRecursionDepth
+	}
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: CandidatePage: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: CandidatePage: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.InodeDeltas = append(m.InodeDeltas, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.InodeDeltas) == 0 {
+					m.InodeDeltas = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.InodeDeltas = append(m.InodeDeltas, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field InodeDeltas", wireType)
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasMore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasMore = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnknownRound", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnknownRound = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2542,8 +3362,16 @@ func (m *CloseSessionRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Token == nil {
 				m.Token = &metapb.SessionToken{}
 			}
-			if err := m.Token.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Token).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Token); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:
@@ -2696,8 +3524,16 @@ func (m *AllocateInodeRangeRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) err
 			if m.Token == nil {
 				m.Token = &metapb.SessionToken{}
 			}
-			if err := m.Token.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Token).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Token); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:
@@ -2869,8 +3705,16 @@ func (m *MoveLockRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Token == nil {
 				m.Token = &metapb.SessionToken{}
 			}
-			if err := m.Token.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Token).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Token); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		case 2:

@@ -389,11 +389,12 @@ const file_internal_pb_controlpb_peer_proto_rawDesc = "" +
 	"candidates\x18\x01 \x03(\x06R\n" +
 	"candidates\")\n" +
 	"\x0fCollectResponse\x12\x16\n" +
-	"\x06inodes\x18\x01 \x03(\x06R\x06inodes2\x93\x03\n" +
+	"\x06inodes\x18\x01 \x03(\x06R\x06inodes2\xe2\x03\n" +
 	"\vControlPeer\x12=\n" +
 	"\aExecute\x12\x15.kivo.control.Command\x1a\x1b.kivo.control.CommandResult\x12M\n" +
 	"\rRenewSessions\x12\x1a.kivo.control.RenewalBatch\x1a .kivo.control.RenewalBatchResult\x12P\n" +
-	"\x11CollectOpenInodes\x12\x1c.kivo.control.CollectRequest\x1a\x1d.kivo.control.CollectResponse\x12U\n" +
+	"\x11CollectOpenInodes\x12\x1c.kivo.control.CollectRequest\x1a\x1d.kivo.control.CollectResponse\x12M\n" +
+	"\x0eListCandidates\x12\x1e.kivo.control.CandidateRequest\x1a\x1b.kivo.control.CandidatePage\x12U\n" +
 	"\fListSessions\x12!.kivo.control.ListSessionsRequest\x1a\".kivo.control.ListSessionsResponse\x12M\n" +
 	"\x0eListShardLocks\x12\x1a.kivo.control.ShardRequest\x1a\x1f.kivo.control.ListLocksResponseB.Z,github.com/kivane/kivo/internal/pb/controlpbb\x06proto3"
 
@@ -421,10 +422,12 @@ var file_internal_pb_controlpb_peer_proto_goTypes = []any{
 	(*OpenInodeReport)(nil),        // 7: kivo.control.OpenInodeReport
 	(*metapb.HistoryPosition)(nil), // 8: kivo.meta.HistoryPosition
 	(*Command)(nil),                // 9: kivo.control.Command
-	(*ListSessionsRequest)(nil),    // 10: kivo.control.ListSessionsRequest
-	(*CommandResult)(nil),          // 11: kivo.control.CommandResult
-	(*ListSessionsResponse)(nil),   // 12: kivo.control.ListSessionsResponse
-	(*ListLocksResponse)(nil),      // 13: kivo.control.ListLocksResponse
+	(*CandidateRequest)(nil),       // 10: kivo.control.CandidateRequest
+	(*ListSessionsRequest)(nil),    // 11: kivo.control.ListSessionsRequest
+	(*CommandResult)(nil),          // 12: kivo.control.CommandResult
+	(*CandidatePage)(nil),          // 13: kivo.control.CandidatePage
+	(*ListSessionsResponse)(nil),   // 14: kivo.control.ListSessionsResponse
+	(*ListLocksResponse)(nil),      // 15: kivo.control.ListLocksResponse
 }
 var file_internal_pb_controlpb_peer_proto_depIdxs = []int32{
 	7,  // 0: kivo.control.Renewal.report:type_name -> kivo.control.OpenInodeReport
@@ -435,15 +438,17 @@ var file_internal_pb_controlpb_peer_proto_depIdxs = []int32{
 	9,  // 5: kivo.control.ControlPeer.Execute:input_type -> kivo.control.Command
 	1,  // 6: kivo.control.ControlPeer.RenewSessions:input_type -> kivo.control.RenewalBatch
 	5,  // 7: kivo.control.ControlPeer.CollectOpenInodes:input_type -> kivo.control.CollectRequest
-	10, // 8: kivo.control.ControlPeer.ListSessions:input_type -> kivo.control.ListSessionsRequest
-	4,  // 9: kivo.control.ControlPeer.ListShardLocks:input_type -> kivo.control.ShardRequest
-	11, // 10: kivo.control.ControlPeer.Execute:output_type -> kivo.control.CommandResult
-	3,  // 11: kivo.control.ControlPeer.RenewSessions:output_type -> kivo.control.RenewalBatchResult
-	6,  // 12: kivo.control.ControlPeer.CollectOpenInodes:output_type -> kivo.control.CollectResponse
-	12, // 13: kivo.control.ControlPeer.ListSessions:output_type -> kivo.control.ListSessionsResponse
-	13, // 14: kivo.control.ControlPeer.ListShardLocks:output_type -> kivo.control.ListLocksResponse
-	10, // [10:15] is the sub-list for method output_type
-	5,  // [5:10] is the sub-list for method input_type
+	10, // 8: kivo.control.ControlPeer.ListCandidates:input_type -> kivo.control.CandidateRequest
+	11, // 9: kivo.control.ControlPeer.ListSessions:input_type -> kivo.control.ListSessionsRequest
+	4,  // 10: kivo.control.ControlPeer.ListShardLocks:input_type -> kivo.control.ShardRequest
+	12, // 11: kivo.control.ControlPeer.Execute:output_type -> kivo.control.CommandResult
+	3,  // 12: kivo.control.ControlPeer.RenewSessions:output_type -> kivo.control.RenewalBatchResult
+	6,  // 13: kivo.control.ControlPeer.CollectOpenInodes:output_type -> kivo.control.CollectResponse
+	13, // 14: kivo.control.ControlPeer.ListCandidates:output_type -> kivo.control.CandidatePage
+	14, // 15: kivo.control.ControlPeer.ListSessions:output_type -> kivo.control.ListSessionsResponse
+	15, // 16: kivo.control.ControlPeer.ListShardLocks:output_type -> kivo.control.ListLocksResponse
+	11, // [11:17] is the sub-list for method output_type
+	5,  // [5:11] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
 	5,  // [5:5] is the sub-list for extension extendee
 	0,  // [0:5] is the sub-list for field type_name

@@ -22,6 +22,7 @@ const (
 	ControlPeer_Execute_FullMethodName           = "/kivo.control.ControlPeer/Execute"
 	ControlPeer_RenewSessions_FullMethodName     = "/kivo.control.ControlPeer/RenewSessions"
 	ControlPeer_CollectOpenInodes_FullMethodName = "/kivo.control.ControlPeer/CollectOpenInodes"
+	ControlPeer_ListCandidates_FullMethodName    = "/kivo.control.ControlPeer/ListCandidates"
 	ControlPeer_ListSessions_FullMethodName      = "/kivo.control.ControlPeer/ListSessions"
 	ControlPeer_ListShardLocks_FullMethodName    = "/kivo.control.ControlPeer/ListShardLocks"
 )
@@ -36,6 +37,7 @@ type ControlPeerClient interface {
 	Execute(ctx context.Context, in *Command, opts ...grpc.CallOption) (*CommandResult, error)
 	RenewSessions(ctx context.Context, in *RenewalBatch, opts ...grpc.CallOption) (*RenewalBatchResult, error)
 	CollectOpenInodes(ctx context.Context, in *CollectRequest, opts ...grpc.CallOption) (*CollectResponse, error)
+	ListCandidates(ctx context.Context, in *CandidateRequest, opts ...grpc.CallOption) (*CandidatePage, error)
 	ListSessions(ctx context.Context, in *ListSessionsRequest, opts ...grpc.CallOption) (*ListSessionsResponse, error)
 	ListShardLocks(ctx context.Context, in *ShardRequest, opts ...grpc.CallOption) (*ListLocksResponse, error)
 }
@@ -78,6 +80,16 @@ func (c *controlPeerClient) CollectOpenInodes(ctx context.Context, in *CollectRe
 	return out, nil
 }
 
+func (c *controlPeerClient) ListCandidates(ctx context.Context, in *CandidateRequest, opts ...grpc.CallOption) (*CandidatePage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CandidatePage)
+	err := c.cc.Invoke(ctx, ControlPeer_ListCandidates_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *controlPeerClient) ListSessions(ctx context.Context, in *ListSessionsRequest, opts ...grpc.CallOption) (*ListSessionsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListSessionsResponse)
@@ -108,6 +120,7 @@ type ControlPeerServer interface {
 	Execute(context.Context, *Command) (*CommandResult, error)
 	RenewSessions(context.Context, *RenewalBatch) (*RenewalBatchResult, error)
 	CollectOpenInodes(context.Context, *CollectRequest) (*CollectResponse, error)
+	ListCandidates(context.Context, *CandidateRequest) (*CandidatePage, error)
 	ListSessions(context.Context, *ListSessionsRequest) (*ListSessionsResponse, error)
 	ListShardLocks(context.Context, *ShardRequest) (*ListLocksResponse, error)
 	mustEmbedUnimplementedControlPeerServer()
@@ -128,6 +141,9 @@ func (UnimplementedControlPeerServer) RenewSessions(context.Context, *RenewalBat
 }
 func (UnimplementedControlPeerServer) CollectOpenInodes(context.Context, *CollectRequest) (*CollectResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CollectOpenInodes not implemented")
+}
+func (UnimplementedControlPeerServer) ListCandidates(context.Context, *CandidateRequest) (*CandidatePage, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListCandidates not implemented")
 }
 func (UnimplementedControlPeerServer) ListSessions(context.Context, *ListSessionsRequest) (*ListSessionsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListSessions not implemented")
@@ -210,6 +226,24 @@ func _ControlPeer_CollectOpenInodes_Handler(srv interface{}, ctx context.Context
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ControlPeer_ListCandidates_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CandidateRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlPeerServer).ListCandidates(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ControlPeer_ListCandidates_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlPeerServer).ListCandidates(ctx, req.(*CandidateRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ControlPeer_ListSessions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListSessionsRequest)
 	if err := dec(in); err != nil {
@@ -264,6 +298,10 @@ var ControlPeer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CollectOpenInodes",
 			Handler:    _ControlPeer_CollectOpenInodes_Handler,
+		},
+		{
+			MethodName: "ListCandidates",
+			Handler:    _ControlPeer_ListCandidates_Handler,
 		},
 		{
 			MethodName: "ListSessions",

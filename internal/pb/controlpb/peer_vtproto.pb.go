@@ -28,7 +28,15 @@ func (m *Renewal) CloneVT() *Renewal {
 	r := new(Renewal)
 	r.Session = m.Session
 	r.Report = m.Report.CloneVT()
-	r.Position = m.Position.CloneVT()
+	if rhs := m.Position; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface {
+			CloneVT() *metapb.HistoryPosition
+		}); ok {
+			r.Position = vtpb.CloneVT()
+		} else {
+			r.Position = proto.Clone(rhs).(*metapb.HistoryPosition)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -70,7 +78,15 @@ func (m *RenewalResult) CloneVT() *RenewalResult {
 	r := new(RenewalResult)
 	r.IsRenewed = m.IsRenewed
 	r.CollectionRound = m.CollectionRound
-	r.Position = m.Position.CloneVT()
+	if rhs := m.Position; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface {
+			CloneVT() *metapb.HistoryPosition
+		}); ok {
+			r.Position = vtpb.CloneVT()
+		} else {
+			r.Position = proto.Clone(rhs).(*metapb.HistoryPosition)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -195,12 +211,24 @@ func (m *Renewal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.unknownFields)
 	}
 	if m.Position != nil {
-		size, err := m.Position.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.Position).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Position)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -298,12 +326,24 @@ func (m *RenewalResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.unknownFields)
 	}
 	if m.Position != nil {
-		size, err := m.Position.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.Position).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Position)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -507,7 +547,13 @@ func (m *Renewal) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Position != nil {
-		l = m.Position.SizeVT()
+		if size, ok := interface{}(m.Position).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Position)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -543,7 +589,13 @@ func (m *RenewalResult) SizeVT() (n int) {
 		n += 9
 	}
 	if m.Position != nil {
-		l = m.Position.SizeVT()
+		if size, ok := interface{}(m.Position).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Position)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -729,8 +781,16 @@ func (m *Renewal) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Position == nil {
 				m.Position = &metapb.HistoryPosition{}
 			}
-			if err := m.Position.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Position).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Position); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:
@@ -947,8 +1007,16 @@ func (m *RenewalResult) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Position == nil {
 				m.Position = &metapb.HistoryPosition{}
 			}
-			if err := m.Position.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.Position).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Position); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:

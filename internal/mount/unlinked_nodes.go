@@ -1,0 +1,76 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"syscall"
+
+	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/process/wait"
+)
+
+// An O_PATH descriptor or a bind mount holds a node without any request. So an unlinked file is
+// retained until the kernel forgets its node, and the kernel is made to forget it if it only caches it.
+//
+// A node that the daemon cannot evict is not retained, because it might never be collected. That
+// includes directories: the entry of any absent name that was looked up in one keeps it in the kernel.
+
+// evictionTimeout bounds the delay of a collection round. A node that is evicted later is collected by a later round.
+const evictionTimeout = maxKernelTimeout
+
+// InspectCandidates implements [client.CollectionObserver].
+func (fileSystem *fileSystem) InspectCandidates(ctx context.Context, candidates []client.Inode) {
+	select {
+	case <-fileSystem.attached:
+	case <-ctx.Done():
+		return
+	}
+	cache, remaining := fileSystem.cache, make(map[client.Inode][]client.Name)
+	for _, inode := range candidates {
+		names, isComplete, isKnown := fileSystem.names.listNames(inode)
+		if !isKnown || fileSystem.tree.hasPosition(inode) || uint64(inode) == cache.root.Load() {
+			continue
+		}
+		// Recent kernels refuse the check for anything but a regular file.
+		if err := cache.kernel.CheckNode(uint64(inode)); errors.Is(err, syscall.EINVAL) && !isComplete {
+			continue
+		}
+		key, isPruned := retentionKey{node: inode}, fileSystem.pruneNode(uint64(inode)) == nil
+		if isPruned || isComplete {
+			if err := fileSystem.retentions.addReferences(fileSystem.inodes, key, inode, 0); err != nil {
+				fileSystem.logger.Warn("an unlinked inode may be collected while it is in use", "inode", inode, "error", err)
+			}
+		}
+		fileSystem.retentions.removeReferences(key, 0, cache.isInKernel)
+		if !isPruned && cache.isInKernel(inode) {
+			remaining[inode] = names
+		}
+	}
+	if len(remaining) == 0 || !fileSystem.isEvicting.CompareAndSwap(false, true) {
+		return
+	}
+	evicted := make(chan struct{})
+	go func() {
+		defer close(evicted)
+		defer fileSystem.isEvicting.Store(false)
+		for inode, names := range remaining {
+			fileSystem.evictNames(inode, names)
+			fileSystem.retentions.removeReferences(retentionKey{node: inode}, 0, cache.isInKernel)
+		}
+	}()
+	wait.UntilClosed(evicted, evictionTimeout)
+}
+
+// evictNames drops the entries of an unlinked inode in a kernel that cannot prune a node.
+func (fileSystem *fileSystem) evictNames(inode client.Inode, names []client.Name) {
+	cache := fileSystem.cache
+	for _, name := range names {
+		if fileSystem.names.getInode(name) == inode {
+			cache.names.notifyEntry(name, entryGrant{}, false)
+		}
+	}
+	if !cache.pages.isOpen(inode) {
+		_ = cache.kernel.InvalidateEntry(nodeDirectoryID, strconv.FormatUint(uint64(inode), 10), false) // Most nodes have no such entry.
+	}
+}
