@@ -19,9 +19,8 @@
 - Failed attempt: with the probe alone, 3 of 402 opens by a hidden caller failed with `ESTALE` in a directory that this mount changed while another
   renamed its files back and forth. A local mutation now rules out the earlier sources for its directory: 0 of 1,338.
 - New bug of the first fix, found by an independent test: after a restart, a hidden caller's `O_EXCL` got a second node, which detached a mount on the file.
-  The supervisor's table now keeps each node's only name for the next daemon (`mount/hidden_caller_detaches_nested_mount`). It is still open for a
-  file with several names in use (`mount/hidden_caller_detaches_mount_on_hard_link`), and by reading beyond 131,072 cached inodes. A fix would keep all
-  names for the next daemon; that was not attempted. The previous code kept the mount, but allowed two winners after a restart.
+  The supervisor's table now keeps each node's only name for the next daemon (`mount/hidden_caller_detaches_nested_mount`). [A later fix](bug-lost-name-barriers.md)
+  covers several names.
 - Cost (reasoned): up to 131,072 records. A conflicting lookup of a caller that `/proc` hides takes a probe, and up to 100 ms in a directory that
   the mount is changing. If that happens twice in one open, it fails with `ESTALE`.
 - Left open (by reading, not reproduced): two winners for a hidden caller's rename of a socket over a name that this mount has

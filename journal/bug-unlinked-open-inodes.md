@@ -6,6 +6,4 @@
 - Fix: the mount also reports open directories, and each FIFO until the kernel forgets it. The supervisor's table keeps both for the next daemon.
 - Test: `mount/unlinked_open_fifo_becomes_stale`, also with `--restart`.
 - Cost (reasoned): the inode record of a FIFO that another mount unlinks stays while this kernel caches it.
-- Open: `mount/unlinked_path_descriptor_becomes_stale`. `do_dentry_open` sends no request for `O_PATH`, so the daemon cannot tell such a file from
-  one that the kernel merely caches. Retaining all of those would keep their space without bound. Answering from the kernel's copy would turn the error into
-  an outdated size. A fix would send each round's candidates to every mount, which evicts their entries and reports the nodes that remain; that was not attempted.
+- `O_PATH` descriptors needed [another fix](bug-path-descriptor-collected.md).
