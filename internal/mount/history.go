@@ -166,13 +166,6 @@ func (history *nameHistory) addReferenceLocked(name client.Name, inode client.In
 	return history.listNameLocked(name, inode, node)
 }
 
-// addReference counts a reply that resolves no name of the volume to inode.
-func (history *nameHistory) addReference(inode client.Inode) {
-	history.mu.Lock()
-	defer history.mu.Unlock()
-	history.getNodeLocked(inode).slot.LookupCount.Add(1)
-}
-
 // addMovedName records that a rename by this mount has moved an entry of inode to name, without a timeout.
 func (history *nameHistory) addMovedName(name client.Name, inode client.Inode) {
 	history.mu.Lock()

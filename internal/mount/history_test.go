@@ -19,13 +19,13 @@ func newHistoryTable(t *testing.T) *supervisor.HandleTable {
 	return table
 }
 
-func newLinkedEntry(inode client.Inode, linkCount uint32, changeTime int64) *client.Entry {
-	return &client.Entry{Attributes: client.Attributes{Inode: inode, LinkCount: linkCount, ChangeTime: time.Unix(0, changeTime)}}
+func newLinkedEntry(linkCount uint32, changeTime int64) *client.Entry {
+	return &client.Entry{Attributes: client.Attributes{Inode: testInode, LinkCount: linkCount, ChangeTime: time.Unix(0, changeTime)}}
 }
 
 func TestNameHistory(t *testing.T) {
 	isInKernel := func(client.Inode) bool { return true }
-	entry := newLinkedEntry(testInode, 1, 1)
+	entry := newLinkedEntry(1, 1)
 	history := newNameHistory(newHistoryTable(t), isInKernel)
 	target := client.Name{Directory: testName.Directory, Name: "target"}
 	assertSources := func(expected []client.Name, expectsUnknown bool) {
@@ -87,12 +87,12 @@ func TestBarriersLastAsLongAsTheirNode(t *testing.T) {
 	getLink := func(index int) client.Name {
 		return client.Name{Directory: testName.Directory, Name: fmt.Sprint(index)}
 	}
-	history, entry := newNameHistory(newHistoryTable(t), nil), newLinkedEntry(testInode, linkCount, 1)
+	history, entry := newNameHistory(newHistoryTable(t), nil), newLinkedEntry(linkCount, 1)
 	history.addName(testName, entry, 0)
 	for index := range linkCount - 1 {
 		history.addName(getLink(index), entry, 0)
 	}
-	changed := newLinkedEntry(testInode, linkCount, 2)
+	changed := newLinkedEntry(linkCount, 2)
 	assertBarriers := func() {
 		t.Helper()
 		assert.False(t, hasConflict(history, testName, changed))
@@ -111,7 +111,7 @@ func TestBarriersLastAsLongAsTheirNode(t *testing.T) {
 	// testName may have been absent at this reply.
 	history.addName(getLink(0), changed, 0)
 	history = newNameHistory(history.slots.shared, nil)
-	assert.True(t, hasConflict(history, testName, newLinkedEntry(testInode, linkCount, 3)))
+	assert.True(t, hasConflict(history, testName, newLinkedEntry(linkCount, 3)))
 
 	history.forgetNode(testInode, linkCount+1)
 	assert.NotContains(t, newNameHistory(history.slots.shared, nil).slots.byInode, testInode)
@@ -119,7 +119,7 @@ func TestBarriersLastAsLongAsTheirNode(t *testing.T) {
 
 func TestBarrierCoversNoReplyWithOtherLinks(t *testing.T) {
 	history, target := newNameHistory(newHistoryTable(t), nil), client.Name{Directory: testName.Directory, Name: "target"}
-	older, newer := newLinkedEntry(testInode, 2, 1), newLinkedEntry(testInode, 2, 2)
+	older, newer := newLinkedEntry(2, 1), newLinkedEntry(2, 2)
 	history.addName(testName, older, 0)
 	require.True(t, hasConflict(history, target, newer))
 	history.addBarrier(target, testInode, history.getSequence())
