@@ -8,7 +8,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from devcluster import KIVO, DevCluster, PromiseBroken, run_script
+from devcluster import DevCluster, PromiseBroken, run_script
 from extra_mount import ExtraMount
 
 WORKER_SOURCE = """
