@@ -9,3 +9,4 @@
   `TestClientThatDoesNotReadLosesItsStreamAndLeases` now overflows the queue with lookups of a long symbolic link, since extended attributes no longer can. Its assertions are unchanged.
 - **Cost** (reasoned). A throttled client gets about 8 MiB of such responses per shard and tick of 50 ms.
 - **Open.** Several hundred reads of file data once took over 30 s on real links. That was not reproduced, and this fix does not concern chunks.
+  In one run on a dev cluster, 500 concurrent reads of 512 KiB from another region each took at most 0.8 s. Its links have neither loss nor a bandwidth limit.
