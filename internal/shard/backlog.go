@@ -18,6 +18,9 @@ type Backlog struct {
 	heldListingSize, heldContentSize atomic.Int64
 }
 
+// IsQueueFull reports whether the send queue alone makes large reads wait.
+func (backlog *Backlog) IsQueueFull() bool { return backlog.GetQueuedSize() >= maxBacklogSize }
+
 // getHeldSize returns the counter for the response of current, or nil unless it is a read whose response can be large.
 func (current *call) getHeldSize() *atomic.Int64 {
 	switch {

@@ -6,11 +6,13 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/process/wait"
 	"github.com/kivane/kivo/internal/shard"
 	"github.com/kivane/kivo/internal/shard/driver"
 	"github.com/kivane/kivo/internal/transport"
@@ -20,6 +22,13 @@ import (
 // A client that leaves this much unread loses its stream, so a slow reader cannot grow the node's memory.
 // Large reads do not get that far: they wait for room, as shard.Backlog measures it.
 var senderLimits = transport.SenderLimits{QueueSize: 32 << 20, BatchSize: 1 << 20}
+
+// flushTimeout is how long a client with a full backlog may accept no batch before it loses its stream, and with it
+// its waiting reads and lease records. No heartbeat reply has been sent to it in that time, so its leases have ended.
+const flushTimeout = volume.LeaseTerm
+
+// flushCheckInterval is the unit in which flushTimeout is counted, so that a pause of this process ends no stream.
+const flushCheckInterval = 500 * time.Millisecond
 
 // maxInlineCount is the number of requests of one frame that may run on the goroutine that also answers heartbeats.
 const maxInlineCount = 16
@@ -41,6 +50,8 @@ type clientStream struct {
 	cancel  context.CancelCauseFunc
 	lastID  atomic.Uint64
 	backlog shard.Backlog
+	// blockedCheckCount counts the checks since the last finished flush that found the backlog full.
+	blockedCheckCount atomic.Int64
 
 	// sendMu makes a dropped message the end of the stream: no later one may be delivered without it.
 	sendMu       sync.Mutex
@@ -78,14 +89,24 @@ func (service *metadataService) Attach(server metapb.Metadata_AttachServer) erro
 	go func() { cancel(stream.receive(frame, server)) }()
 	go func() {
 		cancel(stream.sender.Run(ctx, func(messages []*metapb.ServerMessage) error {
+			defer stream.blockedCheckCount.Store(0)
 			return server.Send(&metapb.ServerFrame{Messages: messages})
 		}))
 	}()
-	<-ctx.Done()
+	stream.watchFlushes(ctx)
 	if err := context.Cause(ctx); !errors.Is(err, io.EOF) {
 		return err
 	}
 	return nil
+}
+
+// watchFlushes enforces flushTimeout until ctx ends.
+func (stream *clientStream) watchFlushes(ctx context.Context) {
+	for wait.Sleep(ctx, flushCheckInterval) == nil {
+		if stream.backlog.IsQueueFull() && stream.blockedCheckCount.Add(1) > int64(flushTimeout/flushCheckInterval) {
+			stream.cancel(status.Errorf(codes.ResourceExhausted, "the client left %d bytes unread for %v", stream.sender.GetQueuedSize(), flushTimeout))
+		}
+	}
 }
 
 // receive processes frame and the following ones. It returns io.EOF if the client ends the stream.

@@ -113,6 +113,35 @@ func TestUnknownShardsAndAcknowledgementsLeaveStreamUsable(t *testing.T) {
 
 func TestClientThatDoesNotReadLosesItsStreamAndLeases(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fixture) {
+		const requestCount = 4096
+		writer := cluster.connectClient("west")
+		require.NoError(t, writer.Inodes().SetXattr(t.Context(), 1, "user.large", bytes.Repeat([]byte{1}, volume.MaxXattrValueSize), 0))
+		getLeaseCount := func() int64 {
+			return cluster.Node("east").GetShards().GetStatus(t.Context(), func(volume.SessionID) string { return "" }).Values["client_leases"]
+		}
+		connection := cluster.dialHub(cluster.NewClient("east"))
+		stream := cluster.attachStream(connection, cluster.openSession(connection, 1))
+		request := &metapb.Request{Kind: &metapb.Request_GetXattrs{GetXattrs: &metapb.GetXattrs{Inode: uint64(volume.RootInode)}}}
+		require.NoError(t, stream.Send(&metapb.ClientFrame{Requests: []*metapb.Request{request}}))
+		cluster.waitUntil("the client has a lease", func() bool { return getLeaseCount() > 0 })
+
+		require.NoError(t, stream.Send(&metapb.ClientFrame{Requests: slices.Repeat([]*metapb.Request{request}, requestCount)}))
+		duration := measureDuration(func() { cluster.waitUntil("the leases are dropped", func() bool { return getLeaseCount() == 0 }) })
+		require.Less(t, duration, volume.LeaseTerm+time.Second)
+		for responseCount := 0; ; {
+			frame, err := stream.Recv()
+			if err != nil {
+				require.Equal(t, codes.ResourceExhausted, status.Code(err), err)
+				return
+			}
+			responseCount += len(frame.Messages)
+			require.Less(t, responseCount, requestCount/2, "the node queued most of the responses")
+		}
+	})
+}
+
+func TestClientThatOverflowsItsSendQueueLosesItsStreamAndLeases(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fixture) {
 		// Large reads wait for room, so this needs the largest response among the others.
 		const requestCount = 48 << 10
 		writer := cluster.connectClient("west")
