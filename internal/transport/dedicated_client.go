@@ -67,19 +67,23 @@ func (connection *pooledConnection) NewStream(
 	return &dedicatedClientStream{frames: frames, codec: encoding.GetCodecV2(open.Codec)}, nil
 }
 
-// dialDedicated returns a connection that closes with ctx or the pool.
+// dialDedicated returns a connection that closes with ctx or the pool. Each handshake is one round trip, and has its own timeout.
 func (pool *Pool) dialDedicated(ctx context.Context, key connectionKey) (*frameConnection, error) {
-	dialCtx, cancelDial := context.WithTimeout(ctx, handshakeTimeout)
+	dialCtx, cancelDial := context.WithCancel(ctx)
 	defer cancelDial()
 	defer context.AfterFunc(pool.ctx, cancelDial)()
-	socket, err := pool.dialNode(dialCtx, key.node)
+	tcpCtx, cancelTCP := context.WithTimeout(dialCtx, handshakeTimeout)
+	defer cancelTCP()
+	socket, err := pool.dialNode(tcpCtx, key.node)
 	if err != nil {
 		return nil, pool.describeDialError(ctx, err)
 	}
 	if key.class == ClassBulk {
 		setSendTimeout(socket, bulkSendTimeout)
 	}
-	secured, _, err := rotatingTLS{pool.endpoint.Credentials, key.node, dedicatedProtocol}.ClientHandshake(dialCtx, "", socket)
+	tlsCtx, cancelTLS := context.WithTimeout(dialCtx, handshakeTimeout)
+	defer cancelTLS()
+	secured, _, err := rotatingTLS{pool.endpoint.Credentials, key.node, dedicatedProtocol}.ClientHandshake(tlsCtx, "", socket)
 	if err != nil {
 		socket.Close()
 		return nil, pool.describeDialError(ctx, err)

@@ -52,7 +52,7 @@ func NewServer(endpoint Endpoint) *Server {
 		grpc.MaxSendMsgSize(MaxMessageSize),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
 		grpc.MaxHeaderListSize(maxHeaderSize),
-		grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.ConnectionTimeout(2*handshakeTimeout), // Behind a proxy, a connection is accepted before the client starts its TLS handshake.
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: serverKeepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: clientKeepaliveInterval / 2, PermitWithoutStream: true}),
 		grpc.WaitForHandlers(true),

@@ -94,8 +94,17 @@ func (stream *stream) isRemote() bool {
 	return stream.node.GetRegion() != uint32(stream.session.router.config.Region)
 }
 
+// isSilent excludes the last round trip. Otherwise distant nodes would seem to fail in turn, and each move would discard the responses in flight.
 func (stream *stream) isSilent() bool {
-	return stream.silentTickCount >= failureTickCount
+	return stream.silentTickCount >= failureTickCount+int(stream.roundTripTickCount)
+}
+
+// isResetDue allows resetTickCount for each round trip that the next reply needs.
+func (stream *stream) isResetDue() bool {
+	if !stream.hasReplied {
+		return stream.silentTickCount >= firstReplyRoundTripCount*resetTickCount
+	}
+	return stream.silentTickCount >= resetTickCount
 }
 
 func (stream *stream) isHealthy(shard volume.ShardID) bool {
@@ -127,7 +136,7 @@ func (stream *stream) handleTickLocked() {
 	}
 	unusedTickCount := tick - stream.lastUseTick
 	switch {
-	case stream.silentTickCount >= resetTickCount, unusedTickCount >= retireTickCount:
+	case stream.isResetDue(), unusedTickCount >= retireTickCount:
 		stream.closeLocked()
 	case stream.isSilent(), unusedTickCount > minHeartbeatTickCount:
 		for shard := range stream.replicas {

@@ -50,7 +50,10 @@ const (
 
 const (
 	// resetTickCount is how long a stream may be silent before it is replaced.
+	// It is the longest round trip at which a session lives.
 	resetTickCount = 25
+	// firstReplyRoundTripCount counts the TCP handshake, the TLS handshake and the first heartbeat.
+	firstReplyRoundTripCount = 3
 	// retireTickCount is how long an unused stream stays open without heartbeats.
 	// Its leases have then run out, so closing it delays no writer.
 	retireTickCount = uint64((volume.LeaseTerm+volume.LeaseMargin)/tickInterval) + minHeartbeatTickCount + 1

@@ -28,3 +28,23 @@ func TestSlowReplicaDelaysNeitherItsOwnRegionNorAnother(t *testing.T) {
 		})
 	}
 }
+
+func TestDistantRegionReachesAnotherReplicaWhileItsSessionLives(t *testing.T) {
+	for _, delay := range []time.Duration{1200 * time.Millisecond, 2 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, cluster *fixture) {
+				distant := cluster.connectClient("europe")
+				distant.makeDirectory("before")
+				require.NoError(t, cluster.Network.Delay("europe", delay))
+				time.Sleep(15 * time.Second)
+				result := make(chan error, 1)
+				go func() { result <- distant.Symlink(t.Context(), "before", "after") }()
+				time.Sleep(30 * time.Second)
+				hasReturned := len(result) > 0
+				cluster.Heal("europe")
+				require.NoError(t, <-result)
+				require.True(t, hasReturned, "the call waited for the end of the delay")
+			})
+		})
+	}
+}
