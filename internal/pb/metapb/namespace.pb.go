@@ -200,6 +200,59 @@ func (TransactionState) EnumDescriptor() ([]byte, []int) {
 	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{2}
 }
 
+// WaitClass is a set of operations that do not wait for each other's positions.
+type WaitClass int32
+
+const (
+	// The operation waits for every earlier one.
+	WaitClass_WAIT_CLASS_NONE WaitClass = 0
+	// Appends without unconfirmed chunks, and updates of a file's writers.
+	WaitClass_WAIT_CLASS_APPEND WaitClass = 1
+	// Transactions of one shard, and changes of attributes that need no write lease.
+	WaitClass_WAIT_CLASS_METADATA WaitClass = 2
+)
+
+// Enum value maps for WaitClass.
+var (
+	WaitClass_name = map[int32]string{
+		0: "WAIT_CLASS_NONE",
+		1: "WAIT_CLASS_APPEND",
+		2: "WAIT_CLASS_METADATA",
+	}
+	WaitClass_value = map[string]int32{
+		"WAIT_CLASS_NONE":     0,
+		"WAIT_CLASS_APPEND":   1,
+		"WAIT_CLASS_METADATA": 2,
+	}
+)
+
+func (x WaitClass) Enum() *WaitClass {
+	p := new(WaitClass)
+	*p = x
+	return p
+}
+
+func (x WaitClass) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (WaitClass) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_pb_metapb_namespace_proto_enumTypes[3].Descriptor()
+}
+
+func (WaitClass) Type() protoreflect.EnumType {
+	return &file_internal_pb_metapb_namespace_proto_enumTypes[3]
+}
+
+func (x WaitClass) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use WaitClass.Descriptor instead.
+func (WaitClass) EnumDescriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_namespace_proto_rawDescGZIP(), []int{3}
+}
+
 // Attributes is the stored form of an inode.
 type Attributes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4032,6 +4085,7 @@ type Waiter struct {
 	Clock         uint64      `protobuf:"varint,2,opt,name=clock,proto3" json:"clock,omitempty"`
 	Claims        []*KeyClaim `protobuf:"bytes,3,rep,name=claims,proto3" json:"claims,omitempty"`
 	Claimant      *Claimant   `protobuf:"bytes,4,opt,name=claimant,proto3" json:"claimant,omitempty"`
+	Class         WaitClass   `protobuf:"varint,5,opt,name=class,proto3,enum=kivo.meta.WaitClass" json:"class,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4092,6 +4146,13 @@ func (x *Waiter) GetClaimant() *Claimant {
 		return x.Claimant
 	}
 	return nil
+}
+
+func (x *Waiter) GetClass() WaitClass {
+	if x != nil {
+		return x.Class
+	}
+	return WaitClass_WAIT_CLASS_NONE
 }
 
 // Claimant has the properties of an operation that decide what it may wait for. See Transaction.
@@ -4640,12 +4701,13 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
 	"is_changed\x18\x04 \x01(\bR\tisChanged\x12\x1b\n" +
-	"\tis_shared\x18\x05 \x01(\bR\bisShared\"\x98\x01\n" +
+	"\tis_shared\x18\x05 \x01(\bR\bisShared\"\xc4\x01\n" +
 	"\x06Waiter\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x04R\x05clock\x12+\n" +
 	"\x06claims\x18\x03 \x03(\v2\x13.kivo.meta.KeyClaimR\x06claims\x12/\n" +
-	"\bclaimant\x18\x04 \x01(\v2\x13.kivo.meta.ClaimantR\bclaimant\"\xaa\x01\n" +
+	"\bclaimant\x18\x04 \x01(\v2\x13.kivo.meta.ClaimantR\bclaimant\x12*\n" +
+	"\x05class\x18\x05 \x01(\x0e2\x14.kivo.meta.WaitClassR\x05class\"\xaa\x01\n" +
 	"\bClaimant\x126\n" +
 	"\tpreparing\x18\x01 \x01(\v2\x18.kivo.meta.TransactionIDR\tpreparing\x12\x1d\n" +
 	"\n" +
@@ -4680,7 +4742,11 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x10TransactionState\x12\x1d\n" +
 	"\x19TRANSACTION_STATE_ABORTED\x10\x00\x12\x1e\n" +
 	"\x1aTRANSACTION_STATE_PREPARED\x10\x01\x12\x1f\n" +
-	"\x1bTRANSACTION_STATE_COMMITTED\x10\x022V\n" +
+	"\x1bTRANSACTION_STATE_COMMITTED\x10\x02*P\n" +
+	"\tWaitClass\x12\x13\n" +
+	"\x0fWAIT_CLASS_NONE\x10\x00\x12\x15\n" +
+	"\x11WAIT_CLASS_APPEND\x10\x01\x12\x17\n" +
+	"\x13WAIT_CLASS_METADATA\x10\x022V\n" +
 	"\bBulkRead\x12J\n" +
 	"\x0fDescribeEntries\x12\x1a.kivo.meta.DescribeRequest\x1a\x1b.kivo.meta.DescribeResponseB+Z)github.com/kivane/kivo/internal/pb/metapbb\x06proto3"
 
@@ -4696,159 +4762,161 @@ func file_internal_pb_metapb_namespace_proto_rawDescGZIP() []byte {
 	return file_internal_pb_metapb_namespace_proto_rawDescData
 }
 
-var file_internal_pb_metapb_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_internal_pb_metapb_namespace_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_internal_pb_metapb_namespace_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_internal_pb_metapb_namespace_proto_goTypes = []any{
 	(EntryOrigin)(0),               // 0: kivo.meta.EntryOrigin
 	(Queue)(0),                     // 1: kivo.meta.Queue
 	(TransactionState)(0),          // 2: kivo.meta.TransactionState
-	(*Attributes)(nil),             // 3: kivo.meta.Attributes
-	(*Timestamp)(nil),              // 4: kivo.meta.Timestamp
-	(*ChunkReference)(nil),         // 5: kivo.meta.ChunkReference
-	(*Extent)(nil),                 // 6: kivo.meta.Extent
-	(*DirectoryEntry)(nil),         // 7: kivo.meta.DirectoryEntry
-	(*Xattr)(nil),                  // 8: kivo.meta.Xattr
-	(*NamespaceOperation)(nil),     // 9: kivo.meta.NamespaceOperation
-	(*KeepAlive)(nil),              // 10: kivo.meta.KeepAlive
-	(*NoSpace)(nil),                // 11: kivo.meta.NoSpace
-	(*Write)(nil),                  // 12: kivo.meta.Write
-	(*WriterUpdate)(nil),           // 13: kivo.meta.WriterUpdate
-	(*Writer)(nil),                 // 14: kivo.meta.Writer
-	(*Allocation)(nil),             // 15: kivo.meta.Allocation
-	(*Create)(nil),                 // 16: kivo.meta.Create
-	(*Caller)(nil),                 // 17: kivo.meta.Caller
-	(*AttributeChange)(nil),        // 18: kivo.meta.AttributeChange
-	(*GroupSet)(nil),               // 19: kivo.meta.GroupSet
-	(*ConfirmUpload)(nil),          // 20: kivo.meta.ConfirmUpload
-	(*SetXattr)(nil),               // 21: kivo.meta.SetXattr
-	(*Transaction)(nil),            // 22: kivo.meta.Transaction
-	(*PathCheck)(nil),              // 23: kivo.meta.PathCheck
-	(*TransactionID)(nil),          // 24: kivo.meta.TransactionID
-	(*EntryStep)(nil),              // 25: kivo.meta.EntryStep
-	(*ParentCheck)(nil),            // 26: kivo.meta.ParentCheck
-	(*Resolution)(nil),             // 27: kivo.meta.Resolution
-	(*Batch)(nil),                  // 28: kivo.meta.Batch
-	(*ObservedEntry)(nil),          // 29: kivo.meta.ObservedEntry
-	(*NamespaceResult)(nil),        // 30: kivo.meta.NamespaceResult
-	(*DescribeResponse)(nil),       // 31: kivo.meta.DescribeResponse
-	(*DescribeRequest)(nil),        // 32: kivo.meta.DescribeRequest
-	(*EntryDescription)(nil),       // 33: kivo.meta.EntryDescription
-	(*Usage)(nil),                  // 34: kivo.meta.Usage
-	(*QueueItem)(nil),              // 35: kivo.meta.QueueItem
-	(*LayerRange)(nil),             // 36: kivo.meta.LayerRange
-	(*NamespaceCommand)(nil),       // 37: kivo.meta.NamespaceCommand
-	(*UploadDecision)(nil),         // 38: kivo.meta.UploadDecision
-	(*Merge)(nil),                  // 39: kivo.meta.Merge
-	(*Rewrite)(nil),                // 40: kivo.meta.Rewrite
-	(*Survey)(nil),                 // 41: kivo.meta.Survey
-	(*NamespaceCommandResult)(nil), // 42: kivo.meta.NamespaceCommandResult
-	(*InodeRecord)(nil),            // 43: kivo.meta.InodeRecord
-	(*PendingWrite)(nil),           // 44: kivo.meta.PendingWrite
-	(*UndoRecord)(nil),             // 45: kivo.meta.UndoRecord
-	(*ExtentChange)(nil),           // 46: kivo.meta.ExtentChange
-	(*TransactionRecord)(nil),      // 47: kivo.meta.TransactionRecord
-	(*KeyClaim)(nil),               // 48: kivo.meta.KeyClaim
-	(*Waiter)(nil),                 // 49: kivo.meta.Waiter
-	(*Claimant)(nil),               // 50: kivo.meta.Claimant
-	(*KeyLock)(nil),                // 51: kivo.meta.KeyLock
-	(*KeyHolder)(nil),              // 52: kivo.meta.KeyHolder
-	(*WriteFence)(nil),             // 53: kivo.meta.WriteFence
-	(*LastWrite)(nil),              // 54: kivo.meta.LastWrite
+	(WaitClass)(0),                 // 3: kivo.meta.WaitClass
+	(*Attributes)(nil),             // 4: kivo.meta.Attributes
+	(*Timestamp)(nil),              // 5: kivo.meta.Timestamp
+	(*ChunkReference)(nil),         // 6: kivo.meta.ChunkReference
+	(*Extent)(nil),                 // 7: kivo.meta.Extent
+	(*DirectoryEntry)(nil),         // 8: kivo.meta.DirectoryEntry
+	(*Xattr)(nil),                  // 9: kivo.meta.Xattr
+	(*NamespaceOperation)(nil),     // 10: kivo.meta.NamespaceOperation
+	(*KeepAlive)(nil),              // 11: kivo.meta.KeepAlive
+	(*NoSpace)(nil),                // 12: kivo.meta.NoSpace
+	(*Write)(nil),                  // 13: kivo.meta.Write
+	(*WriterUpdate)(nil),           // 14: kivo.meta.WriterUpdate
+	(*Writer)(nil),                 // 15: kivo.meta.Writer
+	(*Allocation)(nil),             // 16: kivo.meta.Allocation
+	(*Create)(nil),                 // 17: kivo.meta.Create
+	(*Caller)(nil),                 // 18: kivo.meta.Caller
+	(*AttributeChange)(nil),        // 19: kivo.meta.AttributeChange
+	(*GroupSet)(nil),               // 20: kivo.meta.GroupSet
+	(*ConfirmUpload)(nil),          // 21: kivo.meta.ConfirmUpload
+	(*SetXattr)(nil),               // 22: kivo.meta.SetXattr
+	(*Transaction)(nil),            // 23: kivo.meta.Transaction
+	(*PathCheck)(nil),              // 24: kivo.meta.PathCheck
+	(*TransactionID)(nil),          // 25: kivo.meta.TransactionID
+	(*EntryStep)(nil),              // 26: kivo.meta.EntryStep
+	(*ParentCheck)(nil),            // 27: kivo.meta.ParentCheck
+	(*Resolution)(nil),             // 28: kivo.meta.Resolution
+	(*Batch)(nil),                  // 29: kivo.meta.Batch
+	(*ObservedEntry)(nil),          // 30: kivo.meta.ObservedEntry
+	(*NamespaceResult)(nil),        // 31: kivo.meta.NamespaceResult
+	(*DescribeResponse)(nil),       // 32: kivo.meta.DescribeResponse
+	(*DescribeRequest)(nil),        // 33: kivo.meta.DescribeRequest
+	(*EntryDescription)(nil),       // 34: kivo.meta.EntryDescription
+	(*Usage)(nil),                  // 35: kivo.meta.Usage
+	(*QueueItem)(nil),              // 36: kivo.meta.QueueItem
+	(*LayerRange)(nil),             // 37: kivo.meta.LayerRange
+	(*NamespaceCommand)(nil),       // 38: kivo.meta.NamespaceCommand
+	(*UploadDecision)(nil),         // 39: kivo.meta.UploadDecision
+	(*Merge)(nil),                  // 40: kivo.meta.Merge
+	(*Rewrite)(nil),                // 41: kivo.meta.Rewrite
+	(*Survey)(nil),                 // 42: kivo.meta.Survey
+	(*NamespaceCommandResult)(nil), // 43: kivo.meta.NamespaceCommandResult
+	(*InodeRecord)(nil),            // 44: kivo.meta.InodeRecord
+	(*PendingWrite)(nil),           // 45: kivo.meta.PendingWrite
+	(*UndoRecord)(nil),             // 46: kivo.meta.UndoRecord
+	(*ExtentChange)(nil),           // 47: kivo.meta.ExtentChange
+	(*TransactionRecord)(nil),      // 48: kivo.meta.TransactionRecord
+	(*KeyClaim)(nil),               // 49: kivo.meta.KeyClaim
+	(*Waiter)(nil),                 // 50: kivo.meta.Waiter
+	(*Claimant)(nil),               // 51: kivo.meta.Claimant
+	(*KeyLock)(nil),                // 52: kivo.meta.KeyLock
+	(*KeyHolder)(nil),              // 53: kivo.meta.KeyHolder
+	(*WriteFence)(nil),             // 54: kivo.meta.WriteFence
+	(*LastWrite)(nil),              // 55: kivo.meta.LastWrite
 }
 var file_internal_pb_metapb_namespace_proto_depIdxs = []int32{
-	4,  // 0: kivo.meta.Attributes.access_time:type_name -> kivo.meta.Timestamp
-	4,  // 1: kivo.meta.Attributes.modify_time:type_name -> kivo.meta.Timestamp
-	4,  // 2: kivo.meta.Attributes.change_time:type_name -> kivo.meta.Timestamp
-	5,  // 3: kivo.meta.Extent.chunk:type_name -> kivo.meta.ChunkReference
+	5,  // 0: kivo.meta.Attributes.access_time:type_name -> kivo.meta.Timestamp
+	5,  // 1: kivo.meta.Attributes.modify_time:type_name -> kivo.meta.Timestamp
+	5,  // 2: kivo.meta.Attributes.change_time:type_name -> kivo.meta.Timestamp
+	6,  // 3: kivo.meta.Extent.chunk:type_name -> kivo.meta.ChunkReference
 	0,  // 4: kivo.meta.DirectoryEntry.origin:type_name -> kivo.meta.EntryOrigin
-	12, // 5: kivo.meta.NamespaceOperation.write:type_name -> kivo.meta.Write
-	20, // 6: kivo.meta.NamespaceOperation.confirm_upload:type_name -> kivo.meta.ConfirmUpload
-	21, // 7: kivo.meta.NamespaceOperation.set_xattr:type_name -> kivo.meta.SetXattr
-	22, // 8: kivo.meta.NamespaceOperation.transaction:type_name -> kivo.meta.Transaction
-	27, // 9: kivo.meta.NamespaceOperation.resolution:type_name -> kivo.meta.Resolution
-	28, // 10: kivo.meta.NamespaceOperation.batch:type_name -> kivo.meta.Batch
-	11, // 11: kivo.meta.NamespaceOperation.no_space:type_name -> kivo.meta.NoSpace
-	10, // 12: kivo.meta.NamespaceOperation.keep_alive:type_name -> kivo.meta.KeepAlive
-	16, // 13: kivo.meta.Write.create:type_name -> kivo.meta.Create
-	6,  // 14: kivo.meta.Write.extents:type_name -> kivo.meta.Extent
-	6,  // 15: kivo.meta.Write.appends:type_name -> kivo.meta.Extent
-	18, // 16: kivo.meta.Write.attributes:type_name -> kivo.meta.AttributeChange
-	5,  // 17: kivo.meta.Write.unconfirmed_chunks:type_name -> kivo.meta.ChunkReference
-	15, // 18: kivo.meta.Write.allocation:type_name -> kivo.meta.Allocation
-	13, // 19: kivo.meta.Write.writer:type_name -> kivo.meta.WriterUpdate
-	53, // 20: kivo.meta.Write.fence:type_name -> kivo.meta.WriteFence
-	17, // 21: kivo.meta.Create.caller:type_name -> kivo.meta.Caller
-	4,  // 22: kivo.meta.AttributeChange.access_time:type_name -> kivo.meta.Timestamp
-	4,  // 23: kivo.meta.AttributeChange.modify_time:type_name -> kivo.meta.Timestamp
-	4,  // 24: kivo.meta.AttributeChange.change_time:type_name -> kivo.meta.Timestamp
-	19, // 25: kivo.meta.AttributeChange.retaining_groups:type_name -> kivo.meta.GroupSet
-	8,  // 26: kivo.meta.SetXattr.xattr:type_name -> kivo.meta.Xattr
-	17, // 27: kivo.meta.SetXattr.caller:type_name -> kivo.meta.Caller
-	24, // 28: kivo.meta.Transaction.id:type_name -> kivo.meta.TransactionID
-	25, // 29: kivo.meta.Transaction.entries:type_name -> kivo.meta.EntryStep
-	3,  // 30: kivo.meta.Transaction.new_inode:type_name -> kivo.meta.Attributes
-	26, // 31: kivo.meta.Transaction.parent_checks:type_name -> kivo.meta.ParentCheck
-	17, // 32: kivo.meta.Transaction.caller:type_name -> kivo.meta.Caller
-	23, // 33: kivo.meta.Transaction.path_checks:type_name -> kivo.meta.PathCheck
-	24, // 34: kivo.meta.Resolution.id:type_name -> kivo.meta.TransactionID
-	9,  // 35: kivo.meta.Batch.operations:type_name -> kivo.meta.NamespaceOperation
-	22, // 36: kivo.meta.Batch.guard:type_name -> kivo.meta.Transaction
-	7,  // 37: kivo.meta.ObservedEntry.entry:type_name -> kivo.meta.DirectoryEntry
-	29, // 38: kivo.meta.NamespaceResult.entries:type_name -> kivo.meta.ObservedEntry
-	3,  // 39: kivo.meta.NamespaceResult.inodes:type_name -> kivo.meta.Attributes
-	30, // 40: kivo.meta.NamespaceResult.results:type_name -> kivo.meta.NamespaceResult
-	33, // 41: kivo.meta.DescribeResponse.descriptions:type_name -> kivo.meta.EntryDescription
-	3,  // 42: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
-	8,  // 43: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
-	6,  // 44: kivo.meta.EntryDescription.extents:type_name -> kivo.meta.Extent
+	13, // 5: kivo.meta.NamespaceOperation.write:type_name -> kivo.meta.Write
+	21, // 6: kivo.meta.NamespaceOperation.confirm_upload:type_name -> kivo.meta.ConfirmUpload
+	22, // 7: kivo.meta.NamespaceOperation.set_xattr:type_name -> kivo.meta.SetXattr
+	23, // 8: kivo.meta.NamespaceOperation.transaction:type_name -> kivo.meta.Transaction
+	28, // 9: kivo.meta.NamespaceOperation.resolution:type_name -> kivo.meta.Resolution
+	29, // 10: kivo.meta.NamespaceOperation.batch:type_name -> kivo.meta.Batch
+	12, // 11: kivo.meta.NamespaceOperation.no_space:type_name -> kivo.meta.NoSpace
+	11, // 12: kivo.meta.NamespaceOperation.keep_alive:type_name -> kivo.meta.KeepAlive
+	17, // 13: kivo.meta.Write.create:type_name -> kivo.meta.Create
+	7,  // 14: kivo.meta.Write.extents:type_name -> kivo.meta.Extent
+	7,  // 15: kivo.meta.Write.appends:type_name -> kivo.meta.Extent
+	19, // 16: kivo.meta.Write.attributes:type_name -> kivo.meta.AttributeChange
+	6,  // 17: kivo.meta.Write.unconfirmed_chunks:type_name -> kivo.meta.ChunkReference
+	16, // 18: kivo.meta.Write.allocation:type_name -> kivo.meta.Allocation
+	14, // 19: kivo.meta.Write.writer:type_name -> kivo.meta.WriterUpdate
+	54, // 20: kivo.meta.Write.fence:type_name -> kivo.meta.WriteFence
+	18, // 21: kivo.meta.Create.caller:type_name -> kivo.meta.Caller
+	5,  // 22: kivo.meta.AttributeChange.access_time:type_name -> kivo.meta.Timestamp
+	5,  // 23: kivo.meta.AttributeChange.modify_time:type_name -> kivo.meta.Timestamp
+	5,  // 24: kivo.meta.AttributeChange.change_time:type_name -> kivo.meta.Timestamp
+	20, // 25: kivo.meta.AttributeChange.retaining_groups:type_name -> kivo.meta.GroupSet
+	9,  // 26: kivo.meta.SetXattr.xattr:type_name -> kivo.meta.Xattr
+	18, // 27: kivo.meta.SetXattr.caller:type_name -> kivo.meta.Caller
+	25, // 28: kivo.meta.Transaction.id:type_name -> kivo.meta.TransactionID
+	26, // 29: kivo.meta.Transaction.entries:type_name -> kivo.meta.EntryStep
+	4,  // 30: kivo.meta.Transaction.new_inode:type_name -> kivo.meta.Attributes
+	27, // 31: kivo.meta.Transaction.parent_checks:type_name -> kivo.meta.ParentCheck
+	18, // 32: kivo.meta.Transaction.caller:type_name -> kivo.meta.Caller
+	24, // 33: kivo.meta.Transaction.path_checks:type_name -> kivo.meta.PathCheck
+	25, // 34: kivo.meta.Resolution.id:type_name -> kivo.meta.TransactionID
+	10, // 35: kivo.meta.Batch.operations:type_name -> kivo.meta.NamespaceOperation
+	23, // 36: kivo.meta.Batch.guard:type_name -> kivo.meta.Transaction
+	8,  // 37: kivo.meta.ObservedEntry.entry:type_name -> kivo.meta.DirectoryEntry
+	30, // 38: kivo.meta.NamespaceResult.entries:type_name -> kivo.meta.ObservedEntry
+	4,  // 39: kivo.meta.NamespaceResult.inodes:type_name -> kivo.meta.Attributes
+	31, // 40: kivo.meta.NamespaceResult.results:type_name -> kivo.meta.NamespaceResult
+	34, // 41: kivo.meta.DescribeResponse.descriptions:type_name -> kivo.meta.EntryDescription
+	4,  // 42: kivo.meta.EntryDescription.attributes:type_name -> kivo.meta.Attributes
+	9,  // 43: kivo.meta.EntryDescription.xattrs:type_name -> kivo.meta.Xattr
+	7,  // 44: kivo.meta.EntryDescription.extents:type_name -> kivo.meta.Extent
 	1,  // 45: kivo.meta.QueueItem.queue:type_name -> kivo.meta.Queue
-	24, // 46: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
-	5,  // 47: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
-	36, // 48: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
-	24, // 49: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
-	27, // 50: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
-	38, // 51: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
-	35, // 52: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
-	5,  // 53: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
-	39, // 54: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
-	40, // 55: kivo.meta.NamespaceCommand.rewrite:type_name -> kivo.meta.Rewrite
-	41, // 56: kivo.meta.NamespaceCommand.survey:type_name -> kivo.meta.Survey
-	35, // 57: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
-	5,  // 58: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
-	5,  // 59: kivo.meta.Rewrite.chunk:type_name -> kivo.meta.ChunkReference
-	6,  // 60: kivo.meta.Rewrite.sources:type_name -> kivo.meta.Extent
-	35, // 61: kivo.meta.Survey.item:type_name -> kivo.meta.QueueItem
-	35, // 62: kivo.meta.Survey.findings:type_name -> kivo.meta.QueueItem
+	25, // 46: kivo.meta.QueueItem.transaction:type_name -> kivo.meta.TransactionID
+	6,  // 47: kivo.meta.QueueItem.chunks:type_name -> kivo.meta.ChunkReference
+	37, // 48: kivo.meta.QueueItem.range:type_name -> kivo.meta.LayerRange
+	25, // 49: kivo.meta.NamespaceCommand.queries:type_name -> kivo.meta.TransactionID
+	28, // 50: kivo.meta.NamespaceCommand.resolutions:type_name -> kivo.meta.Resolution
+	39, // 51: kivo.meta.NamespaceCommand.upload_decisions:type_name -> kivo.meta.UploadDecision
+	36, // 52: kivo.meta.NamespaceCommand.completions:type_name -> kivo.meta.QueueItem
+	6,  // 53: kivo.meta.NamespaceCommand.sweeps:type_name -> kivo.meta.ChunkReference
+	40, // 54: kivo.meta.NamespaceCommand.merges:type_name -> kivo.meta.Merge
+	41, // 55: kivo.meta.NamespaceCommand.rewrite:type_name -> kivo.meta.Rewrite
+	42, // 56: kivo.meta.NamespaceCommand.survey:type_name -> kivo.meta.Survey
+	36, // 57: kivo.meta.UploadDecision.upload:type_name -> kivo.meta.QueueItem
+	6,  // 58: kivo.meta.Merge.chunk:type_name -> kivo.meta.ChunkReference
+	6,  // 59: kivo.meta.Rewrite.chunk:type_name -> kivo.meta.ChunkReference
+	7,  // 60: kivo.meta.Rewrite.sources:type_name -> kivo.meta.Extent
+	36, // 61: kivo.meta.Survey.item:type_name -> kivo.meta.QueueItem
+	36, // 62: kivo.meta.Survey.findings:type_name -> kivo.meta.QueueItem
 	2,  // 63: kivo.meta.NamespaceCommandResult.states:type_name -> kivo.meta.TransactionState
-	3,  // 64: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
-	36, // 65: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
-	44, // 66: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
-	54, // 67: kivo.meta.InodeRecord.last_loss:type_name -> kivo.meta.LastWrite
-	54, // 68: kivo.meta.InodeRecord.last_change:type_name -> kivo.meta.LastWrite
-	54, // 69: kivo.meta.InodeRecord.last_append:type_name -> kivo.meta.LastWrite
-	14, // 70: kivo.meta.InodeRecord.writers:type_name -> kivo.meta.Writer
-	4,  // 71: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
-	36, // 72: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
-	46, // 73: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
-	36, // 74: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
-	14, // 75: kivo.meta.UndoRecord.writers:type_name -> kivo.meta.Writer
-	6,  // 76: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
+	4,  // 64: kivo.meta.InodeRecord.attributes:type_name -> kivo.meta.Attributes
+	37, // 65: kivo.meta.InodeRecord.layers:type_name -> kivo.meta.LayerRange
+	45, // 66: kivo.meta.InodeRecord.pending_writes:type_name -> kivo.meta.PendingWrite
+	55, // 67: kivo.meta.InodeRecord.last_loss:type_name -> kivo.meta.LastWrite
+	55, // 68: kivo.meta.InodeRecord.last_change:type_name -> kivo.meta.LastWrite
+	55, // 69: kivo.meta.InodeRecord.last_append:type_name -> kivo.meta.LastWrite
+	15, // 70: kivo.meta.InodeRecord.writers:type_name -> kivo.meta.Writer
+	5,  // 71: kivo.meta.UndoRecord.modify_time:type_name -> kivo.meta.Timestamp
+	37, // 72: kivo.meta.UndoRecord.layers:type_name -> kivo.meta.LayerRange
+	47, // 73: kivo.meta.UndoRecord.changes:type_name -> kivo.meta.ExtentChange
+	37, // 74: kivo.meta.UndoRecord.erased_ranges:type_name -> kivo.meta.LayerRange
+	15, // 75: kivo.meta.UndoRecord.writers:type_name -> kivo.meta.Writer
+	7,  // 76: kivo.meta.ExtentChange.extent:type_name -> kivo.meta.Extent
 	2,  // 77: kivo.meta.TransactionRecord.state:type_name -> kivo.meta.TransactionState
-	22, // 78: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
-	4,  // 79: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
-	48, // 80: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
-	48, // 81: kivo.meta.Waiter.claims:type_name -> kivo.meta.KeyClaim
-	50, // 82: kivo.meta.Waiter.claimant:type_name -> kivo.meta.Claimant
-	24, // 83: kivo.meta.Claimant.preparing:type_name -> kivo.meta.TransactionID
-	52, // 84: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
-	24, // 85: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
-	32, // 86: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
-	31, // 87: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
-	87, // [87:88] is the sub-list for method output_type
-	86, // [86:87] is the sub-list for method input_type
-	86, // [86:86] is the sub-list for extension type_name
-	86, // [86:86] is the sub-list for extension extendee
-	0,  // [0:86] is the sub-list for field type_name
+	23, // 78: kivo.meta.TransactionRecord.transaction:type_name -> kivo.meta.Transaction
+	5,  // 79: kivo.meta.TransactionRecord.time:type_name -> kivo.meta.Timestamp
+	49, // 80: kivo.meta.TransactionRecord.claims:type_name -> kivo.meta.KeyClaim
+	49, // 81: kivo.meta.Waiter.claims:type_name -> kivo.meta.KeyClaim
+	51, // 82: kivo.meta.Waiter.claimant:type_name -> kivo.meta.Claimant
+	3,  // 83: kivo.meta.Waiter.class:type_name -> kivo.meta.WaitClass
+	25, // 84: kivo.meta.Claimant.preparing:type_name -> kivo.meta.TransactionID
+	53, // 85: kivo.meta.KeyLock.holders:type_name -> kivo.meta.KeyHolder
+	25, // 86: kivo.meta.KeyHolder.transaction:type_name -> kivo.meta.TransactionID
+	33, // 87: kivo.meta.BulkRead.DescribeEntries:input_type -> kivo.meta.DescribeRequest
+	32, // 88: kivo.meta.BulkRead.DescribeEntries:output_type -> kivo.meta.DescribeResponse
+	88, // [88:89] is the sub-list for method output_type
+	87, // [87:88] is the sub-list for method input_type
+	87, // [87:87] is the sub-list for extension type_name
+	87, // [87:87] is the sub-list for extension extendee
+	0,  // [0:87] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_namespace_proto_init() }
@@ -4874,7 +4942,7 @@ func file_internal_pb_metapb_namespace_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_metapb_namespace_proto_rawDesc), len(file_internal_pb_metapb_namespace_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   1,

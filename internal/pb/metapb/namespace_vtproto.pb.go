@@ -1351,6 +1351,7 @@ func (m *Waiter) CloneVT() *Waiter {
 	r.Position = m.Position
 	r.Clock = m.Clock
 	r.Claimant = m.Claimant.CloneVT()
+	r.Class = m.Class
 	if rhs := m.Claims; rhs != nil {
 		tmpContainer := make([]*KeyClaim, len(rhs))
 		for k, v := range rhs {
@@ -5088,6 +5089,11 @@ func (m *Waiter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Class != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Class))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Claimant != nil {
 		size, err := m.Claimant.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -6783,6 +6789,9 @@ func (m *Waiter) SizeVT() (n int) {
 	if m.Claimant != nil {
 		l = m.Claimant.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Class != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Class))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15960,6 +15969,25 @@ func (m *Waiter) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Class", wireType)
+			}
+			m.Class = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Class |= WaitClass(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -25,6 +25,7 @@ type claimChecker struct {
 	session volume.SessionID
 	// waiter is nil unless an earlier attempt of the operation was blocked.
 	waiter *metapb.Waiter
+	class  metapb.WaitClass
 
 	// A blocked operation is queued as claimant for the checked claims.
 	claimant *metapb.Claimant
@@ -58,7 +59,7 @@ func (checker *claimChecker) check(claimant *metapb.Claimant, claims ...claim) (
 
 // checkPassingUpload is checkClaims for a Write that may pass the upload which holds its inode. It passes no waiter.
 func (m *mutation) checkPassingUpload(inode claim) syscall.Errno {
-	if m.checker.checked = append(m.checker.checked, inode); m.checker.hasEarlierWaiter(inode.key, waitExclusive) {
+	if m.checker.checked = append(m.checker.checked, inode); m.checker.hasEarlierExclusiveWaiter(inode.key, metapb.WaitClass_WAIT_CLASS_NONE) {
 		return errBlocked
 	}
 	return 0
@@ -95,7 +96,7 @@ func (checker *claimChecker) findConflicts(claimant *metapb.Claimant, current cl
 		return found
 	}
 	found.isReserved = found.isReserved || current.key.Kind == volume.KindName && checker.hasEarlierWaiter(current.key, waitReservation)
-	if checker.hasEarlierWaiter(current.key, waitExclusive) || !current.isShared && checker.hasEarlierWaiter(current.key, waitShared) {
+	if checker.hasEarlierExclusiveWaiter(current.key, checker.class) || !current.isShared && checker.hasEarlierWaiter(current.key, waitShared) {
 		found.isBlocked, found.requiresOrder = true, true
 	}
 	return found

@@ -80,12 +80,15 @@ func Apply(ctx *Context, store kv.Writer, operation *metapb.NamespaceOperation) 
 	}
 	m := newMutation(ctx, store)
 	m.checker.waiter = loadWaiter(store, m.usage, ctx.Session, ctx.Sequence)
+	if m.usage.WaiterCount > 0 {
+		m.checker.class = getWaitClass(operation)
+	}
 	result = m.applyOperation(operation)
 	if isBlocked = result.Errno == uint32(errBlocked); isBlocked {
 		result = nil
 	}
 	if isQueued := isBlocked && ctx.QueuesIfBlocked; isQueued || m.checker.waiter != nil {
-		m.updateWaiter(isQueued)
+		m.updateWaiter(isQueued, getWaitClass(operation))
 	}
 	m.saveUsage()
 	return result, isBlocked

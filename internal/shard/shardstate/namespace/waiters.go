@@ -8,12 +8,16 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/posix"
 	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/volume"
 )
 
 // A blocked operation becomes a waiter: it keeps the log index of its first attempt as its position, and no
 // operation with a later position passes it on a key where their claims conflict. Waiters block no read.
+//
+// The exception is operations of one metapb.WaitClass. None of them holds a key after it has applied, or raises a fence
+// that refuses another, so none can starve another. In strict order they would apply one per commit, and more slowly than they arrive.
 //
 // The waiter ends with the operation's result, or once no replica proposes the operation any more. The clock
 // for that is the renewals of region leases, which are in the log, and which overload delays like the proposals.
@@ -30,9 +34,24 @@ type waitMode byte
 
 const (
 	waitShared waitMode = iota
-	waitExclusive
 	waitReservation
+	// waitExclusive is followed by one mode for each further metapb.WaitClass.
+	waitExclusive
 )
+
+func getWaitClass(operation *metapb.NamespaceOperation) metapb.WaitClass {
+	write, transaction := operation.GetWrite(), operation.GetTransaction()
+	switch {
+	case write.GetCreate() != nil || len(write.GetUnconfirmedChunks()) > 0:
+		return metapb.WaitClass_WAIT_CLASS_NONE
+	case write.GetFence().GetIsAppend() || write.IsWriterUpdate():
+		return metapb.WaitClass_WAIT_CLASS_APPEND
+	case write != nil && write.Fence == nil && !changesContent(write), operation.GetSetXattr() != nil,
+		transaction != nil && !transaction.IsReservation && len(posix.GetParticipants(transaction)) == 1:
+		return metapb.WaitClass_WAIT_CLASS_METADATA
+	}
+	return metapb.WaitClass_WAIT_CLASS_NONE
+}
 
 func makeWaiterKey(session volume.SessionID, sequence uint64) []byte {
 	return makeKey(tableWaiters, uint64(session), sequence)
@@ -46,7 +65,7 @@ func makeWaitQueueKey(key volume.Key, mode waitMode, position uint64) []byte {
 
 func listWaitQueueKeys(waiter *metapb.Waiter) (keys [][]byte) {
 	for _, claim := range decodeClaims(waiter.Claims) {
-		mode := waitExclusive
+		mode := waitExclusive + waitMode(waiter.Class)
 		if claim.isShared {
 			mode = waitShared
 		} else if waiter.Claimant.GetIsReservation() {
@@ -85,12 +104,22 @@ func (checker *claimChecker) hasEarlierWaiter(key volume.Key, mode waitMode) (is
 	return isFound
 }
 
+// hasEarlierExclusiveWaiter is hasEarlierWaiter for the exclusive modes, except that of passedClass.
+func (checker *claimChecker) hasEarlierExclusiveWaiter(key volume.Key, passedClass metapb.WaitClass) bool {
+	for class := range metapb.WaitClass_WAIT_CLASS_METADATA + 1 {
+		if (class == metapb.WaitClass_WAIT_CLASS_NONE || class != passedClass) && checker.hasEarlierWaiter(key, waitExclusive+waitMode(class)) {
+			return true
+		}
+	}
+	return false
+}
+
 // updateWaiter makes the operation a waiter for the claims that it has checked if isBlocked, and otherwise ends its wait.
-func (m *mutation) updateWaiter(isBlocked bool) {
+func (m *mutation) updateWaiter(isBlocked bool, class metapb.WaitClass) {
 	key, previous := makeWaiterKey(m.Session, m.Sequence), m.checker.waiter
 	var next *metapb.Waiter
 	if isBlocked {
-		next = &metapb.Waiter{Position: m.Index, Clock: m.usage.WaiterClock, Claimant: m.checker.claimant}
+		next = &metapb.Waiter{Position: m.Index, Clock: m.usage.WaiterClock, Claimant: m.checker.claimant, Class: class}
 		if previous != nil {
 			next.Position = previous.Position
 		}
@@ -163,7 +192,7 @@ func IsWaiterWrite(store kv.Reader, key, value []byte) bool {
 
 // IsStillBlocked reports whether the next attempt of the session's waiter would be blocked by the claims of its last one.
 func IsStillBlocked(store kv.Reader, usage *metapb.Usage, session volume.SessionID, waiter *metapb.Waiter) bool {
-	checker := claimChecker{store: store, usage: usage, session: session, waiter: waiter}
+	checker := claimChecker{store: store, usage: usage, session: session, waiter: waiter, class: waiter.Class}
 	// The last claim is usually the one that blocked.
 	for _, claim := range slices.Backward(decodeClaims(waiter.Claims)) {
 		if errno := checker.check(waiter.Claimant, claim); errno != 0 {
