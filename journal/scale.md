@@ -80,6 +80,7 @@ reproduces it). A slow attempt now continues for 5 s beside the next. One more r
 - **Handoffs.** 22 to 759 subtrees changed owner during a storm. Why was not examined.
 - **Placement.** Busy directories meet in one shard by chance, which may explain why two upload directories did worse than one.
 - One mount in about 15,000 could not open its first session for 20 s on a healthy cluster (3015e1a). The cause is unknown, and it did not recur.
+  A later attempt on a dev cluster opened 32,555 sessions through the Go API, 45 at a time: none failed, and the longest took 2.3 s.
 - No cluster met the latency goal. On a network without tunnels, a lightly loaded one does; peak load has not been run on one.
 
 ## Wrong guesses

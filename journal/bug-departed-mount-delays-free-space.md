@@ -1,0 +1,10 @@
+# A departed mount delays the space of deleted files (open)
+
+- **Found by** an attempt to reproduce the 52 s stall of all uploads in a [soak test](soak.md), which had a full disk and killed clients.
+- **Symptom.** On a full volume, a save right after the deletion of every file waits 13 s. With one mount cut off it waits 43 s, and logs "uploads are waiting for space".
+  That this was the soak's stall is still inferred.
+- **Cause.** Only a mount knows which files it has open. Collection waits 10 s for its session to expire, and 30 s more for it to return.
+- **Why it stays.** A mount that returns within 40 s keeps its open unlinked files, and the cluster cannot tell whether it has any.
+  Within that time a full volume can only delete data that may be in use, fail the save with `ENOSPC`, or wait. Each breaks a promise, and only waiting loses nothing.
+  Registering every open in the log would avoid the choice, at a commit per `open`. That was not attempted.
+- **Test.** `regression/data/departed_mount_delays_free_space.py`, an expected failure.

@@ -1,0 +1,76 @@
+"""The write lease of one file passes from mount to mount at one commit per writer, so a long queue takes over 30 s.
+
+Trigger: 600 clients of the Go API, a third in each region, each write once to one file at offset 0. No fault.
+Expected: no write waits 30 s.
+Actual: they are served in order at about 11 per second. The control appends instead, which needs no exclusive lease.
+"""
+
+from devcluster import DevCluster, PromiseBroken, build_go_program, run_script
+
+TIMEOUT = 30
+PROGRAM_SOURCE = """
+package main
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kivane/kivo/client"
+)
+
+func requireSuccess(err error) {
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+func main() {
+	const clientCount, connectorCount = 600, 12
+	flags := os.O_WRONLY | os.O_CREATE
+	if os.Args[2] == "append" {
+		flags |= os.O_APPEND
+	}
+	files, durations := make([]*client.File, clientCount), make([]time.Duration, clientCount)
+	var workers sync.WaitGroup
+	for firstIndex := range connectorCount {
+		workers.Go(func() {
+			for index := firstIndex; index < clientCount; index += connectorCount {
+				region := []string{"east", "west", "europe"}[index%3]
+				volume, err := client.Connect(context.Background(), client.Options{ConfigPath: os.Args[1] + "/" + region + "/client.yaml"})
+				requireSuccess(err)
+				files[index], err = volume.OpenFile(context.Background(), "file", flags, 0o644)
+				requireSuccess(err)
+			}
+		})
+	}
+	workers.Wait()
+	for index, file := range files {
+		workers.Go(func() {
+			start := time.Now()
+			_, err := file.Write([]byte("record"))
+			durations[index] = time.Since(start)
+			requireSuccess(err)
+			requireSuccess(file.Close())
+		})
+	}
+	workers.Wait()
+	fmt.Println(slices.Max(durations).Seconds())
+}
+"""
+
+
+def check(is_control: bool) -> None:
+    with DevCluster("--shards", "4", "--mounts-per-region", "0") as cluster:
+        program = build_go_program(cluster, PROGRAM_SOURCE)
+        duration = float(cluster.run_command(program, cluster.directory / "clients", "append" if is_control else "overwrite", timeout=240).stdout)
+        print(f"the longest write took {duration:.1f} s")
+        if duration > TIMEOUT:
+            raise PromiseBroken(f"each write within {TIMEOUT} s", f"one of {duration:.1f} s")
+
+
+run_script(check)
