@@ -7,4 +7,4 @@
   A copy needs no knowledge of which blocks are damaged, unlike an excise in place. A failed `stat` of the marker no longer counts as its presence.
 - **Tests.** `TestCorruptStatesOfDifferentGroupsOnTwoNodesAreRebuilt`, `TestTruncatedTableOrMissingMarkerIsRebuilt`, `two_damaged_blocks_destroy_all_shards`, `truncated_metadata_table_is_not_rebuilt`.
 - **Cost** (reasoned). That start reads and writes the node's whole state once, instead of receiving it from other regions.
-- **Remains.** A shard whose state is lost in two regions at once has no quorum to rebuild either replica.
+- **Later.** A replica without a state [keeps its vote](bug-shard-damaged-in-two-regions.md).

@@ -9,3 +9,5 @@
 - **Regression.** The simulation then found a node that waited for a peer that had rebuilt its disk before their last contact, and had used none of its messages since.
   A contact now records the peer's generation, and only a later one disqualifies it. Where the only witness really is lost, the simulation now runs `trust-disk`, as the runbook says.
   Measured with only crashes, stops and one wipe as faults, 5 of 108 runs with a wipe needed that.
+- **That wait is forced.** Let europe be down. In one history east stops at time T and west is wiped. In the other, east's disk is copied at T, the two save a file, west is wiped and east gets the copy.
+  All three disks are then equal in both, and resuming in the second serves old data. `current_disk_waits_for_wiped_witness` is expected to fail.

@@ -9,5 +9,4 @@
   `restored_cluster_reuses_open_inode`, `restored_cluster_serves_other_files_bytes`, `mount_keeps_cache_across_cluster_restore`, `restarted_daemon_outlives_restore`.
 - **Cost** (reasoned). A node without a control replica reads the control log once per term before it serves a client. A mount must be replaced after a restore,
   and after being cut off for more than 4,096 elections.
-- **Remains.** A position is up to 2 s old, so a client that was cut off within 2 s after a copy of running nodes is not detected.
-  Neither is a `trust-disk` on an old copy of a node without a control replica; no identifier of a client repeats then.
+- **Later.** A position is up to 2 s old, and covers only the control log, so [each shard checks its own](bug-rollback-of-one-shard.md).

@@ -6,4 +6,5 @@
 - **Fix.** That copy may use as much of the file system as metadata, and is not throttled. If it still fits nowhere, two refusals roll the upload back.
 - **Test.** `single_copy_upload_blocks_file`.
 - **Cost** (reasoned). Half of the reserve of compaction can be used up.
-- **Remains.** With a region down and no space even for metadata, the upload waits: the absent region may have acknowledged it.
+- **Remains.** With a region down and no space even for metadata, the upload waits. The two stores cannot tell whether the absent region acknowledged it. If it did, a rollback loses a saved write.
+  If it did not, a confirmation replaces saved content by data with one copy. `single_copy_upload_waits_on_full_disk` is expected to fail.

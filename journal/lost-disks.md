@@ -45,7 +45,7 @@ log is one of the Raft groups, and needed nothing of its own.
 witness. In the second, everything is the same until T, and east's disk is copied at T. Then east and west run while europe hears neither, west goes down,
 and east restarts on the copy. East's disk, europe's disk and every message between them are identical in both. The first must resume unaided, so the second
 does too. The same holds for a copy taken as all three lose power. Telling them apart needs a counter that cannot be rolled back, outside the disk.
-What remains is those histories, widened by the tolerance.
+What remains is those histories, widened by the tolerance. `old_copy_passes_for_restart` shows one, and is expected to fail.
 
 **The override** cannot only skip the wait. If the disk was old, the absent peer later proves it, the node discards its replicas, and the other two are left with
 contradicting logs, perhaps of the same term. So `kivo node trust-disk` starts a new generation of the disk, which voids that proof, and makes the absent peer

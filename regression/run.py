@@ -21,7 +21,7 @@ OUTCOMES = {0: "PASS", 1: "FAIL"}
 
 def select_scripts(names: list[str]) -> list[Path]:
     """Returns the scripts that names select by AREA, SCRIPT or AREA/SCRIPT, or all if names is empty."""
-    scripts = sorted(path for path in ROOT.glob("*/*.py") if "run_script(" in path.read_text())
+    scripts = sorted(path for path in ROOT.glob("*/*.py") if any(call in path.read_text() for call in ("run_script(", "runpy.run_path(")))
     if not names:
         return scripts
     selected: set[Path] = set()

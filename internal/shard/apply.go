@@ -73,6 +73,9 @@ func (replica *Replica) Apply(batch Committed, now time.Time) {
 			replica.regionLease.observeTerm(now)
 		}
 		replica.appliedIndex, replica.appliedTerm = entry.Index, entry.Term
+		if replica.state.Version >= volume.ClusterVersion3 {
+			replica.state.History.RecordEntry(replica.store, entry.Index, entry.Term, batch.decoded[position].Incarnation)
+		}
 		if len(entry.Data) > 0 {
 			batch.entries[position].IsStarted = true
 			applied := &batch.decoded[position]

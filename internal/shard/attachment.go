@@ -95,6 +95,10 @@ func (replica *Replica) Serve(attachment *Attachment, request *metapb.Request, a
 		replica.respond(current, &metapb.Response{Status: metapb.Status_STATUS_INVALID, Message: err.Error()})
 	case !replica.isServing() || attachment.requestCount > maxRequestCount || attachment.heldSize > maxHeldSize:
 		replica.respond(current, &metapb.Response{Status: metapb.Status_STATUS_UNAVAILABLE})
+	case replica.state.History.IsDiscarded(request.Position, replica.appliedIndex):
+		replica.respond(current, &metapb.Response{Status: metapb.Status_STATUS_HISTORY_DISCARDED})
+	case !replica.state.History.HasPosition(request.Position, replica.appliedIndex):
+		replica.respond(current, &metapb.Response{Status: metapb.Status_STATUS_UNAVAILABLE})
 	case replica.state.IsFenced(attachment.connection.GetSession()):
 		replica.respond(current, &metapb.Response{Status: metapb.Status_STATUS_FENCED})
 	case request.GetOperation() != nil:
@@ -133,6 +137,9 @@ func (replica *Replica) respond(current *call, response *metapb.Response) {
 	current.attachment.heldSize -= current.heldSize
 	replica.observeResponse(current, response)
 	response.Id = current.Id
+	if response.Status == metapb.Status_STATUS_OK && replica.state != nil {
+		response.Position = replica.state.History.GetPosition(replica.appliedIndex)
+	}
 	current.attachment.connection.Send(&metapb.ServerMessage{Kind: &metapb.ServerMessage_Response{Response: response}})
 	if current.heldResponseSize > 0 {
 		current.getHeldSize().Add(-int64(current.heldResponseSize))

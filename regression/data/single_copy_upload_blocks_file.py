@@ -4,7 +4,7 @@ Trigger: west is down, and europe overwrites files. Other data fills east's file
 leaves space for metadata. The uploads of that moment are stored in europe and refused by east.
 Expected: these saves fail with ENOSPC or succeed, and the files can be read and deleted.
 Actual: the saves hang, and so do `stat`, reads and `unlink` of these files on every mount, until space or west returns.
-The control leaves west running.
+The control leaves west running. With --no-metadata-space, the reserve for metadata is used up too.
 """
 
 import contextlib
@@ -12,6 +12,7 @@ import errno
 import os
 import shutil
 import subprocess
+import sys
 import threading
 import time
 from collections.abc import Callable
@@ -22,7 +23,7 @@ from devcluster import DevCluster, PromiseBroken, run_script
 WRITER_COUNT = 16
 ROUND_COUNT = 3
 # On this file system of 4 GiB, repair leaves 512 MiB free, and metadata 384 MiB.
-FREE_SIZE = 470 << 20
+FREE_SIZE = (300 if "--no-metadata-space" in sys.argv else 470) << 20
 CALL_TIMEOUT = 35
 
 

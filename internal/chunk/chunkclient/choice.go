@@ -14,11 +14,12 @@ import (
 
 // Penalties of a group, in increasing order of harm to an upload.
 const (
-	penaltyLeavingNode = 1
-	penaltyRemoteDown  = 4
-	penaltyLocalDown   = 8
-	penaltyFullNode    = 16
-	penaltyNoQuorum    = 64
+	penaltyLeavingNode  = 1
+	penaltyRemoteDown   = 4
+	penaltyLocalDown    = 8
+	penaltyNotColocated = 16
+	penaltyFullNode     = 32
+	penaltyNoQuorum     = 128
 )
 
 // groupChoices holds the groups of clusterMap with the least penalty.
@@ -67,9 +68,13 @@ func (client *Client) getLocalLinkLocked(clusterMap *clusterpb.ClusterMap, group
 func (client *Client) listChoicesLocked(clusterMap *clusterpb.ClusterMap) groupChoices {
 	var choices groupChoices
 	leastPenalty, weightSum := math.MaxInt, uint64(0)
+	isAvoided := newColocationFilter(clusterMap)
 	for index, placement := range clusterMap.PlacementGroups {
 		group := chunk.GroupID(index)
 		penalty, weight := client.rateGroupLocked(clusterMap, group, chunk.ParsePlacement(placement))
+		if isAvoided(placement) {
+			penalty += penaltyNotColocated
+		}
 		if penalty < leastPenalty {
 			leastPenalty, weightSum, choices = penalty, 0, groupChoices{clusterMap: clusterMap}
 		}
@@ -79,6 +84,22 @@ func (client *Client) listChoicesLocked(clusterMap *clusterpb.ClusterMap) groupC
 		}
 	}
 	return choices
+}
+
+// newColocationFilter returns a function that reports whether a group is not colocated with shards.
+// It exempts the groups of a node without any shard, which would otherwise store nothing.
+func newColocationFilter(clusterMap *clusterpb.ClusterMap) func(*clusterpb.Placement) bool {
+	pairs, hasShard := clustermap.GetShardPairs(clusterMap), make(map[uint32]bool)
+	for _, shard := range clusterMap.Shards {
+		hasShard[shard.IncomingNode] = true
+		for _, node := range shard.Nodes {
+			hasShard[node] = true
+		}
+	}
+	return func(group *clusterpb.Placement) bool {
+		return pairs.CountPairs(group.Nodes) < clustermap.ColocatedPairCount &&
+			!slices.ContainsFunc(group.Nodes, func(node uint32) bool { return !hasShard[node] })
+	}
 }
 
 // rateGroupLocked returns the group's penalty, and the product of the weights of its nodes, which is at least 1.

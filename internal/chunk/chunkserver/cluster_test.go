@@ -86,7 +86,7 @@ func newTestCluster(t *testing.T, nodeCount int) *testCluster {
 	require.NoError(t, err)
 	initialMap, err := settings.NewInitialMap()
 	require.NoError(t, err)
-	for _, placement := range initialMap.PlacementGroups {
+	for _, placement := range clustermap.GetPlacements(initialMap) {
 		for region := range placement.Nodes {
 			placement.Nodes[region] = uint32(settings.Nodes[region].ID)
 		}

@@ -2,15 +2,12 @@ package chunkserver
 
 import (
 	"cmp"
-	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/pb/chunkpb"
 	"github.com/kivane/kivo/internal/process/wait"
-	"github.com/kivane/kivo/internal/transport"
 )
 
 // Repair follows change logs. For each of its groups a node keeps a cursor in
@@ -44,7 +41,7 @@ func (follower *changeFollower) runPulls(peer *peer) {
 
 func (follower *changeFollower) repeatExchange(peer *peer, signal <-chan struct{}, run func() (hasMore bool, err error)) {
 	for delay := pullInterval; delay == 0 || waitForSignal(peer.ctx, signal, delay); {
-		if _, err := follower.view.getLinkContext(peer.id); err != nil {
+		if follower.view.getExchangeHop(peer) == 0 {
 			delay = pullInterval
 			continue
 		}
@@ -74,15 +71,8 @@ func (follower *changeFollower) prepareExchange(peer *peer, isHandshake bool) *e
 }
 
 func (follower *changeFollower) sendExchange(peer *peer, exchange *exchange) error {
-	err := follower.view.callNode(peer.ctx, peer.id, func(ctx context.Context) (err error) {
-		ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
-		defer cancel()
-		exchange.reply, err = chunkpb.NewReplicationClient(follower.config.Pool.Get(peer.id, transport.ClassMetadata)).ListChanges(ctx, exchange.request)
-		if err == nil && len(exchange.reply.Groups) != len(exchange.groups) {
-			err = fmt.Errorf("reply has %d groups, expected %d", len(exchange.reply.Groups), len(exchange.groups))
-		}
-		return err
-	})
+	reply, err := follower.view.listChanges(peer.ctx, follower.view.getExchangeHop(peer), peer.id, exchange.request)
+	exchange.reply = reply
 	for _, page := range exchange.reply.GetGroups() {
 		follower.view.resolveCursor(peer.id, page.RequesterCursor)
 	}

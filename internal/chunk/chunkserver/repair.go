@@ -69,6 +69,9 @@ func (repairer *repairer) applyChanges(peer *peer, changes []*chunkpb.Change, is
 	if missing = append(missing, revived...); len(missing) == 0 {
 		return disputeErr
 	}
+	if _, err := repairer.view.getLinkContext(peer.id); err != nil {
+		return errors.Join(repairer.waitForChunks(peer, missing), disputeErr)
+	}
 	for start := time.Now(); time.Since(start) < repairer.getForwardGrace(isRecent); {
 		if err := wait.Sleep(peer.ctx, minForwardGrace); err != nil {
 			return err

@@ -32,6 +32,8 @@ import (
 // Links is implemented by transport.Mesh.
 type Links interface {
 	RoundTrip(node volume.NodeID) (roundTrip time.Duration, isDirect bool)
+	// GetNextHop returns node, the node that relays to it, or 0.
+	GetNextHop(node volume.NodeID) volume.NodeID
 	Watch() <-chan struct{}
 }
 

@@ -109,7 +109,12 @@ func (service replicationService) Delete(_ context.Context, request *chunkpb.Ref
 	})
 }
 
-func (service replicationService) ListChanges(_ context.Context, request *chunkpb.ChangesRequest) (*chunkpb.ChangesReply, error) {
+func (service replicationService) ListChanges(ctx context.Context, request *chunkpb.ChangesRequest) (*chunkpb.ChangesReply, error) {
+	if target := volume.NodeID(request.TargetNode); target != 0 {
+		return serveCall(service.server, func(replica *replica) (*chunkpb.ChangesReply, error) {
+			return replica.view.listChanges(ctx, target, target, request)
+		})
+	}
 	return serveDiskCall(service.server, anyAccess, func(replica *replica) (*chunkpb.ChangesReply, error) { return replica.changes.serveChanges(request) })
 }
 

@@ -19,6 +19,8 @@ const (
 type Status struct {
 	chunkstore.Usage
 	ChunkCount int64
+	// GroupBytes holds the size of the stored chunks of each group, by its ID.
+	GroupBytes []uint64
 	// DamagedCount counts the chunks of assigned groups that wait for an intact copy.
 	DamagedCount int64
 	// AssignedGroupCount includes the next two.
@@ -101,6 +103,7 @@ func (replica *replica) getStatusLocked(currentSince time.Time) Status {
 	for _, group := range replica.view.groups.byID {
 		summary := replica.store.GetGroupSummary(group.id)
 		status.ChunkCount += summary.ChunkCount
+		status.GroupBytes = append(status.GroupBytes, uint64(summary.DataBytes))
 		if !group.placement.IsAssigned(self) {
 			if summary.ChunkCount > 0 {
 				status.LeftoverGroupCount++

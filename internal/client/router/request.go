@@ -170,7 +170,7 @@ func (session *Session) transmitLocked(request *request) {
 		session.router.metrics.resends.Inc()
 	}
 	request.isInFlight, request.wasSent = true, true
-	request.route.stream.enqueueRequestLocked(request.message)
+	request.route.stream.enqueueRequestLocked(session.attachPositionLocked(request))
 }
 
 func (session *Session) removeRequestLocked(request *request) {
@@ -189,6 +189,10 @@ func (session *Session) abandonRead(id uint64) {
 func (session *Session) handleResponse(stream *stream, response *metapb.Response) {
 	if response.GetStatus() == metapb.Status_STATUS_FENCED {
 		session.end(errFenced)
+		return
+	}
+	if response.GetStatus() == metapb.Status_STATUS_HISTORY_DISCARDED {
+		session.end(errHistoryDiscarded)
 		return
 	}
 	session.mu.Lock()
@@ -230,5 +234,6 @@ func (session *Session) matchResponseLocked(stream *stream, response *metapb.Res
 	if response.GetStatus() != metapb.Status_STATUS_OK {
 		return request, Reply{Err: fmt.Errorf("%w: %s", ErrInvalidRequest, response.GetMessage())}
 	}
+	session.recordPositionLocked(route, response.GetPosition())
 	return request, Reply{Response: response, Stream: Stream{stream}, Lease: session.resolveLeaseLocked(route, response.GetLeaseEpoch())}
 }

@@ -22,6 +22,8 @@ type route struct {
 	// awaitsFence keeps stream nil until the shard has fenced the client's earlier sessions.
 	awaitsFence bool
 	stream      *stream
+	// isVerified means that the replica behind stream has applied every entry that the client has seen.
+	isVerified bool
 	// node is that of the last stream.
 	node *clusterpb.Node
 	// moveTick is when stream was chosen.
@@ -140,6 +142,7 @@ func (session *Session) moveRouteLocked(route *route, target *stream) {
 	}
 	session.voidLeaseLocked(route)
 	route.stream, route.moveTick, route.resendCount, route.isSpillover = target, session.mu.tick, 0, false
+	route.isVerified = false
 	for _, request := range route.listRequests() {
 		request.isInFlight = false
 	}

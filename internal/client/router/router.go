@@ -103,8 +103,10 @@ type Router struct {
 	current    atomic.Pointer[Session]
 	// position belongs to the opener or the renewer of the session.
 	position *metapb.HistoryPosition
-	cancel   context.CancelFunc
-	stopped  chan struct{}
+	// shardPositions holds the latest position of each shard's responses. The mutex of the running session guards it.
+	shardPositions [volume.MaxShardCount]*metapb.ShardPosition
+	cancel         context.CancelFunc
+	stopped        chan struct{}
 	// hasSuccessor is set by ExpectSuccessor.
 	hasSuccessor atomic.Bool
 }
@@ -178,6 +180,9 @@ func (router *Router) replaceEndedSessions(ctx context.Context, session *Session
 			return
 		}
 		router.config.Logger.Warn("session ended; opening a new one", "session", session.ID(), "error", session.Err())
+		if errors.Is(session.Err(), errHistoryDiscarded) {
+			router.invalidatePosition()
+		}
 		if session = router.reopenSession(ctx, session.Token()); session == nil {
 			return
 		}

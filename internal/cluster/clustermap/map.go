@@ -17,13 +17,19 @@ const (
 	MaxNodeCount               = 1024
 )
 
-// chunkPartnerCount lets writers avoid a slow node without idling its partners, and keeps a node's streams few and busy.
-const chunkPartnerCount = 3
-
 // NewInitial returns version 1 of the map. The result does not depend on the
 // order of nodes. Within a region, the nodes' shard counts differ by at most
-// one, and so do their placement group counts.
+// one, and so do their placement group counts. Shards and placement groups use the same sequence of node triples.
 func NewInitial(regions []string, nodes []*clusterpb.Node, shardCount, placementGroupCount int) (*clusterpb.ClusterMap, error) {
+	return newInitial(regions, nodes, shardCount, placementGroupCount, 1)
+}
+
+// NewLegacyInitial is NewInitial for a cluster file of version 1, whose stored chunks depend on this assignment.
+func NewLegacyInitial(regions []string, nodes []*clusterpb.Node, shardCount, placementGroupCount int) (*clusterpb.ClusterMap, error) {
+	return newInitial(regions, nodes, shardCount, placementGroupCount, 3)
+}
+
+func newInitial(regions []string, nodes []*clusterpb.Node, shardCount, placementGroupCount, chunkPartnerCount int) (*clusterpb.ClusterMap, error) {
 	clusterMap := (&clusterpb.ClusterMap{Version: 1, Regions: regions, Nodes: nodes}).CloneVT()
 	slices.SortFunc(clusterMap.Nodes, func(left, right *clusterpb.Node) int { return cmp.Compare(left.Id, right.Id) })
 	if err := cmp.Or(validateNodes(clusterMap), validateCounts(shardCount, placementGroupCount)); err != nil {

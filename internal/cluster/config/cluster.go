@@ -14,8 +14,12 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// FormatVersion is the version of the cluster file.
-const FormatVersion = 1
+const (
+	// FormatVersion is the version of a new cluster file.
+	FormatVersion = 2
+	// legacyFormatVersion differs only in the initial nodes of the placement groups.
+	legacyFormatVersion = 1
+)
 
 // Cluster is the cluster file, which all processes share. It determines
 // version 1 of the cluster map, so only the addresses and AddedNodes may ever change.
@@ -79,7 +83,11 @@ func (cluster *Cluster) NewInitialMap() (*clusterpb.ClusterMap, error) {
 		nodes = append(nodes, &clusterpb.Node{Id: uint32(member.ID), Name: member.Name, Region: uint32(region), Address: member.Address})
 	}
 	initialMembers, added := nodes[:len(cluster.Nodes)], nodes[len(cluster.Nodes):]
-	initialMap, err := clustermap.NewInitial(cluster.Regions, initialMembers, cluster.ShardCount, cluster.PlacementGroupCount)
+	newMap := clustermap.NewInitial
+	if cluster.Version == legacyFormatVersion {
+		newMap = clustermap.NewLegacyInitial
+	}
+	initialMap, err := newMap(cluster.Regions, initialMembers, cluster.ShardCount, cluster.PlacementGroupCount)
 	if err != nil {
 		return nil, err
 	}
@@ -94,14 +102,17 @@ func (cluster *Cluster) Fingerprint() string {
 	for _, member := range slices.SortedFunc(slices.Values(cluster.Nodes), compareMembers) {
 		text = fmt.Appendf(text, " %d %s %s", member.ID, member.Name, member.Region)
 	}
+	if cluster.Version != legacyFormatVersion {
+		text = fmt.Appendf(text, " version %d", cluster.Version)
+	}
 	sum := sha256.Sum256(text)
 	return hex.EncodeToString(sum[:8])
 }
 
 // Validate returns the first invalid setting.
 func (cluster *Cluster) Validate() error {
-	if cluster.Version != FormatVersion {
-		return fmt.Errorf("version is %d: this build supports version %d", cluster.Version, FormatVersion)
+	if cluster.Version != legacyFormatVersion && cluster.Version != FormatVersion {
+		return fmt.Errorf("version is %d: this build supports versions %d and %d", cluster.Version, legacyFormatVersion, FormatVersion)
 	}
 	return cmp.Or(
 		ValidateName("id", cluster.ID),

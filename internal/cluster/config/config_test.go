@@ -70,7 +70,7 @@ func TestEquivalentFilesGiveTheSameResult(t *testing.T) {
 
 func TestInvalidFilesNameTheCause(t *testing.T) {
 	for _, test := range []struct{ original, replacement, expected string }{
-		{"version: 1", "version: 2", "version is 2"},
+		{"version: 1", "version: 3", "version is 3"},
 		{"shards: 16", "shards: 129", "shards is 129: expected 1 to 128"},
 		{"shards: 16", "shard: 16", "line 4: field shard not found"},
 		{"shards: 16", "shards: 16\nshards: 8", `"shards" already defined`},

@@ -21,6 +21,8 @@ const (
 	auditExtentCount = 1024
 	// minPassInterval separates the starts of two passes over one shard.
 	minPassInterval = 10 * time.Minute
+	// firstPassDelay lets a restarted node catch up. A restore, which can lose chunks in all regions, always precedes a start.
+	firstPassDelay = 30 * time.Second
 	// maxSuspectCount bounds both the chunks that await a check and those that are recorded as lost.
 	maxSuspectCount = 1024
 )
@@ -72,11 +74,11 @@ type auditPass struct {
 }
 
 // Run audits until ctx ends. A check that fails leaves the result as it is, and is repeated.
-// The first passes wait for minPassInterval unless isLossSuspected, so that a restarted node catches up first.
+// The first passes wait for firstPassDelay unless isLossSuspected.
 func (audit *Audit) Run(ctx context.Context, source ChunkSource, shards AuditedShards, shardCount int, isLossSuspected bool) {
 	var initial auditPass
 	if !isLossSuspected {
-		initial.startTime = time.Now()
+		initial.startTime = time.Now().Add(firstPassDelay - minPassInterval)
 	}
 	passes, nextShard := slices.Repeat([]auditPass{initial}, shardCount), 0
 	for wait.Sleep(ctx, auditInterval) == nil {

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -37,6 +38,7 @@ func TestNoPlacementGroupMovesToANodeWithoutSpace(t *testing.T) {
 	simulation.adjustReport = func(_ uint32, report *membershippb.NodeReport) {
 		report.LiveBytes = uint64(report.AssignedPlacementGroupCount) << 20
 		report.FreeBytes = 200<<20 - report.LiveBytes
+		report.PlacementGroupBytes = slices.Repeat([]uint64{1 << 20}, 256)
 	}
 	simulation.downNodes = []uint32{1}
 	simulation.run(2 * DefaultOutTimeout)
@@ -53,6 +55,26 @@ func TestFullNodeThatCannotRefillIsRelieved(t *testing.T) {
 	}
 	simulation.run(time.Minute)
 	simulation.requireBalanced()
+}
+
+func TestSpaceForAMoveCountsEachGroupAtItsSize(t *testing.T) {
+	simulation := newSimulation(t, 2)
+	// Node 4 has 128 MiB in its odd groups, and room for 13 of the even ones.
+	simulation.adjustReport = func(_ uint32, report *membershippb.NodeReport) {
+		report.LiveBytes, report.FreeBytes = 128<<20, 72<<20
+		report.PlacementGroupBytes = slices.Repeat([]uint64{4 << 20, 1 << 20}, 128)
+	}
+	simulation.downNodes = []uint32{1}
+	simulation.run(2 * DefaultOutTimeout)
+	require.Equal(t, 128+13, clustermap.CountMemberships(simulation.clusterMap.PlacementGroups, 4))
+}
+
+func TestTwoLostNodesKeepTheGroupsThatTheyShare(t *testing.T) {
+	simulation := newSimulation(t, 2)
+	simulation.downNodes = []uint32{1, 2}
+	simulation.run(2 * DefaultOutTimeout)
+	require.Equal(t, 128, clustermap.CountMemberships(simulation.clusterMap.PlacementGroups, 1))
+	require.Equal(t, 128, clustermap.CountMemberships(simulation.clusterMap.PlacementGroups, 2))
 }
 
 func TestLostNodesOfTwoRegionsAreBothReplaced(t *testing.T) {

@@ -52,13 +52,21 @@ type observation struct {
 type planner struct {
 	current, next *clusterpb.ClusterMap
 	observations  map[uint32]observation
+	// assignedCounts holds each node's number of placement groups in current.
+	assignedCounts map[uint32]uint32
 }
 
 // planNextMap returns the next step towards a balanced map on active nodes, or
 // nil if there is none now. It moves only what is on a node that is not active,
-// or what must move for the counts within a region to differ by at most one.
+// or what must move for the counts within a region to differ by at most one. Once
+// that is done, it swaps placement groups that are not colocated with shards.
 func planNextMap(current *clusterpb.ClusterMap, observations map[uint32]observation) *clusterpb.ClusterMap {
-	plan := &planner{current: current, next: current.CloneVT(), observations: observations}
+	plan := &planner{current: current, next: current.CloneVT(), observations: observations, assignedCounts: make(map[uint32]uint32)}
+	for _, placement := range current.PlacementGroups {
+		for _, node := range placement.Nodes {
+			plan.assignedCounts[node]++
+		}
+	}
 	plan.next.Version++
 	isChanged := plan.updateNodeStates()
 	isChanged = plan.finishGroupMoves() || isChanged
@@ -66,7 +74,7 @@ func planNextMap(current *clusterpb.ClusterMap, observations map[uint32]observat
 		isChanged = plan.startGroupMoves(region) || isChanged
 		isChanged = plan.movePlacementGroups(region) || isChanged
 	}
-	if !isChanged {
+	if !isChanged && !plan.swapPlacementGroups() {
 		return nil
 	}
 	return plan.next
@@ -190,6 +198,15 @@ func (plan *planner) getCandidates(placements []*clusterpb.Placement, region vol
 	if len(urgent) > 0 {
 		return urgent
 	}
+	// The latest moves come first, so that nodes that join different regions receive the same
+	// shards and placement groups, and a node that returns receives its own. That keeps them colocated.
+	getMoveVersion := func(index int) uint64 {
+		if placements[index].IncomingNode != 0 {
+			return plan.next.Version
+		}
+		return slices.Max(placements[index].SinceVersions)
+	}
+	slices.SortStableFunc(other, func(left, right int) int { return cmp.Compare(getMoveVersion(right), getMoveVersion(left)) })
 	return other
 }
 
@@ -207,13 +224,26 @@ func (plan *planner) startGroupMoves(region volume.Region) (isChanged bool) {
 	for _, index := range plan.getCandidates(placements, region) {
 		placement, source := placements[index], placements[index].Nodes[region]
 		target := balancer.chooseTarget(source, balancer.targets)
-		if target != 0 && incomingCounts[target] < maxIncomingGroupCount && plan.canMoveGroup(groups[index], source) {
+		switch {
+		case target == 0 || incomingCounts[target] >= maxIncomingGroupCount:
+		case plan.canMoveGroup(groups[index], source):
 			placement.IncomingNode, isChanged = target, true
 			balancer.recordMove(source, target)
 			incomingCounts[target]++
+		case plan.getState(source) == active && plan.isMovingElsewhere(placement, region):
+			balancer.recordMove(source, target) // It moves in a later map, so no other group takes its slot.
 		}
 	}
 	return isChanged
+}
+
+// isMovingElsewhere reports whether a Raft group that cannot move now may be in a move within another region.
+func (plan *planner) isMovingElsewhere(placement *clusterpb.Placement, region volume.Region) bool {
+	if node := clustermap.GetNode(plan.next, volume.NodeID(placement.IncomingNode)); node != nil {
+		return node.Region != uint32(region)
+	}
+	return placement.SinceVersions[region] < slices.Max(placement.SinceVersions) &&
+		!slices.ContainsFunc(placement.Nodes, func(node uint32) bool { return !plan.isReachable(node) })
 }
 
 // canMoveGroup allows one move of a group at a time, and only while all its replicas but a lost source are current voters.
@@ -226,18 +256,22 @@ func (plan *planner) canMoveGroup(group raftgroup.GroupID, source uint32) bool {
 	})
 }
 
-// estimateGroupSize returns the bytes of a placement group. It takes the least mean of the complete nodes, because their sizes include leftover copies.
-func (plan *planner) estimateGroupSize() uint64 {
-	var sizes []uint64
-	for _, observed := range plan.observations {
-		if report := observed.report; report.GetAssignedPlacementGroupCount() > 0 && report.RefillingPlacementGroupCount+report.LaggingPlacementGroupCount == 0 {
-			sizes = append(sizes, report.LiveBytes/uint64(report.AssignedPlacementGroupCount))
+// measureGroups returns the bytes of the largest copy of each placement group of the next map, and their sum for each node.
+func (plan *planner) measureGroups() (groupSizes map[*clusterpb.Placement]uint64, nodeSizes map[uint32]uint64) {
+	groupSizes, nodeSizes = make(map[*clusterpb.Placement]uint64), make(map[uint32]uint64)
+	for index, placement := range plan.next.PlacementGroups {
+		var size uint64
+		for _, observed := range plan.observations {
+			if sizes := observed.report.GetPlacementGroupBytes(); index < len(sizes) {
+				size = max(size, sizes[index])
+			}
+		}
+		groupSizes[placement] = size
+		for _, node := range placement.Nodes {
+			nodeSizes[node] += size
 		}
 	}
-	if len(sizes) == 0 {
-		return 0
-	}
-	return slices.Min(sizes)
+	return groupSizes, nodeSizes
 }
 
 // hasSpace reports whether node can hold size bytes in all. A full node fails the uploads of all its
@@ -256,43 +290,41 @@ func (plan *planner) isFull(node uint32) bool {
 	return report.GetLiveBytes() > 0 && report.FreeBytes == 0
 }
 
+func (plan *planner) isRefilled(node uint32) bool {
+	report := plan.getCurrentReport(node)
+	return report != nil && report.AssignedPlacementGroupCount == plan.assignedCounts[node] &&
+		report.RefillingPlacementGroupCount+report.LaggingPlacementGroupCount == 0
+}
+
 // movePlacementGroups reassigns placement groups at once; their new nodes then refill from the other regions.
 func (plan *planner) movePlacementGroups(region volume.Region) (isChanged bool) {
 	balancer := &balancer{plan: plan, targets: plan.getTargets(region), counts: make(map[uint32]int)}
-	assignedCounts := make(map[uint32]uint32)
 	for _, placement := range plan.current.PlacementGroups {
 		balancer.counts[placement.Nodes[region]]++
-		for _, node := range placement.Nodes {
-			assignedCounts[node]++
-		}
 	}
-	isRefilled := func(node uint32) bool {
-		report := plan.getCurrentReport(node)
-		return report != nil && report.AssignedPlacementGroupCount == assignedCounts[node] &&
-			report.RefillingPlacementGroupCount+report.LaggingPlacementGroupCount == 0
-	}
-	refillCounts, groupSize := make(map[uint32]int), plan.estimateGroupSize()
+	refillCounts := make(map[uint32]int)
+	groupSizes, nodeSizes := plan.measureGroups()
 	for _, index := range plan.getCandidates(plan.next.PlacementGroups, region) {
 		placement := plan.next.PlacementGroups[index]
 		source := placement.Nodes[region]
 		target := balancer.chooseTarget(source, slices.DeleteFunc(slices.Clone(balancer.targets), func(node uint32) bool {
-			return !plan.hasSpace(node, uint64(balancer.counts[node]+1)*groupSize, source)
+			return !plan.hasSpace(node, nodeSizes[node]+groupSizes[placement], source)
 		}))
 		if target == 0 || slices.Contains(placement.SinceVersions, plan.next.Version) {
 			continue
 		}
-		// A refill needs both other regions, unless one of their nodes is being replaced too.
-		canMove := slices.ContainsFunc(placement.Nodes, plan.isReachable) &&
-			!slices.ContainsFunc(placement.Nodes, func(node uint32) bool { return !plan.isReachable(node) && !plan.isLost(node) })
+		// A refill needs both other regions. Two lost nodes may have the only copies of a chunk, so neither is replaced.
+		canMove := !slices.ContainsFunc(placement.Nodes, func(node uint32) bool { return node != source && !plan.isReachable(node) })
 		// While the source lives, nothing is urgent, so the move waits until every copy is complete. A full source's cannot become so.
 		if !plan.isLost(source) {
-			canMove = refillCounts[target] < maxRefillCount && isRefilled(target) &&
-				!slices.ContainsFunc(placement.Nodes, func(node uint32) bool { return !isRefilled(node) && (node != source || !plan.isFull(node)) })
+			canMove = refillCounts[target] < maxRefillCount && plan.isRefilled(target) &&
+				!slices.ContainsFunc(placement.Nodes, func(node uint32) bool { return !plan.isRefilled(node) && (node != source || !plan.isFull(node)) })
 		}
 		if canMove {
 			plan.assign(placement, target)
 			balancer.recordMove(source, target)
 			refillCounts[target]++
+			nodeSizes[target] += groupSizes[placement]
 			isChanged = true
 		}
 	}

@@ -23,7 +23,7 @@ type simulation struct {
 	downNodes    []uint32
 	// adjustReport, if set, changes each node's report.
 	adjustReport func(node uint32, report *membershippb.NodeReport)
-	// moveCount counts the reassignments of Raft groups and placement groups.
+	// moveCount counts the reassignments of Raft groups and placement groups, apart from those of isColocatingSwap.
 	moveCount int
 }
 
@@ -71,7 +71,7 @@ func (simulation *simulation) run(duration time.Duration) {
 			continue
 		}
 		require.NoError(simulation.t, clustermap.Validate(next))
-		previousPlacements := clustermap.GetPlacements(simulation.clusterMap)
+		previousPlacements, isSwap := clustermap.GetPlacements(simulation.clusterMap), isColocatingSwap(simulation.clusterMap, next)
 		for index, placement := range clustermap.GetPlacements(next) {
 			changeCount := 0
 			for region, node := range placement.Nodes {
@@ -81,7 +81,9 @@ func (simulation *simulation) run(duration time.Duration) {
 				}
 			}
 			require.LessOrEqual(simulation.t, changeCount, 1, "one map changed two regions of a placement")
-			simulation.moveCount += changeCount
+			if !isSwap {
+				simulation.moveCount += changeCount
+			}
 		}
 		simulation.clusterMap = next
 	}

@@ -51,10 +51,18 @@ func (service *Service) hasCurrentReplica() bool {
 // fetchClusterMap ignores a failure, because the next round asks another peer. It adopts only a map that
 // removes this node: any other must pass disk validation, since the peer may have another history.
 func (service *Service) fetchClusterMap(ctx context.Context, node volume.NodeID) {
+	if clusterMap := service.readPeerMap(ctx, node); clusterMap != nil && clustermap.GetNode(clusterMap, service.config.Node).GetState() == removed {
+		service.config.ClusterMap.Update(clusterMap)
+	}
+}
+
+// readPeerMap returns the cluster map of node, or nil if the call fails or the map is invalid.
+func (service *Service) readPeerMap(ctx context.Context, node volume.NodeID) *clusterpb.ClusterMap {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	clusterMap, err := membershippb.NewMembershipPeerClient(service.config.Connect(node)).GetClusterMap(ctx, &membershippb.ClusterMapRequest{})
-	if err == nil && clustermap.Validate(clusterMap) == nil && clustermap.GetNode(clusterMap, service.config.Node).GetState() == removed {
-		service.config.ClusterMap.Update(clusterMap)
+	if err != nil || clustermap.Validate(clusterMap) != nil {
+		return nil
 	}
+	return clusterMap
 }

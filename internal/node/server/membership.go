@@ -62,6 +62,7 @@ func (node *Node) getMembershipReport() *membershippb.NodeReport {
 		LaggingPlacementGroupCount:   uint32(chunkStatus.LaggingGroupCount),
 		LeftoverPlacementGroupCount:  uint32(chunkStatus.LeftoverGroupCount),
 		LiveBytes:                    uint64(chunkStatus.LiveBytes),
+		PlacementGroupBytes:          chunkStatus.GroupBytes,
 		FreeBytes:                    uint64(chunkStatus.FreeBytes),
 	}
 	for _, group := range raftStatus.Groups {

@@ -983,9 +983,11 @@ func (x *Cursor) GetSequence() uint64 {
 }
 
 type ChangesRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Node   uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	Groups []*GroupCursor         `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unless 0, the receiver forwards the request to this node.
+	TargetNode uint32         `protobuf:"varint,10,opt,name=target_node,json=targetNode,proto3" json:"target_node,omitempty"`
+	Node       uint32         `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Groups     []*GroupCursor `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
 	// Return the refusals and no changes.
 	IsHandshake bool `protobuf:"varint,3,opt,name=is_handshake,json=isHandshake,proto3" json:"is_handshake,omitempty"`
 	// The epoch of the requester's store.
@@ -1022,6 +1024,13 @@ func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ChangesRequest.ProtoReflect.Descriptor instead.
 func (*ChangesRequest) Descriptor() ([]byte, []int) {
 	return file_internal_pb_chunkpb_chunk_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ChangesRequest) GetTargetNode() uint32 {
+	if x != nil {
+		return x.TargetNode
+	}
+	return 0
 }
 
 func (x *ChangesRequest) GetNode() uint32 {
@@ -1472,8 +1481,11 @@ const file_internal_pb_chunkpb_chunk_proto_rawDesc = "" +
 	"\vDeleteReply\":\n" +
 	"\x06Cursor\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x8e\x01\n" +
-	"\x0eChangesRequest\x12\x12\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xaf\x01\n" +
+	"\x0eChangesRequest\x12\x1f\n" +
+	"\vtarget_node\x18\n" +
+	" \x01(\rR\n" +
+	"targetNode\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12/\n" +
 	"\x06groups\x18\x02 \x03(\v2\x17.kivo.chunk.GroupCursorR\x06groups\x12!\n" +
 	"\fis_handshake\x18\x03 \x01(\bR\visHandshake\x12\x14\n" +

@@ -374,6 +374,7 @@ func (m *ChangesRequest) CloneVT() *ChangesRequest {
 		return (*ChangesRequest)(nil)
 	}
 	r := new(ChangesRequest)
+	r.TargetNode = m.TargetNode
 	r.Node = m.Node
 	r.IsHandshake = m.IsHandshake
 	r.Epoch = m.Epoch
@@ -1416,6 +1417,11 @@ func (m *ChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TargetNode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TargetNode))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Epoch != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Epoch))
@@ -2129,6 +2135,9 @@ func (m *ChangesRequest) SizeVT() (n int) {
 	}
 	if m.Epoch != 0 {
 		n += 9
+	}
+	if m.TargetNode != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TargetNode))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4431,6 +4440,25 @@ func (m *ChangesRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Epoch = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TargetNode", wireType)
+			}
+			m.TargetNode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TargetNode |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -121,10 +121,12 @@ type NodeReport struct {
 	// Other assigned placement groups that may lack a chunk that another region has.
 	LaggingPlacementGroupCount uint32 `protobuf:"varint,8,opt,name=lagging_placement_group_count,json=laggingPlacementGroupCount,proto3" json:"lagging_placement_group_count,omitempty"`
 	// The size of the stored chunks, and what uploads may add to it.
-	LiveBytes     uint64 `protobuf:"varint,9,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
-	FreeBytes     uint64 `protobuf:"varint,10,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LiveBytes uint64 `protobuf:"varint,9,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
+	FreeBytes uint64 `protobuf:"varint,10,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	// The size of the stored chunks of each placement group, by its ID.
+	PlacementGroupBytes []uint64 `protobuf:"varint,11,rep,packed,name=placement_group_bytes,json=placementGroupBytes,proto3" json:"placement_group_bytes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -225,6 +227,13 @@ func (x *NodeReport) GetFreeBytes() uint64 {
 		return x.FreeBytes
 	}
 	return 0
+}
+
+func (x *NodeReport) GetPlacementGroupBytes() []uint64 {
+	if x != nil {
+		return x.PlacementGroupBytes
+	}
+	return nil
 }
 
 type ReplicaReport struct {
@@ -727,7 +736,7 @@ const file_internal_pb_membershippb_membership_proto_rawDesc = "" +
 	")internal/pb/membershippb/membership.proto\x12\x0fkivo.membership\x1a'internal/pb/clusterpb/cluster_map.proto\"'\n" +
 	"\x11NodeReportRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\"\x13\n" +
-	"\x11ClusterMapRequest\"\x84\x04\n" +
+	"\x11ClusterMapRequest\"\xb8\x04\n" +
 	"\n" +
 	"NodeReport\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
@@ -744,7 +753,8 @@ const file_internal_pb_membershippb_membership_proto_rawDesc = "" +
 	"live_bytes\x18\t \x01(\x04R\tliveBytes\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\n" +
-	" \x01(\x04R\tfreeBytes\"\x98\x01\n" +
+	" \x01(\x04R\tfreeBytes\x122\n" +
+	"\x15placement_group_bytes\x18\v \x03(\x04R\x13placementGroupBytes\"\x98\x01\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\fis_caught_up\x18\x02 \x01(\bR\n" +

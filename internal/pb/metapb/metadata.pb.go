@@ -32,6 +32,8 @@ const (
 	Status_STATUS_FENCED Status = 2
 	// The request is malformed or exceeds a limit; see Response.message.
 	Status_STATUS_INVALID Status = 3
+	// A restore has discarded Request.position.
+	Status_STATUS_HISTORY_DISCARDED Status = 4
 )
 
 // Enum value maps for Status.
@@ -41,12 +43,14 @@ var (
 		1: "STATUS_UNAVAILABLE",
 		2: "STATUS_FENCED",
 		3: "STATUS_INVALID",
+		4: "STATUS_HISTORY_DISCARDED",
 	}
 	Status_value = map[string]int32{
-		"STATUS_OK":          0,
-		"STATUS_UNAVAILABLE": 1,
-		"STATUS_FENCED":      2,
-		"STATUS_INVALID":     3,
+		"STATUS_OK":                0,
+		"STATUS_UNAVAILABLE":       1,
+		"STATUS_FENCED":            2,
+		"STATUS_INVALID":           3,
+		"STATUS_HISTORY_DISCARDED": 4,
 	}
 )
 
@@ -443,6 +447,68 @@ func (x *HistoryPosition) GetIndex() uint64 {
 	return 0
 }
 
+// ShardPosition names an applied entry of a shard's log. No other history of the shard has the same position.
+type ShardPosition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// LogEntry.incarnation of the first entry of the term that has one, or 0 before that entry.
+	Nonce         uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardPosition) Reset() {
+	*x = ShardPosition{}
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardPosition) ProtoMessage() {}
+
+func (x *ShardPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardPosition.ProtoReflect.Descriptor instead.
+func (*ShardPosition) Descriptor() ([]byte, []int) {
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ShardPosition) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ShardPosition) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *ShardPosition) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type Heartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -455,7 +521,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[5]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +533,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[5]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +546,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Heartbeat) GetId() uint64 {
@@ -508,7 +574,7 @@ type HeartbeatReply struct {
 
 func (x *HeartbeatReply) Reset() {
 	*x = HeartbeatReply{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[6]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +586,7 @@ func (x *HeartbeatReply) String() string {
 func (*HeartbeatReply) ProtoMessage() {}
 
 func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[6]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,7 +599,7 @@ func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatReply.ProtoReflect.Descriptor instead.
 func (*HeartbeatReply) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HeartbeatReply) GetId() uint64 {
@@ -567,7 +633,7 @@ type ShardLease struct {
 
 func (x *ShardLease) Reset() {
 	*x = ShardLease{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[7]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +645,7 @@ func (x *ShardLease) String() string {
 func (*ShardLease) ProtoMessage() {}
 
 func (x *ShardLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[7]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +658,7 @@ func (x *ShardLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLease.ProtoReflect.Descriptor instead.
 func (*ShardLease) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShardLease) GetShard() uint32 {
@@ -635,7 +701,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[8]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +713,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[8]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +726,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Key) GetInode() uint64 {
@@ -698,7 +764,7 @@ type Invalidation struct {
 
 func (x *Invalidation) Reset() {
 	*x = Invalidation{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[9]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +776,7 @@ func (x *Invalidation) String() string {
 func (*Invalidation) ProtoMessage() {}
 
 func (x *Invalidation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[9]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +789,7 @@ func (x *Invalidation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invalidation.ProtoReflect.Descriptor instead.
 func (*Invalidation) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Invalidation) GetId() uint64 {
@@ -755,6 +821,8 @@ type Request struct {
 	IsUncached bool `protobuf:"varint,3,opt,name=is_uncached,json=isUncached,proto3" json:"is_uncached,omitempty"`
 	// The client uses the directory that it asks about so often that a lease on its listing pays even if writes recall it.
 	IsDirectoryHot bool `protobuf:"varint,18,opt,name=is_directory_hot,json=isDirectoryHot,proto3" json:"is_directory_hot,omitempty"`
+	// The latest Response.position of the shard. The client may omit it once this stream has answered with STATUS_OK.
+	Position *ShardPosition `protobuf:"bytes,30,opt,name=position,proto3" json:"position,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Request_Operation
@@ -773,7 +841,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[10]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +853,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[10]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +866,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Request) GetId() uint64 {
@@ -827,6 +895,13 @@ func (x *Request) GetIsDirectoryHot() bool {
 		return x.IsDirectoryHot
 	}
 	return false
+}
+
+func (x *Request) GetPosition() *ShardPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
 }
 
 func (x *Request) GetKind() isRequest_Kind {
@@ -998,7 +1073,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[11]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1085,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[11]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1098,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Operation) GetSession() uint64 {
@@ -1107,7 +1182,7 @@ type OperationResult struct {
 
 func (x *OperationResult) Reset() {
 	*x = OperationResult{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[12]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1194,7 @@ func (x *OperationResult) String() string {
 func (*OperationResult) ProtoMessage() {}
 
 func (x *OperationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[12]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1207,7 @@ func (x *OperationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationResult.ProtoReflect.Descriptor instead.
 func (*OperationResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OperationResult) GetNamespace() *NamespaceResult {
@@ -1169,7 +1244,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[13]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1256,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[13]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1269,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Lookup) GetDirectory() uint64 {
@@ -1233,7 +1308,7 @@ type GetInode struct {
 
 func (x *GetInode) Reset() {
 	*x = GetInode{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[14]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1320,7 @@ func (x *GetInode) String() string {
 func (*GetInode) ProtoMessage() {}
 
 func (x *GetInode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[14]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1333,7 @@ func (x *GetInode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInode.ProtoReflect.Descriptor instead.
 func (*GetInode) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetInode) GetInode() uint64 {
@@ -1307,7 +1382,7 @@ type ReadDirectory struct {
 
 func (x *ReadDirectory) Reset() {
 	*x = ReadDirectory{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[15]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1394,7 @@ func (x *ReadDirectory) String() string {
 func (*ReadDirectory) ProtoMessage() {}
 
 func (x *ReadDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[15]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1407,7 @@ func (x *ReadDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadDirectory.ProtoReflect.Descriptor instead.
 func (*ReadDirectory) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadDirectory) GetDirectory() uint64 {
@@ -1402,7 +1477,7 @@ type GetExtents struct {
 
 func (x *GetExtents) Reset() {
 	*x = GetExtents{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[16]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1489,7 @@ func (x *GetExtents) String() string {
 func (*GetExtents) ProtoMessage() {}
 
 func (x *GetExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[16]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1502,7 @@ func (x *GetExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetExtents.ProtoReflect.Descriptor instead.
 func (*GetExtents) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetExtents) GetInode() uint64 {
@@ -1454,7 +1529,7 @@ type GetXattrs struct {
 
 func (x *GetXattrs) Reset() {
 	*x = GetXattrs{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[17]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1541,7 @@ func (x *GetXattrs) String() string {
 func (*GetXattrs) ProtoMessage() {}
 
 func (x *GetXattrs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[17]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1554,7 @@ func (x *GetXattrs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetXattrs.ProtoReflect.Descriptor instead.
 func (*GetXattrs) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetXattrs) GetInode() uint64 {
@@ -1498,7 +1573,7 @@ type GetUsage struct {
 
 func (x *GetUsage) Reset() {
 	*x = GetUsage{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[18]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1585,7 @@ func (x *GetUsage) String() string {
 func (*GetUsage) ProtoMessage() {}
 
 func (x *GetUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[18]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1598,7 @@ func (x *GetUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsage.ProtoReflect.Descriptor instead.
 func (*GetUsage) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{19}
 }
 
 // Revalidate asks for new grants on cached facts, at most 65536 in all.
@@ -1540,7 +1615,7 @@ type Revalidate struct {
 
 func (x *Revalidate) Reset() {
 	*x = Revalidate{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[19]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1627,7 @@ func (x *Revalidate) String() string {
 func (*Revalidate) ProtoMessage() {}
 
 func (x *Revalidate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[19]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1640,7 @@ func (x *Revalidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revalidate.ProtoReflect.Descriptor instead.
 func (*Revalidate) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Revalidate) GetNames() []*NameState {
@@ -1601,7 +1676,7 @@ type InodeVersion struct {
 
 func (x *InodeVersion) Reset() {
 	*x = InodeVersion{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1688,7 @@ func (x *InodeVersion) String() string {
 func (*InodeVersion) ProtoMessage() {}
 
 func (x *InodeVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[20]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1701,7 @@ func (x *InodeVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeVersion.ProtoReflect.Descriptor instead.
 func (*InodeVersion) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *InodeVersion) GetInode() uint64 {
@@ -1674,15 +1749,17 @@ type Response struct {
 	// After Lookup: the entries of the directory, if they fit one page with inodes and nothing below it was written recently.
 	QuietEntryCount uint32 `protobuf:"varint,14,opt,name=quiet_entry_count,json=quietEntryCount,proto3" json:"quiet_entry_count,omitempty"`
 	// After ReadDirectory: names holds each name that has changed since base_index, with inode 0 if it is absent.
-	IsDifference  bool        `protobuf:"varint,18,opt,name=is_difference,json=isDifference,proto3" json:"is_difference,omitempty"`
-	WriteLease    *WriteLease `protobuf:"bytes,20,opt,name=write_lease,json=writeLease,proto3" json:"write_lease,omitempty"`
+	IsDifference bool        `protobuf:"varint,18,opt,name=is_difference,json=isDifference,proto3" json:"is_difference,omitempty"`
+	WriteLease   *WriteLease `protobuf:"bytes,20,opt,name=write_lease,json=writeLease,proto3" json:"write_lease,omitempty"`
+	// With STATUS_OK: the last entry that the replica has applied.
+	Position      *ShardPosition `protobuf:"bytes,30,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1694,7 +1771,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[21]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1707,7 +1784,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Response) GetId() uint64 {
@@ -1822,6 +1899,13 @@ func (x *Response) GetWriteLease() *WriteLease {
 	return nil
 }
 
+func (x *Response) GetPosition() *ShardPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
 type NameState struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Directory uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
@@ -1836,7 +1920,7 @@ type NameState struct {
 
 func (x *NameState) Reset() {
 	*x = NameState{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +1932,7 @@ func (x *NameState) String() string {
 func (*NameState) ProtoMessage() {}
 
 func (x *NameState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[22]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +1945,7 @@ func (x *NameState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameState.ProtoReflect.Descriptor instead.
 func (*NameState) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NameState) GetDirectory() uint64 {
@@ -1912,7 +1996,7 @@ type InodeState struct {
 
 func (x *InodeState) Reset() {
 	*x = InodeState{}
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +2008,7 @@ func (x *InodeState) String() string {
 func (*InodeState) ProtoMessage() {}
 
 func (x *InodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[23]
+	mi := &file_internal_pb_metapb_metadata_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2021,7 @@ func (x *InodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeState.ProtoReflect.Descriptor instead.
 func (*InodeState) Descriptor() ([]byte, []int) {
-	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_metapb_metadata_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *InodeState) GetAttributes() *Attributes {
@@ -2017,7 +2101,11 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\bposition\x18\x03 \x01(\v2\x1a.kivo.meta.HistoryPositionR\bposition\"=\n" +
 	"\x0fHistoryPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\">\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"O\n" +
+	"\rShardPosition\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\">\n" +
 	"\tHeartbeat\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fis_detaching\x18\x02 \x01(\bR\visDetaching\"O\n" +
@@ -2038,13 +2126,14 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\fInvalidation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\"\n" +
 	"\x04keys\x18\x02 \x03(\v2\x0e.kivo.meta.KeyR\x04keys\x12!\n" +
-	"\fown_sequence\x18\x03 \x01(\x04R\vownSequence\"\x8a\x05\n" +
+	"\fown_sequence\x18\x03 \x01(\x04R\vownSequence\"\xc0\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vis_uncached\x18\x03 \x01(\bR\n" +
 	"isUncached\x12(\n" +
 	"\x10is_directory_hot\x18\x12 \x01(\bR\x0eisDirectoryHot\x124\n" +
+	"\bposition\x18\x1e \x01(\v2\x18.kivo.meta.ShardPositionR\bposition\x124\n" +
 	"\toperation\x18\x04 \x01(\v2\x14.kivo.meta.OperationH\x00R\toperation\x12+\n" +
 	"\x06lookup\x18\x05 \x01(\v2\x11.kivo.meta.LookupH\x00R\x06lookup\x122\n" +
 	"\tget_inode\x18\x06 \x01(\v2\x13.kivo.meta.GetInodeH\x00R\bgetInode\x12A\n" +
@@ -2110,7 +2199,7 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\fInodeVersion\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
-	"\x0fcontent_version\x18\x03 \x01(\x04R\x0econtentVersion\"\xec\x04\n" +
+	"\x0fcontent_version\x18\x03 \x01(\x04R\x0econtentVersion\"\xa2\x05\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x11.kivo.meta.StatusR\x06status\x12\x18\n" +
@@ -2130,7 +2219,8 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\x11quiet_entry_count\x18\x0e \x01(\rR\x0fquietEntryCount\x12#\n" +
 	"\ris_difference\x18\x12 \x01(\bR\fisDifference\x126\n" +
 	"\vwrite_lease\x18\x14 \x01(\v2\x15.kivo.meta.WriteLeaseR\n" +
-	"writeLease\"\xa3\x01\n" +
+	"writeLease\x124\n" +
+	"\bposition\x18\x1e \x01(\v2\x18.kivo.meta.ShardPositionR\bposition\"\xa3\x01\n" +
 	"\tNameState\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12/\n" +
 	"\x05entry\x18\x02 \x01(\v2\x19.kivo.meta.DirectoryEntryR\x05entry\x12\x1b\n" +
@@ -2147,12 +2237,13 @@ const file_internal_pb_metapb_metadata_proto_rawDesc = "" +
 	"\rextents_start\x18\x05 \x01(\x04R\fextentsStart\x12\x1f\n" +
 	"\vextents_end\x18\x06 \x01(\x04R\n" +
 	"extentsEnd\x12\x17\n" +
-	"\ais_busy\x18\a \x01(\bR\x06isBusy*V\n" +
+	"\ais_busy\x18\a \x01(\bR\x06isBusy*t\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x16\n" +
 	"\x12STATUS_UNAVAILABLE\x10\x01\x12\x11\n" +
 	"\rSTATUS_FENCED\x10\x02\x12\x12\n" +
-	"\x0eSTATUS_INVALID\x10\x032H\n" +
+	"\x0eSTATUS_INVALID\x10\x03\x12\x1c\n" +
+	"\x18STATUS_HISTORY_DISCARDED\x10\x042H\n" +
 	"\bMetadata\x12<\n" +
 	"\x06Attach\x12\x16.kivo.meta.ClientFrame\x1a\x16.kivo.meta.ServerFrame(\x010\x01B+Z)github.com/kivane/kivo/internal/pb/metapbb\x06proto3"
 
@@ -2169,7 +2260,7 @@ func file_internal_pb_metapb_metadata_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_metapb_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_pb_metapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_pb_metapb_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_pb_metapb_metadata_proto_goTypes = []any{
 	(Status)(0),                // 0: kivo.meta.Status
 	(*ClientFrame)(nil),        // 1: kivo.meta.ClientFrame
@@ -2177,84 +2268,87 @@ var file_internal_pb_metapb_metadata_proto_goTypes = []any{
 	(*ServerMessage)(nil),      // 3: kivo.meta.ServerMessage
 	(*SessionToken)(nil),       // 4: kivo.meta.SessionToken
 	(*HistoryPosition)(nil),    // 5: kivo.meta.HistoryPosition
-	(*Heartbeat)(nil),          // 6: kivo.meta.Heartbeat
-	(*HeartbeatReply)(nil),     // 7: kivo.meta.HeartbeatReply
-	(*ShardLease)(nil),         // 8: kivo.meta.ShardLease
-	(*Key)(nil),                // 9: kivo.meta.Key
-	(*Invalidation)(nil),       // 10: kivo.meta.Invalidation
-	(*Request)(nil),            // 11: kivo.meta.Request
-	(*Operation)(nil),          // 12: kivo.meta.Operation
-	(*OperationResult)(nil),    // 13: kivo.meta.OperationResult
-	(*Lookup)(nil),             // 14: kivo.meta.Lookup
-	(*GetInode)(nil),           // 15: kivo.meta.GetInode
-	(*ReadDirectory)(nil),      // 16: kivo.meta.ReadDirectory
-	(*GetExtents)(nil),         // 17: kivo.meta.GetExtents
-	(*GetXattrs)(nil),          // 18: kivo.meta.GetXattrs
-	(*GetUsage)(nil),           // 19: kivo.meta.GetUsage
-	(*Revalidate)(nil),         // 20: kivo.meta.Revalidate
-	(*InodeVersion)(nil),       // 21: kivo.meta.InodeVersion
-	(*Response)(nil),           // 22: kivo.meta.Response
-	(*NameState)(nil),          // 23: kivo.meta.NameState
-	(*InodeState)(nil),         // 24: kivo.meta.InodeState
-	(*LockEvent)(nil),          // 25: kivo.meta.LockEvent
-	(*WriteRecall)(nil),        // 26: kivo.meta.WriteRecall
-	(*AcquireWriteLease)(nil),  // 27: kivo.meta.AcquireWriteLease
-	(*NamespaceOperation)(nil), // 28: kivo.meta.NamespaceOperation
-	(*LockOperation)(nil),      // 29: kivo.meta.LockOperation
-	(*NamespaceResult)(nil),    // 30: kivo.meta.NamespaceResult
-	(*LockResult)(nil),         // 31: kivo.meta.LockResult
-	(*Xattr)(nil),              // 32: kivo.meta.Xattr
-	(*Usage)(nil),              // 33: kivo.meta.Usage
-	(*WriteLease)(nil),         // 34: kivo.meta.WriteLease
-	(*DirectoryEntry)(nil),     // 35: kivo.meta.DirectoryEntry
-	(*Attributes)(nil),         // 36: kivo.meta.Attributes
-	(*Extent)(nil),             // 37: kivo.meta.Extent
+	(*ShardPosition)(nil),      // 6: kivo.meta.ShardPosition
+	(*Heartbeat)(nil),          // 7: kivo.meta.Heartbeat
+	(*HeartbeatReply)(nil),     // 8: kivo.meta.HeartbeatReply
+	(*ShardLease)(nil),         // 9: kivo.meta.ShardLease
+	(*Key)(nil),                // 10: kivo.meta.Key
+	(*Invalidation)(nil),       // 11: kivo.meta.Invalidation
+	(*Request)(nil),            // 12: kivo.meta.Request
+	(*Operation)(nil),          // 13: kivo.meta.Operation
+	(*OperationResult)(nil),    // 14: kivo.meta.OperationResult
+	(*Lookup)(nil),             // 15: kivo.meta.Lookup
+	(*GetInode)(nil),           // 16: kivo.meta.GetInode
+	(*ReadDirectory)(nil),      // 17: kivo.meta.ReadDirectory
+	(*GetExtents)(nil),         // 18: kivo.meta.GetExtents
+	(*GetXattrs)(nil),          // 19: kivo.meta.GetXattrs
+	(*GetUsage)(nil),           // 20: kivo.meta.GetUsage
+	(*Revalidate)(nil),         // 21: kivo.meta.Revalidate
+	(*InodeVersion)(nil),       // 22: kivo.meta.InodeVersion
+	(*Response)(nil),           // 23: kivo.meta.Response
+	(*NameState)(nil),          // 24: kivo.meta.NameState
+	(*InodeState)(nil),         // 25: kivo.meta.InodeState
+	(*LockEvent)(nil),          // 26: kivo.meta.LockEvent
+	(*WriteRecall)(nil),        // 27: kivo.meta.WriteRecall
+	(*AcquireWriteLease)(nil),  // 28: kivo.meta.AcquireWriteLease
+	(*NamespaceOperation)(nil), // 29: kivo.meta.NamespaceOperation
+	(*LockOperation)(nil),      // 30: kivo.meta.LockOperation
+	(*NamespaceResult)(nil),    // 31: kivo.meta.NamespaceResult
+	(*LockResult)(nil),         // 32: kivo.meta.LockResult
+	(*Xattr)(nil),              // 33: kivo.meta.Xattr
+	(*Usage)(nil),              // 34: kivo.meta.Usage
+	(*WriteLease)(nil),         // 35: kivo.meta.WriteLease
+	(*DirectoryEntry)(nil),     // 36: kivo.meta.DirectoryEntry
+	(*Attributes)(nil),         // 37: kivo.meta.Attributes
+	(*Extent)(nil),             // 38: kivo.meta.Extent
 }
 var file_internal_pb_metapb_metadata_proto_depIdxs = []int32{
 	4,  // 0: kivo.meta.ClientFrame.attach:type_name -> kivo.meta.SessionToken
-	11, // 1: kivo.meta.ClientFrame.requests:type_name -> kivo.meta.Request
-	6,  // 2: kivo.meta.ClientFrame.heartbeat:type_name -> kivo.meta.Heartbeat
+	12, // 1: kivo.meta.ClientFrame.requests:type_name -> kivo.meta.Request
+	7,  // 2: kivo.meta.ClientFrame.heartbeat:type_name -> kivo.meta.Heartbeat
 	3,  // 3: kivo.meta.ServerFrame.messages:type_name -> kivo.meta.ServerMessage
-	22, // 4: kivo.meta.ServerMessage.response:type_name -> kivo.meta.Response
-	10, // 5: kivo.meta.ServerMessage.invalidation:type_name -> kivo.meta.Invalidation
-	7,  // 6: kivo.meta.ServerMessage.heartbeat_reply:type_name -> kivo.meta.HeartbeatReply
-	25, // 7: kivo.meta.ServerMessage.lock_event:type_name -> kivo.meta.LockEvent
-	26, // 8: kivo.meta.ServerMessage.write_recall:type_name -> kivo.meta.WriteRecall
+	23, // 4: kivo.meta.ServerMessage.response:type_name -> kivo.meta.Response
+	11, // 5: kivo.meta.ServerMessage.invalidation:type_name -> kivo.meta.Invalidation
+	8,  // 6: kivo.meta.ServerMessage.heartbeat_reply:type_name -> kivo.meta.HeartbeatReply
+	26, // 7: kivo.meta.ServerMessage.lock_event:type_name -> kivo.meta.LockEvent
+	27, // 8: kivo.meta.ServerMessage.write_recall:type_name -> kivo.meta.WriteRecall
 	5,  // 9: kivo.meta.SessionToken.position:type_name -> kivo.meta.HistoryPosition
-	8,  // 10: kivo.meta.HeartbeatReply.leases:type_name -> kivo.meta.ShardLease
-	9,  // 11: kivo.meta.Invalidation.keys:type_name -> kivo.meta.Key
-	12, // 12: kivo.meta.Request.operation:type_name -> kivo.meta.Operation
-	14, // 13: kivo.meta.Request.lookup:type_name -> kivo.meta.Lookup
-	15, // 14: kivo.meta.Request.get_inode:type_name -> kivo.meta.GetInode
-	16, // 15: kivo.meta.Request.read_directory:type_name -> kivo.meta.ReadDirectory
-	17, // 16: kivo.meta.Request.get_extents:type_name -> kivo.meta.GetExtents
-	18, // 17: kivo.meta.Request.get_xattrs:type_name -> kivo.meta.GetXattrs
-	20, // 18: kivo.meta.Request.revalidate:type_name -> kivo.meta.Revalidate
-	19, // 19: kivo.meta.Request.get_usage:type_name -> kivo.meta.GetUsage
-	27, // 20: kivo.meta.Request.acquire_write_lease:type_name -> kivo.meta.AcquireWriteLease
-	28, // 21: kivo.meta.Operation.namespace:type_name -> kivo.meta.NamespaceOperation
-	29, // 22: kivo.meta.Operation.lock:type_name -> kivo.meta.LockOperation
-	30, // 23: kivo.meta.OperationResult.namespace:type_name -> kivo.meta.NamespaceResult
-	31, // 24: kivo.meta.OperationResult.lock:type_name -> kivo.meta.LockResult
-	23, // 25: kivo.meta.Revalidate.names:type_name -> kivo.meta.NameState
-	21, // 26: kivo.meta.Revalidate.inodes:type_name -> kivo.meta.InodeVersion
-	0,  // 27: kivo.meta.Response.status:type_name -> kivo.meta.Status
-	23, // 28: kivo.meta.Response.names:type_name -> kivo.meta.NameState
-	24, // 29: kivo.meta.Response.inodes:type_name -> kivo.meta.InodeState
-	13, // 30: kivo.meta.Response.result:type_name -> kivo.meta.OperationResult
-	32, // 31: kivo.meta.Response.xattrs:type_name -> kivo.meta.Xattr
-	33, // 32: kivo.meta.Response.usage:type_name -> kivo.meta.Usage
-	34, // 33: kivo.meta.Response.write_lease:type_name -> kivo.meta.WriteLease
-	35, // 34: kivo.meta.NameState.entry:type_name -> kivo.meta.DirectoryEntry
-	36, // 35: kivo.meta.InodeState.attributes:type_name -> kivo.meta.Attributes
-	37, // 36: kivo.meta.InodeState.extents:type_name -> kivo.meta.Extent
-	1,  // 37: kivo.meta.Metadata.Attach:input_type -> kivo.meta.ClientFrame
-	2,  // 38: kivo.meta.Metadata.Attach:output_type -> kivo.meta.ServerFrame
-	38, // [38:39] is the sub-list for method output_type
-	37, // [37:38] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	9,  // 10: kivo.meta.HeartbeatReply.leases:type_name -> kivo.meta.ShardLease
+	10, // 11: kivo.meta.Invalidation.keys:type_name -> kivo.meta.Key
+	6,  // 12: kivo.meta.Request.position:type_name -> kivo.meta.ShardPosition
+	13, // 13: kivo.meta.Request.operation:type_name -> kivo.meta.Operation
+	15, // 14: kivo.meta.Request.lookup:type_name -> kivo.meta.Lookup
+	16, // 15: kivo.meta.Request.get_inode:type_name -> kivo.meta.GetInode
+	17, // 16: kivo.meta.Request.read_directory:type_name -> kivo.meta.ReadDirectory
+	18, // 17: kivo.meta.Request.get_extents:type_name -> kivo.meta.GetExtents
+	19, // 18: kivo.meta.Request.get_xattrs:type_name -> kivo.meta.GetXattrs
+	21, // 19: kivo.meta.Request.revalidate:type_name -> kivo.meta.Revalidate
+	20, // 20: kivo.meta.Request.get_usage:type_name -> kivo.meta.GetUsage
+	28, // 21: kivo.meta.Request.acquire_write_lease:type_name -> kivo.meta.AcquireWriteLease
+	29, // 22: kivo.meta.Operation.namespace:type_name -> kivo.meta.NamespaceOperation
+	30, // 23: kivo.meta.Operation.lock:type_name -> kivo.meta.LockOperation
+	31, // 24: kivo.meta.OperationResult.namespace:type_name -> kivo.meta.NamespaceResult
+	32, // 25: kivo.meta.OperationResult.lock:type_name -> kivo.meta.LockResult
+	24, // 26: kivo.meta.Revalidate.names:type_name -> kivo.meta.NameState
+	22, // 27: kivo.meta.Revalidate.inodes:type_name -> kivo.meta.InodeVersion
+	0,  // 28: kivo.meta.Response.status:type_name -> kivo.meta.Status
+	24, // 29: kivo.meta.Response.names:type_name -> kivo.meta.NameState
+	25, // 30: kivo.meta.Response.inodes:type_name -> kivo.meta.InodeState
+	14, // 31: kivo.meta.Response.result:type_name -> kivo.meta.OperationResult
+	33, // 32: kivo.meta.Response.xattrs:type_name -> kivo.meta.Xattr
+	34, // 33: kivo.meta.Response.usage:type_name -> kivo.meta.Usage
+	35, // 34: kivo.meta.Response.write_lease:type_name -> kivo.meta.WriteLease
+	6,  // 35: kivo.meta.Response.position:type_name -> kivo.meta.ShardPosition
+	36, // 36: kivo.meta.NameState.entry:type_name -> kivo.meta.DirectoryEntry
+	37, // 37: kivo.meta.InodeState.attributes:type_name -> kivo.meta.Attributes
+	38, // 38: kivo.meta.InodeState.extents:type_name -> kivo.meta.Extent
+	1,  // 39: kivo.meta.Metadata.Attach:input_type -> kivo.meta.ClientFrame
+	2,  // 40: kivo.meta.Metadata.Attach:output_type -> kivo.meta.ServerFrame
+	40, // [40:41] is the sub-list for method output_type
+	39, // [39:40] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_metapb_metadata_proto_init() }
@@ -2273,7 +2367,7 @@ func file_internal_pb_metapb_metadata_proto_init() {
 		(*ServerMessage_LockEvent)(nil),
 		(*ServerMessage_WriteRecall)(nil),
 	}
-	file_internal_pb_metapb_metadata_proto_msgTypes[10].OneofWrappers = []any{
+	file_internal_pb_metapb_metadata_proto_msgTypes[11].OneofWrappers = []any{
 		(*Request_Operation)(nil),
 		(*Request_Lookup)(nil),
 		(*Request_GetInode)(nil),
@@ -2284,7 +2378,7 @@ func file_internal_pb_metapb_metadata_proto_init() {
 		(*Request_GetUsage)(nil),
 		(*Request_AcquireWriteLease)(nil),
 	}
-	file_internal_pb_metapb_metadata_proto_msgTypes[11].OneofWrappers = []any{
+	file_internal_pb_metapb_metadata_proto_msgTypes[12].OneofWrappers = []any{
 		(*Operation_Namespace)(nil),
 		(*Operation_Lock)(nil),
 	}
@@ -2294,7 +2388,7 @@ func file_internal_pb_metapb_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_metapb_metadata_proto_rawDesc), len(file_internal_pb_metapb_metadata_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

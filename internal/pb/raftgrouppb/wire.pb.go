@@ -189,9 +189,11 @@ type RaftMessage struct {
 	AppliedIndex uint64 `protobuf:"varint,15,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// An index through which no restart undoes a configuration change: of any voter
 	// in a heartbeat, and of the follower in a heartbeat response.
-	SettledIndex  uint64 `protobuf:"varint,16,opt,name=settled_index,json=settledIndex,proto3" json:"settled_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SettledIndex uint64 `protobuf:"varint,16,opt,name=settled_index,json=settledIndex,proto3" json:"settled_index,omitempty"`
+	// In a heartbeat response, unless 0: the follower has lost its state, and needs one at this index or later.
+	RequiredStateIndex uint64 `protobuf:"varint,17,opt,name=required_state_index,json=requiredStateIndex,proto3" json:"required_state_index,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -332,6 +334,13 @@ func (x *RaftMessage) GetAppliedIndex() uint64 {
 func (x *RaftMessage) GetSettledIndex() uint64 {
 	if x != nil {
 		return x.SettledIndex
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetRequiredStateIndex() uint64 {
+	if x != nil {
+		return x.RequiredStateIndex
 	}
 	return 0
 }
@@ -599,7 +608,9 @@ type DiskValidationResponse struct {
 	// The generation of the responder's own disk.
 	Generation uint64 `protobuf:"varint,9,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The groups of which the responder stores a replica that is not stale.
-	StoredGroups  []uint32 `protobuf:"varint,10,rep,packed,name=stored_groups,json=storedGroups,proto3" json:"stored_groups,omitempty"`
+	StoredGroups []uint32 `protobuf:"varint,10,rep,packed,name=stored_groups,json=storedGroups,proto3" json:"stored_groups,omitempty"`
+	// Those that still have a leader, and so a quorum, some seconds after this boot of the requester first asked.
+	RunningGroups []uint32 `protobuf:"varint,11,rep,packed,name=running_groups,json=runningGroups,proto3" json:"running_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -700,6 +711,13 @@ func (x *DiskValidationResponse) GetGeneration() uint64 {
 func (x *DiskValidationResponse) GetStoredGroups() []uint32 {
 	if x != nil {
 		return x.StoredGroups
+	}
+	return nil
+}
+
+func (x *DiskValidationResponse) GetRunningGroups() []uint32 {
+	if x != nil {
+		return x.RunningGroups
 	}
 	return nil
 }
@@ -1135,7 +1153,7 @@ const file_internal_pb_raftgrouppb_wire_proto_rawDesc = "" +
 	" \x03(\v2\x1d.kivo.raftgroup.RemovalNoticeR\x0eremovalNotices\x12;\n" +
 	"\tchecksums\x18\v \x03(\v2\x1d.kivo.raftgroup.StateChecksumR\tchecksums\x12#\n" +
 	"\rlatency_probe\x18\x14 \x01(\x04R\flatencyProbe\x12.\n" +
-	"\x13latency_probe_reply\x18\x15 \x01(\x04R\x11latencyProbeReply\"\xe5\x03\n" +
+	"\x13latency_probe_reply\x18\x15 \x01(\x04R\x11latencyProbeReply\"\x97\x04\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x0e\n" +
@@ -1154,7 +1172,8 @@ const file_internal_pb_raftgrouppb_wire_proto_rawDesc = "" +
 	"\x13leader_commit_index\x18\r \x01(\x04R\x11leaderCommitIndex\x12)\n" +
 	"\x10replicated_index\x18\x0e \x01(\x04R\x0freplicatedIndex\x12#\n" +
 	"\rapplied_index\x18\x0f \x01(\x04R\fappliedIndex\x12#\n" +
-	"\rsettled_index\x18\x10 \x01(\x04R\fsettledIndex\"L\n" +
+	"\rsettled_index\x18\x10 \x01(\x04R\fsettledIndex\x120\n" +
+	"\x14required_state_index\x18\x11 \x01(\x04R\x12requiredStateIndex\"L\n" +
 	"\n" +
 	"SyncNotice\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
@@ -1177,7 +1196,7 @@ const file_internal_pb_raftgrouppb_wire_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\v2\x1c.kivo.raftgroup.DiskPositionR\bposition\"6\n" +
 	"\x15DiskValidationRequest\x12\x1d\n" +
 	"\n" +
-	"boot_nonce\x18\x01 \x01(\x06R\tbootNonce\"\xcb\x03\n" +
+	"boot_nonce\x18\x01 \x01(\x06R\tbootNonce\"\xf2\x03\n" +
 	"\x16DiskValidationResponse\x12\x1d\n" +
 	"\n" +
 	"boot_nonce\x18\x01 \x01(\x06R\tbootNonce\x12%\n" +
@@ -1192,7 +1211,8 @@ const file_internal_pb_raftgrouppb_wire_proto_rawDesc = "" +
 	"generation\x18\t \x01(\x04R\n" +
 	"generation\x12#\n" +
 	"\rstored_groups\x18\n" +
-	" \x03(\rR\fstoredGroups\"h\n" +
+	" \x03(\rR\fstoredGroups\x12%\n" +
+	"\x0erunning_groups\x18\v \x03(\rR\rrunningGroups\"h\n" +
 	"\x11MembershipRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x06R\areplica\x12#\n" +

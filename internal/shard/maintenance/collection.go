@@ -2,12 +2,15 @@ package maintenance
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kivane/kivo/internal/pb/metapb"
+	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
+	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -58,12 +61,24 @@ func (s *service) deleteChunks(ctx context.Context, shard volume.ShardID, items 
 	for _, item := range items {
 		chunks = append(chunks, item.Chunks...)
 	}
+	var failures error
 	for batch := range slices.Chunk(chunks, maxDeleteCount) {
-		if err := s.Chunks.DeleteChunks(ctx, batch); err != nil {
-			return fmt.Errorf("deleting %d chunks: %w", len(batch), err)
-		}
+		failures = errors.Join(failures, s.Chunks.DeleteChunks(ctx, batch))
 	}
-	_, err := s.Shards.Execute(ctx, shard, &metapb.NamespaceCommand{DeletedGarbageIndex: items[len(items)-1].Index + 1})
+	if failures != nil {
+		return fmt.Errorf("deleting %d chunks: %w", len(chunks), failures)
+	}
+	// One index records the progress, so it must not pass a batch that has failed. The next pass repeats that batch and the later ones.
+	var earlierItems []*metapb.QueueItem
+	err := s.Shards.View(shard, func(store kv.Reader) {
+		if start := namespace.GetUsage(store).DeletedGarbageIndex; start < items[0].Index {
+			earlierItems = namespace.ListQueue(store, metapb.Queue_QUEUE_GARBAGE, start, items[0].Index, 1)
+		}
+	})
+	if err != nil || len(earlierItems) > 0 {
+		return err
+	}
+	_, err = s.Shards.Execute(ctx, shard, &metapb.NamespaceCommand{DeletedGarbageIndex: items[len(items)-1].Index + 1})
 	return err
 }
 

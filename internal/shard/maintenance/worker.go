@@ -52,7 +52,9 @@ func (s *service) listTasks() []task {
 		{name: "survey_files", queue: metapb.Queue_QUEUE_SURVEYS, batchSize: 1, process: s.surveyFiles},
 		{
 			name: "delete_chunks", queue: metapb.Queue_QUEUE_GARBAGE, minAge: garbageAge, batchSize: maxDeleteCount, process: s.deleteChunks,
-			narrow: func(usage *metapb.Usage, _, end uint64) (uint64, uint64) { return usage.DeletedGarbageIndex, end },
+			narrow: func(usage *metapb.Usage, start, end uint64) (uint64, uint64) {
+				return max(start, usage.DeletedGarbageIndex), end
+			},
 		},
 		{
 			name: "expire_tombstones", queue: metapb.Queue_QUEUE_GARBAGE, minAge: tombstoneAge, batchSize: maxCompletionCount, process: s.completeItems,

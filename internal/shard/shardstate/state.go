@@ -22,6 +22,7 @@ const (
 	resultPrefix
 	fencedPrefix
 	versionPrefix
+	epochPrefix
 )
 
 const (
@@ -38,6 +39,7 @@ type State struct {
 	Leases      *lease.Table
 	Delegations *lock.Delegations
 	Version     volume.ClusterVersion
+	History     *History
 
 	shard         volume.ShardID
 	isInitialized bool
@@ -72,6 +74,7 @@ func Load(shard volume.ShardID, store kv.Reader) (*State, error) {
 		Records:       ownership.LoadRecords(store),
 		Leases:        lease.LoadTable(store),
 		Version:       clusterVersion,
+		History:       loadHistory(store),
 		shard:         shard,
 		isInitialized: isInitialized,
 		sessions:      map[volume.SessionID]*sessionResults{},

@@ -189,7 +189,11 @@ func (node *Node) FinishApply(handle *Handle, result ApplyResult) {
 		return
 	}
 	replica.isDirty = replica.isDirty || result.isAwaited
-	if result.installedSnapshot != nil {
+	if result.installedSnapshot != nil && replica.isStateLost() {
+		if result.Failure == nil {
+			replica.slot.restartWithState()
+		}
+	} else if result.installedSnapshot != nil {
 		replica.resetLogToSnapshot()
 	}
 	if result.Failure != nil {

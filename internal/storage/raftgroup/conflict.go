@@ -35,6 +35,10 @@ func (validator *diskValidator) decideConflict(conflicting *peer) conflictVerdic
 		return localDiskStale
 	}
 	verdict := conflictUndecided
+	// The third region's nodes may all have joined after this disk's map. A running quorum shows that they agree with the peer.
+	if !disk.isValidated && len(conflicting.answer.RunningGroups) > 0 {
+		verdict = localDiskStale
+	}
 	for _, third := range validator.peers.getOtherNodes() {
 		switch region := validator.getRegion(third.id); {
 		case region == validator.getRegion(validator.shared.ID) || region == validator.getRegion(conflicting.id):
@@ -69,23 +73,6 @@ func (validator *diskValidator) resolveConflicts() (isStale bool) {
 		validator.conflictingNodes = append(validator.conflictingNodes, peer.id)
 	}
 	return isStale
-}
-
-// canRebuild reports whether both other replicas of each of this node's groups are known to exist. Until then an empty disk must
-// not start a generation: it could rebuild nothing, and would turn the real disk, which may only be unmounted, into an old copy.
-func (validator *diskValidator) canRebuild() bool {
-	self, clusterMap := validator.shared.ID, validator.shared.clusterMap
-	for _, peer := range validator.peers.getOtherNodes() {
-		if peer.answerMap.GetVersion() > clusterMap.Version {
-			clusterMap = peer.answerMap
-		}
-	}
-	return !slices.ContainsFunc(GetGroupIDs(clusterMap), func(group GroupID) bool {
-		placement := GetPlacement(clusterMap, group)
-		return clustermap.IsAssigned(placement, self) && slices.ContainsFunc(placement.Nodes, func(node uint32) bool {
-			return volume.NodeID(node) != self && !slices.Contains(validator.peers.getPeer(volume.NodeID(node)).answer.GetStoredGroups(), uint32(group))
-		})
-	})
 }
 
 // refreshAnswers asks all peers again while a conflict is undecided.

@@ -67,6 +67,11 @@ type peerDiskValidation struct {
 	witness *raftgrouppb.WitnessRecord
 	// hadContact is set when an envelope of the peer is used, and cleared by recordContacts.
 	hadContact bool
+	// requestTime is when the peer's boot with requestNonce first asked for an answer.
+	requestNonce uint64
+	requestTime  time.Time
+	// isForeign is set while the peer is not known to belong to the history that this disk has joined.
+	isForeign bool
 }
 
 // admitEnvelope handles the fields of envelope that concern disks, and reports whether the others may be used.
@@ -87,6 +92,9 @@ func (validator *diskValidator) admitEnvelope(sender *peer, envelope *raftgroupp
 func (peer *peer) isTrusted() bool { return peer.isVerified && !peer.isAbandoned() }
 
 func (validator *diskValidator) sendAnswer(peer *peer, bootNonce uint64) {
+	if peer.requestNonce != bootNonce {
+		peer.requestNonce, peer.requestTime = bootNonce, validator.shared.now
+	}
 	reply := validator.peers.getEnvelope(&peer.urgent)
 	answer := &raftgrouppb.DiskValidationResponse{
 		BootNonce: bootNonce, IsInitialized: validator.shared.disk.record.IsInitialized && !validator.isWritingDisk,
@@ -103,6 +111,9 @@ func (validator *diskValidator) sendAnswer(peer *peer, bootNonce uint64) {
 	for _, slot := range validator.slots {
 		if slot.replica != nil || slot.failure != nil || !answer.IsValidated && slot.hasStoredReplica() {
 			answer.StoredGroups = append(answer.StoredGroups, uint32(slot.group))
+		}
+		if slot.replica != nil && slot.replica.leader != 0 && validator.shared.now.Sub(peer.requestTime) >= quorumLossDelay {
+			answer.RunningGroups = append(answer.RunningGroups, uint32(slot.group))
 		}
 	}
 	if reply.DiskValidationResponse = answer; answer.IsValidated {
@@ -124,7 +135,7 @@ func (validator *diskValidator) receiveExchange(sender *peer, envelope *raftgrou
 	if answer == nil || answer.BootNonce != validator.shared.disk.getBootNonce() || validator.isWritingDisk || sender.isAbandoned() {
 		return
 	}
-	if sender.isVerified && !answer.IsInitialized {
+	if sender.isVerified && !answer.IsInitialized || sender.isForeign && !validator.admitForeignPeer(sender) {
 		return
 	}
 	if answer.InitialMapDigest != validator.shared.disk.record.InitialMapDigest {
@@ -171,8 +182,15 @@ func (validator *diskValidator) advance() {
 	}
 	isComplete := hasRemoteWitness && (hasAllAnswers || shared.now.After(validator.deadline))
 	isInitialMember := clustermap.CountMemberships(clustermap.GetRaftPlacements(shared.InitialMap), shared.ID) > 0
+	// A disk that runs on stale replicas, or that the other regions have abandoned, has nothing left to protect.
+	var source *peerHistory
+	if isLost && !disk.isValidated && (!disk.record.IsInitialized || validator.findPrevailingMap() == nil) {
+		source = validator.findRebuildSource()
+		if isLost = source != nil && (disk.record.IsInitialized || validator.adoptMap(source.clusterMap)); !isLost && !disk.record.IsInitialized {
+			return
+		}
+	}
 	switch {
-	case isLost && !disk.record.IsInitialized && !validator.canRebuild():
 	case isLost && (isComplete || disk.isValidated):
 		shared.Logger.Warn("the data directory was wiped or rolled back; rebuilding every replica from its peers")
 		if disk.isValidated {
@@ -183,6 +201,9 @@ func (validator *diskValidator) advance() {
 		}
 		validator.wasRolledBack, validator.awaitedNodes, validator.conflictingNodes = disk.record.IsInitialized, nil, nil
 		validator.startGeneration(generation + 1)
+		if source != nil {
+			validator.excludeOtherHistories(source)
+		}
 	case len(validator.conflictingNodes) > 0:
 		validator.wasRolledBack, validator.awaitedNodes = disk.record.IsInitialized, nil
 	case disk.isValidated:

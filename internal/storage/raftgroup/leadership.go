@@ -68,7 +68,8 @@ type leadership struct {
 type followerState struct {
 	matchIndex, appliedIndex, durableConfigurationIndex uint64
 	// isCaughtUp holds while the follower is connected and applies entries promptly.
-	isCaughtUp bool
+	isCaughtUp  bool
+	isStateLost bool
 }
 
 func newLeadership(replica *replica) *leadership {
@@ -89,6 +90,9 @@ func (replica *replica) observeResponse(message *raftgrouppb.RaftMessage) {
 		return
 	}
 	follower.appliedIndex, follower.durableConfigurationIndex = message.AppliedIndex, message.SettledIndex
+	if follower.isStateLost = message.RequiredStateIndex > 0; follower.isStateLost {
+		replica.sendLostState(message.From, message.RequiredStateIndex)
+	}
 	if !follower.isCaughtUp && message.AppliedIndex >= replica.truncatedIndex && replica.needsSnapshot(message.From) {
 		// What a follower has applied is durable there and matches this log. Saying
 		// so avoids a second snapshot when the acknowledgement of the first was lost.
@@ -204,7 +208,7 @@ func (replica *replica) maintainLeaderPlacement() {
 		follower, score := leadership.followers[voter], replica.getLeaderScore(voter)
 		// No follower may be able to catch up with a leader that lacks a responsive quorum.
 		restoresQuorum := ownScore[scoreResponsiveness] < quorumSize && score[scoreResponsiveness] >= quorumSize
-		if follower != nil && (follower.isCaughtUp || restoresQuorum) && slices.Compare(score[:], bestScore[:]) > 0 {
+		if follower != nil && !follower.isStateLost && (follower.isCaughtUp || restoresQuorum) && slices.Compare(score[:], bestScore[:]) > 0 {
 			target, bestScore = voter, score
 		}
 	}

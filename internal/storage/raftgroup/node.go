@@ -197,8 +197,8 @@ func (node *Node) Receive(now time.Time, senderID volume.NodeID, envelope *raftg
 		envelope.ClusterMap = nil
 	}
 	isAdmitted := node.validator.admitEnvelope(sender, envelope)
-	// The map of another history may be ahead of this one's control log. An empty disk has no history.
-	if envelope.ClusterMap != nil && (sender.isTrusted() || !node.IsInitialized()) {
+	// The map of another history may be ahead of this one's control log.
+	if envelope.ClusterMap != nil && sender.isTrusted() {
 		node.shared.output.ClusterMaps = append(node.shared.output.ClusterMaps, envelope.ClusterMap)
 	}
 	if !isAdmitted {

@@ -274,7 +274,9 @@ func (replica *replica) handleReady(ready raft.Ready) {
 			message.Responses = append(message.Responses, voteRequests...)
 			replica.submitAppend(message, isRecordChanged)
 		case message.GetTo() == raft.LocalApplyThread:
-			replica.dispatchEntries(message)
+			if !replica.isStateLost() {
+				replica.dispatchEntries(message)
+			}
 		default:
 			replica.sendMessage(message)
 		}
@@ -319,7 +321,7 @@ func (replica *replica) reportAppend(entries []*raftpb.Entry) {
 
 func (replica *replica) sendMessage(message *raftpb.Message) {
 	if message.GetType() == raftpb.MsgSnap {
-		replica.startTransfer(message)
+		replica.startTransfer(message.GetTo(), message.GetTerm())
 		return
 	}
 	if replica.isRedundantAfterEarlyCommit(message) {
@@ -330,6 +332,9 @@ func (replica *replica) sendMessage(message *raftpb.Message) {
 		wire.LeaderCommitIndex, wire.ReplicatedIndex, wire.SettledIndex = replica.record.CommitIndex, replica.replicatedIndex, replica.settledIndex
 	} else if message.GetType() == raftpb.MsgHeartbeatResp {
 		wire.AppliedIndex, wire.SettledIndex = replica.handle.appliedIndex.Load(), replica.getDurableConfigurationIndex()
+		if replica.isStateLost() {
+			wire.RequiredStateIndex = replica.truncatedIndex
+		}
 	}
 	replica.peers.sendRaftMessage(wire)
 }

@@ -76,7 +76,7 @@ func TestSupersededSnapshotTransferIsNotReportedAsFailed(t *testing.T) {
 	rejection := newMessage(raftpb.MsgAppResp, europe, 2)
 	rejection.Reject, rejection.Index = true, 1
 	fixture.receiveMessages(rejection)
-	fixture.replica.startTransfer(&raftpb.Message{To: new(getInitialReplicaID(europe)), Term: new(uint64(2))})
+	fixture.replica.startTransfer(getInitialReplicaID(europe), 2)
 	output := fixture.node.Advance(fixture.now)
 	require.Equal(t, fixture.transfers, output.CancelledTransfers)
 	first, second := fixture.transfers[0], output.StartedTransfers[0]

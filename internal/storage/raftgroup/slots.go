@@ -26,6 +26,8 @@ type groupSlot struct {
 	failure *Failure
 	// resetRecord is set between resetReplica and the start of the empty replica.
 	resetRecord *raftgrouppb.ReplicaRecord
+	// isLoadDue is set between restartWithState and the start of the replica.
+	isLoadDue bool
 	// comparisonTime, if set, is when to ask for a comparison, unless the running replica has had one.
 	comparisonTime time.Time
 	// onCompared, if set, receives the next comparison of the group's replicas.
@@ -59,7 +61,7 @@ func (slot *groupSlot) hasStoredReplica() bool {
 func (slot *groupSlot) load() {
 	record, applied := &raftgrouppb.ReplicaRecord{}, slot.shared.Store.ReadAppliedState(slot.group)
 	hasRecord := readRecord(slot.shared.Store, getReplicaRecordKey(slot.group), record)
-	slot.failure, slot.resetRecord = nil, nil
+	slot.failure, slot.resetRecord, slot.isLoadDue = nil, nil, false
 	slot.hasData = hasRecord || applied.Index > 0
 	if !hasRecord || record.IsStale || !slot.shared.Environment.HasMachine(slot.group) {
 		return
@@ -68,13 +70,17 @@ func (slot *groupSlot) load() {
 		applied = &raftgrouppb.AppliedState{}
 	}
 	log := loadRaftLog(slot.shared.Store, slot.group, record)
-	if applied.Index < log.truncatedIndex || record.CommitIndex > log.lastIndex {
-		slot.shared.Logger.Warn("state and log do not overlap; rebuilding the replica from its peers",
-			"group", slot.group.String(), "applied_index", applied.Index, "truncated_index", log.truncatedIndex)
+	if record.CommitIndex > log.lastIndex {
+		slot.shared.Logger.Warn("the log lacks committed entries; rebuilding the replica from its peers",
+			"group", slot.group.String(), "commit_index", record.CommitIndex, "last_index", log.lastIndex)
 		slot.markStale()
 		return
 	}
-	if log.getTerm(applied.Index) != applied.Term {
+	if applied.Index < log.truncatedIndex {
+		slot.shared.Logger.Warn("state and log do not overlap; fetching the state from the leader",
+			"group", slot.group.String(), "applied_index", applied.Index, "truncated_index", log.truncatedIndex)
+		applied = &raftgrouppb.AppliedState{}
+	} else if log.getTerm(applied.Index) != applied.Term {
 		// The process stopped between ingesting a snapshot and resetting the log.
 		if record.Term < applied.Term {
 			record.Term, record.Vote = applied.Term, 0
@@ -153,6 +159,8 @@ func (slot *groupSlot) maintain() {
 	isMember := clustermap.IsMember(slot.shared.getPlacement(slot.group), slot.shared.ID)
 	switch replica := slot.replica; {
 	case slot.busyCount > 0 || !slot.shared.Environment.HasMachine(slot.group) || slot.failure != nil && isMember:
+	case slot.isLoadDue:
+		slot.load()
 	case slot.resetRecord != nil:
 		// The replica keeps its ID, so load would take its old state for a snapshot that was just installed.
 		slot.shared.Store.CreateStates(map[GroupID]*raftgrouppb.AppliedState{slot.group: {}})

@@ -27,6 +27,8 @@ type SnapshotTransfer struct {
 
 	replica  *replica
 	follower uint64
+	// finishTime is zero until FinishTransfer.
+	finishTime time.Time
 }
 
 // GetReceiver returns the node of the follower.
@@ -44,15 +46,15 @@ func (transfer *SnapshotTransfer) SetAppliedState(applied *raftgrouppb.AppliedSt
 	return nil
 }
 
-// startTransfer supersedes any transfer to the replica that message addresses.
-func (replica *replica) startTransfer(message *raftpb.Message) {
-	leadership, follower := replica.leadership, message.GetTo()
-	if leadership == nil || leadership.term != message.GetTerm() {
+// startTransfer supersedes any transfer to follower.
+func (replica *replica) startTransfer(follower, term uint64) {
+	leadership := replica.leadership
+	if leadership == nil || leadership.term != term {
 		return
 	}
 	replica.cancelTransfer(follower)
 	transfer := &SnapshotTransfer{replica: replica, follower: follower, Header: &raftgrouppb.SnapshotHeader{
-		Version: wireVersion, Group: uint32(replica.group), From: replica.id, To: follower, Term: message.GetTerm(),
+		Version: wireVersion, Group: uint32(replica.group), From: replica.id, To: follower, Term: term,
 	}}
 	leadership.snapshotTransfers[follower] = transfer
 	replica.shared.output.StartedTransfers = append(replica.shared.output.StartedTransfers, transfer)
@@ -68,6 +70,7 @@ func (replica *replica) cancelTransfer(follower uint64) {
 // FinishTransfer reports whether the follower has taken the snapshot. After a failure, Raft starts the next transfer at once.
 func (node *Node) FinishTransfer(transfer *SnapshotTransfer, isSent bool) {
 	replica, outcome := transfer.replica, raft.SnapshotFailure
+	transfer.finishTime = node.shared.now
 	if isSent {
 		outcome = raft.SnapshotFinish
 	}
@@ -117,6 +120,10 @@ func (node *Node) OfferSnapshot(now time.Time, snapshot *StagedSnapshot) {
 		return
 	}
 	replica.process()
+	if replica.isStateLost() {
+		replica.installLostState(snapshot)
+		return
+	}
 	replica.offeredSnapshot = snapshot
 	replica.step(&raftpb.Message{
 		Type: raftpb.MsgSnap.Enum(), From: &header.From, To: &header.To, Term: &header.Term, Snapshot: toRaftSnapshot(snapshot.Applied),

@@ -1,0 +1,121 @@
+package raftgroup
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kivane/kivo/internal/cluster/clustermap"
+	"github.com/kivane/kivo/internal/pb/clusterpb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// After a restore, the peers that answer may belong to several histories. An empty or old disk joins one only if that
+// history alone can rebuild it, and takes no map from another. Until then it starts no generation: that would
+// discard a restored disk, or turn the real one, which may only be unmounted, into an old copy.
+
+// quorumLossDelay exceeds the time after which no replica of a group without a quorum knows a leader.
+const quorumLossDelay = 3 * time.Second
+
+// peerHistory is a peer, the peers that it has verified and that have verified it, and their newest map.
+type peerHistory struct {
+	members    map[volume.NodeID]*peer
+	clusterMap *clusterpb.ClusterMap
+}
+
+func (peer *peer) hasVerified(other *peer) bool {
+	return slices.Contains(peer.answer.GetVerifiedNodes(), uint32(other.id))
+}
+
+func (validator *diskValidator) isListed(node volume.NodeID) bool {
+	return clustermap.GetNode(validator.shared.clusterMap, node) != nil
+}
+
+// findRebuildSource returns the history of a conflicting peer that can rebuild this node, or nil.
+func (validator *diskValidator) findRebuildSource() (source *peerHistory) {
+	others, visited := validator.peers.getOtherNodes(), make(map[volume.NodeID]*peer)
+	for _, conflicting := range others {
+		if !conflicting.isConflicting || conflicting.isAbandoned() || visited[conflicting.id] != nil {
+			continue
+		}
+		history := &peerHistory{members: make(map[volume.NodeID]*peer)}
+		for _, other := range others {
+			if other == conflicting || other.hasVerified(conflicting) && conflicting.hasVerified(other) {
+				if history.members[other.id] = other; other.answerMap.Version > history.clusterMap.GetVersion() {
+					history.clusterMap = other.answerMap
+				}
+			}
+		}
+		maps.Copy(visited, history.members)
+		if validator.canRebuild(history) && (source == nil || history.clusterMap.Version > source.clusterMap.Version) {
+			source = history
+		}
+	}
+	return source
+}
+
+// canRebuild reports whether history has a quorum without this node, in the control log and in each of this node's groups.
+// It skips a group whose other nodes cannot be asked because this node's map lacks them, unless that leaves none.
+func (validator *diskValidator) canRebuild(history *peerHistory) (hasAnyQuorum bool) {
+	self := validator.shared.ID
+	canAsk := func(node uint32) bool { return volume.NodeID(node) != self && validator.isListed(volume.NodeID(node)) }
+	for _, group := range GetGroupIDs(history.clusterMap) {
+		placement := GetPlacement(history.clusterMap, group)
+		if history.hasQuorum(group) {
+			hasAnyQuorum = true
+		} else if (group == ControlGroup || clustermap.IsAssigned(placement, self)) && slices.ContainsFunc(placement.Nodes, canAsk) {
+			return false
+		}
+	}
+	return hasAnyQuorum
+}
+
+func (history *peerHistory) hasQuorum(group GroupID) bool {
+	replicaCount := 0
+	for _, node := range GetPlacement(history.clusterMap, group).Nodes {
+		if member := history.members[volume.NodeID(node)]; member != nil && slices.Contains(member.answer.StoredGroups, uint32(group)) {
+			if replicaCount++; replicaCount == quorumSize || slices.Contains(member.answer.RunningGroups, uint32(group)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// adoptMap reports whether the node has clusterMap or a later one. If not, it has it after the next SetClusterMap.
+func (validator *diskValidator) adoptMap(clusterMap *clusterpb.ClusterMap) bool {
+	if validator.shared.clusterMap.Version >= clusterMap.Version {
+		return true
+	}
+	validator.shared.output.ClusterMaps = append(validator.shared.output.ClusterMaps, clusterMap)
+	return false
+}
+
+// excludeOtherHistories follows startGeneration. A new generation conflicts with no peer, and must not therefore confirm each.
+func (validator *diskValidator) excludeOtherHistories(source *peerHistory) {
+	for id, peer := range validator.peers.byID {
+		if source.members[id] == nil {
+			peer.isForeign, peer.isVerified, peer.isConflicting = true, false, false
+		}
+	}
+}
+
+// admitForeignPeer reports whether a trusted peer has verified foreign, whose answer may then be used.
+func (validator *diskValidator) admitForeignPeer(foreign *peer) bool {
+	trusted := slices.DeleteFunc(validator.peers.getOtherNodes(), func(other *peer) bool { return !other.isTrusted() })
+	if slices.ContainsFunc(trusted, func(other *peer) bool { return other.hasVerified(foreign) }) {
+		foreign.isForeign = false
+		return true
+	}
+	conflictingRegions := make(map[uint32]bool)
+	for _, other := range trusted {
+		if validator.peers.requestDiskValidation(other); slices.Contains(other.answer.GetConflictingNodes(), uint32(foreign.id)) {
+			conflictingRegions[validator.getRegion(other.id)] = true
+		}
+	}
+	if len(conflictingRegions) >= quorumSize {
+		validator.shared.Logger.Warn("two regions were restored without a peer; abandoning its replicas", "peer_id", foreign.id)
+		validator.abandonPeer(foreign)
+	}
+	return false
+}

@@ -1,0 +1,8 @@
+# Replacing two lost nodes hid missing chunks
+
+- **Found by** an independent test of the operator's procedures.
+- **Symptom.** `kivo status` was healthy, and `kivo node remove` succeeded, while saved chunks existed only on two nodes that were out.
+- **Cause.** [An earlier fix](bug-lost-node-fills-neighbour.md) refilled both from the third copy, which was incomplete.
+- **Fix.** That part is undone. It cannot be made right: the two may have acknowledged a chunk just before they failed, and the third store is the same whether they did or not.
+- **Tests.** `TestTwoLostNodesKeepTheGroupsThatTheyShare`, `two_out_nodes_hide_missing_chunks`.
+- **Cost.** Groups that two lost nodes share keep one copy until one of them starts, if need be on an empty disk. `two_dead_nodes_of_one_group_stay` is expected to fail.
