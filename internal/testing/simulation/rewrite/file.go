@@ -191,6 +191,8 @@ func (rewriter *fileRewriter) formatGo(call *ast.CallExpr) string {
 	}
 	var function string
 	switch callee := rewriter.findCallee(call.Fun); {
+	case callee == types.Universe.Lookup("panic"):
+		function = "panic"
 	case callee == types.Universe.Lookup("close"):
 		function = qualifier + ".Close"
 	case isPlainFunction(callee):
