@@ -27,6 +27,7 @@ type kernelNotifier interface {
 	WaitForInodeLock(target supervisor.Target) error
 	WriteBackPages(target supervisor.Target) error
 	SyncFile(target supervisor.Target) error
+	CloseFile(target supervisor.Target)
 	ProbeSharedLock(target supervisor.Target) error
 }
 

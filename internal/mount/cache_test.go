@@ -74,6 +74,8 @@ func (kernel *fakeKernel) WriteBackPages(target supervisor.Target) error {
 	return kernel.record(true, "write back %d", target.NodeID)
 }
 
+func (*fakeKernel) CloseFile(supervisor.Target) {}
+
 func (kernel *fakeKernel) SyncFile(target supervisor.Target) error {
 	return kernel.record(true, "sync %d", target.NodeID)
 }

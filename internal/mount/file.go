@@ -104,7 +104,10 @@ func (handler *handler) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Statu
 		// No caller waits for the RELEASE, which ends the other locks.
 		err = cmp.Or(err, handle.CommitLockedChanges(handler.ctx))
 	}
-	defer func() { file.flushTime.Store(new(time.Now())) }()
+	defer func() {
+		file.flushTime.Store(new(time.Now()))
+		handler.cache.mappings.noteFlush(file)
+	}()
 	if err != nil {
 		// Shells and many programs ignore the result of close, and may have another mount rename the file.
 		_ = handler.inodes.CommitLostWritesMark(handler.ctx, handler.getFileInode(file))

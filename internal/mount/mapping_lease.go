@@ -63,6 +63,8 @@ type mappingLease struct {
 	// sizeCheck serializes the writers of isSizeRaised. It is never taken under the cache's mutex.
 	sizeCheck    sync.Mutex
 	isSizeRaised atomic.Bool
+	// isOpenInSupervisor is set while a write-back may have left the file open.
+	isOpenInSupervisor atomic.Bool
 
 	// The cache's mutex guards the other fields.
 	isEvicting bool
@@ -262,6 +264,7 @@ func (fileSystem *fileSystem) evictPages(lease *mappingLease) {
 	// A mapping and its write-back each keep their file open.
 	mayBeDirty := mapping.fileCount > 0
 	cache.mu.Unlock()
+	go cache.mappings.closeSupervisorFile(lease)
 	if mayBeDirty {
 		lease.fills.Wait()
 		time.Sleep(fillUseTime)

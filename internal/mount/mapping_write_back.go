@@ -15,6 +15,8 @@ import (
 const (
 	// writeBackDelay is how long a drop waits for write-back that began before it, if writesBackCopies.
 	writeBackDelay = 10 * time.Millisecond
+	// inodeLockTimeout bounds the fsync of syncPages, whose caller may be an unlink that holds the inode's lock.
+	inodeLockTimeout = 20 * time.Millisecond
 	// maxSyncTime bounds waitForCopiedPages. The holder of the inode's lock may wait for the mount that has recalled the lease.
 	maxSyncTime = time.Second
 )
@@ -31,9 +33,57 @@ var writesBackCopies = sync.OnceValue(func() bool {
 // writeBackPages returns when the client has buffered or refused the stores that were made before the call.
 // It keeps the pages if it can, because a drop detaches those that a direct read has pinned as its buffer.
 func (cache *mappingCache) writeBackPages(lease *mappingLease) {
-	// SyncFile cannot replace the drop, because the caller may be an unlink that holds the inode's lock.
-	if writesBackCopies() || !lease.pin.IsValid() || cache.kernel.WriteBackPages(supervisor.Target{NodeID: cache.getNodeID(lease.identity)}) != nil {
+	if !lease.pin.IsValid() || !cache.syncPages(lease) {
 		cache.dropPages(lease)
+	}
+}
+
+// syncPages reports whether it has written back the pages, which it keeps.
+func (cache *mappingCache) syncPages(lease *mappingLease) bool {
+	if !writesBackCopies() {
+		return cache.callWriteBack(lease, cache.kernel.WriteBackPages) == nil
+	}
+	result := make(chan error, 1)
+	go func() { result <- cache.callWriteBack(lease, cache.kernel.SyncFile) }()
+	select {
+	case err := <-result:
+		return err == nil
+	case <-time.After(inodeLockTimeout):
+		return false
+	}
+}
+
+func (cache *mappingCache) callWriteBack(lease *mappingLease, writeBack func(supervisor.Target) error) error {
+	err := writeBack(supervisor.Target{NodeID: cache.getNodeID(lease.identity)})
+	lease.isOpenInSupervisor.Store(true)
+	cache.closeSupervisorFile(lease)
+	return err
+}
+
+// closeSupervisorFile keeps the descriptor of a write-back from failing an umount. That descriptor stays open only beside
+// a program's file without a recent FLUSH, which keeps the mount busy itself. It accepts nil.
+func (cache *mappingCache) closeSupervisorFile(lease *mappingLease) {
+	if lease == nil {
+		return
+	}
+	cache.mu.Lock()
+	isInUse := !lease.isEvicting && slices.ContainsFunc(lease.node.pages.files, func(file *openFile) bool {
+		flushTime := file.flushTime.Load()
+		return flushTime == nil || time.Since(*flushTime) > releaseGraceTime
+	})
+	cache.mu.Unlock()
+	if !isInUse && lease.isOpenInSupervisor.Swap(false) {
+		cache.kernel.CloseFile(supervisor.Target{NodeID: cache.getNodeID(lease.identity)})
+	}
+}
+
+// noteFlush precedes the reply to a FLUSH of file.
+func (cache *mappingCache) noteFlush(file *openFile) {
+	cache.mu.Lock()
+	node := file.node
+	cache.mu.Unlock()
+	if node != nil {
+		cache.closeSupervisorFile(cache.getMappingLease(node))
 	}
 }
 
@@ -57,7 +107,7 @@ func (cache *mappingCache) waitForCopiedPages(lease *mappingLease) {
 	synced := make(chan struct{})
 	go func() {
 		defer close(synced)
-		_ = cache.kernel.SyncFile(supervisor.Target{NodeID: cache.getNodeID(lease.identity)}) // The daemon fails the FSYNC, which comes last.
+		_ = cache.callWriteBack(lease, cache.kernel.SyncFile) // A write-back that comes too late reports its own failure.
 	}()
 	for deadline := time.Now().Add(maxSyncTime); !wait.UntilClosed(synced, replySlack) && time.Now().Before(deadline); {
 		if locked, _ := cache.findWaiter(lease.node, wholeFile, false); !locked.isEmpty() {

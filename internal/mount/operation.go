@@ -10,6 +10,7 @@ const (
 	opcodeRead        = 15
 	opcodeWrite       = 16
 	opcodeRelease     = 18
+	opcodeFsync       = 20
 	opcodeSetXattr    = 21
 	opcodeRemoveXattr = 24
 	opcodeInit        = 26

@@ -32,6 +32,8 @@ func (worker *worker) serveSupervisorRequest(header *fuse.InHeader, size int) in
 	case header.Opcode == opcodeOpen && isSupervisorThread(header.Pid):
 		// No open file has the number 0.
 		return encodeReply(worker, header, fuse.OpenOut{OpenFlags: fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH})
+	case header.Opcode == opcodeFsync && worker.prefix.FileHandle == 0:
+		return worker.encodeStatus(header.Unique, fuse.OK)
 	case header.NodeId == fuse.FUSE_ROOT_ID && strings.HasPrefix(name, supervisor.NodeDirectoryPrefix) && isSupervisorThread(header.Pid):
 		entry := fuse.EntryOut{NodeId: nodeDirectoryID, Attr: directory}
 		entry.SetEntryTimeout(nodeDirectoryTimeout)

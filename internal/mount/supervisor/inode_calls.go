@@ -204,12 +204,6 @@ func runOnOpenFile(descriptor int, call func(file int) error) error {
 	return call(file)
 }
 
-func writeBackPages(descriptor int) error {
-	return runOnOpenFile(descriptor, func(file int) error { return unix.SyncFileRange(file, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT) })
-}
-
-func syncFile(descriptor int) error { return runOnOpenFile(descriptor, unix.Fsync) }
-
 func getStatus(descriptor, flags int) (status unix.Statx_t, err error) {
 	err = unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|flags, unix.STATX_MODE|unix.STATX_UID|unix.STATX_GID|unix.STATX_SIZE, &status)
 	return status, err

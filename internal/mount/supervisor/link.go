@@ -25,6 +25,8 @@ type Link struct {
 	mu      sync.Mutex
 	lastID  uint64
 	results map[uint64]chan syscall.Errno
+	// writeBackSockets holds the idle ones, by node ID.
+	writeBackSockets map[uint64]*net.UnixConn
 }
 
 // Attach adopts the descriptors that a daemon inherits from its supervisor.
@@ -49,6 +51,8 @@ func Attach() (*Link, error) {
 		socket:   socket,
 		done:     make(chan struct{}),
 		results:  make(map[uint64]chan syscall.Errno),
+
+		writeBackSockets: make(map[uint64]*net.UnixConn),
 	}
 	table.requestScan = func() {
 		_ = sendMessage(socket, message{messageHeader: messageHeader{Kind: kindScan}}) // Fails only if the supervisor has exited.
@@ -140,15 +144,6 @@ func (link *Link) WaitForInodeLock(target Target) error {
 	return link.callOnInode(kindWaitForInodeLock, target, 0)
 }
 
-// WriteBackPages writes back the dirty pages of a file, and keeps them cached. It causes an OPEN.
-// Before Linux 6.16 it does not wait for the WRITE requests.
-func (link *Link) WriteBackPages(target Target) error {
-	return link.callOnInode(kindWriteBackPages, target, 0)
-}
-
-// SyncFile is WriteBackPages that waits for the inode's lock, and then for the WRITE requests on every kernel. It also causes an FSYNC.
-func (link *Link) SyncFile(target Target) error { return link.callOnInode(kindSyncFile, target, 0) }
-
 // ProbeSharedLock returns nil if no thread held the lock of a directory exclusively at some time during the call,
 // and EBUSY instead of waiting for a lock.
 func (link *Link) ProbeSharedLock(target Target) error {
@@ -173,7 +168,7 @@ func (link *Link) callSupervisor(header messageHeader, text string) error {
 	}()
 
 	header.ID = id
-	if err := sendMessage(link.socket, message{header, text}); err != nil {
+	if err := sendMessage(link.socket, message{messageHeader: header, text: text}); err != nil {
 		return errors.Join(ErrDetached, err)
 	}
 	select {

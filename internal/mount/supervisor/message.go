@@ -42,9 +42,9 @@ const (
 	kindReloadAttributes
 	kindCheckSize
 	kindWaitForInodeLock
-	kindWriteBackPages
-	kindSyncFile
 	kindProbeSharedLock
+	// The daemon passes a socket for the write-backs of an inode.
+	kindServeWriteBacks
 	// The supervisor has completed the notification with the same ID.
 	kindResult
 )
@@ -54,6 +54,8 @@ const (
 type message struct {
 	messageHeader
 	text string
+	// descriptors holds those that a received message has passed.
+	descriptors []int
 }
 
 type messageHeader struct {
@@ -82,9 +84,9 @@ func sendMessage(socket *net.UnixConn, outgoing message) error {
 
 // receiveMessages calls handle for each message until the socket is closed.
 func receiveMessages(socket *net.UnixConn, handle func(message)) {
-	buffer := make([]byte, maxMessageSize)
+	buffer, control := make([]byte, maxMessageSize), unix.UnixRights(0)
 	for {
-		size, err := socket.Read(buffer)
+		size, controlSize, _, _, err := socket.ReadMsgUnix(buffer, control)
 		if err != nil {
 			return
 		}
@@ -94,6 +96,9 @@ func receiveMessages(socket *net.UnixConn, handle func(message)) {
 			return
 		}
 		incoming.text = string(buffer[headerSize:size])
+		if rights, _ := unix.ParseSocketControlMessage(control[:controlSize]); len(rights) > 0 {
+			incoming.descriptors, _ = unix.ParseUnixRights(&rights[0]) // No other control message is enabled.
+		}
 		handle(incoming)
 	}
 }

@@ -119,10 +119,10 @@ func (daemon *daemonProcess) serveMessages() (failure error) {
 			go daemon.runInodeCall(request, daemon.sizeCheckSlots, func(descriptor int) error { return checkSize(descriptor, request.Size) })
 		case kindWaitForInodeLock:
 			go daemon.runInodeCall(request, daemon.lockSlots, waitForInodeLock)
-		case kindWriteBackPages:
-			go daemon.runInodeCall(request, daemon.writeBackSlots, writeBackPages)
-		case kindSyncFile:
-			go daemon.runInodeCall(request, daemon.lockSlots, syncFile)
+		case kindServeWriteBacks:
+			for _, socket := range request.descriptors {
+				go daemon.serveWriteBacks(request.getTarget(), socket)
+			}
 		case kindProbeSharedLock:
 			go daemon.probeSharedLock(request)
 		default:

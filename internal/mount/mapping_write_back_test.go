@@ -1,0 +1,31 @@
+package mount_test
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func lockAndUnlock(file *os.File) error {
+	return errors.Join(unix.Flock(int(file.Fd()), unix.LOCK_SH), unix.Flock(int(file.Fd()), unix.LOCK_UN))
+}
+
+func TestUnlocksShareOneDescriptorAndSaveEveryStore(t *testing.T) {
+	const unlockCount = 200
+	runOnCluster(t, func(cluster *testCluster) {
+		writeFile(t, cluster.west+"/index", []byte{0})
+		mapping, lock := openMapping(t, cluster.west+"/index", testPageSize), openFile(t, cluster.west+"/lock", os.O_CREATE|os.O_WRONLY)
+		for value := byte(1); value < 10; value++ {
+			require.NoError(t, errors.Join(lockAndUnlock(lock), mapping.storeData([]byte{value}, 0), lockAndUnlock(lock)))
+			requireContent(t, cluster.east+"/index", []byte{value})
+		}
+		openCount := cluster.countRequests(t, "open")
+		for range unlockCount {
+			require.NoError(t, lockAndUnlock(lock))
+		}
+		require.Less(t, cluster.countRequests(t, "open")-openCount, unlockCount/2)
+	})
+}

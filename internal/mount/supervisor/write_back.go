@@ -1,0 +1,153 @@
+package supervisor
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Every unlock writes back the mapped files, and a thread with a descriptor costs far more than a write-back of clean pages.
+// So that thread keeps its file open, and serves a socket of its own. A request is one byte, and so is the errno in its result.
+
+const (
+	// writeBackIdleTimeout bounds how long an unused descriptor keeps the mount busy.
+	writeBackIdleTimeout = 100 * time.Millisecond
+	// maxIdleWriteBackCount leaves slots for the other files.
+	maxIdleWriteBackCount = maxBlockedNotifications / 2
+)
+
+const (
+	requestWriteBack byte = iota
+	requestSync
+)
+
+// WriteBackPages writes back the dirty pages of a file, and keeps them cached. It may cause an OPEN, and leaves the file open; see CloseFile.
+// Before Linux 6.16 it does not wait for the WRITE requests.
+func (link *Link) WriteBackPages(target Target) error {
+	return link.callWriteBack(target.NodeID, requestWriteBack)
+}
+
+// SyncFile is WriteBackPages that waits for the inode's lock, and then for the WRITE requests on every kernel. It also causes an FSYNC.
+func (link *Link) SyncFile(target Target) error {
+	return link.callWriteBack(target.NodeID, requestSync)
+}
+
+// CloseFile returns when the supervisor has closed the descriptor of the last WriteBackPages or SyncFile.
+func (link *Link) CloseFile(target Target) {
+	if socket := link.takeWriteBackSocket(target.NodeID); socket != nil {
+		closeWriteBackSocket(socket)
+	}
+}
+
+func (link *Link) callWriteBack(nodeID uint64, request byte) (err error) {
+	socket := link.takeWriteBackSocket(nodeID)
+	if socket != nil && sendWriteBackRequest(socket, request) != nil {
+		// The thread may have reached writeBackIdleTimeout.
+		closeWriteBackSocket(socket)
+		socket = nil
+	}
+	if socket == nil {
+		if socket, err = link.openWriteBackSocket(nodeID); err != nil {
+			return err
+		}
+		err = sendWriteBackRequest(socket, request)
+	}
+	link.mu.Lock()
+	isKept := err == nil && link.writeBackSockets[nodeID] == nil && len(link.writeBackSockets) < maxIdleWriteBackCount
+	if isKept {
+		link.writeBackSockets[nodeID] = socket
+	}
+	link.mu.Unlock()
+	if !isKept {
+		closeWriteBackSocket(socket)
+	}
+	return err
+}
+
+func (link *Link) takeWriteBackSocket(nodeID uint64) *net.UnixConn {
+	link.mu.Lock()
+	defer link.mu.Unlock()
+	socket := link.writeBackSockets[nodeID]
+	delete(link.writeBackSockets, nodeID)
+	return socket
+}
+
+func (link *Link) openWriteBackSocket(nodeID uint64) (*net.UnixConn, error) {
+	socket, remote, err := newSocketPair()
+	if err != nil {
+		return nil, err
+	}
+	defer remote.Close()
+	header, _ := binary.Append(nil, binary.NativeEndian, messageHeader{Kind: kindServeWriteBacks, NodeID: nodeID}) // Fails only for types without a fixed size.
+	if _, _, err := link.socket.WriteMsgUnix(header, unix.UnixRights(int(remote.Fd())), nil); err != nil {
+		return nil, errors.Join(ErrDetached, err, socket.Close())
+	}
+	return socket, nil
+}
+
+func sendWriteBackRequest(socket *net.UnixConn, request byte) error {
+	packet := []byte{request}
+	_, err := socket.Write(packet)
+	if err == nil {
+		waitForResult(socket)
+		_, err = socket.Read(packet)
+	}
+	if err == nil && packet[0] != 0 {
+		return syscall.Errno(packet[0])
+	}
+	return err
+}
+
+// waitForResult blocks the thread for up to 1 ms, because the runtime reads no socket while the daemon polls the device.
+func waitForResult(socket *net.UnixConn) {
+	if connection, err := socket.SyscallConn(); err == nil {
+		// The read that follows reports any error.
+		_ = connection.Control(func(descriptor uintptr) {
+			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 1)
+		})
+	}
+}
+
+// closeWriteBackSocket waits for the shutdown by serveWriteBacks. Each step fails only after that.
+func closeWriteBackSocket(socket *net.UnixConn) {
+	_ = socket.CloseWrite()
+	_, _ = io.Copy(io.Discard, socket)
+	_ = socket.Close()
+}
+
+// serveWriteBacks shuts the socket down when it has closed the file, or cannot open it. A close
+// would not suffice, because the tables of runWithoutDevice have copies of the descriptor.
+func (daemon *daemonProcess) serveWriteBacks(target Target, socket int) {
+	shutDownSocket := func() { _ = unix.Shutdown(socket, unix.SHUT_RDWR) }
+	defer unix.Close(socket)
+	defer shutDownSocket()
+	daemon.writeBackSlots <- struct{}{}
+	defer func() { <-daemon.writeBackSlots }()
+	_ = daemon.supervisor.mount.runOnInode(target, shutDownSocket, func(descriptor int) error {
+		return runOnOpenFile(descriptor, func(file int) error { return runWriteBacks(socket, file) })
+	})
+}
+
+func runWriteBacks(socket, file int) error {
+	err := unix.SetsockoptTimeval(socket, unix.SOL_SOCKET, unix.SO_RCVTIMEO, new(unix.NsecToTimeval(writeBackIdleTimeout.Nanoseconds())))
+	for packet := make([]byte, 1); err == nil; {
+		if size, err := unix.Read(socket, packet); errors.Is(err, unix.EINTR) {
+			continue
+		} else if size != 1 {
+			return err
+		}
+		if packet[0] == requestSync {
+			err = unix.Fsync(file)
+		} else {
+			err = unix.SyncFileRange(file, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+		}
+		errno, _ := errors.AsType[syscall.Errno](err)
+		err = unix.Send(socket, []byte{byte(errno)}, unix.MSG_NOSIGNAL)
+	}
+	return err
+}
