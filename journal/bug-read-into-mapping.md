@@ -8,8 +8,13 @@ An independent test of the mount found that `pread` into a shared mapping left t
   The supervisor now calls `sync_file_range`. The kernel also drops all pages for a reply with a new mtime, so under a lease with stores it is made to discard those replies.
 - **Third cause (inferred).** The subtest `hidden_read_into_mapping` failed once under load. Any recall of the read lease dropped the pages, such as that of a whole subtree
   for a write to another file. Under the mapping's write lease it now drops nothing. No test forces that recall during a read.
-- **Open.** `invalidate_complete_folio2` ignores pins, and `fuse_get_user_pages` pins the buffer before the daemon sees a request. So the drop for another mount's
-  recall of the mapped file still loses such a read, as the script `recall_loses_read_into_mapping` shows. Before Linux 6.16 `sync_file_range` waits for no
-  `WRITE`, and `fsync` would deadlock with an `unlink` of the locked file, so a handover still drops the pages there.
-- **Test.** `TestOutdatedKernelSizeDestroysNothing`, subtests `read_into_mapping`; the script `lock_handover_loses_read_into_mapping`.
-- **Cost (reasoned).** Each `stat` of a file with mapped stores is a request. From Linux 6.16 a handover saves 10 ms and the refills.
+- **Fourth cause.** Another mount's recall must drop the pages. `invalidate_complete_folio2` ignores pins, and `fuse_direct_io` pins the buffer before it sends the request (6.12).
+  That drop now waits up to 1 s for the direct reads in progress. A read that overlaps it all the same, or starts within 20 ms or after an unbroken series of page faults,
+  fails with `EINTR`. It is exempt if `/proc` shows another buffer, or if no page was dirty, since a pin makes its page dirty.
+- **Failed attempt.** Those 20 ms alone lost a block at a load average of 380. The first guess was a stall before the request, so each thread's first read after a drop also fails
+  if its page table lacks a page of the buffer. The test failed again. A drop that waits for a fill's page continues under the next lease (inferred as the cause), and now counts too.
+  A caller that `/proc` hides has only the 20 ms, because failing every process's next read would break programs that map nothing.
+- **Open.** The daemon gets no request for a direct read from another file system, and no notification reports a pin; `recall_loses_foreign_read_into_mapping` shows that.
+  The kernel also drops pages itself, before any request: in `fuse_direct_io` for a write to them, and in `fuse_file_mmap` for another mapping of the file. So does an `O_RDWR` open, by the daemon's choice.
+- **Test.** `TestOutdatedKernelSizeDestroysNothing`, subtests `read_into_mapping` and `read_into_recalled_mapping`; the scripts `lock_handover_loses_read_into_mapping` and `recall_loses_read_into_mapping`.
+- **Cost (reasoned).** Each `stat` of a file with mapped stores is a request. A recall of a mapped file can take 1 s longer. A process that `/proc` hides can get one `EINTR` per such recall, for any direct read.

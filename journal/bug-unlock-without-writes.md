@@ -5,4 +5,4 @@
 - **Cause.** An unlock saved only the locked file. The others committed later, when that inode's lock left the mount, and no caller learned the outcome. The unlock did not check the session.
 - **Fix.** An unlock, a downgrade and a `close` of the lock's descriptor commit all files and mapped stores. They fail if the session has ended, or if the lock or any buffered change was lost since the grant. Unlinking, renaming or replacing a locked file commits first too, because the next holder does not wait for the unlock.
 - **Test.** `regression/leads/lock_passes_without_holders_writes.py`, `regression/locks/unlinked_lock_file_loses_update.py`, `regression/locks/unlock_hides_lost_lock.py` and `TestRemovalOfALockedNameCommitsOtherFiles`. `TestCutOffHolderIsFencedInEveryFile` now requires an error from the close of a lost lock, where it required none.
-- **Cost** (reasoned). An unlock takes a commit whenever any file on the mount is dirty, and waits for that file's shard. With mappable pages it also asks the kernel for a write-back, because no request shows a store. Measured on a busy host, one idle mapping lowered the rate of local lock and unlock pairs from about 11,000 to 550 a second; `regression/locks/mapping_slows_every_unlock.py` shows that, and is expected to fail. Another process's lost write fails it, since Linux does not say which files a lock guards.
+- **Cost** (reasoned). An unlock takes a commit whenever any file on the mount is dirty, and waits for that file's shard. With mappable pages it also asks the kernel for a write-back, because no request shows a store. That [halves](bug-slow-unlock.md) the rate of local locks. Another process's lost write fails it, since Linux does not say which files a lock guards.

@@ -34,7 +34,9 @@ func (cache *attributeCache) grantAttributes(reply *reply, inode client.Inode, a
 	isRemoving := node.links.noteReply(reply, attributes, now)
 	// The kernel stores these replies even after a notification. A truncation's also starts the timeout before it sets the size.
 	isForced := reply.opcode == opcodeSetAttr || reply.opcode == opcodeLink || reply.opcode == opcodeCreate
-	node.size.rollback.lowestSize = min(node.size.rollback.lowestSize, attributes.Size)
+	if rollback := &node.size.rollback; isForced || !reply.startTime.Before(rollback.raiseTime) {
+		rollback.lowestSize = min(rollback.lowestSize, attributes.Size)
+	}
 	if reply.opcode == opcodeSetAttr || reply.opcode == opcodeLink {
 		node.size.noteExtension(reply, byteRange{attributes.Size, attributes.Size}, now)
 	} else {

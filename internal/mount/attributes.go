@@ -89,7 +89,9 @@ func (handler *handler) fillCurrentAttributes(inode client.Inode, input *fuse.Ge
 
 func (handler *handler) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	inode := handler.cache.getIdentity(input.NodeId)
-	if err := handler.removeSizeRollback(inode, input); err != nil {
+	finishCheck, err := handler.removeSizeRollback(inode, input)
+	defer finishCheck()
+	if err != nil {
 		return getStatus(err)
 	}
 	if input.Valid&fuse.FATTR_SIZE != 0 {

@@ -66,7 +66,7 @@ func newKernelCache(kernel kernelNotifier, table *supervisor.HandleTable, metric
 		attributes: &attributeCache{core},
 		pages:      &pageCache{core, make(map[client.Inode]struct{}), make(map[client.Inode]struct{})},
 		sizes:      &sizeCache{core},
-		mappings:   &mappingCache{core, make(map[client.Inode]*mappingLease)},
+		mappings:   &mappingCache{core, make(map[client.Inode]*mappingLease), pinTable{reads: make(map[*directRead]struct{})}},
 	}
 }
 
@@ -84,6 +84,10 @@ func (cache *kernelCache) finishReply(reply *reply) {
 	if reply.extension != nil {
 		reply.extension.isAnswered.Store(true)
 		reply.extension = nil
+	}
+	if reply.directRead != nil {
+		cache.mappings.endDirectRead(reply.directRead)
+		reply.directRead = nil
 	}
 	if reply.truncation != nil {
 		reply.truncation.finish()

@@ -501,7 +501,7 @@ func TestSizeFromBeforeTruncationIsNotRaised(t *testing.T) {
 		fixture.sizes.noteTruncation(testInode, 1)
 		fixture.sizes.raiseSize(testInode, 9, fetchTime, false)
 		fixture.sizes.raiseSize(testInode, 5, time.Now(), false)
-		assert.Equal(t, []string{"size 7 5"}, fixture.kernel.takeNotifications())
+		assert.Equal(t, []string{"size 7 5", "lock 7"}, fixture.kernel.takeNotifications())
 	})
 }
 

@@ -76,11 +76,14 @@ func (handler *handler) registerFile(handle *client.Handle, inode client.Inode, 
 		if !isCreated {
 			handler.cache.sizes.noteTruncatingOpen(inode, handler.reply.threadID)
 		}
-	} else if file.isReadable() {
+	} else if file.usesKernelSize() {
 		handler.refreshAfterOpen(file, attributes.Size)
 	}
 	if file.isReadable() {
 		handler.startWatch(inode)
+	}
+	if file.isWritable() && file.usesKernelSize() {
+		handler.cache.sizes.waitForConfirmedRaise(inode, maxWatchTime)
 	}
 	return fuse.OK
 }

@@ -35,8 +35,8 @@ type openFile struct {
 	endRetention func()
 	// hasClearedCapabilities is set once the file is known to have no security.capability.
 	hasClearedCapabilities atomic.Bool
-	// appendPin is nil unless the last write may have been the first part of an append.
-	appendPin atomic.Pointer[client.LeasePin]
+	// splitAppend is nil unless another part of an append may follow the last write.
+	splitAppend atomic.Pointer[splitAppend]
 	// mappingLockDone is nil until the first write-back, and is closed when the mapping lock is granted or refused.
 	mappingLockDone  atomic.Pointer[chan struct{}]
 	isMappingRefused atomic.Bool

@@ -51,6 +51,8 @@ type reply struct {
 	pendingReply *pendingReply
 	// extension is nil for other replies.
 	extension *extension
+	// directRead is nil for other requests.
+	directRead *directRead
 }
 
 func (reply *reply) clearGrants() {

@@ -14,6 +14,8 @@ import (
 const (
 	// fillUseTime is how long an eviction leaves the last filled pages to their callers, so that two mounts both make progress.
 	fillUseTime = 5 * time.Millisecond
+	// maxFillRoundCount is the number of pages that one instruction can need at once: two for its source, and two for its destination.
+	maxFillRoundCount = 4
 )
 
 // mappingCache holds the write leases under which pages may become dirty.
@@ -21,6 +23,7 @@ type mappingCache struct {
 	*cacheCore
 	// leases is keyed by the inode that the cluster knows.
 	leases map[client.Inode]*mappingLease
+	pins   pinTable
 }
 
 // mappingState covers the pages of a file that a shared mapping can make dirty.
@@ -46,6 +49,9 @@ type mappingState struct {
 	// waiters holds the requests that wait for a lease. waiterAdded is nil, or is closed when one is added.
 	waiters     []*leaseWaiter
 	waiterAdded chan struct{}
+	// dropCount counts the drops in progress. endLateDrop is set once a fill has ended during them; see [mappingCache.notePageFault].
+	dropCount   int
+	endLateDrop func()
 }
 
 // mappingLease is one period in which the mount holds the write lease for a file's pages.
@@ -60,6 +66,8 @@ type mappingLease struct {
 	end context.CancelFunc
 	// fills counts the READ requests in progress.
 	fills sync.WaitGroup
+	// startedFillCount and finishedFillCount count them all.
+	startedFillCount, finishedFillCount atomic.Int64
 	// sizeCheck serializes the writers of isSizeRaised. It is never taken under the cache's mutex.
 	sizeCheck    sync.Mutex
 	isSizeRaised atomic.Bool
@@ -85,9 +93,32 @@ type leaseWaiter struct {
 	done  chan struct{}
 }
 
+func (lease *mappingLease) startFills(count int) {
+	lease.fills.Add(count)
+	lease.startedFillCount.Add(int64(count))
+}
+
+// waitForPageUse delays the eviction for a recall while fills follow each other. A recall can precede the
+// lease's first fill, and an access to two pages would never complete if each lease served only one.
+func (lease *mappingLease) waitForPageUse() {
+	for range maxFillRoundCount {
+		startedCount := lease.startedFillCount.Load()
+		for lease.finishedFillCount.Load() < startedCount && lease.pin.IsValid() {
+			time.Sleep(time.Millisecond)
+		}
+		if !lease.pin.IsValid() {
+			return
+		}
+		if time.Sleep(fillUseTime); lease.startedFillCount.Load() == startedCount {
+			return
+		}
+	}
+}
+
 // finishFill accepts nil.
 func (lease *mappingLease) finishFill() {
 	if lease != nil {
+		lease.finishedFillCount.Add(1)
 		lease.fills.Done()
 	}
 }
@@ -125,7 +156,7 @@ func (fileSystem *fileSystem) enterMappingLease(ctx context.Context, file *openF
 		return nil, nil
 	}
 	if lease := mapping.lease; lease != nil && !lease.isEvicting {
-		lease.fills.Add(1)
+		lease.startFills(1)
 		cache.mu.Unlock()
 		return lease, nil
 	}
@@ -196,6 +227,12 @@ func (fileSystem *fileSystem) runMappingLeases(inode client.Inode, node *node) {
 				cache.mappings.evictOtherIdentity(pin.Inode(), inode)
 			}
 			<-held.Done()
+			cache.mu.Lock()
+			isRecalled := !lease.isEvicting
+			cache.mu.Unlock()
+			if isRecalled {
+				lease.waitForPageUse()
+			}
 			fileSystem.evictPages(lease)
 			pin.Release()
 		}
@@ -221,7 +258,7 @@ func (cache *mappingCache) installLease(inode client.Inode, lease *mappingLease)
 	}
 	mapping := &lease.node.pages.mapping
 	cache.leases[inode], mapping.lease = lease, lease
-	lease.fills.Add(len(mapping.waiters))
+	lease.startFills(len(mapping.waiters))
 	mapping.wakeWaitersLocked(lease, nil)
 	mapping.endUnusedLeaseLocked()
 	return true

@@ -5,6 +5,8 @@ const (
 	opcodeLookup      = 1
 	opcodeGetAttr     = 3
 	opcodeSetAttr     = 4
+	opcodeUnlink      = 10
+	opcodeRename      = 12
 	opcodeLink        = 13
 	opcodeOpen        = 14
 	opcodeRead        = 15
@@ -58,16 +60,16 @@ var operations = [...]operation{
 	6:                 {"symlink", classMutation},
 	8:                 {"mknod", classMutation},
 	9:                 {"mkdir", classMutation},
-	10:                {"unlink", classMutation},
+	opcodeUnlink:      {"unlink", classMutation},
 	11:                {"rmdir", classMutation},
-	12:                {"rename", classMutation},
+	opcodeRename:      {"rename", classMutation},
 	opcodeLink:        {"link", classMutation},
 	opcodeOpen:        {"open", classQuery},
 	opcodeRead:        {"read", classQuery},
 	opcodeWrite:       {"write", classMutation},
 	17:                {"statfs", classQuery},
 	opcodeRelease:     {"release", classRelease},
-	20:                {"fsync", classMutation},
+	opcodeFsync:       {"fsync", classMutation},
 	opcodeSetXattr:    {"setxattr", classMutation},
 	22:                {"getxattr", classQuery},
 	23:                {"listxattr", classQuery},

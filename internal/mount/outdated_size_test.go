@@ -8,6 +8,8 @@ import (
 	"os/exec"
 	"runtime"
 	"slices"
+	"strconv"
+	"sync"
 	"testing"
 	"unsafe"
 
@@ -21,6 +23,8 @@ import (
 func TestOutdatedKernelSizeDestroysNothing(t *testing.T) {
 	runOnCluster(t, func(cluster *testCluster) {
 		cluster.runInDirectory(t, "append_flags", testAppendFlags)
+		cluster.runInDirectory(t, "split_appends", testSplitAppends)
+		cluster.runInDirectory(t, "read_into_recalled_mapping", testReadIntoRecalledMapping)
 		clusters := map[string]*testCluster{"visible_": cluster}
 		if os.Geteuid() == 0 {
 			clusters["hidden_"] = &testCluster{cluster.Cluster, cluster.east, cluster.addMountInPIDNamespace(t, "west"), cluster.europe}
@@ -29,6 +33,9 @@ func TestOutdatedKernelSizeDestroysNothing(t *testing.T) {
 			cluster.runInDirectory(t, prefix+"stores", testStoresAfterRemoteAppend)
 			cluster.runInDirectory(t, prefix+"seek_end", testSeekEndAfterRemoteResize)
 			cluster.runInDirectory(t, prefix+"append_flag_under_lock", testAppendFlagUnderLock)
+			cluster.runInDirectory(t, prefix+"concurrent_append_flags", testConcurrentAppendFlags)
+			cluster.runInDirectory(t, prefix+"unambiguous_writes", testUnambiguousWrites)
+			cluster.runInDirectory(t, prefix+"failed_async_write_after_truncation", testFailedAsynchronousWriteAfterTruncation)
 			cluster.runInDirectory(t, prefix+"failed_async_write", testFailedAsynchronousWrite)
 			cluster.runInDirectory(t, prefix+"read_into_mapping", testReadIntoMapping)
 			cluster.runInDirectory(t, prefix+"running_program", testTruncatingOpenOfRunningProgram)
@@ -106,6 +113,102 @@ func testAppendFlagUnderLock(t *testing.T, cluster *testCluster) {
 	requireContent(t, cluster.europe+"/log", []byte("head east west"))
 }
 
+// The kernel sends each write in two requests, and each writev in three.
+func testSplitAppends(t *testing.T, cluster *testCluster) {
+	requireWholeAppends(t, cluster, 1<<20+1, os.O_WRONLY|os.O_APPEND, unix.Write)
+	requireWholeAppends(t, cluster, 600*16, os.O_WRONLY|os.O_APPEND, func(descriptor int, record []byte) (int, error) {
+		return unix.Writev(descriptor, slices.Collect(slices.Chunk(record, 16)))
+	})
+}
+
+func retryInterrupted(call func() error) error {
+	for {
+		if err := call(); !errors.Is(err, unix.EINTR) {
+			return err
+		}
+	}
+}
+
+// The eastern records are unsaved when the western kernel chooses an offset.
+func testConcurrentAppendFlags(t *testing.T, cluster *testCluster) {
+	for name, flags := range map[string]int{"/write-only": os.O_WRONLY, "/read-write": os.O_RDWR} {
+		writeFile(t, cluster.west+name, nil)
+		writer, appender := openFile(t, cluster.west+name, flags), openFile(t, cluster.east+name, os.O_WRONLY|os.O_APPEND)
+		for range 5 {
+			require.NoError(t, writeWithFlags(appender, "east ", 0))
+			require.NoError(t, errors.Join(retryInterrupted(func() error { return writeWithFlags(writer, "west ", unix.RWF_APPEND) }), appender.Sync(), writer.Sync()))
+		}
+		content, err := os.ReadFile(cluster.europe + name)
+		require.NoError(t, err)
+		require.ElementsMatch(t, bytes.Fields(bytes.Repeat([]byte("east west "), 5)), bytes.Fields(content), name)
+	}
+}
+
+// Unlike os.File, writeWithFlags does not repeat a call after EINTR.
+func testUnambiguousWrites(t *testing.T, cluster *testCluster) {
+	for index, flags := range []int{os.O_WRONLY, os.O_RDWR} {
+		prefix := "/" + strconv.Itoa(index)
+		rewriter := openFile(t, cluster.west+prefix+"rewritten", flags|os.O_CREATE|os.O_TRUNC)
+		writeFile(t, cluster.east+prefix+"rewritten", []byte("east"))
+		require.NoError(t, writeWithFlags(rewriter, "west", 0), "after O_TRUNC")
+
+		holder := openFile(t, cluster.west+prefix+"locked", flags|os.O_CREATE)
+		appendAndClose(t, cluster.east+prefix+"locked", []byte("east"))
+		require.NoError(t, errors.Join(unix.Flock(int(holder.Fd()), unix.LOCK_EX), writeWithFlags(holder, "west", 0)), "after a lock")
+
+		rangeWriter := openFile(t, cluster.west+prefix+"ranges", flags|os.O_CREATE)
+		require.NoError(t, writeAt(openFile(t, cluster.east+prefix+"ranges", os.O_WRONLY), []byte("east"), 4))
+		require.NoError(t, writeWithFlags(rangeWriter, "west", 0), "into a hole")
+
+		writeFile(t, cluster.west+prefix+"reopened", nil)
+		appendAndClose(t, cluster.east+prefix+"reopened", []byte("east"))
+		require.NoError(t, writeWithFlags(openFile(t, cluster.west+prefix+"reopened", flags), "west", 0), "after an open")
+	}
+	writeFile(t, cluster.west+"/log", nil)
+	appendAndClose(t, cluster.west+"/log", []byte("west"))
+	require.NoError(t, unix.Ftruncate(int(openFile(t, cluster.west+"/log", os.O_WRONLY|os.O_APPEND).Fd()), 0))
+
+	table := openFile(t, cluster.west+"/table", os.O_CREATE|os.O_WRONLY)
+	defer repeatInBackground(t, func(int) error { return unix.Stat(table.Name(), new(unix.Stat_t)) })()
+	for offset := range int64(200) {
+		for range 2 {
+			_, err := unix.Pwrite(int(table.Fd()), []byte("w"), offset)
+			require.NoError(t, err, "beside stat")
+		}
+	}
+	require.NoError(t, errors.Join(table.Truncate(0), unix.Fallocate(int(table.Fd()), 0, 0, 10), unix.Ftruncate(int(table.Fd()), 50)), "after fallocate")
+}
+
+func testFailedAsynchronousWriteAfterTruncation(t *testing.T, cluster *testCluster) {
+	writeFile(t, cluster.east+"/log", generateData(1, 100))
+	writer := openFile(t, cluster.west+"/log", os.O_WRONLY|unix.O_DIRECT)
+	writeFile(t, cluster.east+"/log", []byte("head "))
+	require.EqualValues(t, 5, getStatus(t, writer.Name()).Size)
+	appendAndClose(t, cluster.east+"/log", []byte("one"))
+	require.Equal(t, -int64(unix.EFAULT), runAsynchronousIO(t, asynchronousWrite, writer, mapFile(t, openFile(t, "/dev/zero", os.O_RDONLY), testPageSize, unix.PROT_NONE), 0))
+	require.NoError(t, writer.Close())
+	requireContent(t, cluster.europe+"/log", []byte("head one"))
+}
+
+func testReadIntoRecalledMapping(t *testing.T, cluster *testCluster) {
+	const blockSize, blockCount = 16 * testPageSize, 16
+	writeFile(t, cluster.west+"/file", make([]byte, blockSize*blockCount))
+	mapping, writer := openMapping(t, cluster.west+"/file", blockSize*blockCount), openFile(t, cluster.east+"/file", os.O_WRONLY)
+	expected := append(generateData(1, blockSize*blockCount), 'e')
+	stop := sync.OnceFunc(repeatInBackground(t, func(int) error { return errors.Join(writeAt(writer, []byte("e"), blockSize*blockCount), writer.Sync()) }))
+	defer stop()
+	for offset := 0; offset < blockSize*blockCount; offset += blockSize {
+		name := "/" + strconv.Itoa(offset)
+		writeFile(t, cluster.europe+name, expected[offset:offset+blockSize])
+		// O_APPEND makes the read direct on every kernel.
+		_, err := openFile(t, cluster.west+name, os.O_RDWR|os.O_APPEND).ReadAt(mapping.memory[offset:offset+blockSize], 0)
+		require.NoError(t, err)
+	}
+	stop()
+	require.NoError(t, mapping.syncPages())
+	requireContent(t, cluster.europe+"/file", expected)
+}
+
 func testStoresAfterRemoteAppend(t *testing.T, cluster *testCluster) {
 	header, records := bytes.Repeat([]byte("h"), 100), bytes.Repeat([]byte("r"), 8000)
 	writeFile(t, cluster.west+"/log", header)
@@ -143,6 +246,8 @@ func testFailedAsynchronousWrite(t *testing.T, cluster *testCluster) {
 	writeFile(t, cluster.east+"/log", []byte("head "))
 	writer := openFile(t, cluster.west+"/log", os.O_WRONLY|unix.O_DIRECT)
 	appendAndClose(t, cluster.east+"/log", []byte("one "))
+	_, err = unix.Fgetxattr(int(writer.Fd()), "security.capability", nil)
+	require.ErrorIs(t, err, unix.ENODATA)
 	require.Equal(t, -int64(unix.EFAULT), runAsynchronousIO(t, asynchronousWrite, writer, unreadable, 0))
 	appendAndClose(t, cluster.east+"/log", []byte("two"))
 	require.Equal(t, -int64(unix.EFBIG), runAsynchronousIO(t, asynchronousWrite, writer, []byte("x"), volume.MaxFileSize))

@@ -101,6 +101,7 @@ func (cache *pageCache) startDropLocked(inode client.Inode, node *node) {
 	node.pages.dropped = dropped
 	node.pages.hasPages, node.pages.isWritten = false, false
 	dropSequence := node.size.beginDrop()
+	node.pages.mapping.dropCount++
 	go func() {
 		defer close(dropped)
 		cache.metrics.countNotification("pages")
@@ -108,6 +109,7 @@ func (cache *pageCache) startDropLocked(inode client.Inode, node *node) {
 		cache.mu.Lock()
 		defer cache.mu.Unlock()
 		node.size.endDrop(dropSequence)
+		node.pages.mapping.endDropLocked()
 		node.permissions.noteDiscard(time.Now())
 		if !isNotified(err) {
 			node.pages.isTracked = false

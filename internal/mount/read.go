@@ -38,8 +38,14 @@ func (handler *handler) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byt
 	read := handler.readDirect
 	if handler.prefix.IsPageRead() {
 		read = handler.fillPages
+		defer handler.cache.mappings.notePageFault(&handler.reply, handle.Inode(), &file.node.pages.mapping)
+	} else {
+		handler.cache.mappings.beginDirectRead(&handler.reply, input.LockOwner)
 	}
 	size, err := read(file, handle, buffer, input.Offset)
+	if err == nil && size > 0 && handler.reply.directRead != nil {
+		err = handler.admitDirectRead()
+	}
 	if err != nil {
 		return nil, getStatus(err)
 	}

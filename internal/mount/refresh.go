@@ -24,6 +24,9 @@ func (handler *handler) refreshPages(inode client.Inode, attributes *client.Attr
 			return err
 		}
 	}
+	if handler.reply.opcode == opcodeGetAttr && handler.reply.threadID == 0 {
+		defer handler.cache.sizes.waitForConfirmedRaise(inode, replySlack)
+	}
 	return handler.refreshPagesFor(&handler.reply, inode, attributes, fetchTime)
 }
 
@@ -183,6 +186,7 @@ func (handler *handler) refreshAfterLock() {
 		if attributes, err := handler.refreshFile(inode); err != nil {
 			<-handler.cache.pages.discardPages(inode)
 		} else {
+			handler.cache.sizes.waitForConfirmedRaise(inode, maxWatchTime)
 			handler.cache.pages.noteRefresh(&handler.reply, inode, &attributes)
 		}
 	}

@@ -271,6 +271,7 @@ func (worker *worker) dispatchRequest(header *fuse.InHeader, size int) int {
 		return worker.encodeStatus(header.Unique, getStatus(err))
 	}
 	resolveCaller(header)
+	worker.noteLockedInodes(header, worker.input[:size])
 	replySize, status := worker.protocol.HandleRequest([][]byte{worker.input[:size]}, [][]byte{worker.output})
 	if !status.Ok() {
 		return worker.encodeStatus(header.Unique, status)

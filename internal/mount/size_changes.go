@@ -17,6 +17,8 @@ type sizeCache struct {
 type sizeState struct {
 	sizeOrder
 	rollback rollbackDetector
+	// raiseConfirmed is nil, or is closed when rollback.lowestSize has followed the raises.
+	raiseConfirmed chan struct{}
 	// changed is nil, or is closed when a count has decreased.
 	changed chan struct{}
 	// blockedFills holds the pages of the fills that wait for raises. Drops skip them.
@@ -229,6 +231,8 @@ func (cache *sizeCache) finishRaise(inode client.Inode, node *node, size uint64,
 	node.permissions.noteDiscard(time.Now())
 	if err == nil {
 		node.pages.knownSize = max(node.pages.knownSize, size)
+		node.size.rollback.raiseTime = time.Now()
+		cache.confirmRaiseLocked(inode, node)
 	}
 	return err
 }

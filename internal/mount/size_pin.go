@@ -1,12 +1,19 @@
 package mount
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount/supervisor"
+	"github.com/kivane/kivo/internal/process/wait"
 )
 
 // A caller whose reply changes the kernel's size erases the pages beyond it when it next gets their locks, which can be
@@ -18,6 +25,9 @@ import (
 
 // maxWriterReloadCount bounds the reloads for one request. Notifications and calls that extend the file defeat one.
 const maxWriterReloadCount = 16
+
+// maxSizePinTime bounds waitForLockHolder while the caller or other threads' fills never pause.
+const maxSizePinTime = 10 * time.Second
 
 // pinMappableFile returns nil unless a descriptor allows a shared writable mapping of inode.
 func (handler *handler) pinMappableFile(inode client.Inode) (*client.LeaseHold, error) {
@@ -41,16 +51,66 @@ func (handler *handler) pinSize(inode client.Inode) (finish func(), _ error) {
 	}
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	cache.nodes.useNode(inode, time.Now()).size.pin = pin
+	node := cache.nodes.useNode(inode, time.Now())
+	node.size.pin = pin
 	target := supervisor.Target{NodeID: cache.getNodeID(inode), ThreadID: handler.reply.threadID}
 	return func() {
 		go func() {
 			defer pin.Release()
-			if cache.kernel.WaitForInodeLock(target) != nil {
-				time.Sleep(replySlack)
-			}
+			cache.sizes.waitForLockHolder(target, node)
 		}()
 	}, nil
+}
+
+// waitForLockHolder returns when the thread of target, which holds the inode's lock, has processed its reply.
+//
+// The lock proves that, but its next holder may wait for the mount that waits for the pinned lease. So the wait also
+// ends when the thread has slept for replySlack, or retentionTime if it is hidden, while no request had locked a page.
+func (cache *sizeCache) waitForLockHolder(target supervisor.Target, node *node) {
+	unlocked := make(chan struct{})
+	go func() {
+		defer close(unlocked)
+		if cache.kernel.WaitForInodeLock(target) != nil {
+			time.Sleep(replySlack)
+		}
+	}()
+	var idleTime time.Duration
+	for deadline := time.Now().Add(maxSizePinTime); !wait.UntilClosed(unlocked, blockedNotificationTimeout) && time.Now().Before(deadline); {
+		caller := cache.readScheduling(target.ThreadID)
+		cache.mu.Lock()
+		hasFills := len(node.size.fills) > 0
+		cache.mu.Unlock()
+		if writeBacks := &node.pages.mapping.writeBacks; !caller.isRunnable && !hasFills && writeBacks.TryLock() {
+			writeBacks.Unlock()
+			if idleTime += blockedNotificationTimeout; idleTime >= retentionTime || !caller.isHidden && idleTime >= replySlack {
+				return
+			}
+		}
+	}
+}
+
+// noteLockedInodes calls noteLockHolder for the open files that the caller of a change of names or extended attributes has locked.
+func (handler *handler) noteLockedInodes(header *fuse.InHeader, request []byte) {
+	body := request[unsafe.Sizeof(*header):]
+	findInode := func(directoryID uint64, name []byte) client.Inode {
+		return handler.names.getInode(handler.getName(directoryID, unix.ByteSliceToString(name)))
+	}
+	var inodes [2]client.Inode
+	switch header.Opcode {
+	case opcodeSetXattr, opcodeRemoveXattr:
+		inodes[0] = handler.cache.getIdentity(header.NodeId)
+	case opcodeUnlink:
+		inodes[0] = findInode(header.NodeId, body)
+	case opcodeRename:
+		// The names follow the node ID of the target's directory.
+		source, target, _ := bytes.Cut(body[8:], []byte{0})
+		inodes = [2]client.Inode{findInode(header.NodeId, source), findInode(binary.NativeEndian.Uint64(body), target)}
+	}
+	for _, inode := range inodes {
+		if inode != 0 && handler.cache.pages.isOpen(inode) {
+			handler.cache.sizes.noteLockHolder(inode)
+		}
+	}
 }
 
 // releaseAfterReloads releases pin when no reload of node is in progress.

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"syscall"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/supervisor"
 )
 
 var errSizeRollback = fmt.Errorf("the truncation restores the kernel's outdated size after a failed asynchronous write: %w", syscall.EIO)
@@ -21,6 +23,8 @@ type rollbackDetector struct {
 	// lowestSize is a lower bound of the kernel's sizes since the last change by this mount. A notification can raise
 	// the size after the rollback has read it, whereas a change waits for the inode's lock.
 	lowestSize uint64
+	// raiseTime is that of the last write or size notification. The kernel discards the replies to earlier requests.
+	raiseTime time.Time
 	// probes holds the recent probes that no request has followed.
 	probes []threadEvent
 	// truncatingOpens holds the recent opens with O_TRUNC. Their probes come after the request.
@@ -88,27 +92,52 @@ func (cache *sizeCache) mayBeKernelSize(inode client.Inode, size uint64) bool {
 	return state.rollback.lowestSize <= size && size <= state.upperBound
 }
 
-// removeSizeRollback keeps a SETATTR that may be a rollback from changing the size, which would delete other mounts' appends.
-// It fails unless the file has that size already. The kernel ignores the result of a rollback.
-func (handler *handler) removeSizeRollback(inode client.Inode, input *fuse.SetAttrIn) error {
-	const truncationFields = fuse.FATTR_SIZE | fuse.FATTR_FH
-	if input.Valid&truncationFields != truncationFields {
-		handler.cache.sizes.consumeProbe(inode, input.Pid)
-		return nil
+// hadOtherSize is exact where mayBeKernelSize has only bounds: it reports whether the kernel's size has differed from size since
+// the caller took the inode's lock. A raise since then is still unconfirmed, because even a reply's follows a notification.
+func (cache *sizeCache) hadOtherSize(inode client.Inode, size uint64) bool {
+	target := supervisor.Target{NodeID: cache.getNodeID(inode)}
+	err := cache.kernel.CheckSize(target, size)
+	if err == nil {
+		return size > 0 && cache.kernel.CheckSize(target, size-1) == nil
 	}
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	node := cache.nodes.useNode(inode, time.Now())
+	return errors.Is(err, supervisor.ErrLargerSize) && node.size.raiseCount == 0 && node.size.rollback.lowestSize >= node.pages.knownSize
+}
+
+// removeSizeRollback keeps a SETATTR that may be a rollback from deleting other mounts' appends. The kernel ignores the result of a rollback,
+// and the repetition of an ftruncate is unambiguous. finish must be called after the change, also after an error.
+func (handler *handler) removeSizeRollback(inode client.Inode, input *fuse.SetAttrIn) (finish func(), _ error) {
+	const truncationFields = fuse.FATTR_SIZE | fuse.FATTR_FH
 	hasProbe := handler.cache.sizes.consumeProbe(inode, input.Pid)
+	if input.Valid&truncationFields != truncationFields {
+		return func() {}, nil
+	}
 	// A worker of io_uring has an unknown call.
 	switch call := readSystemCall(input.Pid); {
-	case call.isKnown && call.number == unix.SYS_FTRUNCATE:
-		return nil
 	case call.isKnown && (call.number == unix.SYS_IO_SUBMIT || call.number == unix.SYS_IO_URING_ENTER):
-	case hasProbe || !handler.cache.sizes.mayBeKernelSize(inode, input.Size):
-		return nil
+		hasProbe = false
+	case call.isKnown && call.number == unix.SYS_FTRUNCATE, !handler.cache.sizes.mayBeKernelSize(inode, input.Size), handler.cache.sizes.hadOtherSize(inode, input.Size):
+		return func() {}, nil
 	}
+	hold, err := handler.inodes.HoldWriteLease(handler.ctx, handler.aliases.getInode(inode))
+	if err != nil {
+		return func() {}, err
+	}
+	fetchTime := time.Now()
 	attributes, err := handler.getAttributes(handler.ctx, inode)
-	if err == nil && attributes.Size != input.Size {
-		return errSizeRollback
+	switch {
+	case err != nil:
+	case attributes.Size > input.Size:
+		// A probe is no proof, because a program can make the same request.
+		handler.raiseSizeForRetry(inode, hold, &attributes, fetchTime)
+		return func() {}, errOutdatedSize
+	case hasProbe:
+	case attributes.Size < input.Size:
+		err = errSizeRollback
+	default:
+		input.Valid &^= fuse.FATTR_SIZE
 	}
-	input.Valid &^= fuse.FATTR_SIZE
-	return err
+	return hold.Release, err
 }

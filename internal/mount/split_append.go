@@ -1,42 +1,122 @@
 package mount
 
 import (
+	"math"
+	"slices"
 	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
 )
 
-// splitAppendTimeout bounds the wait for the second part of an append, which may not exist.
-const splitAppendTimeout = time.Second
+const (
+	// splitAppendTimeout bounds the wait for the next part of an append, unless /proc shows that its call may be in progress.
+	splitAppendTimeout = time.Second
+	// maxSplitAppendWaitTime bounds that wait too, because the call may fault on a file that waits for the lease.
+	maxSplitAppendWaitTime = 10 * time.Second
+	// maxVectorCount is UIO_MAXIOV.
+	maxVectorCount = 1024
+)
 
-// mayBeFirstPart reports whether request may be only the start of an append.
+// splitAppend keeps the exclusive write lease from one request of an append until the next.
+type splitAppend struct {
+	pin      *client.LeasePin
+	threadID uint32
+	call     systemCall
+	// remainingSize is 0 if the size of the call is unknown.
+	remainingSize uint64
+}
+
+// listBuffers returns the addresses that a thread reads or writes, or nil if they are unknown.
+func (call systemCall) listBuffers(threadID uint32) (buffers []byteRange) {
+	address, count := call.arguments[1], call.arguments[2]
+	if call.isKnown && slices.Contains([]int{unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_WRITE, unix.SYS_PWRITE64}, call.number) {
+		return []byteRange{{address, address + count}}
+	}
+	if !call.isKnown || count == 0 || count > maxVectorCount ||
+		!slices.Contains([]int{unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2}, call.number) {
+		return nil
+	}
+	vectors := make([]unix.RemoteIovec, count)
+	local := unix.Iovec{Base: (*byte)(unsafe.Pointer(&vectors[0]))}
+	local.SetLen(len(vectors) * unix.SizeofIovec)
+	if _, err := unix.ProcessVMReadv(int(threadID), []unix.Iovec{local}, []unix.RemoteIovec{{Base: uintptr(address), Len: int(local.Len)}}, 0); err != nil {
+		return nil
+	}
+	for _, vector := range vectors {
+		buffers = append(buffers, newByteRange(uint64(vector.Base), vector.Len))
+	}
+	return buffers
+}
+
+// getWriteSize returns the number of bytes in a thread's call, or 0 if that is unknown.
+func (call systemCall) getWriteSize(threadID uint32) (size uint64) {
+	for _, buffer := range call.listBuffers(threadID) {
+		size += buffer.end - buffer.start
+	}
+	// The limit is MAX_RW_COUNT.
+	return min(size, math.MaxInt32&^(pageSize-1))
+}
+
+// mayBeFirstPart reports whether request may be only the start of an append of unknown size.
 //
 // Before Linux 6.6 an O_RDWR descriptor writes through the page cache, also after fcntl has set O_APPEND.
 // The kernel then ends a request at a partial page that is not cached, and sends the rest in a second one.
 func (request *writeRequest) mayBeFirstPart() bool {
 	bytes := request.getBytes()
-	return request.isAppend && !request.isDirect && bytes.end%pageSize == 0 && bytes.end-bytes.start < pageSize
+	return !request.isDirect && bytes.end%pageSize == 0 && bytes.end-bytes.start < pageSize
+}
+
+// findSplitAppend returns nil unless another part may follow request. previous may be nil.
+func (request *writeRequest) findSplitAppend(threadID uint32, previous *splitAppend) *splitAppend {
+	if !request.isAppend {
+		return nil
+	}
+	size := request.call.getWriteSize(threadID)
+	if previous != nil && previous.threadID == threadID && previous.call == request.call {
+		size = previous.remainingSize
+	}
+	remainingSize := size - min(size, uint64(len(request.data)))
+	if remainingSize > 0 || size == 0 && request.mayBeFirstPart() {
+		return &splitAppend{threadID: threadID, call: request.call, remainingSize: remainingSize}
+	}
+	return nil
 }
 
 // excludeOtherAppends keeps other mounts from appending between the parts of a split append.
-// It precedes each write, and the result must be called after it.
-func (handler *handler) excludeOtherAppends(file *openFile, handle *client.Handle, request *writeRequest) (finish func(), err error) {
-	previous := file.appendPin.Swap(nil)
-	var pin *client.LeasePin
-	if request.mayBeFirstPart() {
-		pin, err = handler.inodes.PinWriteLease(handler.ctx, handle.Inode(), func() {})
+// It precedes each write, and finish must be called with the write's error.
+func (handler *handler) excludeOtherAppends(file *openFile, handle *client.Handle, request *writeRequest) (finish func(error), err error) {
+	previous := file.splitAppend.Swap(nil)
+	next := request.findSplitAppend(handler.reply.threadID, previous)
+	if next != nil {
+		next.pin, err = handler.inodes.PinWriteLease(handler.ctx, handle.Inode(), func() {})
 	}
-	return func() {
+	return func(writeError error) {
 		if previous != nil {
-			previous.Release()
+			previous.pin.Release()
 		}
-		if pin != nil {
-			file.appendPin.Store(pin)
-			time.AfterFunc(splitAppendTimeout, func() {
-				if file.appendPin.CompareAndSwap(pin, nil) {
-					pin.Release()
-				}
-			})
+		switch {
+		case next == nil || next.pin == nil:
+		case writeError != nil:
+			next.pin.Release()
+		default:
+			file.splitAppend.Store(next)
+			file.expireSplitAppend(next, time.Now().Add(maxSplitAppendWaitTime))
 		}
 	}, err
+}
+
+func (file *openFile) expireSplitAppend(split *splitAppend, deadline time.Time) {
+	time.AfterFunc(splitAppendTimeout, func() {
+		if file.splitAppend.Load() != split {
+			return
+		}
+		if call, isRunning := peekSystemCall(split.threadID); split.remainingSize > 0 && (isRunning || call == split.call) && time.Now().Before(deadline) {
+			file.expireSplitAppend(split, deadline)
+		} else if file.splitAppend.CompareAndSwap(split, nil) {
+			split.pin.Release()
+		}
+	})
 }

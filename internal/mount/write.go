@@ -2,6 +2,7 @@ package mount
 
 import (
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -45,12 +46,14 @@ func (handler *handler) serveWrite(input *fuse.WriteIn, data []byte) (uint32, fu
 	case isWriteBack:
 		err = handler.writeBack(file, handle, input.Offset, data)
 	default:
+		call := readWriteCall(input.Pid)
 		err = handler.writeData(file, handle, writeRequest{
 			offset: input.Offset,
 			data:   data,
 			// As for READ, only direct writes name a lock owner.
 			isDirect: input.WriteFlags&fuse.WRITE_LOCKOWNER != 0,
-			isAppend: isAppendRequest(input),
+			isAppend: isAppendRequest(input, call),
+			call:     call,
 		})
 		// RWF_DSYNC and RWF_SYNC arrive as O_DSYNC, and no FSYNC follows a direct write.
 		if err == nil && input.Flags&syscall.O_DSYNC != 0 && file.flags&syscall.O_DSYNC == 0 {
@@ -71,13 +74,24 @@ func (handler *handler) serveWrite(input *fuse.WriteIn, data []byte) (uint32, fu
 	return 0, getStatus(err)
 }
 
-// isAppendRequest applies RWF_APPEND and RWF_NOAPPEND, which fuse_write_flags omits, if /proc shows them in the caller's pwritev2.
-// Without FUSE_ASYNC_DIO the caller of every WRITE but a write-back waits for its reply, so it falls asleep in the call that caused it.
-func isAppendRequest(input *fuse.WriteIn) bool {
-	call, isRunning := peekSystemCall(input.Pid)
-	for ; isRunning; call, isRunning = peekSystemCall(input.Pid) {
+// readWriteCall waits until the caller of a WRITE other than a write-back sleeps. Without FUSE_ASYNC_DIO it does so in the call that caused it.
+func readWriteCall(threadID uint32) systemCall {
+	call, isRunning := peekSystemCall(threadID)
+	for ; isRunning; call, isRunning = peekSystemCall(threadID) {
 		time.Sleep(firstRetryDelay)
 	}
+	return call
+}
+
+// showsAppendFlags is false for AIO and io_uring, whose flags are not among the arguments.
+func (call systemCall) showsAppendFlags() bool {
+	return call.isKnown && slices.Contains([]int{
+		unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2, unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE,
+	}, call.number)
+}
+
+// isAppendRequest applies RWF_APPEND and RWF_NOAPPEND, which fuse_write_flags omits, if /proc shows them in the caller's pwritev2.
+func isAppendRequest(input *fuse.WriteIn, call systemCall) bool {
 	if call.isKnown && call.number == unix.SYS_PWRITEV2 {
 		if flags := call.arguments[5]; flags&(unix.RWF_APPEND|unix.RWF_NOAPPEND) != 0 {
 			return flags&unix.RWF_APPEND != 0
@@ -92,6 +106,7 @@ type writeRequest struct {
 	offset             uint64
 	data               []byte
 	isDirect, isAppend bool
+	call               systemCall
 }
 
 func (request *writeRequest) getBytes() byteRange {
@@ -109,7 +124,7 @@ func (handler *handler) writeData(file *openFile, handle *client.Handle, request
 	if err == nil {
 		outdated, err = handler.bufferWrite(file, handle, &request)
 	}
-	finishAppend()
+	finishAppend(err)
 	// A fill may have overlapped the write.
 	cache.mappings.evictOtherIdentity(handle.Inode(), file.inode)
 	if !outdated.isEmpty() {
@@ -130,6 +145,11 @@ func (handler *handler) writeData(file *openFile, handle *client.Handle, request
 // bufferWrite returns the bytes whose pages must be dropped.
 func (handler *handler) bufferWrite(file *openFile, handle *client.Handle, request *writeRequest) (outdated byteRange, err error) {
 	defer handler.cache.sizes.trackBuffering(file.node)()
+	finishCheck, err := handler.checkAmbiguousWrite(file, handle, request)
+	defer finishCheck()
+	if err != nil {
+		return byteRange{}, err
+	}
 	mapping := &file.node.pages.mapping
 	mapping.writes.Lock()
 	defer mapping.writes.Unlock()
@@ -195,6 +215,7 @@ func (cache *pageCache) endWrite(file *openFile, request *writeRequest, isSucces
 	}
 	if rollback := &file.node.size.rollback; isSuccessful {
 		rollback.lowestSize = max(rollback.lowestSize, pages.knownSize, request.getBytes().end)
+		rollback.raiseTime = time.Now()
 	}
 }
 

@@ -1,0 +1,281 @@
+package mount
+
+import (
+	"encoding/binary"
+	"fmt"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/process/wait"
+)
+
+// A direct read pins its buffer, which may be a shared mapping. A drop detaches pinned pages too, and the reply
+// would then fill pages that belong to no file. So no direct read succeeds that may have pinned a dropped page:
+// a drop of mapped pages waits for the reads in progress, and a read that overlaps it all the same fails.
+
+const (
+	// maxPinTime bounds the time from the pin of a buffer until the daemon sees its READ or its next page fault.
+	maxPinTime = 20 * time.Millisecond
+	// maxReadWaitTime bounds the wait of a drop, because a read may wait for the mount that waits for the drop.
+	maxReadWaitTime = time.Second
+	// dropRetentionTime exceeds the longest wait of a read or a page fault.
+	dropRetentionTime = 10 * time.Minute
+)
+
+// errDetachedBuffer is EINTR because most runtimes then repeat the call.
+var errDetachedBuffer = fmt.Errorf("the buffer of the read may be in mapped pages that were dropped: %w", syscall.EINTR)
+
+// pinTable orders direct reads and drops of mapped pages. The cache's mutex guards it.
+type pinTable struct {
+	reads map[*directRead]struct{}
+	// drops holds those in progress, and each inode's last one with stores.
+	drops []*mappingDrop
+	// replyTime is that of the last direct read.
+	replyTime time.Time
+}
+
+// readCaller has threadID 0 for every thread outside the daemon's PID namespace. lockOwner names the process.
+type readCaller struct {
+	threadID  uint32
+	lockOwner uint64
+}
+
+type directRead struct {
+	caller    readCaller
+	startTime time.Time
+	// isAdmitted is set when the reply waits for nothing any more.
+	isAdmitted bool
+	answered   chan struct{}
+}
+
+type mappingDrop struct {
+	inode client.Inode
+	// endTime is set before done is closed.
+	endTime time.Time
+	done    chan struct{}
+	// faultTimes holds the end of the last fill of each thread that has been faulting pages in since the drop.
+	faultTimes map[uint32]time.Time
+	// checkTimes holds when a read of each caller was last checked. Its next call has pinned nothing before that.
+	checkTimes map[readCaller]time.Time
+}
+
+// mayHaveDetached reports whether a call that sends a request at requestTime may have pinned pages before the end of the drop.
+func (drop *mappingDrop) mayHaveDetached(threadID uint32, requestTime time.Time) bool {
+	pinTime := requestTime.Add(-maxPinTime)
+	return drop.endTime.IsZero() || pinTime.Before(drop.endTime) || pinTime.Before(drop.faultTimes[threadID])
+}
+
+// beginDirectRead records a read until reply has been written.
+func (cache *mappingCache) beginDirectRead(reply *reply, lockOwner uint64) {
+	reply.directRead = &directRead{caller: readCaller{reply.threadID, lockOwner}, startTime: reply.startTime, answered: make(chan struct{})}
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	cache.pins.reads[reply.directRead] = struct{}{}
+}
+
+func (cache *mappingCache) endDirectRead(read *directRead) {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	delete(cache.pins.reads, read)
+	cache.pins.replyTime = time.Now()
+	close(read.answered)
+}
+
+// notePageFault follows a fill, whose caller may be pinning a buffer page by page.
+// A drop that waits for the fill's pages continues after its reply, when that caller has pinned some.
+func (cache *mappingCache) notePageFault(reply *reply, inode client.Inode, mapping *mappingState) {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	if lease := mapping.lease; lease != nil && mapping.dropCount > 0 && mapping.endLateDrop == nil {
+		drop := cache.addDropLocked(inode)
+		mapping.endLateDrop = func() { cache.endMappingDropLocked(drop, lease) }
+	}
+	for _, drop := range cache.pins.drops {
+		if drop.inode == inode && drop.mayHaveDetached(reply.threadID, reply.startTime) {
+			drop.faultTimes[reply.threadID] = time.Now()
+		}
+	}
+}
+
+// admitDirectRead is the last step before a successful reply.
+func (handler *handler) admitDirectRead() error {
+	cache, read := handler.cache.mappings, handler.reply.directRead
+	var checked []*mappingDrop
+	for drop := cache.findUncheckedDrop(read, nil); drop != nil; drop = cache.findUncheckedDrop(read, checked) {
+		checked = append(checked, drop)
+		buffers, mayBeMapped := listMappedBuffers(read.caller.threadID, drop.inode)
+		if mayBeMapped {
+			select {
+			case <-drop.done:
+			case <-handler.ctx.Done():
+				return syscall.EINTR
+			}
+		}
+		cache.mu.Lock()
+		hasStores := slices.ContainsFunc(cache.pins.drops, func(other *mappingDrop) bool { return other.inode == drop.inode && !other.endTime.Before(drop.endTime) })
+		isRecent := drop.mayHaveDetached(read.caller.threadID, read.startTime)
+		if !drop.endTime.IsZero() {
+			drop.checkTimes[read.caller] = time.Now()
+		}
+		cache.mu.Unlock()
+		// An absent page shows a drop after any stall of the caller, unless another thread has faulted it in again.
+		if mayBeMapped && hasStores && (isRecent || hasAbsentPage(read.caller.threadID, buffers, handler.prefix.Size)) {
+			return errDetachedBuffer
+		}
+	}
+	return nil
+}
+
+// findUncheckedDrop returns a drop other than those in checked, or else admits read.
+func (cache *mappingCache) findUncheckedDrop(read *directRead, checked []*mappingDrop) *mappingDrop {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	cache.pins.drops = slices.DeleteFunc(cache.pins.drops, func(drop *mappingDrop) bool {
+		return !drop.endTime.IsZero() && time.Since(drop.endTime) > dropRetentionTime
+	})
+	for _, drop := range cache.pins.drops {
+		if checkTime, isChecked := drop.checkTimes[read.caller]; (!isChecked || read.startTime.Before(checkTime)) && !slices.Contains(checked, drop) {
+			return drop
+		}
+	}
+	read.isAdmitted = true
+	return nil
+}
+
+// listMappedBuffers returns the parts of a thread's buffers that /proc shows in shared writable mappings of inode.
+// mayBeMapped is false if it shows that there are none.
+func listMappedBuffers(threadID uint32, inode client.Inode) (mapped []byteRange, mayBeMapped bool) {
+	proc, err := openProc()
+	if err != nil || !isProcOwn() {
+		return nil, true
+	}
+	thread, err := proc.Proc(int(threadID))
+	if err != nil {
+		return nil, true
+	}
+	areas, err := thread.ProcMaps()
+	areas = slices.DeleteFunc(areas, func(area *procfs.ProcMap) bool {
+		return area.Inode != uint64(inode) || !area.Perms.Shared || !area.Perms.Write
+	})
+	if len(areas) == 0 {
+		return nil, err != nil
+	}
+	buffers := readSystemCall(threadID).listBuffers(threadID)
+	for _, area := range areas {
+		for _, buffer := range buffers {
+			if part := (byteRange{max(buffer.start, uint64(area.StartAddr)), min(buffer.end, uint64(area.EndAddr))}); !part.isEmpty() {
+				mapped = append(mapped, part)
+			}
+		}
+	}
+	return mapped, buffers == nil || mapped != nil
+}
+
+// hasAbsentPage reports whether the page table of a thread lacks any of the first size bytes of buffers. Later ones are not pinned yet.
+func hasAbsentPage(threadID uint32, buffers []byteRange, size uint32) bool {
+	const entrySize, presentBit = 8, 1 << 63
+	table, err := os.Open(fmt.Sprintf("/proc/%d/pagemap", threadID))
+	if err != nil {
+		return len(buffers) > 0
+	}
+	defer table.Close()
+	remainingSize := uint64(size)
+	for _, buffer := range buffers {
+		if buffer.end = min(buffer.end, buffer.start+remainingSize); buffer.isEmpty() {
+			break
+		}
+		remainingSize -= buffer.end - buffer.start
+		pages := buffer.roundToPages()
+		entries := make([]byte, (pages.end-pages.start)/pageSize*entrySize)
+		_, _ = table.ReadAt(entries, int64(pages.start/pageSize*entrySize)) // An unread entry counts as absent.
+		for entry := range slices.Chunk(entries, entrySize) {
+			if binary.NativeEndian.Uint64(entry)&presentBit == 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// beginMappingDrop returns when every direct read is complete, or has yet to be admitted.
+func (cache *mappingCache) beginMappingDrop(lease *mappingLease) *mappingDrop {
+	inode, deadline := lease.pin.Inode(), time.Now().Add(maxReadWaitTime)
+	for _, read := range cache.listDirectReads(false) {
+		if !lease.pin.IsValid() || time.Now().After(deadline) {
+			break
+		}
+		// /proc takes the lock of the caller's address space, which a page fault that waits for the drop may hold.
+		finished := make(chan struct{})
+		go func() {
+			defer close(finished)
+			if _, mayBeMapped := listMappedBuffers(read.caller.threadID, inode); mayBeMapped {
+				wait.UntilClosed(read.answered, time.Until(deadline))
+			}
+		}()
+		select {
+		case <-finished:
+		case <-read.answered:
+		case <-time.After(time.Until(deadline)):
+		}
+	}
+	cache.mu.Lock()
+	drop := cache.addDropLocked(inode)
+	cache.mu.Unlock()
+	for _, read := range cache.listDirectReads(true) {
+		<-read.answered
+	}
+	cache.mu.Lock()
+	replyTime := cache.pins.replyTime
+	cache.mu.Unlock()
+	// If a write-back has cleaned the pages during a read, its caller makes them dirty again when it wakes.
+	time.Sleep(time.Until(replyTime.Add(fillUseTime)))
+	return drop
+}
+
+func (cache *mappingCache) addDropLocked(inode client.Inode) *mappingDrop {
+	drop := &mappingDrop{inode: inode, done: make(chan struct{}), faultTimes: make(map[uint32]time.Time), checkTimes: make(map[readCaller]time.Time)}
+	cache.pins.drops = append(cache.pins.drops, drop)
+	return drop
+}
+
+// endDropLocked follows a notification that dropCount includes.
+func (mapping *mappingState) endDropLocked() {
+	if mapping.dropCount--; mapping.dropCount == 0 && mapping.endLateDrop != nil {
+		mapping.endLateDrop()
+		mapping.endLateDrop = nil
+	}
+}
+
+func (cache *mappingCache) listDirectReads(isAdmitted bool) (reads []*directRead) {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	for read := range cache.pins.reads {
+		if read.isAdmitted == isAdmitted {
+			reads = append(reads, read)
+		}
+	}
+	return reads
+}
+
+// endMappingDrop forgets a drop without stores. A pin makes its page dirty, so that drop has detached none.
+func (cache *mappingCache) endMappingDrop(drop *mappingDrop, lease *mappingLease) {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	cache.endMappingDropLocked(drop, lease)
+}
+
+func (cache *mappingCache) endMappingDropLocked(drop *mappingDrop, lease *mappingLease) {
+	drop.endTime = time.Now()
+	cache.pins.drops = slices.DeleteFunc(cache.pins.drops, func(other *mappingDrop) bool {
+		if other == drop {
+			return !lease.hasStores
+		}
+		return !other.endTime.IsZero() && lease.hasStores && other.inode == drop.inode
+	})
+	close(drop.done)
+}

@@ -1,0 +1,13 @@
+# A mapping slowed every unlock
+
+An independent test of locks found that one idle mapping, such as SQLite's WAL index, made every unlock on its mount many times slower than in 4f320e9.
+
+- **Cause.** An unlock [writes back mapped stores](bug-unlock-without-writes.md). Each write-back started a thread in the supervisor, unshared its descriptors and opened
+  the file. Before Linux 6.16 it dropped the pages and slept for 10 ms.
+- **Fix.** That thread keeps the file open while requests come within 0.1 s of each other, and serves a socket of its own. The daemon has it close the file with the
+  program's last descriptor, so that `umount` is not refused. Before 6.16 it calls `fsync`, and the drop follows only if that takes over 20 ms.
+- **Failed attempt.** Passing each request to that thread through the supervisor's common socket left unlocks 4.6 times slower.
+- **No free unlock.** `fuse_page_mkwrite` (6.12) sends no request, so only the kernel knows whether a page is dirty. Skipping shared locks would weaken promise 8.
+- **Test.** `TestUnlocksShareOneDescriptorAndSaveEveryStore`, and the script `mapping_slows_every_unlock`.
+- **Cost.** Pairs of lock and unlock per second, without and with a mapping, once each at a load average of 90 on Linux 7.3: 5,419 and 402 before; 4,855 and 2,662 now.
+  Unlocks that are over 0.1 s apart still pay for the open. Older kernels add an `FSYNC` request (not timed).
