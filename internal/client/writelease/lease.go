@@ -103,6 +103,10 @@ func (lease *Lease) Pin(onRecall func()) *Pin {
 		manager.files[lease.inode] = &fileState{}
 	}
 	manager.files[lease.inode].pinned = lease
+	if pending := manager.files[lease.inode].request; pending != nil {
+		close(pending.pinAdded)
+		pending.pinAdded = make(chan struct{})
+	}
 	return lease.addPinLocked(onRecall)
 }
 

@@ -70,6 +70,8 @@ type request struct {
 	done  chan struct{}
 	lease *Lease
 	err   error
+	// pinAdded is closed and replaced, under that mutex, when the file's previous lease is pinned.
+	pinAdded chan struct{}
 }
 
 // NewManager returns a manager without leases.
@@ -96,10 +98,12 @@ func (manager *Manager) acquire(ctx context.Context, inode volume.InodeID, messa
 	for {
 		held, pending, err := manager.useOrRequest(inode, message)
 		if pending != nil {
-			held, err = manager.wait(ctx, pending)
+			held, err = manager.wait(ctx, inode, pending)
 		}
 		if err != nil {
 			return nil, err
+		} else if held == nil {
+			continue
 		}
 		// A lease that was requested during this call is used even if it has expired, so that a failover cannot starve the caller.
 		// The call is concurrent with the changes of the next holder. A later call is not, and they could undo its change.
@@ -143,14 +147,14 @@ func (manager *Manager) useOrRequest(inode volume.InodeID, message *metapb.Acqui
 		file = &fileState{}
 	}
 	switch {
-	case file.pinned != nil && file.pinned.session == session && !file.pinned.term.IsVoid():
+	case file.hasUsablePin(session):
 		file.pinned.useCount++
 		return file.pinned, nil, nil
 	case file.current != nil && file.current.session == session && file.current.covers(message.Mode) && file.current.IsValid():
 		file.current.useCount++
 		return file.current, nil, nil
 	case file.request == nil:
-		pending := &request{number: manager.requestCount.Add(1), done: make(chan struct{})}
+		pending := &request{number: manager.requestCount.Add(1), done: make(chan struct{}), pinAdded: make(chan struct{})}
 		sent := &metapb.Request{Shard: uint32(inode.Shard()), Kind: &metapb.Request_AcquireWriteLease{AcquireWriteLease: message}}
 		if err := session.Send(sent, func(reply router.Reply) { manager.handleReply(session, inode, message.Mode, reply) }); err != nil {
 			return nil, nil, err
@@ -161,11 +165,24 @@ func (manager *Manager) useOrRequest(inode volume.InodeID, message *metapb.Acqui
 	return nil, file.request, nil
 }
 
-func (manager *Manager) wait(ctx context.Context, pending *request) (*Lease, error) {
-	select {
-	case <-pending.done:
-		return pending.lease, pending.err
-	case <-ctx.Done():
+// hasUsablePin accepts nil.
+func (file *fileState) hasUsablePin(session *router.Session) bool {
+	return file != nil && file.pinned != nil && file.pinned.session == session && !file.pinned.term.IsVoid()
+}
+
+// wait returns neither a lease nor an error if inode has a pinned one. That pin may wait for the caller, and pending waits for the pin.
+func (manager *Manager) wait(ctx context.Context, inode volume.InodeID, pending *request) (*Lease, error) {
+	session := manager.config.GetSession()
+	manager.mu.Lock()
+	isPinned, pinAdded := manager.files[inode].hasUsablePin(session), pending.pinAdded
+	manager.mu.Unlock()
+	if !isPinned {
+		select {
+		case <-pending.done:
+			return pending.lease, pending.err
+		case <-pinAdded:
+		case <-ctx.Done():
+		}
 	}
 	manager.mu.Lock()
 	defer manager.mu.Unlock()
