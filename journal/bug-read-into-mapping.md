@@ -16,5 +16,5 @@ An independent test of the mount found that `pread` into a shared mapping left t
   A caller that `/proc` hides has only the 20 ms, because failing every process's next read would break programs that map nothing.
 - **Open.** The daemon gets no request for a direct read from another file system, and no notification reports a pin; `recall_loses_foreign_read_into_mapping` shows that.
   The kernel also drops pages itself, before any request: in `fuse_direct_io` for a write to them, and in `fuse_file_mmap` for another mapping of the file. So does an `O_RDWR` open, by the daemon's choice.
-- **Test.** `TestOutdatedKernelSizeDestroysNothing`, subtests `read_into_mapping` and `read_into_recalled_mapping`; the scripts `lock_handover_loses_read_into_mapping` and `recall_loses_read_into_mapping`.
+- **Test.** `TestOutdatedKernelSizeDestroysNothing`, subtests `read_into_mapping`; `TestCallsSurviveConcurrentRecalls`; the scripts `lock_handover_loses_read_into_mapping` and `recall_loses_read_into_mapping`.
 - **Cost (reasoned).** Each `stat` of a file with mapped stores is a request. A recall of a mapped file can take 1 s longer. A process that `/proc` hides can get one `EINTR` per such recall, for any direct read.

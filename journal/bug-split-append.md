@@ -7,5 +7,5 @@ This was a documented limit, for appends of over 256 pages, and before Linux 6.6
   joining that [lost writes](dependency-review.md).
 - **Open.** For a caller that `/proc` hides, io_uring and AIO, the size is unknown, and a part can be as short as 256 bytes. Keeping the lease after every such append would serialize
   all appenders, and a busy one could never give it up at a known end of a call. `hidden_large_append_is_split` shows it. A stall of over 10 s between two parts also ends the lease.
-- **Test.** `TestOutdatedKernelSizeDestroysNothing`, subtest `split_appends`.
+- **Test.** `TestCallsSurviveConcurrentRecalls`, subtest `split_appends`.
 - **Cost (reasoned).** A split append recalls the other appenders. An appending `writev` costs one read of its vectors.

@@ -23,8 +23,6 @@ import (
 func TestOutdatedKernelSizeDestroysNothing(t *testing.T) {
 	runOnCluster(t, func(cluster *testCluster) {
 		cluster.runInDirectory(t, "append_flags", testAppendFlags)
-		cluster.runInDirectory(t, "split_appends", testSplitAppends)
-		cluster.runInDirectory(t, "read_into_recalled_mapping", testReadIntoRecalledMapping)
 		clusters := map[string]*testCluster{"visible_": cluster}
 		if os.Geteuid() == 0 {
 			clusters["hidden_"] = &testCluster{cluster.Cluster, cluster.east, cluster.addMountInPIDNamespace(t, "west"), cluster.europe}
@@ -41,6 +39,13 @@ func TestOutdatedKernelSizeDestroysNothing(t *testing.T) {
 			cluster.runInDirectory(t, prefix+"running_program", testTruncatingOpenOfRunningProgram)
 			cluster.runInDirectory(t, prefix+"sync_flag", testSynchronousWriteFlag)
 		}
+	})
+}
+
+func TestCallsSurviveConcurrentRecalls(t *testing.T) {
+	runOnCluster(t, func(cluster *testCluster) {
+		cluster.runInDirectory(t, "split_appends", testSplitAppends)
+		cluster.runInDirectory(t, "read_into_recalled_mapping", testReadIntoRecalledMapping)
 	})
 }
 
