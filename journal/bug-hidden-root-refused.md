@@ -6,7 +6,7 @@
   whose mode does not admit the user must let the kernel check it. By the kernel's only retry that file was gone, and the create lost again.
 - Fix: a change to another user proves `CAP_CHOWN`. If the shards refuse another call of user 0 and the permissions have changed, it gets `ESTALE`, and the kernel
   checks again. A create that has lost first waits up to 1 s for the name to be removed, and then tries again.
-- Tests: `mount/hidden_root_fails_beside_chown`, `mount/hidden_create_fails_with_estale`.
+- Tests: `mount/hidden_root_fails_beside_chown`, `mount/hidden_create_fails_with_estale`, `TestPermissionsOfHiddenCallers`.
 - Cost (reasoned): that second, under the directory's lock, if the winning file stays.
 - Left open (by reading): the kernel repeats no call on a descriptor, so root's `chmod` of a file that is open on its mount can still get `EPERM` in such a race.
   A create still gets `ESTALE` if it loses twice, to files that each last over 1 s.

@@ -24,6 +24,7 @@ func TestPermissionsOfHiddenCallers(t *testing.T) {
 		isolated := &testCluster{cluster.Cluster, cluster.east, cluster.addMountInPIDNamespace(t, "west"), cluster.europe}
 		isolated.runInDirectory(t, "root_without_capabilities", testRootWithoutCapabilities)
 		isolated.runInDirectory(t, "capable_root", testCapableRoot)
+		isolated.runInDirectory(t, "root_beside_chown", testRootBesideChown)
 		isolated.runInDirectory(t, "supplementary_group", testSupplementaryGroup)
 		isolated.runInDirectory(t, "hidden_revocation", testCreateAfterRevocation)
 		cluster.runInDirectory(t, "visible_revocation", testCreateAfterRevocation)
@@ -73,6 +74,20 @@ func testCapableRoot(t *testing.T, cluster *testCluster) {
 	writeFile(t, cluster.west+"/sticky/new", nil)
 	require.NoError(t, unix.Rename(cluster.west+"/sticky/new", cluster.west+"/sticky/file"))
 	require.NoError(t, unix.Rename(cluster.west+"/sticky/moved", cluster.west+"/moved"))
+}
+
+// testRootBesideChown changes directories while another mount gives them to a user.
+func testRootBesideChown(t *testing.T, cluster *testCluster) {
+	for round := range 30 {
+		path := fmt.Sprint("/", round)
+		require.NoError(t, os.Mkdir(cluster.east+path, 0o755))
+		getStatus(t, cluster.west+path)
+		var changer sync.WaitGroup
+		changer.Go(func() { assert.NoError(t, os.Mkdir(cluster.west+path+"/child", 0o755)) })
+		time.Sleep(time.Duration(round) * 200 * time.Microsecond)
+		require.NoError(t, os.Chown(cluster.east+path, nobodyID, nobodyID))
+		changer.Wait()
+	}
 }
 
 func testSupplementaryGroup(t *testing.T, cluster *testCluster) {
