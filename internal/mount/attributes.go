@@ -107,7 +107,7 @@ func (handler *handler) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *f
 	}
 	attributes, err := handler.changeAttributes(inode, input)
 	if err != nil {
-		return getStatus(err)
+		return handler.getChangeStatus(&input.InHeader, err)
 	}
 	if handler.reply.truncation != nil {
 		handler.cache.sizes.noteTruncation(inode, attributes.Size)

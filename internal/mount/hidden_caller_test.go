@@ -83,7 +83,13 @@ func testRootBesideChown(t *testing.T, cluster *testCluster) {
 		require.NoError(t, os.Mkdir(cluster.east+path, 0o755))
 		getStatus(t, cluster.west+path)
 		var changer sync.WaitGroup
-		changer.Go(func() { assert.NoError(t, os.Mkdir(cluster.west+path+"/child", 0o755)) })
+		changer.Go(func() {
+			if round%2 == 0 {
+				assert.NoError(t, os.Mkdir(cluster.west+path+"/child", 0o755))
+			} else {
+				assert.NoError(t, os.Chmod(cluster.west+path, 0o775))
+			}
+		})
 		time.Sleep(time.Duration(round) * 200 * time.Microsecond)
 		require.NoError(t, os.Chown(cluster.east+path, nobodyID, nobodyID))
 		changer.Wait()
