@@ -106,6 +106,10 @@ func (run *scenario) trustUnconfirmableDisks() {
 			!slices.Equal(target.node.GetRaftStatus().AwaitedNodes, []volume.NodeID{run.wipedNode.node.ID}) {
 			continue
 		}
+		// Like the command, the administrator first reads the current map, because the node may have been added.
+		pollCtx, cancelPoll := context.WithTimeout(context.Background(), time.Second)
+		_, _ = run.admin.collector.WaitUntilHealthy(pollCtx)
+		cancelPoll()
 		ctx, cancel := context.WithTimeout(context.Background(), waitDuration)
 		admin := membershippb.NewMembershipAdminClient(run.admin.collector.Pool.Get(target.node.ID, transport.ClassMetadata))
 		_, err := admin.TrustDisk(ctx, &membershippb.TrustDiskRequest{})
