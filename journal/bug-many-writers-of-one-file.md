@@ -1,7 +1,7 @@
 # Hundreds of writers of one file wait over 30 s (open)
 
 - **Found by** reading the cost of the [queues of blocked operations](bug-blocked-operations-starve.md), and then measured.
-- **Symptom.** When 600 clients write to one file at once, the last waits about 60 s. No call fails.
+- **Symptom.** When 600 clients write to one file at once, the last waits about 60 s (three runs), against 35 s in version 2 (one run). No call fails.
 - **Cause.** Each writer holds the exclusive lease for one commit, about 90 ms. A rename from another shard holds the name for longer.
 - **Wrong guess:** that near clients pass far ones. Waits differ between regions by a factor of at most 1.5 (below), so no other order would remove them.
 - **Why it stays.** In any order, the last of 600 exclusive turns starts after 599 commits. A lease cannot pass on before its holder has committed,

@@ -197,7 +197,9 @@ func (peers *peerTable) hasDirectLink(source, target volume.NodeID) bool {
 	case peers.shared.ID:
 		return peers.shared.Environment.IsDirect(target)
 	default:
-		return slices.Contains(peers.getPeer(source).heartbeat.GetDirectNodes(), uint32(target))
+		// A delayed heartbeat reports links that have failed since, so this node's own measurement overrides it.
+		return slices.Contains(peers.getPeer(source).heartbeat.GetDirectNodes(), uint32(target)) &&
+			(target != peers.shared.ID || peers.shared.Environment.IsDirect(source))
 	}
 }
 

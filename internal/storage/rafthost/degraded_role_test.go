@@ -69,3 +69,16 @@ func TestSlowReplicasKeepServingWithoutAFastQuorum(t *testing.T) {
 		})
 	}
 }
+
+// After a sudden delay, a node's heartbeats still report the links that it had before.
+func TestOutdatedReportOfLinksAttractsNoLeadership(t *testing.T) {
+	runCluster(t, clusterOptions{shardCount: 1}, func(t *testing.T, cluster *testCluster) {
+		time.Sleep(15 * time.Second)
+		term := cluster.getStatus(east, 0).Term
+		for _, node := range []volume.NodeID{east, west} {
+			cluster.links[[2]volume.NodeID{node, europe}].failsPings.Store(true)
+		}
+		time.Sleep(5 * time.Second)
+		require.Equal(t, term, cluster.getStatus(east, 0).Term)
+	})
+}

@@ -28,6 +28,8 @@ type testLink struct {
 	dropsNormalPackets atomic.Bool
 	// lossPercent is the share of packets that are dropped.
 	lossPercent, packetCount atomic.Int64
+	// failsPings makes the source report the link as down, although packets arrive.
+	failsPings atomic.Bool
 }
 
 type testPacket struct {
@@ -66,7 +68,7 @@ func (boot *testBoot) Send(node volume.NodeID, payload []byte, isUrgent bool) {
 
 func (boot *testBoot) IsDirect(node volume.NodeID) bool {
 	other := boot.cluster.boots[node].Load()
-	return other != nil && !boot.getLink(node).isCut.Load() && !other.getLink(boot.node).isCut.Load()
+	return other != nil && !boot.getLink(node).isCut.Load() && !other.getLink(boot.node).isCut.Load() && !boot.getLink(node).failsPings.Load()
 }
 
 func (boot *testBoot) GetHub() volume.Region { return volume.Region(boot.cluster.hub.Load()) }
