@@ -16,6 +16,9 @@ const (
 	// A round with an overdue operation adds overduePenalty to a monitor's penalty, and any other
 	// round subtracts 1. The penalty therefore grows if over a third of the rounds are overdue.
 	overduePenalty = 2
+	// lossPenalty replaces overduePenalty in a round that detects a lost probe. A lost packet delays a commit until
+	// a resend, and only one packet per round is sampled. It is below suspectPenalty, because a reconnection loses probes too.
+	lossPenalty = 6
 	// suspectPenalty keeps a leadership from moving to a node, and degradedPenalty moves it away.
 	// The gap prevents transfers between nodes that slow down together, as under load.
 	suspectPenalty  = 8
@@ -30,15 +33,18 @@ type latencyMonitor struct {
 	startedCount, finishedCount uint64
 	// recentStartedCounts holds startedCount at the last two rounds, oldest first.
 	recentStartedCounts [2]uint64
-	// hasLoss is set if an operation was skipped in this round, which counts as overdue.
+	// hasLoss is set if an operation was skipped in this round.
 	hasLoss bool
 	penalty int
 }
 
 func (monitor *latencyMonitor) finishRound() {
-	if monitor.hasLoss || monitor.finishedCount < monitor.recentStartedCounts[0] {
+	switch {
+	case monitor.hasLoss:
+		monitor.penalty = min(monitor.penalty+lossPenalty, maxPenalty)
+	case monitor.finishedCount < monitor.recentStartedCounts[0]:
 		monitor.penalty = min(monitor.penalty+overduePenalty, maxPenalty)
-	} else {
+	default:
 		monitor.penalty = max(monitor.penalty-1, 0)
 	}
 	monitor.recentStartedCounts, monitor.hasLoss = [2]uint64{monitor.recentStartedCounts[1], monitor.startedCount}, false

@@ -237,6 +237,7 @@ func (replica *replica) maintainLeaderPlacement() {
 
 // maintainForcedTransfer completes a transfer that waits for an acknowledgement over the slow link that caused it.
 // The target campaigns with the log that it has. The usual rule for votes protects every committed entry.
+// That link may also lose MsgTimeoutNow, so each round repeats it while the target is the better leader. A target that has campaigned ignores the old term.
 func (replica *replica) maintainForcedTransfer() {
 	leadership := replica.leadership
 	if leadership.forcedTarget == 0 {
@@ -244,7 +245,9 @@ func (replica *replica) maintainForcedTransfer() {
 	}
 	if leadership.forcedDelay -= MaintenanceInterval; leadership.forcedDelay <= 0 {
 		replica.sendMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &replica.id, To: new(leadership.forcedTarget), Term: &leadership.term})
-		leadership.forcedTarget = 0
+		if leadership.forcedTarget != leadership.transferTarget {
+			leadership.forcedTarget = 0
+		}
 	}
 }
 
