@@ -147,16 +147,25 @@ func (handler *handler) Symlink(_ <-chan struct{}, header *fuse.InHeader, target
 
 func (handler *handler) Link(_ <-chan struct{}, input *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
 	return handler.createEntry(&input.InHeader, name, out, func(directory client.Inode) (client.Entry, error) {
-		finishPin, err := handler.pinSize(handler.cache.getIdentity(input.Oldnodeid))
-		if err != nil {
-			return client.Entry{}, err
-		}
-		defer finishPin()
+		identity := handler.cache.getIdentity(input.Oldnodeid)
+		handler.cache.sizes.noteLockHolder(identity)
 		entry, err := handler.inodes.Link(handler.withCaller(&input.InHeader), handler.getInode(input.Oldnodeid), directory, name)
 		handler.refusals.recordRefusal(input.Pid, handler.getInode(input.Oldnodeid), err)
-		if err == nil {
-			err = handler.refreshPages(entry.Inode, &entry.Attributes, handler.reply.fetchTime)
+		if err != nil {
+			return entry, err
 		}
+		// The pin follows the transaction, which can be queued behind another mount's request for the pinned lease.
+		if handler.hasMappableFile(identity) {
+			finishPin, err := handler.pinSize(identity)
+			if err != nil {
+				return entry, err
+			}
+			defer finishPin()
+			if entry.Attributes, err = handler.getAttributes(handler.ctx, identity); err != nil {
+				return entry, err
+			}
+		}
+		err = handler.refreshPages(entry.Inode, &entry.Attributes, handler.reply.fetchTime)
 		return entry, err
 	})
 }

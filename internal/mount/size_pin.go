@@ -29,13 +29,17 @@ const maxWriterReloadCount = 16
 // maxSizePinTime bounds waitForLockHolder while the caller or other threads' fills never pause.
 const maxSizePinTime = 10 * time.Second
 
-// pinMappableFile returns nil unless a descriptor allows a shared writable mapping of inode.
-func (handler *handler) pinMappableFile(inode client.Inode) (*client.LeaseHold, error) {
+// hasMappableFile reports whether a descriptor allows a shared writable mapping of inode.
+func (handler *handler) hasMappableFile(inode client.Inode) bool {
 	handler.cache.mu.Lock()
+	defer handler.cache.mu.Unlock()
 	node := handler.cache.nodes.active[inode]
-	isMappable := node != nil && node.pages.mapping.fileCount > 0
-	handler.cache.mu.Unlock()
-	if !isMappable {
+	return node != nil && node.pages.mapping.fileCount > 0
+}
+
+// pinMappableFile returns nil unless hasMappableFile holds.
+func (handler *handler) pinMappableFile(inode client.Inode) (*client.LeaseHold, error) {
+	if !handler.hasMappableFile(inode) {
 		return nil, nil
 	}
 	return handler.inodes.HoldWriteLease(handler.ctx, handler.aliases.getInode(inode))
