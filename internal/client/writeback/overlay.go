@@ -110,7 +110,6 @@ func (file *File) captureOverlay(read *writebuffer.Read) (overlay Overlay, isCap
 	for _, unfinished := range file.queue.Commits() {
 		if unfinished.hasChanges() {
 			overlay.Add(&unfinished.batch)
-			unfinished.batch.MarkShown()
 		}
 	}
 	if read != nil {

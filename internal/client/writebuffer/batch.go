@@ -66,8 +66,6 @@ type Batch struct {
 	// appends have offsets that count from the first appended byte.
 	appends    []segment
 	attributes metapb.AttributeChange
-	// shownChangeTime is the last value of attributes.ChangeTime that a stat may have returned.
-	shownChangeTime *metapb.Timestamp
 	// openPack receives new data. It is nil or has space.
 	openPack      *Pack
 	hasFilledPack bool
@@ -141,9 +139,6 @@ func (batch *Batch) MarkModified(now time.Time) {
 	batch.attributes.ModifyTime, batch.attributes.ChangeTime = timestamp, timestamp
 }
 
-// MarkShown records that a stat may return the batch's current ctime.
-func (batch *Batch) MarkShown() { batch.shownChangeTime = batch.attributes.ChangeTime }
-
 // EncodeTime converts instant to its message.
 func EncodeTime(instant time.Time) *metapb.Timestamp {
 	return &metapb.Timestamp{Seconds: instant.Unix(), Nanoseconds: uint32(instant.Nanosecond())}
@@ -184,8 +179,6 @@ func (batch *Batch) Encode() *metapb.Write {
 		Extents:      encodeSegments(batch.writes),
 		Appends:      encodeSegments(batch.appends),
 		Attributes:   &batch.attributes,
-
-		IsChangeTimeShown: batch.shownChangeTime != nil && batch.shownChangeTime == batch.attributes.ChangeTime,
 	}
 }
 

@@ -1067,8 +1067,6 @@ type Write struct {
 	// If the session's Write of the inode with this sequence is unconfirmed, this Write only rolls
 	// it back, with all later ones. Ignored before cluster version 3.
 	AbandonedSequence uint64 `protobuf:"varint,11,opt,name=abandoned_sequence,json=abandonedSequence,proto3" json:"abandoned_sequence,omitempty"`
-	// A stat may have returned attributes.change_time. Ignored before cluster version 3.
-	IsChangeTimeShown bool `protobuf:"varint,12,opt,name=is_change_time_shown,json=isChangeTimeShown,proto3" json:"is_change_time_shown,omitempty"`
 	// That of the write lease under which the changes were made.
 	Fence         *WriteFence `protobuf:"bytes,15,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1180,13 +1178,6 @@ func (x *Write) GetAbandonedSequence() uint64 {
 		return x.AbandonedSequence
 	}
 	return 0
-}
-
-func (x *Write) GetIsChangeTimeShown() bool {
-	if x != nil {
-		return x.IsChangeTimeShown
-	}
-	return false
 }
 
 func (x *Write) GetFence() *WriteFence {
@@ -4437,7 +4428,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"\x04kind\"%\n" +
 	"\tKeepAlive\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x04R\anumbers\"\t\n" +
-	"\aNoSpace\"\x85\x05\n" +
+	"\aNoSpace\"\xd4\x04\n" +
 	"\x05Write\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x12)\n" +
 	"\x06create\x18\x02 \x01(\v2\x11.kivo.meta.CreateR\x06create\x12(\n" +
@@ -4454,8 +4445,7 @@ const file_internal_pb_metapb_namespace_proto_rawDesc = "" +
 	"allocation\x12/\n" +
 	"\x06writer\x18\n" +
 	" \x01(\v2\x17.kivo.meta.WriterUpdateR\x06writer\x12-\n" +
-	"\x12abandoned_sequence\x18\v \x01(\x04R\x11abandonedSequence\x12/\n" +
-	"\x14is_change_time_shown\x18\f \x01(\bR\x11isChangeTimeShown\x12+\n" +
+	"\x12abandoned_sequence\x18\v \x01(\x04R\x11abandonedSequence\x12+\n" +
 	"\x05fence\x18\x0f \x01(\v2\x15.kivo.meta.WriteFenceR\x05fenceB\x10\n" +
 	"\x0e_truncate_size\"\xee\x01\n" +
 	"\fWriterUpdate\x12\x0e\n" +

@@ -315,7 +315,6 @@ func (m *Write) CloneVT() *Write {
 	r.Allocation = m.Allocation.CloneVT()
 	r.Writer = m.Writer.CloneVT()
 	r.AbandonedSequence = m.AbandonedSequence
-	r.IsChangeTimeShown = m.IsChangeTimeShown
 	r.Fence = m.Fence.CloneVT()
 	if rhs := m.TruncateSize; rhs != nil {
 		tmpVal := *rhs
@@ -2215,16 +2214,6 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x7a
-	}
-	if m.IsChangeTimeShown {
-		i--
-		if m.IsChangeTimeShown {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x60
 	}
 	if m.AbandonedSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AbandonedSequence))
@@ -5725,9 +5714,6 @@ func (m *Write) SizeVT() (n int) {
 	if m.AbandonedSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AbandonedSequence))
 	}
-	if m.IsChangeTimeShown {
-		n += 2
-	}
 	if m.Fence != nil {
 		l = m.Fence.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -8969,26 +8955,6 @@ func (m *Write) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsChangeTimeShown", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsChangeTimeShown = bool(v != 0)
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Fence", wireType)

@@ -11,10 +11,6 @@ import (
 	"github.com/kivane/kivo/internal/volume"
 )
 
-// maxShownChangeTimeAge bounds how much older than its commit a ctime is. An incremental backup that starts
-// after that ctime, and reads the file before the commit, misses the change.
-const maxShownChangeTimeAge = 250 * time.Millisecond
-
 // writeTarget is the inode that a Write changes.
 type writeTarget struct {
 	file *inodeRecord
@@ -82,7 +78,7 @@ func (m *mutation) applyWrite(write *metapb.Write, result *metapb.NamespaceResul
 	m.applySideEffects(file, write, previousChangeTime, previousGroup)
 	if !target.isNew {
 		// Other clients have read the previous state since the call that made a buffered change.
-		if m.Version >= volume.ClusterVersion3 && isEarlier(file.Attributes.ChangeTime, commitTime) && !m.keepsChangeTime(write, previousChangeTime) {
+		if m.Version >= volume.ClusterVersion3 && isEarlier(file.Attributes.ChangeTime, commitTime) {
 			file.Attributes.ChangeTime = commitTime
 		}
 		m.saveInode(file)
@@ -94,17 +90,6 @@ func (m *mutation) applyWrite(write *metapb.Write, result *metapb.NamespaceResul
 	}
 	m.Observer.AfterCreate(file.Attributes)
 	return 0
-}
-
-// keepsChangeTime reports whether the inode gets the ctime of write instead of the entry's time.
-// Programs such as git compare a ctime from before their close with later ones.
-func (m *mutation) keepsChangeTime(write *metapb.Write, previous *metapb.Timestamp) bool {
-	shown := write.Attributes.GetChangeTime()
-	return write.IsChangeTimeShown && isEarlier(previous, shown) && decodeTime(m.now).Sub(decodeTime(shown)) <= maxShownChangeTimeAge
-}
-
-func decodeTime(timestamp *metapb.Timestamp) time.Time {
-	return time.Unix(timestamp.GetSeconds(), int64(timestamp.GetNanoseconds()))
 }
 
 func changesContent(write *metapb.Write) bool {
