@@ -23,6 +23,9 @@ func (handler *handler) withCaller(header *fuse.InHeader, names ...client.Name) 
 	case callerHidden:
 		handler.hiddenChecks = hiddenChecks{header.Unique, handler.listPassedChecks(header, names)}
 		inferPrivileges(&caller, handler.hiddenChecks.checks)
+		if len(caller.ApprovedInodes) > 0 && handler.mayLackCapability(header, handler.hiddenChecks.checks[0]) {
+			caller.ApprovedInodes = nil
+		}
 	case callerRestricted:
 	}
 	return client.WithCaller(handler.ctx, caller)

@@ -13,14 +13,18 @@ import (
 	"github.com/kivane/kivo/internal/posix"
 )
 
+// A CREATE holds the lock of its directory. It waits removalTimeout for one file, and only during its first totalRemovalTimeout.
+const removalTimeout, totalRemovalTimeout = time.Second, 2 * time.Second
+
 // Create follows a lookup that found name absent. Without O_EXCL it opens a file that has taken the name since.
 func (handler *handler) Create(_ <-chan struct{}, input *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	deadline := time.Now().Add(totalRemovalTimeout)
 	for {
 		status := handler.createFile(input, name, out)
 		if status != fuse.Status(syscall.EEXIST) || input.Flags&syscall.O_EXCL != 0 {
 			return status
 		}
-		if status = handler.openExistingFile(input, name, out); status != fuse.ENOENT {
+		if status = handler.openExistingFile(input, name, deadline, out); status != fuse.ENOENT {
 			return status
 		}
 	}
@@ -44,7 +48,7 @@ func (handler *handler) createFile(input *fuse.CreateIn, name string, out *fuse.
 //
 // The kernel takes the file for a new one, and checks no permission. So anything but a regular file whose mode admits the
 // caller gets ESTALE, after which do_filp_open walks the path again. It does so only once, so that cannot serve every race.
-func (handler *handler) openExistingFile(input *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+func (handler *handler) openExistingFile(input *fuse.CreateIn, name string, deadline time.Time, out *fuse.CreateOut) fuse.Status {
 	out.EntryOut = fuse.EntryOut{}
 	if status := handler.Lookup(nil, &input.InHeader, name, &out.EntryOut); !status.Ok() {
 		return status
@@ -59,7 +63,7 @@ func (handler *handler) openExistingFile(input *fuse.CreateIn, name string, out 
 		if status = handler.Open(nil, request, &out.OpenOut); status == fuse.Status(syscall.ESTALE) {
 			status = fuse.ENOENT
 		}
-	} else if handler.waitForRemoval(handler.getInode(input.NodeId), name) {
+	} else if handler.waitForRemoval(handler.getInode(input.NodeId), name, min(removalTimeout, time.Until(deadline))) {
 		status = fuse.ENOENT
 	}
 	if !status.Ok() {
@@ -74,11 +78,11 @@ func (handler *handler) openExistingFile(input *fuse.CreateIn, name string, out 
 	return fuse.OK
 }
 
-// waitForRemoval reports whether name is absent at some time within removalTimeout. The
+// waitForRemoval reports whether name is absent at some time within timeout. The
 // kernel's only retry would miss a short-lived file, such as a lock file, and could lose to the next one.
-func (handler *handler) waitForRemoval(directory client.Inode, name string) bool {
-	const removalTimeout, pollInterval = time.Second, 5 * time.Millisecond
-	for deadline := time.Now().Add(removalTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
+func (handler *handler) waitForRemoval(directory client.Inode, name string, timeout time.Duration) bool {
+	const pollInterval = 5 * time.Millisecond
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
 		if _, err := handler.inodes.LookupName(handler.ctx, directory, name); err != nil {
 			return errors.Is(err, syscall.ENOENT)
 		}

@@ -83,6 +83,16 @@ func inferPrivileges(caller *client.Caller, checks []passedCheck) {
 	}
 }
 
+// mayLackCapability reports whether the capability that explains check may not apply to the inode any more. One from a user namespace
+// applies only to the owners that it maps, and the kernel does not refresh its copy of the owner for a SETATTR.
+func (handler *handler) mayLackCapability(header *fuse.InHeader, check passedCheck) bool {
+	if header.Opcode != opcodeSetAttr || header.Uid == 0 || header.Uid == unknownID {
+		return false
+	}
+	current, err := handler.inodes.GetPermissions(handler.ctx, check.inode)
+	return err != nil || !check.checked.hasOwnerOf(permissions{uid: current.UID, gid: current.GID})
+}
+
 // hiddenChecks holds the checks that the kernel has made for the request with the ID unique.
 type hiddenChecks struct {
 	unique uint64

@@ -59,8 +59,8 @@ func (cache *attributeCache) replaceOwner(inode client.Inode, uid, gid uint32) {
 // getChangeContext is withCaller for a SETATTR.
 func (handler *handler) getChangeContext(input *fuse.SetAttrIn, identity client.Inode) context.Context {
 	header := input.InHeader
-	if uid, hasUID := input.GetUID(); hasUID && uid != header.Uid && header.Uid != unknownID && readThreadStatus(header.Pid) == "" {
-		// Only CAP_CHOWN lets a caller give an inode to another user.
+	if uid, hasUID := input.GetUID(); hasUID && uid != 0 && header.Uid == 0 && readThreadStatus(header.Pid) == "" {
+		// Only CAP_CHOWN lets a caller give an inode to another user. Other callers may have it only in a user namespace.
 		return client.WithCaller(handler.ctx, client.Caller{UID: header.Uid, Groups: []uint32{header.Gid}, ApprovedInodes: []client.Inode{handler.aliases.getInode(identity)}})
 	}
 	// setattr_prepare removes the set-group-ID bit from the request of a caller outside the inode's group.

@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/supervisor"
 	"github.com/kivane/kivo/internal/process/wait"
 )
 
@@ -32,11 +33,11 @@ func (fileSystem *fileSystem) InspectCandidates(ctx context.Context, candidates 
 		if !isKnown || fileSystem.tree.hasPosition(inode) || uint64(inode) == cache.root.Load() {
 			continue
 		}
+		key, isPruned := retentionKey{node: inode}, fileSystem.pruneNode(uint64(inode)) == nil
 		// Recent kernels refuse the check for anything but a regular file.
 		if err := cache.kernel.CheckNode(uint64(inode)); errors.Is(err, syscall.EINVAL) && !isComplete {
 			continue
 		}
-		key, isPruned := retentionKey{node: inode}, fileSystem.pruneNode(uint64(inode)) == nil
 		if isPruned || isComplete {
 			if err := fileSystem.retentions.addReferences(fileSystem.inodes, key, inode, 0); err != nil {
 				fileSystem.logger.Warn("an unlinked inode may be collected while it is in use", "inode", inode, "error", err)
@@ -45,6 +46,8 @@ func (fileSystem *fileSystem) InspectCandidates(ctx context.Context, candidates 
 		fileSystem.retentions.removeReferences(key, 0, cache.isInKernel)
 		if !isPruned && cache.isInKernel(inode) {
 			remaining[inode] = names
+		} else if cache.isHeldWithoutOpen(inode) {
+			remaining[inode] = nil
 		}
 	}
 	if len(remaining) == 0 || !fileSystem.isEvicting.CompareAndSwap(false, true) {
@@ -56,10 +59,18 @@ func (fileSystem *fileSystem) InspectCandidates(ctx context.Context, candidates 
 		defer fileSystem.isEvicting.Store(false)
 		for inode, names := range remaining {
 			fileSystem.evictNames(inode, names)
+			// An inotify watch holds a node without an entry. dentry_unlink_inode ends the watch if the kernel's link count is 0.
+			if cache.isHeldWithoutOpen(inode) && cache.kernel.ReloadAttributes(supervisor.Target{NodeID: uint64(inode)}) == nil && fileSystem.pruneNode(uint64(inode)) != nil {
+				fileSystem.evictNames(inode, nil)
+			}
 			fileSystem.retentions.removeReferences(retentionKey{node: inode}, 0, cache.isInKernel)
 		}
 	}()
 	wait.UntilClosed(evicted, evictionTimeout)
+}
+
+func (cache *kernelCache) isHeldWithoutOpen(inode client.Inode) bool {
+	return !cache.pages.isOpen(inode) && cache.isInKernel(inode)
 }
 
 // evictNames drops the entries of an unlinked inode in a kernel that cannot prune a node.
