@@ -15,7 +15,7 @@ type LeasePin struct{ pin *writeback.Pin }
 // PinWriteLease takes the exclusive write lease of inode and keeps it until [LeasePin.Release]. Reads then see all
 // earlier changes of other clients, whose later changes wait. onRecall runs at most once, on its own goroutine, when
 // another client needs the lease or it has expired. It must write the changes with [Handle.WritePinned] and release the pin.
-// No call on the file waits for the recall meanwhile. A pin that is taken during a recall is recalled at once.
+// Meanwhile only new pins and holds wait for the recall, for up to 2 s. A pin that is taken during a recall is recalled at once.
 func (inodes *InodeClient) PinWriteLease(ctx context.Context, inode Inode, onRecall func()) (*LeasePin, error) {
 	pin, err := inodes.writes.PinLease(ctx, volume.InodeID(inode), onRecall)
 	if err != nil {
@@ -30,11 +30,11 @@ type LeaseHold struct{ pin *writelease.Pin }
 
 // HoldWriteLease takes the exclusive write lease of inode. Other clients' changes wait until [LeaseHold.Release].
 func (inodes *InodeClient) HoldWriteLease(ctx context.Context, inode Inode) (*LeaseHold, error) {
-	lease, err := inodes.writes.AcquireLease(ctx, volume.InodeID(inode), writelease.ModeExclusive)
+	pin, err := inodes.writes.HoldLease(ctx, volume.InodeID(inode))
 	if err != nil {
 		return nil, convertError(err)
 	}
-	return &LeaseHold{lease.Pin(func() {})}, nil
+	return &LeaseHold{pin}, nil
 }
 
 // HoldLease is HoldWriteLease for the lease of pin, which must not have been released. It never waits.

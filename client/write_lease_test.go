@@ -294,6 +294,52 @@ func TestPinDelaysOtherWritersUntilItIsReleased(t *testing.T) {
 	})
 }
 
+func TestOverlappingHoldsReturnARecalledLease(t *testing.T) {
+	runInAllRegionPairs(t, func(t *testing.T, first, second *testClient, name string) {
+		first.save(name, nil)
+		inode := first.stat(name).Inode
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		var holders sync.WaitGroup
+		defer holders.Wait()
+		defer cancel()
+		for range 3 {
+			holders.Go(func() {
+				for ctx.Err() == nil {
+					hold, err := first.Inodes().HoldWriteLease(t.Context(), inode)
+					if err != nil {
+						t.Error(err)
+						return
+					}
+					time.Sleep(900 * time.Millisecond)
+					hold.Release()
+				}
+			})
+			time.Sleep(700 * time.Millisecond)
+		}
+		second.appendRecord(name, "record")
+		require.NoError(t, ctx.Err(), "the append waited until the holders stopped")
+	})
+}
+
+func TestHoldThatARecalledPinWaitsForSucceeds(t *testing.T) {
+	runInAllRegionPairs(t, func(t *testing.T, first, second *testClient, name string) {
+		first.save(name, nil)
+		inode, recalled := first.stat(name).Inode, make(chan struct{})
+		pin, err := first.Inodes().PinWriteLease(t.Context(), inode, func() { close(recalled) })
+		require.NoError(t, err)
+		var calls sync.WaitGroup
+		calls.Go(func() { second.appendRecord(name, "record") })
+		<-recalled
+		time.Sleep(time.Second)
+		hold, err := first.Inodes().HoldWriteLease(t.Context(), inode)
+		require.NoError(t, err)
+		hold.Release()
+		pin.Release()
+		calls.Wait()
+		first.requireContent(name, []byte("record"))
+	})
+}
+
 func TestDelayedWriteOfANewFileUndoesNoLaterSave(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		europe, east := connectClient(t, cluster, "europe"), connectClient(t, cluster, "east")

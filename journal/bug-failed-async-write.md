@@ -8,11 +8,12 @@ fix missed io_uring after a daemon restart or `O_TRUNC`, and refused a hidden ca
   without their thread or age, and let a request pass whenever the kernel might have skipped the probe.
 - **Fix.** Unless `/proc` shows an `ftruncate`, a request for a size that the kernel may have had since this mount's last change needs a probe
   by the same thread within 1 s, which no other request has used. Otherwise it changes nothing. Any other size is no rollback.
-- **Later fix.** A program's own read of `security.capability` passed for a probe. Now no probe lets such a request shrink the file. It fails with `EINTR` once the kernel
-  has the file's size, so a repeated `ftruncate` passes. A suspected loss after another mount's truncation was a wrong guess: its subtest passed before.
+- **Failed attempt.** A program's own read of `security.capability` passes for a probe. So 71fbc34 let no probe shrink the file, and failed the request with `EINTR`. An independent test of that fix
+  saw a hidden `truncate -s 0` fail in 91 of 219 and 82 of 220 runs beside another mount's appends. It is undone. A suspected loss after another mount's truncation was a wrong guess: its subtest passed before.
 - **False refusals.** An independent test of the clients got `EIO` from a hidden `ftruncate` whose probe another thread's `utimes` had used. The bound was older than the `open`.
   It now follows each raise once the inode's lock has been free, and the supervisor compares the exact size before a refusal. `hidden_ftruncate_fails_beside_utimes` shows it.
-- **Open (reasoned), only without `/proc`.** After another mount's truncation, an `ftruncate` back to the kernel's size fails with `EIO` if the inode has `S_NOSEC`, as after `fallocate`.
-  A rollback after a program's read of that attribute then extends the file with zeros.
+  `utimes` and `chmod` consume no probe any more.
+- **Open, only without `/proc`.** A rollback passes if a hidden thread asks for the size of `security.capability` within 1 s before an `EFAULT`; `hidden_rollback_after_probe_truncates_file` shows it.
+  An `ftruncate` to exactly the kernel's outdated size fails with `EIO` if the inode has `S_NOSEC`, as after `fallocate` (reasoned). Allowing that would let every hidden rollback delete data.
 - **Test.** `TestOutdatedKernelSizeDestroysNothing`, subtests `failed_async_write` and `failed_async_write_after_truncation`; the scripts `aborted_async_write_truncates_file` and `ftruncate_fails_after_failed_write`.
-- **Cost (reasoned).** One read of `/proc` per `ftruncate`. A hidden caller that cuts off another mount's appends without a lock or `stat` can get `EINTR` once.
+- **Cost (reasoned).** One read of `/proc` per `ftruncate`. Each raise of a writable file's size costs a call of the supervisor.

@@ -10,11 +10,14 @@ An independent test of the mount found that `pread` into a shared mapping left t
   for a write to another file. Under the mapping's write lease it now drops nothing. No test forces that recall during a read.
 - **Fourth cause.** Another mount's recall must drop the pages. `invalidate_complete_folio2` ignores pins, and `fuse_direct_io` pins the buffer before it sends the request (6.12).
   That drop now waits up to 1 s for the direct reads in progress. A read that overlaps it all the same, or starts within 20 ms or after an unbroken series of page faults,
-  fails with `EINTR`. It is exempt if `/proc` shows another buffer, or if no page was dirty, since a pin makes its page dirty.
+  fails with `EINTR` if `/proc` shows its buffer in a mapping of that file. It is exempt if no page was dirty, since a pin makes its page dirty.
 - **Failed attempt.** Those 20 ms alone lost a block at a load average of 380. The first guess was a stall before the request, so each thread's first read after a drop also fails
   if its page table lacks a page of the buffer. The test failed again. A drop that waits for a fill's page continues under the next lease (inferred as the cause), and now counts too.
-  A caller that `/proc` hides has only the 20 ms, because failing every process's next read would break programs that map nothing.
-- **Open.** The daemon gets no request for a direct read from another file system, and no notification reports a pin; `recall_loses_foreign_read_into_mapping` shows that.
+- **Failed attempt for hidden callers.** 71fbc34 also failed every such read whose buffer was unknown. In an independent test of that fix, 274 of 2,142 and 393 of 3,604 commands that mapped nothing
+  failed beside SQLite, and PHP took files for empty. It is undone (`hidden_read_fails_beside_sqlite`).
+- **Slow check.** That test also found that a thread's first read parsed `/proc/PID/maps` once for each retained drop: 2.9 s after 2,500 files. It now does so once (`closed_mappings_slow_every_first_read`).
+- **Open.** A read with an unknown buffer is lost if it starts during the drop or outlasts its wait (`recall_loses_hidden_read_into_mapping`).
+  The daemon gets no request for a direct read from another file system, and no notification reports a pin; `recall_loses_foreign_read_into_mapping` shows that.
   The kernel also drops pages itself, before any request: in `fuse_direct_io` for a write to them, and in `fuse_file_mmap` for another mapping of the file. So does an `O_RDWR` open, by the daemon's choice.
 - **Test.** `TestOutdatedKernelSizeDestroysNothing`, subtests `read_into_mapping`; `TestCallsSurviveConcurrentRecalls`; the scripts `lock_handover_loses_read_into_mapping` and `recall_loses_read_into_mapping`.
-- **Cost (reasoned).** Each `stat` of a file with mapped stores is a request. A recall of a mapped file can take 1 s longer. A process that `/proc` hides can get one `EINTR` per such recall, for any direct read.
+- **Cost (reasoned).** Each `stat` of a file with mapped stores is a request. A recall of a mapped file can take 1 s longer.

@@ -7,6 +7,8 @@ An independent test of locks found that one idle mapping, such as SQLite's WAL i
 - **Fix.** That thread keeps the file open while requests come within 0.1 s of each other, and serves a socket of its own. The daemon has it close the file with the
   program's last descriptor, so that `umount` is not refused. Before 6.16 it calls `fsync`, and the drop follows only if that takes over 20 ms.
 - **Failed attempt.** Passing each request to that thread through the supervisor's common socket left unlocks 4.6 times slower.
+- **Regression.** An independent test of this fix got `EBUSY` from 13 of 24 calls of `umount` after a process had exited with a mapping whose descriptor it had closed. No `FLUSH` ends a mapping,
+  so the supervisor's descriptor now stays open only beside a file that has had no `FLUSH` (`umount_is_busy_after_mapper_exits`). After any `close` of that file, also of a duplicate, each unlock pays for the open again.
 - **No free unlock.** `fuse_page_mkwrite` (6.12) sends no request, so only the kernel knows whether a page is dirty. Skipping shared locks would weaken promise 8.
 - **Test.** `TestUnlocksShareOneDescriptorAndSaveEveryStore`, and the script `mapping_slows_every_unlock`.
 - **Cost.** Pairs of lock and unlock per second, without and with a mapping, once each at a load average of 90 on Linux 7.3: 5,419 and 402 before; 4,855 and 2,662 now.

@@ -89,9 +89,7 @@ func (handler *handler) fillCurrentAttributes(inode client.Inode, input *fuse.Ge
 
 func (handler *handler) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	inode := handler.cache.getIdentity(input.NodeId)
-	finishCheck, err := handler.removeSizeRollback(inode, input)
-	defer finishCheck()
-	if err != nil {
+	if err := handler.removeSizeRollback(inode, input); err != nil {
 		return getStatus(err)
 	}
 	if input.Valid&fuse.FATTR_SIZE != 0 {

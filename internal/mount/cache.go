@@ -66,7 +66,7 @@ func newKernelCache(kernel kernelNotifier, table *supervisor.HandleTable, metric
 		attributes: &attributeCache{core},
 		pages:      &pageCache{core, make(map[client.Inode]struct{}), make(map[client.Inode]struct{})},
 		sizes:      &sizeCache{core},
-		mappings:   &mappingCache{core, make(map[client.Inode]*mappingLease), pinTable{reads: make(map[*directRead]struct{})}},
+		mappings:   &mappingCache{core, make(map[client.Inode]*mappingLease), pinTable{reads: make(map[*directRead]struct{}), checkTimes: make(map[uint32]time.Time)}},
 	}
 }
 

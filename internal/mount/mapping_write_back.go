@@ -61,16 +61,13 @@ func (cache *mappingCache) callWriteBack(lease *mappingLease, writeBack func(sup
 }
 
 // closeSupervisorFile keeps the descriptor of a write-back from failing an umount. That descriptor stays open only beside
-// a program's file without a recent FLUSH, which keeps the mount busy itself. It accepts nil.
+// a program's file without a FLUSH. After one, a mapping may be the file's last reference, and munmap waits for no request. It accepts nil.
 func (cache *mappingCache) closeSupervisorFile(lease *mappingLease) {
 	if lease == nil {
 		return
 	}
 	cache.mu.Lock()
-	isInUse := !lease.isEvicting && slices.ContainsFunc(lease.node.pages.files, func(file *openFile) bool {
-		flushTime := file.flushTime.Load()
-		return flushTime == nil || time.Since(*flushTime) > releaseGraceTime
-	})
+	isInUse := !lease.isEvicting && slices.ContainsFunc(lease.node.pages.files, func(file *openFile) bool { return file.flushTime.Load() == nil })
 	cache.mu.Unlock()
 	if !isInUse && lease.isOpenInSupervisor.Swap(false) {
 		cache.kernel.CloseFile(supervisor.Target{NodeID: cache.getNodeID(lease.identity)})

@@ -23,6 +23,7 @@ import (
 func TestOutdatedKernelSizeDestroysNothing(t *testing.T) {
 	runOnCluster(t, func(cluster *testCluster) {
 		cluster.runInDirectory(t, "append_flags", testAppendFlags)
+		cluster.runInDirectory(t, "concurrent_append_flags", testConcurrentAppendFlags)
 		clusters := map[string]*testCluster{"visible_": cluster}
 		if os.Geteuid() == 0 {
 			clusters["hidden_"] = &testCluster{cluster.Cluster, cluster.east, cluster.addMountInPIDNamespace(t, "west"), cluster.europe}
@@ -31,10 +32,12 @@ func TestOutdatedKernelSizeDestroysNothing(t *testing.T) {
 			cluster.runInDirectory(t, prefix+"stores", testStoresAfterRemoteAppend)
 			cluster.runInDirectory(t, prefix+"seek_end", testSeekEndAfterRemoteResize)
 			cluster.runInDirectory(t, prefix+"append_flag_under_lock", testAppendFlagUnderLock)
-			cluster.runInDirectory(t, prefix+"concurrent_append_flags", testConcurrentAppendFlags)
+			cluster.runInDirectory(t, prefix+"changes_at_outdated_size", testChangesAtOutdatedSize)
 			cluster.runInDirectory(t, prefix+"unambiguous_writes", testUnambiguousWrites)
 			cluster.runInDirectory(t, prefix+"failed_async_write_after_truncation", testFailedAsynchronousWriteAfterTruncation)
-			cluster.runInDirectory(t, prefix+"failed_async_write", testFailedAsynchronousWrite)
+			cluster.runInDirectory(t, prefix+"failed_async_write", func(t *testing.T, cluster *testCluster) {
+				testFailedAsynchronousWrite(t, cluster, prefix == "visible_")
+			})
 			cluster.runInDirectory(t, prefix+"read_into_mapping", testReadIntoMapping)
 			cluster.runInDirectory(t, prefix+"running_program", testTruncatingOpenOfRunningProgram)
 			cluster.runInDirectory(t, prefix+"sync_flag", testSynchronousWriteFlag)
@@ -126,12 +129,14 @@ func testSplitAppends(t *testing.T, cluster *testCluster) {
 	})
 }
 
-func retryInterrupted(call func() error) error {
-	for {
-		if err := call(); !errors.Is(err, unix.EINTR) {
-			return err
-		}
-	}
+// Unlike os.File, these calls are not repeated after EINTR.
+func testChangesAtOutdatedSize(t *testing.T, cluster *testCluster) {
+	writer := openFile(t, cluster.west+"/file", os.O_WRONLY|os.O_CREATE)
+	appendAndClose(t, cluster.east+"/file", []byte("east"))
+	require.NoError(t, unix.Ftruncate(int(writer.Fd()), 0))
+	appendAndClose(t, cluster.east+"/file", []byte("east"))
+	require.NoError(t, errors.Join(writeWithFlags(writer, "west", 0), writer.Close()))
+	requireContent(t, cluster.europe+"/file", []byte("west"))
 }
 
 // The eastern records are unsaved when the western kernel chooses an offset.
@@ -141,7 +146,7 @@ func testConcurrentAppendFlags(t *testing.T, cluster *testCluster) {
 		writer, appender := openFile(t, cluster.west+name, flags), openFile(t, cluster.east+name, os.O_WRONLY|os.O_APPEND)
 		for range 5 {
 			require.NoError(t, writeWithFlags(appender, "east ", 0))
-			require.NoError(t, errors.Join(retryInterrupted(func() error { return writeWithFlags(writer, "west ", unix.RWF_APPEND) }), appender.Sync(), writer.Sync()))
+			require.NoError(t, errors.Join(writeWithFlags(writer, "west ", unix.RWF_APPEND), appender.Sync(), writer.Sync()))
 		}
 		content, err := os.ReadFile(cluster.europe + name)
 		require.NoError(t, err)
@@ -244,15 +249,17 @@ func testSeekEndAfterRemoteResize(t *testing.T, cluster *testCluster) {
 	}
 }
 
-func testFailedAsynchronousWrite(t *testing.T, cluster *testCluster) {
+func testFailedAsynchronousWrite(t *testing.T, cluster *testCluster, readsCapabilities bool) {
 	unreadable, err := unix.Mmap(-1, 0, testPageSize, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, unix.Munmap(unreadable)) }()
 	writeFile(t, cluster.east+"/log", []byte("head "))
 	writer := openFile(t, cluster.west+"/log", os.O_WRONLY|unix.O_DIRECT)
 	appendAndClose(t, cluster.east+"/log", []byte("one "))
-	_, err = unix.Fgetxattr(int(writer.Fd()), "security.capability", nil)
-	require.ErrorIs(t, err, unix.ENODATA)
+	if readsCapabilities {
+		_, err = unix.Fgetxattr(int(writer.Fd()), "security.capability", nil)
+		require.ErrorIs(t, err, unix.ENODATA)
+	}
 	require.Equal(t, -int64(unix.EFAULT), runAsynchronousIO(t, asynchronousWrite, writer, unreadable, 0))
 	appendAndClose(t, cluster.east+"/log", []byte("two"))
 	require.Equal(t, -int64(unix.EFBIG), runAsynchronousIO(t, asynchronousWrite, writer, []byte("x"), volume.MaxFileSize))

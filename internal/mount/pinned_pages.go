@@ -15,8 +15,8 @@ import (
 )
 
 // A direct read pins its buffer, which may be a shared mapping. A drop detaches pinned pages too, and the reply
-// would then fill pages that belong to no file. So no direct read succeeds that may have pinned a dropped page:
-// a drop of mapped pages waits for the reads in progress, and a read that overlaps it all the same fails.
+// would then fill pages that belong to no file. So a drop of mapped pages waits for the reads in progress.
+// A read that overlaps it all the same fails, but only if /proc shows its buffer in such a mapping: stdio repeats no read.
 
 const (
 	// maxPinTime bounds the time from the pin of a buffer until the daemon sees its READ or its next page fault.
@@ -35,18 +35,16 @@ type pinTable struct {
 	reads map[*directRead]struct{}
 	// drops holds those in progress, and each inode's last one with stores.
 	drops []*mappingDrop
+	// checkTimes holds when each thread's last read was admitted, since the end of the last drop.
+	checkTimes map[uint32]time.Time
+	// activeDropCount counts the drops in progress.
+	activeDropCount int
 	// replyTime is that of the last direct read.
 	replyTime time.Time
 }
 
-// readCaller has threadID 0 for every thread outside the daemon's PID namespace. lockOwner names the process.
-type readCaller struct {
-	threadID  uint32
-	lockOwner uint64
-}
-
 type directRead struct {
-	caller    readCaller
+	threadID  uint32
 	startTime time.Time
 	// isAdmitted is set when the reply waits for nothing any more.
 	isAdmitted bool
@@ -61,7 +59,7 @@ type mappingDrop struct {
 	// faultTimes holds the end of the last fill of each thread that has been faulting pages in since the drop.
 	faultTimes map[uint32]time.Time
 	// checkTimes holds when a read of each caller was last checked. Its next call has pinned nothing before that.
-	checkTimes map[readCaller]time.Time
+	checkTimes map[uint32]time.Time
 }
 
 // mayHaveDetached reports whether a call that sends a request at requestTime may have pinned pages before the end of the drop.
@@ -71,8 +69,8 @@ func (drop *mappingDrop) mayHaveDetached(threadID uint32, requestTime time.Time)
 }
 
 // beginDirectRead records a read until reply has been written.
-func (cache *mappingCache) beginDirectRead(reply *reply, lockOwner uint64) {
-	reply.directRead = &directRead{caller: readCaller{reply.threadID, lockOwner}, startTime: reply.startTime, answered: make(chan struct{})}
+func (cache *mappingCache) beginDirectRead(reply *reply) {
+	reply.directRead = &directRead{threadID: reply.threadID, startTime: reply.startTime, answered: make(chan struct{})}
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	cache.pins.reads[reply.directRead] = struct{}{}
@@ -105,75 +103,86 @@ func (cache *mappingCache) notePageFault(reply *reply, inode client.Inode, mappi
 // admitDirectRead is the last step before a successful reply.
 func (handler *handler) admitDirectRead() error {
 	cache, read := handler.cache.mappings, handler.reply.directRead
+	if cache.admitWithoutCheck(read) {
+		return nil
+	}
+	buffers, _ := listMappedBuffers(read.threadID)
 	var checked []*mappingDrop
-	for drop := cache.findUncheckedDrop(read, nil); drop != nil; drop = cache.findUncheckedDrop(read, checked) {
+	for drop := cache.findUncheckedDrop(read, buffers, nil); drop != nil; drop = cache.findUncheckedDrop(read, buffers, checked) {
 		checked = append(checked, drop)
-		buffers, mayBeMapped := listMappedBuffers(read.caller.threadID, drop.inode)
-		if mayBeMapped {
-			select {
-			case <-drop.done:
-			case <-handler.ctx.Done():
-				return syscall.EINTR
-			}
+		select {
+		case <-drop.done:
+		case <-handler.ctx.Done():
+			return syscall.EINTR
 		}
 		cache.mu.Lock()
 		hasStores := slices.ContainsFunc(cache.pins.drops, func(other *mappingDrop) bool { return other.inode == drop.inode && !other.endTime.Before(drop.endTime) })
-		isRecent := drop.mayHaveDetached(read.caller.threadID, read.startTime)
-		if !drop.endTime.IsZero() {
-			drop.checkTimes[read.caller] = time.Now()
-		}
+		isRecent := drop.mayHaveDetached(read.threadID, read.startTime)
+		drop.checkTimes[read.threadID] = time.Now()
 		cache.mu.Unlock()
 		// An absent page shows a drop after any stall of the caller, unless another thread has faulted it in again.
-		if mayBeMapped && hasStores && (isRecent || hasAbsentPage(read.caller.threadID, buffers, handler.prefix.Size)) {
+		if hasStores && (isRecent || hasAbsentPage(read.threadID, buffers[drop.inode], handler.prefix.Size)) {
 			return errDetachedBuffer
 		}
 	}
 	return nil
 }
 
-// findUncheckedDrop returns a drop other than those in checked, or else admits read.
-func (cache *mappingCache) findUncheckedDrop(read *directRead, checked []*mappingDrop) *mappingDrop {
+// admitWithoutCheck admits read, and reports that, if its thread is hidden or has had a read admitted since the last drop.
+func (cache *mappingCache) admitWithoutCheck(read *directRead) bool {
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
-	cache.pins.drops = slices.DeleteFunc(cache.pins.drops, func(drop *mappingDrop) bool {
-		return !drop.endTime.IsZero() && time.Since(drop.endTime) > dropRetentionTime
-	})
-	for _, drop := range cache.pins.drops {
-		if checkTime, isChecked := drop.checkTimes[read.caller]; (!isChecked || read.startTime.Before(checkTime)) && !slices.Contains(checked, drop) {
-			return drop
-		}
-	}
-	read.isAdmitted = true
-	return nil
+	checkTime, isChecked := cache.pins.checkTimes[read.threadID]
+	read.isAdmitted = read.threadID == 0 || len(cache.pins.drops) == 0 || isChecked && cache.pins.activeDropCount == 0 && !read.startTime.Before(checkTime)
+	return read.isAdmitted
 }
 
-// listMappedBuffers returns the parts of a thread's buffers that /proc shows in shared writable mappings of inode.
-// mayBeMapped is false if it shows that there are none.
-func listMappedBuffers(threadID uint32, inode client.Inode) (mapped []byteRange, mayBeMapped bool) {
-	proc, err := openProc()
-	if err != nil || !isProcOwn() {
-		return nil, true
-	}
-	thread, err := proc.Proc(int(threadID))
-	if err != nil {
-		return nil, true
-	}
-	areas, err := thread.ProcMaps()
-	areas = slices.DeleteFunc(areas, func(area *procfs.ProcMap) bool {
-		return area.Inode != uint64(inode) || !area.Perms.Shared || !area.Perms.Write
+// findUncheckedDrop returns a drop of an inode in buffers other than those in checked, or else admits read.
+func (cache *mappingCache) findUncheckedDrop(read *directRead, buffers map[client.Inode][]byteRange, checked []*mappingDrop) *mappingDrop {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	now := time.Now()
+	cache.pins.drops = slices.DeleteFunc(cache.pins.drops, func(drop *mappingDrop) bool {
+		return !drop.endTime.IsZero() && now.Sub(drop.endTime) > dropRetentionTime
 	})
-	if len(areas) == 0 {
-		return nil, err != nil
-	}
-	buffers := readSystemCall(threadID).listBuffers(threadID)
-	for _, area := range areas {
-		for _, buffer := range buffers {
-			if part := (byteRange{max(buffer.start, uint64(area.StartAddr)), min(buffer.end, uint64(area.EndAddr))}); !part.isEmpty() {
-				mapped = append(mapped, part)
+	for _, drop := range cache.pins.drops {
+		if buffers[drop.inode] != nil && !slices.Contains(checked, drop) {
+			if checkTime, isChecked := drop.checkTimes[read.threadID]; !isChecked || read.startTime.Before(checkTime) {
+				return drop
 			}
 		}
 	}
-	return mapped, buffers == nil || mapped != nil
+	read.isAdmitted, cache.pins.checkTimes[read.threadID] = true, now
+	return nil
+}
+
+// listMappedBuffers returns the parts of a thread's buffers that /proc shows in shared writable mappings, by mapped inode.
+// isComplete is false if there may be others.
+func listMappedBuffers(threadID uint32) (mapped map[client.Inode][]byteRange, isComplete bool) {
+	proc, err := openProc()
+	if err != nil || !isProcOwn() {
+		return nil, false
+	}
+	thread, err := proc.Proc(int(threadID))
+	if err != nil {
+		return nil, false
+	}
+	areas, err := thread.ProcMaps()
+	areas = slices.DeleteFunc(areas, func(area *procfs.ProcMap) bool { return !area.Perms.Shared || !area.Perms.Write })
+	if len(areas) == 0 {
+		return nil, err == nil
+	}
+	buffers := readSystemCall(threadID).listBuffers(threadID)
+	mapped = make(map[client.Inode][]byteRange)
+	for _, area := range areas {
+		inode := client.Inode(area.Inode)
+		for _, buffer := range buffers {
+			if part := (byteRange{max(buffer.start, uint64(area.StartAddr)), min(buffer.end, uint64(area.EndAddr))}); !part.isEmpty() {
+				mapped[inode] = append(mapped[inode], part)
+			}
+		}
+	}
+	return mapped, buffers != nil
 }
 
 // hasAbsentPage reports whether the page table of a thread lacks any of the first size bytes of buffers. Later ones are not pinned yet.
@@ -213,7 +222,7 @@ func (cache *mappingCache) beginMappingDrop(lease *mappingLease) *mappingDrop {
 		finished := make(chan struct{})
 		go func() {
 			defer close(finished)
-			if _, mayBeMapped := listMappedBuffers(read.caller.threadID, inode); mayBeMapped {
+			if buffers, isComplete := listMappedBuffers(read.threadID); !isComplete || buffers[inode] != nil {
 				wait.UntilClosed(read.answered, time.Until(deadline))
 			}
 		}()
@@ -238,8 +247,9 @@ func (cache *mappingCache) beginMappingDrop(lease *mappingLease) *mappingDrop {
 }
 
 func (cache *mappingCache) addDropLocked(inode client.Inode) *mappingDrop {
-	drop := &mappingDrop{inode: inode, done: make(chan struct{}), faultTimes: make(map[uint32]time.Time), checkTimes: make(map[readCaller]time.Time)}
+	drop := &mappingDrop{inode: inode, done: make(chan struct{}), faultTimes: make(map[uint32]time.Time), checkTimes: make(map[uint32]time.Time)}
 	cache.pins.drops = append(cache.pins.drops, drop)
+	cache.pins.activeDropCount++
 	return drop
 }
 
@@ -271,6 +281,8 @@ func (cache *mappingCache) endMappingDrop(drop *mappingDrop, lease *mappingLease
 
 func (cache *mappingCache) endMappingDropLocked(drop *mappingDrop, lease *mappingLease) {
 	drop.endTime = time.Now()
+	cache.pins.activeDropCount--
+	clear(cache.pins.checkTimes)
 	cache.pins.drops = slices.DeleteFunc(cache.pins.drops, func(other *mappingDrop) bool {
 		if other == drop {
 			return !lease.hasStores

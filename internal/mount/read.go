@@ -40,7 +40,7 @@ func (handler *handler) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byt
 		read = handler.fillPages
 		defer handler.cache.mappings.notePageFault(&handler.reply, handle.Inode(), &file.node.pages.mapping)
 	} else {
-		handler.cache.mappings.beginDirectRead(&handler.reply, input.LockOwner)
+		handler.cache.mappings.beginDirectRead(&handler.reply)
 	}
 	size, err := read(file, handle, buffer, input.Offset)
 	if err == nil && size > 0 && handler.reply.directRead != nil {

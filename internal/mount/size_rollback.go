@@ -106,38 +106,29 @@ func (cache *sizeCache) hadOtherSize(inode client.Inode, size uint64) bool {
 	return errors.Is(err, supervisor.ErrLargerSize) && node.size.raiseCount == 0 && node.size.rollback.lowestSize >= node.pages.knownSize
 }
 
-// removeSizeRollback keeps a SETATTR that may be a rollback from deleting other mounts' appends. The kernel ignores the result of a rollback,
-// and the repetition of an ftruncate is unambiguous. finish must be called after the change, also after an error.
-func (handler *handler) removeSizeRollback(inode client.Inode, input *fuse.SetAttrIn) (finish func(), _ error) {
+// removeSizeRollback keeps a SETATTR that may be a rollback from changing the size, which would delete other mounts' appends.
+// It fails unless the file has that size already. The kernel ignores the result of a rollback.
+func (handler *handler) removeSizeRollback(inode client.Inode, input *fuse.SetAttrIn) error {
 	const truncationFields = fuse.FATTR_SIZE | fuse.FATTR_FH
+	// No probe precedes utimes or chmod, and they must not consume that of another hidden thread.
+	if input.Valid&fuse.FATTR_SIZE == 0 && input.Valid&(fuse.FATTR_ATIME|fuse.FATTR_MTIME|fuse.FATTR_MODE) != 0 {
+		return nil
+	}
 	hasProbe := handler.cache.sizes.consumeProbe(inode, input.Pid)
 	if input.Valid&truncationFields != truncationFields {
-		return func() {}, nil
+		return nil
 	}
 	// A worker of io_uring has an unknown call.
 	switch call := readSystemCall(input.Pid); {
 	case call.isKnown && (call.number == unix.SYS_IO_SUBMIT || call.number == unix.SYS_IO_URING_ENTER):
-		hasProbe = false
-	case call.isKnown && call.number == unix.SYS_FTRUNCATE, !handler.cache.sizes.mayBeKernelSize(inode, input.Size), handler.cache.sizes.hadOtherSize(inode, input.Size):
-		return func() {}, nil
+	case call.isKnown && call.number == unix.SYS_FTRUNCATE, hasProbe,
+		!handler.cache.sizes.mayBeKernelSize(inode, input.Size), handler.cache.sizes.hadOtherSize(inode, input.Size):
+		return nil
 	}
-	hold, err := handler.inodes.HoldWriteLease(handler.ctx, handler.aliases.getInode(inode))
-	if err != nil {
-		return func() {}, err
-	}
-	fetchTime := time.Now()
 	attributes, err := handler.getAttributes(handler.ctx, inode)
-	switch {
-	case err != nil:
-	case attributes.Size > input.Size:
-		// A probe is no proof, because a program can make the same request.
-		handler.raiseSizeForRetry(inode, hold, &attributes, fetchTime)
-		return func() {}, errOutdatedSize
-	case hasProbe:
-	case attributes.Size < input.Size:
-		err = errSizeRollback
-	default:
-		input.Valid &^= fuse.FATTR_SIZE
+	if err == nil && attributes.Size != input.Size {
+		return errSizeRollback
 	}
-	return hold.Release, err
+	input.Valid &^= fuse.FATTR_SIZE
+	return err
 }

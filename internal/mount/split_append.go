@@ -29,6 +29,11 @@ type splitAppend struct {
 	remainingSize uint64
 }
 
+// isContinuedBy accepts nil.
+func (split *splitAppend) isContinuedBy(threadID uint32, call systemCall) bool {
+	return split != nil && split.threadID == threadID && split.call == call
+}
+
 // listBuffers returns the addresses that a thread reads or writes, or nil if they are unknown.
 func (call systemCall) listBuffers(threadID uint32) (buffers []byteRange) {
 	address, count := call.arguments[1], call.arguments[2]
@@ -75,7 +80,7 @@ func (request *writeRequest) findSplitAppend(threadID uint32, previous *splitApp
 		return nil
 	}
 	size := request.call.getWriteSize(threadID)
-	if previous != nil && previous.threadID == threadID && previous.call == request.call {
+	if previous.isContinuedBy(threadID, request.call) {
 		size = previous.remainingSize
 	}
 	remainingSize := size - min(size, uint64(len(request.data)))
@@ -90,7 +95,12 @@ func (request *writeRequest) findSplitAppend(threadID uint32, previous *splitApp
 func (handler *handler) excludeOtherAppends(file *openFile, handle *client.Handle, request *writeRequest) (finish func(error), err error) {
 	previous := file.splitAppend.Swap(nil)
 	next := request.findSplitAppend(handler.reply.threadID, previous)
-	if next != nil {
+	switch {
+	case next == nil:
+	case previous.isContinuedBy(next.threadID, next.call) && previous.remainingSize > 0 && previous.pin.IsValid():
+		// After a recall, a new pin would wait for the previous one.
+		next.pin, previous = previous.pin, nil
+	default:
 		next.pin, err = handler.inodes.PinWriteLease(handler.ctx, handle.Inode(), func() {})
 	}
 	return func(writeError error) {

@@ -2,7 +2,6 @@ package mount
 
 import (
 	"fmt"
-	"slices"
 	"syscall"
 	"time"
 
@@ -83,13 +82,6 @@ func readWriteCall(threadID uint32) systemCall {
 	return call
 }
 
-// showsAppendFlags is false for AIO and io_uring, whose flags are not among the arguments.
-func (call systemCall) showsAppendFlags() bool {
-	return call.isKnown && slices.Contains([]int{
-		unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2, unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE,
-	}, call.number)
-}
-
 // isAppendRequest applies RWF_APPEND and RWF_NOAPPEND, which fuse_write_flags omits, if /proc shows them in the caller's pwritev2.
 func isAppendRequest(input *fuse.WriteIn, call systemCall) bool {
 	if call.isKnown && call.number == unix.SYS_PWRITEV2 {
@@ -145,11 +137,6 @@ func (handler *handler) writeData(file *openFile, handle *client.Handle, request
 // bufferWrite returns the bytes whose pages must be dropped.
 func (handler *handler) bufferWrite(file *openFile, handle *client.Handle, request *writeRequest) (outdated byteRange, err error) {
 	defer handler.cache.sizes.trackBuffering(file.node)()
-	finishCheck, err := handler.checkAmbiguousWrite(file, handle, request)
-	defer finishCheck()
-	if err != nil {
-		return byteRange{}, err
-	}
 	mapping := &file.node.pages.mapping
 	mapping.writes.Lock()
 	defer mapping.writes.Unlock()

@@ -6,6 +6,7 @@ Expected: ftruncate succeeds. Actual: EIO, because the other SETATTR consumes it
 """
 
 import contextlib
+import ctypes
 import os
 import subprocess
 import time
@@ -54,10 +55,9 @@ def check(is_control: bool) -> None:
                 log.write(b"record\n")
             with open(os.open(path, os.O_WRONLY), "wb") as log:
                 call_count += 1
-                try:
-                    os.ftruncate(log.fileno(), 0)
-                except OSError as error:
-                    errors.append(error)
+                # os.ftruncate would repeat the call after EINTR.
+                if ctypes.CDLL(None, use_errno=True).ftruncate(log.fileno(), ctypes.c_long(0)) != 0:
+                    errors.append(os.strerror(ctypes.get_errno()))
         for update in updates:
             update.result()
         if errors:

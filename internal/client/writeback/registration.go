@@ -193,10 +193,20 @@ type Pin struct {
 	isReleased atomic.Bool
 }
 
+// HoldLease is PinLease without a registration, for a caller that only excludes other clients' changes.
+func (table *Table) HoldLease(ctx context.Context, inode volume.InodeID) (*writelease.Pin, error) {
+	defer table.releaseFile(table.acquireFile(inode))
+	lease, err := table.config.Leases.AcquireForPin(ctx, inode)
+	if err != nil {
+		return nil, err
+	}
+	return lease.Pin(func() {}), nil
+}
+
 // PinLease takes the exclusive lease of inode and registers under it. onRecall is that of writelease.Lease.Pin.
 func (table *Table) PinLease(ctx context.Context, inode volume.InodeID, onRecall func()) (*Pin, error) {
 	file := table.acquireFile(inode)
-	lease, err := table.config.Leases.Acquire(ctx, inode, writelease.ModeExclusive)
+	lease, err := table.config.Leases.AcquireForPin(ctx, inode)
 	if err != nil {
 		table.releaseFile(file)
 		return nil, err

@@ -3,6 +3,7 @@ package writelease
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/kivane/kivo/internal/client/router"
 	"github.com/kivane/kivo/internal/pb/metapb"
@@ -25,6 +26,8 @@ type Lease struct {
 	// The Manager's mutex guards the remaining fields. Each pin is also a use.
 	useCount int
 	pins     []*Pin
+	// recallTime is zero until a recall. New pins do not wait before nextDrainTime; see [Manager.AcquireForPin].
+	recallTime, nextDrainTime time.Time
 }
 
 func (lease *Lease) covers(mode metapb.WriteMode) bool {

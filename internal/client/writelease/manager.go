@@ -279,6 +279,7 @@ func (manager *Manager) recallIf(isMatch func(*Lease) bool) {
 func (manager *Manager) recall(recalled *Lease) {
 	manager.mu.Lock()
 	if !recalled.isRecalled.Swap(true) {
+		recalled.recallTime = time.Now()
 		for _, pin := range recalled.pins {
 			go pin.onRecall()
 		}
