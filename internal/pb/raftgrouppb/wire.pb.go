@@ -191,6 +191,7 @@ type RaftMessage struct {
 	// in a heartbeat, and of the follower in a heartbeat response.
 	SettledIndex uint64 `protobuf:"varint,16,opt,name=settled_index,json=settledIndex,proto3" json:"settled_index,omitempty"`
 	// In a heartbeat response, unless 0: the follower has lost its state, and needs one at this index or later.
+	// Also in a rejection of a pre-vote, where log_term is the term of that index.
 	RequiredStateIndex uint64 `protobuf:"varint,17,opt,name=required_state_index,json=requiredStateIndex,proto3" json:"required_state_index,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache

@@ -3,11 +3,15 @@ package raftgroup
 import (
 	"fmt"
 	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // A replica that has lost its state, but neither its log nor its vote, has forgotten nothing that Raft relies on. So it keeps
 // its ID, votes and appends, and the group keeps its quorum even if two replicas have lost their states. It applies nothing,
 // and does not campaign. The leader sends its state without involving Raft, and the replica then restarts on that and its own log.
+// If every replica with a state has too short a log to be elected, the rejected candidate sends its state instead.
 
 // stateResendDelay exceeds the age of any heartbeat response that a follower sent before it had the state.
 const stateResendDelay = 2 * time.Second
@@ -16,10 +20,32 @@ func (replica *replica) isStateLost() bool { return replica.dispatchedIndex < re
 
 // sendLostState runs on the leader, at each heartbeat response of a follower that needs a state at requiredIndex or later.
 func (replica *replica) sendLostState(follower, requiredIndex uint64) {
-	last := replica.leadership.snapshotTransfers[follower]
-	isDue := last == nil || !last.finishTime.IsZero() && replica.shared.now.Sub(last.finishTime) >= stateResendDelay
-	if isDue && replica.store.ReadAppliedState(replica.group).Index >= requiredIndex {
+	if replica.canSendState(replica.leadership.snapshotTransfers[follower], requiredIndex) {
 		replica.startTransfer(follower, replica.leadership.term)
+	}
+}
+
+func (replica *replica) canSendState(last *SnapshotTransfer, requiredIndex uint64) bool {
+	isDue := last == nil || !last.finishTime.IsZero() && replica.shared.now.Sub(last.finishTime) >= stateResendDelay
+	return isDue && replica.store.ReadAppliedState(replica.group).Index >= requiredIndex
+}
+
+// sendStateToVoter runs on a candidate, at each rejection by a voter without a state whose log starts after requiredIndex.
+func (replica *replica) sendStateToVoter(voter, requiredIndex, requiredTerm uint64) {
+	status := replica.rawNode.BasicStatus()
+	if status.Lead != raft.None || replica.election.silence < quorumLossDelay {
+		return
+	}
+	// Only committed entries are truncated. No leader can tell this replica so, and its stored commit index may be older.
+	if status.GetCommit() < requiredIndex && requiredIndex <= min(replica.lastIndex, replica.submittedIndex) && replica.getTerm(requiredIndex) == requiredTerm {
+		replica.step(&raftpb.Message{
+			Type: raftpb.MsgHeartbeat.Enum(), From: &voter, To: &replica.id,
+			Term: new(status.GetTerm()), Commit: &requiredIndex, Context: []byte(earlyCommitContext),
+		})
+		_ = replica.rawNode.ForgetLeader() // Raft returns errors only for proposals.
+	}
+	if replica.canSendState(replica.candidateTransfers[voter], requiredIndex) {
+		replica.candidateTransfers[voter] = replica.submitTransfer(voter, status.GetTerm())
 	}
 }
 
@@ -27,6 +53,11 @@ func (replica *replica) sendLostState(follower, requiredIndex uint64) {
 func (replica *replica) installLostState(snapshot *StagedSnapshot) {
 	if index := snapshot.Applied.Index; index < replica.truncatedIndex {
 		snapshot.onFinished(fmt.Errorf("the snapshot has index %d, expected at least %d", index, replica.truncatedIndex))
+		return
+	}
+	// A restart discards a log that contradicts the state, which only a leader may cause.
+	if applied := snapshot.Applied; snapshot.header.From != replica.leader && replica.getTerm(applied.Index) != applied.Term {
+		snapshot.onFinished(fmt.Errorf("the snapshot is not the leader's, and the log has no entry with its index %d and term %d", applied.Index, applied.Term))
 		return
 	}
 	replica.snapshot = snapshot

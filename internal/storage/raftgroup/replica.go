@@ -78,6 +78,8 @@ type replica struct {
 	snapshot *StagedSnapshot
 	// offeredSnapshot is set while Raft decides whether it needs that snapshot.
 	offeredSnapshot *StagedSnapshot
+	// candidateTransfers holds the latest transfer of sendStateToVoter to each voter.
+	candidateTransfers map[uint64]*SnapshotTransfer
 
 	checksums  map[uint64]*raftgrouppb.StateChecksum
 	published  publishedChecksum
@@ -93,6 +95,7 @@ func newReplica(slot *groupSlot, log *raftLog, record *raftgrouppb.ReplicaRecord
 		configuration: applied.Configuration, configurationIndex: applied.Index, lastChangeIndex: log.lastIndex,
 		durableCommitIndex: record.CommitIndex,
 		election:           newElectionTimer(), checksums: make(map[uint64]*raftgrouppb.StateChecksum),
+		candidateTransfers: make(map[uint64]*SnapshotTransfer),
 	}
 	rawNode, err := raft.NewRawNode(&raft.Config{
 		ID: replica.id, Storage: replica, Applied: applied.Index, Logger: raftLogger{replica.logger},
@@ -195,6 +198,9 @@ func (replica *replica) receiveMessage(wire *raftgrouppb.RaftMessage) {
 		replica.observeResponse(wire)
 	}
 	replica.step(fromWireMessage(wire))
+	if messageType == raftpb.MsgPreVoteResp && wire.RequiredStateIndex > 0 {
+		replica.sendStateToVoter(wire.From, wire.RequiredStateIndex, wire.LogTerm)
+	}
 }
 
 // process passes queued proposals to Raft and executes everything that Raft asks for.
@@ -328,13 +334,16 @@ func (replica *replica) sendMessage(message *raftpb.Message) {
 		return
 	}
 	wire := toWireMessage(replica.group, message)
-	if message.GetType() == raftpb.MsgHeartbeat {
+	switch {
+	case message.GetType() == raftpb.MsgHeartbeat:
 		wire.LeaderCommitIndex, wire.ReplicatedIndex, wire.SettledIndex = replica.record.CommitIndex, replica.replicatedIndex, replica.settledIndex
-	} else if message.GetType() == raftpb.MsgHeartbeatResp {
+	case message.GetType() == raftpb.MsgHeartbeatResp:
 		wire.AppliedIndex, wire.SettledIndex = replica.handle.appliedIndex.Load(), replica.getDurableConfigurationIndex()
 		if replica.isStateLost() {
 			wire.RequiredStateIndex = replica.truncatedIndex
 		}
+	case message.GetType() == raftpb.MsgPreVoteResp && message.GetReject() && replica.isStateLost():
+		wire.RequiredStateIndex, wire.LogTerm = replica.truncatedIndex, replica.getTerm(replica.truncatedIndex)
 	}
 	replica.peers.sendRaftMessage(wire)
 }

@@ -20,7 +20,7 @@ import (
 //
 // Only then does Raft acknowledge the snapshot.
 
-// SnapshotTransfer is one attempt to send the state of a leader to a follower.
+// SnapshotTransfer is one attempt to send the state of a leader, or of a rejected candidate, to a follower.
 type SnapshotTransfer struct {
 	// Header belongs to the sender of the state.
 	Header *raftgrouppb.SnapshotHeader
@@ -53,11 +53,15 @@ func (replica *replica) startTransfer(follower, term uint64) {
 		return
 	}
 	replica.cancelTransfer(follower)
+	leadership.snapshotTransfers[follower] = replica.submitTransfer(follower, term)
+}
+
+func (replica *replica) submitTransfer(follower, term uint64) *SnapshotTransfer {
 	transfer := &SnapshotTransfer{replica: replica, follower: follower, Header: &raftgrouppb.SnapshotHeader{
 		Version: wireVersion, Group: uint32(replica.group), From: replica.id, To: follower, Term: term,
 	}}
-	leadership.snapshotTransfers[follower] = transfer
 	replica.shared.output.StartedTransfers = append(replica.shared.output.StartedTransfers, transfer)
+	return transfer
 }
 
 func (replica *replica) cancelTransfer(follower uint64) {
