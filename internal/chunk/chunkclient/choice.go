@@ -18,8 +18,9 @@ const (
 	penaltyRemoteDown   = 4
 	penaltyLocalDown    = 8
 	penaltyNotColocated = 16
-	penaltyFullNode     = 32
-	penaltyNoQuorum     = 128
+	penaltyNoRollback   = 32
+	penaltyFullNode     = 64
+	penaltyNoQuorum     = 256
 )
 
 // groupChoices holds the groups of clusterMap with the least penalty.
@@ -105,12 +106,16 @@ func newColocationFilter(clusterMap *clusterpb.ClusterMap) func(*clusterpb.Place
 // rateGroupLocked returns the group's penalty, and the product of the weights of its nodes, which is at least 1.
 func (client *Client) rateGroupLocked(clusterMap *clusterpb.ClusterMap, group chunk.GroupID, placement chunk.Placement) (penalty int, weight uint64) {
 	upNodes, weight := make([]volume.NodeID, 0, volume.RegionCount), uint64(1)
+	completeCount := 0
 	for region, id := range placement.Nodes {
 		node, health := clustermap.GetNode(clusterMap, id), client.mu.health.nodes[id]
 		nodeWeight := min(health.GetReport().GetWeight(), chunk.MaxWeight)
 		isUp := !client.isImpairedLocked(id) && canAcknowledge(health, group, placement.SinceVersions[region])
 		if isUp {
 			upNodes = append(upNodes, id)
+			if !slices.Contains(health.GetReport().GetIncompleteGroups(), uint32(group)) {
+				completeCount++
+			}
 		}
 		switch {
 		case !isUp:
@@ -129,6 +134,9 @@ func (client *Client) rateGroupLocked(clusterMap *clusterpb.ClusterMap, group ch
 	}
 	if !client.hasLinkedPairLocked(upNodes) {
 		penalty += penaltyNoQuorum
+	} else if completeCount <= volume.RegionCount/2 {
+		// Without two refusals, an abandoned upload blocks its file until the third store returns.
+		penalty += penaltyNoRollback
 	}
 	return penalty, weight
 }

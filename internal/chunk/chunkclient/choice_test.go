@@ -7,7 +7,9 @@ import (
 
 	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/cluster/clustermap"
+	"github.com/kivane/kivo/internal/pb/chunkpb"
 	"github.com/kivane/kivo/internal/pb/clusterpb"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 func TestWritersChooseColocatedGroups(t *testing.T) {
@@ -21,4 +23,22 @@ func TestWritersChooseColocatedGroups(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expectedGroups, new(Client).listChoicesLocked(clusterMap).groups)
 	}
+}
+
+func TestWritersAvoidAGroupThatCannotRollBackAnUpload(t *testing.T) {
+	nodes := []*clusterpb.Node{{Id: 1}, {Id: 2, Region: 1}, {Id: 3, Region: 2}}
+	clusterMap, err := clustermap.NewInitial([]string{"east", "west", "europe"}, nodes, 1, 2)
+	require.NoError(t, err)
+	client := new(Client)
+	health := make(map[volume.NodeID]*chunkpb.NodeHealth)
+	for _, node := range nodes {
+		health[volume.NodeID(node.Id)] = &chunkpb.NodeHealth{IsReachable: true, Report: &chunkpb.NodeReport{MapVersion: 1, Weight: 1}}
+	}
+	client.mu.health.nodes = health
+	health[1].Report.IncompleteGroups = []uint32{0}
+	require.Equal(t, []chunk.GroupID{0, 1}, client.listChoicesLocked(clusterMap).groups)
+	health[3].IsReachable = false
+	require.Equal(t, []chunk.GroupID{1}, client.listChoicesLocked(clusterMap).groups)
+	health[1].Report.UnreadyGroups = []uint32{1}
+	require.Equal(t, []chunk.GroupID{0}, client.listChoicesLocked(clusterMap).groups)
 }

@@ -113,6 +113,16 @@ func (table *groupTable) listUnreadyGroups() (ids []uint32) {
 	return ids
 }
 
+// listIncompleteGroups returns the assigned groups in which the node may acknowledge, but not deny.
+func (table *groupTable) listIncompleteGroups() (ids []uint32) {
+	for _, group := range table.byID {
+		if group.canAcknowledge && !group.canDeny && group.placement.IsAssigned(table.self) {
+			ids = append(ids, uint32(group.id))
+		}
+	}
+	return ids
+}
+
 // listPartners returns the other nodes of the assigned groups.
 func (table *groupTable) listPartners() map[volume.NodeID]bool {
 	partners := map[volume.NodeID]bool{}

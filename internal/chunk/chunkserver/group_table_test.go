@@ -88,8 +88,10 @@ func TestEmptyStoreNeedsBothPartners(t *testing.T) {
 	fixture.pullLogs(3)
 	// The listing of node 2 began before the handshake of node 3.
 	fixture.requireReadiness(true, true, false)
+	require.Equal(t, []uint32{0}, fixture.listIncompleteGroups())
 	fixture.pullLogs(2)
 	fixture.requireReadiness(true, true, true)
+	require.Empty(t, fixture.listIncompleteGroups())
 }
 
 func TestOnePartnerSufficesAfterARestartOnAConfirmedDisk(t *testing.T) {

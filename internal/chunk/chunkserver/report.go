@@ -39,6 +39,7 @@ func (reporter *reporter) getReportLocked() *chunkpb.NodeReport {
 		IsDiskHung:       reporter.isHung(anyAccess),
 		Weight:           reporter.load.computeWeight(usage.FreeBytes, usage.LiveBytes+usage.FreeBytes),
 		UnreadyGroups:    reporter.view.groups.listUnreadyGroups(),
+		IncompleteGroups: reporter.view.groups.listIncompleteGroups(),
 		UnlinkedNodes:    reporter.view.peers.listUnlinked(),
 	}
 }
@@ -131,6 +132,9 @@ func computeDigest(nodes []*chunkpb.NodeHealth) uint64 {
 			integers = append(integers, math.MaxUint64, uint64(node.Node), uint64(report.GetWeight()), report.GetMapVersion())
 			for _, group := range report.GetUnreadyGroups() {
 				integers = append(integers, uint64(group))
+			}
+			for _, group := range report.GetIncompleteGroups() {
+				integers = append(integers, math.MaxUint64-2, uint64(group))
 			}
 			for _, other := range report.GetUnlinkedNodes() {
 				integers = append(integers, math.MaxUint64-1, uint64(other))

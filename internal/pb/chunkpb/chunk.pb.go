@@ -608,8 +608,10 @@ type NodeReport struct {
 	IsDiskHung bool `protobuf:"varint,7,opt,name=is_disk_hung,json=isDiskHung,proto3" json:"is_disk_hung,omitempty"`
 	// The nodes to which it has no direct link, and so forwards no chunk, in ascending order.
 	UnlinkedNodes []uint32 `protobuf:"varint,12,rep,packed,name=unlinked_nodes,json=unlinkedNodes,proto3" json:"unlinked_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The groups in which it acknowledges uploads, but cannot refuse one until it has caught up.
+	IncompleteGroups []uint32 `protobuf:"varint,13,rep,packed,name=incomplete_groups,json=incompleteGroups,proto3" json:"incomplete_groups,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -694,6 +696,13 @@ func (x *NodeReport) GetIsDiskHung() bool {
 func (x *NodeReport) GetUnlinkedNodes() []uint32 {
 	if x != nil {
 		return x.UnlinkedNodes
+	}
+	return nil
+}
+
+func (x *NodeReport) GetIncompleteGroups() []uint32 {
+	if x != nil {
+		return x.IncompleteGroups
 	}
 	return nil
 }
@@ -1453,7 +1462,7 @@ const file_internal_pb_chunkpb_chunk_proto_rawDesc = "" +
 	"\x06report\x18\x04 \x01(\v2\x16.kivo.chunk.NodeReportR\x06report\"P\n" +
 	"\rReportRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12+\n" +
-	"\x11delay_nanoseconds\x18\x02 \x01(\x03R\x10delayNanoseconds\"\x92\x02\n" +
+	"\x11delay_nanoseconds\x18\x02 \x01(\x03R\x10delayNanoseconds\"\xbf\x02\n" +
 	"\n" +
 	"NodeReport\x12\x1a\n" +
 	"\bcapacity\x18\x01 \x01(\x04R\bcapacity\x12\x12\n" +
@@ -1465,7 +1474,8 @@ const file_internal_pb_chunkpb_chunk_proto_rawDesc = "" +
 	"\x06weight\x18\x06 \x01(\rR\x06weight\x12 \n" +
 	"\fis_disk_hung\x18\a \x01(\bR\n" +
 	"isDiskHung\x12%\n" +
-	"\x0eunlinked_nodes\x18\f \x03(\rR\runlinkedNodes\"u\n" +
+	"\x0eunlinked_nodes\x18\f \x03(\rR\runlinkedNodes\x12+\n" +
+	"\x11incomplete_groups\x18\r \x03(\rR\x10incompleteGroups\"u\n" +
 	"\rRefuseRequest\x127\n" +
 	"\treference\x18\x01 \x01(\v2\x19.kivo.meta.ChunkReferenceR\treference\x12+\n" +
 	"\x11placement_version\x18\x02 \x01(\x04R\x10placementVersion\"B\n" +
