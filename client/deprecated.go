@@ -23,3 +23,10 @@ func (inodes *InodeClient) GetLeasedPermissions(directory Inode) (Attributes, bo
 	inodes.metadata.RecordOutdatedUse(id)
 	return decodeLeasedAttributes(view.Attributes, view), true
 }
+
+// HoldsLocks reports whether an owner holds, or has lost, a flock or a record lock that it last set through this handle.
+//
+// Deprecated: Use ListLockRanges.
+func (handle *Handle) HoldsLocks() bool {
+	return len(handle.listHoldings(advisoryLockKinds...)) > 0
+}

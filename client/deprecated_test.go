@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,6 +35,28 @@ func TestDeprecatedLeaseQueries(t *testing.T) {
 		require.NoError(t, east.Chmod(ctx, "directory", 0o700))
 		if attributes, isLeased := europe.Inodes().GetLeasedPermissions(directory); isLeased {
 			require.EqualValues(t, 0o700, attributes.Mode&0o777)
+		}
+	})
+}
+
+func TestHoldsLocksReportsTheLocksOfItsHandle(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		east, ctx := connectClient(t, cluster, "east"), t.Context()
+		east.save("file", nil)
+		openHandle := func() *client.Handle {
+			handle, _, err := east.Inodes().Open(ctx, east.stat("file").Inode, syscall.O_RDWR)
+			require.NoError(t, err)
+			return handle
+		}
+		holder, other := openHandle(), openHandle()
+		defer holder.Release()
+		defer other.Release()
+		for _, kind := range []client.LockKind{client.LockKindFlock, client.LockKindRecord} {
+			for _, mode := range []client.LockMode{client.LockModeExclusive, client.LockModeUnlock} {
+				require.NoError(t, holder.SetLock(ctx, client.Lock{Kind: kind, Owner: 1, Mode: mode, End: client.LockToEnd}, true))
+				require.Equal(t, mode == client.LockModeExclusive, holder.HoldsLocks())
+				require.False(t, other.HoldsLocks())
+			}
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kivane/kivo/internal/client/txn"
 	"github.com/kivane/kivo/internal/posix"
 )
 
@@ -67,10 +68,16 @@ func (client *Client) Lchown(ctx context.Context, name string, uid, gid int) err
 func (client *Client) changeOwner(ctx context.Context, operation, name string, followsSymlink bool, uid, gid int) error {
 	return client.runOnInode(ctx, operation, name, followsSymlink, func(attributes Attributes) error {
 		change := newOwnerChange(uid, gid)
-		if change.ClearsPrivileges = !attributes.IsDirectory(); change.ClearsPrivileges {
+		caller := txn.GetCaller(ctx)
+		isPermitted := posix.IsExempt(caller, uint64(attributes.Inode)) || caller.GetUid() == attributes.UID
+		if !isPermitted && change.needsOwnership() {
+			return syscall.EPERM
+		}
+		if change.ClearsPrivileges = isPermitted && !attributes.IsDirectory(); change.ClearsPrivileges {
 			_, err := client.inodes.GetXattr(ctx, attributes.Inode, posix.CapabilityXattr)
 			if err == nil {
-				err = client.inodes.RemoveXattr(ctx, attributes.Inode, posix.CapabilityXattr)
+				// Unlike removexattr, chown needs no write permission.
+				err = client.inodes.RemoveXattr(txn.WithCaller(ctx, nil), attributes.Inode, posix.CapabilityXattr)
 			}
 			if err != nil && !errors.Is(err, syscall.ENODATA) {
 				return err
