@@ -62,6 +62,7 @@ func (t *transfer) copyPaths(ctx context.Context, sourcePaths []string, destinat
 	if err := t.checkCopies(ctx, sources, items, destinations[0]); err != nil {
 		return err
 	}
+	t.recordCanonicalPaths(ctx, sources)
 	t.progress.Scanned.Add(uint64(len(items)))
 	parent := items[0].parent
 	t.removeLeftovers(ctx, items)

@@ -116,7 +116,8 @@ func (t *transfer) fillDirectory(ctx context.Context, current item, isNew bool) 
 	if err != nil {
 		return describeSourceError(err)
 	}
-	if err := t.checkSourcePosition(ctx, &current); err != nil {
+	isSwitched, err := t.checkSourcePosition(ctx, &current)
+	if err != nil {
 		return err
 	}
 	destination, err := t.openTarget(ctx, current)
@@ -135,7 +136,7 @@ func (t *transfer) fillDirectory(ctx context.Context, current item, isNew bool) 
 	for index, child := range children {
 		names[index] = child.Name
 	}
-	isPresent := t.removeExtras(ctx, destination, present, names)
+	isPresent := t.removeExtras(ctx, destination, present, names, isSwitched)
 	for page := range slices.Chunk(names, pageSize) {
 		if ctx.Err() == nil {
 			t.spawn(&destination.changes, func() { t.copyPage(ctx, source, destination, page, isPresent) })
@@ -157,7 +158,7 @@ func (t *transfer) fillDirectory(ctx context.Context, current item, isNew bool) 
 }
 
 // removeExtras starts the removal of the present entries that must go, and returns those that are among the sorted names.
-func (t *transfer) removeExtras(ctx context.Context, destination *target, present []client.DirectoryEntry, names []string) (isPresent map[string]bool) {
+func (t *transfer) removeExtras(ctx context.Context, destination *target, present []client.DirectoryEntry, names []string, isSwitched bool) (isPresent map[string]bool) {
 	isPresent = make(map[string]bool, len(present))
 	var extras []client.DirectoryEntry
 	for _, child := range present {
@@ -171,6 +172,10 @@ func (t *transfer) removeExtras(ctx context.Context, destination *target, presen
 		leftovers := findLeftovers(extras, names)
 		t.progress.Extra.Add(uint64(len(extras) - len(leftovers)))
 		extras = leftovers
+	} else if isSwitched && len(extras) > 0 {
+		// The link's former target may be undergoing removal, while the source's path still has these names.
+		t.reportFailure(ctx, destination.getPath(selfName), errSymlinkSwitched)
+		return isPresent
 	}
 	if len(extras) > 0 {
 		t.spawn(&destination.changes, func() { t.removeEntries(ctx, destination, extras) })

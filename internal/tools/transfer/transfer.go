@@ -117,6 +117,8 @@ type transfer struct {
 	hardLinks            hardLinkTable
 	// opened holds the directories that the operands name, by path. Only the goroutine of the entry point uses it.
 	opened map[string]directory
+	// canonicalPaths maps the path of a source operand to one without symbolic links. It is read-only once the copy has started.
+	canonicalPaths map[string]string
 	// destinationRoots has the fileID of each directory that an operand is copied to.
 	destinationRoots sync.Map
 	callbackMu       sync.Mutex

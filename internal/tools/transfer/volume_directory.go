@@ -189,15 +189,17 @@ func (d *volumeDirectory) createInode(ctx context.Context, name string, initial 
 	return d.newEntry(name, &client.Description{Attributes: created.Attributes}), d.wrapError("create", name, err)
 }
 
+// createFile uses createInode, because [client.InodeClient.Create] does not check the directory's path.
 func (d *volumeDirectory) createFile(ctx context.Context, name string, initial client.NewInode) (fileWriter, *entry, error) {
-	permissions, err := d.checkPermissions(ctx, posix.AccessWrite|posix.AccessExecute)
-	if err != nil {
+	if _, err := d.checkPermissions(ctx, posix.AccessWrite|posix.AccessExecute); err != nil {
 		return nil, nil, d.wrapError("create a file in", selfName, err)
 	}
-	initial.GID = d.chooseGroup(&permissions, initial.GID)
-	handle, created, err := d.inodes.Create(ctx, d.inode, name, syscall.O_WRONLY, initial)
-	file := d.newEntry(name, &client.Description{Attributes: created.Attributes})
+	file, err := d.createInode(ctx, name, initial, "")
+	if err != nil {
+		return nil, nil, err
+	}
 	file.isTemporary = true
+	handle, _, err := d.inodes.Open(ctx, file.Inode, syscall.O_WRONLY)
 	return volumeWriter{handle}, file, d.wrapError("create", name, err)
 }
 
