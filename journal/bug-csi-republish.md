@@ -1,8 +1,11 @@
-# A running container never got the replacement of a dead mount
+# A running container never gets the replacement of a dead mount
 
 - **Found by** an independent test of the connectors.
 - **Symptom.** After a supervisor's death and a successful `NodePublishVolume`, a container with `HostToContainer` propagation kept getting `ENOTCONN`.
 - **Cause.** The driver removed the dead mount first. The container's mount is a slave of that one, and receives only what is mounted on top of it.
-- **Fix.** The new mount covers the dead one, and unpublishing removes the whole stack. A failed attempt therefore no longer exposes the node's own directory either.
-- **Test.** `regression/connectors/csi_republish_does_not_reach_container.py`, with `unshare` in place of a kubelet.
-- **Cost.** One dead mount stays per death, until the pod ends.
+- **Failed attempt.** The new mount covered the dead one, and so reached the container. It arrived with the host's flags, which
+  [made a read-only volume writable](bug-csi-read-only-volume.md). After a `SIGTERM` it did not arrive at all, because the supervisor had left nothing to cover. The attempt was undone.
+- **Open.** The container must restart. Also, from the code: between an unmount and the next successful publish the target is an empty directory of the node,
+  which a container that starts then would get. Whether a kubelet starts one then is not tested.
+- **Tests.** `regression/connectors/csi_republish_does_not_reach_container.py` is expected to fail. `csi_read_only_volume_becomes_writable.py` shows that a restart
+  after the publish helps. Both use `unshare` in place of a kubelet.

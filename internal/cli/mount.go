@@ -69,13 +69,12 @@ func (options *daemonOptions) getArguments(global *globalOptions) []string {
 
 type mountOptions struct {
 	daemonOptions
-	mountPoint      string
-	stateFile       string
-	logFile         string
-	isReadOnly      bool
-	isNoExec        bool
-	isDetached      bool
-	coversDeadMount bool
+	mountPoint string
+	stateFile  string
+	logFile    string
+	isReadOnly bool
+	isNoExec   bool
+	isDetached bool
 }
 
 func newMountCommand(global *globalOptions) *cobra.Command {
@@ -105,7 +104,6 @@ the daemon if it dies. Unmount with umount, fusermount3 -u, SIGINT or SIGTERM.`,
 	flags.BoolVar(&options.isDetached, "detach", false, "return once the mount is ready, and keep it running in the background")
 	flags.StringVar(&options.logFile, "log-file", "", "with --detach, append logs to `file` (default: in "+rootLogDirectory+", or the user's cache directory)")
 	flags.StringVar(&options.stateFile, "state-file", "", "keep the process IDs in `file` while the mount is ready")
-	flags.BoolVar(&options.coversDeadMount, "cover-dead-mount", false, "mount on top of a dead mount instead of removing it, so that its bind mounts get the new one")
 	return command
 }
 
@@ -126,7 +124,6 @@ func (options *mountOptions) run(ctx context.Context, global *globalOptions, onR
 		Source:          global.configPath,
 		IsReadOnly:      options.isReadOnly,
 		IsNoExec:        options.isNoExec,
-		CoversDeadMount: options.coversDeadMount,
 		DaemonArguments: append([]string{mountDaemonCommand}, options.getArguments(global)...),
 		StateFile:       options.stateFile,
 		OnReady:         onReady,
@@ -165,7 +162,7 @@ func (options *mountOptions) startDetached(global *globalOptions) error {
 	defer logFile.Close()
 	arguments := append([]string{"mount"}, options.getArguments(global)...)
 	arguments = append(arguments, "--state-file="+options.stateFile, "--read-only="+strconv.FormatBool(options.isReadOnly),
-		"--no-exec="+strconv.FormatBool(options.isNoExec), "--cover-dead-mount="+strconv.FormatBool(options.coversDeadMount), options.mountPoint)
+		"--no-exec="+strconv.FormatBool(options.isNoExec), options.mountPoint)
 	return supervisor.StartDetached(arguments, logFile)
 }
 

@@ -25,8 +25,6 @@ const (
 	// exitTimeout bounds the wait for a mount's processes after it has been unmounted.
 	exitTimeout      = supervisor.ShutdownTimeout + 3*time.Second
 	exitPollInterval = 5 * time.Millisecond
-	// maxUnmountCount bounds the stacked mounts that one call removes. If more remain, it fails, and its retry continues.
-	maxUnmountCount = 64
 )
 
 // publication is the mount at one target path. Its files in the state directory outlive the plugin.
@@ -43,7 +41,7 @@ func newPublication(options Options, target string) publication {
 }
 
 // publish mounts the target, unless it is already mounted with the same flags.
-// It covers a dead mount, because a container's bind mount receives only what is mounted on top of its source.
+// It removes a dead mount first. A mount on top of it would propagate to containers without the read-only flag of their bind mounts.
 func (publication publication) publish(ctx context.Context, sessionName string, flags []string, isDead func() bool) error {
 	encodedFlags := []byte(strings.Join(flags, "\x00"))
 	if err := supervisor.AbortAbandonedMount(publication.target, publication.statePath); err != nil {
@@ -58,12 +56,9 @@ func (publication publication) publish(ctx context.Context, sessionName string, 
 		}
 		return nil
 	}
-	err := removeIfExists(publication.statePath)
-	if err == nil && !supervisor.IsMountPoint(publication.target) {
-		err = os.MkdirAll(publication.target, 0o750)
-	}
+	err := errors.Join(supervisor.ForceUnmount(publication.target), removeIfExists(publication.statePath))
 	if err == nil {
-		err = os.WriteFile(publication.flagsPath, encodedFlags, 0o600)
+		err = errors.Join(os.MkdirAll(publication.target, 0o750), os.WriteFile(publication.flagsPath, encodedFlags, 0o600))
 	}
 	if err == nil {
 		err = publication.runMount(ctx, sessionName, flags)
@@ -81,7 +76,7 @@ func (publication publication) runMount(ctx context.Context, sessionName string,
 		return err
 	}
 	command := exec.CommandContext(ctx, executable, slices.Concat([]string{
-		"mount", "--detach", "--cover-dead-mount", "--config=" + options.ConfigPath, "--region=" + options.Region, "--name=" + sessionName,
+		"mount", "--detach", "--config=" + options.ConfigPath, "--region=" + options.Region, "--name=" + sessionName,
 		"--state-file=" + publication.statePath, "--log-file=" + filepath.Join(options.StateDirectory, logFileName),
 	}, flags, []string{"--", publication.target})...)
 	if options.MountCgroup != "" {
@@ -108,10 +103,8 @@ func openCgroup(path string) (*os.File, error) {
 // unpublish needs no answer from the mount or the cluster. It waits for the daemon
 // to return its leases and locks; if that fails, they expire.
 func (publication publication) unpublish(ctx context.Context) error {
-	for count := 0; count < maxUnmountCount && supervisor.IsMountPoint(publication.target); count++ {
-		if err := supervisor.ForceUnmount(publication.target); err != nil {
-			return err
-		}
+	if err := supervisor.ForceUnmount(publication.target); err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, exitTimeout)
 	defer cancel()

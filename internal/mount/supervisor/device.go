@@ -82,7 +82,7 @@ func mountDevice(options Options) (*kernelMount, error) {
 	if err := AbortAbandonedMount(options.MountPoint, options.StateFile); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(CheckDevice(), prepareMountPoint(options.MountPoint, options.CoversDeadMount)); err != nil {
+	if err := cmp.Or(CheckDevice(), prepareMountPoint(options.MountPoint)); err != nil {
 		return nil, err
 	}
 	mount := mountWithHelper
@@ -100,12 +100,9 @@ func mountDevice(options Options) (*kernelMount, error) {
 	return &kernelMount{path: options.MountPoint, device: device, deviceNumber: unix.Mkdev(status.Dev_major, status.Dev_minor)}, nil
 }
 
-// prepareMountPoint removes a mount whose processes have died, unless coversDeadMount, and refuses to cover a live one.
-func prepareMountPoint(path string, coversDeadMount bool) error {
+// prepareMountPoint removes a mount whose processes have died, and refuses to cover a live one.
+func prepareMountPoint(path string) error {
 	if IsDeadMount(path) {
-		if coversDeadMount && IsMountPoint(path) {
-			return nil
-		}
 		if err := ForceUnmount(path); err != nil {
 			return err
 		}

@@ -20,9 +20,9 @@ func TestMissingDeviceNamesTheCause(t *testing.T) {
 
 func TestBadMountPointNamesTheCause(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "mount")
-	require.ErrorContains(t, prepareMountPoint(path, false), "no such file or directory")
+	require.ErrorContains(t, prepareMountPoint(path), "no such file or directory")
 	require.NoError(t, os.WriteFile(path, nil, 0o600))
-	require.ErrorContains(t, prepareMountPoint(path, false), "is not a directory")
+	require.ErrorContains(t, prepareMountPoint(path), "is not a directory")
 }
 
 func TestMountWithHelper(t *testing.T) {

@@ -44,9 +44,6 @@ type Options struct {
 	Source     string
 	IsReadOnly bool
 	IsNoExec   bool
-	// CoversDeadMount mounts on top of a dead mount at MountPoint instead of removing it. The new mount then
-	// propagates to the bind mounts of the dead one, and a failure does not expose the directory below.
-	CoversDeadMount bool
 	// DaemonArguments are passed to this executable to run a daemon, which calls [Attach].
 	DaemonArguments []string
 	// StateFile, if not empty, holds the [State] while the mount is ready.
