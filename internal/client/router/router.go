@@ -176,13 +176,14 @@ func (router *Router) replaceEndedSessions(ctx context.Context, session *Session
 		}
 		<-session.stopped
 		stopClosing()
+		// The position must be invalid even if the router is closing, since a successor inherits it.
+		if errors.Is(session.Err(), errHistoryDiscarded) {
+			router.invalidatePosition()
+		}
 		if ctx.Err() != nil {
 			return
 		}
 		router.config.Logger.Warn("session ended; opening a new one", "session", session.ID(), "error", session.Err())
-		if errors.Is(session.Err(), errHistoryDiscarded) {
-			router.invalidatePosition()
-		}
 		if session = router.reopenSession(ctx, session.Token()); session == nil {
 			return
 		}
