@@ -9,3 +9,4 @@
 - **Cost** (reasoned). During an outage, uploads use fewer groups, and may use groups that are not colocated.
 - **Remains.** An upload that began before its writer knew of the failure, or that has no other group, can still block its file until the region returns. Nothing is lost.
   A store that has lost its disk cannot refuse, because it and the failed region may have acknowledged the chunk. After a move, the predecessor could; this was not tried.
+  `region_loss_during_refill_blocks_file` is expected to fail.
