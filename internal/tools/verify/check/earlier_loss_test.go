@@ -40,3 +40,29 @@ func TestOnlyTheFirstFsyncMayReportAnEarlierLoss(t *testing.T) {
 		require.False(t, mayReportEarlierLoss(run, first), first.Error)
 	}
 }
+
+func TestIncompleteTreeMayBeRefusedOnlyOnce(t *testing.T) {
+	newFailure := func(minuteCount int, kind history.Kind, key, call string) *operation {
+		start := history.Time(0).Add(time.Duration(minuteCount) * time.Minute)
+		return &operation{
+			Mount: "east-0", Region: "east", Workload: history.Relocated, Kind: kind, Key: key, Outcome: history.Failed,
+			Error: call + " path: input/output error", Start: start, End: start.Add(time.Second),
+		}
+	}
+	rename, open := newFailure(2, history.Stage, "tree", "rename"), newFailure(3, history.Read, "file", "open")
+	unexcused := []*operation{
+		newFailure(1, history.Read, "file", "open"), newFailure(3, history.Read, "other", "open"), newFailure(3, history.Read, "file", "read"),
+		newFailure(4, history.Read, "file", "open"), newFailure(5, history.Stage, "tree", "rename"),
+	}
+	run := &history.History{
+		Faults:     []*history.Fault{{End: history.Time(0).Add(time.Second), Isolated: []string{"east"}}},
+		Operations: append([]*operation{newFailure(0, history.Write, "file", "close"), rename, open}, unexcused...),
+	}
+	require.True(t, mayRefuseIncompleteTree(run, rename))
+	require.True(t, mayRefuseIncompleteTree(run, open))
+	for _, o := range unexcused {
+		require.False(t, mayRefuseIncompleteTree(run, o), o)
+	}
+	run.Operations = run.Operations[1:]
+	require.False(t, mayRefuseIncompleteTree(run, rename), "no write was lost")
+}

@@ -95,10 +95,10 @@ func checkAvailability(finding *Finding, run *history.History) {
 		}
 		if !isImpaired(run.Faults, o, start, o.End) {
 			finding.EvidenceCount++
-			if o.Outcome == history.Failed && !isRefusedByFullVolume(run.Faults, o) && !mayReportEarlierLoss(run, o) {
+			if o.Outcome == history.Failed && !isRefusedByFullVolume(run.Faults, o) && !mayReportEarlierLoss(run, o) && !mayRefuseIncompleteTree(run, o) {
 				finding.addViolation([]*operation{o}, "a call failed although no fault impaired its mount")
 			}
-		} else if o.Outcome == history.Failed && mustSucceedInSession(livePeriods, o, start) {
+		} else if o.Outcome == history.Failed && mustSucceedInSession(livePeriods, o, start) && !mayFollowExpiredLease(run, o) && !mayRefuseIncompleteTree(run, o) {
 			finding.addViolation([]*operation{o}, "a call that buffers no change failed although its mount kept its session")
 		}
 		waiting := *o
@@ -115,25 +115,6 @@ func checkAvailability(finding *Finding, run *history.History) {
 				stall.Round(time.Millisecond), RecoveryLimit)
 		}
 	}
-}
-
-// mayReportEarlierLoss reports whether o is the first fsync of its file on its mount since a fault made a write of it fail there.
-// Only EIO from the fsync itself qualifies, and no error of the operation's open, write, unlock or close.
-func mayReportEarlierLoss(run *history.History, o *operation) bool {
-	if !strings.HasPrefix(o.Error, "sync ") || !strings.HasSuffix(o.Error, syscall.EIO.Error()) || strings.Contains(o.Error, "\n") {
-		return false
-	}
-	isExcused := func(write *operation) bool {
-		return write.Outcome == history.Failed && (isImpaired(run.Faults, write, write.Start, write.End) || isRefusedByFullVolume(run.Faults, write))
-	}
-	earlier := filterOperations(run.Operations, func(other *operation) bool {
-		return other != o && other.Kind == history.Write && other.Mount == o.Mount && other.Workload == o.Workload && other.Key == o.Key && other.Start < o.End
-	})
-	return o.Method == history.MethodFsync && slices.ContainsFunc(earlier, func(lost *operation) bool {
-		return isExcused(lost) && !slices.ContainsFunc(earlier, func(sync *operation) bool {
-			return sync.Method == history.MethodFsync && !isExcused(sync) && lost.End < sync.Start && sync.End < o.Start
-		})
-	})
 }
 
 // measureStall returns the longest time for which one step of o waited while no fault began and none impaired its mount.

@@ -31,3 +31,11 @@ func mustSucceedInSession(livePeriods []history.Session, o *operation, start his
 		return period.Mount == o.Mount && period.Start <= start && o.End <= period.End
 	})
 }
+
+// mayFollowExpiredLease reports whether a write failed on the mount of o at about that time. Such a loss also fails renames, unlocks and opens.
+func mayFollowExpiredLease(run *history.History, o *operation) bool {
+	return o.Kind != history.Stat && o.Kind != history.List && slices.ContainsFunc(run.Operations, func(write *operation) bool {
+		return write.Outcome == history.Failed && (write.Kind == history.Write || write.StoresData) && write.Mount == o.Mount &&
+			write.Start < o.End && o.Start < write.End.Add(RecoveryLimit)
+	})
+}

@@ -1,0 +1,58 @@
+package check
+
+import (
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/kivane/kivo/internal/tools/verify/history"
+)
+
+// A mount reports a lost write to later calls, however long after the fault they come.
+
+func isExcusedFailure(run *history.History, o *operation) bool {
+	return o.Outcome == history.Failed && (isImpaired(run.Faults, o, o.Start, o.End) || isRefusedByFullVolume(run.Faults, o))
+}
+
+// mayReportEarlierLoss reports whether o is the first fsync of its file on its mount since a fault made a write of it fail there.
+// Only EIO from the fsync itself qualifies, and no error of the operation's open, write, unlock or close.
+func mayReportEarlierLoss(run *history.History, o *operation) bool {
+	if !strings.HasPrefix(o.Error, "sync ") || !strings.HasSuffix(o.Error, syscall.EIO.Error()) || strings.Contains(o.Error, "\n") {
+		return false
+	}
+	earlier := filterOperations(run.Operations, func(other *operation) bool {
+		return other != o && other.Kind == history.Write && other.Mount == o.Mount && other.Workload == o.Workload && other.Key == o.Key && other.Start < o.End
+	})
+	return o.Method == history.MethodFsync && slices.ContainsFunc(earlier, func(lost *operation) bool {
+		return isExcusedFailure(run, lost) && !slices.ContainsFunc(earlier, func(sync *operation) bool {
+			return sync.Method == history.MethodFsync && !isExcusedFailure(run, sync) && lost.End < sync.Start && sync.End < o.Start
+		})
+	})
+}
+
+// mayRefuseIncompleteTree reports whether o is the first refused rename of the relocated tree since a fault
+// made a write in it fail on that mount, or the first refused open of the written file since such a rename.
+func mayRefuseIncompleteTree(run *history.History, o *operation) bool {
+	if o.Workload != history.Relocated || !strings.HasSuffix(o.Error, syscall.EIO.Error()) {
+		return false
+	}
+	earlier := filterOperations(run.Operations, func(other *operation) bool {
+		return other != o && other.Outcome == history.Failed && other.Mount == o.Mount && other.Workload == o.Workload && other.Start < o.End
+	})
+	isFirstSince := func(cause *operation) bool {
+		return !slices.ContainsFunc(earlier, func(other *operation) bool {
+			return other.Kind == o.Kind && other.Key == o.Key && !isExcusedFailure(run, other) && cause.End < other.Start && other.End < o.Start
+		})
+	}
+	return slices.ContainsFunc(earlier, func(lost *operation) bool {
+		switch {
+		case lost.Kind != history.Write || !isExcusedFailure(run, lost):
+			return false
+		case o.Kind == history.Stage:
+			return isFirstSince(lost)
+		}
+		return o.Kind == history.Read && o.Key == lost.Key && strings.HasPrefix(o.Error, "open ") && slices.ContainsFunc(earlier, func(rename *operation) bool {
+			return rename.Kind == history.Stage && lost.Start < rename.End && isFirstSince(rename)
+		})
+	})
+}
