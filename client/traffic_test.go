@@ -59,11 +59,15 @@ func TestPacketsOfIdleClientAndOfSave(t *testing.T) {
 			east.listNames(fmt.Sprint(index))
 		}
 		idleCount := counter.countPackets(20, func(int) { time.Sleep(time.Second) })
-		saveCount := counter.countPackets(200, func(index int) { east.save(fmt.Sprint("0/", index), []byte("inline")) })
-		t.Logf("%.1f packets per idle second, %.1f per save", idleCount, saveCount)
+		const repeatCount = 200
+		start := time.Now()
+		saveCount := counter.countPackets(repeatCount, func(index int) { east.save(fmt.Sprint("0/", index), []byte("inline")) })
+		// Heartbeats and renewals continue meanwhile, in proportion to the duration of a save.
+		saveCount -= idleCount * time.Since(start).Seconds() / repeatCount
+		t.Logf("%.1f packets per idle second, %.2f per save", idleCount, saveCount)
 		// Each of three nodes gets a heartbeat per second. The rest is for session renewals and keepalives.
 		require.Less(t, idleCount, 12.0)
 		// A lookup, the create, a write lease and the commit, each with its response.
-		require.Less(t, saveCount, 8.5)
+		require.Less(t, saveCount, 8.25)
 	})
 }
