@@ -13,3 +13,6 @@ An independent test of locks found that one idle mapping, such as SQLite's WAL i
 - **Test.** `TestUnlocksShareOneDescriptorAndSaveEveryStore`, and the script `mapping_slows_every_unlock`.
 - **Cost.** Pairs of lock and unlock per second, without and with a mapping, once each at a load average of 90 on Linux 7.3: 5,419 and 402 before; 4,855 and 2,662 now.
   Unlocks that are over 0.1 s apart still pay for the open. Older kernels add an `FSYNC` request (not timed).
+
+**Open.** An independent test measured a mapping whose descriptor was closed: 627 locks per second beside one, and 4 beside 200, against over 10,000 in version 2.
+`locks/closed_mapping_slows_every_unlock` is expected to fail.

@@ -6,3 +6,4 @@
 - **Fix.** An unlock, a downgrade and a `close` of the lock's descriptor commit all files and mapped stores. They fail if the session has ended, or if the lock or any buffered change was lost since the grant. Unlinking, renaming or replacing a locked file commits first too, because the next holder does not wait for the unlock.
 - **Test.** `regression/leads/lock_passes_without_holders_writes.py`, `regression/locks/unlinked_lock_file_loses_update.py`, `regression/locks/unlock_hides_lost_lock.py` and `TestRemovalOfALockedNameCommitsOtherFiles`. `TestCutOffHolderIsFencedInEveryFile` now requires an error from the close of a lost lock, where it required none.
 - **Cost** (reasoned). An unlock takes a commit whenever any file on the mount is dirty, and waits for that file's shard. With mappable pages it also asks the kernel for a write-back, because no request shows a store. That [halves](bug-slow-unlock.md) the rate of local locks. Another process's lost write fails it, since Linux does not say which files a lock guards.
+- **Cost** (measured once). A read-only SQLite query takes 71 ms instead of 0.09 ms while another process on its mount writes a log. The holder of a shared lock may write too, so its unlock commits as well.

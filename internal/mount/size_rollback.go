@@ -125,6 +125,10 @@ func (handler *handler) removeSizeRollback(inode client.Inode, input *fuse.SetAt
 		!handler.cache.sizes.mayBeKernelSize(inode, input.Size), handler.cache.sizes.hadOtherSize(inode, input.Size):
 		return nil
 	}
+	// A real ftruncate must not succeed without effect because another mount's change of the size is still buffered.
+	if err := handler.inodes.RecallWriters(handler.ctx, handler.aliases.getInode(inode)); err != nil {
+		return err
+	}
 	attributes, err := handler.getAttributes(handler.ctx, inode)
 	if err == nil && attributes.Size != input.Size {
 		return errSizeRollback
