@@ -65,6 +65,11 @@ func (replica *Replica) offerNameLease(current *call, response *metapb.Response)
 		return
 	}
 	now, key := replica.now, volume.NameKey(volume.InodeID(lookup.Directory), string(lookup.Name))
+	// The name may have been created while the response waited for its release. Its lease would then
+	// be transient, but the client keeps an offered lease for the new file until it is recalled.
+	if replica.mayHaveName(key) {
+		return
+	}
 	request := replica.newWriteRequest(current, key, lease.ModeExclusive, func(message *metapb.WriteLease) { response.WriteLease = message })
 	chain, isFound := replica.state.GetChain(replica.store, key.Inode)
 	if isFound && replica.mayGrant(key.Inode, now) && replica.selectRight(&request, chain) && replica.writeLeases.IsGrantable(request) {

@@ -46,3 +46,20 @@ func TestNameThatIsGrantedDuringASnapshotIsNotReportedAbsent(t *testing.T) {
 		require.True(t, sim.awaitResponse(waiting).WriteLease.IsNamePresent)
 	})
 }
+
+func TestLookupOffersNoLeaseOnANameThatWasCreatedBeforeItsResponse(t *testing.T) {
+	runSimulation(t, func(t *testing.T, sim *simulation) {
+		writer, reader, holder := sim.connectClient(east), sim.connectClient(east), sim.connectSlowClient(europe)
+		removed := writer.createFile(root, "a")
+		holder.cacheName(root, "a")
+		writer.startRequest(newUnlink(root, "a", removed))
+		sim.advanceTime(3 * oneWayDelay)
+		request := newLookup(root, "a")
+		request.GetLookup().IsAbsenceUncached = true
+		lookup := reader.startRequest(request)
+		writer.startRequest(sim.newCreate(root, "a"))
+		response := sim.awaitResponse(lookup)
+		require.Zero(t, response.Names[0].Entry.GetInode())
+		require.Nil(t, response.WriteLease)
+	})
+}
