@@ -2,6 +2,7 @@ package mount
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strconv"
 	"sync"
@@ -24,20 +25,43 @@ var errCopyRefused = fmt.Errorf("the file has lost writes, and the process has j
 
 // linkRefusal is a rename or link that has failed with EIO. inode is 0, which matches any file, if the source is unknown.
 type linkRefusal struct {
-	processID string
-	inode     client.Inode
+	process processIdentity
+	inode   client.Inode
 }
 
 // linkRefusals holds the time of each recent refusal. For a file below a refused directory it is zero until
-// the process first opens that file, because the copy of a tree can take any time to reach it.
+// the process first opens that file, because the copy of a tree can take any time to reach it. It ends with its process.
 type linkRefusals struct {
 	mu    sync.Mutex
 	times map[linkRefusal]time.Time
 }
 
-// readProcessID falls back to threadID if /proc does not show the thread.
-func readProcessID(threadID uint32) string {
-	return cmp.Or(readThreadStatus(threadID).getField("Tgid"), strconv.FormatUint(uint64(threadID), 10))
+// processIdentity distinguishes the processes that have had one ID. startTicks is 0 if /proc does not show the process.
+type processIdentity struct {
+	id         uint32
+	startTicks uint64
+}
+
+// readProcessIdentity falls back to threadID if /proc does not show the thread.
+func readProcessIdentity(threadID uint32) processIdentity {
+	process := processIdentity{id: threadID}
+	if id, err := strconv.ParseUint(readThreadStatus(threadID).getField("Tgid"), 10, 32); err == nil {
+		process.id = uint32(id)
+	}
+	if stat, err := readThreadStat(process.id); err == nil {
+		process.startTicks = stat.Starttime
+	}
+	return process
+}
+
+// mayEqual is false only if the processes are known to differ.
+func (process processIdentity) mayEqual(other processIdentity) bool {
+	return process.id == other.id && (process.startTicks == other.startTicks || process.startTicks == 0 || other.startTicks == 0)
+}
+
+// hasExited is false if that is unknown, as for a caller without a process ID.
+func (process processIdentity) hasExited() bool {
+	return process.id != 0 && errors.Is(syscall.Kill(int(process.id), 0), syscall.ESRCH)
 }
 
 // recordRefusal precedes the reply to a rename or link of inode by threadID.
@@ -49,14 +73,19 @@ func (refusals *linkRefusals) recordRefusal(threadID uint32, inode client.Inode,
 		}
 		files, refusalTime = []client.Inode{inode}, time.Now()
 	}
-	processID := readProcessID(threadID)
+	process := readProcessIdentity(threadID)
 	refusals.mu.Lock()
 	defer refusals.mu.Unlock()
 	if refusals.times == nil {
 		refusals.times = make(map[linkRefusal]time.Time)
 	}
+	for refusal := range refusals.times {
+		if refusal.process != process && refusal.process.hasExited() {
+			delete(refusals.times, refusal)
+		}
+	}
 	for _, file := range files {
-		refusals.times[linkRefusal{processID, file}] = refusalTime
+		refusals.times[linkRefusal{process, file}] = refusalTime
 	}
 }
 
@@ -66,7 +95,7 @@ func (refusals *linkRefusals) hasRefused(threadID uint32, inode client.Inode) bo
 	for refusal, refusalTime := range refusals.times {
 		if !refusalTime.IsZero() && time.Since(refusalTime) > copyFallbackTime {
 			delete(refusals.times, refusal)
-		} else if (refusal.inode == inode || refusal.inode == 0) && refusal.processID == readProcessID(threadID) {
+		} else if (refusal.inode == inode || refusal.inode == 0) && refusal.process.mayEqual(readProcessIdentity(threadID)) {
 			refusals.times[refusal] = cmp.Or(refusalTime, time.Now())
 			return true
 		}
