@@ -110,18 +110,21 @@ func Serve(ctx context.Context, link *supervisor.Link, options Options) error {
 	background.Wait()
 	// Closing the client tells writers not to wait for this mount's leases.
 	fileSystem.cache.stopCaching()
-	server.abandonTransfers()
+	hasAbandonedWrite := server.abandonTransfers()
 	fileSystem.cache.revokeAll()
+	closeContext, cancelClose := context.WithTimeout(context.WithoutCancel(ctx), supervisor.ShutdownTimeout)
+	defer cancelClose()
 	select {
 	case <-link.Done():
 	case <-server.disconnected:
 	default:
 		if !link.Table.IsStopping() {
 			connection.ExpectSuccessor()
+		} else if !hasAbandonedWrite && device.isConnected() {
+			// An abandoned WRITE or a disconnection may have lost stores, so the mapped files then stay registered.
+			fileSystem.cache.mappings.releaseLeases(closeContext)
 		}
 	}
-	closeContext, cancelClose := context.WithTimeout(context.WithoutCancel(ctx), supervisor.ShutdownTimeout)
-	defer cancelClose()
 	if closeErr := connection.Close(closeContext); closeErr != nil {
 		fileSystem.logger.Warn("the session did not end cleanly; writes that were never synced may be lost", "error", closeErr)
 	}

@@ -70,3 +70,10 @@ func (device *device) write(parts ...[]byte) error {
 	_, err := device.transfer(unix.SYS_WRITEV, parts)
 	return err
 }
+
+// isConnected asks the kernel, because the workers may not have noticed an abort yet. It is false if that is unknown.
+func (device *device) isConnected() bool {
+	events := []unix.PollFd{{Fd: int32(device.descriptor), Events: unix.POLLOUT}}
+	_, err := unix.Poll(events, 0)
+	return err == nil && events[0].Revents&unix.POLLERR == 0
+}

@@ -16,6 +16,8 @@ const (
 	fillUseTime = 5 * time.Millisecond
 	// maxFillRoundCount is the number of pages that one instruction can need at once: two for its source, and two for its destination.
 	maxFillRoundCount = 4
+	// exitEvictionTimeout bounds releaseLeases, so that the daemon has time left to commit buffered writes.
+	exitEvictionTimeout = time.Second
 )
 
 // mappingCache holds the write leases under which pages may become dirty.
@@ -62,6 +64,8 @@ type mappingLease struct {
 	node     *node
 	// evicted is closed when the kernel has no such pages any more.
 	evicted chan struct{}
+	// released is closed after that, when pin has been released.
+	released chan struct{}
 	// end starts the eviction.
 	end context.CancelFunc
 	// fills counts the READ requests in progress.
@@ -222,7 +226,7 @@ func (fileSystem *fileSystem) runMappingLeases(inode client.Inode, node *node) {
 			cache.mappings.failWaiters(mapping, err)
 			end()
 		} else {
-			lease := &mappingLease{pin: pin, identity: inode, node: node, evicted: make(chan struct{}), end: end}
+			lease := &mappingLease{pin: pin, identity: inode, node: node, evicted: make(chan struct{}), released: make(chan struct{}), end: end}
 			for !cache.mappings.installLease(pin.Inode(), lease) {
 				cache.mappings.evictOtherIdentity(pin.Inode(), inode)
 			}
@@ -235,6 +239,7 @@ func (fileSystem *fileSystem) runMappingLeases(inode client.Inode, node *node) {
 			}
 			fileSystem.evictPages(lease)
 			pin.Release()
+			close(lease.released)
 		}
 		cache.mu.Lock()
 		isNeeded = len(mapping.waiters) > 0
@@ -284,6 +289,24 @@ func (cache *mappingCache) evictOtherIdentity(inode, identity client.Inode) {
 	cache.mu.Unlock()
 	if isOther {
 		<-lease.evicted
+	}
+}
+
+// releaseLeases precedes the close of the client, which cannot deregister as the writer of a pinned file.
+func (cache *mappingCache) releaseLeases(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, exitEvictionTimeout)
+	defer cancel()
+	leases := cache.listMappingLeases()
+	cache.mu.Lock()
+	for _, lease := range leases {
+		lease.startEvictionLocked()
+	}
+	cache.mu.Unlock()
+	for _, lease := range leases {
+		select {
+		case <-lease.released:
+		case <-ctx.Done():
+		}
 	}
 }
 

@@ -324,13 +324,15 @@ func (server *server) sendReply(worker *worker, call *interruptibleCall, message
 }
 
 // abandonTransfers begins the daemon's exit. It ends the READ and WRITE requests in progress, whose page locks would block a drop.
-func (server *server) abandonTransfers() {
+func (server *server) abandonTransfers() (hasAbandonedWrite bool) {
 	server.isExiting.Store(true)
 	for _, call := range server.getCalls() {
 		if call.opcode == opcodeRead || call.opcode == opcodeWrite {
 			call.cancel(client.ErrAbandoned)
+			hasAbandonedWrite = hasAbandonedWrite || call.opcode == opcodeWrite
 		}
 	}
+	return hasAbandonedWrite
 }
 
 func (server *server) serveInterrupt(worker *worker, interrupt *fuse.InterruptIn) {
