@@ -8,7 +8,7 @@ may fail while its session lives. The audit had been limited to 32 concurrent ca
 **Cause.** The history did not say whether a session had survived. The limit changed the workload instead of the product.
 
 **Fix.** On a dev cluster, the recorder samples each mount's daemon PID and its count of opened sessions. A session that has ended looks
-unchanged until its successor opens, so it counts as live only up to the last change that it made. Within such a period, only a call that writes may
+unchanged until its successor opens, so it counts as live only up to the last change that it made. Within such a period, only a call that writes, or follows a failed write, may
 fail, because the history does not show whether its write lease expired. The first 30 s of a later session stay excused, for lost locks.
 The audit has no limit across workloads. The fault `restore` backs up all nodes, lets them run, and restores them.
 
