@@ -28,15 +28,7 @@ func (m *Renewal) CloneVT() *Renewal {
 	r := new(Renewal)
 	r.Session = m.Session
 	r.Report = m.Report.CloneVT()
-	if rhs := m.Position; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface {
-			CloneVT() *metapb.HistoryPosition
-		}); ok {
-			r.Position = vtpb.CloneVT()
-		} else {
-			r.Position = proto.Clone(rhs).(*metapb.HistoryPosition)
-		}
-	}
+	r.Position = m.Position.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -78,15 +70,7 @@ func (m *RenewalResult) CloneVT() *RenewalResult {
 	r := new(RenewalResult)
 	r.IsRenewed = m.IsRenewed
 	r.CollectionRound = m.CollectionRound
-	if rhs := m.Position; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface {
-			CloneVT() *metapb.HistoryPosition
-		}); ok {
-			r.Position = vtpb.CloneVT()
-		} else {
-			r.Position = proto.Clone(rhs).(*metapb.HistoryPosition)
-		}
-	}
+	r.Position = m.Position.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -211,24 +195,12 @@ func (m *Renewal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.unknownFields)
 	}
 	if m.Position != nil {
-		if vtmsg, ok := interface{}(m.Position).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Position)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Position.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -326,24 +298,12 @@ func (m *RenewalResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.unknownFields)
 	}
 	if m.Position != nil {
-		if vtmsg, ok := interface{}(m.Position).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Position)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Position.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -547,13 +507,7 @@ func (m *Renewal) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Position != nil {
-		if size, ok := interface{}(m.Position).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Position)
-		}
+		l = m.Position.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -589,13 +543,7 @@ func (m *RenewalResult) SizeVT() (n int) {
 		n += 9
 	}
 	if m.Position != nil {
-		if size, ok := interface{}(m.Position).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Position)
-		}
+		l = m.Position.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -781,16 +729,8 @@ func (m *Renewal) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Position == nil {
 				m.Position = &metapb.HistoryPosition{}
 			}
-			if unmarshal, ok := interface{}(m.Position).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Position); err != nil {
-					return err
-				}
+			if err := m.Position.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -1007,16 +947,8 @@ func (m *RenewalResult) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Position == nil {
 				m.Position = &metapb.HistoryPosition{}
 			}
-			if unmarshal, ok := interface{}(m.Position).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Position); err != nil {
-					return err
-				}
+			if err := m.Position.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
