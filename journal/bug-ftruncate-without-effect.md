@@ -9,6 +9,7 @@ It compared the committed size, which lacked the other mount's buffered change.
 
 **Fix.** It recalls the other writers first. Test: `mount/hidden_ftruncate_after_fallocate_has_no_effect`.
 
-**Open.** The call then fails with `EIO` (`mount/hidden_ftruncate_after_fallocate_is_refused`). Making the kernel reload the attributes after `fallocate`, so that it sends its probe again, was not tried.
+**Open.** The call then fails with `EIO` (`mount/hidden_ftruncate_after_fallocate_is_refused`). If the other mount is paused past its lease, the call still succeeds without a commit, so it does not
+fence that mount (`mount/hidden_ftruncate_does_not_fence_paused_writer`). Making the kernel reload the attributes after `fallocate`, so that it sends its probe again, was not tried.
 
 **Cost (reasoned).** One recall for each such request.

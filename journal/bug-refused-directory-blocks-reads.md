@@ -1,4 +1,4 @@
-# A refused directory rename made a file unreadable for a minute
+# A refused directory rename made a file unreadable for a minute (open)
 
 **Found by** `kivo verify` under all faults: 11 `availability` violations in 1.35 million operations.
 
@@ -6,10 +6,9 @@
 
 **Cause.** The refusal exists to fail the copy that `shutil.move` makes next, but it outlasted that copy's one `open`.
 
-**Fix.** For a process that the daemon can see, the first refused `open` ends it. The check accepts one refused rename and one refused `open` after a lost write, as the manual states.
+**Failed attempt.** The first refused `open` ended the refusal. An independent test then had another thread read the file, or gave it a second link, and `shutil.move`
+published the incomplete file in 6 of 6 cases. That is worse, so it is undone. Ending the refusal once the file is saved again was not tried.
 
-**What remains.** Hidden callers share one record, which still lasts a minute. Another thread of the copying process can take the refusal.
+**The check** now accepts what the manual states: one refused rename after a lost write, and refused opens of that file for a minute. It does not notice if an `fsync` had already reported the loss.
 
-**Tests.** `mount`: `TestRefusedDirectoryFailsOneOpenOfAVisibleProcess`; `check`: `TestIncompleteTreeMayBeRefusedOnlyOnce`.
-
-**Cost (reasoned).** None.
+**Tests.** `programs/refused_directory_blocks_reads`, expected to fail; `programs/reader_thread_consumes_copy_refusal`; `check`: `TestIncompleteTreeMayBeRefusedOnlyOnce`.

@@ -97,10 +97,6 @@ func (refusals *linkRefusals) hasRefused(threadID uint32, inode client.Inode) bo
 			delete(refusals.times, refusal)
 		} else if (refusal.inode == inode || refusal.inode == 0) && refusal.process.mayEqual(readProcessIdentity(threadID)) {
 			refusals.times[refusal] = cmp.Or(refusalTime, time.Now())
-			// One failed open fails the copy of a tree. Callers without a process ID share their record.
-			if refusalTime.IsZero() && refusal.process.id != 0 {
-				delete(refusals.times, refusal)
-			}
 			return true
 		}
 	}

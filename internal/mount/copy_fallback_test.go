@@ -34,13 +34,3 @@ func TestRefusalsOfAnExitedProcessAreRemoved(t *testing.T) {
 	require.NotContains(t, refusals.times, exited)
 	require.Contains(t, refusals.times, live)
 }
-
-func TestRefusedDirectoryFailsOneOpenOfAVisibleProcess(t *testing.T) {
-	processID := uint32(os.Getpid())
-	refusals := linkRefusals{times: map[linkRefusal]time.Time{{readProcessIdentity(processID), 2}: {}, {processIdentity{}, 2}: {}}}
-	require.True(t, refusals.hasRefused(processID, 2))
-	require.False(t, refusals.hasRefused(processID, 2))
-	for range 2 {
-		require.True(t, refusals.hasRefused(0, 2), "the first hidden caller need not be the one that copies")
-	}
-}

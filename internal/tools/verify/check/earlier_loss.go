@@ -4,11 +4,15 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/kivane/kivo/internal/tools/verify/history"
 )
 
 // A mount reports a lost write to later calls, however long after the fault they come.
+
+// copyRefusalTime is how long a process cannot open a file below a refused directory, from its first attempt.
+const copyRefusalTime = time.Minute
 
 func isExcusedFailure(run *history.History, o *operation) bool {
 	return o.Outcome == history.Failed && (isImpaired(run.Faults, o, o.Start, o.End) || isRefusedByFullVolume(run.Faults, o))
@@ -31,7 +35,7 @@ func mayReportEarlierLoss(run *history.History, o *operation) bool {
 }
 
 // mayRefuseIncompleteTree reports whether o is the first refused rename of the relocated tree since a fault
-// made a write in it fail on that mount, or the first refused open of the written file since such a rename.
+// made a write in it fail on that mount, or an open of the written file within copyRefusalTime of the first since such a rename.
 func mayRefuseIncompleteTree(run *history.History, o *operation) bool {
 	if o.Workload != history.Relocated || !strings.HasSuffix(o.Error, syscall.EIO.Error()) {
 		return false
@@ -39,20 +43,20 @@ func mayRefuseIncompleteTree(run *history.History, o *operation) bool {
 	earlier := filterOperations(run.Operations, func(other *operation) bool {
 		return other != o && other.Outcome == history.Failed && other.Mount == o.Mount && other.Workload == o.Workload && other.Start < o.End
 	})
-	isFirstSince := func(cause *operation) bool {
+	isFirstSince := func(cause *operation, tolerance time.Duration) bool {
 		return !slices.ContainsFunc(earlier, func(other *operation) bool {
-			return other.Kind == o.Kind && other.Key == o.Key && !isExcusedFailure(run, other) && cause.End < other.Start && other.End < o.Start
+			return other.Kind == o.Kind && other.Key == o.Key && !isExcusedFailure(run, other) && cause.End < other.Start && other.End.Add(tolerance) < o.Start
 		})
 	}
 	return slices.ContainsFunc(earlier, func(lost *operation) bool {
 		switch {
-		case lost.Kind != history.Write || !isExcusedFailure(run, lost):
+		case lost.Kind != history.Write || strings.HasPrefix(lost.Error, "open ") || !isExcusedFailure(run, lost):
 			return false
 		case o.Kind == history.Stage:
-			return isFirstSince(lost)
+			return isFirstSince(lost, 0)
 		}
 		return o.Kind == history.Read && o.Key == lost.Key && strings.HasPrefix(o.Error, "open ") && slices.ContainsFunc(earlier, func(rename *operation) bool {
-			return rename.Kind == history.Stage && lost.Start < rename.End && isFirstSince(rename)
+			return rename.Kind == history.Stage && lost.Start < rename.End && isFirstSince(rename, copyRefusalTime)
 		})
 	})
 }

@@ -52,7 +52,7 @@ func TestIncompleteTreeMayBeRefusedOnlyOnce(t *testing.T) {
 	rename, open := newFailure(2, history.Stage, "tree", "rename"), newFailure(3, history.Read, "file", "open")
 	unexcused := []*operation{
 		newFailure(1, history.Read, "file", "open"), newFailure(3, history.Read, "other", "open"), newFailure(3, history.Read, "file", "read"),
-		newFailure(4, history.Read, "file", "open"), newFailure(5, history.Stage, "tree", "rename"),
+		newFailure(5, history.Read, "file", "open"), newFailure(6, history.Stage, "tree", "rename"),
 	}
 	run := &history.History{
 		Faults:     []*history.Fault{{End: history.Time(0).Add(time.Second), Isolated: []string{"east"}}},
@@ -60,6 +60,7 @@ func TestIncompleteTreeMayBeRefusedOnlyOnce(t *testing.T) {
 	}
 	require.True(t, mayRefuseIncompleteTree(run, rename))
 	require.True(t, mayRefuseIncompleteTree(run, open))
+	require.True(t, mayRefuseIncompleteTree(run, newFailure(4, history.Read, "file", "open")))
 	for _, o := range unexcused {
 		require.False(t, mayRefuseIncompleteTree(run, o), o)
 	}

@@ -2,6 +2,8 @@ package check
 
 import (
 	"slices"
+	"strings"
+	"syscall"
 
 	"github.com/kivane/kivo/internal/tools/verify/history"
 )
@@ -34,7 +36,7 @@ func mustSucceedInSession(livePeriods []history.Session, o *operation, start his
 
 // mayFollowExpiredLease reports whether a write failed on the mount of o at about that time. Such a loss also fails renames, unlocks and opens.
 func mayFollowExpiredLease(run *history.History, o *operation) bool {
-	return o.Kind != history.Stat && o.Kind != history.List && slices.ContainsFunc(run.Operations, func(write *operation) bool {
+	return o.Kind != history.Stat && o.Kind != history.List && strings.Contains(o.Error, syscall.EIO.Error()) && slices.ContainsFunc(run.Operations, func(write *operation) bool {
 		return write.Outcome == history.Failed && (write.Kind == history.Write || write.StoresData) && write.Mount == o.Mount &&
 			write.Start < o.End && o.Start < write.End.Add(RecoveryLimit)
 	})
