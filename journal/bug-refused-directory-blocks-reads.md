@@ -9,6 +9,8 @@
 **Failed attempt.** The first refused `open` ended the refusal. An independent test then had another thread read the file, or gave it a second link, and `shutil.move`
 published the incomplete file in 6 of 6 cases. That is worse, so it is undone. Ending the refusal once the file is saved again was not tried.
 
-**The check** now accepts what the manual states: one refused rename after a lost write, and refused opens of that file for a minute. It does not notice if an `fsync` had already reported the loss.
+**The check** rejected refusals that the manual states. It now accepts one refused rename after a lost write, and refused opens of that file for a minute.
+An independent review found that it accepts more: a rename after an `fsync` has reported the loss, a further refusal after those during a fault, and opens by another process.
+On an impaired mount, a failed write also excuses `EIO` on unrelated files, as any fault did in version 2.
 
 **Tests.** `programs/refused_directory_blocks_reads`, expected to fail; `programs/reader_thread_consumes_copy_refusal`; `check`: `TestIncompleteTreeMayBeRefusedOnlyOnce`.

@@ -52,11 +52,17 @@ func mayRefuseIncompleteTree(run *history.History, o *operation) bool {
 		switch {
 		case lost.Kind != history.Write || strings.HasPrefix(lost.Error, "open ") || !isExcusedFailure(run, lost):
 			return false
+		case strings.HasPrefix(lost.Error, "write ") && isOutOfSpace(lost) && !strings.Contains(lost.Error, "\n"):
+			return false // Only the write itself was refused.
 		case o.Kind == history.Stage:
-			return isFirstSince(lost, 0)
+			return isFirstSince(lost, 0) && !slices.ContainsFunc(run.Operations, func(rename *operation) bool {
+				return rename.Kind == o.Kind && rename.Workload == o.Workload && rename.Mount == o.Mount && rename.IsSuccessful() &&
+					lost.End < rename.Start && rename.End < o.Start
+			})
 		}
 		return o.Kind == history.Read && o.Key == lost.Key && strings.HasPrefix(o.Error, "open ") && slices.ContainsFunc(earlier, func(rename *operation) bool {
-			return rename.Kind == history.Stage && lost.Start < rename.End && isFirstSince(rename, copyRefusalTime)
+			return rename.Kind == history.Stage && strings.HasSuffix(rename.Error, syscall.EIO.Error()) &&
+				lost.Start < rename.End && isFirstSince(rename, copyRefusalTime)
 		})
 	})
 }

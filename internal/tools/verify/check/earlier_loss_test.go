@@ -64,6 +64,15 @@ func TestIncompleteTreeMayBeRefusedOnlyOnce(t *testing.T) {
 	for _, o := range unexcused {
 		require.False(t, mayRefuseIncompleteTree(run, o), o)
 	}
+	lost := run.Operations[0]
+	lossError := lost.Error
+	for _, lost.Error = range []string{"open path: input/output error", "write path: no space left on device"} {
+		require.False(t, mayRefuseIncompleteTree(run, rename), lost.Error)
+	}
+	lost.Error = lossError
+	success := newFailure(1, history.Stage, "tree", "rename")
+	success.Outcome, success.Error = history.Completed, ""
+	require.False(t, mayRefuseIncompleteTree(&history.History{Faults: run.Faults, Operations: []*operation{lost, success, rename}}, rename))
 	run.Operations = run.Operations[1:]
 	require.False(t, mayRefuseIncompleteTree(run, rename), "no write was lost")
 }

@@ -38,3 +38,19 @@ func TestImpairedMountFailsNoReadWhileItsSessionLives(t *testing.T) {
 		})
 	}
 }
+
+func TestFailedWriteExcusesOnlyARecentEIOOnItsMount(t *testing.T) {
+	run := &history.History{Operations: []*operation{{Mount: "east-0", Kind: history.Write, Outcome: history.Failed}}}
+	excused := operation{Mount: "east-0", Kind: history.Read, Error: "input/output error", Start: 1, End: 2}
+	require.True(t, mayFollowExpiredLease(run, &excused))
+	for _, change := range []func(*operation){
+		func(o *operation) { o.Mount = "east-1" },
+		func(o *operation) { o.Kind = history.Stat },
+		func(o *operation) { o.Error = "stale file handle" },
+		func(o *operation) { o.Start, o.End = o.Start.Add(RecoveryLimit), o.End.Add(RecoveryLimit) },
+	} {
+		unexcused := excused
+		change(&unexcused)
+		require.False(t, mayFollowExpiredLease(run, &unexcused), &unexcused)
+	}
+}
