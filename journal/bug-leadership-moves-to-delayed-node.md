@@ -7,4 +7,6 @@
 - **Rejected by reasoning.** Never transferring to a node without a direct link: a leader that reaches both followers only by relay could not resign.
 - **Test.** `TestOutdatedReportOfLinksAttractsNoLeadership`. On a dev cluster, europe got the control log in 4 of 8 such delays before, and in none of 8 after.
   In one of those it went to west and back, with 50 ms for each transfer.
-- **Cost** (reasoned). None.
+- **Second cause.** The test failed in 18 of 600 runs, with two needless transfers. The hub decided one heartbeat period after it noticed the loss,
+  so west's report of the same loss could still be under way. It now waits one more round.
+- **Cost** (reasoned). A leader that lacks one link hands over 250 ms later.

@@ -19,7 +19,9 @@ const (
 	// HubTransferDelay is how long the hub's replica must have been healthy to get the leadership.
 	HubTransferDelay = 3 * time.Second
 	// linkTransferDelay is the same for a replica that reaches a voter that the leader does not.
-	linkTransferDelay = 500 * time.Millisecond
+	// That replica may have lost the link too, so its next heartbeat must arrive first: one round
+	// notices the loss, that heartbeat is sent within the second, and arrives within the third.
+	linkTransferDelay = 3 * MaintenanceInterval
 	// minLeadershipAge is the age below which HubTransferDelay applies instead. Otherwise the
 	// flapping links of one node would move the leadership back and forth between the other two.
 	minLeadershipAge = 10 * time.Second
