@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -40,6 +41,32 @@ func TestNodeIdentityForInvisibleCallersWithoutFileHandles(t *testing.T) {
 	runOnCluster(t, func(cluster *testCluster) {
 		cluster.west = cluster.addForegroundMount(t, "west", startHiddenWithoutFileHandles)
 		cluster.runInDirectory(t, "renames", testNodeIdentity)
+	})
+}
+
+// TestNodeIdentityWhileSupervisorIsPreempted sends the supervisor's threads the signal with which the Go runtime preempts them.
+func TestNodeIdentityWhileSupervisorIsPreempted(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("a PID namespace needs root")
+	}
+	runOnCluster(t, func(cluster *testCluster) {
+		var supervisor *exec.Cmd
+		cluster.west = cluster.addForegroundMount(t, "west", func(command *exec.Cmd) error {
+			supervisor, command.SysProcAttr = command, &unix.SysProcAttr{Cloneflags: unix.CLONE_NEWPID}
+			return command.Start()
+		})
+		defer repeatInBackground(t, func(int) error {
+			time.Sleep(time.Millisecond)
+			threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", supervisor.Process.Pid))
+			for _, thread := range threads {
+				threadID, _ := strconv.Atoi(thread.Name())
+				_ = unix.Tgkill(supervisor.Process.Pid, threadID, unix.SIGURG) // The thread may have exited.
+			}
+			return err
+		})()
+		for index := range 10 {
+			cluster.runInDirectory(t, fmt.Sprint("renames_", index), testRenamedComponents)
+		}
 	})
 }
 

@@ -1,25 +1,13 @@
 package supervisor
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"os"
-	"runtime"
-	"sync"
-	"time"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
-
-	"github.com/kivane/kivo/internal/process/wait"
-)
-
-const (
-	blockedPollInterval = 200 * time.Microsecond
-	// assumedBlockedTime is the time after which a notification counts as blocked if /proc does not tell.
-	assumedBlockedTime = 20 * time.Millisecond
 )
 
 // Notifier writes cache notifications to a FUSE device. Its methods fail with
@@ -58,33 +46,6 @@ func (notifier *Notifier) RaiseSize(nodeID, size uint64, onBlocked func()) error
 		return nil
 	}
 	return err
-}
-
-// runWatched runs notify, and calls onBlocked at most once if that waits for a lock in the kernel.
-func runWatched(onBlocked func(), notify func() error) error {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	// This link is right in any PID namespace. The thread's files are readable without privileges.
-	thread, _ := os.Readlink("/proc/thread-self")
-	done, startTime := make(chan struct{}), time.Now()
-	var watcher sync.WaitGroup
-	defer watcher.Wait()
-	defer close(done)
-	watcher.Go(func() {
-		for !wait.UntilClosed(done, blockedPollInterval) {
-			if isBlocked, isKnown := isThreadBlocked(thread); isBlocked || !isKnown && time.Since(startTime) > assumedBlockedTime {
-				onBlocked()
-				return
-			}
-		}
-	})
-	return notify()
-}
-
-// isThreadBlocked reports whether the thread at a path in /proc sleeps uninterruptibly, as it does for a page lock.
-func isThreadBlocked(thread string) (isBlocked, isKnown bool) {
-	status, err := os.ReadFile("/proc/" + thread + "/status")
-	return bytes.Contains(status, []byte("\nState:\tD")), err == nil
 }
 
 // DropPages expires the attributes of a node and drops its pages in a byte
