@@ -11,6 +11,7 @@ import (
 
 	"github.com/kivane/kivo/internal/pb/clusterpb"
 	"github.com/kivane/kivo/internal/pb/controlpb"
+	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/testing/formattest"
 	"github.com/kivane/kivo/internal/volume"
 )
@@ -53,6 +54,10 @@ func newRandomCommand(random *rand.Rand, state *state) *controlpb.Command {
 	session := last + 1 - random.Uint64N(min(last+2, 7))
 	ticket := &controlpb.MoveTicket{Session: session, Ticket: 1 + random.Uint64N(6)}
 	opening := &controlpb.OpenCommand{Nonce: last + random.Uint64N(3), Previous: session * random.Uint64N(2), Client: &controlpb.ClientIdentity{HostName: []byte("host")}}
+	opening.SkipsFence = random.IntN(3) == 0
+	if random.IntN(2) == 0 {
+		opening.Position = &metapb.HistoryPosition{Epoch: random.Uint64N(3), Index: random.Uint64N(200)}
+	}
 	commands := []*controlpb.Command{
 		{Kind: &controlpb.Command_InitializeTokenKey{InitializeTokenKey: []byte{byte(random.Uint32())}}},
 		{Kind: &controlpb.Command_Open{Open: opening}},
@@ -61,13 +66,15 @@ func newRandomCommand(random *rand.Rand, state *state) *controlpb.Command {
 		{Kind: &controlpb.Command_EvictSession{EvictSession: session}},
 		{Kind: &controlpb.Command_Expire{Expire: &controlpb.ExpireCommand{Term: recordedTerm - random.Uint64N(2), Sessions: []uint64{session, last - 7}}}},
 		{Kind: &controlpb.Command_Remove{Remove: &controlpb.RemoveCommand{Sessions: []uint64{session, last - 7, last - 8}}}},
+		{Kind: &controlpb.Command_Renew{Renew: &controlpb.RenewCommand{Sessions: []uint64{session, last - 7}}}},
+		{Kind: &controlpb.Command_Forget{Forget: &controlpb.ForgetCommand{Sessions: []uint64{last - 8}}}},
 		{Kind: &controlpb.Command_AllocateInodeRange{AllocateInodeRange: session}},
 		{Kind: &controlpb.Command_LockMoves{LockMoves: ticket}},
 		{Kind: &controlpb.Command_UnlockMoves{UnlockMoves: ticket}},
 		{Kind: &controlpb.Command_ClusterMap{ClusterMap: &clusterpb.ClusterMap{Version: state.clusterMap.GetVersion() + random.Uint64N(3)}}},
 	}
 	command := commands[random.IntN(len(commands))]
-	command.ClusterVersion = uint32(volume.LatestClusterVersion)
+	command.ClusterVersion, command.EpochId = uint32(volume.LatestClusterVersion), random.Uint64N(3)
 	return command
 }
 

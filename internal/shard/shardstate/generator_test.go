@@ -2,6 +2,7 @@ package shardstate_test
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"maps"
 	"math/rand/v2"
@@ -25,14 +26,17 @@ type generator struct {
 	firstSession, session uint64
 	sequences             map[uint64]uint64
 	lastWrites            map[uint64]*metapb.ConfirmUpload
-	lastInode, lastChunk  uint64
-	previous              *metapb.LogEntry
+	// blockedOperations holds the last of each session's operations that became a waiter.
+	lastOperations, blockedOperations map[uint64]*metapb.Operation
+	lastInode, lastChunk              uint64
+	previous                          *metapb.LogEntry
 }
 
 func newGenerator(t *testing.T, seed uint64) *generator {
 	return &generator{
 		replayer: newReplayer(t), Rand: rand.New(rand.NewPCG(seed, 0)), firstSession: 2, lastInode: 9,
 		sequences: map[uint64]uint64{}, lastWrites: map[uint64]*metapb.ConfirmUpload{},
+		lastOperations: map[uint64]*metapb.Operation{}, blockedOperations: map[uint64]*metapb.Operation{},
 	}
 }
 
@@ -55,7 +59,8 @@ func makeList[Value any](g *generator, maxCount int, newValue func() Value) (val
 
 // applyRandomEntry discards an entry at which apply panics, because no replica gets past such an entry.
 func (g *generator) applyRandomEntry() (step formattest.Step, isApplied bool) {
-	if g.previous == nil || g.IntN(40) > 0 {
+	// A series of renewals expires waiters.
+	if isRenewal := g.previous.GetRenew() != nil; g.previous == nil || isRenewal && g.IntN(10) == 0 || !isRenewal && g.IntN(40) > 0 {
 		g.previous = g.newEntry()
 	}
 	encoded, err := g.previous.MarshalVT()
@@ -80,6 +85,10 @@ func (g *generator) newEntry() *metapb.LogEntry {
 	case kind < 68:
 		entry.Kind = &metapb.LogEntry_Operation{Operation: g.newOperation()}
 		entry.IsWriteRightIdle, entry.ClientRegion = g.IntN(4) == 0, pickRarely(g, 4, new(g.Uint32N(4)), nil)
+		entry.QueuesIfBlocked = g.IntN(2) == 0
+		if blocked := g.blockedOperations[g.session]; g.isWaiter(blocked) && g.IntN(8) == 0 {
+			entry.Kind = &metapb.LogEntry_Operation{Operation: blocked.CloneVT()}
+		}
 	case kind < 71:
 		entry.Kind = &metapb.LogEntry_AcquireWriteRight{AcquireWriteRight: &metapb.AcquireWriteRight{Inode: g.pickInode(0), Mode: metapb.WriteMode(g.IntN(4))}}
 	case kind < 72:
@@ -162,10 +171,18 @@ func (g *generator) newKey() *metapb.Key {
 	return key
 }
 
+func (g *generator) isWaiter(operation *metapb.Operation) bool {
+	return namespace.GetWaiter(g.store, volume.SessionID(g.session), operation.GetSequence()) != nil
+}
+
 func (g *generator) newOperation() *metapb.Operation {
+	if last := g.lastOperations[g.session]; g.isWaiter(last) {
+		g.blockedOperations[g.session] = last
+	}
 	g.sequences[g.session]++
 	sequence := g.sequences[g.session]
 	operation := &metapb.Operation{Session: g.session, Sequence: pickRarely(g, 80, 1, sequence), LowWatermark: sequence - min(sequence, 12)}
+	g.lastOperations[g.session] = operation
 	if g.IntN(6) == 0 {
 		operation.Kind = &metapb.Operation_Lock{Lock: g.newLockOperation()}
 		return operation
@@ -184,13 +201,15 @@ func (g *generator) newLockOperation() *metapb.LockOperation {
 	}
 	operation := &metapb.LockOperation{Inode: pickValue(g, g.pickInode(0), g.pickInode(syscall.S_IFREG), 1), Kind: metapb.LockKind(g.IntN(3)), ClientId: 1 + g.session%3}
 	operation.MayEnroll, operation.IsWithdrawal, operation.Claim = g.IntN(4) > 0, g.IntN(20) == 0, metapb.LockMode(pickRarely(g, 4, g.IntN(4), 0))
-	operation.Reclaims = pickRarely(g, 4, makeList(g, 2, newRange), nil)
+	operation.Reclaims, operation.IsReclaimPartial = pickRarely(g, 4, makeList(g, 2, newRange), nil), g.IntN(2) == 0
 	operation.Downgrades = pickValue(g, nil, makeList(g, 2, newRange), []*metapb.LockRange{{End: g.Uint64N(8)}})
 	operation.Refusals = makeList(g, 1, func() *metapb.LockRefusal {
 		return &metapb.LockRefusal{Session: g.firstSession + g.Uint64N(3), RequestId: 1 + g.Uint64N(2), Conflict: newRange()}
 	})
 	for id := range g.Uint64N(3) {
-		operation.Requests = append(operation.Requests, &metapb.LockRequest{Id: id + 1, Range: newRange(), IsNonblocking: g.IntN(3) == 0, MayOvertake: g.IntN(3) == 0})
+		operation.Requests = append(operation.Requests, &metapb.LockRequest{
+			Id: id + 1, Range: newRange(), IsNonblocking: g.IntN(3) == 0, MayOvertake: g.IntN(3) == 0, IsTest: g.IntN(6) == 0, ConfirmsTakeover: g.IntN(2) == 0,
+		})
 	}
 	return operation
 }
@@ -198,6 +217,13 @@ func (g *generator) newLockOperation() *metapb.LockOperation {
 func (g *generator) newNamespaceOperation() *metapb.NamespaceOperation {
 	operation := &metapb.NamespaceOperation{}
 	switch kind := g.IntN(100); {
+	case kind < 7:
+		operation.Kind = &metapb.NamespaceOperation_Write{Write: &metapb.Write{Inode: g.pickInode(syscall.S_IFREG), Writer: g.newWriterUpdate()}}
+	case kind < 9:
+		last := g.lastWrites[g.session]
+		operation.Kind = &metapb.NamespaceOperation_Write{Write: &metapb.Write{Inode: last.GetInode(), AbandonedSequence: last.GetSequence()}}
+	case kind < 10:
+		operation.Kind = &metapb.NamespaceOperation_KeepAlive{KeepAlive: &metapb.KeepAlive{Numbers: []uint64{g.pickTransaction().Number}}}
 	case kind < 42:
 		operation.Kind = &metapb.NamespaceOperation_Write{Write: g.newWrite()}
 	case kind < 52:
@@ -213,7 +239,7 @@ func (g *generator) newNamespaceOperation() *metapb.NamespaceOperation {
 	case kind < 95:
 		operation.Kind = &metapb.NamespaceOperation_Resolution{Resolution: &metapb.Resolution{Id: g.pickTransaction(), IsCommitted: g.IntN(4) > 0}}
 	case kind < 99:
-		operation.Kind = &metapb.NamespaceOperation_Batch{Batch: &metapb.Batch{Operations: makeList(g, 3, g.newNamespaceOperation)}}
+		operation.Kind = &metapb.NamespaceOperation_Batch{Batch: &metapb.Batch{Operations: makeList(g, 3, g.newNamespaceOperation), Guard: pickValue(g, nil, g.newGuard())}}
 	default:
 		operation.Kind = &metapb.NamespaceOperation_NoSpace{NoSpace: &metapb.NoSpace{}}
 	}
@@ -230,8 +256,9 @@ func (g *generator) newWrite() *metapb.Write {
 	if last := g.lastWrites[g.session]; g.IntN(3) == 0 {
 		write.Inode, write.Create = g.allocateInode(), &metapb.Create{
 			Directory: g.pickInode(syscall.S_IFDIR), Name: g.pickName(), Mode: g.pickMode(), Uid: g.pickUser(), Gid: g.pickUser(), IsExclusive: g.IntN(4) == 0,
-			IsNameAbsent: g.IntN(2) == 0,
+			IsNameAbsent: g.IntN(2) == 0, Caller: g.newCaller(),
 		}
+		write.Writer = pickRarely(g, 3, g.newWriterUpdate(), nil)
 	} else if last != nil && g.IntN(2) == 0 {
 		write.Inode = last.Inode
 	}
@@ -277,6 +304,25 @@ func (g *generator) newWrite() *metapb.Write {
 	return write
 }
 
+func (g *generator) newWriterUpdate() *metapb.WriterUpdate {
+	return &metapb.WriterUpdate{
+		Id: pickRarely(g, 10, g.Uint64N(40), 1+g.session%4), RegisteredToken: pickRarely(g, 3, 0, volume.GetFirstWriteToken(g.index)),
+		Deregisters: g.IntN(2) == 0, HasLostWrites: g.IntN(6) == 0, RequiresCompleteness: g.IntN(6) == 0, IsAppendOnly: g.IntN(3) == 0,
+	}
+}
+
+func (g *generator) newPathCheck() *metapb.PathCheck {
+	step, _ := g.newEntryStep()
+	return &metapb.PathCheck{Directory: step.Directory, Name: step.Name, Inode: cmp.Or(step.ExpectedInode, g.pickInode(0))}
+}
+
+func (g *generator) newGuard() *metapb.Transaction {
+	return &metapb.Transaction{
+		Id:           &metapb.TransactionID{Session: g.session, Number: g.sequences[g.session]},
+		GuardedInode: g.pickInode(syscall.S_IFDIR), PathChecks: makeList(g, 1, g.newPathCheck), Caller: g.newCaller(),
+	}
+}
+
 func (g *generator) newEntryStep() (*metapb.EntryStep, *metapb.DirectoryEntry) {
 	step := &metapb.EntryStep{Directory: pickRarely(g, 12, g.pickRemoteInode(), g.pickInode(syscall.S_IFDIR)), Name: g.pickName()}
 	if entries, _, _ := namespace.ReadDirectory(g.store, volume.InodeID(step.Directory), "", 8); len(entries) > 0 && g.IntN(2) == 0 {
@@ -294,7 +340,11 @@ func (g *generator) newTransaction() *metapb.Transaction {
 		Id:      pickRarely(g, 30, g.pickTransaction(), &metapb.TransactionID{Session: g.session, Number: g.sequences[g.session]}),
 		Entries: []*metapb.EntryStep{step}, Caller: g.newCaller(), SiblingLimit: pickRarely(g, 10, g.Uint32N(3), 0),
 	}
-	switch kind := g.IntN(10); {
+	transaction.PathChecks = pickRarely(g, 6, makeList(g, 2, g.newPathCheck), nil)
+	transaction.IsOrdered, transaction.Reservation = g.IntN(3) == 0, pickRarely(g, 6, g.pickTransaction().Number, 0)
+	switch kind := g.IntN(11); {
+	case kind == 10:
+		transaction.IsReservation, step.ExpectedInode = true, 0
 	case kind < 4:
 		step.Inode = pickRarely(g, 10, g.pickRemoteInode(), g.allocateInode())
 		step.Type = pickValue[uint32](g, syscall.S_IFDIR, syscall.S_IFDIR, syscall.S_IFDIR, syscall.S_IFLNK, syscall.S_IFIFO, syscall.S_IFREG)
