@@ -159,7 +159,7 @@ func (service *Service) ResumeNode(ctx context.Context, request *membershippb.No
 	})
 }
 
-// RemoveNode implements membershippb.MembershipAdminServer.
+// RemoveNode implements membershippb.MembershipAdminServer. It returns codes.Aborted unless new reports show that the drain has finished.
 func (service *Service) RemoveNode(ctx context.Context, request *membershippb.NodeRequest) (*clusterpb.ClusterMap, error) {
 	return service.changeMap(ctx, func(next *clusterpb.ClusterMap) error {
 		if clustermap.GetNode(next, volume.NodeID(request.Node)).GetState() == removed {
@@ -170,7 +170,7 @@ func (service *Service) RemoveNode(ctx context.Context, request *membershippb.No
 			return err
 		}
 		if node.State != draining || !IsDrained(getDrainProgress(next, node.Id, service.fetchReports(ctx, next))) {
-			return status.Errorf(codes.FailedPrecondition, "node %q has not been drained", node.Name)
+			return status.Errorf(codes.Aborted, "node %q has not been drained", node.Name)
 		}
 		node.State = removed
 		return nil

@@ -60,6 +60,9 @@ func (client *Client) IsReachable(node volume.NodeID) bool {
 // errUnavailable is wrapped by the error of a call that no node could execute.
 var errUnavailable = errors.New("no node could change the cluster map")
 
+// errNotDrained is returned for a removal that a node has rejected with codes.Aborted.
+var errNotDrained = errors.New("the node has not been drained")
+
 // callAnyNode tries the nodes in turn. A node whose map is behind may not know the node that request names.
 func callAnyNode[Request, Response any](
 	ctx context.Context, client *Client,
@@ -81,6 +84,9 @@ func callAnyNode[Request, Response any](
 	last := failures[len(failures)-1]
 	if isUnavailable(last.Code()) {
 		return response, fmt.Errorf("%w: %s", errUnavailable, last.Message())
+	}
+	if last.Code() == codes.Aborted {
+		return response, errNotDrained
 	}
 	return response, errors.New(last.Message())
 }
@@ -114,11 +120,19 @@ func (client *Client) AddNode(ctx context.Context, node *clusterpb.Node) error {
 // DrainNode starts moving everything off node, and calls onProgress every second until nothing is left.
 // The drain continues if ctx ends. It fails if ResumeNode cancels the drain.
 func (client *Client) DrainNode(ctx context.Context, node *clusterpb.Node, onProgress func(*membershippb.DrainProgress)) error {
+	return client.runDrain(ctx, node, onProgress, func() error { return nil })
+}
+
+// runDrain is DrainNode, followed by finish. It polls again after errNotDrained, because progress
+// is not monotonic: a late report, or a new map version, makes a finished drain look unfinished.
+func (client *Client) runDrain(ctx context.Context, node *clusterpb.Node, onProgress func(*membershippb.DrainProgress), finish func() error) error {
 	for hasStarted := false; ; hasStarted = true {
 		progress, err := callAnyNode(ctx, client, membershippb.MembershipAdminClient.DrainNode, &membershippb.NodeRequest{Node: node.Id, IsPoll: hasStarted})
 		if err == nil {
 			if onProgress(progress); IsDrained(progress) {
-				return nil
+				if err := finish(); !errors.Is(err, errNotDrained) {
+					return err
+				}
 			}
 		} else if !hasStarted || !errors.Is(err, errUnavailable) && ctx.Err() == nil {
 			return err
@@ -139,11 +153,10 @@ func (client *Client) ResumeNode(ctx context.Context, node *clusterpb.Node) erro
 
 // RemoveNode drains node and removes it from the cluster.
 func (client *Client) RemoveNode(ctx context.Context, node *clusterpb.Node, onProgress func(*membershippb.DrainProgress)) error {
-	if err := client.DrainNode(ctx, node, onProgress); err != nil {
+	return client.runDrain(ctx, node, onProgress, func() error {
+		_, err := callAnyNode(ctx, client, membershippb.MembershipAdminClient.RemoveNode, &membershippb.NodeRequest{Node: node.Id})
 		return err
-	}
-	_, err := callAnyNode(ctx, client, membershippb.MembershipAdminClient.RemoveNode, &membershippb.NodeRequest{Node: node.Id})
-	return err
+	})
 }
 
 // SetOutTimeout sets how long a node may be unreachable before its data is rebuilt on other nodes.
