@@ -55,12 +55,13 @@ func TestNewClusterIsColocated(t *testing.T) {
 }
 
 func TestLegacyClusterBecomesColocated(t *testing.T) {
-	for _, nodesPerRegion := range []int{2, 4, 8, 16} {
+	for nodesPerRegion, maxSwappedCount := range map[int]int{2: 86, 4: 400, 8: 622, 16: 618} {
 		simulation := newLegacySimulation(t, nodesPerRegion)
 		simulation.run(4 * time.Minute)
 		simulation.requireBalanced()
 		require.Zero(t, countUnsafePairs(simulation.clusterMap))
 		require.Zero(t, simulation.moveCount)
+		simulation.requireSwapsEndAfter(maxSwappedCount)
 	}
 }
 

@@ -25,6 +25,8 @@ type simulation struct {
 	adjustReport func(node uint32, report *membershippb.NodeReport)
 	// moveCount counts the reassignments of Raft groups and placement groups, apart from those of isColocatingSwap.
 	moveCount int
+	// swappedCount counts the reassignments of isColocatingSwap.
+	swappedCount int
 }
 
 // newSimulation puts node n in region (n-1) % 3.
@@ -72,6 +74,7 @@ func (simulation *simulation) run(duration time.Duration) {
 		}
 		require.NoError(simulation.t, clustermap.Validate(next))
 		previousPlacements, isSwap := clustermap.GetPlacements(simulation.clusterMap), isColocatingSwap(simulation.clusterMap, next)
+		mapChangeCount := 0
 		for index, placement := range clustermap.GetPlacements(next) {
 			changeCount := 0
 			for region, node := range placement.Nodes {
@@ -81,9 +84,14 @@ func (simulation *simulation) run(duration time.Duration) {
 				}
 			}
 			require.LessOrEqual(simulation.t, changeCount, 1, "one map changed two regions of a placement")
-			if !isSwap {
-				simulation.moveCount += changeCount
-			}
+			mapChangeCount += changeCount
+		}
+		if isSwap {
+			removedPairCount := countUnsafePairs(simulation.clusterMap) - countUnsafePairs(next)
+			require.LessOrEqual(simulation.t, mapChangeCount, 2*removedPairCount, "a swap removed no unsafe pair")
+			simulation.swappedCount += mapChangeCount
+		} else {
+			simulation.moveCount += mapChangeCount
 		}
 		simulation.clusterMap = next
 	}
@@ -120,7 +128,20 @@ func (simulation *simulation) requireBalanced() {
 	}
 }
 
+// requireSwapsEndAfter requires a stable map once at most maxCount groups have been swapped.
+func (simulation *simulation) requireSwapsEndAfter(maxCount int) {
+	for version := uint64(0); version != simulation.clusterMap.Version; {
+		version = simulation.clusterMap.Version
+		moveCount := simulation.moveCount
+		simulation.run(planInterval)
+		require.Equal(simulation.t, moveCount, simulation.moveCount)
+		require.LessOrEqual(simulation.t, simulation.swappedCount, maxCount)
+	}
+}
+
 func TestAddedNodesReceiveTheirShareAndNothingElseMoves(t *testing.T) {
+	// The planner is deterministic, so these are its exact counts. The regions end up unequal, which needs swaps.
+	maxSwappedCounts := []int{84, 86, 224, 174, 214, 200, 198, 216, 170, 150, 156, 132, 130, 116, 146, 106, 68, 60, 48, 48}
 	for nodesPerRegion := 1; nodesPerRegion <= 20; nodesPerRegion++ {
 		simulation := newSimulation(t, nodesPerRegion)
 		added := []uint32{simulation.addNode(0), simulation.addNode(0), simulation.addNode(1), simulation.addNode(2)}
@@ -131,6 +152,7 @@ func TestAddedNodesReceiveTheirShareAndNothingElseMoves(t *testing.T) {
 			receivedCount += simulation.countItems(node)
 		}
 		require.Equal(t, receivedCount, simulation.moveCount)
+		simulation.requireSwapsEndAfter(maxSwappedCounts[nodesPerRegion-1])
 	}
 }
 
@@ -143,6 +165,8 @@ func TestDrainMovesOnlyWhatTheNodeHolds(t *testing.T) {
 		simulation.run(time.Minute)
 		simulation.requireBalanced()
 		require.Equal(t, heldCount, simulation.moveCount)
+		// Nothing is swapped while every remaining node of the region has a shard.
+		simulation.requireSwapsEndAfter(map[int]int{18: 28, 19: 26, 20: 24}[nodesPerRegion])
 		require.True(t, IsDrained(getDrainProgress(simulation.clusterMap, 1, simulation.getReports())))
 
 		simulation.adjustReport = func(_ uint32, report *membershippb.NodeReport) { report.LeftoverPlacementGroupCount = 1 }
