@@ -83,3 +83,16 @@ func TestLostNodesOfTwoRegionsAreBothReplaced(t *testing.T) {
 	simulation.run(2 * DefaultOutTimeout)
 	require.Zero(t, simulation.countItems(1)+simulation.countItems(5))
 }
+
+func TestFullNodesOfTwoRegionsDoNotWaitForEachOther(t *testing.T) {
+	simulation := newSimulation(t, 1)
+	simulation.addNode(0)
+	simulation.addNode(1)
+	simulation.adjustReport = func(node uint32, report *membershippb.NodeReport) {
+		if node <= 2 && report.AssignedPlacementGroupCount > 128 {
+			report.LiveBytes, report.LaggingPlacementGroupCount = 1<<30, 1
+		}
+	}
+	simulation.run(time.Minute)
+	simulation.requireBalanced()
+}

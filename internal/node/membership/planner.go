@@ -315,10 +315,11 @@ func (plan *planner) movePlacementGroups(region volume.Region) (isChanged bool) 
 		}
 		// A refill needs both other regions. Two lost nodes may have the only copies of a chunk, so neither is replaced.
 		canMove := !slices.ContainsFunc(placement.Nodes, func(node uint32) bool { return node != source && !plan.isReachable(node) })
-		// While the source lives, nothing is urgent, so the move waits until every copy is complete. A full source's cannot become so.
+		// While the source lives, nothing is urgent, so the move waits until every copy is complete. That of a full node cannot
+		// become so, and two full nodes must not wait for each other. The source keeps its copy until all three have applied it.
 		if !plan.isLost(source) {
 			canMove = refillCounts[target] < maxRefillCount && plan.isRefilled(target) &&
-				!slices.ContainsFunc(placement.Nodes, func(node uint32) bool { return !plan.isRefilled(node) && (node != source || !plan.isFull(node)) })
+				!slices.ContainsFunc(placement.Nodes, func(node uint32) bool { return !plan.isRefilled(node) && (!plan.isFull(source) || !plan.isFull(node)) })
 		}
 		if canMove {
 			plan.assign(placement, target)
