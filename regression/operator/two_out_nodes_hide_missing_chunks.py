@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from devcluster import DevCluster, PromiseBroken, run_script
 
-FILE_COUNT = 200
+FILE_COUNT = 440
 FILE_SIZE = 256 << 10
 DOWN_NODES = ["east-node-2", "west-node-2"]  # They share placement groups, and no Raft group.
 
@@ -28,6 +28,8 @@ def set_europe_repair_rate(cluster: DevCluster, rate: str) -> None:
 def check(is_control: bool) -> None:
     with DevCluster("--shards", "1", "--nodes-per-region", "3") as cluster:
         cluster.run_kivo("node", "out-timeout", "10s")
+        # Without europe, writers use DOWN_NODES only once the nodes of the shard are full.
+        cluster.restart_with_setting("east-node-0", "capacity", "64MiB")
         cluster.inject_fault("stop", "europe")
         with ThreadPoolExecutor(8) as pool:
             list(pool.map(lambda index: (cluster.east / f"file-{index}").write_bytes(os.urandom(FILE_SIZE)), range(FILE_COUNT)))
@@ -53,6 +55,8 @@ def check(is_control: bool) -> None:
             is_accepted = cluster.run_kivo("status", "--wait-healthy", "20s", check=False).returncode == 0
         missing_count = json.loads(cluster.run_kivo("fsck", "--json", check=False).stdout)["problem_count"]
         print(f"{result}: {is_accepted}; chunks without a reachable copy: {missing_count}")
+        if not is_control and not missing_count:
+            raise RuntimeError(f"no chunk exists only on {DOWN_NODES}")
         if is_accepted and missing_count:
             raise PromiseBroken(f"{result} only if every chunk has a copy elsewhere", f"it with {missing_count} chunks only on {DOWN_NODES}")
 

@@ -19,8 +19,9 @@ const (
 	penaltyLocalDown    = 8
 	penaltyNotColocated = 16
 	penaltyNoRollback   = 32
-	penaltyFullNode     = 64
-	penaltyNoQuorum     = 256
+	penaltyUnsafePair   = 64
+	penaltyFullNode     = 128
+	penaltyNoQuorum     = 512
 )
 
 // groupChoices holds the groups of clusterMap with the least penalty.
@@ -113,7 +114,7 @@ func (client *Client) rateGroupLocked(clusterMap *clusterpb.ClusterMap, group ch
 		isUp := !client.isImpairedLocked(id) && canAcknowledge(health, group, placement.SinceVersions[region])
 		if isUp {
 			upNodes = append(upNodes, id)
-			if !slices.Contains(health.GetReport().GetIncompleteGroups(), uint32(group)) {
+			if !isIncomplete(health, group) {
 				completeCount++
 			}
 		}
@@ -133,12 +134,41 @@ func (client *Client) rateGroupLocked(clusterMap *clusterpb.ClusterMap, group ch
 		weight *= uint64(nodeWeight)
 	}
 	if !client.hasLinkedPairLocked(upNodes) {
-		penalty += penaltyNoQuorum
-	} else if completeCount <= volume.RegionCount/2 {
-		// Without two refusals, an abandoned upload blocks its file until the third store returns.
-		penalty += penaltyNoRollback
+		return penalty + penaltyNoQuorum, weight
+	}
+	if completeCount <= volume.RegionCount/2 {
+		penalty += penaltyNoRollback // The commit has to follow the upload. See mayLackRefusalsLocked.
+	}
+	// The first node forwards the upload, and only over direct links.
+	if index := slices.Index(upNodes, placement.Nodes[client.config.Region]); index > 0 {
+		upNodes[0], upNodes[index] = upNodes[index], upNodes[0]
+	}
+	unlinkedNodes := client.mu.health.nodes[upNodes[0]].GetReport().GetUnlinkedNodes()
+	receivers := slices.DeleteFunc(upNodes, func(node volume.NodeID) bool { return slices.Contains(unlinkedNodes, uint32(node)) })
+	if len(receivers) == 2 && !clustermap.HasCommonShard(clusterMap, receivers[0], receivers[1]) {
+		penalty += penaltyUnsafePair
 	}
 	return penalty, weight
+}
+
+// mayLackRefusalsLocked reports whether a working store of group is known to be refilling, or two stores to have failed.
+// Recovery needs the refusals of two complete stores. Without them, an unconfirmed write whose chunk never arrives blocks its file.
+func (client *Client) mayLackRefusalsLocked(clusterMap *clusterpb.ClusterMap, group chunk.GroupID) bool {
+	placement, failedCount := chunk.ParsePlacement(clusterMap.PlacementGroups[group]), 0
+	for region, node := range placement.Nodes {
+		switch health := client.mu.health.nodes[node]; {
+		case health == nil:
+		case !health.IsReachable || health.GetReport().GetIsDiskHung():
+			failedCount++
+		case !canAcknowledge(health, group, placement.SinceVersions[region]) || isIncomplete(health, group):
+			return true
+		}
+	}
+	return failedCount > volume.RegionCount/2
+}
+
+func isIncomplete(health *chunkpb.NodeHealth, group chunk.GroupID) bool {
+	return slices.Contains(health.GetReport().GetIncompleteGroups(), uint32(group))
 }
 
 // hasLinkedPairLocked reports whether one of nodes can forward to another. Chunks are never relayed.

@@ -55,7 +55,7 @@ func (client *Client) fetchHealth(ctx context.Context, node volume.NodeID) error
 			view.choices = groupChoices{}
 		}
 		view.nodes, view.digest, view.fetchTime = nodes, health.Digest, time.Now()
-		client.isNearlyFull.Store(hasFullRegion(client.config.ClusterMap(), nodes))
+		client.isNearlyFull.Store(isEveryGroupFull(client.config.ClusterMap(), nodes))
 	}
 	return nil
 }
@@ -74,15 +74,29 @@ func listStorageNodes(clusterMap *clusterpb.ClusterMap) []*clusterpb.Node {
 	return slices.DeleteFunc(slices.Clone(clusterMap.Nodes), func(node *clusterpb.Node) bool { return !isAssigned[node.Id] })
 }
 
+func isWorking(health *chunkpb.NodeHealth) bool {
+	return health.GetIsReachable() && health.GetReport().GetCapacity() > 0 && !health.GetReport().GetIsDiskHung()
+}
+
+// isFull reports whether a working node asks for no more chunks. One that has just restarted has no weight either, whatever its free space.
+func isFull(health *chunkpb.NodeHealth) bool {
+	report := health.GetReport()
+	return isWorking(health) && report.GetWeight() == 0 && report.GetFree() <= report.GetCapacity()/2
+}
+
+// isEveryGroupFull reports whether each group has a full node, in whichever region, or a region has no other working nodes.
+func isEveryGroupFull(clusterMap *clusterpb.ClusterMap, nodes map[volume.NodeID]*chunkpb.NodeHealth) bool {
+	return hasFullRegion(clusterMap, nodes) || !slices.ContainsFunc(clusterMap.PlacementGroups, func(group *clusterpb.Placement) bool {
+		return !slices.ContainsFunc(group.Nodes, func(node uint32) bool { return isFull(nodes[volume.NodeID(node)]) })
+	})
+}
+
 // hasFullRegion reports whether all working nodes of some region are full. Every group has a node in each region.
 func hasFullRegion(clusterMap *clusterpb.ClusterMap, nodes map[volume.NodeID]*chunkpb.NodeHealth) bool {
 	var hasFullNode, hasSpace [volume.RegionCount]bool
 	for _, node := range listStorageNodes(clusterMap) {
-		health := nodes[volume.NodeID(node.Id)]
-		if report := health.GetReport(); health.GetIsReachable() && report.GetCapacity() > 0 && !report.GetIsDiskHung() {
-			// A node that has just restarted has no weight either, whatever its free space.
-			isFull := report.GetWeight() == 0 && report.GetFree() <= report.GetCapacity()/2
-			hasFullNode[node.Region], hasSpace[node.Region] = hasFullNode[node.Region] || isFull, hasSpace[node.Region] || !isFull
+		if health := nodes[volume.NodeID(node.Id)]; isWorking(health) {
+			hasFullNode[node.Region], hasSpace[node.Region] = hasFullNode[node.Region] || isFull(health), hasSpace[node.Region] || !isFull(health)
 		}
 	}
 	for region := range hasFullNode {
@@ -176,7 +190,7 @@ type Capacity struct {
 	FreeBytes  uint64
 }
 
-// Capacity returns the sizes of the region with the least free space, as of about a second ago.
+// Capacity returns the sizes of the region with the least free space, as of about a second ago. FreeBytes omits what no upload can use.
 func (client *Client) Capacity(ctx context.Context) (Capacity, error) {
 	client.mu.Lock()
 	isFresh := time.Since(client.mu.health.fetchTime) < healthLifetime
@@ -201,5 +215,33 @@ func (client *Client) Capacity(ctx context.Context) (Capacity, error) {
 			least = region
 		}
 	}
+	least.FreeBytes = min(least.FreeBytes, computeUsableBytes(clusterMap, client.mu.health.nodes))
 	return least, nil
+}
+
+// computeUsableBytes returns an upper bound of the bytes that still fit. A node can store
+// no more than its partners in each other region together, unless one of those has no report.
+func computeUsableBytes(clusterMap *clusterpb.ClusterMap, nodes map[volume.NodeID]*chunkpb.NodeHealth) uint64 {
+	partners := make(map[uint32][]uint32) // Includes the node itself, which is the only one of its region.
+	for _, group := range clusterMap.PlacementGroups {
+		for _, node := range group.Nodes {
+			partners[node] = append(partners[node], group.Nodes...)
+		}
+	}
+	const unknownFreeBytes = 1 << 53 // The sum over clustermap.MaxNodeCount nodes does not overflow.
+	getRegion := func(node uint32) uint32 { return clustermap.GetNode(clusterMap, volume.NodeID(node)).Region }
+	var regionBytes [volume.RegionCount]uint64
+	for node, others := range partners {
+		var partnerBytes [volume.RegionCount]uint64
+		slices.Sort(others)
+		for _, other := range slices.Compact(others) {
+			freeBytes := uint64(unknownFreeBytes)
+			if report := nodes[volume.NodeID(other)].GetReport(); report.GetCapacity() > 0 {
+				freeBytes = report.Free
+			}
+			partnerBytes[getRegion(other)] += freeBytes
+		}
+		regionBytes[getRegion(node)] += slices.Min(partnerBytes[:])
+	}
+	return slices.Min(regionBytes[:])
 }

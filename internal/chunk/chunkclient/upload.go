@@ -38,7 +38,7 @@ type Upload struct {
 // Reference returns the chunk's reference, which no retry changes. It must not be modified.
 func (upload *Upload) Reference() *metapb.ChunkReference { return upload.reference }
 
-// IsDelayed reports whether uploads of this size were queueing when this one began.
+// IsDelayed reports whether uploads of this size were queueing when this one began, or recovery might be unable to roll it back.
 // Its reference should then be committed only after it is durable.
 func (upload *Upload) IsDelayed() bool { return upload.isDelayed }
 
@@ -82,6 +82,9 @@ func (client *Client) Upload(ctx context.Context, token *metapb.SessionToken, in
 		defer cancel(nil)
 		defer time.AfterFunc(quorumCheckInterval, func() { client.watchQuorum(ctx, reference.Group, cancel) }).Stop()
 		upload.err = client.storeChunk(ctx, token, reference, data)
+		if errors.Is(upload.err, ErrNoSpace) && client.waitForOtherGroup(ctx, reference.Group) {
+			upload.err = errGroupUnusable
+		}
 	})
 	if !isStarted {
 		upload.err = errClosed
@@ -95,8 +98,9 @@ func (client *Client) isDelayedLocked(reference chunk.Reference) bool {
 	if lastTime := client.lastDelayTimes[class].Load(); lastTime != nil && time.Since(*lastTime) < delayMemory {
 		return true
 	}
-	link := client.getLocalLinkLocked(client.config.ClusterMap(), reference.Group)
-	return link != nil && link.uploads.GetDelay(class) > delayThreshold
+	clusterMap := client.config.ClusterMap()
+	link := client.getLocalLinkLocked(clusterMap, reference.Group)
+	return link != nil && link.uploads.GetDelay(class) > delayThreshold || client.mayLackRefusalsLocked(clusterMap, reference.Group)
 }
 
 // UploadAs stores data under the given ID and returns once it is durable. It requires a node's credentials.

@@ -61,7 +61,7 @@ func (resolution *resolution) decide(ctx context.Context) (isDurable bool, err e
 	if resolution.countCopies() == 0 {
 		isRefused, failures = resolution.collectRefusals(ctx)
 	}
-	if resolution.countCopies() == 1 {
+	if resolution.countCopies() > 0 && !resolution.isSafelyStored() {
 		source := resolution.placement.Nodes[slices.Index(resolution.isPresent[:], true)]
 		failures = resolution.callNodes(ctx, func(ctx context.Context, connection grpc.ClientConnInterface) (*chunkpb.RefuseReply, error) {
 			request := &chunkpb.RestoreRequest{Reference: resolution.reference, SourceNode: uint32(source)}
@@ -101,20 +101,26 @@ func (resolution *resolution) collectRefusals(ctx context.Context) (isRefused bo
 	return resolution.countCopies() == copyCount && refusalCount >= acknowledgementCount, failures
 }
 
-func (resolution *resolution) countCopies() (count int) {
-	for _, isPresent := range resolution.isPresent {
+func (resolution *resolution) listHolders() (nodes []volume.NodeID) {
+	for region, isPresent := range resolution.isPresent {
 		if isPresent {
-			count++
+			nodes = append(nodes, resolution.placement.Nodes[region])
 		}
 	}
-	return count
+	return nodes
+}
+
+func (resolution *resolution) countCopies() int { return len(resolution.listHolders()) }
+
+func (resolution *resolution) isSafelyStored() bool {
+	return resolution.server.isSafelyStored(resolution.listHolders())
 }
 
 // nodeCall is one round's question to one node. Its reply has an epoch only if the node refused.
 type nodeCall func(context.Context, grpc.ClientConnInterface) (*chunkpb.RefuseReply, error)
 
 // callNodes runs call in parallel for the nodes that are not known to have a copy, and joins the failures.
-// It returns as soon as two nodes have a copy, or when the third has used up stragglerBudget.
+// It returns as soon as the chunk is safely stored, or when the third node has used up stragglerBudget.
 func (resolution *resolution) callNodes(ctx context.Context, call nodeCall) (failures error) {
 	ctx, cancel := context.WithTimeout(ctx, resolveStepTimeout)
 	defer cancel()
@@ -138,7 +144,7 @@ func (resolution *resolution) callNodes(ctx context.Context, call nodeCall) (fai
 			answers <- answer
 		}()
 	}
-	for absentCount := 0; pendingCount > 0 && resolution.countCopies() < acknowledgementCount; pendingCount-- {
+	for absentCount := 0; pendingCount > 0 && !resolution.isSafelyStored(); pendingCount-- {
 		start, isStraggler := time.Now(), absentCount+resolution.countCopies() >= acknowledgementCount
 		if isStraggler {
 			defer time.AfterFunc(resolution.stragglerBudget, cancel).Stop()

@@ -13,6 +13,7 @@ import (
 	"github.com/kivane/kivo/internal/chunk"
 	"github.com/kivane/kivo/internal/chunk/chunklink"
 	"github.com/kivane/kivo/internal/chunk/chunkstore"
+	"github.com/kivane/kivo/internal/cluster/clustermap"
 	"github.com/kivane/kivo/internal/cluster/pki"
 	"github.com/kivane/kivo/internal/pb/chunkpb"
 	"github.com/kivane/kivo/internal/pb/metapb"
@@ -22,6 +23,13 @@ import (
 
 // acknowledgementCount is the number of regions that must sync a chunk.
 const acknowledgementCount = 2
+
+// isSafelyStored reports whether copies on nodes survive the loss of any two nodes that share no shard.
+// Two copies that do not are accepted only if the group's third node has failed.
+func (server *Server) isSafelyStored(nodes []volume.NodeID) bool {
+	return len(nodes) > acknowledgementCount ||
+		len(nodes) == acknowledgementCount && clustermap.HasCommonShard(server.config.ClusterMap.Get(), nodes[0], nodes[1])
+}
 
 // admitChunk waits until budget has capacity for the chunk, and then copies and verifies it. The caller releases the budget unless it fails.
 func admitChunk(ctx context.Context, budget byteBudget, incoming *chunklink.Incoming, data io.Reader) (*chunkstore.Record, error) {
@@ -108,7 +116,7 @@ func (uploader *uploader) authorize(ctx context.Context, token *metapb.SessionTo
 	return err
 }
 
-// startUpload sends a client's chunk to the group's nodes, and has it answered at the second acknowledgement.
+// startUpload sends a client's chunk to the group's nodes, and has a quorum answer it.
 func (uploader *uploader) startUpload(ctx context.Context, incoming *chunklink.Incoming, data io.Reader) error {
 	transfers, reference := uploader.transfers, incoming.Reference
 	if err := uploader.authorize(ctx, incoming.Header.Token, reference.ID); err != nil {
@@ -127,7 +135,7 @@ func (uploader *uploader) startUpload(ctx context.Context, incoming *chunklink.I
 		transfers.uploadBudget.release(reference.Size)
 		return err
 	}
-	quorum := &quorum{transfers: transfers, incoming: incoming, pendingCount: len(plan.targets)}
+	quorum := &quorum{transfers: transfers, incoming: incoming, pendingTargets: slices.Clone(plan.targets)}
 	header := &chunkpb.TransferHeader{Reference: incoming.Header.Reference, PlacementVersion: plan.placementVersion}
 	for _, target := range plan.targets {
 		done := func(err error) { quorum.recordResult(target, err) }
@@ -140,52 +148,74 @@ func (uploader *uploader) startUpload(ctx context.Context, incoming *chunklink.I
 	return nil
 }
 
-// quorum collects the results for the copies of one upload. The last copy follows after the client has its answer.
+// quorum collects the results for the copies of one upload. It answers once the chunk is safely stored,
+// or has two copies while the third node has failed: it is unreachable, hung, or silent for maxPacingDelay.
 type quorum struct {
 	transfers *transferHandler
 	incoming  *chunklink.Incoming
 
-	mu           sync.Mutex
-	pendingCount int
-	// acknowledgements holds the link context of each node that acknowledged. One counts for as long as that lasts.
-	acknowledgements []context.Context
+	mu             sync.Mutex
+	pendingTargets []copyTarget
+	// acknowledgements holds the nodes that acknowledged. Each counts until its linkCtx ends.
+	acknowledgements []copyTarget
 	failures         []error
-	isDecided        bool
+	// thirdCopyTimer is nil until only the third copy is awaited. It sets isThirdCopyOverdue.
+	thirdCopyTimer     *time.Timer
+	isThirdCopyOverdue bool
+	isDecided          bool
 }
 
 var errAcknowledgerLost = errors.New("a node restarted or was cut off after it acknowledged")
 
 func (quorum *quorum) recordResult(target copyTarget, err error) {
-	isDecisive, err := quorum.countResult(target, err)
-	if isDecisive {
+	quorum.recordEvent(func() {
+		quorum.pendingTargets = slices.DeleteFunc(quorum.pendingTargets, func(pending copyTarget) bool { return pending.node == target.node })
+		if err != nil {
+			quorum.failures = append(quorum.failures, fmt.Errorf("node %d: %w", target.node, err))
+		} else {
+			quorum.acknowledgements = append(quorum.acknowledgements, target)
+		}
+	})
+}
+
+// recordEvent calls update with mu held unless the upload is decided, and answers if that decides it.
+func (quorum *quorum) recordEvent(update func()) {
+	quorum.mu.Lock()
+	if quorum.isDecided {
+		quorum.mu.Unlock()
+		return
+	}
+	update()
+	isDecided, outcome := quorum.decideLocked()
+	if quorum.isDecided = isDecided; isDecided && quorum.thirdCopyTimer != nil {
+		quorum.thirdCopyTimer.Stop()
+	}
+	quorum.mu.Unlock()
+	if isDecided {
 		quorum.transfers.uploadBudget.release(quorum.incoming.Reference.Size)
-		quorum.incoming.Answer(quorum.transfers.garbage.qualifyNoSpace(err))
+		quorum.incoming.Answer(quorum.transfers.garbage.qualifyNoSpace(outcome))
 	}
 }
 
-// countResult reports whether this result decides the upload, and how.
-func (quorum *quorum) countResult(target copyTarget, err error) (isDecisive bool, outcome error) {
-	quorum.mu.Lock()
-	defer quorum.mu.Unlock()
-	if quorum.isDecided {
-		return false, nil
-	}
-	quorum.pendingCount--
-	if err != nil {
-		quorum.failures = append(quorum.failures, fmt.Errorf("node %d: %w", target.node, err))
-	} else {
-		quorum.acknowledgements = append(quorum.acknowledgements, target.linkCtx)
-	}
-	quorum.acknowledgements = slices.DeleteFunc(quorum.acknowledgements, func(linkCtx context.Context) bool {
-		isLost := linkCtx.Err() != nil
+func (quorum *quorum) decideLocked() (isDecided bool, outcome error) {
+	nodes := make([]volume.NodeID, 0, volume.RegionCount)
+	quorum.acknowledgements = slices.DeleteFunc(quorum.acknowledgements, func(target copyTarget) bool {
+		isLost := target.linkCtx.Err() != nil
 		if isLost {
 			quorum.failures = append(quorum.failures, errAcknowledgerLost)
+		} else {
+			nodes = append(nodes, target.node)
 		}
 		return isLost
 	})
-	if len(quorum.acknowledgements)+quorum.pendingCount < acknowledgementCount {
-		outcome = fmt.Errorf("fewer than %d regions acknowledged: %w", acknowledgementCount, errors.Join(quorum.failures...))
+	switch {
+	case len(nodes)+len(quorum.pendingTargets) < acknowledgementCount:
+		return true, fmt.Errorf("fewer than %d regions acknowledged: %w", acknowledgementCount, errors.Join(quorum.failures...))
+	case len(nodes) < acknowledgementCount:
+	case quorum.transfers.isSafelyStored(nodes), len(quorum.pendingTargets) == 0, quorum.pendingTargets[0].isDiskHung, quorum.isThirdCopyOverdue:
+		return true, nil
+	case quorum.thirdCopyTimer == nil:
+		quorum.thirdCopyTimer = time.AfterFunc(maxPacingDelay, func() { quorum.recordEvent(func() { quorum.isThirdCopyOverdue = true }) })
 	}
-	quorum.isDecided = outcome != nil || len(quorum.acknowledgements) >= acknowledgementCount
-	return quorum.isDecided, outcome
+	return false, nil
 }

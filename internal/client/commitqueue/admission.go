@@ -55,7 +55,7 @@ func (earlier *pipeline) admits(next *Commit) bool {
 	if next.IsSingleUse || next.isRepeated || earlier.revocableCount >= maxRevocableCount {
 		return false
 	}
-	// Recovery would roll the commit back while its chunks wait, and the repetition would add to the overload.
+	// Recovery would roll the commit back while its chunks wait, which adds to an overload, or might be unable to decide it.
 	if slices.ContainsFunc(next.uploads, func(upload Upload) bool { return upload.IsDelayed }) {
 		return false
 	}

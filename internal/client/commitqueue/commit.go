@@ -41,7 +41,7 @@ const (
 // Upload describes a chunk on its way to two regions.
 type Upload struct {
 	Size int
-	// IsDelayed is set if uploads were queueing when this one began.
+	// IsDelayed is set if the commit must follow the upload. See chunkclient.Upload.IsDelayed.
 	IsDelayed bool
 }
 

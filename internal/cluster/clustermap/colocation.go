@@ -1,9 +1,19 @@
 package clustermap
 
-import "github.com/kivane/kivo/internal/pb/clusterpb"
+import (
+	"slices"
 
-// Any two nodes of a placement group may hold the only copies of an acknowledged chunk. The group is colocated
-// if each such pair also shares a shard. Only then does the loss of one node per shard leave a copy of every chunk.
+	"github.com/kivane/kivo/internal/pb/clusterpb"
+	"github.com/kivane/kivo/internal/volume"
+)
+
+// Two copies of a chunk survive the loss of one node per shard only if their nodes share a shard.
+// A placement group is colocated if each pair of its nodes does, so that no upload needs the third copy.
+
+// HasCommonShard reports whether some shard of clusterMap is assigned to both first and second.
+func HasCommonShard(clusterMap *clusterpb.ClusterMap, first, second volume.NodeID) bool {
+	return slices.ContainsFunc(clusterMap.Shards, func(shard *clusterpb.Placement) bool { return IsAssigned(shard, first) && IsAssigned(shard, second) })
+}
 
 // ColocatedPairCount is the result of ShardPairs.CountPairs for a colocated group.
 const ColocatedPairCount = 3
