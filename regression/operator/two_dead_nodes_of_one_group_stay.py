@@ -1,6 +1,6 @@
 """Trigger: two nodes that share placement groups, but no shard, die within one out timeout.
 Expected: the data of each is rebuilt on another node of its region.
-Actual: the shared groups keep one copy, and `kivo node remove` waits, because nothing shows that the third copy is complete.
+Actual: the shared groups keep one copy, and `kivo node remove` waits, unless a check shows that the third copy is complete.
 """
 
 import runpy

@@ -1,6 +1,7 @@
 package fsck
 
 import (
+	"cmp"
 	"context"
 
 	"google.golang.org/grpc"
@@ -8,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/kivane/kivo/internal/pb/fsckpb"
+	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/shard/shardstate/namespace"
 	"github.com/kivane/kivo/internal/storage/kv"
 	"github.com/kivane/kivo/internal/volume"
@@ -53,6 +55,30 @@ func (server *Server) ScanShard(request *fsckpb.ScanRequest, stream grpc.ServerS
 		return err
 	}
 	return sendErr
+}
+
+// ListChunks implements fsckpb.InspectionServer.
+func (server *Server) ListChunks(request *fsckpb.ChunksRequest, stream grpc.ServerStreamingServer[fsckpb.ChunkList]) error {
+	isRequested, list := make(map[uint32]bool), &fsckpb.ChunkList{}
+	for _, group := range request.PlacementGroups {
+		isRequested[group] = true
+	}
+	var sendErr error
+	err := server.ViewCurrent(stream.Context(), volume.ShardID(request.Shard), func(store kv.Reader) {
+		namespace.VisitReferencedChunks(store, func(chunk *metapb.ChunkReference) bool {
+			if isRequested[chunk.PlacementGroup] {
+				list.Chunks = append(list.Chunks, chunk)
+			}
+			if len(list.Chunks) == MaxProbeItemCount {
+				sendErr, list = stream.Send(list), &fsckpb.ChunkList{}
+			}
+			return sendErr == nil && stream.Context().Err() == nil
+		})
+	})
+	if err := cmp.Or(err, sendErr, stream.Context().Err()); err != nil {
+		return err
+	}
+	return stream.Send(list)
 }
 
 // Probe implements fsckpb.InspectionServer.

@@ -54,14 +54,16 @@ type planner struct {
 	observations  map[uint32]observation
 	// assignedCounts holds each node's number of placement groups in current.
 	assignedCounts map[uint32]uint32
+	// verifiedGroups lists the placement groups with two lost nodes whose last copy is complete.
+	verifiedGroups []uint32
 }
 
 // planNextMap returns the next step towards a balanced map on active nodes, or
 // nil if there is none now. It moves only what is on a node that is not active,
 // or what must move for the counts within a region to differ by at most one. Once
 // that is done, it swaps placement groups that are not colocated with shards.
-func planNextMap(current *clusterpb.ClusterMap, observations map[uint32]observation) *clusterpb.ClusterMap {
-	plan := &planner{current: current, next: current.CloneVT(), observations: observations, assignedCounts: make(map[uint32]uint32)}
+func planNextMap(current *clusterpb.ClusterMap, observations map[uint32]observation, verifiedGroups []uint32) *clusterpb.ClusterMap {
+	plan := &planner{current: current, next: current.CloneVT(), observations: observations, assignedCounts: make(map[uint32]uint32), verifiedGroups: verifiedGroups}
 	for _, placement := range current.PlacementGroups {
 		for _, node := range placement.Nodes {
 			plan.assignedCounts[node]++
@@ -313,8 +315,9 @@ func (plan *planner) movePlacementGroups(region volume.Region) (isChanged bool) 
 		if target == 0 || slices.Contains(placement.SinceVersions, plan.next.Version) {
 			continue
 		}
-		// A refill needs both other regions. Two lost nodes may have the only copies of a chunk, so neither is replaced.
-		canMove := !slices.ContainsFunc(placement.Nodes, func(node uint32) bool { return node != source && !plan.isReachable(node) })
+		// A refill needs both other regions. Two lost nodes may have the only copies of a chunk, so neither is replaced until the third is verified.
+		canMove := slices.Contains(plan.verifiedGroups, uint32(index)) ||
+			!slices.ContainsFunc(placement.Nodes, func(node uint32) bool { return node != source && !plan.isReachable(node) })
 		// While the source lives, nothing is urgent, so the move waits until every copy is complete. That of a full node cannot
 		// become so, and two full nodes must not wait for each other. The source keeps its copy until all three have applied it.
 		if !plan.isLost(source) {

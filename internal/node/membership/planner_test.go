@@ -17,10 +17,11 @@ import (
 
 // simulation runs the planner against nodes that finish every copy in one round.
 type simulation struct {
-	t            *testing.T
-	clusterMap   *clusterpb.ClusterMap
-	observations map[uint32]observation
-	downNodes    []uint32
+	t              *testing.T
+	clusterMap     *clusterpb.ClusterMap
+	observations   map[uint32]observation
+	downNodes      []uint32
+	verifiedGroups []uint32
 	// adjustReport, if set, changes each node's report.
 	adjustReport func(node uint32, report *membershippb.NodeReport)
 	// moveCount counts the reassignments of Raft groups and placement groups, apart from those of isColocatingSwap.
@@ -68,7 +69,7 @@ func (simulation *simulation) getReports() map[uint32]*membershippb.NodeReport {
 func (simulation *simulation) run(duration time.Duration) {
 	for range duration / planInterval {
 		simulation.observations = updateObservations(simulation.observations, simulation.clusterMap, simulation.getReports())
-		next := planNextMap(simulation.clusterMap, simulation.observations)
+		next := planNextMap(simulation.clusterMap, simulation.observations, simulation.verifiedGroups)
 		if next == nil {
 			continue
 		}

@@ -40,6 +40,8 @@ type Config struct {
 	GetNextHop func(volume.NodeID) volume.NodeID
 	// GetReport describes this node.
 	GetReport func() *membershippb.NodeReport
+	// FindIncompleteGroups is fsck.FindIncompleteGroups for the whole volume.
+	FindIncompleteGroups func(ctx context.Context, groups []uint32) (isIncomplete map[uint32]bool, _ error)
 	// CompareReplicas is rafthost.Host.CompareReplicas.
 	CompareReplicas  func(context.Context, raftgroup.GroupID) (raftgroup.Comparison, error)
 	Bootstrapper     Bootstrapper
@@ -127,6 +129,8 @@ func (service *Service) Run(ctx context.Context) {
 	ticker := time.NewTicker(planInterval)
 	defer ticker.Stop()
 	var observations map[uint32]observation
+	verifier := &lastCopyVerifier{findIncompleteGroups: service.config.FindIncompleteGroups, logger: service.config.Logger}
+	defer verifier.checks.Wait()
 	for {
 		select {
 		case <-ctx.Done():
@@ -138,13 +142,15 @@ func (service *Service) Run(ctx context.Context) {
 		mayLead := service.config.ControlLog.IsLeader() || clustermap.IsMember(current.Control, service.config.Node)
 		if !mayLead || len(current.Nodes) == volume.RegionCount {
 			observations = nil
+		} else {
+			observations = updateObservations(observations, current, service.fetchReports(ctx, current))
+		}
+		if observations == nil || !service.config.ControlLog.IsLeader() {
+			verifier.verifyGroups(ctx, nil)
 			continue
 		}
-		observations = updateObservations(observations, current, service.fetchReports(ctx, current))
-		if !service.config.ControlLog.IsLeader() {
-			continue
-		}
-		if next := planNextMap(current, observations); next != nil {
+		verifiedGroups := verifier.verifyGroups(ctx, listLastCopies(current, observations))
+		if next := planNextMap(current, observations, verifiedGroups); next != nil {
 			service.commitPlan(ctx, current, next)
 		}
 	}

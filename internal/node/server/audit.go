@@ -8,6 +8,7 @@ import (
 	"github.com/kivane/kivo/internal/pb/fsckpb"
 	"github.com/kivane/kivo/internal/pb/metapb"
 	"github.com/kivane/kivo/internal/pb/statuspb"
+	"github.com/kivane/kivo/internal/transport"
 	"github.com/kivane/kivo/internal/volume"
 )
 
@@ -28,6 +29,15 @@ func (node *Node) startAudit(shards fsck.AuditedShards) {
 		}
 		return section
 	})
+}
+
+// findIncompleteGroups reads the replicas in this node's region.
+func (node *Node) findIncompleteGroups(ctx context.Context, groups []uint32) (map[uint32]bool, error) {
+	var replicas []fsckpb.InspectionClient
+	for _, shard := range node.ClusterMap.Get().Shards {
+		replicas = append(replicas, fsckpb.NewInspectionClient(node.Pool.Get(volume.NodeID(shard.Nodes[node.Region]), transport.ClassMetadata)))
+	}
+	return fsck.FindIncompleteGroups(ctx, auditSource{node}, replicas, groups)
 }
 
 // auditSource implements fsck.ChunkSource.

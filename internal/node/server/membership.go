@@ -22,7 +22,7 @@ func (node *Node) startMembership() {
 		Node: node.ID, ClusterMap: node.ClusterMap, ControlLog: node.control,
 		Connect:    func(id volume.NodeID) grpc.ClientConnInterface { return node.Pool.Get(id, transport.ClassMetadata) },
 		GetNextHop: node.Mesh.GetNextHop, GetReport: node.getMembershipReport, CompareReplicas: node.raftHost.CompareReplicas,
-		Bootstrapper: node.raftHost, PendingBootstrap: pending, Logger: node.Logger, Registerer: node.Metrics,
+		FindIncompleteGroups: node.findIncompleteGroups, Bootstrapper: node.raftHost, PendingBootstrap: pending, Logger: node.Logger, Registerer: node.Metrics,
 	})
 	membershippb.RegisterMembershipPeerServer(node.Services.Allow(pki.RoleNode), service)
 	membershippb.RegisterMembershipAdminServer(node.Services.Allow(pki.RoleAdmin), service)

@@ -22,6 +22,103 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ChunksRequest struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Shard           uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	PlacementGroups []uint32               `protobuf:"varint,2,rep,packed,name=placement_groups,json=placementGroups,proto3" json:"placement_groups,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ChunksRequest) Reset() {
+	*x = ChunksRequest{}
+	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChunksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChunksRequest) ProtoMessage() {}
+
+func (x *ChunksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChunksRequest.ProtoReflect.Descriptor instead.
+func (*ChunksRequest) Descriptor() ([]byte, []int) {
+	return file_internal_pb_fsckpb_fsck_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ChunksRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ChunksRequest) GetPlacementGroups() []uint32 {
+	if x != nil {
+		return x.PlacementGroups
+	}
+	return nil
+}
+
+// ChunkList has at most 4096 chunks.
+type ChunkList struct {
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	Chunks        []*metapb.ChunkReference `protobuf:"bytes,1,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChunkList) Reset() {
+	*x = ChunkList{}
+	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChunkList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChunkList) ProtoMessage() {}
+
+func (x *ChunkList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChunkList.ProtoReflect.Descriptor instead.
+func (*ChunkList) Descriptor() ([]byte, []int) {
+	return file_internal_pb_fsckpb_fsck_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ChunkList) GetChunks() []*metapb.ChunkReference {
+	if x != nil {
+		return x.Chunks
+	}
+	return nil
+}
+
 type ScanRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -31,7 +128,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[0]
+	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -43,7 +140,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[0]
+	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -56,7 +153,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_fsckpb_fsck_proto_rawDescGZIP(), []int{0}
+	return file_internal_pb_fsckpb_fsck_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ScanRequest) GetShard() uint32 {
@@ -85,7 +182,7 @@ type Findings struct {
 
 func (x *Findings) Reset() {
 	*x = Findings{}
-	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[1]
+	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -97,7 +194,7 @@ func (x *Findings) String() string {
 func (*Findings) ProtoMessage() {}
 
 func (x *Findings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[1]
+	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -110,7 +207,7 @@ func (x *Findings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Findings.ProtoReflect.Descriptor instead.
 func (*Findings) Descriptor() ([]byte, []int) {
-	return file_internal_pb_fsckpb_fsck_proto_rawDescGZIP(), []int{1}
+	return file_internal_pb_fsckpb_fsck_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Findings) GetProblems() []*Problem {
@@ -166,7 +263,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[2]
+	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -178,7 +275,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[2]
+	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -191,7 +288,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_internal_pb_fsckpb_fsck_proto_rawDescGZIP(), []int{2}
+	return file_internal_pb_fsckpb_fsck_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Problem) GetInode() uint64 {
@@ -221,7 +318,7 @@ type RemoteEntry struct {
 
 func (x *RemoteEntry) Reset() {
 	*x = RemoteEntry{}
-	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[3]
+	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -233,7 +330,7 @@ func (x *RemoteEntry) String() string {
 func (*RemoteEntry) ProtoMessage() {}
 
 func (x *RemoteEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[3]
+	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -246,7 +343,7 @@ func (x *RemoteEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoteEntry.ProtoReflect.Descriptor instead.
 func (*RemoteEntry) Descriptor() ([]byte, []int) {
-	return file_internal_pb_fsckpb_fsck_proto_rawDescGZIP(), []int{3}
+	return file_internal_pb_fsckpb_fsck_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RemoteEntry) GetDirectory() uint64 {
@@ -286,7 +383,7 @@ type RemotelyLinkedInode struct {
 
 func (x *RemotelyLinkedInode) Reset() {
 	*x = RemotelyLinkedInode{}
-	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[4]
+	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +395,7 @@ func (x *RemotelyLinkedInode) String() string {
 func (*RemotelyLinkedInode) ProtoMessage() {}
 
 func (x *RemotelyLinkedInode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[4]
+	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +408,7 @@ func (x *RemotelyLinkedInode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemotelyLinkedInode.ProtoReflect.Descriptor instead.
 func (*RemotelyLinkedInode) Descriptor() ([]byte, []int) {
-	return file_internal_pb_fsckpb_fsck_proto_rawDescGZIP(), []int{4}
+	return file_internal_pb_fsckpb_fsck_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RemotelyLinkedInode) GetInode() uint64 {
@@ -352,7 +449,7 @@ type FileChunk struct {
 
 func (x *FileChunk) Reset() {
 	*x = FileChunk{}
-	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[5]
+	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +461,7 @@ func (x *FileChunk) String() string {
 func (*FileChunk) ProtoMessage() {}
 
 func (x *FileChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[5]
+	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +474,7 @@ func (x *FileChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChunk.ProtoReflect.Descriptor instead.
 func (*FileChunk) Descriptor() ([]byte, []int) {
-	return file_internal_pb_fsckpb_fsck_proto_rawDescGZIP(), []int{5}
+	return file_internal_pb_fsckpb_fsck_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FileChunk) GetInode() uint64 {
@@ -404,7 +501,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[6]
+	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +513,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[6]
+	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +526,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_internal_pb_fsckpb_fsck_proto_rawDescGZIP(), []int{6}
+	return file_internal_pb_fsckpb_fsck_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Totals) GetUsage() *metapb.Usage {
@@ -462,7 +559,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[7]
+	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +571,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[7]
+	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +584,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_fsckpb_fsck_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_fsckpb_fsck_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ProbeRequest) GetShard() uint32 {
@@ -540,7 +637,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[8]
+	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +649,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[8]
+	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +662,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_fsckpb_fsck_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_fsckpb_fsck_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProbeResponse) GetIndex() uint64 {
@@ -607,7 +704,7 @@ type InodeState struct {
 
 func (x *InodeState) Reset() {
 	*x = InodeState{}
-	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[9]
+	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +716,7 @@ func (x *InodeState) String() string {
 func (*InodeState) ProtoMessage() {}
 
 func (x *InodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[9]
+	mi := &file_internal_pb_fsckpb_fsck_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +729,7 @@ func (x *InodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InodeState.ProtoReflect.Descriptor instead.
 func (*InodeState) Descriptor() ([]byte, []int) {
-	return file_internal_pb_fsckpb_fsck_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_fsckpb_fsck_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *InodeState) GetAttributes() *metapb.Attributes {
@@ -653,7 +750,12 @@ var File_internal_pb_fsckpb_fsck_proto protoreflect.FileDescriptor
 
 const file_internal_pb_fsckpb_fsck_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/pb/fsckpb/fsck.proto\x12\tkivo.fsck\x1a\"internal/pb/metapb/namespace.proto\"#\n" +
+	"\x1dinternal/pb/fsckpb/fsck.proto\x12\tkivo.fsck\x1a\"internal/pb/metapb/namespace.proto\"P\n" +
+	"\rChunksRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12)\n" +
+	"\x10placement_groups\x18\x02 \x03(\rR\x0fplacementGroups\">\n" +
+	"\tChunkList\x121\n" +
+	"\x06chunks\x18\x01 \x03(\v2\x19.kivo.meta.ChunkReferenceR\x06chunks\"#\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xd3\x02\n" +
 	"\bFindings\x12.\n" +
@@ -697,11 +799,13 @@ const file_internal_pb_fsckpb_fsck_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\x01 \x01(\v2\x15.kivo.meta.AttributesR\n" +
 	"attributes\x12!\n" +
-	"\fis_undecided\x18\x02 \x01(\bR\visUndecided2\x84\x01\n" +
+	"\fis_undecided\x18\x02 \x01(\bR\visUndecided2\xc4\x01\n" +
 	"\n" +
 	"Inspection\x12:\n" +
 	"\tScanShard\x12\x16.kivo.fsck.ScanRequest\x1a\x13.kivo.fsck.Findings0\x01\x12:\n" +
-	"\x05Probe\x12\x17.kivo.fsck.ProbeRequest\x1a\x18.kivo.fsck.ProbeResponseB+Z)github.com/kivane/kivo/internal/pb/fsckpbb\x06proto3"
+	"\x05Probe\x12\x17.kivo.fsck.ProbeRequest\x1a\x18.kivo.fsck.ProbeResponse\x12>\n" +
+	"\n" +
+	"ListChunks\x12\x18.kivo.fsck.ChunksRequest\x1a\x14.kivo.fsck.ChunkList0\x01B+Z)github.com/kivane/kivo/internal/pb/fsckpbb\x06proto3"
 
 var (
 	file_internal_pb_fsckpb_fsck_proto_rawDescOnce sync.Once
@@ -715,45 +819,50 @@ func file_internal_pb_fsckpb_fsck_proto_rawDescGZIP() []byte {
 	return file_internal_pb_fsckpb_fsck_proto_rawDescData
 }
 
-var file_internal_pb_fsckpb_fsck_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_pb_fsckpb_fsck_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_pb_fsckpb_fsck_proto_goTypes = []any{
-	(*ScanRequest)(nil),           // 0: kivo.fsck.ScanRequest
-	(*Findings)(nil),              // 1: kivo.fsck.Findings
-	(*Problem)(nil),               // 2: kivo.fsck.Problem
-	(*RemoteEntry)(nil),           // 3: kivo.fsck.RemoteEntry
-	(*RemotelyLinkedInode)(nil),   // 4: kivo.fsck.RemotelyLinkedInode
-	(*FileChunk)(nil),             // 5: kivo.fsck.FileChunk
-	(*Totals)(nil),                // 6: kivo.fsck.Totals
-	(*ProbeRequest)(nil),          // 7: kivo.fsck.ProbeRequest
-	(*ProbeResponse)(nil),         // 8: kivo.fsck.ProbeResponse
-	(*InodeState)(nil),            // 9: kivo.fsck.InodeState
-	(*metapb.DirectoryEntry)(nil), // 10: kivo.meta.DirectoryEntry
-	(*metapb.ChunkReference)(nil), // 11: kivo.meta.ChunkReference
-	(*metapb.Usage)(nil),          // 12: kivo.meta.Usage
-	(*metapb.Attributes)(nil),     // 13: kivo.meta.Attributes
+	(*ChunksRequest)(nil),         // 0: kivo.fsck.ChunksRequest
+	(*ChunkList)(nil),             // 1: kivo.fsck.ChunkList
+	(*ScanRequest)(nil),           // 2: kivo.fsck.ScanRequest
+	(*Findings)(nil),              // 3: kivo.fsck.Findings
+	(*Problem)(nil),               // 4: kivo.fsck.Problem
+	(*RemoteEntry)(nil),           // 5: kivo.fsck.RemoteEntry
+	(*RemotelyLinkedInode)(nil),   // 6: kivo.fsck.RemotelyLinkedInode
+	(*FileChunk)(nil),             // 7: kivo.fsck.FileChunk
+	(*Totals)(nil),                // 8: kivo.fsck.Totals
+	(*ProbeRequest)(nil),          // 9: kivo.fsck.ProbeRequest
+	(*ProbeResponse)(nil),         // 10: kivo.fsck.ProbeResponse
+	(*InodeState)(nil),            // 11: kivo.fsck.InodeState
+	(*metapb.ChunkReference)(nil), // 12: kivo.meta.ChunkReference
+	(*metapb.DirectoryEntry)(nil), // 13: kivo.meta.DirectoryEntry
+	(*metapb.Usage)(nil),          // 14: kivo.meta.Usage
+	(*metapb.Attributes)(nil),     // 15: kivo.meta.Attributes
 }
 var file_internal_pb_fsckpb_fsck_proto_depIdxs = []int32{
-	2,  // 0: kivo.fsck.Findings.problems:type_name -> kivo.fsck.Problem
-	3,  // 1: kivo.fsck.Findings.remote_entries:type_name -> kivo.fsck.RemoteEntry
-	4,  // 2: kivo.fsck.Findings.remotely_linked_inodes:type_name -> kivo.fsck.RemotelyLinkedInode
-	5,  // 3: kivo.fsck.Findings.chunks:type_name -> kivo.fsck.FileChunk
-	6,  // 4: kivo.fsck.Findings.totals:type_name -> kivo.fsck.Totals
-	10, // 5: kivo.fsck.RemoteEntry.entry:type_name -> kivo.meta.DirectoryEntry
-	11, // 6: kivo.fsck.FileChunk.chunk:type_name -> kivo.meta.ChunkReference
-	12, // 7: kivo.fsck.Totals.usage:type_name -> kivo.meta.Usage
-	3,  // 8: kivo.fsck.ProbeRequest.entries:type_name -> kivo.fsck.RemoteEntry
-	11, // 9: kivo.fsck.ProbeRequest.chunks:type_name -> kivo.meta.ChunkReference
-	9,  // 10: kivo.fsck.ProbeResponse.inodes:type_name -> kivo.fsck.InodeState
-	13, // 11: kivo.fsck.InodeState.attributes:type_name -> kivo.meta.Attributes
-	0,  // 12: kivo.fsck.Inspection.ScanShard:input_type -> kivo.fsck.ScanRequest
-	7,  // 13: kivo.fsck.Inspection.Probe:input_type -> kivo.fsck.ProbeRequest
-	1,  // 14: kivo.fsck.Inspection.ScanShard:output_type -> kivo.fsck.Findings
-	8,  // 15: kivo.fsck.Inspection.Probe:output_type -> kivo.fsck.ProbeResponse
-	14, // [14:16] is the sub-list for method output_type
-	12, // [12:14] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 0: kivo.fsck.ChunkList.chunks:type_name -> kivo.meta.ChunkReference
+	4,  // 1: kivo.fsck.Findings.problems:type_name -> kivo.fsck.Problem
+	5,  // 2: kivo.fsck.Findings.remote_entries:type_name -> kivo.fsck.RemoteEntry
+	6,  // 3: kivo.fsck.Findings.remotely_linked_inodes:type_name -> kivo.fsck.RemotelyLinkedInode
+	7,  // 4: kivo.fsck.Findings.chunks:type_name -> kivo.fsck.FileChunk
+	8,  // 5: kivo.fsck.Findings.totals:type_name -> kivo.fsck.Totals
+	13, // 6: kivo.fsck.RemoteEntry.entry:type_name -> kivo.meta.DirectoryEntry
+	12, // 7: kivo.fsck.FileChunk.chunk:type_name -> kivo.meta.ChunkReference
+	14, // 8: kivo.fsck.Totals.usage:type_name -> kivo.meta.Usage
+	5,  // 9: kivo.fsck.ProbeRequest.entries:type_name -> kivo.fsck.RemoteEntry
+	12, // 10: kivo.fsck.ProbeRequest.chunks:type_name -> kivo.meta.ChunkReference
+	11, // 11: kivo.fsck.ProbeResponse.inodes:type_name -> kivo.fsck.InodeState
+	15, // 12: kivo.fsck.InodeState.attributes:type_name -> kivo.meta.Attributes
+	2,  // 13: kivo.fsck.Inspection.ScanShard:input_type -> kivo.fsck.ScanRequest
+	9,  // 14: kivo.fsck.Inspection.Probe:input_type -> kivo.fsck.ProbeRequest
+	0,  // 15: kivo.fsck.Inspection.ListChunks:input_type -> kivo.fsck.ChunksRequest
+	3,  // 16: kivo.fsck.Inspection.ScanShard:output_type -> kivo.fsck.Findings
+	10, // 17: kivo.fsck.Inspection.Probe:output_type -> kivo.fsck.ProbeResponse
+	1,  // 18: kivo.fsck.Inspection.ListChunks:output_type -> kivo.fsck.ChunkList
+	16, // [16:19] is the sub-list for method output_type
+	13, // [13:16] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_fsckpb_fsck_proto_init() }
@@ -767,7 +876,7 @@ func file_internal_pb_fsckpb_fsck_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_fsckpb_fsck_proto_rawDesc), len(file_internal_pb_fsckpb_fsck_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

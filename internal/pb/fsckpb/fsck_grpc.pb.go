@@ -19,8 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Inspection_ScanShard_FullMethodName = "/kivo.fsck.Inspection/ScanShard"
-	Inspection_Probe_FullMethodName     = "/kivo.fsck.Inspection/Probe"
+	Inspection_ScanShard_FullMethodName  = "/kivo.fsck.Inspection/ScanShard"
+	Inspection_Probe_FullMethodName      = "/kivo.fsck.Inspection/Probe"
+	Inspection_ListChunks_FullMethodName = "/kivo.fsck.Inspection/ListChunks"
 )
 
 // InspectionClient is the client API for Inspection service.
@@ -32,6 +33,9 @@ type InspectionClient interface {
 	// Checks one snapshot, which includes every change that preceded the call.
 	ScanShard(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Findings], error)
 	Probe(ctx context.Context, in *ProbeRequest, opts ...grpc.CallOption) (*ProbeResponse, error)
+	// Lists every chunk of some placement groups that a snapshot like that of ScanShard refers to,
+	// including unconfirmed ones and those that a rollback could restore. A chunk may be listed twice.
+	ListChunks(ctx context.Context, in *ChunksRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ChunkList], error)
 }
 
 type inspectionClient struct {
@@ -71,6 +75,25 @@ func (c *inspectionClient) Probe(ctx context.Context, in *ProbeRequest, opts ...
 	return out, nil
 }
 
+func (c *inspectionClient) ListChunks(ctx context.Context, in *ChunksRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ChunkList], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Inspection_ServiceDesc.Streams[1], Inspection_ListChunks_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ChunksRequest, ChunkList]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Inspection_ListChunksClient = grpc.ServerStreamingClient[ChunkList]
+
 // InspectionServer is the server API for Inspection service.
 // All implementations must embed UnimplementedInspectionServer
 // for forward compatibility.
@@ -80,6 +103,9 @@ type InspectionServer interface {
 	// Checks one snapshot, which includes every change that preceded the call.
 	ScanShard(*ScanRequest, grpc.ServerStreamingServer[Findings]) error
 	Probe(context.Context, *ProbeRequest) (*ProbeResponse, error)
+	// Lists every chunk of some placement groups that a snapshot like that of ScanShard refers to,
+	// including unconfirmed ones and those that a rollback could restore. A chunk may be listed twice.
+	ListChunks(*ChunksRequest, grpc.ServerStreamingServer[ChunkList]) error
 	mustEmbedUnimplementedInspectionServer()
 }
 
@@ -95,6 +121,9 @@ func (UnimplementedInspectionServer) ScanShard(*ScanRequest, grpc.ServerStreamin
 }
 func (UnimplementedInspectionServer) Probe(context.Context, *ProbeRequest) (*ProbeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Probe not implemented")
+}
+func (UnimplementedInspectionServer) ListChunks(*ChunksRequest, grpc.ServerStreamingServer[ChunkList]) error {
+	return status.Error(codes.Unimplemented, "method ListChunks not implemented")
 }
 func (UnimplementedInspectionServer) mustEmbedUnimplementedInspectionServer() {}
 func (UnimplementedInspectionServer) testEmbeddedByValue()                    {}
@@ -146,6 +175,17 @@ func _Inspection_Probe_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Inspection_ListChunks_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ChunksRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(InspectionServer).ListChunks(m, &grpc.GenericServerStream[ChunksRequest, ChunkList]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Inspection_ListChunksServer = grpc.ServerStreamingServer[ChunkList]
+
 // Inspection_ServiceDesc is the grpc.ServiceDesc for Inspection service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -162,6 +202,11 @@ var Inspection_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "ScanShard",
 			Handler:       _Inspection_ScanShard_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "ListChunks",
+			Handler:       _Inspection_ListChunks_Handler,
 			ServerStreams: true,
 		},
 	},

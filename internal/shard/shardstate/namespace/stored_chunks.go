@@ -42,3 +42,27 @@ func ListStoredChunks(store kv.Reader, cursor []byte, extentCount int) (chunks [
 	})
 	return chunks, nextCursor
 }
+
+// VisitReferencedChunks calls visit for the chunk of each extent, and of each extent that a rollback could restore, until it returns false.
+func VisitReferencedChunks(store kv.Reader, visit func(*metapb.ChunkReference) bool) {
+	shouldContinue := true
+	visitExtent := func(extent *metapb.Extent) {
+		shouldContinue = shouldContinue && (extent.GetChunk() == nil || visit(extent.Chunk))
+	}
+	store.Scan(makeKey(tableExtents), kv.GetPrefixEnd(makeKey(tableExtents)), func(key, value []byte) bool {
+		extent := &metapb.Extent{}
+		kv.Decode(key, value, extent)
+		visitExtent(extent)
+		return shouldContinue
+	})
+	store.Scan(makeKey(tableUndo), kv.GetPrefixEnd(makeKey(tableUndo)), func(key, value []byte) bool {
+		undo := &metapb.UndoRecord{}
+		kv.Decode(key, value, undo)
+		for _, change := range undo.Changes {
+			if !change.IsAdded {
+				visitExtent(change.Extent)
+			}
+		}
+		return shouldContinue
+	})
+}

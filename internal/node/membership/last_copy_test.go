@@ -1,0 +1,52 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kivane/kivo/internal/cluster/clustermap"
+	"github.com/kivane/kivo/internal/pb/membershippb"
+)
+
+func TestOnlyVerifiedGroupsLeaveTwoLostNodes(t *testing.T) {
+	simulation := newSimulation(t, 2)
+	simulation.downNodes, simulation.verifiedGroups = []uint32{1, 2}, []uint32{0, 2}
+	simulation.run(2 * DefaultOutTimeout)
+	require.Equal(t, []uint32{4, 5, 3}, simulation.clusterMap.PlacementGroups[2].Nodes)
+	require.Equal(t, 126, clustermap.CountMemberships(simulation.clusterMap.PlacementGroups, 1))
+	require.Len(t, listLastCopies(simulation.clusterMap, simulation.observations), 126)
+
+	simulation.adjustReport = func(_ uint32, report *membershippb.NodeReport) { report.RefillingPlacementGroupCount = 1 }
+	simulation.run(planInterval)
+	require.Empty(t, listLastCopies(simulation.clusterMap, simulation.observations))
+}
+
+func TestLastCopyIsVerifiedOnlyByAnUninterruptedCheck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		results := make(chan error)
+		verifier := &lastCopyVerifier{logger: slog.New(slog.DiscardHandler), findIncompleteGroups: func(context.Context, []uint32) (map[uint32]bool, error) {
+			return map[uint32]bool{0: true}, <-results
+		}}
+		finishCheck := func(err error) {
+			results <- err
+			verifier.checks.Wait()
+		}
+		candidates := map[uint32]uint64{0: 1, 1: 1, 2: 1, 3: 1}
+		require.Empty(t, verifier.verifyGroups(t.Context(), candidates))
+		finishCheck(errors.New("a shard has no quorum"))
+		require.Empty(t, verifier.verifyGroups(t.Context(), candidates))
+
+		time.Sleep(minCheckPause)
+		require.Empty(t, verifier.verifyGroups(t.Context(), candidates))
+		require.Empty(t, verifier.verifyGroups(t.Context(), map[uint32]uint64{0: 1, 2: 1, 3: 1}))
+		finishCheck(nil)
+		require.Equal(t, []uint32{2, 3}, verifier.verifyGroups(t.Context(), candidates))
+		require.Equal(t, []uint32{3}, verifier.verifyGroups(t.Context(), map[uint32]uint64{2: 2, 3: 1}))
+	})
+}
