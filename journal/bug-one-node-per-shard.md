@@ -1,4 +1,4 @@
-# The loss of one node per shard lost file data (partly open)
+# The loss of one node per shard lost file data
 
 - **Found by** an independent test of the operator's procedures.
 - **Symptom.** With two nodes per region and a slow third region, two nodes that share no shard lost their disks right after some saves. 35 of 200 saved files were unreadable.
@@ -18,4 +18,5 @@
   Reasoned, not timed: a slow node now also idles its partner in each other region, which lowers the peak bandwidth of a large cluster.
 - **Remains.** A group still takes data without the invariant if one of its nodes has no shard, or if all other groups are full or lack a quorum. A move breaks it until its copy is complete.
   It cannot hold in general. With more nodes than shards, all nodes without a shard may be lost together, so they could store nothing.
-  And with the third region down, equal shares on 19 and 20 nodes need the acknowledging pairs to connect all 39, which takes 38 shards. `shardless_nodes_lose_chunks` is expected to fail.
+  And with the third region down, equal shares on 19 and 20 nodes need the acknowledging pairs to connect all 39, which takes 38 shards.
+  [A later fix](bug-shardless-pair-acknowledges.md) makes such groups wait for the third copy.
