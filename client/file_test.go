@@ -84,7 +84,7 @@ func TestSaveIsTwoCommitsAndCleanSyncIsFree(t *testing.T) {
 		require.NoError(t, file.Sync())
 		require.EqualValues(t, 2, east.getMetric("kivo_client_commits_total"))
 		require.Zero(t, east.countRequests(func() { require.NoError(t, file.Sync()) }))
-		require.Equal(t, 1, east.countRequests(func() { require.NoError(t, file.Close()) }), "the deregistration")
+		require.Zero(t, east.countRequests(func() { require.NoError(t, file.Close()) }))
 		require.ErrorIs(t, file.Close(), fs.ErrClosed)
 	})
 }

@@ -1,13 +1,16 @@
 package client_test
 
 import (
+	"context"
 	"os"
 	"slices"
 	"strconv"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kivane/kivo/client"
@@ -263,7 +266,7 @@ func TestFileOfACutOffWriterReplacesNothingButCanBeRotated(t *testing.T) {
 		}
 		idle := west.open("idle", os.O_WRONLY)
 		writeAll(t, idle, []byte("new"))
-		require.NoError(t, idle.Sync())
+		waitUntil(t, "the background commit has ended", func() bool { return west.Inodes().IsSettled(idle.Handle().Inode()) })
 		closed := west.open("closed", os.O_WRONLY)
 		writeAll(t, closed, []byte("new"))
 		require.NoError(t, closed.Sync())
@@ -357,6 +360,56 @@ func TestIntactFilesAndLogsOfACutOffWriterCanBeRenamed(t *testing.T) {
 			require.NoError(t, east.Rename(t.Context(), name, name+".1"))
 		}
 		cluster.Heal("all")
+	})
+}
+
+func TestSyncedFileOfACutOffWriterGainsAnyName(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		west, east, ctx := connectClient(t, cluster, "west"), connectClient(t, cluster, "east"), t.Context()
+		east.save("file", []byte("old"))
+		data := generateData("file", 200_000)
+		committed := west.open("committed", os.O_WRONLY|os.O_CREATE)
+		writeAll(t, committed, data)
+		waitUntil(t, "the background commit has ended", func() bool { return west.Inodes().IsSettled(committed.Handle().Inode()) })
+		require.NoError(t, committed.Sync())
+		synced, resumed := west.open("synced", os.O_WRONLY|os.O_CREATE), west.open("temporary", os.O_WRONLY|os.O_CREATE)
+		for _, file := range []*client.File{synced, resumed} {
+			writeAll(t, file, data)
+			require.NoError(t, file.Sync())
+		}
+		writeAll(t, west.open("synchronous", os.O_WRONLY|os.O_CREATE|os.O_SYNC), data)
+		writeAll(t, resumed, []byte("unsaved"))
+		cluster.Partition(west.host.Name)
+
+		east.requireNoNewName()
+		for _, name := range []string{"committed", "synced", "synchronous"} {
+			require.NoError(t, east.Link(ctx, name, name+".link"), name)
+			require.NoError(t, east.Rename(ctx, name, "file"), name)
+			east.requireContent("file", data)
+		}
+		cluster.Heal("all")
+		require.ErrorIs(t, resumed.Close(), syscall.EIO)
+		waitUntil(t, "the loss is marked", func() bool { return west.Inodes().IsSettled(resumed.Handle().Inode()) })
+	})
+}
+
+func TestLoopOfSyncsStarvesNoWrite(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		file := connectClient(t, cluster, "west").open("file", os.O_WRONLY|os.O_CREATE)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		var syncs sync.WaitGroup
+		defer syncs.Wait()
+		defer cancel()
+		syncs.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+				syncs.Go(func() { assert.NoError(t, file.Sync()) })
+			}
+		})
+		for range 10 {
+			writeAll(t, file, []byte("record"))
+			time.Sleep(10 * time.Millisecond)
+		}
+		require.NoError(t, ctx.Err())
 	})
 }
 

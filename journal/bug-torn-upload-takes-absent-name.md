@@ -10,7 +10,8 @@
 - **Failed attempt.** The first version also checked the writers of a file that loses a name, so a busy writer starved `unlink` (`syncing_writer_starves_rename_and_unlink`), and a dead one failed it.
 - **Rejected by reasoning.** Committing the marks with the fence does nothing for a dead or cut-off host. Deregistering at `fsync` would double the trips of each database commit.
 - **Open.** An upload with `O_APPEND` and a log send the same requests, so no rule rotates one and refuses the other (`appended_upload_is_renamed_after_lost_writes`).
-  A file that was written within 2 s of its host's death is refused even if it was synced.
+  Two attempts failed. Refusing every file whose creator still had it open made a new log unrotatable (`TestFileOfACutOffWriterReplacesNothingButCanBeRotated`).
+  Committing each append before `write` returns passed the script, but limits a writer to one append per round trip: 100 lines from europe took 7.7 s instead of 0.1 s (one run), so a busy log would never keep up.
 - **Tests.** `rename_precedes_lost_writes_mark`, `shutil_move_copies_directory_with_lost_writes`; `TestUploadOfACutOffWriterTakesNoAbsentName`, `TestRenameToAnAbsentNameRecallsTheWriter`,
   and `TestIntactFilesAndLogsOfACutOffWriterCanBeRenamed` against false refusals. Two tests that bound the trips of an empty save now apply that bound to the create, and require one trip of the `close`.
 - **Cost.** An empty file takes two round trips instead of one (counted in a simulated cluster). By reasoning, a write after a pause of 2 s takes one, another mount's `rename` or `link` of a file that is being

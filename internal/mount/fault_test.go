@@ -166,7 +166,6 @@ func TestCutOffMountFailsAndRecovers(t *testing.T) {
 	runOnCluster(t, func(cluster *testCluster) {
 		file := newCachedFile(t, cluster, "file")
 		dirty := openFile(t, cluster.west+"/dirty", os.O_CREATE|os.O_WRONLY)
-		require.NoError(t, dirty.Sync())
 		cluster.Fault(devcluster.Partition, "west")
 		_, err := dirty.WriteString("never")
 		require.NoError(t, err)

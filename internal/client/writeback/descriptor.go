@@ -73,7 +73,7 @@ func (descriptor *Descriptor) Truncate(ctx context.Context, size uint64) error {
 
 // Sync makes the changes of the file durable. Like fsync on Linux, it also reports a loss from before the open that no Sync has reported.
 func (descriptor *Descriptor) Sync(ctx context.Context) error {
-	err := descriptor.save(ctx)
+	err := descriptor.file.syncAndDeregister(ctx, descriptor.save)
 	if lost := descriptor.getLoss(); lost != nil && errors.Is(err, lost.err) {
 		descriptor.file.table.forgetLoss(descriptor.ID(), lost)
 	}
@@ -107,7 +107,7 @@ func (descriptor *Descriptor) Flush(ctx context.Context) error {
 	}
 	err := descriptor.save(ctx)
 	if hasRegistered {
-		_ = descriptor.file.table.config.Marks.Commit(ctx, descriptor.ID(), lostwrites.Deregister) // The marker keeps trying.
+		descriptor.file.waitForDeregistration(ctx)
 	}
 	if !isSaved || ctx.Err() != nil {
 		return err

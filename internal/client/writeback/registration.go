@@ -146,6 +146,23 @@ func (file *File) deregister() {
 	file.deregisterLocked()
 }
 
+// syncAndDeregister runs sync, and ends the registration behind the same commits, unless it is append-only. If it outlived the client,
+// the saved file could gain no name. It stays while another call is buffering a change, which a loop of syncs would otherwise starve.
+func (file *File) syncAndDeregister(ctx context.Context, sync func(context.Context) error) error {
+	file.mu.Lock()
+	if current := file.registration; current != nil && !current.isAppendOnly && file.overwriteCount == 0 {
+		file.deregisterLocked()
+	}
+	file.mu.Unlock()
+	defer file.waitForDeregistration(ctx)
+	return sync(ctx)
+}
+
+// waitForDeregistration waits for one attempt of the marker. A failure loses nothing, and the marker keeps trying.
+func (file *File) waitForDeregistration(ctx context.Context) {
+	_ = file.table.config.Marks.Commit(ctx, file.id, lostwrites.Deregister)
+}
+
 // deregisterIfRecalled follows a call that may have registered under lease after its recall.
 func (file *File) deregisterIfRecalled(lease *writelease.Lease) {
 	if lease.IsRecalled() || lease.IsTransient() {
