@@ -2,7 +2,9 @@ package mount
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/kivane/kivo/client"
 	"github.com/kivane/kivo/internal/mount/supervisor"
@@ -32,9 +34,11 @@ type aliasTable struct {
 
 	mu sync.Mutex
 	// last starts at random, so that aliases differ from those of previous daemons.
-	last        client.Inode
-	aliases     map[client.Inode]*alias
-	byName      map[client.Name]client.Inode
+	last    client.Inode
+	aliases map[client.Inode]*alias
+	byName  map[client.Name]client.Inode
+	// byDirectory lists the aliases of each directory that this daemon has added.
+	byDirectory map[client.Inode][]client.Inode
 	freeIndexes []int
 }
 
@@ -45,6 +49,8 @@ func newAliasTable(shared *supervisor.HandleTable) *aliasTable {
 		last:    aliasBit | client.Inode(rand.Uint64()>>2),
 		aliases: make(map[client.Inode]*alias),
 		byName:  make(map[client.Name]client.Inode),
+
+		byDirectory: make(map[client.Inode][]client.Inode),
 	}
 	slots := shared.GetAliasSlots()
 	for index := range slots {
@@ -83,6 +89,9 @@ func (table *aliasTable) addAlias(added alias) (client.Inode, error) {
 	added.lookupCount, added.slotIndex = 1, index
 	table.aliases[table.last] = &added
 	table.byName[added.name] = table.last
+	if added.fileType == syscall.S_IFDIR {
+		table.byDirectory[added.inode] = append(table.byDirectory[added.inode], table.last)
+	}
 	slot := &table.shared.GetAliasSlots()[index]
 	slot.Inode.Store(uint64(added.inode))
 	slot.FileType.Store(added.fileType)
@@ -111,6 +120,22 @@ func (table *aliasTable) findReusedInode(name client.Name) client.Inode {
 		return alias.inode
 	}
 	return 0
+}
+
+func (table *aliasTable) listAliases(directory client.Inode) []client.Inode {
+	table.mu.Lock()
+	defer table.mu.Unlock()
+	return slices.Clone(table.byDirectory[directory])
+}
+
+// getName returns the position of an alias in the kernel, or the zero name if that is unknown.
+func (table *aliasTable) getName(identity client.Inode) client.Name {
+	table.mu.Lock()
+	defer table.mu.Unlock()
+	if alias := table.aliases[identity]; alias != nil {
+		return alias.name
+	}
+	return client.Name{}
 }
 
 // takeBarrier returns an alias, and clears its barrierSequence.
@@ -178,6 +203,11 @@ func (table *aliasTable) forgetAlias(identity client.Inode, lookupCount uint64) 
 	if alias.lookupCount -= min(lookupCount, alias.lookupCount); alias.lookupCount == 0 {
 		table.unlistAliasLocked(identity)
 		delete(table.aliases, identity)
+		if others := slices.DeleteFunc(table.byDirectory[alias.inode], func(listed client.Inode) bool { return listed == identity }); len(others) > 0 {
+			table.byDirectory[alias.inode] = others
+		} else {
+			delete(table.byDirectory, alias.inode)
+		}
 		table.shared.GetAliasSlots()[alias.slotIndex].NodeID.Store(0)
 		table.freeIndexes = append(table.freeIndexes, alias.slotIndex)
 	}

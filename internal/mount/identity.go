@@ -17,7 +17,11 @@ import (
 //     performs the same rename between the two lookups, both callers would succeed; see guardRenameTarget.
 //   - __d_unalias moves a directory to a new parent only if it gets the rename lock and the
 //     old parent's lock without waiting. Otherwise the lookup fails with ESTALE; see chooseDirectoryNode.
+//   - do_renameat2 fails without a request if the kernel has one name above the other; see hasNestedNode.
 func (handler *handler) chooseIdentity(name client.Name, entry *client.Entry, threadID uint32, sequence uint64) (client.Inode, error) {
+	if entry.IsDirectory() && handler.hasNestedNode(name, entry.Inode) && handler.mayServeRename(name, threadID) {
+		return handler.aliases.addAlias(alias{inode: entry.Inode, name: name, fileType: syscall.S_IFDIR, isSingleUse: true})
+	}
 	if identity := handler.aliases.reuseAlias(entry.Inode, name); identity != 0 {
 		return identity, nil
 	}

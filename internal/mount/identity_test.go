@@ -77,6 +77,7 @@ func testNodeIdentity(t *testing.T, cluster *testCluster) {
 	cluster.runInDirectory(t, "renamed_in_busy_directory", testRenamedInBusyDirectory)
 	cluster.runInDirectory(t, "moved_locked_directory", testMovedLockedDirectory)
 	cluster.runInDirectory(t, "replaced_live_directory", testReplacedLiveDirectory)
+	cluster.runInDirectory(t, "directory_below_itself", testDirectoryBelowItself)
 }
 
 func TestOpposingMovesOfInvisibleCallers(t *testing.T) { runWithInvisibleCallers(t, testOpposingMoves) }
@@ -126,6 +127,19 @@ func testRenamedComponents(t *testing.T, cluster *testCluster) {
 		}
 		requireSameNode(t, first, openFile(t, cluster.west+directory[len(cluster.east):], flags))
 	}
+}
+
+// testDirectoryBelowItself leaves the western kernel with a/b/a/b, and renames the inner b onto the outer one, which is the same entry.
+func testDirectoryBelowItself(t *testing.T, cluster *testCluster) {
+	require.NoError(t, os.MkdirAll(cluster.east+"/a/b", 0o755))
+	outer, child := openFile(t, cluster.west+"/a", os.O_RDONLY), openFile(t, cluster.west+"/a/b", os.O_RDONLY)
+	require.NoError(t, errors.Join(unix.Rename(cluster.east+"/a/b", cluster.east+"/b"), unix.Rename(cluster.east+"/a", cluster.east+"/b/a")))
+	inner := openFile(t, fmt.Sprintf("/proc/self/fd/%d/a", child.Fd()), os.O_RDONLY)
+	require.NoError(t, errors.Join(unix.Rename(cluster.east+"/b/a", cluster.east+"/a"), unix.Rename(cluster.east+"/b", cluster.east+"/a/b")))
+	require.NoError(t, unix.Renameat(int(inner.Fd()), "b", int(outer.Fd()), "b"))
+	writeFile(t, cluster.west+"/a/b/file", nil)
+	require.FileExists(t, cluster.east+"/a/b/file")
+	require.FileExists(t, fmt.Sprintf("/proc/self/fd/%d/file", child.Fd()))
 }
 
 func testRenamedEndpoints(t *testing.T, cluster *testCluster) {

@@ -155,6 +155,16 @@ func (tree *directoryTree) hasPosition(inode client.Inode) bool {
 	return tree.positions.Contains(inode)
 }
 
+// getName returns the last known position of directory, or the zero name.
+func (tree *directoryTree) getName(directory client.Inode) client.Name {
+	tree.mu.Lock()
+	defer tree.mu.Unlock()
+	if known, isKnown := tree.positions.Peek(directory); isKnown {
+		return known.name
+	}
+	return client.Name{}
+}
+
 // getPath returns the kernel's path from root to directory, or "" if that is uncertain.
 func (tree *directoryTree) getPath(directory, root client.Inode) string {
 	tree.mu.Lock()
