@@ -29,12 +29,17 @@ func (service *Service) WatchForRemoval(ctx context.Context) error {
 		case <-ticker.C:
 		}
 		clusterMap := service.config.ClusterMap.Get()
-		if self := clustermap.GetNode(clusterMap, service.config.Node); self.GetState() == removed {
-			return fmt.Errorf("node %q has been removed from the cluster; a new node needs \"kivo node add\"", self.Name)
+		if err := service.checkRemoval(clusterMap); err != nil {
+			return err
 		}
 		peer := clusterMap.Nodes[round%len(clusterMap.Nodes)]
 		if id := volume.NodeID(peer.Id); id != service.config.Node && !clustermap.IsRemoved(peer) && !service.hasCurrentReplica() {
-			service.fetchClusterMap(ctx, id)
+			// The peer may have a history that a restore discards, so its map is never adopted. After a failure, the next round asks another.
+			if peerMap := service.readPeerMap(ctx, id); peerMap != nil {
+				if err := service.checkRemoval(peerMap); err != nil {
+					return fmt.Errorf("according to node %q, %w", peer.Name, err)
+				}
+			}
 		}
 	}
 }
@@ -48,12 +53,12 @@ func (service *Service) hasCurrentReplica() bool {
 	return false
 }
 
-// fetchClusterMap ignores a failure, because the next round asks another peer. It adopts only a map that
-// removes this node: any other must pass disk validation, since the peer may have another history.
-func (service *Service) fetchClusterMap(ctx context.Context, node volume.NodeID) {
-	if clusterMap := service.readPeerMap(ctx, node); clusterMap != nil && clustermap.GetNode(clusterMap, service.config.Node).GetState() == removed {
-		service.config.ClusterMap.Update(clusterMap)
+// checkRemoval returns an error if clusterMap removes this node.
+func (service *Service) checkRemoval(clusterMap *clusterpb.ClusterMap) error {
+	if self := clustermap.GetNode(clusterMap, service.config.Node); self.GetState() == removed {
+		return fmt.Errorf("node %q has been removed from the cluster; a new node needs \"kivo node add\"", self.Name)
 	}
+	return nil
 }
 
 // readPeerMap returns the cluster map of node, or nil if the call fails or the map is invalid.
