@@ -51,7 +51,25 @@ func (validator *diskValidator) decideConflict(conflicting *peer) conflictVerdic
 			verdict = localDiskStale
 		}
 	}
+	if disk.isValidated && !validator.doTrustedPeersConfirm(conflicting) {
+		return conflictUndecided
+	}
 	return verdict
+}
+
+// doTrustedPeersConfirm reports whether the trusted peers of the other regions, if there are any, accept the history of conflicting.
+// A running disk has its quorums with those. Nodes that a restore has left out also agree with each other, but cannot rebuild it.
+func (validator *diskValidator) doTrustedPeersConfirm(conflicting *peer) bool {
+	trusted := slices.DeleteFunc(validator.peers.getOtherNodes(), func(other *peer) bool {
+		return !other.isTrusted() || validator.getRegion(other.id) == validator.getRegion(validator.shared.ID)
+	})
+	// A peer that has been rebuilt accepts any history, so each one that is up must have compared.
+	mayConflict := func(other *peer) bool {
+		return slices.Contains(other.answer.GetConflictingNodes(), uint32(conflicting.id)) ||
+			validator.shared.Environment.IsDirect(other.id) && !other.hasVerified(conflicting)
+	}
+	return len(trusted) == 0 ||
+		slices.ContainsFunc(trusted, func(other *peer) bool { return other.hasVerified(conflicting) }) && !slices.ContainsFunc(trusted, mayConflict)
 }
 
 // resolveConflicts abandons the peers whose history has lost, and reports whether this disk's has.

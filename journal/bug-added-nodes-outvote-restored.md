@@ -1,0 +1,11 @@
+# Added nodes destroyed a restored cluster that was running (partly open)
+
+- **Found by** an independent test of the operator's procedures.
+- **Symptom.** Nodes that were added after the backup started beside the restored, healthy cluster, whose `cluster.yaml` listed them. All restored nodes discarded their replicas, and later saves were lost.
+- **Cause.** Two conflicting peers in two regions counted as proof that a disk is old, even before the peers with which it was running had answered.
+- **Fix.** A running disk is stale only if its trusted peers in other regions accept the conflicting history: each that is up, and at least one.
+- **First attempt.** One such peer sufficed. With a restored node down, another still discarded its replicas in 1 of 2 runs. Inferred cause: an added node that has been rebuilt accepts any history.
+- **Tests.** `added_nodes_destroy_running_restored_cluster`, `TestRunningDiskIsStaleOnlyIfItsTrustedPeersConfirm`.
+- **Cost** (reasoned). An old disk that has passed validation rebuilds only once those peers have compared themselves.
+- **Remains.** An added node can stay without a leader for the shards that move to it, so the volume is degraded. `added_node_stalls_after_restore` is expected to fail.
+  Inferred cause: two rebuilt nodes count each other as abandoned, and neither sends the other its new position. Repeating the request for validation did not help, because it carries no position either.
