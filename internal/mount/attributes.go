@@ -130,6 +130,7 @@ func (handler *handler) changeAttributes(inode client.Inode, input *fuse.SetAttr
 			err = handler.clearPrivileges(inode)
 		}
 		if err == nil {
+			file.raiseChangeEnd(*change.Size)
 			err = file.bufferChange(func() error { return handle.Truncate(handler.ctx, int64(*change.Size)) })
 		}
 		if err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"strconv"
 	"sync"
 	"syscall"
@@ -16,24 +17,34 @@ import (
 
 // PHP's move_uploaded_file and Python's shutil.move copy a file after any error of its rename, and so would replace
 // a saved file by an incomplete one after all. They open the source first. So a process whose rename or link has
-// failed with EIO cannot open that file for reading if it is incomplete. Other processes can, or no program could recover its files.
+// failed cannot open that file for reading if it is incomplete. Other processes can, or no program could recover its files.
+//
+// A rename can also fail without an answer from a daemon: with EXDEV between bind mounts, or when the daemon dies. So the same
+// holds for the process that has created the file with O_EXCL, as mkstemp does, unless an fsync has reported the loss.
 
 // copyFallbackTime is how long that lasts. It bounds the records, and the effect on callers without a process ID.
 const copyFallbackTime = time.Minute
 
-var errCopyRefused = fmt.Errorf("the file has lost writes, and the process has just failed to rename or link it: %w", syscall.EIO)
+var errCopyRefused = fmt.Errorf("the file has lost writes, and the process may be copying it after a failed rename or link: %w", syscall.EIO)
 
-// linkRefusal is a rename or link that has failed with EIO. inode is 0, which matches any file, if the source is unknown.
+// linkRefusal is a rename or link that has failed. If the inode of its source is unknown, that is 0 and name is set.
 type linkRefusal struct {
 	process processIdentity
 	inode   client.Inode
+	name    client.Name
 }
 
-// linkRefusals holds the time of each recent refusal. For a file below a refused directory it is zero until
-// the process first opens that file, because the copy of a tree can take any time to reach it. It ends with its process.
+type refusalState struct {
+	// startTime is zero for a file below a refused directory until the process first opens it, because the copy of a tree can take any time to reach it.
+	startTime time.Time
+	// lossEnd is at least the size to which the lost changes would have extended the file.
+	lossEnd uint64
+}
+
+// linkRefusals holds the recent refusals. Each ends with its process.
 type linkRefusals struct {
-	mu    sync.Mutex
-	times map[linkRefusal]time.Time
+	mu     sync.Mutex
+	states map[linkRefusal]refusalState
 }
 
 // processIdentity distinguishes the processes that have had one ID. startTicks is 0 if /proc does not show the process.
@@ -64,49 +75,134 @@ func (process processIdentity) hasExited() bool {
 	return process.id != 0 && errors.Is(syscall.Kill(int(process.id), 0), syscall.ESRCH)
 }
 
-// recordRefusal precedes the reply to a rename or link of inode by threadID.
-func (refusals *linkRefusals) recordRefusal(threadID uint32, inode client.Inode, err error) {
-	files, refusalTime := client.ListIncompleteFiles(err), time.Time{}
-	if len(files) == 0 {
-		if client.GetErrno(err) != syscall.EIO {
-			return
+// recordRefusal precedes the reply to a rename or link of inode, or of name if inode is 0.
+func (handler *handler) recordRefusal(threadID uint32, inode client.Inode, name client.Name, err error) {
+	files, errno := client.ListIncompleteFiles(err), client.GetErrno(err)
+	if err == nil || len(files) == 0 && errno != syscall.EIO && errno != syscall.ENOSPC && !handler.inodes.HasUnsyncedLoss(inode) {
+		return
+	}
+	process, added := readProcessIdentity(threadID), make(map[linkRefusal]refusalState)
+	switch {
+	case len(files) > 0:
+		lossEnds := handler.listLossEnds()
+		for _, file := range files {
+			added[linkRefusal{process: process, inode: file}] = refusalState{lossEnd: cmp.Or(lossEnds[file], unknownEnd)}
 		}
-		files, refusalTime = []client.Inode{inode}, time.Now()
+	case inode != 0:
+		added[linkRefusal{process: process, inode: inode}] = refusalState{time.Now(), unknownEnd} // The loss may be another mount's.
+	default:
+		added[linkRefusal{process: process, name: name}] = refusalState{time.Now(), unknownEnd}
+	}
+	handler.refusals.addRefusals(added)
+}
+
+func (file *openFile) recordCreator(creator processIdentity) {
+	file.slot.CreatorID.Store(creator.id)
+	file.slot.CreatorStartTicks.Store(creator.startTicks)
+	file.slot.IsExclusiveCreator.Store(true)
+}
+
+// recordCreatorRefusal starts a refusal, once, if the process of threadID has created inode exclusively and that has an unsynced loss.
+func (handler *handler) recordCreatorRefusal(threadID uint32, inode client.Inode) {
+	if !handler.inodes.HasUnsyncedLoss(inode) {
+		return
 	}
 	process := readProcessIdentity(threadID)
-	refusals.mu.Lock()
-	defer refusals.mu.Unlock()
-	if refusals.times == nil {
-		refusals.times = make(map[linkRefusal]time.Time)
-	}
-	for refusal := range refusals.times {
-		if refusal.process != process && refusal.process.hasExited() {
-			delete(refusals.times, refusal)
+	for _, file := range handler.files.getDirtyFiles() {
+		creator := processIdentity{file.slot.CreatorID.Load(), file.slot.CreatorStartTicks.Load()}
+		if file.slot.IsExclusiveCreator.Load() && handler.getFileInode(file) == inode && creator.mayEqual(process) {
+			handler.refusals.addRefusals(map[linkRefusal]refusalState{{process: process, inode: inode}: {time.Now(), unknownEnd}})
+			file.mu.Lock()
+			if !file.isSlotFreed {
+				file.slot.IsExclusiveCreator.Store(false)
+			}
+			file.mu.Unlock()
 		}
-	}
-	for _, file := range files {
-		refusals.times[linkRefusal{process, file}] = refusalTime
 	}
 }
 
-func (refusals *linkRefusals) hasRefused(threadID uint32, inode client.Inode) bool {
+func (refusals *linkRefusals) addRefusals(added map[linkRefusal]refusalState) {
 	refusals.mu.Lock()
 	defer refusals.mu.Unlock()
-	for refusal, refusalTime := range refusals.times {
-		if !refusalTime.IsZero() && time.Since(refusalTime) > copyFallbackTime {
-			delete(refusals.times, refusal)
-		} else if (refusal.inode == inode || refusal.inode == 0) && refusal.process.mayEqual(readProcessIdentity(threadID)) {
-			refusals.times[refusal] = cmp.Or(refusalTime, time.Now())
+	if refusals.states == nil {
+		refusals.states = make(map[linkRefusal]refusalState)
+	}
+	maps.DeleteFunc(refusals.states, func(refusal linkRefusal, _ refusalState) bool { return refusal.process.hasExited() })
+	for refusal, state := range added {
+		refusals.states[refusal] = refusalState{state.startTime, max(state.lossEnd, refusals.states[refusal].lossEnd)}
+	}
+}
+
+// findRefusal reports whether the process of threadID has a refusal of inode. If not, it returns the names of those that may be one.
+func (refusals *linkRefusals) findRefusal(threadID uint32, inode client.Inode) (isRefused bool, names []client.Name) {
+	refusals.mu.Lock()
+	defer refusals.mu.Unlock()
+	getProcess := sync.OnceValue(func() processIdentity { return readProcessIdentity(threadID) })
+	for refusal, state := range refusals.states {
+		switch {
+		case !state.startTime.IsZero() && time.Since(state.startTime) > copyFallbackTime:
+			delete(refusals.states, refusal)
+		case refusal.inode == 0 && refusal.process.mayEqual(getProcess()):
+			names = append(names, refusal.name)
+		case refusal.inode == inode && refusal.process.mayEqual(getProcess()):
+			refusals.states[refusal] = refusalState{cmp.Or(state.startTime, time.Now()), state.lossEnd}
+			return true, nil
+		}
+	}
+	return false, names
+}
+
+func (handler *handler) hasRefused(threadID uint32, inode client.Inode) (bool, error) {
+	isRefused, names := handler.refusals.findRefusal(threadID, inode)
+	for _, name := range names {
+		entry, err := handler.inodes.LookupName(handler.ctx, name.Directory, name.Name)
+		if !errors.Is(err, syscall.ENOENT) && !errors.Is(err, syscall.ESTALE) && (err != nil || entry.Inode == inode) {
+			return err == nil, err
+		}
+	}
+	return isRefused, nil
+}
+
+func (refusals *linkRefusals) hasInode(inode client.Inode) bool {
+	refusals.mu.Lock()
+	defer refusals.mu.Unlock()
+	for refusal := range refusals.states {
+		if refusal.inode == inode {
 			return true
 		}
 	}
 	return false
 }
 
+// removeOverwritten ends the refusals of inode whose lost changes lie within its first overwrittenSize bytes.
+func (refusals *linkRefusals) removeOverwritten(inode client.Inode, overwrittenSize uint64) {
+	refusals.mu.Lock()
+	defer refusals.mu.Unlock()
+	maps.DeleteFunc(refusals.states, func(refusal linkRefusal, state refusalState) bool {
+		return refusal.inode == inode && state.lossEnd <= overwrittenSize
+	})
+}
+
+// endCopyRefusals follows a save of the first overwrittenSize bytes of file. A copy lacks nothing
+// if those were written after the last loss, and cover both the content and the lost changes.
+func (handler *handler) endCopyRefusals(file *openFile, overwrittenSize uint64) {
+	handle := file.handle.Load()
+	if overwrittenSize == 0 || !handler.refusals.hasInode(handle.Inode()) {
+		return
+	}
+	if attributes, err := handler.getAttributes(handler.ctx, file.inode); err == nil && attributes.Size <= overwrittenSize && !handle.HasLostWrites() {
+		handler.refusals.removeOverwritten(handle.Inode(), overwrittenSize)
+	}
+}
+
 func (handler *handler) checkCopyFallback(input *fuse.OpenIn, identity client.Inode) error {
 	inode := handler.aliases.getInode(identity)
-	if input.Flags&(syscall.O_ACCMODE|syscall.O_TRUNC) != syscall.O_RDONLY || !handler.refusals.hasRefused(input.Pid, inode) {
+	if input.Flags&(syscall.O_ACCMODE|syscall.O_TRUNC) != syscall.O_RDONLY {
 		return nil
+	}
+	handler.recordCreatorRefusal(input.Pid, inode)
+	if isRefused, err := handler.hasRefused(input.Pid, inode); !isRefused {
+		return err
 	}
 	isComplete, err := handler.inodes.IsComplete(handler.ctx, inode)
 	if err == nil && !isComplete {

@@ -3,34 +3,43 @@ package mount
 import (
 	"os"
 	"os/exec"
-	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/kivane/kivo/client"
 )
 
 func TestProcessWithAReusedIDInheritsNoRefusal(t *testing.T) {
-	var refusals linkRefusals
 	processID := uint32(os.Getpid())
-	refusals.recordRefusal(processID, 2, syscall.EIO)
-	require.True(t, refusals.hasRefused(processID, 2))
-
-	predecessor := readProcessIdentity(processID)
+	current, predecessor := readProcessIdentity(processID), readProcessIdentity(processID)
 	predecessor.startTicks--
-	refusals.times = map[linkRefusal]time.Time{{predecessor, 2}: {}}
-	require.False(t, refusals.hasRefused(processID, 2))
+	for _, process := range []processIdentity{current, predecessor} {
+		var refusals linkRefusals
+		refusals.addRefusals(map[linkRefusal]refusalState{{process: process, inode: 2}: {}})
+		isRefused, _ := refusals.findRefusal(processID, 2)
+		require.Equal(t, process == current, isRefused)
+	}
+}
+
+func TestRefusalOfAnUnknownSourceYieldsOnlyItsName(t *testing.T) {
+	var refusals linkRefusals
+	processID, name := uint32(os.Getpid()), client.Name{Directory: 1, Name: "source"}
+	refusals.addRefusals(map[linkRefusal]refusalState{{process: readProcessIdentity(processID), name: name}: {}})
+	isRefused, names := refusals.findRefusal(processID, 2)
+	require.False(t, isRefused)
+	require.Equal(t, []client.Name{name}, names)
 }
 
 func TestRefusalsOfAnExitedProcessAreRemoved(t *testing.T) {
 	child := exec.CommandContext(t.Context(), "true")
 	require.NoError(t, child.Start())
-	processID := uint32(os.Getpid())
-	exited, live := linkRefusal{readProcessIdentity(uint32(child.Process.Pid)), 2}, linkRefusal{readProcessIdentity(processID), 2}
+	process := readProcessIdentity(uint32(os.Getpid()))
+	exited, live := linkRefusal{process: readProcessIdentity(uint32(child.Process.Pid)), inode: 2}, linkRefusal{process: process, inode: 2}
 	require.NoError(t, child.Wait())
 
-	refusals := linkRefusals{times: map[linkRefusal]time.Time{exited: {}, live: {}}}
-	refusals.recordRefusal(processID, 3, syscall.EIO)
-	require.NotContains(t, refusals.times, exited)
-	require.Contains(t, refusals.times, live)
+	refusals := linkRefusals{states: map[linkRefusal]refusalState{exited: {}, live: {}}}
+	refusals.addRefusals(map[linkRefusal]refusalState{{process: process, inode: 3}: {}})
+	require.NotContains(t, refusals.states, exited)
+	require.Contains(t, refusals.states, live)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/volume"
 )
 
 // openFlagsMask selects the flags of open(2) that the client interprets.
@@ -69,9 +70,13 @@ func (handler *handler) registerFile(handle *client.Handle, inode client.Inode, 
 	}
 	file.slot.IsDirty.Store(!isCreated && flags&syscall.O_TRUNC != 0)
 	file.hasClearedCapabilities.Store(isCreated)
+	if isCreated && flags&syscall.O_EXCL != 0 {
+		file.recordCreator(readProcessIdentity(handler.reply.threadID))
+	}
 	out.Fh = file.number
 	out.OpenFlags = handler.cache.pages.openFile(&handler.reply, file, attributes, isCreated)
 	if flags&syscall.O_TRUNC != 0 {
+		file.noteOverwrite(byteRange{0, volume.MaxFileSize})
 		handler.cache.sizes.noteTruncation(inode, 0)
 		if !isCreated {
 			handler.cache.sizes.noteTruncatingOpen(inode, handler.reply.threadID)
@@ -132,9 +137,11 @@ func (handler *handler) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Statu
 }
 
 func (handler *handler) saveFile(file *openFile, save func(context.Context) error) error {
+	overwrittenSize := file.getOverwrittenSize()
 	err := file.saveChanges(func() error { return save(handler.ctx) })
 	if err == nil {
 		handler.cache.pages.noteSave(file)
+		handler.endCopyRefusals(file, overwrittenSize)
 	} else if handler.ctx.Err() == nil {
 		handler.cache.pages.discardPages(file.inode)
 	}

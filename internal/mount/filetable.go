@@ -55,6 +55,8 @@ type openFile struct {
 	mu sync.Mutex
 	// startedChanges and finishedChanges count calls that buffer a change.
 	startedChanges, finishedChanges uint64
+	// overwrittenSize is the length of the file's prefix that the descriptor has written without a gap.
+	overwrittenSize uint64
 	// isSlotFreed is set once slot may belong to another file.
 	isSlotFreed bool
 }

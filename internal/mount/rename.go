@@ -24,7 +24,11 @@ func (handler *handler) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName,
 	default:
 		return fuse.EINVAL
 	}
+	recordRefusal := func(err error) {
+		handler.recordRefusal(input.Pid, handler.aliases.getInode(handler.names.getInode(source)), client.Name{Directory: handler.getInode(input.NodeId), Name: oldName}, err)
+	}
 	if err := handler.checkWritable(); err != nil {
+		recordRefusal(err)
 		return getStatus(err)
 	}
 	handler.cache.names.beginMutation(&handler.reply, source, target)
@@ -54,7 +58,7 @@ func (handler *handler) Rename(_ <-chan struct{}, input *fuse.RenameIn, oldName,
 		err = rename(ctx)
 	}
 	if err != nil {
-		handler.refusals.recordRefusal(input.Pid, handler.aliases.getInode(handler.names.getInode(source)), err)
+		recordRefusal(err)
 		return handler.getMutationStatus(&input.InHeader, err)
 	}
 	moveSource(target)

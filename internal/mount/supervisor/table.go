@@ -70,6 +70,12 @@ type Slot struct {
 	IsLost atomic.Bool
 	// HasUnsyncedLoss is set while the file has lost writes that no fsync has reported. The slot then outlives its descriptor.
 	HasUnsyncedLoss atomic.Bool
+	// ChangeEnd is at least the size to which the descriptor's changes have extended the file, including lost ones.
+	ChangeEnd atomic.Uint64
+	// IsExclusiveCreator is set if the process of CreatorID and CreatorStartTicks has created the file with O_EXCL.
+	IsExclusiveCreator atomic.Bool
+	CreatorID          atomic.Uint32
+	CreatorStartTicks  atomic.Uint64
 	// pageDeadline is when the kernel must stop serving the node's pages, or 0 if it has none.
 	pageDeadline atomic.Int64
 }
@@ -186,6 +192,8 @@ func (slot *Slot) Free() {
 	slot.IsDirty.Store(false)
 	slot.IsLost.Store(false)
 	slot.HasUnsyncedLoss.Store(false)
+	slot.ChangeEnd.Store(0)
+	slot.IsExclusiveCreator.Store(false)
 	slot.ClearPageDeadline()
 	slot.NodeID.Store(0)
 }

@@ -1,0 +1,79 @@
+"""PHP acknowledges an upload whose writes were lost, and replaces a saved file with it, if upload_tmp_dir is a bind mount (promise 10).
+
+Trigger: as in programs/php_upload_replaces_file_after_lost_writes, but upload_tmp_dir is a bind mount of a directory of the same
+Kivo mount, as a Kubernetes subPath is. Linux fails the rename with EXDEV and sends no RENAME, so the mount does not refuse the copy.
+Expected: the destination has its saved content or the whole upload. The control leaves the kill out. It needs php-cli.
+"""
+
+import os
+import signal
+import socket
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from http.client import HTTPConnection
+
+from devcluster import DevCluster, PromiseBroken, run_script
+
+UPLOAD_SIZE = 50000
+HANDLER_SOURCE = """<?php echo move_uploaded_file($_FILES["image"]["tmp_name"], getenv("DESTINATION")) ? "stored" : "failed";"""
+
+
+def send_upload(port: int, content: bytes) -> bytes:
+    header = b'--separator\r\nContent-Disposition: form-data; name="image"; filename="cover"\r\n\r\n'
+    connection = HTTPConnection("127.0.0.1", port, timeout=90)
+    connection.request("POST", "/", header + content + b"\r\n--separator--\r\n", {"Content-Type": "multipart/form-data; boundary=separator"})
+    return connection.getresponse().read()
+
+
+def find_free_port() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return listener.getsockname()[1]
+
+
+def is_flushing(process_id: int) -> bool:
+    with open(f"/proc/{process_id}/stack") as stack:
+        return "fuse_flush" in stack.read()
+
+
+def find_daemon_process_id(cluster: DevCluster, mount_name: str) -> int:
+    """Returns the child of the supervisor of mount_name."""
+    rows = [line.split(None, 2) for line in cluster.run_command("ps", "-eww", "-o", "pid=,ppid=,args=").stdout.splitlines()]
+    supervisors = {row[0] for row in rows if str(cluster.get_mount(mount_name)) in row[2].split()}
+    return next(int(row[0]) for row in rows if row[1] in supervisors)
+
+
+def check(is_control: bool) -> None:
+    with DevCluster("--shards", "4") as cluster, ThreadPoolExecutor() as executor:
+        daemon_process_id = find_daemon_process_id(cluster, "europe-0")
+        saved_content, uploaded_content = os.urandom(UPLOAD_SIZE), os.urandom(UPLOAD_SIZE)
+        (cluster.europe / "tmp").mkdir()
+        (cluster.europe / "cover").write_bytes(saved_content)
+        handler = cluster.scratch / "upload.php"
+        handler.write_text(HANDLER_SOURCE)
+        port = find_free_port()
+        temporary_directory = cluster.scratch / "tmp"
+        temporary_directory.mkdir()
+        cluster.run_command("mount", "--bind", cluster.europe / "tmp", temporary_directory)
+        server = subprocess.Popen(
+            ["php", "-d", f"upload_tmp_dir={temporary_directory}", "-S", f"127.0.0.1:{port}", handler],
+            env=os.environ | {"DESTINATION": str(cluster.europe / "cover")},
+        )
+        try:
+            time.sleep(2)
+            upload = executor.submit(send_upload, port, uploaded_content)
+            while not is_control and not upload.done():
+                if is_flushing(server.pid):
+                    os.kill(daemon_process_id, signal.SIGKILL)
+                    break
+            response = upload.result()
+        finally:
+            server.kill()
+            server.wait()
+            cluster.run_command("umount", "--lazy", temporary_directory)
+        content = (cluster.west / "cover").read_bytes()
+        if content != uploaded_content and (response == b"stored" or content != saved_content):
+            raise PromiseBroken(f"the previous or the uploaded {UPLOAD_SIZE} bytes", f"{len(content)} bytes after the response {response!r}")
+
+
+run_script(check)
