@@ -29,6 +29,8 @@ type kernelNotifier interface {
 	SyncFile(target supervisor.Target) error
 	CloseFile(target supervisor.Target)
 	ProbeSharedLock(target supervisor.Target) error
+	ResumeProbes(target supervisor.Target) error
+	ReadPermissions(nodeID uint64) (supervisor.Permissions, error)
 }
 
 // cacheCore is what the parts of a [kernelCache] share. Their one mutex makes a recall atomic across names, attributes and pages.

@@ -31,12 +31,20 @@ func (check *passedCheck) admits(caller *client.Caller, isGroupMember bool) bool
 	return posix.HasAccess(&metapb.Attributes{Mode: check.checked.mode, Uid: check.checked.uid}, caller.UID, isGroupMember, check.access)
 }
 
+// getCheckedPermissions asks the kernel for permissions that this daemon has not sent, or has forgotten. It returns the zero value if that fails.
+func (cache *attributeCache) getCheckedPermissions(identity client.Inode) permissions {
+	if latest, _ := cache.getPermissions(identity); latest != (permissions{}) {
+		return latest
+	}
+	stored, _ := cache.kernel.ReadPermissions(cache.getNodeID(identity))
+	return permissions{stored.Mode, stored.UID, stored.GID}
+}
+
 // listPassedChecks covers the checks that the shards repeat.
 func (handler *handler) listPassedChecks(header *fuse.InHeader, names []client.Name) []passedCheck {
 	const entryAccess = posix.AccessWrite | posix.AccessExecute
 	newCheck := func(identity client.Inode, access uint32) passedCheck {
-		checked, _ := handler.cache.attributes.getPermissions(identity)
-		return passedCheck{handler.aliases.getInode(identity), checked, access}
+		return passedCheck{handler.aliases.getInode(identity), handler.cache.attributes.getCheckedPermissions(identity), access}
 	}
 	identity := handler.cache.getIdentity(header.NodeId)
 	switch {

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"sync"
 	"testing"
+	"time"
 	"unsafe"
 
 	"github.com/stretchr/testify/require"
@@ -38,6 +39,8 @@ func TestOutdatedKernelSizeDestroysNothing(t *testing.T) {
 			cluster.runInDirectory(t, prefix+"failed_async_write", func(t *testing.T, cluster *testCluster) {
 				testFailedAsynchronousWrite(t, cluster, prefix == "visible_")
 			})
+			cluster.runInDirectory(t, prefix+"truncation_without_probe", testTruncationWithoutProbe)
+			cluster.runInDirectory(t, prefix+"failed_async_write_after_fallocate", testFailedAsynchronousWriteAfterFallocate)
 			cluster.runInDirectory(t, prefix+"read_into_mapping", testReadIntoMapping)
 			cluster.runInDirectory(t, prefix+"running_program", testTruncatingOpenOfRunningProgram)
 			cluster.runInDirectory(t, prefix+"sync_flag", testSynchronousWriteFlag)
@@ -198,6 +201,50 @@ func testFailedAsynchronousWriteAfterTruncation(t *testing.T, cluster *testClust
 	require.Equal(t, -int64(unix.EFAULT), runAsynchronousIO(t, asynchronousWrite, writer, mapFile(t, openFile(t, "/dev/zero", os.O_RDONLY), testPageSize, unix.PROT_NONE), 0))
 	require.NoError(t, writer.Close())
 	requireContent(t, cluster.europe+"/log", []byte("head one"))
+}
+
+// probeExpiryTime exceeds the times for which the daemon remembers a probe of security.capability, and tolerates its absence.
+const probeExpiryTime = 1500 * time.Millisecond
+
+// Both extensions set S_NOSEC, the write only on a kernel that sends it through the page cache.
+func testTruncationWithoutProbe(t *testing.T, cluster *testCluster) {
+	for name, extendFile := range map[string]func(*os.File) error{
+		"/allocated": func(file *os.File) error { return unix.Fallocate(int(file.Fd()), 0, 0, 10) },
+		"/written":   func(file *os.File) error { return writeAt(file, make([]byte, 10), 0) },
+	} {
+		for _, delay := range []time.Duration{0, probeExpiryTime} {
+			path := name + delay.String()
+			writeFile(t, cluster.east+path, nil)
+			writer := openFile(t, cluster.west+path, map[string]int{"/allocated": os.O_WRONLY, "/written": os.O_RDWR}[name])
+			require.NoError(t, extendFile(writer))
+			time.Sleep(delay)
+			appendAndClose(t, cluster.east+path, []byte("east"))
+			require.NoError(t, errors.Join(unix.Ftruncate(int(writer.Fd()), 10), writer.Close()), path)
+			requireContent(t, cluster.europe+path, make([]byte, 10))
+		}
+	}
+}
+
+func testFailedAsynchronousWriteAfterFallocate(t *testing.T, cluster *testCluster) {
+	for _, failure := range []struct {
+		errno  unix.Errno
+		delay  time.Duration
+		buffer []byte
+		offset int64
+	}{
+		{unix.EFBIG, 0, []byte("x"), volume.MaxFileSize},
+		{unix.EFAULT, probeExpiryTime, mapFile(t, openFile(t, "/dev/zero", os.O_RDONLY), testPageSize, unix.PROT_NONE), 0},
+	} {
+		path := "/" + unix.ErrnoName(failure.errno)
+		writeFile(t, cluster.east+path, []byte("head"))
+		writer := openFile(t, cluster.west+path, os.O_WRONLY|unix.O_DIRECT)
+		require.NoError(t, unix.Fallocate(int(writer.Fd()), 0, 0, 5))
+		time.Sleep(failure.delay)
+		appendAndClose(t, cluster.east+path, []byte("east"))
+		require.Equal(t, -int64(failure.errno), runAsynchronousIO(t, asynchronousWrite, writer, failure.buffer, failure.offset))
+		require.NoError(t, writer.Close())
+		requireContent(t, cluster.europe+path, []byte("head\x00east"))
+	}
 }
 
 func testReadIntoRecalledMapping(t *testing.T, cluster *testCluster) {

@@ -65,7 +65,7 @@ func (handler *handler) getChangeContext(input *fuse.SetAttrIn, identity client.
 	}
 	// setattr_prepare removes the set-group-ID bit from the request of a caller outside the inode's group.
 	if mode, hasMode := input.GetMode(); hasMode && mode&syscall.S_ISGID != 0 && readThreadStatus(header.Pid) == "" {
-		if checked, _ := handler.cache.attributes.getPermissions(identity); checked != (permissions{}) {
+		if checked := handler.cache.attributes.getCheckedPermissions(identity); checked != (permissions{}) {
 			header.Gid = checked.gid
 		}
 	}

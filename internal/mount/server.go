@@ -245,6 +245,9 @@ func (server *server) serveRequest(worker *worker, header *fuse.InHeader, size i
 		case replySize > 0:
 		case operation.needsSession() && !worker.waitUntilAttached(call.ctx):
 			worker.unlockWithoutSession(header)
+			if header.Opcode == opcodeWrite {
+				worker.cache.sizes.noteFailedWrite(worker.cache.getIdentity(header.NodeId))
+			}
 			replySize = worker.encodeStatus(header.Unique, fuse.EIO)
 		default:
 			replySize = worker.dispatchRequest(header, size)

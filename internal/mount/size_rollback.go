@@ -18,7 +18,7 @@ var errSizeRollback = fmt.Errorf("the truncation restores the kernel's outdated 
 
 // rollbackDetector distinguishes ftruncate from a rollback: the SETATTR to its cached size with which fuse_direct_IO follows
 // a failed asynchronous write. The requests are equal, but ftruncate first probes security.capability, unless the inode has
-// S_NOSEC. A request that may be either counts as a rollback. The cache's mutex guards it.
+// S_NOSEC. A request without a probe counts as a rollback, except while isProbeSuspended is set. The cache's mutex guards it.
 type rollbackDetector struct {
 	// lowestSize is a lower bound of the kernel's sizes since the last change by this mount. A notification can raise
 	// the size after the rollback has read it, whereas a change waits for the inode's lock.
@@ -29,6 +29,11 @@ type rollbackDetector struct {
 	probes []threadEvent
 	// truncatingOpens holds the recent opens with O_TRUNC. Their probes come after the request.
 	truncatingOpens []threadEvent
+	// isProbeSuspended is set from a hidden caller's request that follows the setting of S_NOSEC, until that is cleared or a write fails.
+	isProbeSuspended bool
+	// suspensionCount counts those requests. isResuming is set while resumeProbes runs.
+	suspensionCount uint64
+	isResuming      bool
 }
 
 // threadEvent has threadID 0 for every thread outside the daemon's PID namespace.
@@ -60,8 +65,10 @@ func (cache *sizeCache) updateDetector(inode client.Inode, update func(detector 
 	}
 }
 
-func (cache *sizeCache) noteFailedWrite(file *openFile) {
-	cache.updateDetector(file.inode, func(detector *rollbackDetector, _ time.Time) { detector.probes = nil })
+func (cache *sizeCache) noteFailedWrite(inode client.Inode) {
+	cache.updateDetector(inode, func(detector *rollbackDetector, _ time.Time) {
+		detector.probes, detector.isProbeSuspended = nil, false
+	})
 }
 
 func (cache *sizeCache) noteTruncatingOpen(inode client.Inode, threadID uint32) {
@@ -73,16 +80,54 @@ func (cache *sizeCache) noteTruncatingOpen(inode client.Inode, threadID uint32) 
 // noteCapabilityProbe precedes the reply to a GETXATTR of the size of security.capability.
 func (cache *sizeCache) noteCapabilityProbe(inode client.Inode, threadID uint32) {
 	cache.updateDetector(inode, func(detector *rollbackDetector, now time.Time) {
+		// A reply with attributes has cleared S_NOSEC.
+		detector.isProbeSuspended = detector.isProbeSuspended && detector.isResuming
 		if !takeEvent(&detector.truncatingOpens, threadID, now) {
 			detector.probes = append(removeOldEvents(detector.probes, now), threadEvent{threadID, now})
 		}
 	})
 }
 
-// consumeProbe is called for each request that a probe can precede, and reports whether one did.
+// consumeProbe is called for each request that a probe can precede, and reports whether one did or the kernel may have skipped it.
 func (cache *sizeCache) consumeProbe(inode client.Inode, threadID uint32) (hasProbe bool) {
-	cache.updateDetector(inode, func(detector *rollbackDetector, now time.Time) { hasProbe = takeEvent(&detector.probes, threadID, now) })
+	cache.updateDetector(inode, func(detector *rollbackDetector, now time.Time) {
+		hasProbe = takeEvent(&detector.probes, threadID, now) || detector.isProbeSuspended
+	})
 	return hasProbe
+}
+
+// noteProbeSuspension is called for a FALLOCATE or a WRITE through the page cache, before which file_remove_privs sets S_NOSEC.
+// A caller whose calls /proc shows needs no probe.
+func (cache *sizeCache) noteProbeSuspension(inode client.Inode, threadID uint32, call systemCall) {
+	cache.updateDetector(inode, func(detector *rollbackDetector, now time.Time) {
+		takeEvent(&detector.probes, threadID, now)
+		if call.isKnown {
+			return
+		}
+		detector.isProbeSuspended = true
+		detector.suspensionCount++
+		if !detector.isResuming {
+			detector.isResuming = true
+			go cache.resumeProbes(inode, detector)
+		}
+	})
+}
+
+// resumeProbes has the supervisor clear S_NOSEC, which is possible only after the call that set it. After an error, the next probe ends the suspension.
+func (cache *sizeCache) resumeProbes(inode client.Inode, detector *rollbackDetector) {
+	cache.mu.Lock()
+	defer cache.mu.Unlock()
+	for detector.isResuming {
+		suspensionCount := detector.suspensionCount
+		cache.mu.Unlock()
+		err := cache.kernel.ResumeProbes(supervisor.Target{NodeID: cache.getNodeID(inode)})
+		// do_truncate tests S_NOSEC before it waits for the inode's lock.
+		time.Sleep(replySlack)
+		cache.mu.Lock()
+		if detector.suspensionCount == suspensionCount {
+			detector.isResuming, detector.isProbeSuspended = false, detector.isProbeSuspended && err != nil
+		}
+	}
 }
 
 func (cache *sizeCache) mayBeKernelSize(inode client.Inode, size uint64) bool {

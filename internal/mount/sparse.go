@@ -10,6 +10,7 @@ import (
 // Fallocate takes the modes that Linux passes on.
 func (handler *handler) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse.Status {
 	const erasingModes = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_ZERO_RANGE
+	handler.cache.sizes.noteProbeSuspension(handler.cache.getIdentity(input.NodeId), input.Pid, readSystemCall(input.Pid))
 	if input.Mode&^(erasingModes|unix.FALLOC_FL_KEEP_SIZE) != 0 {
 		return fuse.ENOTSUP
 	}
@@ -33,7 +34,6 @@ func (handler *handler) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fu
 	cache := handler.cache
 	cache.pages.beginWrite(file, false)
 	cache.sizes.noteLockHolder(file.inode)
-	cache.sizes.consumeProbe(file.inode, input.Pid)
 	outdated, err := handler.allocate(file, handle, allocation)
 	cache.dropRange(file.inode, file.node, outdated)
 	// The kernel extends its size as it does after a write.

@@ -63,7 +63,7 @@ func (handler *handler) serveWrite(input *fuse.WriteIn, data []byte) (uint32, fu
 		return uint32(len(data)), fuse.OK
 	}
 	if !isWriteBack && file != nil {
-		handler.cache.sizes.noteFailedWrite(file)
+		handler.cache.sizes.noteFailedWrite(file.inode)
 	}
 	if isWriteBack && file != nil {
 		// The stores have succeeded already, and the kernel does not write their pages again.
@@ -111,6 +111,9 @@ func (handler *handler) writeData(file *openFile, handle *client.Handle, request
 	cache.mappings.evictOtherIdentity(handle.Inode(), file.inode)
 	cache.pages.beginWrite(file, !request.isDirect)
 	cache.sizes.noteLockHolder(file.inode)
+	if !request.isDirect {
+		cache.sizes.noteProbeSuspension(file.inode, handler.reply.threadID, request.call)
+	}
 	var outdated byteRange
 	finishAppend, err := handler.excludeOtherAppends(file, handle, &request)
 	if err == nil {

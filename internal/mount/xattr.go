@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/mount/supervisor"
 	"github.com/kivane/kivo/internal/posix"
 )
 
@@ -182,7 +183,7 @@ func (handler *handler) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, na
 }
 
 func (handler *handler) changeXattr(header *fuse.InHeader, name string, change func() error) fuse.Status {
-	if strings.HasPrefix(name, systemPrefix) {
+	if strings.HasPrefix(name, systemPrefix) || name == supervisor.ReservedXattr {
 		return fuse.ENOTSUP
 	}
 	if err := handler.checkWritable(); err != nil {

@@ -24,7 +24,7 @@ type Link struct {
 
 	mu      sync.Mutex
 	lastID  uint64
-	results map[uint64]chan syscall.Errno
+	results map[uint64]chan messageHeader
 	// writeBackSockets holds the idle ones, by node ID.
 	writeBackSockets map[uint64]*net.UnixConn
 }
@@ -50,7 +50,7 @@ func Attach() (*Link, error) {
 		notifier: NewNotifier(device),
 		socket:   socket,
 		done:     make(chan struct{}),
-		results:  make(map[uint64]chan syscall.Errno),
+		results:  make(map[uint64]chan messageHeader),
 
 		writeBackSockets: make(map[uint64]*net.UnixConn),
 	}
@@ -150,12 +150,28 @@ func (link *Link) ProbeSharedLock(target Target) error {
 	return link.callOnInode(kindProbeSharedLock, target, 0)
 }
 
+// ResumeProbes clears S_NOSEC under the inode's lock, so that the next truncation reads security.capability. It needs CAP_SYS_ADMIN.
+func (link *Link) ResumeProbes(target Target) error {
+	return link.callOnInode(kindResumeProbes, target, 0)
+}
+
+// ReadPermissions returns what the kernel has stored for a node, without refreshing it.
+func (link *Link) ReadPermissions(nodeID uint64) (Permissions, error) {
+	result, err := link.fetchResult(messageHeader{Kind: kindReadPermissions, NodeID: nodeID}, "")
+	return result.Permissions, err
+}
+
 func (link *Link) callOnInode(kind messageKind, target Target, size uint64) error {
 	return link.callSupervisor(messageHeader{Kind: kind, NodeID: target.NodeID, ThreadID: target.ThreadID, Size: size}, target.Path)
 }
 
 func (link *Link) callSupervisor(header messageHeader, text string) error {
-	result := make(chan syscall.Errno, 1)
+	_, err := link.fetchResult(header, text)
+	return err
+}
+
+func (link *Link) fetchResult(header messageHeader, text string) (messageHeader, error) {
+	result := make(chan messageHeader, 1)
 	link.mu.Lock()
 	link.lastID++
 	id := link.lastID
@@ -169,16 +185,16 @@ func (link *Link) callSupervisor(header messageHeader, text string) error {
 
 	header.ID = id
 	if err := sendMessage(link.socket, message{messageHeader: header, text: text}); err != nil {
-		return errors.Join(ErrDetached, err)
+		return messageHeader{}, errors.Join(ErrDetached, err)
 	}
 	select {
-	case errno := <-result:
-		if errno != 0 {
-			return errno
+	case received := <-result:
+		if received.Errno != 0 {
+			return messageHeader{}, syscall.Errno(received.Errno)
 		}
-		return nil
+		return received, nil
 	case <-link.done:
-		return ErrDetached
+		return messageHeader{}, ErrDetached
 	}
 }
 
@@ -186,7 +202,7 @@ func (link *Link) deliverResult(result message) {
 	link.mu.Lock()
 	defer link.mu.Unlock()
 	if waiter := link.results[result.ID]; waiter != nil {
-		waiter <- syscall.Errno(result.Errno)
+		waiter <- result.messageHeader
 		delete(link.results, result.ID)
 	}
 }

@@ -43,6 +43,8 @@ const (
 	kindCheckSize
 	kindWaitForInodeLock
 	kindProbeSharedLock
+	kindResumeProbes
+	kindReadPermissions
 	// The daemon passes a socket for the write-backs of an inode.
 	kindServeWriteBacks
 	// The supervisor has completed the notification with the same ID.
@@ -66,6 +68,8 @@ type messageHeader struct {
 	ThreadID uint32
 	Offset   uint64
 	Size     uint64
+	// Permissions is the result of kindReadPermissions.
+	Permissions Permissions
 }
 
 func (request *message) getTarget() Target {
