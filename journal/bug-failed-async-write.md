@@ -14,6 +14,6 @@ fix missed io_uring after a daemon restart or `O_TRUNC`, and refused a hidden ca
   It now follows each raise once the inode's lock has been free, and the supervisor compares the exact size before a refusal. `hidden_ftruncate_fails_beside_utimes` shows it.
   `utimes` and `chmod` consume no probe any more.
 - **Open, only without `/proc`.** A rollback passes if a hidden thread asks for the size of `security.capability` within 1 s before an `EFAULT`; `hidden_rollback_after_probe_truncates_file` shows it.
-  An `ftruncate` to exactly the kernel's outdated size fails with `EIO` if the inode has `S_NOSEC`, as after `fallocate` (reasoned). Allowing that would let every hidden rollback delete data.
+  After another mount's truncation it adds zeros (`hidden_rollback_after_probe_extends_file`). It also passes [while the kernel sends no probes](bug-ftruncate-without-effect.md).
 - **Test.** `TestOutdatedKernelSizeDestroysNothing`, subtests `failed_async_write` and `failed_async_write_after_truncation`; the scripts `aborted_async_write_truncates_file` and `ftruncate_fails_after_failed_write`.
 - **Cost (reasoned).** One read of `/proc` per `ftruncate`. Each raise of a writable file's size costs a call of the supervisor.

@@ -23,7 +23,7 @@ The source of the 7.3 that runs the tests was not available.
 
 Writes through the page cache, which 6.1 uses for `O_RDWR`, have the same race: the kernel unlocks the page before it sends the data.
 They drop their pages only if one was filled since the previous write. The last page may be locked by the write itself, so that drop is
-awaited only until it blocks. If it blocks on another thread's lock instead, a store to the very bytes just written can be skipped (reasoned, not seen).
+awaited only [if another thread may hold the lock](bug-store-after-cached-write.md).
 
 An append through the page cache (6.1, after `fcntl`) is split after its first page if that is not cached. Holding the first part back would hide acknowledged
 data when no second one follows. So a request that can be a first part pins the exclusive lease until the next write, or for 1 s.

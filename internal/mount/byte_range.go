@@ -29,6 +29,11 @@ func (bytes byteRange) roundToPages() byteRange {
 	return byteRange{bytes.start / pageSize * pageSize, (bytes.end + pageSize - 1) / pageSize * pageSize}
 }
 
+// getLastPage returns the last page that bytes touches, which is not empty.
+func (bytes byteRange) getLastPage() byteRange {
+	return byteRange{bytes.end - 1, bytes.end}.roundToPages()
+}
+
 // getCoveredPages returns the pages that lie entirely within bytes.
 func (bytes byteRange) getCoveredPages() byteRange {
 	return byteRange{(bytes.start + pageSize - 1) / pageSize * pageSize, bytes.end / pageSize * pageSize}

@@ -112,6 +112,45 @@ func testWriteDuringStore(t *testing.T, cluster *testCluster) {
 	}
 }
 
+func TestStoreAfterCachedWrite(t *testing.T) {
+	runOnCluster(t, func(cluster *testCluster) {
+		cluster.runInDirectory(t, "locked_page", testStoreAfterWriteToLockedPage)
+		cluster.runInDirectory(t, "evicted_page", testWriteToEvictedPage)
+	})
+}
+
+// Other threads keep the page locked with their faults and write-backs, so that the drop after each write blocks.
+func testStoreAfterWriteToLockedPage(t *testing.T, cluster *testCluster) {
+	const roundCount, threadCount = 60, 3
+	writeFile(t, cluster.west+"/file", make([]byte, testPageSize))
+	mapping := openMapping(t, cluster.west+"/file", testPageSize)
+	// O_APPEND makes the reads direct on every kernel.
+	reader := openFile(t, mapping.file.Name(), os.O_RDWR|os.O_APPEND)
+	for index := range threadCount {
+		other := openMapping(t, mapping.file.Name(), testPageSize)
+		defer repeatInBackground(t, func(round int) error {
+			return errors.Join(other.storeData([]byte{byte(round)}, 1+index), unix.SyncFileRange(int(other.file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE))
+		})()
+	}
+	for round := range byte(roundCount) {
+		stored, actual := []byte{2*round + 1}, make([]byte, 1)
+		require.NoError(t, errors.Join(writeAt(mapping.file, []byte{2 * round}, 0), mapping.storeData(stored, 0), mapping.syncPages()))
+		_, err := reader.ReadAt(actual, 0)
+		require.NoError(t, err)
+		require.Equal(t, stored, actual, "round %d", round)
+	}
+}
+
+// A write through the page cache holds the lock of an evicted page, and so must not wait for its drop.
+func testWriteToEvictedPage(t *testing.T, cluster *testCluster) {
+	writeFile(t, cluster.west+"/file", []byte("old"))
+	mapping := openMapping(t, cluster.west+"/file", testPageSize)
+	requireMapping(t, mapping.memory, []byte("old"))
+	require.NoError(t, errors.Join(unix.Madvise(mapping.memory, unix.MADV_DONTNEED), unix.Fadvise(int(mapping.file.Fd()), 0, 0, unix.FADV_DONTNEED)))
+	require.NoError(t, errors.Join(writeAt(mapping.file, []byte("WW"), 0), mapping.storeData([]byte("S"), 0), mapping.syncPages()))
+	requireContent(t, cluster.east+"/file", []byte("SWd"))
+}
+
 // Each change must be visible at once through every kind of descriptor.
 func testRandomPageCalls(t *testing.T, cluster *testCluster) {
 	const maxSize = 5 * testPageSize

@@ -1,10 +1,14 @@
 package mount
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kivane/kivo/client"
 )
+
+// maxRecentFillCount bounds the ranges of recentFills. Further fills extend the last one.
+const maxRecentFillCount = 256
 
 // pageState tracks the kernel's pages of a regular file.
 //
@@ -36,7 +40,9 @@ type pageState struct {
 	hasKnownSize bool
 	mapping      mappingState
 	// recentFills includes every page that was filled since the last write through the page cache.
-	recentFills byteRange
+	recentFills []byteRange
+	// lastPage is that of the last write through the page cache.
+	lastPage lastWrittenPage
 	// cachedWriteCount counts the writes through the page cache in progress, which may hold page locks.
 	cachedWriteCount int
 	// isWatchStarted is set while each recall renews the lease; see [handler.startWatch].
@@ -56,6 +62,19 @@ type pageState struct {
 	// dropDeadline is the deadline of the pages that the drop in progress has yet to reach.
 	dropDeadline time.Time
 	recallTime   time.Time
+}
+
+// lastWrittenPage tracks whether a write holds the lock of its last page until the reply. It does if that page was not up to date.
+type lastWrittenPage struct {
+	bytes byteRange
+	// mayBeCached is set if the page had entered the cache under the current lease.
+	mayBeCached bool
+	// hasOtherRequest is set by a later fill or write-back of the page, which the write's lock would have prevented.
+	hasOtherRequest bool
+}
+
+func (page *lastWrittenPage) noteRequest(bytes byteRange) {
+	page.hasOtherRequest = page.hasOtherRequest || page.bytes.overlaps(bytes)
 }
 
 func (pages *pageState) isStale() bool {
@@ -86,7 +105,12 @@ func (pages *pageState) mayLagRead(read byteRange) bool {
 
 // noteFill precedes the read of pages. writeLease may be nil.
 func (pages *pageState) noteFill(writeLease *mappingLease, filled byteRange) {
-	pages.recentFills = pages.recentFills.extendTo(filled)
+	if count := len(pages.recentFills); count == maxRecentFillCount {
+		pages.recentFills[count-1] = pages.recentFills[count-1].extendTo(filled)
+	} else {
+		pages.recentFills = append(pages.recentFills, filled)
+	}
+	pages.lastPage.noteRequest(filled)
 	if writeLease != nil {
 		writeLease.validity.markCurrent(filled)
 		writeLease.limitValidityLocked()
@@ -108,14 +132,15 @@ func (pages *pageState) noteDirectWrite(changed byteRange) (outdated byteRange) 
 // noteCachedWrite is noteDirectWrite for data that the kernel has copied to its pages. Only for an append can changed differ from copied.
 func (pages *pageState) noteCachedWrite(copied, changed byteRange) (outdated byteRange) {
 	// The kernel unlocks a page before it sends the data. If the page was dropped and filled meanwhile, it lacks them.
-	mayBeReplaced := pages.recentFills.overlaps(copied)
-	pages.recentFills = byteRange{}
+	mayBeReplaced := slices.ContainsFunc(pages.recentFills, copied.overlaps)
+	pages.recentFills, pages.lastPage = nil, lastWrittenPage{bytes: copied.getLastPage()}
 	lease := pages.mapping.lease
 	if lease == nil {
 		// Only the pages that the data covers are valid, and they must not stay without a lease.
 		pages.mapping.overwritten = copied.getCoveredPages()
 		return copied.getCoveredPages()
 	}
+	pages.lastPage.mayBeCached = lease.validity.isLeased(pages.lastPage.bytes)
 	lease.validity.markCurrent(copied)
 	if mayBeReplaced || lease.isEvicting || changed != copied {
 		lease.validity.markSuperseded(copied)
@@ -129,6 +154,7 @@ func (pages *pageState) noteCachedWrite(copied, changed byteRange) (outdated byt
 // selectWriteBack returns the lease under which dirty was filled, with the parts to write and its checkedSize.
 // The lease is nil if nothing may be written.
 func (pages *pageState) selectWriteBack(dirty byteRange) (_ *mappingLease, parts []byteRange, checkedSize uint64, _ error) {
+	pages.lastPage.noteRequest(dirty)
 	mapping := &pages.mapping
 	if lease := mapping.lease; lease != nil {
 		if parts, isLeased := lease.validity.selectWriteBack(dirty); isLeased {

@@ -41,10 +41,14 @@ func (validity *pageValidity) markSuperseded(bytes byteRange) {
 	validity.states.Lower(encodeState(bytes, byteSuperseded))
 }
 
+// isLeased reports whether all of bytes have entered the page cache under the lease.
+func (validity *pageValidity) isLeased(bytes byteRange) bool {
+	return validity.states.Covers(encodeState(bytes, byteSuperseded))
+}
+
 // selectWriteBack returns the parts of dirty that must be written. It reports false if dirty predates the lease.
 func (validity *pageValidity) selectWriteBack(dirty byteRange) (parts []byteRange, isLeased bool) {
-	superseded := encodeState(dirty, byteSuperseded)
-	if !validity.states.Covers(superseded) {
+	if !validity.isLeased(dirty) {
 		return nil, false
 	}
 	next := dirty.start

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kivane/kivo/client"
+	"github.com/kivane/kivo/internal/process/wait"
 )
 
 var errUnleasedPages = fmt.Errorf("the dirty pages were filled under a write lease that has ended: %w", syscall.EIO)
@@ -173,14 +175,43 @@ func (handler *handler) bufferWrite(file *openFile, handle *client.Handle, reque
 // locked if it covers only part of it and the rest is not cached, so that drop may complete after the reply.
 func (cache *pageCache) dropAfterWrite(file *openFile, outdated byteRange, request *writeRequest) {
 	copied := request.getBytes()
-	last := byteRange{copied.end - 1, copied.end}.roundToPages()
+	last := copied.getLastPage()
 	if request.isDirect || !outdated.overlaps(last) || copied.getCoveredPages().overlaps(last) {
 		cache.dropRange(file.inode, file.node, outdated)
 		return
 	}
 	cache.dropRange(file.inode, file.node, byteRange{outdated.start, last.start})
 	cache.dropRange(file.inode, file.node, byteRange{last.end, outdated.end})
-	cache.notifyDrop(file.inode, file.node, last, false)
+	if !cache.tryDropLastPage(file) {
+		cache.notifyDrop(file.inode, file.node, last, false)
+	}
+}
+
+// tryDropLastPage waits for the drop of the last page of a write through the page cache, or reports false if that write holds its lock.
+// If another thread does, the writer's next store could precede the drop, and write-back would skip it as superseded.
+// The write counts as the holder if the page stays locked for replySlack without another request.
+func (cache *pageCache) tryDropLastPage(file *openFile) bool {
+	cache.mu.Lock()
+	page := file.node.pages.lastPage
+	cache.mu.Unlock()
+	if !page.mayBeCached {
+		return false
+	}
+	dropped := make(chan struct{})
+	go func() {
+		defer close(dropped)
+		cache.dropRange(file.inode, file.node, page.bytes)
+	}()
+	if wait.UntilClosed(dropped, replySlack) {
+		return true
+	}
+	cache.mu.Lock()
+	hasOtherHolder := file.node.pages.lastPage.hasOtherRequest || slices.ContainsFunc(file.node.size.fills, page.bytes.overlaps)
+	cache.mu.Unlock()
+	if hasOtherHolder {
+		<-dropped
+	}
+	return hasOtherHolder
 }
 
 // endWrite follows the WRITE of a system call. The kernel extends its size to the end of a successful one.

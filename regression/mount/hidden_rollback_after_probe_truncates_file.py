@@ -2,6 +2,7 @@
 
 Trigger: west appends to a log. The caller asks for the size of that attribute, as ftruncate does, and submits a write from a NULL buffer.
 Expected: the log keeps west's record. Actual: the daemon takes the kernel's rollback for an ftruncate. --control reads no attribute.
+With --truncation west truncates the log instead. With --fallocate the caller allocates a byte instead of reading the attribute.
 """
 
 import contextlib
@@ -11,6 +12,7 @@ import os
 import platform
 import struct
 import subprocess
+import sys
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -56,14 +58,21 @@ def check(is_control: bool) -> None:
     with DevCluster("--shards", "4") as cluster, mount_in_pid_namespace(cluster) as mount:
         (cluster.west / "log").write_bytes(b"head ")
         descriptor = os.open(mount / "log", os.O_WRONLY | os.O_DIRECT)
-        with open(cluster.west / "log", "ab") as log:
-            log.write(b"record")
-        if not is_control:
+        if "--truncation" in sys.argv:
+            expected = b"he"
+            os.truncate(cluster.west / "log", len(expected))
+        else:
+            expected = b"head record"
+            with open(cluster.west / "log", "ab") as log:
+                log.write(b"record")
+        if not is_control and "--fallocate" in sys.argv:
+            os.posix_fallocate(descriptor, 0, 1)
+        elif not is_control:
             LIBC.fgetxattr(descriptor, b"security.capability", None, 0)
         submit_invalid_write(descriptor)
         os.close(descriptor)
-        if (content := (cluster.europe / "log").read_bytes()) != b"head record":
-            raise PromiseBroken("b'head record'", repr(content))
+        if (content := (cluster.europe / "log").read_bytes()) != expected:
+            raise PromiseBroken(repr(expected), repr(content))
 
 
 run_script(check)
