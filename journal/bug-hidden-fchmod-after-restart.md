@@ -10,3 +10,4 @@
 - Open (reasoned): without `CAP_DAC_READ_SEARCH` the supervisor reaches only the root and open regular files, so another directory still loses the bit.
 - Tests: `mount/hidden_fchmod_drops_setgid_after_restart`; `mount/hidden_fchmod_gains_setgid_after_restart` guards against the rejected fix.
 - Cost (reasoned): one or two calls of the supervisor per such mutation, until the kernel fetches the inode's attributes.
+- The same cause made `mkdir`, `unlink` and others fail with `EACCES` for a member of a supplementary group, as a later independent test found: `mount/hidden_group_member_is_denied_after_restart`.

@@ -31,6 +31,9 @@ type sizeState struct {
 	reloadTarget supervisor.Target
 	// paddedReaders holds the callers of the fills that needed a lowering, until they have read the size. It is replaced, never modified.
 	paddedReaders []paddedReader
+	// pendingExtensionTime is that of a truncation or allocation that has raised knownSize, although only its caller raises the kernel's size.
+	// It is zero once a later notification has done so.
+	pendingExtensionTime time.Time
 	// isAllocating is set while a FALLOCATE waits to be admitted as an extension. Its caller holds the inode's lock.
 	isAllocating bool
 	// bufferingCount counts the WRITE and FALLOCATE requests that wait for the client, and so for no fill.
@@ -232,6 +235,9 @@ func (cache *sizeCache) finishRaise(inode client.Inode, node *node, size uint64,
 	if err == nil {
 		node.pages.knownSize = max(node.pages.knownSize, size)
 		node.size.rollback.raiseTime = time.Now()
+		if fetchTime.After(node.size.pendingExtensionTime) {
+			node.size.pendingExtensionTime = time.Time{}
+		}
 		cache.confirmRaiseLocked(inode, node)
 	}
 	return err

@@ -36,6 +36,11 @@ func (handler *handler) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fu
 	cache.sizes.noteLockHolder(file.inode)
 	outdated, err := handler.allocate(file, handle, allocation)
 	cache.dropRange(file.inode, file.node, outdated)
+	if err == nil && !allocation.KeepsSize {
+		cache.mu.Lock()
+		file.node.notePendingExtensionLocked(input.Offset + input.Length)
+		cache.mu.Unlock()
+	}
 	// The kernel extends its size as it does after a write.
 	cache.pages.endWrite(file, &writeRequest{offset: input.Offset + input.Length, isDirect: true}, err == nil && !allocation.KeepsSize)
 	if !allocation.KeepsSize {

@@ -91,7 +91,8 @@ func (cache *sizeCache) waitForTruncatingThread(ctx context.Context, latest *tru
 		} else if call, isRunning := peekSystemCall(latest.threadID); !isRunning {
 			if !call.isKnown {
 				time.Sleep(time.Until(latest.answerTime.Add(invisibleThreadDelay)))
-				return hasSlept, nil
+				// The caller may not have run yet, and only attributes from after its truncation can raise the size.
+				return true, nil
 			}
 			if (call.number != unix.SYS_TRUNCATE && call.number != unix.SYS_FTRUNCATE) || time.Since(latest.answerTime) >= replySlack {
 				return hasSlept, nil
@@ -114,16 +115,24 @@ func (cache *sizeCache) noteTruncation(inode client.Inode, size uint64) {
 	node.truncationTime = time.Now()
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
+	node.notePendingExtensionLocked(size)
 	node.pages.knownSize, node.pages.hasKnownSize, node.size.rollback.lowestSize = size, true, size
 	// The kernel drops the pages if the size changes, and an extension makes the padding a real hole.
 	node.size.padding = padding{}
+}
+
+// notePendingExtensionLocked precedes the change of knownSize to size by a truncation or allocation.
+func (node *node) notePendingExtensionLocked(size uint64) {
+	if size > node.pages.knownSize {
+		node.size.pendingExtensionTime = time.Now()
+	}
 }
 
 // raiseSizeForStat precedes the reply to a stat. A truncation can begin before its caller has woken, unseen by waitForTruncation.
 func (cache *sizeCache) raiseSizeForStat(inode client.Inode, size uint64, fetchTime time.Time) {
 	cache.mu.Lock()
 	node := cache.nodes.useNode(inode, time.Now())
-	isNeeded := node.pages.knownSize < size
+	isNeeded := node.pages.knownSize < size || size > 0 && !node.size.pendingExtensionTime.IsZero()
 	cache.mu.Unlock()
 	if isNeeded {
 		cache.notifySize(inode, node, size, fetchTime, false)
