@@ -2,7 +2,7 @@
 
 Trigger: a caller outside the daemon's PID namespace extends a file with truncate. It runs at nice 19 beside one busy
 process, so it wakes over 1 ms after its reply. Other processes call stat in west, and then on the caller's mount.
-Expected: the second stat never returns a smaller size than the first (V4, V9, V10, B2).
+Expected: the second stat never returns a smaller size than the first.
 With --control the daemon sees its callers. --fallocate extends with posix_fallocate, and --visible keeps callers visible.
 """
 
