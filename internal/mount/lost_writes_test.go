@@ -4,9 +4,11 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -55,5 +57,58 @@ func TestUnsyncedLossSurvivesItsDescriptorAndAnotherRestart(t *testing.T) {
 		require.NoError(t, openFile(t, lost.Name(), os.O_RDONLY).Sync())
 		require.NoError(t, saved.Close())
 		require.NoError(t, os.Rename(saved.Name(), cluster.west+"/target"))
+	})
+}
+
+func TestCopyRefusalEndsOnlyWhenContentAndLossAreOverwritten(t *testing.T) {
+	runOnCluster(t, func(cluster *testCluster) {
+		tests := []struct {
+			name, lostData, savedData string
+			lostFlags                 int
+			lostSize, savedOffset     int64
+			isReadable                bool
+		}{
+			{name: "whole", lostData: "lost-lost", savedData: "new-new-new", isReadable: true},
+			{name: "shorter than the loss", lostData: "lost-lost", savedData: "new-new"},
+			{name: "shorter than the content", lostData: "l", savedData: "ne"},
+			{name: "gap", lostData: "lost", savedData: "new-new", savedOffset: 1},
+			{name: "lost append", lostData: "lost", lostFlags: os.O_APPEND, savedData: "new-"},
+			{name: "lost extension", lostData: "lost", lostSize: 100, savedData: "new-new"},
+		}
+		directory := cluster.west + "/site/"
+		require.NoError(t, os.Mkdir(directory, 0o755))
+		var files []*os.File
+		for _, test := range tests {
+			writeFile(t, directory+test.name, []byte("old"))
+			files = append(files, openFile(t, directory+test.name, os.O_WRONLY|test.lostFlags))
+		}
+		var writes sync.WaitGroup
+		for index, test := range tests {
+			writes.Go(func() {
+				_, err := files[index].WriteString(test.lostData)
+				if test.lostSize > 0 {
+					err = errors.Join(err, files[index].Truncate(test.lostSize))
+				}
+				assert.NoError(t, err)
+			})
+		}
+		writes.Wait()
+		cluster.Fault(devcluster.Kill, "west-0")
+		for _, file := range files {
+			require.ErrorIs(t, file.Close(), unix.EIO)
+		}
+		require.ErrorIs(t, os.Rename(directory, cluster.west+"/moved"), unix.EIO)
+
+		for _, test := range tests {
+			file := openFile(t, directory+test.name, os.O_WRONLY)
+			_, err := file.WriteAt([]byte(test.savedData), test.savedOffset)
+			require.NoError(t, errors.Join(err, file.Close()))
+			if test.isReadable {
+				requireContent(t, file.Name(), []byte(test.savedData))
+			} else {
+				_, err = os.ReadFile(file.Name())
+				require.ErrorIs(t, err, unix.EIO, test.name)
+			}
+		}
 	})
 }

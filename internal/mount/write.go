@@ -147,8 +147,10 @@ func (handler *handler) bufferWrite(file *openFile, handle *client.Handle, reque
 	defer mapping.writes.Unlock()
 	if err := file.bufferChange(func() error {
 		if request.isAppend {
+			file.raiseChangeEnd(unknownEnd)
 			return handle.Append(handler.ctx, request.data)
 		}
+		file.raiseChangeEnd(request.getBytes().end)
 		return handle.WriteAt(handler.ctx, request.data, int64(request.offset))
 	}); err != nil {
 		return byteRange{}, err
@@ -164,6 +166,8 @@ func (handler *handler) bufferWrite(file *openFile, handle *client.Handle, reque
 			// No page is dirty, and refreshAfterAppend drops the outdated ones.
 			return byteRange{}, nil
 		}
+	} else {
+		file.noteOverwrite(changed)
 	}
 	if request.isDirect {
 		return handler.cache.pages.noteDirectWrite(file.node, changed), nil

@@ -34,8 +34,28 @@ func mayReportEarlierLoss(run *history.History, o *operation) bool {
 	})
 }
 
+// listLaterWrites returns the writes of the file of lost, on its mount, that started after start and ended before end.
+func listLaterWrites(run *history.History, lost *operation, start, end history.Time) []*operation {
+	return filterOperations(run.Operations, func(write *operation) bool {
+		return write.Kind == history.Write && write.Outcome != history.Pending && write.Mount == lost.Mount &&
+			start < write.Start && write.End < end && isSameFile(write, lost)
+	})
+}
+
+// isReportedByFsync reports whether the fsync of lost, or a later one, had certainly ended the mount's record of that loss when o started.
+// A daemon's successor can inherit a reported loss, and only a partition is known to restart no daemon.
+func isReportedByFsync(run *history.History, lost, o *operation) bool {
+	return slices.ContainsFunc(append(listLaterWrites(run, lost, lost.End, o.Start), lost), func(sync *operation) bool {
+		return sync.Method == history.MethodFsync && (sync.IsSuccessful() || strings.HasPrefix(sync.Error, "sync ")) &&
+			sync.End < o.Start && !slices.ContainsFunc(run.Faults, func(fault *history.Fault) bool {
+			return fault.Impairs(o) && !strings.HasPrefix(fault.Kind, "partition-") && fault.Start <= o.End && sync.Start <= fault.End
+		})
+	})
+}
+
 // mayRefuseIncompleteTree reports whether o is the first refused rename of the relocated tree since a fault
 // made a write in it fail on that mount, or an open of the written file within copyRefusalTime of the first since such a rename.
+// An fsync that reports the loss ends the first excuse, and a save of the file after the rename ends the second.
 func mayRefuseIncompleteTree(run *history.History, o *operation) bool {
 	if o.Workload != history.Relocated || !strings.HasSuffix(o.Error, syscall.EIO.Error()) {
 		return false
@@ -55,14 +75,15 @@ func mayRefuseIncompleteTree(run *history.History, o *operation) bool {
 		case strings.HasPrefix(lost.Error, "write ") && isOutOfSpace(lost) && !strings.Contains(lost.Error, "\n"):
 			return false // Only the write itself was refused.
 		case o.Kind == history.Stage:
-			return isFirstSince(lost, 0) && !slices.ContainsFunc(run.Operations, func(rename *operation) bool {
+			return isFirstSince(lost, 0) && !isReportedByFsync(run, lost, o) && !slices.ContainsFunc(run.Operations, func(rename *operation) bool {
 				return rename.Kind == o.Kind && rename.Workload == o.Workload && rename.Mount == o.Mount && rename.IsSuccessful() &&
 					lost.End < rename.Start && rename.End < o.Start
 			})
 		}
 		return o.Kind == history.Read && o.Key == lost.Key && strings.HasPrefix(o.Error, "open ") && slices.ContainsFunc(earlier, func(rename *operation) bool {
 			return rename.Kind == history.Stage && strings.HasSuffix(rename.Error, syscall.EIO.Error()) &&
-				lost.Start < rename.End && isFirstSince(rename, copyRefusalTime)
+				lost.Start < rename.End && isFirstSince(rename, copyRefusalTime) && !isReportedByFsync(run, lost, rename) &&
+				!slices.ContainsFunc(listLaterWrites(run, lost, rename.End, o.Start), (*operation).IsSuccessful)
 		})
 	})
 }

@@ -76,3 +76,40 @@ func TestIncompleteTreeMayBeRefusedOnlyOnce(t *testing.T) {
 	run.Operations = run.Operations[1:]
 	require.False(t, mayRefuseIncompleteTree(run, rename), "no write was lost")
 }
+
+func TestFsyncAndSaveEndTheExcusesOfAnIncompleteTree(t *testing.T) {
+	for _, test := range []struct {
+		name                           string
+		faultKind, method, failedCall  string
+		start                          time.Duration
+		isRenameExcused, isOpenExcused bool
+	}{
+		{"reporting fsync", "kill-mount", history.MethodFsync, "sync", time.Minute, false, false},
+		{"successful fsync", "kill-mount", history.MethodFsync, "", time.Minute, false, false},
+		{"fsync during a partition", "partition-mount", history.MethodFsync, "sync", 5 * time.Second, false, false},
+		{"fsync during a restart", "kill-mount", history.MethodFsync, "sync", 5 * time.Second, true, true},
+		{"failure before the fsync", "kill-mount", history.MethodFsync, "open", time.Minute, true, true},
+		{"save before the rename", "kill-mount", "close", "", time.Minute, true, true},
+		{"save after the rename", "kill-mount", "close", "", 150 * time.Second, true, false},
+	} {
+		newOperation := func(start time.Duration, kind history.Kind, key, method, failedCall string) *operation {
+			o := &operation{
+				Mount: "east-0", Workload: history.Relocated, Kind: kind, Key: key, Method: method, Outcome: history.Completed,
+				Start: history.Time(0).Add(start), End: history.Time(0).Add(start + time.Second),
+			}
+			if failedCall != "" {
+				o.Outcome, o.Error = history.Failed, failedCall+" path: input/output error"
+			}
+			return o
+		}
+		rename, open := newOperation(2*time.Minute, history.Stage, "tree", "", "rename"), newOperation(3*time.Minute, history.Read, "file", "", "open")
+		run := &history.History{
+			Faults: []*history.Fault{{Kind: test.faultKind, End: history.Time(0).Add(10 * time.Second), Impaired: []string{"east-0"}}},
+			Operations: []*operation{
+				newOperation(0, history.Write, "file", "close", "close"), newOperation(test.start, history.Write, "file", test.method, test.failedCall), rename, open,
+			},
+		}
+		require.Equal(t, test.isRenameExcused, mayRefuseIncompleteTree(run, rename), test.name)
+		require.Equal(t, test.isOpenExcused, mayRefuseIncompleteTree(run, open), test.name)
+	}
+}

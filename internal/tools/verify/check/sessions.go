@@ -1,7 +1,9 @@
 package check
 
 import (
+	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 
@@ -34,10 +36,26 @@ func mustSucceedInSession(livePeriods []history.Session, o *operation, start his
 	})
 }
 
-// mayFollowExpiredLease reports whether a write failed on the mount of o at about that time. Such a loss also fails renames, unlocks and opens.
+// mayFollowExpiredLease reports whether a buffered change of the file of o failed on its mount at about that time. Such a loss also fails reads and locks.
 func mayFollowExpiredLease(run *history.History, o *operation) bool {
 	return o.Kind != history.Stat && o.Kind != history.List && strings.Contains(o.Error, syscall.EIO.Error()) && slices.ContainsFunc(run.Operations, func(write *operation) bool {
-		return write.Outcome == history.Failed && (write.Kind == history.Write || write.StoresData) && write.Mount == o.Mount &&
+		return write.Outcome == history.Failed && mayBufferChange(write) && write.Mount == o.Mount && isSameFile(write, o) &&
 			write.Start < o.End && o.Start < write.End.Add(RecoveryLimit)
 	})
+}
+
+// mayBufferChange reports whether o changes the file of its Key through a descriptor. The Publish workload changes a temporary file instead.
+func mayBufferChange(o *operation) bool {
+	return o.StoresData && o.Workload != history.Publish || o.Kind == history.Write && o.Workload == history.Ordering
+}
+
+func isSameFile(first, second *operation) bool {
+	return first.Workload == second.Workload &&
+		(first.Key == second.Key || isRange(first) && isRange(second) && path.Dir(first.Key) == path.Dir(second.Key))
+}
+
+// isRange reports whether the Key of o is a numbered range. Those of one directory are parts of one file.
+func isRange(o *operation) bool {
+	_, err := strconv.Atoi(path.Base(o.Key))
+	return err == nil && (o.Workload == history.Ranges || o.Workload == history.Ordering)
 }

@@ -40,11 +40,22 @@ func TestImpairedMountFailsNoReadWhileItsSessionLives(t *testing.T) {
 }
 
 func TestFailedWriteExcusesOnlyARecentEIOOnItsMount(t *testing.T) {
-	run := &history.History{Operations: []*operation{{Mount: "east-0", Kind: history.Write, Outcome: history.Failed}}}
-	excused := operation{Mount: "east-0", Kind: history.Read, Error: "input/output error", Start: 1, End: 2}
+	run := &history.History{Operations: []*operation{
+		{Mount: "east-0", Workload: history.Ordering, Key: "busy/0", Kind: history.Write, Outcome: history.Failed},
+		{Mount: "east-0", Workload: history.Publish, Key: "busy/1", Kind: history.Write, Outcome: history.Failed, StoresData: true},
+		{Mount: "east-0", Workload: history.Replace, Key: "busy/1", Kind: history.Write, Outcome: history.Failed},
+		{Mount: "east-0", Workload: history.Save, Key: "busy/0", Kind: history.Write, Outcome: history.Failed, StoresData: true},
+	}}
+	excused := operation{Mount: "east-0", Workload: history.Ordering, Key: "busy/1", Kind: history.Read, Error: "input/output error", Start: 1, End: 2}
 	require.True(t, mayFollowExpiredLease(run, &excused))
 	for _, change := range []func(*operation){
 		func(o *operation) { o.Mount = "east-1" },
+		func(o *operation) { o.Key = "quiet/1" },
+		func(o *operation) { o.Key = "busy/size" },
+		func(o *operation) { o.Workload = history.Ranges },
+		func(o *operation) { o.Workload = history.Publish },
+		func(o *operation) { o.Workload = history.Replace },
+		func(o *operation) { o.Workload = history.Save },
 		func(o *operation) { o.Kind = history.Stat },
 		func(o *operation) { o.Error = "stale file handle" },
 		func(o *operation) { o.Start, o.End = o.Start.Add(RecoveryLimit), o.End.Add(RecoveryLimit) },
